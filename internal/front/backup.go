@@ -10,6 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -76,7 +78,7 @@ func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewRes
 }
 
 func (f *front) sites() (sites []api.SiteNodes) {
-	f.Group.Look(func(r kv.Reader) { sites = f.Catalog.Addresses(r) })
+	f.Group.Look(func(r kv.Reader) { sites = f.Catalog.Mesh.Addresses(r) })
 	return sites
 }
 
@@ -96,13 +98,13 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	for version, replaying := uint64(0), true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
-			if v := f.Catalog.Version(r); v != version || replaying {
+			if v := ledger.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Lookup(r, req.ID)
-				version, resp.Sites, members = v, e.Sites, f.Catalog.MemberNames(r)
+				version, resp.Sites, members = v, e.Sites, f.Catalog.Mesh.MemberNames(r)
 				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
 					members = append(members, f.Catalog.Site)
 				}
-				replaying = f.Catalog.Replaying(r) // The mesh may have members that the site has forgotten.
+				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
 			}
 		})
 		if req.Sites < 0 || req.Sites > len(members) && !replaying {

@@ -102,7 +102,7 @@ func (f *front) screen(path string) error {
 }
 
 func (f *front) maySpeak() (err error) {
-	f.Group.Look(func(r kv.Reader) { err = f.Catalog.MaySpeak(r) })
+	f.Group.Look(func(r kv.Reader) { err = f.Catalog.Mesh.MaySpeak(r) })
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // maxTrashed bounds the expired snapshots that an answer about "latest" names.
@@ -23,7 +24,7 @@ func (f *front) completeness(ctx context.Context, _ *rpc.Empty) (*api.Caveat, er
 }
 
 func (f *front) caveat(r kv.Reader) api.Caveat {
-	return api.Caveat{Rebuilding: f.Catalog.Rebuild(r).String()}
+	return api.Caveat{Rebuilding: rebuild.StatusOf(f.Catalog.Mesh, r).String()}
 }
 
 func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
@@ -48,9 +49,9 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 	lists.LatestRequest = &req
 	resp := &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		rebuild, found := f.Catalog.Rebuild(r), latest{req: &lists}
-		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Addresses(r)
-		resp.Stale = rebuild.Stage == catalog.Replaying && (rebuild.RolledBack || rebuild.Records > 0)
+		progress, found := rebuild.StatusOf(f.Catalog.Mesh, r), latest{req: &lists}
+		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Mesh.Addresses(r)
+		resp.Stale = progress.Stage == rebuild.Replaying && (progress.RolledBack || progress.Records > 0)
 		found.search(f.Catalog, r)
 		if found.listed == nil && found.pending == nil && req.Holding != "" && !req.SecondLook() {
 			req.Holding, resp.Astray = "", true

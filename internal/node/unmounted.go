@@ -15,7 +15,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -66,7 +67,7 @@ func knownPeers(cfg *config.Node) []config.Peer {
 }
 
 // noteRuns keeps the note on which those guards rest, where the node may write it.
-func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
+func (n *node) noteRuns(ctx context.Context, mesh members.Mesh) {
 	if n.group.WaitReady(ctx) != nil {
 		return
 	}
@@ -78,12 +79,12 @@ func (n *node) noteRuns(ctx context.Context, cat *catalog.Catalog) {
 		was := run
 		changed = n.group.Changed()
 		n.group.Look(func(r kv.Reader) {
-			run.Alone = len(cat.Members(r)) <= 1 && (!hadPeers || !cat.Replaying(r))
+			run.Alone = len(mesh.Members(r)) <= 1 && (!hadPeers || !rebuild.IsReplaying(r))
 			run.Peers = nil
-			for _, site := range cat.Peers(r) {
+			for _, site := range mesh.Peers(r) {
 				run.Peers = append(run.Peers, config.Peer{Name: site.Name, Nodes: site.Nodes, Key: site.Key})
 			}
-			if cat.Founders(r) != nil { // The catalog has yet to start.
+			if mesh.Unintroduced(r) != nil { // The catalog has yet to start.
 				run.Peers = n.cfg.LastRun().Peers
 			}
 			run.Stored = packtable.Summarize(r).Last > 0

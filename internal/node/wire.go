@@ -29,6 +29,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/collect"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
@@ -44,9 +45,7 @@ func (n *node) wire() error {
 	cfg, creds, log, mux := n.cfg, n.cfg.Credentials, n.log, n.mux
 
 	// The site's state, and the rules that may change it.
-	founders, added := configuredSites(cfg)
-	cat := catalog.New(cfg.Site, creds.SiteKey(), founders)
-	cat.Pinned, cat.Added = pin.Holds, added
+	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds)
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Rebuilt: cfg.Rebuilt,
@@ -68,7 +67,7 @@ func (n *node) wire() error {
 	n.group = group
 	n.onClose(group.Close)
 	n.run(n.spare.Run)
-	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat) })
+	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat.Mesh) })
 
 	// The site's chunks, and the other sites.
 	parts, err := datapath.Open(datapath.Config{
@@ -127,11 +126,11 @@ func (n *node) wire() error {
 		status.Room(chunks),
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
-		status.Settings(group, cat),
+		status.Settings(group),
 	}}
 	reporter.Serve(mux)
-	members := &membership.Service{Group: group, Repair: upkeep, Catalog: cat, Credentials: creds, VetAround: reporter.VetAround}
-	members.Serve(mux)
+	sites := &membership.Service{Group: group, Repair: upkeep, Mesh: cat.Mesh, Credentials: creds, VetAround: reporter.VetAround}
+	sites.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
 		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: policies.FloorGrowth,
@@ -157,9 +156,10 @@ func peersOf(nodes []config.Member) []consensus.Peer {
 	return peers
 }
 
-// configuredSites returns the founders of the mesh, and the other sites that were
+// configuredMesh returns the founders of the mesh, and the other sites that were
 // added later. The catalog must hear of those from their sponsor, but a rebuild waits for them.
-func configuredSites(cfg *config.Node) (founders, added []record.Site) {
+func configuredMesh(cfg *config.Node) members.Mesh {
+	var founders, added []record.Site
 	if !cfg.Added {
 		self := record.Site{Name: cfg.Site, Key: cfg.Credentials.SiteKey().Public().(ed25519.PublicKey)}
 		for _, m := range cfg.Nodes {
@@ -174,5 +174,5 @@ func configuredSites(cfg *config.Node) (founders, added []record.Site) {
 			founders = append(founders, site)
 		}
 	}
-	return founders, added
+	return members.Mesh{Site: cfg.Site, Founders: founders, Added: added}
 }

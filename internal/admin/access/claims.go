@@ -11,7 +11,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -39,7 +40,7 @@ func (cl claim) allows(enrolled api.Credential) bool {
 }
 
 func (reg Register) claims(r kv.Reader, name string) (all []claim) {
-	for setting := range reg.Catalog.SettingsUnder(r, claimsTopic, name+"/", "") {
+	for setting := range settings.Under(r, claimsTopic, name+"/", "") {
 		var cl claim
 		if kv.Unmarshal(setting.Value, &cl) == nil {
 			all = append(all, cl)
@@ -65,18 +66,18 @@ func (reg Register) claim(tx kv.Tx, c api.Credential) error {
 		if err := reg.checkUnused(tx, c.Name); err != nil {
 			return err
 		}
-	} else if b := reg.Catalog.Rebuild(tx); b.Stage == catalog.Replaying || b.Stage == catalog.Syncing && b.Returned {
+	} else if b := rebuild.StatusOf(reg.Catalog.Mesh, tx); b.Stage == rebuild.Replaying || b.Stage == rebuild.Syncing && b.Returned {
 		cl.Forgot = c.Issued
 	}
 	value := kv.Encode(cl)
 	digest := sha256.Sum256(value)
-	return reg.Catalog.Set(tx, claimsTopic, fmt.Sprintf("%s/%x", c.Name, digest[:16]), value)
+	return settings.Set(reg.Catalog, tx, claimsTopic, fmt.Sprintf("%s/%x", c.Name, digest[:16]), value)
 }
 
 // checkUnused refuses a name that has ever had a credential, even a revoked one, or a snapshot.
 func (reg Register) checkUnused(r kv.Reader, name string) error {
-	if reg.Catalog.Replaying(r) {
-		return reg.Catalog.Rebuild(r).Refusal()
+	if rebuild.IsReplaying(r) {
+		return rebuild.StatusOf(reg.Catalog.Mesh, r).Refusal()
 	}
 	if !isEmpty(reg.Credentials(r, trust.Host, name, "")) || !isEmpty(reg.Catalog.Dataset(r, name, "")) || len(reg.claims(r, name)) > 0 {
 		return errNameUsed(name)

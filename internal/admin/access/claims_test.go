@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -91,7 +92,7 @@ func TestAnEnrolmentThatIsRepeatedAmidOthersIsAuditedOnce(t *testing.T) {
 		c.Name, event.Entry.Detail = string(c.Key), string(c.Key)
 		a.must(apply(a, a.issue(), entering{Credential: a.signs(c, 0, 1), Event: &event, Sole: true}))
 	}
-	if entries := slices.Collect(a.Catalog.Events(a.disk, someEvent().Topic, nil)); len(entries) != 2 {
+	if entries := slices.Collect(events.All(a.disk, someEvent().Topic, nil)); len(entries) != 2 {
 		t.Errorf("two enrolments have %d entries", len(entries))
 	}
 }

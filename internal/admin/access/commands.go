@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -140,7 +141,7 @@ func (reg Register) recordIssuer(tx kv.Tx, key trust.Fingerprint, by api.Issuer)
 	if _, known := reg.issuerOf(tx, key); known {
 		return nil
 	}
-	return reg.Catalog.Set(tx, issuersTopic, string(key), kv.Encode(by))
+	return settings.Set(reg.Catalog, tx, issuersTopic, string(key), kv.Encode(by))
 }
 
 func describe(c api.Credential) string {

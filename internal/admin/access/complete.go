@@ -6,6 +6,9 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -20,7 +23,7 @@ const completeTopic = "access/1/revoked-in-full"
 func (reg Register) incomplete(r kv.Reader) (requests []*api.RevokeRequest, marks []revocation) {
 	var roles map[trust.Fingerprint]trust.Role
 	for _, topic := range []string{revokedNodeTopic, revokedTopic} {
-		for setting := range reg.Catalog.Settings(r, topic) {
+		for setting := range settings.All(r, topic) {
 			key := trust.Fingerprint(setting.Key)
 			if reg.has(r, completeTopic, key) {
 				continue
@@ -46,10 +49,10 @@ func (reg Register) incomplete(r kv.Reader) (requests []*api.RevokeRequest, mark
 
 // settledVersion is that of the catalog, or zero while the site replays history, in which a mark may come long after its revocation.
 func (reg Register) settledVersion(r kv.Reader) uint64 {
-	if reg.Catalog.Replaying(r) {
+	if rebuild.IsReplaying(r) {
 		return 0
 	}
-	return reg.Catalog.Version(r)
+	return ledger.Version(r)
 }
 
 // keepCompleting runs until ctx ends.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -66,7 +67,7 @@ func TestRevocationsOfEarlierReleasesAreCompleted(t *testing.T) {
 func (s *site) file() map[revocation]bool {
 	all := map[revocation]bool{}
 	for _, topic := range revocationTopics {
-		for setting := range s.Catalog.Settings(s.disk, topic) {
+		for setting := range settings.All(s.disk, topic) {
 			all[revocation{topic, trust.Fingerprint(setting.Key)}] = true
 		}
 	}

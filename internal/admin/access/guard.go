@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -70,7 +71,7 @@ func (s *Service) copyRevokedNodes() {
 		}
 	}
 	s.group.Look(func(r kv.Reader) {
-		for setting := range s.register.Catalog.Settings(r, revokedNodeTopic) {
+		for setting := range settings.All(r, revokedNodeTopic) {
 			revoked[trust.Fingerprint(setting.Key)] = true
 		}
 	})

@@ -7,7 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -30,7 +30,7 @@ func inheritedTopic(role trust.Role) string {
 }
 
 func (reg Register) issuerOf(r kv.Reader, key trust.Fingerprint) (issuer api.Issuer, known bool) {
-	setting, ok := reg.Catalog.Setting(r, issuersTopic, string(key))
+	setting, ok := settings.Get(r, issuersTopic, string(key))
 	return issuer, ok && kv.Unmarshal(setting.Value, &issuer) == nil
 }
 
@@ -57,7 +57,7 @@ func (reg Register) unaccountedAdmins(r kv.Reader, site string) (found []api.Cre
 	for c := range reg.Credentials(r, trust.Admin, "", "") {
 		known[c.Key] = true
 	}
-	for _, issuer := range catalog.Decoded[api.Issuer](reg.Catalog, r, issuersTopic) {
+	for _, issuer := range settings.Decoded[api.Issuer](r, issuersTopic) {
 		if issuer.Signer == "" && !known[issuer.Key] && strings.HasSuffix(issuer.Who, " of "+site) {
 			known[issuer.Key] = true
 			found = append(found, api.Credential{Role: trust.Admin, Key: issuer.Key, Site: site})
@@ -88,7 +88,7 @@ func (is *issuers) of(c api.Credential) *api.Issuer {
 		return nil
 	case is.audited == nil:
 		is.audited = map[trust.Fingerprint]api.Issuer{}
-		for entry := range audit.OfOperators(is.state, is.Catalog) {
+		for entry := range audit.OfOperators(is.state) {
 			if match := keyInDetail.FindStringSubmatch(entry.Detail); match != nil && entry.Action == issueAction && entry.Error == "" {
 				is.audited[trust.Fingerprint(match[1])] = api.Issuer{Who: entry.Who, Key: entry.Key}
 			}

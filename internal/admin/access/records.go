@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -36,7 +37,7 @@ func byIssue(a, b api.Credential) int        { return a.Issued.Compare(b.Issued)
 // rows yields the rows whose keys start with prefix and sort after the given one.
 func (reg Register) rows(r kv.Reader, prefix, after string) iter.Seq2[string, api.Credential] {
 	return func(yield func(string, api.Credential) bool) {
-		for setting := range reg.Catalog.SettingsUnder(r, credentialsTopic, prefix, after) {
+		for setting := range settings.Under(r, credentialsTopic, prefix, after) {
 			var c api.Credential
 			if kv.Unmarshal(setting.Value, &c) == nil && !yield(setting.Key, c) {
 				return
@@ -95,17 +96,17 @@ func (reg Register) Credentials(r kv.Reader, role trust.Role, name, cursor strin
 // lookup returns the entry that has the same role, name and key as c.
 func (reg Register) lookup(r kv.Reader, c api.Credential) (api.Credential, bool) {
 	var found api.Credential
-	setting, ok := reg.Catalog.Setting(r, credentialsTopic, keyOf(c))
+	setting, ok := settings.Get(r, credentialsTopic, keyOf(c))
 	return found, ok && kv.Unmarshal(setting.Value, &found) == nil
 }
 
 func (reg Register) entered(r kv.Reader, c api.Credential) bool {
-	_, ok := reg.Catalog.Setting(r, credentialsTopic, keyOf(c))
+	_, ok := settings.Get(r, credentialsTopic, keyOf(c))
 	return ok
 }
 
 func (reg Register) store(tx kv.Tx, key string, c api.Credential) error {
-	return reg.Catalog.Set(tx, credentialsTopic, key, kv.Encode(c))
+	return settings.Set(reg.Catalog, tx, credentialsTopic, key, kv.Encode(c))
 }
 
 // storeCertificate records c as later than every certificate of its credential that the site knows.

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -48,7 +49,7 @@ func (reg Register) has(r kv.Reader, topic string, key trust.Fingerprint) bool {
 }
 
 func (reg Register) recorded(r kv.Reader, rev revocation) bool {
-	_, ok := reg.Catalog.Setting(r, rev.Topic, string(rev.Key))
+	_, ok := settings.Get(r, rev.Topic, string(rev.Key))
 	return ok
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -76,10 +78,10 @@ func (s *Service) remember() {
 	defer m.mu.Unlock()
 	before := len(m.all)
 	s.group.Look(func(r kv.Reader) {
-		if version := s.register.Catalog.Version(r); version != m.version {
+		if version := ledger.Version(r); version != m.version {
 			m.version = version
 			for _, topic := range revocationTopics {
-				for setting := range s.register.Catalog.Settings(r, topic) {
+				for setting := range settings.All(r, topic) {
 					m.all[revocation{topic, trust.Fingerprint(setting.Key)}] = true
 				}
 			}
@@ -110,7 +112,7 @@ func (reg Register) revokeAgain() consensus.Command[[]revocation, rpc.Empty] {
 			if reg.recorded(tx, rev) {
 				continue
 			}
-			if err := reg.Catalog.Set(tx, rev.Topic, string(rev.Key), []byte{1}); err != nil {
+			if err := settings.Set(reg.Catalog, tx, rev.Topic, string(rev.Key), []byte{1}); err != nil {
 				return err
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -77,12 +78,12 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 				return err
 			}
 			for _, topic := range topics {
-				if err := reg.Catalog.Set(tx, topic, string(c.Key), []byte{1}); err != nil {
+				if err := settings.Set(reg.Catalog, tx, topic, string(c.Key), []byte{1}); err != nil {
 					return err
 				}
 			}
 			for _, pair := range overruled {
-				if err := reg.Catalog.Set(tx, overruledTopic, string(pair), []byte{1}); err != nil {
+				if err := settings.Set(reg.Catalog, tx, overruledTopic, string(pair), []byte{1}); err != nil {
 					return err
 				}
 			}
@@ -111,7 +112,7 @@ func (reg Register) revokeSigned(tx kv.Tx, node trust.Fingerprint) error {
 		if c.Role != trust.Host {
 			continue
 		}
-		if err := reg.Catalog.Set(tx, revokedWithSignerTopic, string(c.Key), []byte{1}); err != nil {
+		if err := settings.Set(reg.Catalog, tx, revokedWithSignerTopic, string(c.Key), []byte{1}); err != nil {
 			return err
 		}
 	}

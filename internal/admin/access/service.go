@@ -136,7 +136,7 @@ func (s *Service) sign(ctx context.Context, action string, c api.Credential, pub
 	}
 	resp := &api.IssueResponse{Chain: chain}
 	s.group.Look(func(r kv.Reader) {
-		resp.Sites = s.register.Catalog.Addresses(r)
+		resp.Sites = s.register.Catalog.Mesh.Addresses(r)
 		for other := range s.register.Credentials(r, c.Role, c.Name, "") {
 			if other.Key != c.Key && s.register.State(r, other, time.Now()) == api.CredentialValid {
 				resp.Others++

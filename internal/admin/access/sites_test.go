@@ -12,7 +12,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -35,9 +39,9 @@ func newSites(t *testing.T, names ...string) (sites []*site) {
 		founders = append(founders, record.Site{Name: name, Nodes: []string{name + ":1"}, Key: siteKey(name).Public().(ed25519.PublicKey)})
 	}
 	for i, name := range names {
-		s := &site{Register{Catalog: catalog.New(name, siteKey(name), founders)}, t, kv.NewMemory()}
+		s := &site{Register{Catalog: catalog.New(members.Mesh{Site: name, Founders: founders}, siteKey(name), pin.Holds)}, t, kv.NewMemory()}
 		s.Catalog.OpenLog(s.disk, [16]byte{byte(i + 1)})
-		s.Catalog.Introduce(s.disk, founders)
+		members.Introduce(s.Catalog, s.disk, founders)
 		sites = append(sites, s)
 	}
 	return sites
@@ -47,14 +51,14 @@ func newSites(t *testing.T, names ...string) (sites []*site) {
 func (s *site) wipe() {
 	s.disk = kv.NewMemory()
 	s.Catalog.OpenLog(s.disk, [16]byte{99})
-	s.Catalog.Start(s.disk, catalog.Beginning{Founders: s.Catalog.Founders(s.disk)})
+	rebuild.Start(s.Catalog.Mesh, s.Catalog, s.disk, rebuild.Beginning{Founders: s.Catalog.Mesh.Unintroduced(s.disk)})
 }
 
 // hear takes all the records that another site has.
 func (s *site) hear(from *site) {
 	for {
-		have := s.Catalog.Vector(s.disk)
-		batch, _ := from.Catalog.Missing(from.disk, catalog.Peer{Log: s.Catalog.Cursor(s.disk).Log, Confirmed: have, Expected: have})
+		have := ledger.Vector(s.disk)
+		batch, _ := ledger.Missing(from.disk, ledger.Peer{Log: ledger.Now(s.disk).Log, Confirmed: have, Expected: have})
 		if len(batch.Steps) == 0 {
 			return
 		}

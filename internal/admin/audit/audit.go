@@ -19,6 +19,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -82,7 +84,7 @@ func (e Event) repeats(r kv.Reader) bool {
 }
 
 // Write appends the event to the log, as part of the change that it describes.
-func (e Event) Write(tx kv.Tx, cat *catalog.Catalog) error {
+func (e Event) Write(tx kv.Tx, w ledger.Appender) error {
 	if e.repeats(tx) {
 		return nil
 	}
@@ -98,15 +100,15 @@ func (e Event) Write(tx kv.Tx, cat *catalog.Catalog) error {
 			n = comma + 1
 		}
 		entry.Detail, rest = strings.ToValidUTF8(rest[:n], "?"), rest[n:]
-		if err := cat.Note(tx, e.Topic, kv.Encode(entry)); err != nil || rest == "" {
+		if err := events.Note(w, tx, e.Topic, kv.Encode(entry)); err != nil || rest == "" {
 			return err
 		}
 	}
 }
 
 // Command returns the change that the log makes to a site's state.
-func Command(cat *catalog.Catalog) consensus.Command[Event, rpc.Empty] {
-	return consensus.Change("audit.write", func(tx kv.Tx, e *Event) error { return e.Write(tx, cat) })
+func Command(w ledger.Appender) consensus.Command[Event, rpc.Empty] {
+	return consensus.Change("audit.write", func(tx kv.Tx, e *Event) error { return e.Write(tx, w) })
 }
 
 // Log is one node's access to the audit log.
@@ -152,7 +154,7 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 	var resp api.AuditResponse
 	l.group.Look(func(r kv.Reader) {
 		size := 0
-		for event := range l.catalog.Events(r, topic, req.After) {
+		for event := range events.All(r, topic, req.After) {
 			resp.Entries = append(resp.Entries, l.shownTo(rpc.Caller(ctx), entryOf(event)))
 			size += len(event.Data)
 			if size > pageBytes || len(resp.Entries) == pageEntries {
@@ -164,7 +166,7 @@ func (l *Log) List(ctx context.Context, req *api.AuditRequest) (*api.AuditRespon
 	return &resp, nil
 }
 
-func entryOf(event catalog.Event) (entry api.AuditEntry) {
+func entryOf(event events.Event) (entry api.AuditEntry) {
 	if err := kv.Unmarshal(event.Data, &entry); err != nil {
 		entry = api.AuditEntry{Action: "unreadable", Error: err.Error()}
 	}
@@ -173,9 +175,9 @@ func entryOf(event catalog.Event) (entry api.AuditEntry) {
 }
 
 // OfOperators yields the log of what operators did, newest first.
-func OfOperators(r kv.Reader, cat *catalog.Catalog) iter.Seq[api.AuditEntry] {
+func OfOperators(r kv.Reader) iter.Seq[api.AuditEntry] {
 	return func(yield func(api.AuditEntry) bool) {
-		for event := range cat.Events(r, operatorsTopic, nil) {
+		for event := range events.All(r, operatorsTopic, nil) {
 			if !yield(entryOf(event)) {
 				return
 			}

@@ -10,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/repair"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -23,9 +23,9 @@ const (
 
 // Service is one node's part.
 type Service struct {
-	Group   *consensus.Group
-	Repair  *repair.Repair
-	Catalog *catalog.Catalog
+	Group  *consensus.Group
+	Repair *repair.Repair
+	Mesh   members.Mesh
 	// Credentials are the node's own.
 	Credentials *trust.Credentials
 	// VetAround refuses the caller if any node in reach does.
@@ -53,7 +53,7 @@ func (s *Service) recoverSite(ctx context.Context, req *api.RecoverRequest) (*rp
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if s.Credentials.Endorses(req.Endorsement, rpc.Caller(ctx), req.Purpose(s.Catalog.Site)) {
+	if s.Credentials.Endorses(req.Endorsement, rpc.Caller(ctx), req.Purpose(s.Mesh.Site)) {
 		return nil, s.Group.Recover(ctx, req.Without)
 	}
 	return nil, s.Group.RecoverWithoutKit(ctx, req.Without)
@@ -67,7 +67,7 @@ func current[Req, Resp any](s *Service, handler func(context.Context, *Req) (*Re
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if err := s.Group.Read(ctx, s.Catalog.MaySpeak); err != nil {
+		if err := s.Group.Read(ctx, s.Mesh.MaySpeak); err != nil {
 			return nil, err
 		}
 		return handler(ctx, req)
@@ -80,7 +80,7 @@ func (s *Service) member(name string) (consensus.Member, error) {
 			return m, nil
 		}
 	}
-	return consensus.Member{}, rpc.Errorf(rpc.NotFound, "site %s has no node named %q; see meshvault status", s.Catalog.Site, name)
+	return consensus.Member{}, rpc.Errorf(rpc.NotFound, "site %s has no node named %q; see meshvault status", s.Mesh.Site, name)
 }
 
 func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitResponse, error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// A backup that ends under a quota first claims its bytes in its own site's ledger, and then reads the ledgers of the
+// A backup that ends under a quota first claims its bytes in its own site's book, and then reads the books of the
 // sites in contact. So of two that end together, at least one sees the other. If they don't both fit, the one with
 // the higher key stands back until the other has been settled or refused.
 const (
@@ -23,7 +23,7 @@ const (
 	claimRounds = 3
 )
 
-// page is what a site's ledger has of one host.
+// page is what a site's book has of one host.
 type page struct {
 	Attempts account
 	Claiming []attemptID
@@ -34,7 +34,7 @@ var (
 	leaderPageMethod = rpc.Method[string, page]{Path: "/usage/page/leader", Allow: rpc.SiteNodes}
 )
 
-func (l *ledger) page(_ context.Context, host *string) (*page, error) {
+func (l *book) page(_ context.Context, host *string) (*page, error) {
 	p := &page{}
 	return p, l.look(func(r kv.Reader) error {
 		for _, a := range l.own(r, *host) {
@@ -70,7 +70,7 @@ func (all account) with(pages map[string]*page) account {
 
 // claim is one call's attempt to settle a backup. A commit that is repeated may make several at once.
 type claim struct {
-	*ledger
+	*book
 	*Ending
 	// own has the claim while it stands, and is nil otherwise.
 	own *attempt
@@ -80,8 +80,8 @@ type claim struct {
 }
 
 // settle returns what a backup has added, if that fits into its host's quota.
-func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
-	c := &claim{ledger: l, Ending: e}
+func (l *book) settle(ctx context.Context, e *Ending) (added *record.Added, err error) {
+	c := &claim{book: l, Ending: e}
 	defer func() { _ = l.look(func(kv.Reader) error { c.stand(nil); return nil }) }()
 	for {
 		err = l.judge(ctx, e.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) (err error) {
@@ -106,7 +106,7 @@ func (l *ledger) settle(ctx context.Context, e *Ending) (added *record.Added, er
 	}
 }
 
-// stand puts the claim on an attempt, or takes it back. The ledger must be locked.
+// stand puts the claim on an attempt, or takes it back. The book must be locked.
 func (c *claim) stand(on *attempt) {
 	if c.own != nil {
 		c.own.claims--

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // A site that lacks some of a host's snapshots is sent what the mesh already has, and
@@ -34,7 +35,7 @@ type arrears struct {
 	// sites have some of the snapshots.
 	sites     []string
 	snapshots []catalog.Entry
-	stage     catalog.Stage
+	stage     rebuild.Stage
 }
 
 // largestUnheard returns the size of the largest snapshot that no site which has answered has.
@@ -49,8 +50,8 @@ func (a *arrears) largestUnheard(answers map[string]*[]bool) (bytes uint64) {
 
 func (s *Service) arrears(host string) (a arrears) {
 	s.Group.Look(func(r kv.Reader) {
-		a.stage = s.Catalog.Rebuild(r).Stage
-		if a.stage == catalog.Whole && s.Catalog.Counts(r).Pending == 0 || loadQuotas(s.Catalog, r).of(host) == nil {
+		a.stage = rebuild.StatusOf(s.Catalog.Mesh, r).Stage
+		if a.stage == rebuild.Whole && s.Catalog.Counts(r).Pending == 0 || loadQuotas(r).of(host) == nil {
 			return
 		}
 		for e := range s.Catalog.Dataset(r, host, "") {
@@ -58,8 +59,8 @@ func (s *Service) arrears(host string) (a arrears) {
 				a.sites, a.snapshots = append(a.sites, e.Sites...), append(a.snapshots, e)
 			}
 		}
-		if a.stage == catalog.Replaying { // It has yet to hear of them all.
-			a.sites = s.Catalog.MemberNames(r)
+		if a.stage == rebuild.Replaying { // It has yet to hear of them all.
+			a.sites = s.Catalog.Mesh.MemberNames(r)
 		}
 	})
 	return a
@@ -85,7 +86,7 @@ func (s *Service) discount(ctx context.Context, u *Upload) {
 		}
 	}
 	u.Elsewhere = min(encodedPart(u.Lacking, held), u.Added)
-	if owed.stage != catalog.Whole {
+	if owed.stage != rebuild.Whole {
 		u.Presume = owed.largestUnheard(answers)
 	}
 }

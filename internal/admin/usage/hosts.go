@@ -80,7 +80,7 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted) []api.HostUsage {
 	names := slices.AppendSeq(slices.Collect(hosts(c, r)), maps.Keys(unsaved))
 	slices.Sort(names)
-	all, limits, copies, total := []api.HostUsage{}, loadQuotas(c, r), max(len(c.Members(r)), 1)-1, uint64(0)
+	all, limits, copies, total := []api.HostUsage{}, loadQuotas(r), max(len(c.Mesh.Members(r)), 1)-1, uint64(0)
 	for _, host := range slices.Compact(names) {
 		u, _ := measureHost(c.Costs(r, host), now, unsaved[host])
 		u.Host, u.WANBytes = host, u.WANBytes*uint64(copies)

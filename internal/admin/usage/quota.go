@@ -12,7 +12,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -27,8 +28,8 @@ const (
 // quotas are by name. One that was changed at sites that were apart is there in each version.
 type quotas []api.Quota
 
-func loadQuotas(c *catalog.Catalog, r kv.Reader) quotas {
-	return catalog.InForce[api.Quota](c, r, quotaTopic)
+func loadQuotas(r kv.Reader) quotas {
+	return settings.InForce[api.Quota](r, quotaTopic)
 }
 
 // of returns the quota that applies to a host, or nil.
@@ -51,7 +52,7 @@ func (all quotas) of(host string) (best *api.Quota) {
 
 // HasQuota reports whether a quota applies to a host.
 func (s *Service) HasQuota(host string) (has bool) {
-	s.Group.Look(func(r kv.Reader) { has = loadQuotas(s.Catalog, r).of(host) != nil })
+	s.Group.Look(func(r kv.Reader) { has = loadQuotas(r).of(host) != nil })
 	return has
 }
 
@@ -82,28 +83,28 @@ func checkQuota(q *api.Quota, others quotas) error {
 // quotaChange sets a quota.
 type quotaChange struct {
 	api.Quota
-	catalog.Try
+	settings.Try
 }
 
-func assignment(name string) catalog.Assignment {
-	return catalog.Assignment{Topic: quotaTopic, Name: name, Label: "quota " + name}
+func assignment(name string) settings.Assignment {
+	return settings.Assignment{Topic: quotaTopic, Name: name, Label: "quota " + name}
 }
 
-func setCommand(c *catalog.Catalog) consensus.Command[quotaChange, rpc.Empty] {
+func setCommand(w ledger.Appender) consensus.Command[quotaChange, rpc.Empty] {
 	return consensus.Change("usage.quota", func(tx kv.Tx, q *quotaChange) error {
-		others := slices.DeleteFunc(loadQuotas(c, tx), func(other api.Quota) bool { return other.Name == q.Name })
+		others := slices.DeleteFunc(loadQuotas(tx), func(other api.Quota) bool { return other.Name == q.Name })
 		if err := checkQuota(&q.Quota, others); err != nil {
 			return err
 		}
 		a := assignment(q.Name)
 		a.Value, a.Try = kv.Encode(q.Quota), q.Try
-		return c.Assign(tx, a)
+		return settings.Assign(w, tx, a)
 	})
 }
 
 // Commands returns what the site's Raft group must know to apply.
-func Commands(c *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{setCommand(c)}
+func Commands(w ledger.Appender) []consensus.AnyCommand {
+	return []consensus.AnyCommand{setCommand(w)}
 }
 
 func (s *Service) serveQuotas() {
@@ -114,7 +115,7 @@ func (s *Service) serveQuotas() {
 	api.ListQuotas.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Quota, error) {
 		all := new([]api.Quota)
 		return all, s.Group.Read(ctx, func(r kv.Reader) error {
-			*all = loadQuotas(s.Catalog, r)
+			*all = loadQuotas(r)
 			return nil
 		})
 	})
@@ -122,7 +123,7 @@ func (s *Service) serveQuotas() {
 
 func (s *Service) removeQuota(ctx context.Context, req *api.QuotaName) (*rpc.Empty, error) {
 	var exists bool
-	s.Group.Look(func(r kv.Reader) { exists = s.Catalog.IsAssigned(r, quotaTopic, req.Name) })
+	s.Group.Look(func(r kv.Reader) { exists = settings.IsAssigned(r, quotaTopic, req.Name) })
 	if !exists {
 		return nil, rpc.Errorf(rpc.NotFound, "there is no quota %.80q: see `meshvault quota list`", req.Name)
 	}

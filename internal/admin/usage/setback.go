@@ -11,7 +11,7 @@ import (
 )
 
 // resending tells what a backup has sent a second time because the site had lost it. That comes in other uploads
-// than at first, and the ledger keeps no names. But the backup ends with receipts for fewer chunks than it has brought.
+// than at first, and the book keeps no names. But the backup ends with receipts for fewer chunks than it has brought.
 type resending struct {
 	// Brought counts its chunks: all until a commit finds some missing, and from then on those that the site lacks.
 	Brought uint64
@@ -42,7 +42,7 @@ func (a *attempt) refund(receipted uint64) {
 }
 
 // doubt lets a backup send again what the site may have lost of it. Its next commit shows how much that was.
-func (l *ledger) doubt(ctx context.Context, b *Backup) (*rpc.Empty, error) {
+func (l *book) doubt(ctx context.Context, b *Backup) (*rpc.Empty, error) {
 	return nil, l.judge(ctx, *b, func(_ kv.Reader, own *attempt, _ account, _ *api.Quota) error {
 		own.Resending.Doubted = own.Added
 		return nil
@@ -50,7 +50,7 @@ func (l *ledger) doubt(ctx context.Context, b *Backup) (*rpc.Empty, error) {
 }
 
 // withdraw takes back the consent to one try of a commit. An attempt of which no other try has it is unsettled again.
-func (l *ledger) withdraw(ctx context.Context, e *Ending) (*rpc.Empty, error) {
+func (l *book) withdraw(ctx context.Context, e *Ending) (*rpc.Empty, error) {
 	if _, err := l.Group.Barrier(ctx); err != nil { // The commit may have been made although it failed.
 		return nil, err
 	}

@@ -20,7 +20,7 @@ const (
 	maxInFlight = 4 << 30
 )
 
-// fairness is what the ledger needs to tell whether a host is beyond its share.
+// fairness is what the book needs to tell whether a host is beyond its share.
 type fairness struct {
 	// inFlight has been let in, as of charged, and has not shown in the site's size, which was stored then.
 	inFlight, stored uint64
@@ -43,7 +43,7 @@ func (f *fairness) free(space store.Space) uint64 {
 
 // checkShare refuses an upload at a site that is running out, if its host is beyond its share.
 // unsaved is what the host's attempts have brought.
-func (l *ledger) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved uint64) error {
+func (l *book) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved uint64) error {
 	f := &l.fairness
 	// A site with no room at all has its own refusal, which says what to do.
 	if free := f.free(space); space.Free >= store.PackSize && free < space.Low()+u.Sent {

@@ -19,7 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -190,11 +190,11 @@ func testARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent(t *testing.T) 
 	}
 	rebuilt.Restart(0, 1, 2)
 	rebuilt.Eventually("the catalog", func() bool {
-		var stage catalog.Stage
-		rebuilt.View(func(r kv.Reader) { stage = rebuilt.Catalog.Rebuild(r).Stage })
+		var stage rebuild.Stage
+		rebuilt.View(func(r kv.Reader) { stage = rebuild.StatusOf(rebuilt.Catalog.Mesh, r).Stage })
 		one, _ := rebuilt.Lookup(large.ID)
 		other, _ := rebuilt.Lookup(small.ID)
-		return stage == catalog.Fetching && len(one.Sites) > 0 && len(other.Sites) > 0 && rebuilt.Lead().Meter.HasQuota(large.Host)
+		return stage == rebuild.Fetching && len(one.Sites) > 0 && len(other.Sites) > 0 && rebuilt.Lead().Meter.HasQuota(large.Host)
 	})
 	for _, c := range []struct {
 		size uint64

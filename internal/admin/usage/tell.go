@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -22,8 +23,8 @@ const (
 )
 
 // told returns the attempts of a host that the catalog has: those of this site, or else those of the others.
-func (l *ledger) told(r kv.Reader, host string, own bool) (all account) {
-	for setting := range l.Catalog.SettingsUnder(r, attemptsTopic, host+"/", "") {
+func (l *book) told(r kv.Reader, host string, own bool) (all account) {
+	for setting := range settings.Under(r, attemptsTopic, host+"/", "") {
 		var attempts account
 		if (setting.Key == host+"/"+l.Catalog.Site) == own && kv.Unmarshal(setting.Value, &attempts) == nil {
 			all = append(all, slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil || a.isOver() })...)
@@ -44,7 +45,7 @@ func untold(attempts account) (bytes uint64) {
 }
 
 // tell puts this site's attempts of a host in the catalog.
-func (l *ledger) tell(ctx context.Context, host string) error {
+func (l *book) tell(ctx context.Context, host string) error {
 	l.telling <- struct{}{}
 	defer func() { <-l.telling }()
 	var value []byte
@@ -62,7 +63,7 @@ func (l *ledger) tell(ctx context.Context, host string) error {
 }
 
 // watchFrees tells the attempts of any host, with a quota or not, once a snapshot that accounted for one has left the catalog.
-func (l *ledger) watchFrees(ctx context.Context) {
+func (l *book) watchFrees(ctx context.Context) {
 	var done uint64
 	for wait.Sleep(ctx, freesEvery) {
 		if freed := l.Catalog.Freed(); freed != done && l.tellFreed(ctx) == nil {
@@ -71,7 +72,7 @@ func (l *ledger) watchFrees(ctx context.Context) {
 	}
 }
 
-func (l *ledger) tellFreed(ctx context.Context) error {
+func (l *book) tellFreed(ctx context.Context) error {
 	// Freed grows before the change can be seen, and Read waits for that.
 	if err := l.Group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
 		return err
@@ -105,10 +106,10 @@ func (l *ledger) tellFreed(ctx context.Context) error {
 }
 
 // retract takes this site's attempts out of the catalog once they are a night old.
-func (l *ledger) retract(ctx context.Context) {
+func (l *book) retract(ctx context.Context) {
 	var over []string
 	l.Group.Look(func(r kv.Reader) {
-		for setting := range l.Catalog.Settings(r, attemptsTopic) {
+		for setting := range settings.All(r, attemptsTopic) {
 			if host, own := strings.CutSuffix(setting.Key, "/"+l.Catalog.Site); own && len(l.told(r, host, true)) == 0 {
 				over = append(over, host)
 			}

@@ -24,7 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// withdrawWithin bounds how long a commit that has failed waits to tell the ledger.
+// withdrawWithin bounds how long a commit that has failed waits to tell the book.
 const withdrawWithin = 20 * time.Second
 
 // Config is what a node's part is built from.
@@ -45,8 +45,8 @@ type Config struct {
 type Service struct {
 	Config
 	panel *gossip.Panel
-	// ledger is nil unless this node leads.
-	ledger atomic.Pointer[ledger]
+	// book is nil unless this node leads.
+	book atomic.Pointer[book]
 
 	mu      sync.Mutex
 	offered map[record.Key]uint64
@@ -102,16 +102,16 @@ var (
 	unsavedMethod  = rpc.Method[rpc.Empty, map[string]Unlisted]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
 )
 
-// New serves operators and the site's nodes on config.Mux. Run keeps the ledger.
+// New serves operators and the site's nodes on config.Mux. Run keeps the book.
 func New(config Config) *Service {
 	s := &Service{Config: config, panel: config.Gossip.NewPanel(), offered: map[record.Key]uint64{}}
-	atLeader(s, chargeMethod, (*ledger).charge)
-	atLeader(s, offerMethod, (*ledger).offer)
-	atLeader(s, settleMethod, (*ledger).settle)
-	atLeader(s, doubtMethod, (*ledger).doubt)
-	atLeader(s, withdrawMethod, (*ledger).withdraw)
-	atLeader(s, unsavedMethod, (*ledger).unsaved)
-	atLeader(s, leaderPageMethod, (*ledger).page)
+	atLeader(s, chargeMethod, (*book).charge)
+	atLeader(s, offerMethod, (*book).offer)
+	atLeader(s, settleMethod, (*book).settle)
+	atLeader(s, doubtMethod, (*book).doubt)
+	atLeader(s, withdrawMethod, (*book).withdraw)
+	atLeader(s, unsavedMethod, (*book).unsaved)
+	atLeader(s, leaderPageMethod, (*book).page)
 	pageMethod.Handle(s.Mux, func(ctx context.Context, host *string) (*page, error) {
 		return consensus.CallLeader(ctx, s.Group, s.Client, leaderPageMethod, host)
 	})
@@ -121,22 +121,22 @@ func New(config Config) *Service {
 	return s
 }
 
-func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*ledger, context.Context, *Req) (*Resp, error)) {
+func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*book, context.Context, *Req) (*Resp, error)) {
 	m.Handle(s.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		if l := s.ledger.Load(); l != nil {
+		if l := s.book.Load(); l != nil {
 			return do(l, ctx, req)
 		}
 		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
 	})
 }
 
-// Run keeps the ledger whenever this node leads, until ctx ends.
+// Run keeps the book whenever this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	defer s.panel.Close()
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		l := newLedger(s.Config, s.panel)
-		s.ledger.Store(l)
-		defer s.ledger.Store(nil)
+		l := newBook(s.Config, s.panel)
+		s.book.Store(l)
+		defer s.book.Store(nil)
 		l.run(ctx)
 	})
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 func TestWhoIsBeyondItsShare(t *testing.T) {
@@ -34,7 +36,7 @@ func TestWhoIsBeyondItsShare(t *testing.T) {
 func TestALoneHostLeavesOnlyEnoughForANewcomer(t *testing.T) {
 	const size = 10 << 30
 	for free, refused := range map[uint64]bool{size / 6: false, size / 15: false, size / 25: true} {
-		l := &ledger{Config: Config{Catalog: catalog.New("a", nil, nil)}}
+		l := &book{Config: Config{Catalog: catalog.New(members.Mesh{Site: "a"}, nil, pin.Holds)}}
 		upload := &Upload{Backup: Backup{Host: "lone"}}
 		if err := l.checkShare(kv.NewMemory(), store.Space{Free: free, Size: size}, upload, size-free); (err != nil) != refused {
 			t.Errorf("with %d MiB free: %v", free>>20, err)

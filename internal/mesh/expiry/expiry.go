@@ -18,6 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // Config is what a node's expiry is built from.
@@ -65,7 +67,7 @@ type commands struct {
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
 
-	intend                     consensus.Command[catalog.Intent, rpc.Empty]
+	intend                     consensus.Command[members.Intent, rpc.Empty]
 	dropIntent, retireIntended consensus.Command[record.Key, rpc.Empty]
 }
 
@@ -84,7 +86,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 		unlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
 		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
 		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
-		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.RetireAsSecondRelease(tx, *sites...) }),
+		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Mesh.RetireAsSecondRelease(c, tx, *sites...) }),
 		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
 			c.TickAsSecondRelease(tx, *now)
 			return nil
@@ -139,17 +141,17 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Tidy(tx)
 			return nil
 		}),
-		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return c.DeclareNew(tx) }),
-		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Join(tx, *site) }),
-		retire: consensus.Change("catalog.retire.2", func(tx kv.Tx, sites *[]string) error { return c.Retire(tx, *sites...) }),
-		intend: consensus.Change("catalog.intend", func(tx kv.Tx, intent *catalog.Intent) error {
-			c.Intend(tx, *intent)
+		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return rebuild.DeclareNew(c.Mesh, c, tx) }),
+		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Mesh.Join(c, tx, *site) }),
+		retire: consensus.Change("catalog.retire.2", func(tx kv.Tx, sites *[]string) error { return c.Mesh.Retire(c, tx, *sites...) }),
+		intend: consensus.Change("catalog.intend", func(tx kv.Tx, intent *members.Intent) error {
+			members.Intend(tx, *intent)
 			return nil
 		}),
 		dropIntent: consensus.Change("catalog.drop-intent", func(tx kv.Tx, key *record.Key) error {
-			c.DropIntent(tx, *key)
+			members.DropIntent(tx, *key)
 			return nil
 		}),
-		retireIntended: consensus.Change("catalog.retire-intended", func(tx kv.Tx, key *record.Key) error { return c.RetireAsIntended(tx, *key) }),
+		retireIntended: consensus.Change("catalog.retire-intended", func(tx kv.Tx, key *record.Key) error { return c.Mesh.RetireAsIntended(c, tx, *key) }),
 	}
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // offered returns a snapshot in the trash that site c has, and that its old machines offer.
 func (m *mesh) offered() record.ID {
-	id, old := m.c.Commit("db", time.Now()), catalog.Former{Site: "c", Nodes: []string{"old"}, Needed: true}
+	id, old := m.c.Commit("db", time.Now()), machines.Former{Site: "c", Nodes: []string{"old"}, Needed: true}
 	ask(m, m.c, api.Forget, ids(id), "")
 	links := m.c.Gossip(m.c.Leader())
 	for _, s := range []record.Setting{

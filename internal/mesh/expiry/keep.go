@@ -11,6 +11,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -84,10 +86,10 @@ func (e *Expiry) awaitCopies(ctx context.Context, ids []record.ID) (lost []recor
 func (e *Expiry) outsiders(ctx context.Context) (names []string, err error) {
 	contacts, err := e.config.Gossip.LeaderContacts(ctx)
 	e.config.Group.Look(func(r kv.Reader) {
-		for _, f := range e.config.Catalog.Formers(r) {
+		for _, f := range machines.Formers(r) {
 			names = append(names, f.Name())
 		}
-		retired := e.config.Catalog.Retired(r)
+		retired := members.Retired(r)
 		for _, contact := range contacts {
 			if contact.Up && retired[contact.Site] {
 				names = append(names, contact.Site)

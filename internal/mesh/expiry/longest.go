@@ -11,7 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 var (
@@ -29,14 +29,14 @@ type outlook struct {
 func (e *Expiry) outlook(ctx context.Context, _ *rpc.Empty) (*outlook, error) {
 	o := &outlook{Trash: e.config.Trash}
 	return o, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		o.Leaving = e.config.Catalog.Leaving(r)
+		o.Leaving = members.Leaving(r)
 		return nil
 	})
 }
 
 // retireRunning retires sites of which some are running, and have the given trash periods.
 func (e *Expiry) retireRunning(ctx context.Context, sites []string, periods map[string]time.Duration) error {
-	intent := catalog.Intent{Key: record.NewKey(), Sites: sites}
+	intent := members.Intent{Key: record.NewKey(), Sites: sites}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTime)
 		defer cancel()

@@ -13,6 +13,10 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 const (
@@ -39,18 +43,18 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		}
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		if c.LeftBehind(r) { // It counts its own copies, and the members do not.
+		if c.Mesh.LeftBehind(r) { // It counts its own copies, and the members do not.
 			return rpc.Errorf(rpc.Retired, "site %s is retired, so it can't tell what the members lack: ask one of those", c.Site)
 		}
-		if err := c.MaySpeak(r); err != nil {
+		if err := c.Mesh.MaySpeak(r); err != nil {
 			return err
 		}
-		switch rebuild := c.Rebuild(r); rebuild.Stage {
-		case catalog.Whole:
-		case catalog.Replaying:
-			return rebuild.Refusal()
+		switch progress := rebuild.StatusOf(c.Mesh, r); progress.Stage {
+		case rebuild.Whole:
+		case rebuild.Replaying:
+			return progress.Refusal()
 		default:
-			resp.Doubt = rebuild.String()
+			resp.Doubt = progress.String()
 		}
 		if req.After == 0 {
 			e.noteHandovers(r, resp)
@@ -74,7 +78,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 // of a retired site that is running is listed, since an empty list means that the site can be stopped.
 func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 	c := e.config.Catalog
-	formers := c.Formers(r)
+	formers := machines.Formers(r)
 	noteFormers := func(entry *catalog.Entry) {
 		for _, f := range formers {
 			if slices.Contains(entry.Holders, f.Name()) {
@@ -141,9 +145,9 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 	var retired map[string]bool
 	ahead := map[string]time.Time{} // when each site last answered that had more records than have arrived
 	e.config.Group.Look(func(r kv.Reader) {
-		retired = c.Retired(r)
+		retired = members.Retired(r)
 		for _, contact := range contacts {
-			if c.Short(r, contact.Ahead) > 0 {
+			if ledger.Short(r, contact.Ahead) > 0 {
 				ahead[contact.Site] = contact.LastHeard
 			}
 		}

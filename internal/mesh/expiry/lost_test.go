@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -55,7 +56,7 @@ func expectRetiredSiteNeeded(t *testing.T, nodes int, killed ...int) {
 		for range 2 {
 			for _, s := range m.Sites {
 				for _, n := range s.Nodes {
-					n.Group.Look(func(r kv.Reader) { vectors[fmt.Sprint(s.Catalog.Vector(r))] = true })
+					n.Group.Look(func(r kv.Reader) { vectors[fmt.Sprint(ledger.Vector(r))] = true })
 				}
 			}
 			time.Sleep(time.Second)

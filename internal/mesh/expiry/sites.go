@@ -33,9 +33,9 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 	c := e.config.Catalog
 	resp := &api.SitesResponse{Site: c.Site}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		resp.Unsynced = append([]string{}, c.Unsynced(r)...)
+		resp.Unsynced = append([]string{}, c.Mesh.Unsynced(r)...)
 		holdbacks := e.Holdbacks(r)
-		for _, m := range c.Sites(r) {
+		for _, m := range c.Mesh.Sites(r) {
 			site := api.MeshSite{
 				Name: m.Name, Nodes: m.Nodes, Retired: m.Retired, Unacknowledged: m.Unacknowledged,
 				InContact: m.Name == c.Site, HoldsBack: api.Holdback{Site: m.Name},
@@ -62,7 +62,7 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 // members returns the names of the mesh's members, as of no earlier than the call.
 func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 	err = e.config.Group.Read(ctx, func(r kv.Reader) error {
-		names = e.config.Catalog.MemberNames(r)
+		names = e.config.Catalog.Mesh.MemberNames(r)
 		return nil
 	})
 	return names, err
@@ -71,7 +71,7 @@ func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 // others returns the names of all other sites, retired or not.
 func (e *Expiry) others() (names []string) {
 	e.config.Group.Look(func(r kv.Reader) {
-		for _, m := range e.config.Catalog.Sites(r) {
+		for _, m := range e.config.Catalog.Mesh.Sites(r) {
 			if m.Name != e.config.Catalog.Site {
 				names = append(names, m.Name)
 			}
@@ -82,7 +82,7 @@ func (e *Expiry) others() (names []string) {
 
 // declareNew refuses until a site that was added has the catalog of another, since its sponsor has run.
 func (e *Expiry) declareNew(ctx context.Context, req *rpc.Empty) (*rpc.Empty, error) {
-	if e.config.Catalog.WasAdded() {
+	if e.config.Catalog.Mesh.WasAdded() {
 		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
 			return nil, err
 		}

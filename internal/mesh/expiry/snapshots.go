@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -63,7 +64,7 @@ func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
 		return resp, err
 	}
 	var heard record.Vector
-	e.config.Group.Look(func(r kv.Reader) { heard = e.config.Catalog.Vector(r) })
+	e.config.Group.Look(func(r kv.Reader) { heard = ledger.Vector(r) })
 	if slices.ContainsFunc(req.Lives, func(born record.Dot) bool { return !heard.Has(born) }) {
 		return nil, err
 	}
@@ -84,7 +85,7 @@ func (e *Expiry) requireKnown(ids []record.ID) (err error) {
 
 // mayDecide refuses at a site's old machines. They could not take back what they had let go.
 func (e *Expiry) mayDecide(ctx context.Context) error {
-	return e.config.Group.Read(ctx, e.config.Catalog.MaySpeak)
+	return e.config.Group.Read(ctx, e.config.Catalog.Mesh.MaySpeak)
 }
 
 func checkCount(n int) error {
@@ -99,7 +100,7 @@ func (e *Expiry) awaitSync(ctx context.Context, except int) {
 	for deadline := time.Now().Add(syncTime); time.Now().Before(deadline); {
 		changed, synced := e.config.Group.Changed(), false
 		e.config.Group.Look(func(r kv.Reader) {
-			synced = e.config.Catalog.Founders(r) == nil && len(e.config.Catalog.Unsynced(r)) <= except
+			synced = e.config.Catalog.Mesh.Unintroduced(r) == nil && len(e.config.Catalog.Mesh.Unsynced(r)) <= except
 		})
 		if synced || !wait.Nap(ctx, time.Until(deadline), changed) {
 			return

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -37,8 +38,8 @@ func askWithin[Req, Resp any](ctx context.Context, g *Gossip, site string, patie
 func (g *Gossip) AwaitWitness(ctx context.Context, sites []string) bool {
 	var last record.Dot
 	g.config.Group.Look(func(r kv.Reader) {
-		last.Log = g.config.Catalog.Cursor(r).Log
-		last.Seq = g.config.Catalog.Vector(r)[last.Log]
+		last.Log = ledger.Now(r).Log
+		last.Seq = ledger.Vector(r)[last.Log]
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

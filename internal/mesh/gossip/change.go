@@ -7,13 +7,14 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 func (g *Gossip) beginChange(ctx context.Context, _ *rpc.Empty) (*uint64, error) {
 	seen := new(uint64)
 	return seen, g.config.Group.Read(ctx, func(r kv.Reader) error {
-		*seen = g.config.Catalog.Version(r)
+		*seen = ledger.Version(r)
 		return nil
 	})
 }
@@ -27,11 +28,11 @@ func Changing[Req any, P api.Changing[Req]](g *Gossip, handler func(context.Cont
 		if change.Try == nil || change.Try.Key.IsZero() {
 			change.Try = &api.Try{Key: record.NewKey()}
 		}
-		try := catalog.Try(*change.Try)
+		try := settings.Try(*change.Try)
 		change.Try = nil
 		resp, err := handler(context.WithValue(ctx, tryKey{}, try), req)
 		g.config.Group.Look(func(r kv.Reader) {
-			if rpc.CodeOf(err) == rpc.NotFound && g.config.Catalog.TookEffect(r, try) {
+			if rpc.CodeOf(err) == rpc.NotFound && settings.TookEffect(r, try) {
 				err = nil // The command itself has removed the setting.
 			}
 		})
@@ -40,9 +41,9 @@ func Changing[Req any, P api.Changing[Req]](g *Gossip, handler func(context.Cont
 }
 
 // TryOf returns the try that a handler under Changing is serving, or else a new one.
-func TryOf(ctx context.Context) catalog.Try {
-	if try, ok := ctx.Value(tryKey{}).(catalog.Try); ok {
+func TryOf(ctx context.Context) settings.Try {
+	if try, ok := ctx.Value(tryKey{}).(settings.Try); ok {
 		return try
 	}
-	return catalog.Try{Key: record.NewKey()}
+	return settings.Try{Key: record.NewKey()}
 }

@@ -9,12 +9,17 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // receipt is a batch in the site's own log, where what a node says of it counts.
 type receipt struct {
 	_        struct{} `cbor:",toarray"`
-	Batch    catalog.Batch
+	Batch    ledger.Batch
 	Verified int
 }
 
@@ -27,12 +32,12 @@ type received struct {
 
 type commands struct {
 	receive    consensus.Command[receipt, received]
-	start      consensus.Command[catalog.Beginning, rpc.Empty]
-	learn      consensus.Command[catalog.Summary, rpc.Empty]
+	start      consensus.Command[rebuild.Beginning, rpc.Empty]
+	learn      consensus.Command[rebuild.Summary, rpc.Empty]
 	alone      consensus.Command[rpc.Empty, rpc.Empty]
 	set        consensus.Command[record.Setting, rpc.Empty]
-	assign     consensus.Command[catalog.Assignment, rpc.Empty]
-	succeed    consensus.Command[catalog.Succession, rpc.Empty]
+	assign     consensus.Command[settings.Assignment, rpc.Empty]
+	succeed    consensus.Command[machines.Succession, rpc.Empty]
 	endRebuild consensus.Command[rpc.Empty, rpc.Empty]
 	// introduce is no longer proposed, but older sites have it in their logs.
 	introduce consensus.Command[[]record.Site, rpc.Empty]
@@ -43,28 +48,28 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.endRebuild, all.introduce,
-		receiveCommand(c, "catalog.receive", c.ReceiveAsSecondRelease),
+		receiveCommand("catalog.receive", c.ReceiveAsSecondRelease),
 		consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.GoOnAloneAsThirdRelease(tx)
+			rebuild.GoOnAloneAsThirdRelease(c, tx)
 			return nil
 		}),
 		consensus.Change("catalog.has-run", func(tx kv.Tx, now *time.Time) error {
-			c.HasRunAsThirdRelease(tx, *now)
+			rebuild.HasRunAsThirdRelease(c.Mesh, tx, *now)
 			return nil
 		}),
 	}
 }
 
-func receiveCommand(c *catalog.Catalog, kind string, receive func(kv.Tx, catalog.Batch) error) consensus.Command[receipt, received] {
+func receiveCommand(kind string, receive func(kv.Tx, ledger.Batch) error) consensus.Command[receipt, received] {
 	return consensus.Command[receipt, received]{
 		Kind: kind,
 		Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*received, error) {
 			r.Batch.Verified = r.Verified
-			before, result := c.Version(tx), &received{}
+			before, result := ledger.Version(tx), &received{}
 			if err := receive(tx, r.Batch); err != nil {
 				result.problem = err.Error()
 			}
-			result.stored = int(c.Version(tx) - before)
+			result.stored = int(ledger.Version(tx) - before)
 			return result, nil
 		},
 	}
@@ -72,49 +77,49 @@ func receiveCommand(c *catalog.Catalog, kind string, receive func(kv.Tx, catalog
 
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
-		receive: receiveCommand(c, "catalog.receive.2", c.Receive),
-		start: consensus.Change("catalog.start", func(tx kv.Tx, b *catalog.Beginning) error {
-			c.Start(tx, *b)
+		receive: receiveCommand("catalog.receive.2", c.Receive),
+		start: consensus.Change("catalog.start", func(tx kv.Tx, b *rebuild.Beginning) error {
+			rebuild.Start(c.Mesh, c, tx, *b)
 			return nil
 		}),
-		learn: consensus.Change("catalog.learn", func(tx kv.Tx, s *catalog.Summary) error {
-			c.Learn(tx, s)
+		learn: consensus.Change("catalog.learn", func(tx kv.Tx, s *rebuild.Summary) error {
+			rebuild.Learn(c, tx, s)
 			return nil
 		}),
 		alone: consensus.Change("catalog.alone.2", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.GoOnAlone(tx)
+			rebuild.GoOnAlone(c, tx)
 			return nil
 		}),
 		endRebuild: consensus.Change("catalog.end-rebuild", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.EndRebuild(tx)
 			return nil
 		}),
-		succeed: consensus.Command[catalog.Succession, rpc.Empty]{
+		succeed: consensus.Command[machines.Succession, rpc.Empty]{
 			Kind: "catalog.succeed",
-			Apply: func(tx kv.Tx, at consensus.Position, s *catalog.Succession) (*rpc.Empty, error) {
+			Apply: func(tx kv.Tx, at consensus.Position, s *machines.Succession) (*rpc.Empty, error) {
 				c.Succeed(tx, s, at)
 				return &rpc.Empty{}, nil
 			},
 		},
 		introduce: consensus.Change("catalog.introduce", func(tx kv.Tx, sites *[]record.Site) error {
-			c.Introduce(tx, *sites)
+			members.Introduce(c, tx, *sites)
 			return nil
 		}),
-		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *catalog.Assignment) error { return c.Assign(tx, *a) }),
+		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *settings.Assignment) error { return settings.Assign(c, tx, *a) }),
 		set: consensus.Change("catalog.set", func(tx kv.Tx, s *record.Setting) error {
-			return c.Set(tx, s.Topic, s.Key, s.Value)
+			return settings.Set(c, tx, s.Topic, s.Key, s.Value)
 		}),
 	}
 }
 
-// Set proposes catalog.Catalog.Set, and returns once this node has applied it.
+// Set proposes settings.Set, and returns once this node has applied it.
 func (g *Gossip) Set(ctx context.Context, topic, key string, value []byte) error {
 	_, err := g.commands.set.Propose(ctx, g.config.Group, &record.Setting{Topic: topic, Key: key, Value: value})
 	return err
 }
 
-// Assign proposes catalog.Catalog.Assign for the TryOf ctx, and returns once this node has applied it.
-func (g *Gossip) Assign(ctx context.Context, a catalog.Assignment) error {
+// Assign proposes settings.Assign for the TryOf ctx, and returns once this node has applied it.
+func (g *Gossip) Assign(ctx context.Context, a settings.Assignment) error {
 	a.Try = TryOf(ctx)
 	_, err := g.commands.assign.Propose(ctx, g.config.Group, &a)
 	return err

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Counted is the set of sites on whose copies this one may count.
@@ -96,6 +97,6 @@ func (a *answers) note(now time.Time, reply *Reply, ahead record.Vector, arrived
 }
 
 func (g *Gossip) hasRecords(of record.Vector) (has bool) {
-	g.config.Group.Look(func(r kv.Reader) { has = g.config.Catalog.Short(r, of) == 0 })
+	g.config.Group.Look(func(r kv.Reader) { has = ledger.Short(r, of) == 0 })
 	return has
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -115,10 +117,12 @@ func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
 	c := g.config.Catalog
 	var founders []record.Site
 	var alone bool
-	g.config.Group.Look(func(r kv.Reader) { founders, alone = c.Founders(r), c.MayGoOnAlone(r) && (waited || !c.Replaying(r)) })
+	g.config.Group.Look(func(r kv.Reader) {
+		founders, alone = c.Mesh.Unintroduced(r), rebuild.MayGoOnAlone(r) && (waited || !rebuild.IsReplaying(r))
+	})
 	switch {
 	case founders != nil:
-		beginning := &catalog.Beginning{Founders: founders, Added: c.Added, HadPeers: g.config.HadPeers, Now: clock.Now()}
+		beginning := &rebuild.Beginning{Founders: founders, Added: c.Mesh.Added, HadPeers: g.config.HadPeers, Now: clock.Now()}
 		_, err = g.commands.start.Propose(ctx, g.config.Group, beginning)
 	case alone:
 		_, err = g.commands.alone.Propose(ctx, g.config.Group, &rpc.Empty{})
@@ -142,15 +146,15 @@ func (g *Gossip) CatchUp(ctx context.Context, sites []string) []string {
 	return slices.DeleteFunc(answered, func(site string) bool { return site == "" })
 }
 
-func (g *Gossip) sites() (sites []catalog.Member) {
-	g.config.Group.Look(func(r kv.Reader) { sites = g.config.Catalog.Sites(r) })
+func (g *Gossip) sites() (sites []members.Member) {
+	g.config.Group.Look(func(r kv.Reader) { sites = g.config.Catalog.Mesh.Sites(r) })
 	return sites
 }
 
-func (g *Gossip) site(name string) catalog.Member {
+func (g *Gossip) site(name string) members.Member {
 	sites := g.sites()
-	if i := slices.IndexFunc(sites, func(m catalog.Member) bool { return m.Name == name }); i >= 0 {
+	if i := slices.IndexFunc(sites, func(m members.Member) bool { return m.Name == name }); i >= 0 {
 		return sites[i]
 	}
-	return catalog.Member{Name: name}
+	return members.Member{Name: name}
 }

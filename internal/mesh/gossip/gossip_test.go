@@ -15,7 +15,9 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -130,11 +132,11 @@ func testCopiesOfRunningNodesDoNotForkTheLog(t *testing.T) {
 	m.Spread(replacement, a.Commit("mail", time.Now()))
 	b.Eventually("the sites hold the same records", func() bool {
 		var ours, theirs record.Vector
-		var here, there catalog.Setting
-		a.View(func(r kv.Reader) { ours = a.Catalog.Vector(r); here, _ = a.Catalog.Setting(r, "topic", "uncommitted") })
+		var here, there settings.Setting
+		a.View(func(r kv.Reader) { ours = ledger.Vector(r); here, _ = settings.Get(r, "topic", "uncommitted") })
 		b.View(func(r kv.Reader) {
-			theirs = b.Catalog.Vector(r)
-			there, _ = b.Catalog.Setting(r, "topic", "uncommitted")
+			theirs = ledger.Vector(r)
+			there, _ = settings.Get(r, "topic", "uncommitted")
 		})
 		return maps.Equal(ours, theirs) && bytes.Equal(here.Value, there.Value)
 	})
@@ -237,11 +239,11 @@ func testALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 	b.Eventually("the node that stays to hold all of site a's records", func() (level bool) {
 		var have record.Vector
 		a.View(func(r kv.Reader) {
-			stage := a.Catalog.Rebuild(r).Stage
-			_, announced := a.Catalog.Setting(r, "machines/rebuilt", "a/00000000000000000000") // the last record of its start
-			have, level = a.Catalog.Vector(r), announced && (stage == catalog.Whole || stage == catalog.Fetching)
+			stage := rebuild.StatusOf(a.Catalog.Mesh, r).Stage
+			_, announced := settings.Get(r, "machines/rebuilt", "a/00000000000000000000") // the last record of its start
+			have, level = ledger.Vector(r), announced && (stage == rebuild.Whole || stage == rebuild.Fetching)
 		})
-		b.Nodes[0].Group.Look(func(r kv.Reader) { level = level && b.Catalog.Short(r, have) == 0 })
+		b.Nodes[0].Group.Look(func(r kv.Reader) { level = level && ledger.Short(r, have) == 0 })
 		return level
 	})
 	b.Kill(1, 2)

@@ -47,7 +47,7 @@ func (g *Gossip) addLinked(ctx context.Context, heard, sites []string) ([]string
 func (g *Gossip) answers(ctx context.Context, site string, call func(context.Context, route) error) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return len(those(ctx, g.config.Catalog.WithConfigured(g.site(site)), func(ctx context.Context, addr string) bool {
+	return len(those(ctx, g.config.Catalog.Mesh.WithConfigured(g.site(site)), func(ctx context.Context, addr string) bool {
 		way := route{g.clientOf(site), addr}
 		defer way.close()
 		err := call(ctx, way)
@@ -62,7 +62,7 @@ func (g *Gossip) answers(ctx context.Context, site string, call func(context.Con
 // OtherVersion returns those of the given sites that have a node running another version, and so can be asked nothing.
 func (g *Gossip) OtherVersion(ctx context.Context, sites []string) []string {
 	return those(ctx, sites, func(ctx context.Context, site string) bool {
-		return g.clientOf(site).OtherVersion(ctx, g.config.Catalog.WithConfigured(g.site(site))...)
+		return g.clientOf(site).OtherVersion(ctx, g.config.Catalog.Mesh.WithConfigured(g.site(site))...)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Hearing is how much this site has learnt of another by asking it.
@@ -48,7 +48,7 @@ func (p *peer) level(ctx context.Context, patience time.Duration) Hearing {
 	}
 	for stuck := false; ; {
 		var short uint64
-		p.config.Group.Look(func(r kv.Reader) { short = p.config.Catalog.Short(r, opened.answer.Inquiry.Have) })
+		p.config.Group.Look(func(r kv.Reader) { short = ledger.Short(r, opened.answer.Inquiry.Have) })
 		switch {
 		case short == 0:
 			return Wholly
@@ -62,7 +62,7 @@ func (p *peer) level(ctx context.Context, patience time.Duration) Hearing {
 
 // pullBatch fetches the first of the records that this site lacks.
 func (p *peer) pullBatch(ctx context.Context, way route) result {
-	var have catalog.Progress
-	p.config.Group.Look(func(r kv.Reader) { have = p.config.Catalog.Progress(r, catalog.Cursor{}) })
+	var have ledger.Progress
+	p.config.Group.Look(func(r kv.Reader) { have = ledger.ProgressSince(r, ledger.Cursor{}) })
 	return p.exchange(ctx, way, &Exchange{Request: Request{Pull: &have}}, 3*replyTimeout)
 }

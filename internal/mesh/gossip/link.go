@@ -6,23 +6,24 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // Request is what a site's leader sends to any node of another site.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
 	// Since is the receiver's cursor in its last reply.
-	Since catalog.Cursor
-	Batch catalog.Batch
+	Since ledger.Cursor
+	Batch ledger.Batch
 	// Pull, if set, is all that the sender holds, and asks for what it lacks.
-	Pull *catalog.Progress
+	Pull *ledger.Progress
 }
 
 // Reply tells the sender what the receiver now holds.
 type Reply struct {
 	_        struct{} `cbor:",toarray"`
-	Progress catalog.Progress
+	Progress ledger.Progress
 	// Taken means that the receiver holds everything that the batch held or assumed.
 	Taken bool
 	// Known are the sites whose records in the batch were all duplicates.
@@ -31,7 +32,7 @@ type Reply struct {
 	Redundant bool
 	// Problem is why a record was refused.
 	Problem string
-	Pulled  *catalog.Batch
+	Pulled  *ledger.Batch
 	// Replaying means that the receiver needs a summary.
 	Replaying bool
 	// Now is the receiver's wall clock, in Unix seconds.
@@ -73,9 +74,9 @@ const (
 // interleave, so from one link for each site it could take only a few at a time.
 // The links of all sites begin with that, and each yields while another is ahead.
 type Link struct {
-	catalog *catalog.Catalog
+	site string
 	// at is the peer's cursor, and confirmed what it held then. Zero until it answers.
-	at        catalog.Cursor
+	at        ledger.Cursor
 	confirmed record.Vector
 	// expected covers confirmed, and adds what this link has sent or passed over.
 	expected record.Vector
@@ -112,9 +113,9 @@ type Exchange struct {
 	attempt, size int
 }
 
-// NewLink returns the link from the catalog's site to a peer of which nothing is known.
-func NewLink(c *catalog.Catalog) *Link {
-	return &Link{catalog: c, confirmed: record.Vector{}, expected: record.Vector{}, relay: map[string]bool{}}
+// NewLink returns the link from a site to a peer of which nothing is known.
+func NewLink(site string) *Link {
+	return &Link{site: site, confirmed: record.Vector{}, expected: record.Vector{}, relay: map[string]bool{}}
 }
 
 // Next returns the request to send now, or else nil and how long to wait before
@@ -133,12 +134,12 @@ func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	}
 
 	if steps := l.unsent(r); steps != nil {
-		return l.send(now, Request{Batch: catalog.Batch{Steps: steps}}), 0
+		return l.send(now, Request{Batch: ledger.Batch{Steps: steps}}), 0
 	}
 	wait := heartbeat - silence
 	if l.lagging != nil && !l.pulling {
 		if wait = min(wait, pullDelay-now.Sub(l.laggingSince)); wait <= 0 && l.stillLagging(r, now) {
-			have := l.catalog.Progress(r, catalog.Cursor{})
+			have := ledger.ProgressSince(r, ledger.Cursor{})
 			l.pulling = true
 			return l.send(now, Request{Pull: &have}), 0
 		}
@@ -150,20 +151,20 @@ func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	if wait > 0 {
 		return nil, wait
 	}
-	return l.send(now, Request{Batch: catalog.Batch{Steps: l.probe()}}), 0
+	return l.send(now, Request{Batch: ledger.Batch{Steps: l.probe()}}), 0
 }
 
 // unsent returns the next records to push, if there are any.
-func (l *Link) unsent(r kv.Reader) []catalog.Step {
-	version := l.catalog.Version(r)
+func (l *Link) unsent(r kv.Reader) []ledger.Step {
+	version := ledger.Version(r)
 	if version == l.examined {
 		return nil
 	}
-	have := l.catalog.Vector(r)
+	have := ledger.Vector(r)
 	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
-	batch, expected := l.catalog.Missing(r, catalog.Peer{
+	batch, expected := ledger.Missing(r, ledger.Peer{
 		Confirmed: l.confirmed, Expected: l.expected,
-		Hears: func(site string) bool { return site != l.catalog.Site && !l.relay[site] && !l.relayAll },
+		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },
 	})
 	l.expected, l.backlog = expected, !expected.Covers(have)
 	if !l.backlog {
@@ -183,9 +184,9 @@ func lead(of, over record.Vector) (records uint64) {
 }
 
 // probe returns a step that the peer takes only if it holds all that is expected of it.
-func (l *Link) probe() []catalog.Step {
+func (l *Link) probe() []ledger.Step {
 	if assumed := l.expected.Beyond(l.confirmed); assumed != nil {
-		return []catalog.Step{{After: assumed}}
+		return []ledger.Step{{After: assumed}}
 	}
 	return nil
 }
@@ -204,7 +205,7 @@ func (l *Link) send(now time.Time, request Request) *Exchange {
 // stillLagging notes where the peer is ahead of this site, and reports whether
 // that is as it was: nothing has come in those logs, from anyone.
 func (l *Link) stillLagging(r kv.Reader, now time.Time) bool {
-	have := l.catalog.Vector(r)
+	have := ledger.Vector(r)
 	lagging := l.confirmed.Beyond(have)
 	for log := range lagging {
 		lagging[log] = have[log]
@@ -224,7 +225,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	}
 	restarted := reply.Progress.At.Log != l.at.Log
 	if restarted {
-		l.at, l.confirmed, l.expected = reply.Progress.At, record.Vector{}, l.catalog.Vector(r)
+		l.at, l.confirmed, l.expected = reply.Progress.At, record.Vector{}, ledger.Vector(r)
 	}
 	l.at.Version = max(l.at.Version, reply.Progress.At.Version)
 	l.confirmed.Merge(reply.Progress.Have)
@@ -234,7 +235,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	}
 
 	if restarted || !reply.Taken && x.attempt == l.attempt {
-		authors := l.catalog.Authors(r)
+		authors := ledger.Authors(r)
 		for log := range l.expected.Beyond(l.confirmed) {
 			l.relay[authors[log]] = true
 		}
@@ -256,7 +257,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	switch {
 	case x.Request.Pull != nil && reply.Pulled != nil && reply.Problem == "":
 		l.laggingSince = time.Time{} // There may be more, and no one else is sending it.
-	case restarted && l.catalog.Short(r, record.Vector{l.at.Log: 1}) > 0:
+	case restarted && ledger.Short(r, record.Vector{l.at.Log: 1}) > 0:
 		l.laggingSince = time.Time{} // Its first record says what it has lost, and it may not know of this site.
 	}
 }
@@ -286,10 +287,10 @@ func (l *Link) takeBack() {
 
 // Answer fills in the parts of a reply that say what the receiver holds, once
 // it has taken what it can of the request.
-func Answer(c *catalog.Catalog, r kv.Reader, request *Request, reply *Reply) {
-	reply.Progress, reply.Replaying = c.Progress(r, request.Since), c.Replaying(r)
+func Answer(r kv.Reader, request *Request, reply *Reply) {
+	reply.Progress, reply.Replaying = ledger.ProgressSince(r, request.Since), rebuild.IsReplaying(r)
 	if pull := request.Pull; pull != nil {
-		if batch, _ := c.Missing(r, catalog.Peer{Log: pull.At.Log, Confirmed: pull.Have, Expected: pull.Have}); batch.Steps != nil {
+		if batch, _ := ledger.Missing(r, ledger.Peer{Log: pull.At.Log, Confirmed: pull.Have, Expected: pull.Have}); batch.Steps != nil {
 			reply.Pulled = &batch
 		}
 	}

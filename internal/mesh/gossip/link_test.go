@@ -7,18 +7,22 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
-	c, state := catalog.New("a", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil), kv.NewMemory()
+	c, state := catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), kv.NewMemory()
 	c.OpenLog(state, [16]byte{1})
 	for i := range 2 * farBehind {
-		if err := c.Set(state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
+		if err := settings.Set(c, state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	link, now := NewLink(c), time.Unix(1e9, 0)
+	link, now := NewLink(c.Site), time.Unix(1e9, 0)
 	// round answers all that the link will send at once, and returns how many requests that was.
 	round := func(redundant bool) int {
 		var sent []*Exchange
@@ -26,7 +30,7 @@ func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
 			sent = append(sent, x)
 		}
 		for _, x := range sent {
-			link.Done(state, now, x, &Reply{Progress: catalog.Progress{At: catalog.Cursor{Log: 7}}, Taken: true, Redundant: redundant})
+			link.Done(state, now, x, &Reply{Progress: ledger.Progress{At: ledger.Cursor{Log: 7}}, Taken: true, Redundant: redundant})
 		}
 		return len(sent)
 	}

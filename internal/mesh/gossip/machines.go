@@ -7,7 +7,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -19,21 +22,21 @@ const leftoverRest, restFactor = time.Second, 20
 func (g *Gossip) announce(ctx context.Context) error {
 	c := g.config.Catalog
 	group := g.config.Group
-	self := catalog.Machines{
-		Boot:    catalog.Boot{Lineage: group.Lineage(), Epoch: group.Epoch()},
+	self := machines.Set{
+		Boot:    machines.Boot{Lineage: group.Lineage(), Epoch: group.Epoch()},
 		Rebuilt: group.Rebuilt(), Nodes: addresses(group.Members()),
 	}
-	var announced catalog.Setting
+	var announced settings.Setting
 	var superseded bool
-	if err := g.record(ctx, func(r kv.Reader) *catalog.Succession {
-		announced, _ = c.Setting(r, catalog.NodesTopic, c.Site)
-		superseded = c.Superseded(r)
-		return c.Succession(r, self)
+	if err := g.record(ctx, func(r kv.Reader) *machines.Succession {
+		announced, _ = settings.Get(r, members.NodesTopic, c.Site)
+		superseded = ledger.Superseded(r)
+		return machines.Next(c.Site, r, self)
 	}); err != nil {
 		return err
 	}
 	if nodes := strings.Join(self.Nodes, " "); nodes != string(announced.Value) && !superseded {
-		return g.Set(ctx, catalog.NodesTopic, c.Site, []byte(nodes))
+		return g.Set(ctx, members.NodesTopic, c.Site, []byte(nodes))
 	}
 	return nil
 }
@@ -50,7 +53,7 @@ func (g *Gossip) offerLeftovers(ctx context.Context) {
 	for g.config.Group.Rest(ctx, leftoverRest) {
 		began := time.Now()
 		inContact := CountedOn(g.Contacts())
-		leftovers := func(r kv.Reader) *catalog.Succession { return g.config.Catalog.Leftovers(r, inContact) }
+		leftovers := func(r kv.Reader) *machines.Succession { return g.config.Catalog.Leftovers(r, inContact) }
 		if err := g.record(ctx, leftovers); err != nil && ctx.Err() == nil {
 			g.config.Log.Warn("cannot offer these machines' snapshots yet", "error", err)
 		}
@@ -59,9 +62,9 @@ func (g *Gossip) offerLeftovers(ctx context.Context) {
 }
 
 // record proposes what next returns, until that is nil.
-func (g *Gossip) record(ctx context.Context, next func(kv.Reader) *catalog.Succession) error {
+func (g *Gossip) record(ctx context.Context, next func(kv.Reader) *machines.Succession) error {
 	for {
-		var step *catalog.Succession
+		var step *machines.Succession
 		g.config.Group.Look(func(r kv.Reader) { step = next(r) })
 		if step == nil {
 			return nil

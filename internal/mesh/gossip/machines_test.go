@@ -7,7 +7,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -24,17 +25,17 @@ func testSupersededMachinesAskForTheSummaryThatEndsTheirReplay(t *testing.T) {
 	}
 	var log record.Log
 	a.Eventually("the machines to stand down", func() (done bool) {
-		a.View(func(r kv.Reader) { done, log = a.Catalog.Superseded(r), a.Catalog.Inquiry(r).Log })
+		a.View(func(r kv.Reader) { done, log = ledger.Superseded(r), rebuild.Inquire(a.Catalog.Mesh, r).Log })
 		return done
 	})
 	// New links exchange summaries for a heartbeat or two anyway, which would hide the fault.
 	time.Sleep(7 * time.Second)
 	// This is what a record of the new machines begins.
-	if err := links.Learn(t.Context(), &catalog.Summary{To: log, Yours: record.Vector{log + 1: 1}}); err != nil {
+	if err := links.Learn(t.Context(), &rebuild.Summary{To: log, Yours: record.Vector{log + 1: 1}}); err != nil {
 		t.Fatal(err)
 	}
 	a.Eventually("the replay to end", func() (done bool) {
-		a.View(func(r kv.Reader) { done = !a.Catalog.Replaying(r) })
+		a.View(func(r kv.Reader) { done = !rebuild.IsReplaying(r) })
 		return done
 	})
 }

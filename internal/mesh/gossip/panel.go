@@ -8,7 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 const (
@@ -54,20 +54,20 @@ func (p *Panel) Close() {
 // The call may reach several nodes of a site.
 func Poll[Req, Resp any](ctx context.Context, p *Panel, chosen func(site string) bool, m rpc.Method[Req, Resp], req *Req) map[string]*Resp {
 	g := p.gossip
-	var members []catalog.Member
+	var known []members.Member
 	g.config.Group.Look(func(r kv.Reader) {
-		members = slices.DeleteFunc(slices.Clone(g.config.Catalog.Sites(r)), func(m catalog.Member) bool {
+		known = slices.DeleteFunc(slices.Clone(g.config.Catalog.Mesh.Sites(r)), func(m members.Member) bool {
 			return m.Retired || m.Name == g.config.Catalog.Site || len(m.Nodes) == 0 || !chosen(m.Name)
 		})
 	})
 	answers := map[string]*Resp{}
-	if len(members) == 0 {
+	if len(known) == 0 {
 		return answers
 	}
 	contacts, _ := g.LeaderContacts(ctx) // Without them, every site is tried.
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, member := range members {
+	for _, member := range known {
 		var contact Contact
 		if i := slices.IndexFunc(contacts, func(c Contact) bool { return c.Site == member.Name }); i >= 0 {
 			contact = contacts[i]
@@ -88,7 +88,7 @@ func Poll[Req, Resp any](ctx context.Context, p *Panel, chosen func(site string)
 }
 
 // pollSite returns the first answer of any of a site's nodes, or nil.
-func pollSite[Req, Resp any](ctx context.Context, p *Panel, site catalog.Member, trips time.Duration, m rpc.Method[Req, Resp], req *Req) *Resp {
+func pollSite[Req, Resp any](ctx context.Context, p *Panel, site members.Member, trips time.Duration, m rpc.Method[Req, Resp], req *Req) *Resp {
 	ctx, cancel := context.WithTimeout(ctx, p.Patience+trips)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -124,7 +124,7 @@ func pollSite[Req, Resp any](ctx context.Context, p *Panel, site catalog.Member,
 }
 
 // way returns the client for a site, and its nodes in the order in which to ask them.
-func (p *Panel) way(site catalog.Member) (*rpc.Client, []string) {
+func (p *Panel) way(site members.Member) (*rpc.Client, []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[site.Name]

@@ -13,6 +13,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -70,7 +72,7 @@ type result struct {
 }
 
 func newPeer(g *Gossip, name string) *peer {
-	return &peer{Gossip: g, name: name, link: NewLink(g.config.Catalog), next: rand.IntN(1 << 16)}
+	return &peer{Gossip: g, name: name, link: NewLink(g.config.Catalog.Site), next: rand.IntN(1 << 16)}
 }
 
 func (p *peer) run(ctx context.Context) {
@@ -154,7 +156,7 @@ func (p *peer) connect(ctx context.Context) (greeting, bool) {
 			}
 			quick = len(site.Nodes)
 			if tried >= quick {
-				site.Nodes = p.config.Catalog.WithConfigured(site)
+				site.Nodes = p.config.Catalog.Mesh.WithConfigured(site)
 			}
 			tried, p.next = tried+1, p.next+1
 			options := rpc.Options{Site: p.name, WAN: true, Local: p.config.Mux}
@@ -233,7 +235,7 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 		p.config.Group.Look(func(r kv.Reader) {
 			x, wait = p.link.Next(r, time.Now())
 			// Nobody calls superseded machines, so nobody else would see that they need a summary.
-			if c := p.config.Catalog; c.Superseded(r) && c.Replaying(r) && len(stale) == 0 {
+			if ledger.Superseded(r) && rebuild.IsReplaying(r) && len(stale) == 0 {
 				stale <- struct{}{}
 			}
 		})
@@ -318,7 +320,7 @@ func (p *peer) heard(done result) {
 	has := maps.Clone(p.link.confirmed)
 	has.Merge(done.reply.Progress.Have)
 	var ahead record.Vector
-	p.config.Group.Look(func(r kv.Reader) { ahead = has.Beyond(p.config.Catalog.Vector(r)) })
+	p.config.Group.Look(func(r kv.Reader) { ahead = has.Beyond(ledger.Vector(r)) })
 	level := p.replies.note(time.Now(), done.reply, ahead, p.hasRecords)
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {

@@ -17,7 +17,7 @@ func TestABusyLinkThatWasOnlyCutGetsItsShortTimeoutBack(t *testing.T) {
 		"much, slowly":    {256 << 10, time.Minute, false},
 		"little, quickly": {100, 100 * time.Millisecond, false},
 	} {
-		p := &peer{Gossip: &Gossip{Strained: func(string) bool { return false }}, link: NewLink(nil), rtt: 100 * time.Millisecond}
+		p := &peer{Gossip: &Gossip{Strained: func(string) bool { return false }}, link: NewLink(""), rtt: 100 * time.Millisecond}
 		short := p.timeout(maxBytesInFlight)
 		p.doublings = maxDoublings
 		p.relax(result{exchange: &Exchange{Bytes: c.bytes}, took: c.took})

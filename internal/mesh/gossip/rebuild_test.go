@@ -6,7 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -18,7 +18,7 @@ func testARebuildDoesNotEndWhileARecordIsOnItsWay(t *testing.T) {
 	m, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Nodes: 1, Idle: []string{"replicate"}})
 	a, b := sites[0], sites[1]
 	whole := func() (is bool) {
-		a.View(func(r kv.Reader) { is = a.Catalog.Rebuild(r).Stage == catalog.Whole })
+		a.View(func(r kv.Reader) { is = rebuild.StatusOf(a.Catalog.Mesh, r).Stage == rebuild.Whole })
 		return is
 	}
 	old := b.Commit("web", time.Now())
@@ -26,7 +26,7 @@ func testARebuildDoesNotEndWhileARecordIsOnItsWay(t *testing.T) {
 	a.Wipe(0)
 	a.Restart(0)
 	a.Eventually("the site to fetch", func() (is bool) {
-		a.View(func(r kv.Reader) { is = a.Catalog.Rebuild(r).Stage == catalog.Fetching })
+		a.View(func(r kv.Reader) { is = rebuild.StatusOf(a.Catalog.Mesh, r).Stage == rebuild.Fetching })
 		return is
 	})
 

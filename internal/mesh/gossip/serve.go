@@ -7,7 +7,9 @@ import (
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 var exchangeMethod = rpc.Method[Request, Reply]{Path: "/gossip/v1", Allow: rpc.MeshNodes, MaxBytes: 8 << 20}
@@ -31,21 +33,21 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	_, led := g.config.Group.Leader()
 	reply.Now, reply.NoLeader = clock.Now().Unix(), !led
-	g.config.Group.Look(func(r kv.Reader) { Answer(g.config.Catalog, r, request, reply) })
+	g.config.Group.Look(func(r kv.Reader) { Answer(r, request, reply) })
 	return reply, nil
 }
 
 // take proposes each part of a batch as soon as the site holds what it depends on.
-func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) {
-	intake := NewIntake(g.config.Catalog, batch)
+func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
+	intake := NewIntake(g.config.Catalog.Mesh, batch)
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
 	defer giveUp.Stop()
 	for version, short := uint64(0), uint64(0); ; {
 		changed, moved := g.config.Group.Changed(), false
-		var ready *catalog.Batch
+		var ready *ledger.Batch
 		g.config.Group.Look(func(r kv.Reader) {
-			if now := g.config.Catalog.Version(r); now != version {
+			if now := ledger.Version(r); now != version {
 				version, moved, ready = now, true, intake.Next(r)
 			}
 		})
@@ -94,13 +96,13 @@ func (g *Gossip) take(ctx context.Context, batch catalog.Batch) (*Reply, error) 
 // Intake is a batch on its way into the receiver's catalog. It does no I/O.
 type Intake struct {
 	// Forgotten, unless nil, must be learnt before the batch that Next returned is received.
-	Forgotten *catalog.Summary
+	Forgotten *rebuild.Summary
 	// Stored counts the records that proved to be new when they were received.
 	Stored int
 
-	catalog *catalog.Catalog
+	mesh members.Mesh
 	// rest is what has not been handed out. misdirected means that it is meant for another log.
-	rest        catalog.Batch
+	rest        ledger.Batch
 	misdirected bool
 	fresh       map[string]bool
 	// short is how many records the first of rest was last seen to wait for.
@@ -111,24 +113,24 @@ type Intake struct {
 }
 
 // NewIntake starts on a batch.
-func NewIntake(c *catalog.Catalog, batch catalog.Batch) *Intake {
-	return &Intake{catalog: c, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
+func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
+	return &Intake{mesh: mesh, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
 }
 
 // Next returns the records to receive now, or nil if there are none.
-func (in *Intake) Next(r kv.Reader) *catalog.Batch {
-	if in.misdirected = in.catalog.Cursor(r).Log != in.rest.To; in.misdirected || len(in.rest.Steps) == 0 {
+func (in *Intake) Next(r kv.Reader) *ledger.Batch {
+	if in.misdirected = ledger.Now(r).Log != in.rest.To; in.misdirected || len(in.rest.Steps) == 0 {
 		return nil
 	}
-	if in.short = in.catalog.Short(r, in.rest.Steps[0].After); in.short > 0 {
+	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 {
 		if !in.verified {
-			in.catalog.Verify(r, in.rest.Steps)
+			ledger.Verify(members.KeyOf, r, in.rest.Steps)
 			in.verified = true
 		}
 		return nil
 	}
-	sifted := in.catalog.Sift(r, in.rest.Steps)
-	in.Forgotten = in.catalog.Forgotten(r, sifted)
+	sifted := ledger.Sift(members.KeyOf, r, in.rest.Steps)
+	in.Forgotten = rebuild.Forgotten(in.mesh, r, sifted)
 	for site, fresh := range sifted.Authors {
 		in.fresh[site] = in.fresh[site] || fresh
 	}
@@ -136,7 +138,7 @@ func (in *Intake) Next(r kv.Reader) *catalog.Batch {
 	if sifted.Ready == nil {
 		return nil
 	}
-	return &catalog.Batch{To: in.rest.To, Steps: sifted.Ready, Verified: sifted.Verified}
+	return &ledger.Batch{To: in.rest.To, Steps: sifted.Ready, Verified: sifted.Verified}
 }
 
 // Blocked reports whether Next may return more once other records have arrived.

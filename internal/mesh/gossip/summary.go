@@ -7,7 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -15,8 +15,8 @@ import (
 // it has, and answers the other with the pages of a summary, if that needs one.
 type Greeting struct {
 	// Inquiry is always set in a reply.
-	Inquiry *catalog.Inquiry
-	Summary *catalog.Summary
+	Inquiry *rebuild.Inquiry
+	Summary *rebuild.Summary
 	// Current asks for a reply that covers all that the site has committed.
 	Current bool `cbor:",omitempty"`
 }
@@ -37,9 +37,9 @@ func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greetin
 	}
 	reply := &Greeting{}
 	g.config.Group.Look(func(r kv.Reader) {
-		reply.Inquiry = new(g.config.Catalog.Inquiry(r))
+		reply.Inquiry = new(rebuild.Inquire(g.config.Catalog.Mesh, r))
 		if request.Inquiry != nil {
-			reply.Summary = g.config.Catalog.Summarize(r, *request.Inquiry)
+			reply.Summary = rebuild.Summarize(g.config.Catalog.Mesh, r, *request.Inquiry)
 		}
 	})
 	return reply, nil
@@ -48,7 +48,7 @@ func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greetin
 // mayAnswer refuses unless the node can speak for its site. Superseded machines only make calls.
 func (g *Gossip) mayAnswer() (err error) {
 	if err = g.caughtUp(); err == nil {
-		g.config.Group.Look(func(r kv.Reader) { err = g.config.Catalog.MaySpeak(r) })
+		g.config.Group.Look(func(r kv.Reader) { err = g.config.Catalog.Mesh.MaySpeak(r) })
 	}
 	return err
 }
@@ -56,14 +56,14 @@ func (g *Gossip) mayAnswer() (err error) {
 // caughtUp refuses until the node has caught up with its site, and that has started.
 func (g *Gossip) caughtUp() error {
 	started := false
-	g.config.Group.Look(func(r kv.Reader) { started = g.config.Catalog.Founders(r) == nil })
+	g.config.Group.Look(func(r kv.Reader) { started = g.config.Catalog.Mesh.Unintroduced(r) == nil })
 	if !started || !g.config.Group.Ready() {
 		return rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", g.config.Catalog.Site)
 	}
 	return nil
 }
 
-func (g *Gossip) learn(ctx context.Context, summary *catalog.Summary) error {
+func (g *Gossip) learn(ctx context.Context, summary *rebuild.Summary) error {
 	if summary == nil {
 		return nil
 	}
@@ -81,7 +81,7 @@ type greeting struct {
 // greet changes nothing at either site, so it may race to several nodes.
 func (p *peer) greet(ctx context.Context, way route, timeout time.Duration) greeting {
 	opened := greeting{route: way, sent: &Greeting{Current: p.current}}
-	p.config.Group.Look(func(r kv.Reader) { opened.sent.Inquiry = new(p.config.Catalog.Inquiry(r)) })
+	p.config.Group.Look(func(r kv.Reader) { opened.sent.Inquiry = new(rebuild.Inquire(p.config.Catalog.Mesh, r)) })
 	opened.answer, opened.err = opened.send(ctx, opened.sent, timeout)
 	return opened
 }
@@ -118,7 +118,7 @@ func (p *peer) exchangeSummaries(ctx context.Context, opened greeting, timeout t
 			request.Inquiry = ours
 		}
 		if theirs != nil {
-			p.config.Group.Look(func(r kv.Reader) { request.Summary = p.config.Catalog.Summarize(r, *theirs) })
+			p.config.Group.Look(func(r kv.Reader) { request.Summary = rebuild.Summarize(p.config.Catalog.Mesh, r, *theirs) })
 			theirs = theirs.Continue(request.Summary)
 		}
 		done.rebuilding = done.rebuilding || reply.Summary != nil || request.Summary != nil
@@ -144,13 +144,13 @@ func (g *Gossip) AwaitCatalog(ctx context.Context) error {
 	}
 	for deadline := time.Now().Add(catalogPatience); ; {
 		changed := g.config.Group.Changed()
-		var rebuild catalog.Rebuild
-		g.config.Group.Look(func(r kv.Reader) { rebuild = g.config.Catalog.Rebuild(r) })
-		if rebuild.Stage != catalog.Replaying {
+		var progress rebuild.Status
+		g.config.Group.Look(func(r kv.Reader) { progress = rebuild.StatusOf(g.config.Catalog.Mesh, r) })
+		if progress.Stage != rebuild.Replaying {
 			return nil
 		}
-		if rebuild.Records > farBehind || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
-			return rebuild.Refusal()
+		if progress.Records > farBehind || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+			return progress.Refusal()
 		}
 	}
 }

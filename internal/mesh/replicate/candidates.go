@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -46,7 +47,7 @@ func (r *Replicator) refreshCandidates() (all []baseCandidate, sources map[chunk
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r.Group.Look(func(state kv.Reader) {
-		began, version := time.Now(), r.Catalog.Version(state)
+		began, version := time.Now(), ledger.Version(state)
 		if version == l.version || began.Before(l.stale) {
 			return
 		}

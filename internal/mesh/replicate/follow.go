@@ -9,6 +9,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -72,8 +74,8 @@ func (d *director) followCatalog(look func()) {
 	for version := uint64(0); ; {
 		changed, began, due := d.Group.Changed(), time.Now(), false
 		d.Group.Look(func(r kv.Reader) {
-			now := d.Catalog.Version(r)
-			version, due = now, now != version || d.Catalog.Replaying(r)
+			now := ledger.Version(r)
+			version, due = now, now != version || rebuild.IsReplaying(r)
 		})
 		if due {
 			look()
@@ -180,7 +182,7 @@ func (d *director) followHolders() {
 	var version uint64
 	for healed := false; ; {
 		changed, began, last := d.Group.Changed(), time.Now(), version
-		d.Group.Look(func(r kv.Reader) { version = d.Catalog.Version(r) })
+		d.Group.Look(func(r kv.Reader) { version = ledger.Version(r) })
 		d.mu.Lock()
 		transfers := slices.Collect(d.queue.Parked())
 		recheck := d.rechecks.due(began, len(transfers) > 0, d.gains())

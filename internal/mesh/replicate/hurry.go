@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -69,7 +70,7 @@ func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
 // hurried returns the snapshots that were last hurried at this site. Some may have arrived.
 func (r *Replicator) hurried() (ids []record.ID) {
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		if setting, ok := r.Catalog.Setting(state, hurryTopic, r.site); ok && kv.Unmarshal(setting.Value, &ids) != nil {
+		if setting, ok := settings.Get(state, hurryTopic, r.site); ok && kv.Unmarshal(setting.Value, &ids) != nil {
 			ids = nil
 		}
 	})

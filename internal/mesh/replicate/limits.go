@@ -13,7 +13,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 )
 
 func (r *Replicator) allLimits() (limits []api.Limit) {
-	r.Group.Look(func(state kv.Reader) { limits = catalog.InForce[api.Limit](r.Catalog, state, limitTopic) })
+	r.Group.Look(func(state kv.Reader) { limits = settings.InForce[api.Limit](state, limitTopic) })
 	return slices.DeleteFunc(limits, func(l api.Limit) bool { return l.BitsPerSecond < leastLimit })
 }
 
@@ -156,10 +157,10 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	var members []catalog.Member
+	var known []members.Member
 	var keys []string
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		members, keys = r.Catalog.Members(state), r.keysOf(state, l, span)
+		known, keys = r.Catalog.Mesh.Members(state), r.keysOf(state, l, span)
 	})
 	if l.BitsPerSecond == 0 {
 		if len(keys) == 0 {
@@ -168,7 +169,7 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 		return &rpc.Empty{}, r.assign(ctx, l, keys, nil)
 	}
 	for i, site := range []string{l.Site, l.Peer} {
-		if (i == 0 || site != "") && !slices.ContainsFunc(members, func(m catalog.Member) bool { return m.Name == site }) {
+		if (i == 0 || site != "") && !slices.ContainsFunc(known, func(m members.Member) bool { return m.Name == site }) {
 			return nil, rpc.Errorf(rpc.Invalid, "the mesh has no site %q", site)
 		}
 	}
@@ -191,7 +192,7 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 // keysOf finds the limits for the link, span and zone of l. To remove a limit, the zone may be left open.
 func (r *Replicator) keysOf(state kv.Reader, l *api.Limit, span daySpan) (keys []string) {
 	anyZone := l.During == "" || l.Zone == "" && l.BitsPerSecond == 0
-	for _, setting := range r.Catalog.Assigned(state, limitTopic) {
+	for _, setting := range settings.Assigned(state, limitTopic) {
 		var old api.Limit
 		if kv.Unmarshal(setting.Values[0], &old) != nil || old.Site != l.Site || old.Peer != l.Peer {
 			continue
@@ -207,7 +208,7 @@ func (r *Replicator) keysOf(state kv.Reader, l *api.Limit, span daySpan) (keys [
 func (r *Replicator) assign(ctx context.Context, l *api.Limit, keys []string, value []byte) error {
 	label := strings.Join(strings.Fields(fmt.Sprintln("the limit for", l.Site, l.Peer, l.During)), " ")
 	for _, key := range keys {
-		if err := r.Gossip.Assign(ctx, catalog.Assignment{Topic: limitTopic, Name: key, Value: value, Label: label}); err != nil {
+		if err := r.Gossip.Assign(ctx, settings.Assignment{Topic: limitTopic, Name: key, Value: value, Label: label}); err != nil {
 			return err
 		}
 		value = nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 const (
@@ -42,7 +43,7 @@ func (d *director) openLoans(ctx context.Context, a applicant) (open []loan, now
 }
 
 func (d *director) loans(r kv.Reader) (all []loan) {
-	if setting, ok := d.Catalog.Setting(r, loanTopic, d.site); ok && kv.Unmarshal(setting.Value, &all) != nil {
+	if setting, ok := settings.Get(r, loanTopic, d.site); ok && kv.Unmarshal(setting.Value, &all) != nil {
 		return nil
 	}
 	return all

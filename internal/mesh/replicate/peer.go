@@ -12,7 +12,9 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -49,7 +51,7 @@ type peer struct {
 	stop   context.CancelFunc
 	outbox outbox
 	// incarnation is the site's when the link was made. Its connections may lead to those machines even after their names have moved.
-	incarnation catalog.Incarnation
+	incarnation machines.Incarnation
 	// retired sites are fetched from, and told nothing.
 	retired atomic.Bool
 	// gateway is the rank of the node that carries the peer's segments here, if it is up.
@@ -63,23 +65,23 @@ type peer struct {
 // followMembers keeps peers in step with the catalog's member sites, and with
 // the retired ones that have returned. Superseded machines count as a retired site while they are needed.
 func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
-	sites, returned := map[string]catalog.Member{}, *r.returned.Load()
+	sites, returned := map[string]members.Member{}, *r.returned.Load()
 	certified := map[string]string{} // the site whose certificates superseded machines have
-	incarnations := map[string]catalog.Incarnation{}
+	incarnations := map[string]machines.Incarnation{}
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		superseded := r.Catalog.Superseded(state)
+		superseded := ledger.Superseded(state)
 		r.Mux.Superseded.Store(superseded)
 		if superseded {
 			return // These fetch nothing more.
 		}
-		for _, f := range r.Catalog.Formers(state) {
-			if nodes := r.Catalog.Routes(state, f); len(nodes) > 0 {
-				sites[f.Name()], certified[f.Name()] = catalog.Member{Nodes: nodes, Retired: true}, f.Site
+		for _, f := range machines.Formers(state) {
+			if nodes := machines.Routes(state, f); len(nodes) > 0 {
+				sites[f.Name()], certified[f.Name()] = members.Member{Nodes: nodes, Retired: true}, f.Site
 			}
 		}
-		for _, m := range r.Catalog.Sites(state) {
+		for _, m := range r.Catalog.Mesh.Sites(state) {
 			if m.Name != r.site && len(m.Nodes) > 0 && (!m.Retired || returned[m.Name]) {
-				sites[m.Name], incarnations[m.Name] = m, r.Catalog.Incarnation(state, m.Name)
+				sites[m.Name], incarnations[m.Name] = m, machines.IncarnationOf(state, m.Name)
 			}
 		}
 	})

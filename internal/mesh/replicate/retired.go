@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/wan"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // retiredEvery is how soon a node learns that its leader has heard from a retired site.
@@ -18,7 +19,7 @@ const retiredEvery = time.Second
 func (r *Replicator) watchRetired(ctx context.Context) {
 	for r.Group.Rest(ctx, retiredEvery) {
 		var retired map[string]bool
-		r.Group.View(func(state kv.Reader, _ consensus.Position) { retired = r.Catalog.Retired(state) })
+		r.Group.View(func(state kv.Reader, _ consensus.Position) { retired = members.Retired(state) })
 		if len(retired) == 0 {
 			continue
 		}

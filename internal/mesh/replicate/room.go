@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -117,7 +118,7 @@ func (d *director) reopen() {
 // A site that is being rebuilt may have been this full before, so it takes all that it lacks if that seems to fit.
 func (d *director) applicants(space store.Space) (all []applicant) {
 	d.Group.Look(func(r kv.Reader) {
-		whole := d.Catalog.Rebuild(r).Stage == catalog.Fetching && d.addedByPending(r).all <= space.Free
+		whole := rebuild.StatusOf(d.Catalog.Mesh, r).Stage == rebuild.Fetching && d.addedByPending(r).all <= space.Free
 		for e := range d.Catalog.Pending(r, 0) {
 			if !e.Lost() && (whole || d.Catalog.KeepsRemains(r, e.ID)) {
 				all = append(all, applicant{id: e.ID, entitled: true})

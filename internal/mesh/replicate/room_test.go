@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -338,16 +339,16 @@ func testARebuiltSiteTakesAllThatFits(t *testing.T) {
 		b.Wipe(i)
 	}
 	b.Restart(0, 1, 2)
-	awaitStage := func(want catalog.Stage) {
+	awaitStage := func(want rebuild.Stage) {
 		b.Eventually("the rebuild to move on", func() (reached bool) {
-			b.View(func(r kv.Reader) { reached = b.Catalog.Rebuild(r).Stage == want })
+			b.View(func(r kv.Reader) { reached = rebuild.StatusOf(b.Catalog.Mesh, r).Stage == want })
 			return reached
 		})
 	}
-	awaitStage(catalog.Fetching)
+	awaitStage(rebuild.Fetching)
 	b.Eventually("the nodes to take data", func() bool { return b.Lead().Repair.Health(t.Context()).Healthy })
 	fillToKept(t, b.Site) // as the snapshots that came first would
 	b.Intercept(nil)
 	arrives(b.Site, snap)
-	awaitStage(catalog.Whole)
+	awaitStage(rebuild.Whole)
 }

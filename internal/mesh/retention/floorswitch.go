@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // floorTopic holds a floorSwitch under each pattern of hosts that `policy floor` was given.
@@ -32,8 +32,8 @@ func (s floorSwitch) rank() uint64 {
 }
 
 // storedFloor returns the switches in force. If one pattern was turned both on and off at sites that were apart, it is on.
-func storedFloor(c *catalog.Catalog, r kv.Reader) api.Floor {
-	switches, on := catalog.InForce[floorSwitch](c, r, floorTopic), map[string]bool{}
+func storedFloor(r kv.Reader) api.Floor {
+	switches, on := settings.InForce[floorSwitch](r, floorTopic), map[string]bool{}
 	for _, s := range switches {
 		on[s.Hosts] = on[s.Hosts] || !s.Off
 	}
@@ -73,7 +73,7 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 		return rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	err := t.config.Group.Read(ctx, func(r kv.Reader) error {
-		for _, earlier := range catalog.InForce[floorSwitch](t.config.Catalog, r, floorTopic) {
+		for _, earlier := range settings.InForce[floorSwitch](r, floorTopic) {
 			s.Seq = max(s.Seq, earlier.Seq+1)
 		}
 		return nil
@@ -81,7 +81,7 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 	if err != nil {
 		return err
 	}
-	return t.config.Gossip.Assign(ctx, catalog.Assignment{
+	return t.config.Gossip.Assign(ctx, settings.Assignment{
 		Topic: floorTopic, Name: s.Hosts, Value: kv.Encode(s), Label: "the floor for " + s.Hosts, Retains: true,
 	})
 }

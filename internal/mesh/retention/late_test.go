@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // command runs the command line as an administrator who prefers site a.
@@ -38,11 +39,11 @@ func (m *apart) expectKept(want ...int) {
 	m.Heal()
 	all := record.Vector{}
 	for _, s := range m.Sites {
-		s.View(func(r kv.Reader) { all.Merge(s.Catalog.Vector(r)) })
+		s.View(func(r kv.Reader) { all.Merge(ledger.Vector(r)) })
 	}
 	for _, s := range m.Sites {
 		s.Eventually("the site has every record", func() (has bool) {
-			s.View(func(r kv.Reader) { has = s.Catalog.Vector(r).Covers(all) })
+			s.View(func(r kv.Reader) { has = ledger.Vector(r).Covers(all) })
 			return has
 		})
 		list, err := api.ListPolicies.Call(m.t.Context(), m.Client(m.Admin(), rpc.Options{}), s.Leader().Addr, nil)

@@ -25,6 +25,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -105,8 +107,8 @@ func (t *Retention) lead(ctx context.Context) {
 		var version uint64
 		var due bool
 		t.config.Group.Look(func(r kv.Reader) {
-			members := c.Members(r)
-			version, due = c.Version(r), len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil
+			members := c.Mesh.Members(r)
+			version, due = ledger.Version(r), len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil
 		})
 		if !due || version == done {
 			continue
@@ -189,10 +191,10 @@ func (t *Retention) thin(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 // that is rebuilding, or may yet learn that it was rolled back.
 func (t *Retention) mayApply(r kv.Reader) error {
 	c := t.config.Catalog
-	if rebuild := c.Rebuild(r); rebuild.Stage != catalog.Whole {
-		return rebuild.Refusal()
+	if progress := rebuild.StatusOf(c.Mesh, r); progress.Stage != rebuild.Whole {
+		return progress.Refusal()
 	}
-	if sites := c.Unsynced(r); len(sites) > 0 {
+	if sites := c.Mesh.Unsynced(r); len(sites) > 0 {
 		return rpc.Errorf(rpc.Rebuilding, "site %s has not heard from %s since it last started, so its policies may be out of date; "+
 			"wait for that, or use another site", c.Site, strings.Join(sites, ", "))
 	}
@@ -238,7 +240,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost boo
 		}
 		slices.Reverse(going) // The oldest go first, so that no batch counts on a snapshot of an earlier one.
 		for batch := range slices.Chunk(going, page) {
-			batches = append(batches, thinningOf(batch, c.Vector(r)))
+			batches = append(batches, thinningOf(batch, ledger.Vector(r)))
 		}
 	})
 	return resp, batches, err

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -26,7 +27,9 @@ func (t *Retention) resolveDoubts(ctx context.Context) {
 	c := t.config.Catalog
 	for {
 		changed, due := t.config.Group.Changed(), false
-		t.config.Group.Look(func(r kv.Reader) { due = len(c.Doubts(r)) > 0 && t.mayApply(r) == nil && c.MaySpeak(r) == nil })
+		t.config.Group.Look(func(r kv.Reader) {
+			due = len(c.Doubts(r)) > 0 && t.mayApply(r) == nil && c.Mesh.MaySpeak(r) == nil
+		})
 		pause, idle := doubtPause, time.Minute
 		if due {
 			idle = 0
@@ -46,7 +49,7 @@ func (t *Retention) retry(ctx context.Context) error {
 	var retrial catalog.Retrial
 	err := t.withPlanner(ctx, &api.PlanRequest{}, func(r kv.Reader, p *planner) {
 		c := t.config.Catalog
-		retrial = catalog.Retrial{Version: c.Version(r)}
+		retrial = catalog.Retrial{Version: ledger.Version(r)}
 		for _, name := range c.Doubts(r) {
 			p.rejudge(c, r, name, &retrial)
 			if len(retrial.Kept)+len(retrial.Upheld) >= page {

@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // apart is two sites that are cut off from each other, and both have a line of four snapshots.
@@ -32,7 +32,7 @@ func startApart(t *testing.T) *apart {
 	for _, s := range m.Sites {
 		s.Eventually("the site may apply policies", func() (synced bool) {
 			s.View(func(r kv.Reader) {
-				synced = len(s.Catalog.Unsynced(r)) == 0 && s.Catalog.Rebuild(r).Stage == catalog.Whole
+				synced = len(s.Catalog.Mesh.Unsynced(r)) == 0 && rebuild.StatusOf(s.Catalog.Mesh, r).Stage == rebuild.Whole
 			})
 			return synced
 		})

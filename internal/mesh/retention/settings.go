@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // The catalog holds each policy under its name, as JSON, and the zone's name.
@@ -24,15 +25,15 @@ const (
 
 // stored returns the policies and their zone. A policy with a field that this
 // version doesn't know is an error, since that field may keep snapshots.
-func stored(c *catalog.Catalog, r kv.Reader) (*api.Policies, error) {
-	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}, Floor: storedFloor(c, r)}
-	for _, zone := range c.Assigned(r, zoneTopic) {
+func stored(r kv.Reader) (*api.Policies, error) {
+	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}, Floor: storedFloor(r)}
+	for _, zone := range settings.Assigned(r, zoneTopic) {
 		all.Zone = string(zone.Values[0])
 		for _, other := range zone.Values[1:] {
 			all.OtherZones = append(all.OtherZones, string(other))
 		}
 	}
-	for _, v := range c.Assigned(r, policyTopic) {
+	for _, v := range settings.Assigned(r, policyTopic) {
 		if v.Disputed() {
 			all.Disputed = append(all.Disputed, v.Name)
 		}
@@ -53,8 +54,8 @@ func stored(c *catalog.Catalog, r kv.Reader) (*api.Policies, error) {
 }
 
 // Covered returns a test of whether some policy covers a dataset.
-func Covered(c *catalog.Catalog, r kv.Reader) func(catalog.DatasetName) bool {
-	all, err := stored(c, r)
+func Covered(r kv.Reader) func(catalog.DatasetName) bool {
+	all, err := stored(r)
 	return func(name catalog.DatasetName) bool {
 		return err == nil && slices.ContainsFunc(all.Policies, func(p api.Policy) bool { return (&policy{Policy: p}).covers(name) })
 	}
@@ -62,11 +63,11 @@ func Covered(c *catalog.Catalog, r kv.Reader) func(catalog.DatasetName) bool {
 
 // planner returns a planner for the stored policies, as the request amends them.
 func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*planner, error) {
-	all, err := stored(t.config.Catalog, r)
+	all, err := stored(r)
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{members: t.config.Catalog.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Elapsed(r)}
+	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Elapsed(r)}
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)
 		if err != nil {
@@ -135,7 +136,7 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 }
 
 func (t *Retention) exists(r kv.Reader, name string) error {
-	if !t.config.Catalog.IsAssigned(r, policyTopic, name) {
+	if !settings.IsAssigned(r, policyTopic, name) {
 		return rpc.Errorf(rpc.NotFound, "there is no policy %.80q: see `meshvault policy list`", name)
 	}
 	return nil
@@ -143,7 +144,7 @@ func (t *Retention) exists(r kv.Reader, name string) error {
 
 func (t *Retention) list(ctx context.Context, _ *rpc.Empty) (all *api.Policies, err error) {
 	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
-		all, err = stored(t.config.Catalog, r)
+		all, err = stored(r)
 		return err
 	})
 	return all, err
@@ -168,12 +169,12 @@ func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty
 }
 
 func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc.Empty, error) {
-	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true})
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, settings.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true})
 }
 
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
 	if _, err := clock.Zone(req.Name); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, catalog.Assignment{Topic: zoneTopic, Value: []byte(req.Name), Label: "the policies' time zone", Retains: true})
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, settings.Assignment{Topic: zoneTopic, Value: []byte(req.Name), Label: "the policies' time zone", Retains: true})
 }

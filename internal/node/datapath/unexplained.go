@@ -8,7 +8,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/repair"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // maxNamed bounds the folders that one message names.
@@ -26,13 +27,13 @@ func (p *Parts) unexplainedNow(ctx context.Context) string {
 func (p *Parts) unexplained(h repair.Health) string {
 	var folders []string
 	p.Store.Group.Look(func(r kv.Reader) {
-		if stage := p.catalog.Rebuild(r).Stage; stage == catalog.Replaying || stage == catalog.Syncing {
+		if stage := rebuild.StatusOf(p.catalog.Mesh, r).Stage; stage == rebuild.Replaying || stage == rebuild.Syncing {
 			return // Another site's catalog may yet explain them.
 		}
 		for _, n := range h.Nodes {
 			for _, d := range n.Disks {
 				for lineage, folder := range d.Earlier {
-					if !p.catalog.Remembers(r, lineage) {
+					if !machines.Remembers(p.catalog.Site, r, lineage) {
 						folders = append(folders, folder+" on "+n.Name)
 					}
 				}

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -67,7 +68,7 @@ func (c *console) render(v *visit, code int, page, title string, data any) error
 	var html bytes.Buffer
 	var rebuilding string
 	if v.user.Role != "" && !v.stale {
-		c.Group.Look(func(r kv.Reader) { rebuilding = c.Catalog.Rebuild(r).String() })
+		c.Group.Look(func(r kv.Reader) { rebuilding = rebuild.StatusOf(c.Catalog.Mesh, r).String() })
 	}
 	if err := c.pages[page].Execute(&html, frame{
 		Page: page, Title: title, Site: c.Catalog.Site, Node: c.Group.Self().Name,

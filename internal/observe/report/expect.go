@@ -13,6 +13,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -26,8 +28,8 @@ const (
 // expectations are in order of precedence.
 type expectations []api.Expectation
 
-func loadExpectations(cat *catalog.Catalog, r kv.Reader) expectations {
-	all := catalog.InForce[api.Expectation](cat, r, expectTopic)
+func loadExpectations(r kv.Reader) expectations {
+	all := settings.InForce[api.Expectation](r, expectTopic)
 	slices.SortStableFunc(all, func(a, b api.Expectation) int {
 		return cmp.Or(cmp.Compare(weight(b.Hosts), weight(a.Hosts)), cmp.Compare(weight(b.Datasets), weight(a.Datasets)),
 			cmp.Compare(nameOf(a), nameOf(b)), cmp.Compare(leeway(a), leeway(b)))
@@ -90,10 +92,10 @@ func (j *judge) neverSeen(seen map[catalog.DatasetName]bool) (rows []api.Dataset
 // expecting sets or removes an expectation.
 type expecting struct {
 	api.Expectation
-	catalog.Try
+	settings.Try
 }
 
-func expectCommand(cat *catalog.Catalog) consensus.Command[expecting, rpc.Empty] {
+func expectCommand(w ledger.Appender) consensus.Command[expecting, rpc.Empty] {
 	return consensus.Change("report.expect", func(tx kv.Tx, e *expecting) error {
 		for _, pattern := range []string{e.Hosts, e.Datasets} {
 			if len(pattern) > maxPattern || glob.Check(pattern) != nil || strings.Contains(pattern, "/") {
@@ -101,16 +103,16 @@ func expectCommand(cat *catalog.Catalog) consensus.Command[expecting, rpc.Empty]
 			}
 		}
 		name := nameOf(e.Expectation)
-		a := catalog.Assignment{Topic: expectTopic, Name: name, Label: "the expectation for " + name, Try: e.Try}
+		a := settings.Assignment{Topic: expectTopic, Name: name, Label: "the expectation for " + name, Try: e.Try}
 		switch {
 		case e.Within < 0 || e.Within > 0 && e.Never:
 			return rpc.Errorf(rpc.Invalid, "expect backups either within a time, or never")
 		case e.Within == 0 && !e.Never:
-			return cat.Assign(tx, a)
-		case !cat.IsAssigned(tx, expectTopic, name) && len(loadExpectations(cat, tx)) >= maxExpectations:
+			return settings.Assign(w, tx, a)
+		case !settings.IsAssigned(tx, expectTopic, name) && len(loadExpectations(tx)) >= maxExpectations:
 			return rpc.Errorf(rpc.Invalid, "there are %d expectations already; replace some with a pattern", maxExpectations)
 		}
 		a.Value = kv.Encode(e.Expectation)
-		return cat.Assign(tx, a)
+		return settings.Assign(w, tx, a)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -49,14 +50,14 @@ type judge struct {
 // JudgeHosts judges every host. It reads only the newest snapshots of each
 // dataset, so its cost does not grow with the history.
 func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditions) *api.HostReport {
-	if rebuild := cat.Rebuild(r); rebuild.Stage == catalog.Replaying { // Half a history would accuse hosts of what is long past.
+	if progress := rebuild.StatusOf(cat.Mesh, r); progress.Stage == rebuild.Replaying { // Half a history would accuse hosts of what is long past.
 		hosts := summarize([]api.DatasetReport{}, now)
-		hosts.Incomplete = rebuild.String()
+		hosts.Incomplete = progress.String()
 		return hosts
 	}
 	j := judge{
-		Conditions: sites, cat: cat, r: r, now: now, elapsed: cat.Elapsed(r), members: cat.MemberNames(r),
-		expected: loadExpectations(cat, r), enrolled: map[string]bool{},
+		Conditions: sites, cat: cat, r: r, now: now, elapsed: cat.Elapsed(r), members: cat.Mesh.MemberNames(r),
+		expected: loadExpectations(r), enrolled: map[string]bool{},
 	}
 	register := access.Register{Catalog: cat}
 	for c := range register.Credentials(r, trust.Host, "", "") {
@@ -74,10 +75,10 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		}
 	}
 
-	rows, seen, covered := []api.DatasetReport{}, map[catalog.DatasetName]bool{}, retention.Covered(cat, r)
+	rows, seen, covered := []api.DatasetReport{}, map[catalog.DatasetName]bool{}, retention.Covered(r)
 	for name, history := range cat.Histories(r) {
 		row := j.dataset(name, history)
-		row.TestRestore = testrestore.Record(cat, r, name)
+		row.TestRestore = testrestore.Record(r, name)
 		if row.TestRestore.Failed != nil && !row.Trashed {
 			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
 		}

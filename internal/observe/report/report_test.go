@@ -11,7 +11,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record/recordtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 var morning = time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC)
@@ -30,9 +34,9 @@ func newSite(t *testing.T, names ...string) *site {
 	for _, name := range names {
 		founders = append(founders, record.Site{Name: name, Nodes: []string{name + ":1"}, Key: []byte(key[32:])})
 	}
-	s := &site{catalog.New(names[0], key, founders), t, kv.NewMemory(), Conditions{}}
+	s := &site{catalog.New(members.Mesh{Site: names[0], Founders: founders}, key, pin.Holds), t, kv.NewMemory(), Conditions{}}
 	s.OpenLog(s.tx, [16]byte{names[0][0]})
-	s.Introduce(s.tx, founders)
+	members.Introduce(s, s.tx, founders)
 	return s
 }
 
@@ -60,7 +64,7 @@ func (s *site) commitAs(host string, age time.Duration, snapshot record.Snapshot
 }
 
 func (s *site) expect(e api.Expectation) error {
-	_, err := expectCommand(s.Catalog).Apply(s.tx, 0, &expecting{e, catalog.Try{Key: record.NewKey()}})
+	_, err := expectCommand(s.Catalog).Apply(s.tx, 0, &expecting{e, settings.Try{Key: record.NewKey()}})
 	return err
 }
 
@@ -108,8 +112,8 @@ func TestOneSiteIsAFindingOnlyAmongSeveral(t *testing.T) {
 
 // hear gives the site all of another's records.
 func (s *site) hear(from *site) {
-	have := s.Vector(s.tx)
-	batch, _ := from.Missing(from.tx, catalog.Peer{Log: s.Cursor(s.tx).Log, Confirmed: have, Expected: have})
+	have := ledger.Vector(s.tx)
+	batch, _ := ledger.Missing(from.tx, ledger.Peer{Log: ledger.Now(s.tx).Log, Confirmed: have, Expected: have})
 	if err := s.Receive(s.tx, batch); err != nil {
 		s.t.Fatal(err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -63,8 +64,8 @@ type survey struct {
 const surveyLife = 10 * time.Second
 
 // Commands returns what the Raft group must know to apply.
-func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{expectCommand(cat), sampleCommand}
+func Commands(w ledger.Appender) []consensus.AnyCommand {
+	return []consensus.AnyCommand{expectCommand(w), sampleCommand}
 }
 
 // New serves the report on config.Mux.
@@ -76,7 +77,7 @@ func New(config Config) *Service {
 	}))
 	api.Expectations.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (all *[]api.Expectation, err error) {
 		if _, err = s.Group.Barrier(ctx); err == nil {
-			s.Group.Look(func(r kv.Reader) { all = new([]api.Expectation(loadExpectations(s.Catalog, r))) })
+			s.Group.Look(func(r kv.Reader) { all = new([]api.Expectation(loadExpectations(r))) })
 		}
 		return all, err
 	})
@@ -134,7 +135,7 @@ func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Durat
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
 	s.AwaitVerdicts(ctx)
 	resp, retired := s.Report(ctx, 0), false
-	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.LeftBehind(r) })
+	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.Mesh.LeftBehind(r) })
 	if retired { // It counts its own copies, and the members do not.
 		return nil, rpc.Errorf(rpc.Retired, "site %s is retired, so it can't report on the mesh: ask a member", s.Catalog.Site)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // Sites a and b have the snapshot, and c lacks it. All stay in contact.
@@ -51,7 +51,7 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 	a.Eventually("the site to be whole, and know of the copy", func() (known bool) {
 		a.View(func(r kv.Reader) {
 			e, _ := a.Catalog.Lookup(r, id)
-			known = len(e.Sites) == 2 && len(a.Catalog.Members(r)) == 3 && a.Catalog.Rebuild(r).Stage == catalog.Whole
+			known = len(e.Sites) == 2 && len(a.Catalog.Mesh.Members(r)) == 3 && rebuild.StatusOf(a.Catalog.Mesh, r).Stage == rebuild.Whole
 		})
 		return known
 	})

@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 const (
@@ -26,8 +26,8 @@ var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", 
 // that is known to be out of contact.
 func (s *Service) askSites(ctx context.Context) []api.SiteReport {
 	own := s.Status.Report(ctx)
-	var members []catalog.Member
-	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Members(r) })
+	var members []members.Member
+	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Mesh.Members(r) })
 
 	reports := make([]api.SiteReport, len(members))
 	var asking sync.WaitGroup
@@ -48,7 +48,7 @@ func (s *Service) askSites(ctx context.Context) []api.SiteReport {
 }
 
 // ask returns the first status from a node that has a leader, or else any status.
-func (s *Service) ask(ctx context.Context, site catalog.Member) api.SiteReport {
+func (s *Service) ask(ctx context.Context, site members.Member) api.SiteReport {
 	client := rpc.NewClient(s.Credentials, rpc.Options{Site: site.Name})
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, sitePatience)

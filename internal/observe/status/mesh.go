@@ -13,6 +13,10 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -38,7 +42,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			return err
 		}
 		group.Look(func(r kv.Reader) {
-			s.Sites = cat.Addresses(r)
+			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Counts(r), trash.Shortfall(r)
 			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed, TrashLost: short.TrashLost}
 			if short.Lost > 0 {
@@ -52,55 +56,55 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Problem("%s in the trash must be fetched again from other sites", text.Count(lost, "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
-			describeStanding(s, cat, r, contacts)
-			describePeers(s, contacts, cat, r, short)
+			describeStanding(s, cat.Mesh, r, contacts)
+			describePeers(s, contacts, r, short)
 		})
 		return nil
 	}
 }
 
 // describeStanding says whether the site is a whole member of the mesh.
-func describeStanding(s *api.SiteStatus, cat *catalog.Catalog, r kv.Reader, contacts []gossip.Contact) {
-	rebuild, unsynced := cat.Rebuild(r), cat.Unsynced(r)
-	s.Rebuilding = rebuild.Stage != catalog.Whole
+func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact) {
+	progress, unsynced := rebuild.StatusOf(mesh, r), mesh.Unsynced(r)
+	s.Rebuilding = progress.Stage != rebuild.Whole
 	mayYetAnswer := func(site string) bool {
 		i := slices.IndexFunc(contacts, func(c gossip.Contact) bool { return c.Site == site })
 		return i < 0 || contacts[i].LastHeard.IsZero() && time.Since(contacts[i].Since) < greetingTime
 	}
 	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
-	case cat.Superseded(r) && cat.StillNeeded(r):
-		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", cat.MaySpeak(r))
-	case cat.Superseded(r):
-		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", cat.MaySpeak(r))
-	case cat.HasTwin(r):
+	case ledger.Superseded(r) && machines.StillNeeded(r):
+		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", mesh.MaySpeak(r))
+	case ledger.Superseded(r):
+		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", mesh.MaySpeak(r))
+	case ledger.HasTwin(r):
 		s.Problem("other machines have been running as this site too, as when copies of its disks are started elsewhere, and the other sites may miss the backups of either; " +
 			"run `meshvault kit rebuild-site` with the addresses of those that are to stay, and restart them with the new folders")
-	case inContact && !slices.Contains(cat.MemberNames(r), s.Site):
+	case inContact && !slices.Contains(mesh.MemberNames(r), s.Site):
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
-	case s.Rebuilding && !rebuild.Returned && rebuild.Records == 0 && rebuild.Stage != catalog.Fetching && (!cat.WasAdded() || rebuild.Stage != catalog.Replaying):
-		s.Problem("%s; if it has never run before, start the other sites, or run `meshvault site is-new %s`", rebuild, s.Site)
+	case s.Rebuilding && !progress.Returned && progress.Records == 0 && progress.Stage != rebuild.Fetching && (!mesh.WasAdded() || progress.Stage != rebuild.Replaying):
+		s.Problem("%s; if it has never run before, start the other sites, or run `meshvault site is-new %s`", progress, s.Site)
 	case s.Rebuilding:
-		s.Problem("%s", rebuild)
+		s.Problem("%s", progress)
 	case slices.ContainsFunc(unsynced, mayYetAnswer):
 		s.Problem("the site has just started, and is asking the others whether it has lost anything")
 	case len(unsynced) > 0:
 		s.Warn("since its last cold start the site has not heard from %s, so it cannot apply policies or free snapshots yet",
 			strings.Join(unsynced, ", "))
 	}
-	for _, f := range cat.Formers(r) {
-		if len(cat.Routes(r, f)) == 0 {
+	for _, f := range machines.Formers(r) {
+		if len(machines.Routes(r, f)) == 0 {
 			s.Warn("the old machines of site %s have snapshots that no site has, but the new ones have their addresses; "+
 				`see "Old machines" in docs/disaster.md`, f.Site)
 		}
 	}
-	if cat.Retired(r)[s.Site] && !cat.Replaying(r) && !cat.Superseded(r) { // A replay may yet come to its return.
+	if members.Retired(r)[s.Site] && !rebuild.IsReplaying(r) && !ledger.Superseded(r) { // A replay may yet come to its return.
 		s.Problem("this site has been retired from the mesh; to take it back, run `meshvault site add %s --kit KIT` at another site", s.Site)
 	}
 }
 
-func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Catalog, r kv.Reader, short expiry.Shortfall) {
-	retired, counted := cat.Retired(r), gossip.CountedOn(contacts)
+func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, short expiry.Shortfall) {
+	retired, counted := members.Retired(r), gossip.CountedOn(contacts)
 	for _, c := range contacts {
 		if retired[c.Site] {
 			if !c.Up {
@@ -109,7 +113,7 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, cat *catalog.Ca
 			s.Warn("site %s is retired, but running", c.Site)
 		}
 		c = c.Serving()
-		unread, inTrash := int64(cat.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, counted)
+		unread, inTrash := int64(ledger.Short(r, c.Ahead)), short.TrashElsewhere.OnlyAt(c.Site, counted)
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
 			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,

@@ -12,6 +12,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -35,13 +37,13 @@ func (t *Tester) setSchedule(ctx context.Context, schedule *api.TestSchedule) (*
 	if schedule.Every != 0 && schedule.Every < leastEvery {
 		return nil, rpc.Errorf(rpc.Invalid, "tests can't be less than %v apart", leastEvery)
 	}
-	return nil, t.Gossip.Assign(ctx, catalog.Assignment{Topic: scheduleTopic, Value: kv.Encode(schedule), Label: "the schedule of test restores"})
+	return nil, t.Gossip.Assign(ctx, settings.Assignment{Topic: scheduleTopic, Value: kv.Encode(schedule), Label: "the schedule of test restores"})
 }
 
 // every returns how often each dataset is to be tested, or zero. Of schedules that were set apart, the most frequent counts.
 func (t *Tester) every() (every time.Duration) {
 	var schedules []api.TestSchedule
-	t.Group.Look(func(r kv.Reader) { schedules = catalog.InForce[api.TestSchedule](t.Catalog, r, scheduleTopic) })
+	t.Group.Look(func(r kv.Reader) { schedules = settings.InForce[api.TestSchedule](r, scheduleTopic) })
 	if len(schedules) == 0 {
 		return defaultEvery
 	}
@@ -95,7 +97,7 @@ func (t *Tester) testDue(ctx context.Context, every time.Duration) {
 
 // due returns the datasets that this site should test now, the most overdue first.
 func (t *Tester) due(r kv.Reader, now time.Time, every time.Duration) (names []catalog.DatasetName) {
-	if t.Catalog.Rebuild(r).Stage != catalog.Whole {
+	if rebuild.StatusOf(t.Catalog.Mesh, r).Stage != rebuild.Whole {
 		return nil
 	}
 	overdue := map[catalog.DatasetName]time.Duration{}
@@ -114,7 +116,7 @@ func (t *Tester) due(r kv.Reader, now time.Time, every time.Duration) (names []c
 // sites that list it queue up in an order that changes with each test, so they
 // share the work without talking, and one that is away delays a test only a little.
 func (t *Tester) overdue(r kv.Reader, name catalog.DatasetName, newest *catalog.Entry, now time.Time, every time.Duration) time.Duration {
-	record := Record(t.Catalog, r, name)
+	record := Record(r, name)
 	last, step := cmp.Or(record.Failed, record.Passed), min(retryAfter, every/10)
 
 	var turn int

@@ -23,6 +23,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 const (
@@ -59,8 +60,8 @@ func New(config Config) *Tester {
 func recordKey(name catalog.DatasetName) string { return name.Host + "/" + name.Dataset }
 
 // Record returns what is known of a dataset's test restores.
-func Record(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (record api.TestRecord) {
-	if setting, ok := c.Setting(r, recordTopic, recordKey(name)); ok && kv.Unmarshal(setting.Value, &record) != nil {
+func Record(r kv.Reader, name catalog.DatasetName) (record api.TestRecord) {
+	if setting, ok := settings.Get(r, recordTopic, recordKey(name)); ok && kv.Unmarshal(setting.Value, &record) != nil {
 		return api.TestRecord{}
 	}
 	if record.Failed != nil { // Earlier releases stored the path.
@@ -140,7 +141,7 @@ func (t *Tester) test(ctx context.Context, jobs []catalog.Entry, budget uint64) 
 	}
 	name, record := catalog.DatasetName{Host: results[0].Host, Dataset: results[0].Dataset}, api.TestRecord{Passed: &results[0]}
 	if failed != nil {
-		t.Group.Look(func(r kv.Reader) { record = Record(t.Catalog, r, name) })
+		t.Group.Look(func(r kv.Reader) { record = Record(r, name) })
 		record.Failed = failed
 	} else if awaited {
 		return results, nil

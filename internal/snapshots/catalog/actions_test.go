@@ -8,6 +8,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // Operators forget the snapshots of one host, and a policy expires the other's.
@@ -156,7 +159,7 @@ func (w *world) release(s *site, passed time.Duration) {
 
 func (w *world) tidy(s *site) {
 	for _, name := range s.Doubts(s.disk) { // This world's policy upholds every expiry.
-		retrial := catalog.Retrial{Version: s.Version(s.disk)}
+		retrial := catalog.Retrial{Version: ledger.Version(s.disk)}
 		for e := range s.Dataset(s.disk, name.Host, name.Dataset) {
 			retrial.Upheld = append(retrial.Upheld, e.ID)
 		}
@@ -181,8 +184,8 @@ func (w *world) tidy(s *site) {
 func (w *world) retire(s, gone *site) (err error) {
 	next := lastRecord(s)
 	next.Seq++
-	w.apply(s, func(tx kv.Tx) { err = s.Retire(tx, gone.Site) })
-	if s.Vector(s.disk).Has(next) {
+	w.apply(s, func(tx kv.Tx) { err = s.Mesh.Retire(s, tx, gone.Site) })
+	if ledger.Vector(s.disk).Has(next) {
 		w.note(s, "retire", gone.Site)
 		w.retirements[gone.Site] = append(w.retirements[gone.Site], next)
 		w.forgets(gone, nil, s)
@@ -192,9 +195,9 @@ func (w *world) retire(s, gone *site) (err error) {
 
 // join has a sponsor add a site, which starts if it is new.
 func (w *world) join(sponsor *site, name string) *site {
-	before, standing := sponsor.Version(sponsor.disk), sponsor.counts(sponsor.Site)
-	w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Join(tx, memberOf(name)) })
-	if sponsor.Version(sponsor.disk) == before {
+	before, standing := ledger.Version(sponsor.disk), sponsor.counts(sponsor.Site)
+	w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Mesh.Join(sponsor, tx, memberOf(name)) })
+	if ledger.Version(sponsor.disk) == before {
 		return nil
 	}
 	w.note(sponsor, "join", name)
@@ -269,8 +272,8 @@ var everyday = []action{
 	{400, (*world).tidy},
 	{30, func(w *world, s *site) {
 		w.apply(s, func(tx kv.Tx) {
-			_ = s.Set(tx, "topic", fmt.Sprint(w.IntN(3)), make([]byte, w.IntN(3)))
-			_ = s.Note(tx, "topic", []byte{byte(w.IntN(256))})
+			_ = settings.Set(s, tx, "topic", fmt.Sprint(w.IntN(3)), make([]byte, w.IntN(3)))
+			_ = events.Note(s, tx, "topic", []byte{byte(w.IntN(256))})
 		})
 	}},
 	{100, func(_ *world, s *site) { s.copies = append(s.copies, s.disk.Clone()) }},

@@ -11,7 +11,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 var snapshots = flag.Int("snapshots", 24_000, "how many snapshots the benchmarks' catalog holds")
@@ -24,9 +26,9 @@ func hostName(i int) string { return fmt.Sprintf("host-%05d", i%hosts) }
 // Pebble on a file system in memory, with 12,000 hosts and -snapshots snapshots.
 func BenchmarkCatalog(b *testing.B) {
 	founders := []record.Site{memberOf("a")}
-	c := catalog.New("a", siteKey("a"), founders)
+	c := catalog.New(members.Mesh{Site: "a", Founders: founders}, siteKey("a"), pin.Holds)
 	night := consensus.Change("night", func(tx kv.Tx, span *[2]int) error {
-		c.Introduce(tx, founders)
+		members.Introduce(c, tx, founders)
 		for i := span[0]; i < span[1]; i++ {
 			s := record.Snapshot{
 				Host: hostName(i), Dataset: "default", Time: time.Unix(int64(i), 0), Paths: [][]byte{[]byte("/srv")},

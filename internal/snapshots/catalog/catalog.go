@@ -3,14 +3,26 @@
 // runs it inside its replicated state machine, and a simulation runs the same
 // code on tables in memory.
 //
-// Each site appends signed records to its own log and stores every other
-// site's. Records are delivered in causal order: a site that holds a record
-// also holds everything that its author held. Records that are concurrent
-// commute, so what a site shows depends on which records it has, never on the
-// order in which they came.
+// It builds on these packages, of which each imports only those before it:
 //
-// Methods that take a kv.Tx are deterministic. They check before they write,
-// so an error leaves the state as it was.
+//   - ledger: the signed logs, and their exchange.
+//   - settings and events: values and histories that all sites share.
+//   - members: the sites of the mesh, and what each has acknowledged.
+//   - rebuild: how a site that started empty or was rolled back gets the catalog again.
+//   - machines: which set of machines speaks for a site.
+//
+// They read the tables by themselves. They write records through [Catalog.Append], which hands each
+// record, this site's or another's, to the package that it concerns. A new kind of record is a case in
+// update.apply, and one in update.matters, which says when a checkpoint may drop it.
+//
+// The invariants:
+//
+//   - Records that are concurrent commute, so what a site shows depends on which records it has,
+//     never on the order in which they came.
+//   - A snapshot exists while it has a life: its commit, an undelete or a hold. A site ends a life of
+//     a snapshot that it lists only after its own release, and only once no member can revive it.
+//   - Methods that take a kv.Tx are deterministic. They check before they write, so an error
+//     leaves the state as it was. Only Receive keeps the records before the one that it refuses.
 package catalog
 
 import (
@@ -19,26 +31,22 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // Catalog applies the rules on behalf of one site. All its state is in the
 // tables that it is handed, so it is safe for concurrent use.
 type Catalog struct {
 	Site string
-	// Pinned reports whether a backup, restore or transfer at this site builds
-	// on a snapshot. It must read nothing but r. Set it before first use; nil
-	// pins nothing.
-	Pinned func(r kv.Reader, id record.ID) bool
+	// Mesh is the site's place in the mesh, by this node's configuration.
+	Mesh members.Mesh
 
-	// Added are the sites that this node's configuration names, other than the founders.
-	// Set it before first use. Like configured, no method that writes may read it.
-	Added []record.Site
-
-	key ed25519.PrivateKey
-	// configured are the founders that this node's configuration names. Nodes of one
-	// site may differ in it, so no method that writes may read it.
-	configured []record.Site
-	limits     limits
+	key    ed25519.PrivateKey
+	pinned Pins
+	limits limits
 	// freed is for Freed. It is no part of the state, and no rule may read it.
 	freed *atomic.Uint64
 	// without is empty, except in the tests that prove each rule necessary.
@@ -65,12 +73,13 @@ type limits struct {
 	unordered bool
 }
 
-// New returns the catalog of a site that signs with key, and whose
-// configuration names the given sites as the founders of the mesh.
-func New(site string, key ed25519.PrivateKey, configured []record.Site) *Catalog {
+// Pins reports whether a backup, restore or transfer at this site builds on a snapshot. It must read nothing but r.
+type Pins func(r kv.Reader, id record.ID) bool
+
+// New returns the catalog of a site that signs with key.
+func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins) *Catalog {
 	return &Catalog{
-		freed: new(atomic.Uint64),
-		Site:  site, key: key, configured: configured,
+		Site: mesh.Site, Mesh: mesh, key: key, pinned: pinned, freed: new(atomic.Uint64),
 		limits: limits{batch: 1000, slack: 1000, events: 1_000_000},
 	}
 }
@@ -100,60 +109,19 @@ const (
 
 func (c *Catalog) obeys(r rule) bool { return c.without&r == 0 }
 
-// state is the catalog's one row of counters.
-type state struct {
-	// Log is the log that this site appends to, or zero before the first.
-	Log record.Log
-	// Synced is set once every member has acknowledged Log, and cleared with it.
-	Synced bool
-	// Admitted is this site's Join, once every member has acknowledged that.
-	Admitted record.Dot
-	// Clock is the highest Lamport clock of any record held.
-	Clock uint64
-	// Arrived counts the records ever stored. Sorting records by the count at
-	// their arrival gives a causal order.
-	Arrived uint64
-	// PendingSeq counts the times that a snapshot became pending.
-	PendingSeq uint64
-	// Elapsed is how long the site has run, by monotonic clocks, in nanoseconds.
-	Elapsed uint64
-	// Reap, if not nil, is where a pass over the released lives resumes.
-	Reap []byte
-
-	Counts  Counts
-	History history
-}
-
 // Counts are totals that the catalog keeps up to date.
-type Counts struct {
-	// Visible snapshots are listed here and unexpired, Pending ones unexpired
-	// but not listed, and Trashed ones expired but not yet freed.
-	Visible, Pending, Trashed int64
-	// PendingBytes is the logical size of the pending snapshots.
-	PendingBytes int64
-	// Records is how many records are stored.
-	Records int64
-}
-
-func loadState(r kv.Reader) state {
-	s, _ := kv.Load[state](r, stateRow.key())
-	return s
-}
+type Counts = table.Counts
 
 // Counts returns the catalog's totals, without a scan.
-func (c *Catalog) Counts(r kv.Reader) Counts { return loadState(r).Counts }
+func (c *Catalog) Counts(r kv.Reader) Counts { return table.LoadState(r).Counts }
 
 // Freed returns a number that grows whenever this process applies the freeing of a snapshot.
 func (c *Catalog) Freed() uint64 { return c.freed.Load() }
 
-// Version returns a number that grows whenever a record is stored. It means
-// nothing to another site.
-func (c *Catalog) Version(r kv.Reader) uint64 { return loadState(r).Arrived }
-
 // update is one change to the tables, from begin to finish.
 type update struct {
 	*Catalog
-	state
+	table.State
 	tx kv.Tx
 	// acknowledge is set when the other sites need a Seen record from this one.
 	acknowledge bool
@@ -162,19 +130,21 @@ type update struct {
 	// revived holds those whose verdicts it must repeat.
 	revived []record.ID
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
-	agreed *agreement
+	agreed *members.Agreement
 }
 
 func (c *Catalog) begin(tx kv.Tx) *update {
-	return &update{Catalog: c, state: loadState(tx), tx: tx}
+	return &update{Catalog: c, State: table.LoadState(tx), tx: tx}
 }
 
 // finish appends the records that the change has made necessary, and stores the counters.
 func (u *update) finish() {
 	u.restateListings()
 	u.restateVerdicts()
-	u.noteReplay()
-	if !u.Synced && !u.Superseded(u.tx) && u.agreement().admits(u.Site, u.Log, nil) {
+	if rebuild.NoteReplay(u.tx) {
+		u.reconsider()
+	}
+	if !u.Synced && !ledger.Superseded(u.tx) && u.agreement().Admits(u.Site, u.Log, nil) {
 		u.Synced, u.acknowledge = true, true
 	}
 	u.noteSync()
@@ -182,5 +152,5 @@ func (u *update) finish() {
 		u.appendSeen()
 	}
 	u.admit()
-	kv.Store(u.tx, stateRow.key(), &u.state)
+	u.State.Store(u.tx)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 func idsOf(entries []catalog.Entry) (ids []record.ID) {
@@ -66,8 +67,8 @@ func TestRefusesSnapshotsThatCannotBeStored(t *testing.T) {
 		{Dataset: "d"}, {Host: "h\x00d", Dataset: "d"}, {Host: "h", Dataset: "d", Tags: []string{"\xff"}},
 		{Host: "h", Dataset: "d", Paths: [][]byte{make([]byte, record.MaxSize)}},
 	} {
-		before := a.Version(a.disk)
-		if _, err := a.Commit(a.disk, bad); rpc.CodeOf(err) != rpc.Invalid || a.Version(a.disk) != before {
+		before := ledger.Version(a.disk)
+		if _, err := a.Commit(a.disk, bad); rpc.CodeOf(err) != rpc.Invalid || ledger.Version(a.disk) != before {
 			t.Errorf("a commit of host %q gave %v", bad.Host, err)
 		}
 	}
@@ -181,14 +182,14 @@ func TestRefusesRecordsThatAreNotTheirSites(t *testing.T) {
 		"forks":           (&record.Record{Site: "b", At: next, Body: release}).Sign(siteKey("b")),
 		"corrupt":         []byte("rubbish"),
 	} {
-		before := s.a.Cursor(s.a.disk)
+		before := ledger.Now(s.a.disk)
 		// A sender's own claim that its record is verified must not arrive.
-		sent := kv.Decode[catalog.Batch](kv.Encode(catalog.Batch{To: before.Log, Steps: []catalog.Step{{Record: signed}}, Verified: 1}))
+		sent := kv.Decode[ledger.Batch](kv.Encode(ledger.Batch{To: before.Log, Steps: []ledger.Step{{Record: signed}}, Verified: 1}))
 		if sent.Verified != 0 {
 			t.Fatal("Verified crossed the wire")
 		}
-		err := s.a.Receive(s.a.disk, *gossip.NewIntake(s.a.Catalog, sent).Next(s.a.disk))
-		if !strings.Contains(fmt.Sprint(err), what) || s.a.Cursor(s.a.disk) != before {
+		err := s.a.Receive(s.a.disk, *gossip.NewIntake(s.a.Catalog.Mesh, sent).Next(s.a.disk))
+		if !strings.Contains(fmt.Sprint(err), what) || ledger.Now(s.a.disk) != before {
 			t.Errorf("want an error about %q, got %v", what, err)
 		}
 	}
@@ -218,7 +219,7 @@ func FuzzReceive(f *testing.F) {
 	s := newStory(0, manualHost)
 	s.churn(12)
 	s.forget(s.a, s.id)
-	genuine, _ := s.a.Missing(s.a.disk, catalog.Peer{})
+	genuine, _ := ledger.Missing(s.a.disk, ledger.Peer{})
 	for _, step := range genuine.Steps {
 		f.Add([]byte(step.Record))
 	}
@@ -229,7 +230,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		r.Site, r.At, r.Prev = "b", record.Dot{Log: 5, Seq: 1}, record.Hash{}
 		disk := s.a.disk.Clone()
-		err = s.a.Receive(disk, catalog.Batch{To: s.a.Cursor(disk).Log, Steps: []catalog.Step{{Record: r.Sign(siteKey("b"))}}})
+		err = s.a.Receive(disk, ledger.Batch{To: ledger.Now(disk).Log, Steps: []ledger.Step{{Record: r.Sign(siteKey("b"))}}})
 		if err := errors.Join(err, s.a.Audit(disk)); err != nil {
 			t.Fatal(err)
 		}

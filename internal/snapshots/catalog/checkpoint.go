@@ -2,43 +2,20 @@ package catalog
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
-
-// history is the state of checkpointing, which keeps the logs in proportion to
-// the snapshots that exist.
-//
-// A checkpoint is a series of records that lists the lives which are not gone.
-// Once every member has acknowledged it, each site drops the records that
-// speak only of other lives. A site that is new, rebuilt or rolled back reads
-// the remaining records like any others, and the checkpoint among them removes
-// the lives whose expiry it will never see. So there is one way to catch up.
-type history struct {
-	// Lives counts the lives that exist, and Gone the rows of goneTable.
-	Lives, Gone uint64
-	// Kept is the number of records after the last trim.
-	Kept int64
-	// Writing is the span of the checkpoint that this site is writing, if it is,
-	// and Next the first position that its next page covers.
-	Writing record.Vector
-	Next    record.Dot
-	// Pages covers every record of a checkpoint that has been applied.
-	Pages record.Vector
-	// Spanned covers the span of every complete checkpoint.
-	Spanned record.Vector
-	// Trim, if not nil, is where a pass that drops records resumes.
-	Trim []byte
-}
-
-func sortedLogs(v record.Vector) []record.Log { return slices.Sorted(maps.Keys(v)) }
 
 // Untidy reports whether Tidy has work to do.
 func (c *Catalog) Untidy(r kv.Reader) bool {
-	s := loadState(r)
+	s := table.LoadState(r)
 	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s)
 }
 
@@ -51,10 +28,10 @@ func (c *Catalog) Tidy(tx kv.Tx) {
 		u.reap()
 	case u.History.Writing != nil:
 		u.writePage()
-	case c.mayTrim(tx, &u.state):
-		u.trim()
-	case c.wantsCheckpoint(tx, &u.state):
-		u.History.Writing, u.History.Next = c.Vector(tx), record.Dot{}
+	case c.mayTrim(tx, &u.State):
+		ledger.Trim(tx, &u.State, c.limits.batch, u.matters)
+	case c.wantsCheckpoint(tx, &u.State):
+		u.History.Writing, u.History.Next = ledger.Vector(tx), record.Dot{}
 	}
 	u.finish()
 }
@@ -83,20 +60,20 @@ func (c *Catalog) TidyAsThirdRelease(tx kv.Tx) {
 // wantsCheckpoint reports whether this site should start a checkpoint. One site
 // writes for all, and only after enough has changed to pay for a pass over
 // everything, so the cost of each snapshot is constant.
-func (c *Catalog) wantsCheckpoint(r kv.Reader, s *state) bool {
+func (c *Catalog) wantsCheckpoint(r kv.Reader, s *table.State) bool {
 	h := &s.History
 	grown := uint64(max(0, s.Counts.Records-2*h.Kept))
 	if !s.Synced || h.Trim != nil || h.Gone < h.Lives/2+c.limits.slack && grown < 10*c.limits.slack {
 		return false
 	}
-	members := c.loadAgreement(r).members()
+	members := c.Mesh.Agreement(r).Members()
 	return len(members) > 0 && members[0] == c.Site
 }
 
 // writePage appends the next record of the checkpoint that this site is writing.
 func (u *update) writePage() {
 	h := &u.History
-	logs := sortedLogs(h.Writing)
+	logs := ledger.SortedLogs(h.Writing)
 	i, _ := slices.BinarySearch(logs, h.Next.Log)
 	if i == len(logs) {
 		u.append(record.Body{Checkpoint: h.Writing})
@@ -106,8 +83,8 @@ func (u *update) writePage() {
 	page := &record.Survivors{Log: logs[i], From: max(h.Next.Seq, 1), To: h.Writing[logs[i]]}
 	h.Next = record.Dot{Log: page.Log + 1}
 	weight := 0
-	for k, id := range spanned(u.tx, lifeIndex, page) {
-		born, s := lastDot(k), load(u.tx, record.ID(id))
+	for k, id := range spanned(u.tx, table.LifeIndex, page) {
+		born, s := table.LastDot(k), load(u.tx, record.ID(id))
 		if weight >= u.limits.batch {
 			h.Next, page.To = born, born.Seq-1
 			break
@@ -126,8 +103,8 @@ func (u *update) writePage() {
 const maxBridged = 10_000
 
 // spanned yields the rows of a table, keyed by dot, that a page speaks for.
-func spanned(r kv.Reader, t table, page *record.Survivors) iter.Seq2[[]byte, []byte] {
-	return r.Scan(t.key().log(page.Log).number(page.From), after(t.key().log(page.Log).number(max(page.From, page.To))))
+func spanned(r kv.Reader, t table.Table, page *record.Survivors) iter.Seq2[[]byte, []byte] {
+	return r.Scan(t.Key().Log(page.Log).Number(page.From), table.After(t.Key().Log(page.Log).Number(max(page.From, page.To))))
 }
 
 func (u *update) notePage(r *record.Record) {
@@ -152,14 +129,14 @@ func (u *update) applySurvivors(r *record.Record) {
 			}
 		}
 	}
-	for _, known := range take(spanned(u.tx, lifeIndex, page), -1) {
-		if born := lastDot(known.key); !survives[born.Seq] {
+	for _, known := range table.Take(spanned(u.tx, table.LifeIndex, page), -1) {
+		if born := table.LastDot(known.Key); !survives[born.Seq] {
 			u.changeLife(born, u.abandon)
 		}
 	}
-	for _, gone := range take(spanned(u.tx, goneTable, page), -1) {
-		if !survives[lastNumber(gone.key)] {
-			u.tx.Delete(gone.key)
+	for _, gone := range table.Take(spanned(u.tx, table.Gone, page), -1) {
+		if !survives[table.LastNumber(gone.Key)] {
+			u.tx.Delete(gone.Key)
 			u.History.Gone--
 		}
 	}
@@ -187,41 +164,23 @@ func (u *update) applyCheckpoint(r *record.Record) {
 	u.notePage(r)
 	u.History.Spanned.Merge(r.Body.Checkpoint)
 	u.doubtDroppedExpiries(r.At)
-	u.History.Trim, u.acknowledge = recordTable.key(), true
+	u.History.Trim, u.acknowledge = table.Records.Key(), true
 }
 
 // mayTrim reports whether records are to be dropped, and every member has the
 // checkpoints that allow it. A site that turns up with a new log after that is
 // acknowledged after them too, so it has read them by the time it is synced.
-func (c *Catalog) mayTrim(r kv.Reader, s *state) bool {
+func (c *Catalog) mayTrim(r kv.Reader, s *table.State) bool {
 	if s.History.Trim == nil {
 		return false
 	}
-	agreed := c.loadAgreement(r)
+	agreed := c.Mesh.Agreement(r)
 	for log, seq := range s.History.Pages {
-		if len(agreed.lacking(record.Dot{Log: log, Seq: seq})) > 0 {
+		if len(agreed.Lacking(record.Dot{Log: log, Seq: seq})) > 0 {
 			return false
 		}
 	}
 	return true
-}
-
-// trim continues the pass that drops records.
-func (u *update) trim() {
-	h := &u.History
-	rows := take(u.tx.Scan(h.Trim, kv.PrefixEnd(recordTable.key())), u.limits.batch)
-	for work := 0; len(rows) > 0 && work < 4*u.limits.batch; rows = rows[1:] {
-		_, signed := splitRecord(rows[0].value)
-		r, err := signed.Decode()
-		if err == nil && h.Spanned.Has(r.At) && r.At.Seq < loadHead(u.tx, r.At.Log).Seq && !u.matters(r) {
-			u.tx.Delete(rows[0].key)
-			u.state.Counts.Records--
-		}
-		h.Trim, work = after(rows[0].key), work+1+len(signed)/256
-	}
-	if len(take(u.tx.Scan(h.Trim, kv.PrefixEnd(recordTable.key())), 1)) == 0 {
-		h.Trim, h.Kept = nil, u.state.Counts.Records
-	}
 }
 
 // matters reports whether a site that catches up needs a record which a
@@ -242,18 +201,11 @@ func (u *update) matters(r *record.Record) bool {
 	case b.Verdicts != nil:
 		return slices.ContainsFunc(b.Verdicts, func(j record.Judgement) bool { return load(u.tx, j.ID) != nil })
 	case b.Seen != nil:
-		last, _ := kv.Load[ack](u.tx, ackTable.key().log(r.At.Log))
-		return last.At == r.At
+		return members.IsLastAck(u.tx, r)
 	case b.Setting != nil:
-		k := settingKey(b.Setting.Topic, b.Setting.Key)
-		current, aside := kv.Load[storedSetting](u.tx, recordedTable.rekey(k))
-		if !aside {
-			current, _ = kv.Load[storedSetting](u.tx, k)
-		}
-		return current.Stamp.At == r.At
+		return settings.InEffect(u.tx, r)
 	case b.Event != nil:
-		_, kept := u.tx.Get(eventKey(r))
-		return kept
+		return events.Kept(u.tx, r)
 	case b.Survivors != nil, b.Checkpoint != nil:
 		return false // the checkpoint that spans it says more
 	}
@@ -262,7 +214,7 @@ func (u *update) matters(r *record.Record) bool {
 
 // lifeMatters reports whether a life exists, or is gone and no checkpoint says so yet.
 func (u *update) lifeMatters(born record.Dot) bool {
-	_, exists := u.tx.Get(lifeIndex.key().dot(born))
-	_, undeclared := u.tx.Get(goneTable.key().dot(born))
+	_, exists := u.tx.Get(table.LifeIndex.Key().Dot(born))
+	_, undeclared := u.tx.Get(table.Gone.Key().Dot(born))
 	return exists || undeclared
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // Cost is what a backup added to the site that took it. It is not part of the
@@ -22,19 +23,19 @@ type Cost struct {
 }
 
 // costKey sorts a host's snapshots by their dates.
-func costKey(s *stored) key {
-	return costTable.key().name(s.snapshot.Host).number(uint64(max(0, s.snapshot.Time.UnixMicro()))).id(s.id)
+func costKey(s *stored) table.Key {
+	return table.Costs.Key().Name(s.snapshot.Host).Number(uint64(max(0, s.snapshot.Time.UnixMicro()))).ID(s.id)
 }
 
 // Costs yields the costs of a host's snapshots that have not been freed, newest
 // first. It passes over those that added nothing, or whose site did not count.
 func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
 	return func(yield func(Cost) bool) {
-		rows := costTable.key().name(host)
+		rows := table.Costs.Key().Name(host)
 		for k, v := range r.ScanBack(rows, kv.PrefixEnd(rows)) {
 			cost := kv.Decode[Cost](v)
 			cost.Time = time.UnixMicro(int64(binary.BigEndian.Uint64(k[len(rows):])))
-			cost.Snapshot = lastID(k)
+			cost.Snapshot = table.LastID(k)
 			if !yield(cost) {
 				return
 			}
@@ -44,8 +45,8 @@ func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
 
 // Oldest returns the first snapshot of a dataset that has not been freed, and what it added.
 func (c *Catalog) Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapshot, cost Cost) {
-	for k := range (selection{name.Host, name.Dataset}).prefix(datasetIndex).all(r) {
-		s := load(r, lastID(k))
+	for k := range (selection{name.Host, name.Dataset}).prefix(table.DatasetIndex).All(r) {
+		s := load(r, table.LastID(k))
 		cost, _ = kv.Load[Cost](r, costKey(s))
 		return s.snapshot, cost
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // A policy's expiry rests on the policies, and on its successor. If another site changed either, and neither
@@ -12,22 +13,22 @@ import (
 // Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
 
 // lifeKey returns the key of a life in policyExpiryTable, doubtTable or forgetTable.
-func lifeKey(t table, s *stored, born record.Dot) key { return t.key().id(s.id).dot(born) }
+func lifeKey(t table.Table, s *stored, born record.Dot) table.Key { return t.Key().ID(s.id).Dot(born) }
 
 func idOfLifeKey(k []byte) record.ID { return record.ID(k[2:]) }
 
 func doubted(r kv.Reader, s *stored, l *life) bool {
-	_, is := r.Get(lifeKey(doubtTable, s, l.Born))
+	_, is := r.Get(lifeKey(table.Doubts, s, l.Born))
 	return is
 }
 
 func (u *update) doubt(life []byte) {
-	kv.Store(u.tx, doubtTable.rekey(life), &u.Arrived)
+	kv.Store(u.tx, table.Doubts.Rekey(life), &u.Arrived)
 }
 
 // notePolicyExpiry keeps the position of a policy's expiry, and doubts it if this site has what its author had not heard of.
 func (u *update) notePolicyExpiry(r *record.Record, s *stored, e record.Expiry) {
-	life := lifeKey(policyExpiryTable, s, e.Life)
+	life := lifeKey(table.PolicyExpiries, s, e.Life)
 	if _, earlier := u.tx.Get(life); !earlier {
 		kv.Store(u.tx, life, &r.At)
 	}
@@ -40,7 +41,7 @@ func (u *update) notePolicyExpiry(r *record.Record, s *stored, e record.Expiry) 
 
 // missesChange reports whether this site has a change of the policies that a vector lacks.
 func missesChange(r kv.Reader, knew record.Vector) bool {
-	for _, last := range changeTable.key().all(r) {
+	for _, last := range table.PolicyChanges.Key().All(r) {
 		if !knew.Has(kv.Decode[record.Dot](last)) {
 			return true
 		}
@@ -50,8 +51,8 @@ func missesChange(r kv.Reader, knew record.Vector) bool {
 
 // noteChange keeps the position of a change of the policies, and doubts the expiries that its author had not heard of.
 func (u *update) noteChange(r *record.Record) {
-	kv.Store(u.tx, changeTable.key().log(r.At.Log), &r.At)
-	u.doubtUnheard(policyExpiryTable.key(), r.Body.Knew)
+	kv.Store(u.tx, table.PolicyChanges.Key().Log(r.At.Log), &r.At)
+	u.doubtUnheard(table.PolicyExpiries.Key(), r.Body.Knew)
 	if u.retired(r.Site) {
 		u.exposeAll()
 	}
@@ -60,41 +61,41 @@ func (u *update) noteChange(r *record.Record) {
 // noteForget doubts the expiries that count on a snapshot, if the operator who forgot it had not heard of them.
 func (u *update) noteForget(r *record.Record, successor *stored, born record.Dot) {
 	if r.Site == u.Site {
-		kv.Store(u.tx, lifeKey(forgetTable, successor, born), &r.At)
+		kv.Store(u.tx, lifeKey(table.Forgets, successor, born), &r.At)
 		u.exposeParents(successor)
 	}
-	for _, displaced := range take(displaceIndex.key().id(successor.id).all(u.tx), -1) {
-		u.doubtUnheard(policyExpiryTable.key().id(lastID(displaced.key)), r.Body.Knew)
+	for _, displaced := range table.Take(table.DisplaceIndex.Key().ID(successor.id).All(u.tx), -1) {
+		u.doubtUnheard(table.PolicyExpiries.Key().ID(table.LastID(displaced.Key)), r.Body.Knew)
 	}
 }
 
 func (u *update) dropForget(s *stored, born record.Dot) {
-	life := lifeKey(forgetTable, s, born)
+	life := lifeKey(table.Forgets, s, born)
 	if _, exists := u.tx.Get(life); exists {
 		u.tx.Delete(life)
 	}
 }
 
-func (u *update) doubtUnheard(expiries key, knew record.Vector) {
-	for _, expiry := range take(expiries.all(u.tx), -1) {
-		if !knew.Has(kv.Decode[record.Dot](expiry.value)) {
-			u.doubt(expiry.key)
+func (u *update) doubtUnheard(expiries table.Key, knew record.Vector) {
+	for _, expiry := range table.Take(expiries.All(u.tx), -1) {
+		if !knew.Has(kv.Decode[record.Dot](expiry.Value)) {
+			u.doubt(expiry.Key)
 		}
 	}
 }
 
 // dropPolicyExpiry is for a life that has gone, or that an operator has forgotten.
 func (u *update) dropPolicyExpiry(s *stored, born record.Dot) {
-	life := lifeKey(policyExpiryTable, s, born)
+	life := lifeKey(table.PolicyExpiries, s, born)
 	if _, exists := u.tx.Get(life); exists {
 		u.tx.Delete(life)
-		u.tx.Delete(doubtTable.rekey(life))
+		u.tx.Delete(table.Doubts.Rekey(life))
 	}
 }
 
 // InDoubt reports whether an expiry of a snapshot must be judged again.
 func (c *Catalog) InDoubt(r kv.Reader, id record.ID) bool {
-	return len(take(doubtTable.key().id(id).all(r), 1)) > 0
+	return len(table.Take(table.Doubts.Key().ID(id).All(r), 1)) > 0
 }
 
 // HasSuccessor reports whether a known snapshot has given way to one that is neither forgotten nor freed.
@@ -107,8 +108,8 @@ func (c *Catalog) HasSuccessor(r kv.Reader, id record.ID) bool {
 
 // Doubts returns the datasets of a batch of the snapshots that are InDoubt.
 func (c *Catalog) Doubts(r kv.Reader) (datasets []DatasetName) {
-	for _, doubt := range take(doubtTable.key().all(r), c.limits.batch) {
-		s := load(r, idOfLifeKey(doubt.key))
+	for _, doubt := range table.Take(table.Doubts.Key().All(r), c.limits.batch) {
+		s := load(r, idOfLifeKey(doubt.Key))
 		if name := jobOf(s).DatasetName; !slices.Contains(datasets, name) {
 			datasets = append(datasets, name)
 		}
@@ -127,7 +128,7 @@ type Retrial struct {
 // Resolve ends the doubts that a Retrial knew of, and undeletes what it keeps. Even a retired
 // site does that, if it has the whole snapshot, since the members may have freed theirs.
 func (c *Catalog) Resolve(tx kv.Tx, retrial Retrial) error {
-	if err := c.MaySpeak(tx); err != nil {
+	if err := c.Mesh.MaySpeak(tx); err != nil {
 		return err
 	}
 	u, view := c.begin(tx), c.viewer(tx)
@@ -138,9 +139,9 @@ func (c *Catalog) Resolve(tx kv.Tx, retrial Retrial) error {
 		}
 	}
 	for _, id := range slices.Concat(retrial.Kept, retrial.Upheld) {
-		for _, doubt := range take(doubtTable.key().id(id).all(tx), -1) {
-			if kv.Decode[uint64](doubt.value) <= retrial.Version {
-				tx.Delete(doubt.key)
+		for _, doubt := range table.Take(table.Doubts.Key().ID(id).All(tx), -1) {
+			if kv.Decode[uint64](doubt.Value) <= retrial.Version {
+				tx.Delete(doubt.Key)
 			}
 		}
 	}

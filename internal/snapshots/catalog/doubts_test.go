@@ -7,16 +7,18 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 func changePolicy(t *testing.T, at *site) {
-	if err := at.Assign(at.disk, catalog.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Try: catalog.Try{Key: record.NewKey()}, Retains: true}); err != nil {
+	if err := settings.Assign(at, at.disk, settings.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Try: settings.Try{Key: record.NewKey()}, Retains: true}); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func expireFor(at *site, id, successor record.ID) {
-	at.DisplaceKnowing(at.disk, at.Vector(at.disk), []catalog.Displacement{{ID: id, Successor: successor}})
+	at.DisplaceKnowing(at.disk, ledger.Vector(at.disk), []catalog.Displacement{{ID: id, Successor: successor}})
 }
 
 func TestAnExpiryIsInDoubtOnlyIfItAndAChangeWereMadeApart(t *testing.T) {
@@ -67,10 +69,10 @@ func TestAnExpiryIsReleasedOnlyOnceJudgedByEveryChangeThatWasHeard(t *testing.T)
 		changePolicy(t, other)
 	}
 	s.talk(s.a, s.b)
-	early := s.a.Version(s.a.disk)
+	early := ledger.Version(s.a.disk)
 	s.talk(s.a, s.c)
 	s.a.Tick(s.a.disk, time.Hour)
-	for due, version := range []uint64{early, s.a.Version(s.a.disk)} {
+	for due, version := range []uint64{early, ledger.Version(s.a.disk)} {
 		if err := s.a.Resolve(s.a.disk, catalog.Retrial{Version: version, Upheld: []record.ID{s.id}}); err != nil {
 			t.Fatal(err)
 		}
@@ -132,7 +134,7 @@ func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
 			t.Errorf("with the forget heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
 		}
-		if err := s.c.Resolve(s.c.disk, catalog.Retrial{Version: s.c.Version(s.c.disk), Kept: []record.ID{s.id}}); err != nil {
+		if err := s.c.Resolve(s.c.disk, catalog.Retrial{Version: ledger.Version(s.c.disk), Kept: []record.ID{s.id}}); err != nil {
 			t.Fatal(err)
 		}
 		s.talk(s.sites...)
@@ -155,10 +157,10 @@ func TestABriefContactHidesNoDroppedExpiryFromARetiredSite(t *testing.T) {
 		s.displace(s.a, s.id, next)
 		s.returnAfterACheckpoint(t, func() {
 			s.letGo(s.a, s.b)
-			said, had := s.c.Vector(s.c.disk), s.a.Vector(s.a.disk)
-			batch, _ := s.c.Missing(s.c.disk, catalog.Peer{Log: s.a.Cursor(s.a.disk).Log, Confirmed: had, Expected: had})
-			s.receive(s.a, gossip.NewIntake(s.a.Catalog, batch))
-			if e, _ := s.c.Lookup(s.c.disk, s.id); e.Expired || !s.a.Vector(s.a.disk).Covers(said) {
+			said, had := ledger.Vector(s.c.disk), ledger.Vector(s.a.disk)
+			batch, _ := ledger.Missing(s.c.disk, ledger.Peer{Log: ledger.Now(s.a.disk).Log, Confirmed: had, Expected: had})
+			s.receive(s.a, gossip.NewIntake(s.a.Catalog.Mesh, batch))
+			if e, _ := s.c.Lookup(s.c.disk, s.id); e.Expired || !ledger.Vector(s.a.disk).Covers(said) {
 				t.Fatalf("%s: the contact did not go from c to a alone", host)
 			}
 		})

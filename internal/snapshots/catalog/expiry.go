@@ -7,6 +7,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // loadAll returns the snapshots, each once, or an error if any is unknown.
@@ -29,7 +31,9 @@ func ErrHeld(id record.ID) error {
 
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
 // is held, and passes over any that has been freed.
-func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error { return c.forget(tx, c.Vector(tx), ids) }
+func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
+	return c.forget(tx, ledger.Vector(tx), ids)
+}
 
 // ForgetAsSecondRelease is Forget for the entries that the first two releases left in a site's log. They did not say what they knew.
 func (c *Catalog) ForgetAsSecondRelease(tx kv.Tx, ids ...record.ID) error {
@@ -140,7 +144,7 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error 
 	u := c.begin(tx)
 	var excused []string
 	if ownCopies && canSupply(tx, all) {
-		excused = u.agreement().members()
+		excused = u.agreement().Members()
 	}
 	if err := u.mayPromise(excused); err != nil {
 		return err
@@ -172,12 +176,12 @@ func (u *update) giveLife(s *stored, hold bool) {
 // canSupply reports whether this site knows of no gap in its catalog, and has the whole of the snapshots.
 // A new life is then as good as a commit: a site that has freed the snapshot fetches it from here.
 func canSupply(r kv.Reader, all []*stored) bool {
-	b := loadRebuild(r)
-	return (b == nil || b.Stage == Fetching) && !slices.ContainsFunc(all, func(s *stored) bool { return !s.Listed })
+	b := table.LoadRebuild(r)
+	return (b == nil || b.Stage == table.Fetching) && !slices.ContainsFunc(all, func(s *stored) bool { return !s.Listed })
 }
 
 func (u *update) whereToRevive(s *stored) string {
-	sites := slices.DeleteFunc(u.agreement().members(), func(site string) bool { return site == u.Site || s.releasedBy(site) })
+	sites := slices.DeleteFunc(u.agreement().Members(), func(site string) bool { return site == u.Site || s.releasedBy(site) })
 	if len(sites) == 0 {
 		return "so has every other site"
 	}
@@ -187,7 +191,7 @@ func (u *update) whereToRevive(s *stored) string {
 func (u *update) applyRevive(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Revive.Snapshot, r.Body.Revive.Hold); s != nil {
 		if !r.Body.Revive.Hold {
-			s.Undeleted = max(u.state.Elapsed, 1)
+			s.Undeleted = max(u.State.Elapsed, 1)
 		}
 		u.save(s)
 		u.adopt(s)

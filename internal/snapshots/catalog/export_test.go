@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // Rule is a precaution that a test can switch off.
@@ -30,14 +31,14 @@ func (c *Catalog) Shrink(without Rule) {
 }
 
 // Synced reports whether every member has acknowledged the site's log.
-func Synced(r kv.Reader) bool { return loadState(r).Synced }
+func Synced(r kv.Reader) bool { return table.LoadState(r).Synced }
 
 // Freeing returns the snapshot that is freed by deleting a key, if any.
 func Freeing(key []byte) (record.ID, bool) {
-	if key[0] != 'c' || table(key[1]) != snapshotTable {
+	if key[0] != 'c' || table.Table(key[1]) != table.Snapshots {
 		return record.ID{}, false
 	}
-	return lastID(key), true
+	return table.LastID(key), true
 }
 
 // Claim returns the record in which a site last said whether it lists a snapshot.
@@ -68,20 +69,20 @@ func (c *Catalog) Barred(r kv.Reader, id record.ID) bool {
 // and compares them with what has been kept up step by step.
 func (c *Catalog) Audit(r kv.Reader) error {
 	all, want := map[record.ID]*stored{}, map[string]string{}
-	counts, history := Counts{Records: int64(len(take(recordTable.key().all(r), -1)))}, loadState(r).History
-	for k, v := range snapshotTable.key().all(r) {
-		s := decodeStored(lastID(k), v)
+	counts, history := Counts{Records: int64(len(table.Take(table.Records.Key().All(r), -1)))}, table.LoadState(r).History
+	for k, v := range table.Snapshots.Key().All(r) {
+		s := decodeStored(table.LastID(k), v)
 		all[s.id] = s
 		for _, row := range s.indexes(c.Site) {
-			want[string(row.key)] = string(row.value)
+			want[string(row.Key)] = string(row.Value)
 		}
 		one := s.counts()
 		counts.Visible, counts.Pending = counts.Visible+one.Visible, counts.Pending+one.Pending
 		counts.Trashed, counts.PendingBytes = counts.Trashed+one.Trashed, counts.PendingBytes+one.PendingBytes
 	}
 	got := map[string]string{}
-	for _, t := range []table{datasetIndex, headIndex, keyIndex, pendingIndex, lifeIndex, trashIndex, releasedIndex, displaceIndex} {
-		for k, v := range t.key().all(r) {
+	for _, t := range []table.Table{table.DatasetIndex, table.HeadIndex, table.KeyIndex, table.PendingIndex, table.LifeIndex, table.TrashIndex, table.ReleasedIndex, table.DisplaceIndex} {
+		for k, v := range t.Key().All(r) {
 			got[string(k)] = string(v)
 		}
 	}
@@ -90,7 +91,7 @@ func (c *Catalog) Audit(r kv.Reader) error {
 		return fmt.Errorf("the indexes have %d rows, and differ from the %d that they should have", len(got), len(want))
 	case counts != c.Counts(r):
 		return fmt.Errorf("the totals are %+v, and should be %+v", c.Counts(r), counts)
-	case history.Lives != uint64(len(take(lifeIndex.key().all(r), -1))), history.Gone != uint64(len(take(goneTable.key().all(r), -1))):
+	case history.Lives != uint64(len(table.Take(table.LifeIndex.Key().All(r), -1))), history.Gone != uint64(len(table.Take(table.Gone.Key().All(r), -1))):
 		return fmt.Errorf("the lives are miscounted: %+v", history)
 	}
 	for id, s := range all {
@@ -107,4 +108,4 @@ func (c *Catalog) Audit(r kv.Reader) error {
 }
 
 // Checkpointed reports whether the site has a complete checkpoint.
-func Checkpointed(r kv.Reader) bool { return len(loadState(r).History.Spanned) > 0 }
+func Checkpointed(r kv.Reader) bool { return len(table.LoadState(r).History.Spanned) > 0 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // The members free a life without a site's release only once they all have its retirement, and so all that the
@@ -11,7 +13,7 @@ import (
 // What the members hear later does not end that, since they keep no trace of why they freed a life.
 
 func (u *update) retired(site string) bool {
-	m, _ := loadMember(u.tx, site)
+	m, _ := members.Recorded(u.tx, site)
 	return m.Retired
 }
 
@@ -20,16 +22,16 @@ func (u *update) noteRetirement(knew record.Vector) {
 	if missesChange(u.tx, knew) {
 		u.exposeAll()
 	}
-	for _, forget := range take(forgetTable.key().all(u.tx), -1) {
-		if !knew.Has(kv.Decode[record.Dot](forget.value)) {
-			u.exposeParents(load(u.tx, idOfLifeKey(forget.key)))
+	for _, forget := range table.Take(table.Forgets.Key().All(u.tx), -1) {
+		if !knew.Has(kv.Decode[record.Dot](forget.Value)) {
+			u.exposeParents(load(u.tx, idOfLifeKey(forget.Key)))
 		}
 	}
 }
 
 func (u *update) exposeAll() {
 	if u.retired(u.Site) {
-		u.tx.Set(exposedTable.key(), nil)
+		u.tx.Set(table.Exposed.Key(), nil)
 	}
 }
 
@@ -40,31 +42,31 @@ func (u *update) exposeParents(s *stored) {
 	for _, id := range s.Up {
 		parent := load(u.tx, id)
 		for _, l := range parent.Lives {
-			u.tx.Set(lifeKey(exposedTable, parent, l.Born), nil)
+			u.tx.Set(lifeKey(table.Exposed, parent, l.Born), nil)
 		}
 	}
 }
 
 // passExposureOn is for a life that has gone.
 func (u *update) passExposureOn(s *stored, born record.Dot) {
-	if life := lifeKey(exposedTable, s, born); u.exposed(life) {
+	if life := lifeKey(table.Exposed, s, born); u.exposed(life) {
 		u.tx.Delete(life)
 		u.exposeParents(s)
 	}
 }
 
-func (u *update) exposed(k key) bool {
+func (u *update) exposed(k table.Key) bool {
 	_, is := u.tx.Get(k)
 	return is
 }
 
-func (u *update) anyExposed() bool { return len(take(exposedTable.key().all(u.tx), 1)) > 0 }
+func (u *update) anyExposed() bool { return len(table.Take(table.Exposed.Key().All(u.tx), 1)) > 0 }
 
 // noteDroppedExpiry is for a retired site that learns from a checkpoint that a life has expired, but not who expired it.
 // The life's own position stands in for that of the expiry, until it is doubted.
 func (u *update) noteDroppedExpiry(s *stored, l *life) {
 	if u.retired(u.Site) && s.Listed && u.anyExposed() {
-		kv.Store(u.tx, lifeKey(policyExpiryTable, s, l.Born), &l.Born)
+		kv.Store(u.tx, lifeKey(table.PolicyExpiries, s, l.Born), &l.Born)
 	}
 }
 
@@ -74,13 +76,13 @@ func (u *update) doubtDroppedExpiries(checkpoint record.Dot) {
 	if !u.anyExposed() {
 		return
 	}
-	for _, expiry := range take(policyExpiryTable.key().all(u.tx), -1) {
-		if kv.Decode[record.Dot](expiry.value) != lastDot(expiry.key) {
+	for _, expiry := range table.Take(table.PolicyExpiries.Key().All(u.tx), -1) {
+		if kv.Decode[record.Dot](expiry.Value) != table.LastDot(expiry.Key) {
 			continue
 		}
-		if u.exposed(exposedTable.key()) || u.exposed(exposedTable.rekey(expiry.key)) && !u.carries(idOfLifeKey(expiry.key)) {
-			u.doubt(expiry.key)
-			kv.Store(u.tx, expiry.key, &checkpoint)
+		if u.exposed(table.Exposed.Key()) || u.exposed(table.Exposed.Rekey(expiry.Key)) && !u.carries(idOfLifeKey(expiry.Key)) {
+			u.doubt(expiry.Key)
+			kv.Store(u.tx, expiry.Key, &checkpoint)
 		}
 	}
 }

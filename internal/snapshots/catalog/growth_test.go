@@ -8,7 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/record/recordtest"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 func TestAnUnknownFieldSurvivesRevivalCheckpointsAndARebuild(t *testing.T) {
@@ -25,7 +25,7 @@ func TestAnUnknownFieldSurvivesRevivalCheckpointsAndARebuild(t *testing.T) {
 	s.rollBack(s.b, 0)
 	s.heal()
 
-	all, _ := s.a.Missing(s.a.disk, catalog.Peer{})
+	all, _ := ledger.Missing(s.a.disk, ledger.Peer{})
 	for _, step := range all.Steps {
 		if r, err := step.Record.Decode(); err == nil && bytes.Contains(r.Body.Commit, []byte("later")) {
 			t.Error("the commit's record is left, so the revival's is not put to the test")
@@ -41,7 +41,7 @@ func TestAnUnknownFieldSurvivesRevivalCheckpointsAndARebuild(t *testing.T) {
 func TestAnUnknownBodyIsRelayedAndALaterVersionHoldsUpItsLog(t *testing.T) {
 	s := newStory(0, manualHost)
 	receive := func(signed record.Signed) error {
-		return s.a.Receive(s.a.disk, catalog.Batch{To: s.a.Cursor(s.a.disk).Log, Steps: []catalog.Step{{Record: signed}}})
+		return s.a.Receive(s.a.disk, ledger.Batch{To: ledger.Now(s.a.disk).Log, Steps: []ledger.Step{{Record: signed}}})
 	}
 	unknown := recordtest.SignWithKey(record.Record{Site: "b", At: record.Dot{Log: 5, Seq: 1}}, siteKey("b"), 900, "later")
 	if err := receive(unknown); err != nil {
@@ -49,13 +49,13 @@ func TestAnUnknownBodyIsRelayedAndALaterVersionHoldsUpItsLog(t *testing.T) {
 	}
 	later := record.Record{Site: "b", At: record.Dot{Log: 5, Seq: 2}, Prev: unknown.Hash()}
 	later.Body.Commit = recordtest.WithKey((&record.Snapshot{Host: "h", Dataset: "d"}).Encode(), 0, 5)
-	if err := receive(later.Sign(siteKey("b"))); !errors.Is(err, record.ErrNewer) || s.a.Vector(s.a.disk).Has(later.At) {
+	if err := receive(later.Sign(siteKey("b"))); !errors.Is(err, record.ErrNewer) || ledger.Vector(s.a.disk).Has(later.At) {
 		t.Errorf("a snapshot of a later version gave %v", err)
 	}
 
 	s.talk(s.a, s.c)
-	all, _ := s.c.Missing(s.c.disk, catalog.Peer{})
-	if !slices.ContainsFunc(all.Steps, func(step catalog.Step) bool { return bytes.Equal(step.Record, unknown) }) {
+	all, _ := ledger.Missing(s.c.disk, ledger.Peer{})
+	if !slices.ContainsFunc(all.Steps, func(step ledger.Step) bool { return bytes.Equal(step.Record, unknown) }) {
 		t.Error("site c does not have the record as it was signed")
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // History is one dataset's snapshots, of which none has been loaded yet.
@@ -20,9 +21,9 @@ type History struct {
 func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
 	return func(yield func(DatasetName, History) bool) {
 		heads := map[DatasetName][]record.ID{}
-		for k := range (selection{}).backwards(r, headIndex) {
+		for k := range (selection{}).backwards(r, table.HeadIndex) {
 			name := datasetOf(k)
-			heads[name] = append(heads[name], lastID(k))
+			heads[name] = append(heads[name], table.LastID(k))
 		}
 		view := c.viewer(r)
 		lookup := func(id record.ID) Entry {
@@ -33,8 +34,8 @@ func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
 		}
 		for name := range c.Datasets(r, DatasetName{}) {
 			snapshots := func(yield func(Entry) bool) {
-				for k := range (selection{name.Host, name.Dataset}).backwards(r, datasetIndex) {
-					if !yield(lookup(lastID(k))) {
+				for k := range (selection{name.Host, name.Dataset}).backwards(r, table.DatasetIndex) {
+					if !yield(lookup(table.LastID(k))) {
 						return
 					}
 				}
@@ -48,8 +49,8 @@ func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
 
 // newestOf returns nil for a dataset that is wholly in the trash.
 func newestOf(r kv.Reader, name DatasetName) *stored {
-	for k := range (selection{name.Host, name.Dataset}).backwards(r, datasetIndex) {
-		if s := load(r, lastID(k)); !s.expired() {
+	for k := range (selection{name.Host, name.Dataset}).backwards(r, table.DatasetIndex) {
+		if s := load(r, table.LastID(k)); !s.expired() {
 			return s
 		}
 	}

@@ -3,24 +3,19 @@ package catalog
 import (
 	"bytes"
 	"iter"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // Imported snapshots have an Order of zero, so in the index of a dataset they
 // come before all others. Among themselves they are in order of date.
 
-// date appends an instant, such that keys sort as instants do.
-func (k key) date(t time.Time) key {
-	return k.number(uint64(t.Unix()) ^ 1<<63).number(uint64(t.Nanosecond()))
-}
-
 // follows reports whether s may succeed old. It is a strict order, so no chain of successors closes.
 func (s *stored) follows(old *stored) bool {
 	if s.snapshot.Imported && old.snapshot.Imported {
-		return bytes.Compare(place(datasetIndex, &s.snapshot, s.id), place(datasetIndex, &old.snapshot, old.id)) > 0
+		return bytes.Compare(place(table.DatasetIndex, &s.snapshot, s.id), place(table.DatasetIndex, &old.snapshot, old.id)) > 0
 	}
 	return s.snapshot.Order > old.snapshot.Order
 }
@@ -35,7 +30,7 @@ func keptAfterImport(r kv.Reader, s *stored) []record.ID {
 
 // Imports yields a dataset's imported snapshots in any state, newest first.
 func (c *Catalog) Imports(r kv.Reader, name DatasetName) iter.Seq[Entry] {
-	imports := datasetIndex.key().name(name.Host).name(name.Dataset).number(0)
+	imports := table.DatasetIndex.Key().Name(name.Host).Name(name.Dataset).Number(0)
 	return c.entries(r, r.ScanBack(imports, kv.PrefixEnd(imports)), selection{}.pick)
 }
 

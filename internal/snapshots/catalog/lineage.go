@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // link records that s descends from those of the ancestors that are known. It
@@ -60,8 +61,8 @@ func (u *update) bypass(freed *stored) {
 	for _, id := range freed.Down {
 		u.change(id, func(s *stored) { s.Up = with(without(s.Up, freed.id), freed.Up...) })
 	}
-	for _, displaced := range take(displaceIndex.key().id(freed.id).all(u.tx), -1) {
-		u.change(lastID(displaced.key), func(s *stored) {
+	for _, displaced := range table.Take(table.DisplaceIndex.Key().ID(freed.id).All(u.tx), -1) {
+		u.change(table.LastID(displaced.Key), func(s *stored) {
 			for i := range s.Lives {
 				if l := &s.Lives[i]; slices.Contains(l.Successors, freed.id) {
 					l.Successors = with(without(l.Successors, freed.id), freed.lastSuccessors...)
@@ -77,10 +78,10 @@ func (u *update) adopt(s *stored) {
 	if len(s.Lives) > 1 || s.snapshot.Imported || u.limits.childless {
 		return
 	}
-	dataset := datasetIndex.key().name(s.snapshot.Host).name(s.snapshot.Dataset)
-	for _, later := range take(dataset.allAfter(u.tx, place(datasetIndex, &s.snapshot, s.id)), -1) {
-		id := lastID(later.key)
-		value, _ := u.tx.Get(snapshotTable.key().id(id))
+	dataset := table.DatasetIndex.Key().Name(s.snapshot.Host).Name(s.snapshot.Dataset)
+	for _, later := range table.Take(dataset.AllAfter(u.tx, place(table.DatasetIndex, &s.snapshot, s.id)), -1) {
+		id := table.LastID(later.Key)
+		value, _ := u.tx.Get(table.Snapshots.Key().ID(id))
 		if bytes.Contains(value, s.id[:]) && slices.Contains(decodeStored(id, value).snapshot.Parents, s.id) { // Few need decoding.
 			u.change(id, func(child *stored) { u.link(child, []record.ID{s.id}) })
 		}

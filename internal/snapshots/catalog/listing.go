@@ -9,6 +9,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // maxSnapshotSize bounds the description of a snapshot, which is mostly its paths and tags.
@@ -37,7 +39,7 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 	if u.Log == 0 {
 		return record.ID{}, rpc.Errorf(rpc.Unavailable, "site %s has not formed yet", c.Site)
 	}
-	if b := loadRebuild(tx); b != nil {
+	if b := table.LoadRebuild(tx); b != nil {
 		u.Clock = max(u.Clock, b.LeastOrder)
 	}
 	snapshot.Origin, snapshot.Order = c.Site, u.Clock+1
@@ -61,7 +63,7 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 // Overtake makes this site's next commits later in Order than those of which it
 // has not heard, as after a partition or a rollback. It raises the Lamport clock
 // to the time. If that is wrong, siblings are only as arbitrary in order as without it.
-func (c *Catalog) Overtake(tx kv.Tx, now time.Time) { c.Follow(tx, orderAt(now)) }
+func (c *Catalog) Overtake(tx kv.Tx, now time.Time) { c.Follow(tx, ledger.OrderAt(now)) }
 
 // Follow makes this site's next commits later than one of the given Order.
 func (c *Catalog) Follow(tx kv.Tx, order uint64) {
@@ -75,18 +77,15 @@ const maxLead = 1 << 32
 
 // Credible returns as much of an Order that a host names as the site may follow, or zero if it is past that already.
 func (c *Catalog) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
-	own := loadState(r).Clock
+	own := table.LoadState(r).Clock
 	if order <= own {
 		return 0
 	}
-	return min(order, max(own, orderAt(now))+maxLead)
+	return min(order, max(own, ledger.OrderAt(now))+maxLead)
 }
 
 // NextOrder returns the Order that a snapshot would get if it were committed now.
-func (c *Catalog) NextOrder(r kv.Reader) uint64 { return loadState(r).Clock + 1 }
-
-// orderAt is beyond every Order given before that time, since no mesh writes a record each microsecond.
-func orderAt(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
+func (c *Catalog) NextOrder(r kv.Reader) uint64 { return table.LoadState(r).Clock + 1 }
 
 // checkSnapshot decodes a snapshot that the tables can hold.
 func checkSnapshot(encoded []byte) (record.Snapshot, error) {
@@ -114,7 +113,7 @@ func (u *update) beginLife(r *record.Record, encoded []byte, held bool) *stored 
 	id := snapshot.ID()
 	s := u.edit(load(u.tx, id))
 	if s == nil {
-		s = &stored{Encoded: snapshot.Encode(), Arrived: u.state.Elapsed, id: id, snapshot: snapshot}
+		s = &stored{Encoded: snapshot.Encode(), Arrived: u.State.Elapsed, id: id, snapshot: snapshot}
 		u.link(s, snapshot.Parents)
 	}
 	s.Lives = append(s.Lives, life{Born: r.At, Held: held})
@@ -190,7 +189,7 @@ func (u *update) applyClaims(r *record.Record, ids []record.ID, listed bool) {
 // chunks that a rollback has taken away, and is then corrected.
 func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 	old := s.claim(r.Site)
-	if !stampOf(r).beats(old.Stamp) {
+	if !ledger.StampOf(r).Beats(old.Stamp) {
 		return
 	}
 	if r.Body.Damaged {
@@ -203,7 +202,7 @@ func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 		u.tx.Delete(damageKey(s.id, r.Site))
 	}
 	s.Claims = slices.DeleteFunc(s.Claims, func(c claim) bool { return c.Site == r.Site })
-	s.Claims = append(s.Claims, claim{Site: r.Site, Listed: listed, Stamp: stampOf(r)})
+	s.Claims = append(s.Claims, claim{Site: r.Site, Listed: listed, Stamp: ledger.StampOf(r)})
 	slices.SortFunc(s.Claims, func(a, b claim) int { return cmp.Compare(a.Site, b.Site) })
 	switch {
 	case r.At.Log == u.Log:
@@ -214,7 +213,7 @@ func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
 }
 
 func (u *update) restateListings() {
-	if len(u.restate) == 0 || u.Superseded(u.tx) {
+	if len(u.restate) == 0 || ledger.Superseded(u.tx) {
 		return
 	}
 	var listed, unlisted []record.ID

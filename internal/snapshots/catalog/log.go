@@ -2,40 +2,16 @@ package catalog
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
-
-// logHead is the last record held of a log. That record is never dropped.
-type logHead struct {
-	_    struct{} `cbor:",toarray"`
-	Site string
-	Seq  uint64
-	Hash record.Hash
-	// Arrival is state.Arrived as of that record.
-	Arrival uint64
-	// Closed is set once a newer log of the same site has seen this one.
-	Closed bool
-}
-
-func loadHead(r kv.Reader, log record.Log) logHead {
-	head, _ := kv.Load[logHead](r, logTable.key().log(log))
-	return head
-}
-
-func loadHeads(r kv.Reader) map[record.Log]logHead {
-	heads := map[record.Log]logHead{}
-	for k, v := range logTable.key().all(r) {
-		heads[record.Log(lastNumber(k))] = kv.Decode[logHead](v)
-	}
-	return heads
-}
-
-// Vector returns how much of each log this site holds.
-func (c *Catalog) Vector(r kv.Reader) record.Vector { return c.Progress(r, Cursor{}).Have }
 
 // OpenLog starts a new log. The site calls it before it answers anything,
 // whenever its state may be older than what it has told other sites.
@@ -52,29 +28,64 @@ func (c *Catalog) OpenLog(tx kv.Tx, nonce [16]byte) {
 // so must not find their positions taken.
 func (c *Catalog) ContinueLog(tx kv.Tx, term uint64) {
 	u := c.begin(tx)
-	seed := sha256.Sum256(logTable.key().log(u.Log).number(term))
+	seed := sha256.Sum256(table.Heads.Key().Log(u.Log).Number(term))
 	u.openLog(seed[:])
 	u.finish()
 }
 
 func (u *update) openLog(random []byte) {
-	u.Log = record.Log(binary.BigEndian.Uint64(random) >> 1)
-	for u.Log == 0 || loadHead(u.tx, u.Log).Seq > 0 {
-		u.Log++
-	}
-	u.History.Writing = nil
+	u.Log, u.History.Writing = ledger.UnusedLog(u.tx, random), nil
 	u.appendSeen()
 }
 
-// append signs a record, adds it to this site's log and applies it.
-func (u *update) append(body record.Body) {
-	head := loadHead(u.tx, u.Log)
-	r := &record.Record{
-		Site: u.Site, At: record.Dot{Log: u.Log, Seq: head.Seq + 1},
-		Clock: u.Clock + 1, Prev: head.Hash, Body: body,
+// Receive takes a batch's records, as far as it holds what they must come
+// after. It returns why it refused one, if it did. The records before that one
+// stay, so this is the one method whose error does not mean "nothing happened".
+func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
+	u := c.begin(tx)
+	if batch.To != u.Log {
+		return nil
 	}
-	u.store(r, r.Sign(u.key), head)
+	defer u.finish()
+	defer u.reap()
+	for i, step := range batch.Steps {
+		if ledger.Short(tx, step.After) > 0 {
+			return nil
+		}
+		accepted, err := ledger.Accept(members.KeyOf, tx, &u.State, step.Record, i < batch.Verified)
+		if err != nil {
+			return err
+		}
+		if accepted != nil {
+			u.store(accepted)
+		}
+	}
+	return nil
 }
+
+// ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
+func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch ledger.Batch) error {
+	old := *c
+	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
+	return old.Receive(tx, batch)
+}
+
+// Append implements ledger.Appender.
+func (c *Catalog) Append(tx kv.Tx, body record.Body) {
+	u := c.begin(tx)
+	u.append(body)
+	u.finish()
+}
+
+// Reconsider implements members.Writer.
+func (c *Catalog) Reconsider(tx kv.Tx) {
+	u := c.begin(tx)
+	u.reconsider()
+	u.finish()
+}
+
+// append signs a record, adds it to this site's log and applies it.
+func (u *update) append(body record.Body) { u.store(ledger.Sign(u.tx, &u.State, u.Site, u.key, body)) }
 
 // appendBatches appends items in as many records as they need.
 func appendBatches[T any](u *update, items []T, body func([]T) record.Body) {
@@ -84,26 +95,21 @@ func appendBatches[T any](u *update, items []T, body func([]T) record.Body) {
 }
 
 func (u *update) appendSeen() {
-	if u.Superseded(u.tx) {
+	if ledger.Superseded(u.tx) {
 		return // It would close the log of the site's present machines.
 	}
-	u.append(record.Body{Seen: &record.Seen{Vector: u.Vector(u.tx), Synced: u.Synced}})
+	u.append(record.Body{Seen: &record.Seen{Vector: ledger.Vector(u.tx), Synced: u.Synced}})
 	u.acknowledge = false
 }
 
-// store adds a record after head, and applies it.
-func (u *update) store(r *record.Record, signed record.Signed, head logHead) {
-	u.Arrived++
-	u.state.Counts.Records++
-	u.Clock = max(u.Clock, r.Clock)
-	u.tx.Set(recordTable.key().dot(r.At), append(binary.BigEndian.AppendUint64(nil, u.Arrived), signed...))
-	kv.Store(u.tx, logTable.key().log(r.At.Log),
-		&logHead{Site: r.Site, Seq: r.At.Seq, Hash: signed.Hash(), Arrival: u.Arrived, Closed: head.Closed})
-	if r.At.Log != u.Log && (head.Seq == 0 || r.Site == u.Site) {
+// store adds a record to its log, and applies it.
+func (u *update) store(a *ledger.Accepted) {
+	ledger.Store(u.tx, &u.State, a)
+	if r := a.Record; r.At.Log != u.Log && (a.OpensLog() || r.Site == u.Site) {
 		// Another site waits to be admitted, or this one has learnt what it said before.
 		u.acknowledge = true
 	}
-	u.apply(r)
+	u.apply(a.Record)
 }
 
 // apply makes the tables reflect a record. It cannot fail: a record that makes
@@ -127,25 +133,28 @@ func (u *update) apply(r *record.Record) {
 	case b.Release != nil:
 		u.applyRelease(r)
 	case b.Seen != nil:
-		u.applySeen(r)
+		members.ApplySeen(u.tx, r)
+		u.reconsider()
 	case b.Introduce != nil:
-		u.applyIntroduce(b.Introduce)
+		if members.ApplyIntroduce(u.tx, r) {
+			u.membersChanged()
+		}
 	case b.Join != nil:
 		u.applyJoin(r)
 	case b.Retire != nil:
-		u.applyRetire(r)
+		if members.ApplyRetire(u.tx, r) {
+			u.membersChanged()
+		}
+		u.noteRetirement(b.Knew)
 	case b.Setting != nil:
-		u.applySetting(r)
+		if settings.Apply(u.tx, r) && len(b.Knew) > 0 {
+			u.noteChange(r)
+		}
 	case b.Event != nil:
-		u.applyEvent(r)
+		events.Apply(u.tx, r, u.limits.events)
 	case b.Survivors != nil:
 		u.applySurvivors(r)
 	case b.Checkpoint != nil:
 		u.applyCheckpoint(r)
 	}
-}
-
-// splitRecord takes apart a value of recordTable.
-func splitRecord(value []byte) (arrival uint64, signed record.Signed) {
-	return binary.BigEndian.Uint64(value), value[8:]
 }

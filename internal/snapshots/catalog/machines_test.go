@@ -3,7 +3,8 @@ package catalog_test
 import (
 	"testing"
 
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 
 func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testing.T) {
@@ -11,7 +12,7 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 	id := s.backUp(s.a, manualHost)
 	s.forget(s.a, id)
 	old := s.a.disk.Clone()
-	s.a.Succeed(old, &catalog.Succession{StandDown: &catalog.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
+	s.a.Succeed(old, &machines.Succession{StandDown: &machines.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
 	s.a.OpenLog(old, [16]byte{1, 2, 3})
 	inContact := map[string]bool{}
 	for _, site := range s.sites {
@@ -21,7 +22,7 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 		for next := s.a.Leftovers(old, inContact); next != nil; next = s.a.Leftovers(old, inContact) {
 			s.a.Succeed(old, next, 2)
 		}
-		return s.a.StillNeeded(old)
+		return machines.StillNeeded(old)
 	}
 	if !needed() {
 		t.Fatal("the old machines are dismissed with the only copy")
@@ -29,8 +30,8 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 
 	s.letGo(s.sites...)
 	for {
-		have := s.a.Vector(old)
-		batch, _ := s.b.Missing(s.b.disk, catalog.Peer{Log: s.a.Cursor(old).Log, Confirmed: have, Expected: have})
+		have := ledger.Vector(old)
+		batch, _ := ledger.Missing(s.b.disk, ledger.Peer{Log: ledger.Now(old).Log, Confirmed: have, Expected: have})
 		if batch.Steps == nil {
 			break
 		}
@@ -48,8 +49,8 @@ func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
 	id := s.backUp(s.a, manualHost)
 	s.settle(func(*site) { s.fetch(s.b, 1) }, s.sites...)
 	old := s.a.disk.Clone()
-	self := catalog.Former{Site: s.a.Site, Nodes: []string{"old"}}
-	s.a.Succeed(old, &catalog.Succession{StandDown: &self}, 1)
+	self := machines.Former{Site: s.a.Site, Nodes: []string{"old"}}
+	s.a.Succeed(old, &machines.Succession{StandDown: &self}, 1)
 	s.a.OpenLog(old, [16]byte{1, 2, 3})
 	for _, step := range []struct {
 		inContact       map[string]bool
@@ -63,7 +64,7 @@ func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
 		for next := s.a.Leftovers(old, step.inContact); next != nil; next = s.a.Leftovers(old, step.inContact) {
 			s.a.Succeed(old, next, 2)
 		}
-		if needed, offered := s.a.StillNeeded(old), s.a.Offers(old, self, id); needed != step.needed || offered != step.offered {
+		if needed, offered := machines.StillNeeded(old), machines.Offers(old, self, id); needed != step.needed || offered != step.offered {
 			t.Fatalf("needed: %v, offered: %v; want %+v", needed, offered, step)
 		}
 	}

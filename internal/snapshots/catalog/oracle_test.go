@@ -9,6 +9,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // oracle knows what every site was asked and has confirmed, and judges what they do.
@@ -63,20 +68,20 @@ func newOracle() oracle {
 
 // lastRecord returns the position of the last record that a site has written.
 func lastRecord(s *site) record.Dot {
-	log := s.Cursor(s.disk).Log
-	return record.Dot{Log: log, Seq: s.Vector(s.disk)[log]}
+	log := ledger.Now(s.disk).Log
+	return record.Dot{Log: log, Seq: ledger.Vector(s.disk)[log]}
 }
 
 // inGoodStanding reports whether a site is a member, and not just by its own belief.
 func (w *world) inGoodStanding(s *site) bool {
-	have := s.Vector(s.disk)
+	have := ledger.Vector(s.disk)
 	unheard := func(at record.Dot) bool { return !have.Has(at) }
 	return s.counts(s.Site) && !w.stray[s.Site] && !slices.ContainsFunc(w.retirements[s.Site], unheard)
 }
 
 // counts reports whether a site believes that another is a member.
 func (s *site) counts(name string) bool {
-	return slices.ContainsFunc(s.Sites(s.disk), func(m catalog.Member) bool { return m.Name == name && !m.Retired })
+	return slices.ContainsFunc(s.Mesh.Sites(s.disk), func(m members.Member) bool { return m.Name == name && !m.Retired })
 }
 
 // freedKey marks, on a site's own disk, that it has freed a snapshot.
@@ -112,8 +117,8 @@ func (w *world) orphaned(id record.ID) bool {
 // common has been rolled back to before the newcomer joined. No protocol can
 // make them wait for it then.
 func (w *world) disowned(newcomer, by *site) bool {
-	common := slices.DeleteFunc(by.Members(by.disk), func(m catalog.Member) bool { return !newcomer.counts(m.Name) })
-	return len(common) > 0 && !slices.ContainsFunc(common, func(m catalog.Member) bool { return !w.forgot[[2]string{m.Name, newcomer.Site}] })
+	common := slices.DeleteFunc(by.Mesh.Members(by.disk), func(m members.Member) bool { return !newcomer.counts(m.Name) })
+	return len(common) > 0 && !slices.ContainsFunc(common, func(m members.Member) bool { return !w.forgot[[2]string{m.Name, newcomer.Site}] })
 }
 
 // forgets notes that from now on a site answers only for the records in still,
@@ -126,7 +131,7 @@ func (w *world) forgets(s *site, still record.Vector, heir *site) {
 		delete(n.witnesses, s)
 		if s == n.author {
 			for _, other := range w.sites {
-				if other != s && other.Vector(other.disk).Has(n.at) && w.inGoodStanding(other) && heir.counts(other.Site) {
+				if other != s && ledger.Vector(other.disk).Has(n.at) && w.inGoodStanding(other) && heir.counts(other.Site) {
 					n.witnesses[other] = true
 				}
 			}
@@ -142,7 +147,7 @@ func (w *world) judgeFree(s *site, id record.ID) {
 	if s.backup != nil && s.backup.base == id && s.backup.binding {
 		w.violate("%s freed %s under a backup that builds on it", s.Site, id.Short())
 	}
-	have := s.Vector(s.disk)
+	have := ledger.Vector(s.disk)
 	for _, n := range w.needs {
 		switch {
 		case n.snapshot != id, len(n.witnesses) == 0, n.unbound[s.Site], have.Has(n.at):
@@ -229,8 +234,8 @@ func (w *world) judgeAgreement() {
 		if err := s.Audit(s.disk); err != nil {
 			w.violate("at %s: %v", s.Site, err)
 		}
-		if rebuild := s.Rebuild(s.disk); rebuild.Stage != catalog.Whole {
-			w.violate("at rest, %s", rebuild)
+		if progress := rebuild.StatusOf(s.Mesh, s.disk); progress.Stage != rebuild.Whole {
+			w.violate("at rest, %s", progress)
 		}
 		if shown := w.shown(s); shown != first {
 			w.violate("%s shows\n%sbut %s shows\n%s", w.sites[0].Site, first, s.Site, shown)
@@ -285,13 +290,13 @@ func (w *world) shown(s *site) string {
 			fmt.Fprintln(&b, e.ID.Short(), "held", e.Held, "at", e.Holders, e.Verdict)
 		}
 	}
-	for _, m := range s.Sites(s.disk) {
+	for _, m := range s.Mesh.Sites(s.disk) {
 		fmt.Fprintln(&b, m.Name, "retired", m.Retired, m.Unacknowledged)
 	}
-	for setting := range s.Settings(s.disk, "topic") {
+	for setting := range settings.All(s.disk, "topic") {
 		fmt.Fprintln(&b, setting)
 	}
-	for event := range s.Events(s.disk, "topic", nil) {
+	for event := range events.All(s.disk, "topic", nil) {
 		fmt.Fprintln(&b, event.Site, string(event.Data))
 	}
 	return b.String()

@@ -11,6 +11,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // Entry is a snapshot as this site knows it.
@@ -59,7 +63,7 @@ func (e *Entry) Lost() bool { return !e.Expired && len(e.Sites) == 0 }
 func (e *Entry) LostInTrash() bool { return e.Undeletable && !e.Listed && len(e.Sites) == 0 }
 
 // Cursor returns the position from which Visible continues after this entry.
-func (e *Entry) Cursor() []byte { return place(datasetIndex, &e.Snapshot, e.ID)[2:] }
+func (e *Entry) Cursor() []byte { return place(table.DatasetIndex, &e.Snapshot, e.ID)[2:] }
 
 // viewer makes entries, reading the membership and the acknowledgements once.
 type viewer struct {
@@ -69,16 +73,16 @@ type viewer struct {
 	retired map[string]bool
 	members []string
 	// unsynced are the acknowledgements of the logs that may have been opened on old or empty disks.
-	unsynced []ack
+	unsynced []members.Ack
 	// former is nil until it has been read.
-	former []Former
+	former []machines.Former
 }
 
 func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r} }
 
 func (v *viewer) readMembers() {
 	if v.retired == nil {
-		v.retired, v.members, v.unsynced = v.Retired(v.r), unretired(v.presentMembers(v.r)), unsyncedAcks(v.r)
+		v.retired, v.members, v.unsynced = members.Retired(v.r), members.Unretired(members.Present(v.r)), members.UnsyncedAcks(v.r)
 	}
 }
 
@@ -111,7 +115,7 @@ func (v *viewer) damaged(s *stored) (sites []string) {
 // has then lost the record, and so the chunks. A log corrects each old claim
 // before it acknowledges it.
 func (v *viewer) doubts(c claim) bool {
-	return slices.ContainsFunc(v.unsynced, func(a ack) bool { return a.Site == c.Site && !a.has(c.Stamp.At) })
+	return slices.ContainsFunc(v.unsynced, func(a members.Ack) bool { return a.Site == c.Site && !a.Has(c.Stamp.At) })
 }
 
 // holders returns the Sites and the Holders of a snapshot.
@@ -139,10 +143,10 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 		holders = doubted // Of two logs that are both unsynced, the older one casts doubt too.
 	}
 	if !s.Listed && v.former == nil {
-		v.former = v.Formers(v.r)
+		v.former = machines.Formers(v.r)
 	}
 	for _, f := range v.former {
-		if !s.Listed && v.Offers(v.r, f, s.id) {
+		if !s.Listed && machines.Offers(v.r, f, s.id) {
 			holders = append(holders, f.Name())
 		}
 	}
@@ -160,7 +164,7 @@ func (v *viewer) entry(s *stored) Entry {
 	e.Refetched = e.Expired && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
 	if !e.Refetched && e.Undeletable && !e.Listed {
 		// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
-		offered := slices.ContainsFunc(v.former, func(f Former) bool { return slices.Contains(e.Holders, f.Name()) })
+		offered := slices.ContainsFunc(v.former, func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) })
 		e.Salvaged = offered || len(e.Sites) == 0 && len(e.Holders) > 0
 		e.Refetched = e.Salvaged
 	}
@@ -216,8 +220,8 @@ func byKey(r kv.Reader, commit record.Key) []*stored {
 		return nil
 	}
 	var found []*stored
-	for k := range append(keyIndex.key(), commit[:]...).all(r) {
-		if s := load(r, lastID(k)); s.Listed {
+	for k := range append(table.KeyIndex.Key(), commit[:]...).All(r) {
+		if s := load(r, table.LastID(k)); s.Listed {
 			found = slices.Insert(found, 0, s)
 		} else {
 			found = append(found, s)
@@ -231,7 +235,7 @@ func byKey(r kv.Reader, commit record.Key) []*stored {
 func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 	bound := func(pad string) ([]byte, error) {
 		digits := prefix + strings.Repeat(pad, max(0, hex.EncodedLen(len(record.ID{}))-len(prefix)))
-		return hex.AppendDecode(snapshotTable.key(), []byte(digits))
+		return hex.AppendDecode(table.Snapshots.Key(), []byte(digits))
 	}
 	return func(yield func(Entry) bool) {
 		first, err := bound("0")
@@ -240,8 +244,8 @@ func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 		}
 		last, _ := bound("f")
 		view := c.viewer(r)
-		for k, v := range r.Scan(first, after(last)) {
-			if !yield(view.entry(decodeStored(lastID(k), v))) {
+		for k, v := range r.Scan(first, table.After(last)) {
+			if !yield(view.entry(decodeStored(table.LastID(k), v))) {
 				return
 			}
 		}
@@ -256,23 +260,23 @@ func (c *Catalog) Roots(r kv.Reader) iter.Seq[Entry] { return c.ByPrefix(r, "") 
 // selection picks rows of datasetIndex or headIndex. An empty host or dataset matches all.
 type selection struct{ host, dataset string }
 
-func (s selection) prefix(t table) key {
+func (s selection) prefix(t table.Table) table.Key {
 	switch {
 	case s.host == "":
-		return t.key()
+		return t.Key()
 	case s.dataset == "":
-		return t.key().name(s.host)
+		return t.Key().Name(s.host)
 	default:
-		return t.key().name(s.host).name(s.dataset)
+		return t.Key().Name(s.host).Name(s.dataset)
 	}
 }
 
 func (s selection) pick(k, _ []byte) (record.ID, bool) {
 	name := datasetOf(k)
-	return lastID(k), (s.host == "" || s.host == name.Host) && (s.dataset == "" || s.dataset == name.Dataset)
+	return table.LastID(k), (s.host == "" || s.host == name.Host) && (s.dataset == "" || s.dataset == name.Dataset)
 }
 
-func (s selection) backwards(r kv.Reader, t table) iter.Seq2[[]byte, []byte] {
+func (s selection) backwards(r kv.Reader, t table.Table) iter.Seq2[[]byte, []byte] {
 	return r.ScanBack(s.prefix(t), kv.PrefixEnd(s.prefix(t)))
 }
 
@@ -280,7 +284,7 @@ func (s selection) backwards(r kv.Reader, t table) iter.Seq2[[]byte, []byte] {
 // host or dataset matches all, one dataset after another.
 func (c *Catalog) Dataset(r kv.Reader, host, dataset string) iter.Seq[Entry] {
 	s := selection{host, dataset}
-	return c.entries(r, s.backwards(r, datasetIndex), s.pick)
+	return c.entries(r, s.backwards(r, table.DatasetIndex), s.pick)
 }
 
 // DatasetName names a dataset.
@@ -291,12 +295,12 @@ type DatasetName struct{ Host, Dataset string }
 func (c *Catalog) Datasets(r kv.Reader, after DatasetName) iter.Seq[DatasetName] {
 	return func(yield func(DatasetName) bool) {
 		for at := after; ; {
-			past := kv.PrefixEnd(datasetIndex.key().name(at.Host).name(at.Dataset))
-			next := take(r.Scan(past, kv.PrefixEnd(datasetIndex.key())), 1)
+			past := kv.PrefixEnd(table.DatasetIndex.Key().Name(at.Host).Name(at.Dataset))
+			next := table.Take(r.Scan(past, kv.PrefixEnd(table.DatasetIndex.Key())), 1)
 			if len(next) == 0 {
 				return
 			}
-			if at = datasetOf(next[0].key); !yield(at) {
+			if at = datasetOf(next[0].Key); !yield(at) {
 				return
 			}
 		}
@@ -313,12 +317,12 @@ func datasetOf(k []byte) DatasetName {
 // newest first. Apart says which are siblings. An empty host or dataset matches all.
 func (c *Catalog) Heads(r kv.Reader, host, dataset string) []Entry {
 	s := selection{host, dataset}
-	return slices.Collect(c.entries(r, s.backwards(r, headIndex), s.pick))
+	return slices.Collect(c.entries(r, s.backwards(r, table.HeadIndex), s.pick))
 }
 
 // Forked reports whether one dataset has more than one head.
 func (c *Catalog) Forked(r kv.Reader, host, dataset string) bool {
-	return len(take(selection{host, dataset}.prefix(headIndex).all(r), 2)) > 1
+	return len(table.Take(selection{host, dataset}.prefix(table.HeadIndex).All(r), 2)) > 1
 }
 
 // Visible yields the snapshots that are listed and unexpired, by host and
@@ -326,7 +330,7 @@ func (c *Catalog) Forked(r kv.Reader, host, dataset string) bool {
 // empty host or dataset matches all.
 func (c *Catalog) Visible(r kv.Reader, host, dataset string, cursor []byte) iter.Seq[Entry] {
 	s := selection{host, dataset}
-	rows := s.prefix(datasetIndex).allAfter(r, append(datasetIndex.key(), cursor...))
+	rows := s.prefix(table.DatasetIndex).AllAfter(r, append(table.DatasetIndex.Key(), cursor...))
 	return c.entries(r, rows, func(k, visible []byte) (record.ID, bool) {
 		id, ok := s.pick(k, nil)
 		return id, ok && visible[0] == 1
@@ -337,10 +341,10 @@ func (c *Catalog) Visible(r kv.Reader, host, dataset string, cursor []byte) iter
 // became so after the one with Seq afterSeq, in that order. Half way through
 // a replay it yields none, since any of them may have been forgotten since.
 func (c *Catalog) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
-	if c.halfway(r) {
+	if rebuild.Halfway(r) {
 		return func(func(Entry) bool) {}
 	}
-	return c.entries(r, pendingIndex.key().allAfter(r, pendingIndex.key().number(afterSeq)), idInValue)
+	return c.entries(r, table.PendingIndex.Key().AllAfter(r, table.PendingIndex.Key().Number(afterSeq)), idInValue)
 }
 
 func duration(nanos uint64) time.Duration { return time.Duration(nanos) }
@@ -358,3 +362,6 @@ func (c *Catalog) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool] {
 		}
 	}
 }
+
+// LastPending returns the Seq of the last snapshot to have become pending.
+func (c *Catalog) LastPending(r kv.Reader) uint64 { return table.LoadState(r).PendingSeq }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 func TestARebuildDoesNotEndWithoutMostOfTheBytes(t *testing.T) {
@@ -24,13 +24,13 @@ func TestARebuildDoesNotEndWithoutMostOfTheBytes(t *testing.T) {
 	for _, bytes := range []uint64{1 << 44, 1 << 44, 1 << 46} {
 		commit(bytes)
 		s.tidy(s.a)
-		if got := s.a.Rebuild(s.a.disk); got.Stage != catalog.Fetching {
+		if got := rebuild.StatusOf(s.a.Mesh, s.a.disk); got.Stage != rebuild.Fetching {
 			t.Fatalf("without a snapshot of %d bytes, the rebuild is %#v", bytes, got)
 		}
 	}
 	commit(1 << 30)
 	s.tidy(s.a)
-	if got := s.a.Rebuild(s.a.disk); got.Stage != catalog.Whole {
+	if got := rebuild.StatusOf(s.a.Mesh, s.a.disk); got.Stage != rebuild.Whole {
 		t.Fatalf("without one small snapshot, the rebuild is %#v", got)
 	}
 }

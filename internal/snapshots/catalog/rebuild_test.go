@@ -8,12 +8,16 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // trickle gives one site another's next record, and reports whether there was one.
 func (s *story) trickle(from, to *site) bool {
-	have := to.Vector(to.disk)
-	batch, _ := from.Missing(from.disk, catalog.Peer{Log: to.Cursor(to.disk).Log, Confirmed: have, Expected: have})
+	have := ledger.Vector(to.disk)
+	batch, _ := ledger.Missing(from.disk, ledger.Peer{Log: ledger.Now(to.disk).Log, Confirmed: have, Expected: have})
 	batch.Steps = batch.Steps[:min(1, len(batch.Steps))]
 	s.apply(to, func(tx kv.Tx) {
 		if err := to.Receive(tx, batch); err != nil {
@@ -25,7 +29,7 @@ func (s *story) trickle(from, to *site) bool {
 
 func (s *story) set(at *site, topic, key, value string) {
 	s.apply(at, func(tx kv.Tx) {
-		if err := at.Set(tx, topic, key, []byte(value)); err != nil {
+		if err := settings.Set(at, tx, topic, key, []byte(value)); err != nil {
 			s.violate("%v", err)
 		}
 	})
@@ -54,32 +58,32 @@ func TestNoStepOfAReplayShowsThePast(t *testing.T) {
 				t.Errorf("after one record of the new log, site b counts on %v", e.Sites)
 			}
 			s.brief(s.b, s.a)
-			for step := 0; s.a.Replaying(s.a.disk); step++ {
-				policy, _ := s.a.Setting(s.a.disk, "policy", "web")
-				pending, retired := slices.Collect(s.a.Pending(s.a.disk, 0)), s.a.Retired(s.a.disk)
+			for step := 0; rebuild.IsReplaying(s.a.disk); step++ {
+				policy, _ := settings.Get(s.a.disk, "policy", "web")
+				pending, retired := slices.Collect(s.a.Pending(s.a.disk, 0)), members.Retired(s.a.disk)
 				if string(policy.Value) != "current" || len(pending)+len(retired) > 0 || catalog.Synced(s.a.disk) || !s.trickle(s.b, s.a) {
 					t.Fatalf("at step %d the policy is %q, %d are pending, and %v are retired", step, policy.Value, len(pending), retired)
 				}
 			}
 
-			stage := func(want catalog.Stage) {
+			stage := func(want rebuild.Stage) {
 				t.Helper()
-				if got := s.a.Rebuild(s.a.disk); got.Stage != want || want != catalog.Whole && got.RolledBack != (disk > 0) {
+				if got := rebuild.StatusOf(s.a.Mesh, s.a.disk); got.Stage != want || want != rebuild.Whole && got.RolledBack != (disk > 0) {
 					t.Fatalf("the rebuild is %#v, want stage %d", got, want)
 				}
 			}
 			s.talk(s.a, s.b)
-			stage(catalog.Syncing)
-			if s.a.DeclareNew(s.a.disk) == nil {
+			stage(rebuild.Syncing)
+			if rebuild.DeclareNew(s.a.Mesh, s.a, s.a.disk) == nil {
 				t.Error("a site with a history was declared new")
 			}
 			s.talk(s.sites...)
 			s.tidy(s.a)
-			stage(catalog.Fetching)
+			stage(rebuild.Fetching)
 			s.fetch(s.a, 1)
 			s.talk(s.sites...)
 			s.tidy(s.a)
-			stage(catalog.Whole)
+			stage(rebuild.Whole)
 		})
 	}
 }
@@ -89,19 +93,19 @@ func TestRevocationsComeFirstAndOutliveTheirSite(t *testing.T) {
 	for i := range 1000 {
 		s.set(s.c, "access/1/credentials", fmt.Sprint(i), "a credential")
 	}
-	s.set(s.c, catalog.RevocationTopics, "stolen", "yes")
+	s.set(s.c, settings.RevocationTopics, "stolen", "yes")
 	s.rollBack(s.a, 0)
-	first := s.c.Summarize(s.c.disk, s.a.Inquiry(s.a.disk))
-	s.apply(s.a, func(tx kv.Tx) { s.a.Learn(tx, first) })
-	if _, revoked := s.a.Setting(s.a.disk, catalog.RevocationTopics, "stolen"); !revoked || len(first.Next) == 0 {
+	first := rebuild.Summarize(s.c.Mesh, s.c.disk, rebuild.Inquire(s.a.Mesh, s.a.disk))
+	s.apply(s.a, func(tx kv.Tx) { rebuild.Learn(s.a, tx, first) })
+	if _, revoked := settings.Get(s.a.disk, settings.RevocationTopics, "stolen"); !revoked || len(first.Next) == 0 {
 		t.Fatalf("the first of several pages lacks the revocation")
 	}
 
 	s.rollBack(s.c, 1) // The only site with those records loses them.
 	s.heal()
 	for _, at := range s.sites {
-		_, revoked := at.Setting(at.disk, catalog.RevocationTopics, "stolen")
-		if others := slices.Collect(at.Settings(at.disk, "access/1/credentials")); !revoked || len(others) > 0 {
+		_, revoked := settings.Get(at.disk, settings.RevocationTopics, "stolen")
+		if others := slices.Collect(settings.All(at.disk, "access/1/credentials")); !revoked || len(others) > 0 {
 			t.Errorf("at %s the revocation is %v, beside %d settings without a record", at.Site, revoked, len(others))
 		}
 	}
@@ -126,10 +130,10 @@ func TestRecordsOfASiteWhoseJoinIsLostHoldNobodyUp(t *testing.T) {
 }
 
 // expectStage lets the sites talk and tidy, and fetch nothing.
-func (s *story) expectStage(t *testing.T, at *site, want catalog.Stage, when string) {
+func (s *story) expectStage(t *testing.T, at *site, want rebuild.Stage, when string) {
 	t.Helper()
 	s.settle(s.tidy, s.sites...)
-	if got := at.Rebuild(at.disk); got.Stage != want {
+	if got := rebuild.StatusOf(at.Mesh, at.disk); got.Stage != want {
 		t.Fatalf("%s, the rebuild is %#v, want stage %d", when, got, want)
 	}
 }
@@ -153,9 +157,9 @@ func TestARebuildWaitsForWhatIsDamagedAtItsOnlyHolder(t *testing.T) {
 			s.rollBack(s.a, 0)
 			s.talk(s.sites...)
 			s.fetch(s.a, 1)
-			s.expectStage(t, s.a, catalog.Fetching, "while the holder's disks are away")
+			s.expectStage(t, s.a, rebuild.Fetching, "while the holder's disks are away")
 			end(s, id)
-			s.expectStage(t, s.a, catalog.Whole, "once "+name)
+			s.expectStage(t, s.a, rebuild.Whole, "once "+name)
 		})
 	}
 }
@@ -164,12 +168,12 @@ func TestARebuildWaitsForBackupsMadeMeanwhileButNotForEver(t *testing.T) {
 	s := newStory(0, manualHost)
 	s.rollBack(s.a, 0)
 	s.talk(s.sites...)
-	for round := 0; s.a.Rebuild(s.a.disk).Stage != catalog.Whole; round++ {
+	for round := 0; rebuild.StatusOf(s.a.Mesh, s.a.disk).Stage != rebuild.Whole; round++ {
 		s.fetch(s.a, 1)
 		s.backUp(s.b, manualHost)
 		s.talk(s.sites...)
 		s.tidy(s.a)
-		if whole := s.a.Rebuild(s.a.disk).Stage == catalog.Whole; whole && round == 0 || round > 5 {
+		if whole := rebuild.StatusOf(s.a.Mesh, s.a.disk).Stage == rebuild.Whole; whole && round == 0 || round > 5 {
 			t.Fatalf("after round %d, whole is %v", round, whole)
 		}
 	}

@@ -9,19 +9,21 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // Elapsed returns how long the site has run, as of the last Tick. The trash
 // period is counted on this clock, which no wrong date can hurry.
-func (c *Catalog) Elapsed(r kv.Reader) time.Duration { return duration(loadState(r).Elapsed) }
+func (c *Catalog) Elapsed(r kv.Reader) time.Duration { return duration(table.LoadState(r).Elapsed) }
 
 // Tick moves Elapsed forward to now, and starts the trash period of a batch of
 // the expiries that have arrived since the last tick.
 func (c *Catalog) Tick(tx kv.Tx, now time.Duration) {
 	u := c.begin(tx)
-	u.state.Elapsed = max(u.state.Elapsed, nanos(now), 1)
+	u.State.Elapsed = max(u.State.Elapsed, nanos(now), 1)
 	for _, born := range c.toStart(tx) {
-		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.state.Elapsed })
+		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.State.Elapsed })
 	}
 	u.finish()
 }
@@ -57,8 +59,8 @@ func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
 			lives = append(lives, born)
 		}
 	}
-	for _, fresh := range take(trashIndex.key().number(0).all(r), c.limits.batch) {
-		visit(record.ID(fresh.value), lastDot(fresh.key))
+	for _, fresh := range table.Take(table.TrashIndex.Key().Number(0).All(r), c.limits.batch) {
+		visit(record.ID(fresh.Value), table.LastDot(fresh.Key))
 	}
 	return lives
 }
@@ -66,26 +68,26 @@ func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
 // NextTick returns the value of Elapsed at which a Tick will next matter, given
 // the site's trash period, or false if none will.
 func (c *Catalog) NextTick(r kv.Reader, trash time.Duration) (time.Duration, bool) {
-	if len(take(trashIndex.key().number(0).all(r), 1)) > 0 {
+	if len(table.Take(table.TrashIndex.Key().Number(0).All(r), 1)) > 0 {
 		return 0, true
 	}
-	for k := range r.Scan(trashBoundary(r, trash), kv.PrefixEnd(trashIndex.key())) {
-		return duration(lastNumber(k[:10])) + trash, true
+	for k := range r.Scan(trashBoundary(r, trash), kv.PrefixEnd(table.TrashIndex.Key())) {
+		return duration(table.LastNumber(k[:10])) + trash, true
 	}
 	return 0, false
 }
 
 // trashBoundary returns the first key of trashIndex whose period has not passed.
-func trashBoundary(r kv.Reader, trash time.Duration) key {
-	now := loadState(r).Elapsed
-	return trashIndex.key().number(now - min(now, nanos(trash)) + 1)
+func trashBoundary(r kv.Reader, trash time.Duration) table.Key {
+	now := table.LoadState(r).Elapsed
+	return table.TrashIndex.Key().Number(now - min(now, nanos(trash)) + 1)
 }
 
 // served yields the lives whose trash period has passed, and that this site has not released.
 func served(r kv.Reader, trash time.Duration) iter.Seq2[*stored, *life] {
 	return func(yield func(*stored, *life) bool) {
-		for k, id := range r.Scan(trashIndex.key().number(min(nanos(trash), 1)), trashBoundary(r, trash)) {
-			if s := load(r, record.ID(id)); !yield(s, s.life(lastDot(k))) {
+		for k, id := range r.Scan(table.TrashIndex.Key().Number(min(nanos(trash), 1)), trashBoundary(r, trash)) {
+			if s := load(r, record.ID(id)); !yield(s, s.life(table.LastDot(k))) {
 				return
 			}
 		}
@@ -94,7 +96,7 @@ func served(r kv.Reader, trash time.Duration) iter.Seq2[*stored, *life] {
 
 // Due returns a batch of the lives that this site can release now.
 func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
-	now := loadState(r)
+	now := table.LoadState(r)
 	if !now.Synced && c.obeys(ruleSyncFirst) {
 		return nil
 	}
@@ -123,13 +125,13 @@ const (
 )
 
 // obstacle returns why this site cannot release an expired life now, or "".
-func (c *Catalog) obstacle(r kv.Reader, now *state, s *stored, l *life, trash time.Duration) Obstacle {
+func (c *Catalog) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	switch {
 	case trashLeft(now, l, trash) > 0:
 		return InTrash
 	case !now.Synced && c.obeys(ruleSyncFirst):
 		return NotSynced
-	case c.Pinned != nil && c.obeys(rulePins) && c.Pinned(r, s.id):
+	case c.obeys(rulePins) && c.pinned(r, s.id):
 		return InUse
 	case doubted(r, s, l):
 		return Doubted
@@ -141,13 +143,13 @@ func (c *Catalog) obstacle(r kv.Reader, now *state, s *stored, l *life, trash ti
 
 // holdback returns why this site does not release an expired life of its own accord, or "". Beyond the obstacles,
 // it keeps a snapshot whose expiry a checkpoint has dropped, for as long as that may have to be rescued.
-func (c *Catalog) holdback(r kv.Reader, now *state, s *stored, l *life, trash time.Duration) Obstacle {
+func (c *Catalog) holdback(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	obstacle := c.obstacle(r, now, s, l, trash)
 	if obstacle == "" && l.Abandoned {
-		agreed := c.loadAgreement(r)
+		agreed := c.Mesh.Agreement(r)
 		mayBeLost := func(e *Entry) bool {
 			return !e.Expired && !slices.ContainsFunc(load(r, e.ID).Claims, func(c claim) bool {
-				return slices.Contains(e.Sites, c.Site) && agreed.standsBy(c)
+				return slices.Contains(e.Sites, c.Site) && standsBy(agreed, c)
 			})
 		}
 		if last := c.viewer(r).lastAbandoned(jobOf(s), mayBeLost); last != nil && last.id == s.id {
@@ -159,11 +161,11 @@ func (c *Catalog) holdback(r kv.Reader, now *state, s *stored, l *life, trash ti
 
 // standsBy reports whether a site's present log has seen its claim. Until then the claim
 // may be from before a rollback, even if the site is synced with all the members that it knows of.
-func (a *agreement) standsBy(c claim) bool {
-	return len(a.lackingAmong([]string{c.Site}, c.Stamp.At)) == 0
+func standsBy(a *members.Agreement, c claim) bool {
+	return len(a.LackingAmong([]string{c.Site}, c.Stamp.At)) == 0
 }
 
-func trashLeft(now *state, l *life, trash time.Duration) time.Duration {
+func trashLeft(now *table.State, l *life, trash time.Duration) time.Duration {
 	if l.Since == 0 {
 		return trash
 	}
@@ -205,7 +207,7 @@ func (c *Catalog) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
 			return true
 		}
 		l := s.life(born)
-		return !l.expired() || l.releasedBy(c.Site) || c.obstacle(tx, &u.state, s, l, trash) != ""
+		return !l.expired() || l.releasedBy(c.Site) || c.obstacle(tx, &u.State, s, l, trash) != ""
 	})
 	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })
 	u.finish()
@@ -243,7 +245,7 @@ func (u *update) applyRelease(r *record.Record) {
 
 // endIfReleased removes a life if no site can still revive the snapshot on the strength of it.
 func (u *update) endIfReleased(s *stored, l *life) {
-	if l.releasedBy(u.Site) && (l.Abandoned || u.mayFree() && len(u.agreement().waitingFor(l)) == 0) {
+	if l.releasedBy(u.Site) && (l.Abandoned || u.mayFree() && len(u.waitingFor(u.agreement(), l)) == 0) {
 		u.end(s, l)
 	}
 }
@@ -251,14 +253,14 @@ func (u *update) endIfReleased(s *stored, l *life) {
 // mayFree reports whether this site knows of every log that it has ever
 // acknowledged, and so of every site that may yet revive a snapshot.
 func (u *update) mayFree() bool {
-	return (u.Synced || !u.obeys(ruleSyncFirst)) && len(u.agreement().members()) > 0
+	return (u.Synced || !u.obeys(ruleSyncFirst)) && len(u.agreement().Members()) > 0
 }
 
 // end removes a life, and leaves a note of it for the next checkpoint.
 func (u *update) end(s *stored, l *life) {
 	born := l.Born
 	if !l.Abandoned {
-		u.tx.Set(goneTable.key().dot(born), nil)
+		u.tx.Set(table.Gone.Key().Dot(born), nil)
 		u.History.Gone++
 	}
 	u.History.Lives--
@@ -278,14 +280,14 @@ func (u *update) reap() {
 		u.Reap = nil
 		return
 	}
-	rows := take(u.tx.Scan(u.Reap, kv.PrefixEnd(releasedIndex.key())), u.limits.batch)
+	rows := table.Take(u.tx.Scan(u.Reap, kv.PrefixEnd(table.ReleasedIndex.Key())), u.limits.batch)
 	u.Reap = nil
 	if len(rows) == u.limits.batch {
-		u.Reap = after(rows[len(rows)-1].key)
+		u.Reap = table.After(rows[len(rows)-1].Key)
 	}
 	view := u.viewer(u.tx)
 	for _, released := range rows {
-		s, born := u.edit(load(u.tx, record.ID(released.value))), lastDot(released.key)
+		s, born := u.edit(load(u.tx, record.ID(released.Value))), table.LastDot(released.Key)
 		if !u.limits.heedless && s.Listed && s.expired() && !view.replaced(s) {
 			continue // Its releases may date from before a rollback that took its successors. It is Stranded.
 		}
@@ -314,24 +316,24 @@ type Trashed struct {
 // site's trash period, after a position that is empty at first.
 func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.Seq[Trashed] {
 	return func(yield func(Trashed) bool) {
-		now, view, agreed := loadState(r), c.viewer(r), c.loadAgreement(r)
-		for _, index := range []table{releasedIndex, trashIndex} {
-			for k, id := range index.key().allAfter(r, position) {
+		now, view, agreed := table.LoadState(r), c.viewer(r), c.Mesh.Agreement(r)
+		for _, index := range []table.Table{table.ReleasedIndex, table.TrashIndex} {
+			for k, id := range index.Key().AllAfter(r, position) {
 				s := load(r, record.ID(id))
-				if !s.expired() || s.Lives[0].Born != lastDot(k) {
+				if !s.expired() || s.Lives[0].Born != table.LastDot(k) {
 					continue
 				}
 				t := Trashed{Entry: view.entry(s), Position: k}
 				for i := range s.Lives {
 					l := &s.Lives[i]
-					t.WaitingFor = append(t.WaitingFor, agreed.waitingFor(l)...)
+					t.WaitingFor = append(t.WaitingFor, c.waitingFor(agreed, l)...)
 					if !l.releasedBy(c.Site) {
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
 						t.Obstacle = cmp.Or(t.Obstacle, c.holdback(r, &now, s, l, trash))
 					}
 				}
 				if !now.Synced {
-					t.WaitingFor = append(t.WaitingFor, agreed.unaware(c.Site, now.Log, nil)...)
+					t.WaitingFor = append(t.WaitingFor, agreed.Unaware(c.Site, now.Log, nil)...)
 				}
 				slices.Sort(t.WaitingFor)
 				t.WaitingFor = slices.Compact(t.WaitingFor)

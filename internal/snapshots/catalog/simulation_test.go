@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 var (
@@ -94,7 +95,7 @@ func (w *world) heal() {
 		}
 		for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
 			for _, holder := range w.sites {
-				if slices.Contains(e.Damaged, holder.Site) && s.Rebuild(s.disk).Stage == catalog.Fetching { // Its disks come back.
+				if slices.Contains(e.Damaged, holder.Site) && rebuild.StatusOf(s.Mesh, s.disk).Stage == rebuild.Fetching { // Its disks come back.
 					w.apply(holder, func(tx kv.Tx) { holder.List(tx, e.ID) })
 				}
 			}

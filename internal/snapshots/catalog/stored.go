@@ -7,6 +7,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // stored is all that the catalog knows of one snapshot.
@@ -24,7 +26,7 @@ type stored struct {
 	Listed bool
 	// PendingSeq is not zero exactly while the snapshot is unexpired and not Listed.
 	PendingSeq uint64
-	// Arrived is state.Elapsed when this site heard of the snapshot, and
+	// Arrived is State.Elapsed when this site heard of the snapshot, and
 	// Undeleted when it last heard of an undelete, or zero.
 	Arrived, Undeleted uint64
 	// Up holds the nearest ancestors that have not been freed. Down is its inverse.
@@ -35,7 +37,7 @@ type stored struct {
 	id       record.ID
 	snapshot record.Snapshot
 	// indexed and counted are what the tables reflect, so that save writes only the difference.
-	indexed []row
+	indexed []table.Row
 	counted Counts
 	// lastSuccessors are the successors of the last life to go.
 	lastSuccessors []record.ID
@@ -50,7 +52,7 @@ type life struct {
 	// Successors holds the successor of each expiry of this life, zero for an
 	// operator's. The life has expired if there is any.
 	Successors []record.ID
-	// Since is state.Elapsed at the first tick after this site heard of the expiry, or zero.
+	// Since is State.Elapsed at the first tick after this site heard of the expiry, or zero.
 	Since    uint64
 	Releases []release
 	// Abandoned means that a checkpoint called the life gone, yet this site lists
@@ -72,13 +74,13 @@ type claim struct {
 	_      struct{} `cbor:",toarray"`
 	Site   string
 	Listed bool
-	Stamp  stamp
+	Stamp  ledger.Stamp
 }
 
 // withdrawn reports whether the site has said that it does not list the snapshot.
 func (c claim) withdrawn() bool { return c.Site != "" && !c.Listed }
 
-func damageKey(id record.ID, site string) key { return damageTable.key().id(id).name(site) }
+func damageKey(id record.ID, site string) table.Key { return table.Damage.Key().ID(id).Name(site) }
 
 func (l *life) expired() bool { return len(l.Successors) > 0 }
 
@@ -118,7 +120,7 @@ func (s *stored) claim(site string) claim {
 
 // load returns what is known of a snapshot, or nil.
 func load(r kv.Reader, id record.ID) *stored {
-	if value, ok := r.Get(snapshotTable.key().id(id)); ok {
+	if value, ok := r.Get(table.Snapshots.Key().ID(id)); ok {
 		return decodeStored(id, value)
 	}
 	return nil
@@ -136,7 +138,7 @@ func decodeStored(id record.ID, value []byte) *stored {
 
 // loadLife returns the snapshot that a life belongs to, or nil if the life is gone.
 func loadLife(r kv.Reader, born record.Dot) *stored {
-	if id, ok := r.Get(lifeIndex.key().dot(born)); ok {
+	if id, ok := r.Get(table.LifeIndex.Key().Dot(born)); ok {
 		return load(r, record.ID(id))
 	}
 	return nil
@@ -191,16 +193,16 @@ func (u *update) write(s *stored) {
 
 	indexed, counted := s.indexes(u.Site), s.counts()
 	for _, old := range s.indexed {
-		if !slices.ContainsFunc(indexed, func(r row) bool { return bytes.Equal(r.key, old.key) }) {
-			u.tx.Delete(old.key)
+		if !slices.ContainsFunc(indexed, func(r table.Row) bool { return bytes.Equal(r.Key, old.Key) }) {
+			u.tx.Delete(old.Key)
 		}
 	}
 	for _, now := range indexed {
-		if !slices.ContainsFunc(s.indexed, now.equal) {
-			u.tx.Set(now.key, now.value)
+		if !slices.ContainsFunc(s.indexed, now.Equal) {
+			u.tx.Set(now.Key, now.Value)
 		}
 	}
-	totals := &u.state.Counts
+	totals := &u.State.Counts
 	totals.Visible += counted.Visible - s.counted.Visible
 	totals.Pending += counted.Pending - s.counted.Pending
 	totals.Trashed += counted.Trashed - s.counted.Trashed
@@ -214,34 +216,30 @@ func (u *update) write(s *stored) {
 	s.indexed, s.counted = indexed, counted
 
 	if len(s.Lives) == 0 {
-		u.tx.Delete(snapshotTable.key().id(s.id))
+		u.tx.Delete(table.Snapshots.Key().ID(s.id))
 		u.tx.Delete(costKey(s))
-		u.tx.Delete(verdictTable.key().id(s.id))
+		u.tx.Delete(table.Verdicts.Key().ID(s.id))
 		for _, c := range s.Claims {
 			if c.withdrawn() {
 				u.tx.Delete(damageKey(s.id, c.Site))
 			}
 		}
 	} else {
-		kv.Store(u.tx, snapshotTable.key().id(s.id), s)
+		kv.Store(u.tx, table.Snapshots.Key().ID(s.id), s)
 	}
-}
-
-func (r row) equal(other row) bool {
-	return bytes.Equal(r.key, other.key) && bytes.Equal(r.value, other.value)
 }
 
 // place returns the snapshot's key in datasetIndex or headIndex.
-func place(t table, snapshot *record.Snapshot, id record.ID) key {
-	k := t.key().name(snapshot.Host).name(snapshot.Dataset).number(snapshot.Order)
+func place(t table.Table, snapshot *record.Snapshot, id record.ID) table.Key {
+	k := t.Key().Name(snapshot.Host).Name(snapshot.Dataset).Number(snapshot.Order)
 	if snapshot.Imported {
-		k = k.date(snapshot.Time)
+		k = k.Date(snapshot.Time)
 	}
-	return k.id(id)
+	return k.ID(id)
 }
 
 // indexes returns every index row that the snapshot should have at a site.
-func (s *stored) indexes(site string) []row {
+func (s *stored) indexes(site string) []table.Row {
 	if len(s.Lives) == 0 {
 		return nil
 	}
@@ -249,26 +247,26 @@ func (s *stored) indexes(site string) []row {
 	if s.visible() {
 		visible[0] = 1
 	}
-	rows := []row{
-		{place(datasetIndex, &s.snapshot, s.id), visible},
-		{key: append(keyIndex.key(), s.snapshot.Key[:]...).id(s.id)},
+	rows := []table.Row{
+		{Key: place(table.DatasetIndex, &s.snapshot, s.id), Value: visible},
+		{Key: append(table.KeyIndex.Key(), s.snapshot.Key[:]...).ID(s.id)},
 	}
 	if s.head() {
-		rows = append(rows, row{key: place(headIndex, &s.snapshot, s.id)})
+		rows = append(rows, table.Row{Key: place(table.HeadIndex, &s.snapshot, s.id)})
 	}
 	if s.PendingSeq != 0 {
-		rows = append(rows, row{pendingIndex.key().number(s.PendingSeq), id})
+		rows = append(rows, table.Row{Key: table.PendingIndex.Key().Number(s.PendingSeq), Value: id})
 	}
 	for _, l := range s.Lives {
-		rows = append(rows, row{lifeIndex.key().dot(l.Born), id})
+		rows = append(rows, table.Row{Key: table.LifeIndex.Key().Dot(l.Born), Value: id})
 		if l.releasedBy(site) {
-			rows = append(rows, row{releasedIndex.key().dot(l.Born), id})
+			rows = append(rows, table.Row{Key: table.ReleasedIndex.Key().Dot(l.Born), Value: id})
 		} else if l.expired() {
-			rows = append(rows, row{trashIndex.key().number(l.Since).dot(l.Born), id})
+			rows = append(rows, table.Row{Key: table.TrashIndex.Key().Number(l.Since).Dot(l.Born), Value: id})
 		}
 		for _, successor := range l.Successors {
 			if !successor.IsZero() {
-				rows = append(rows, row{key: displaceIndex.key().id(successor).id(s.id)})
+				rows = append(rows, table.Row{Key: table.DisplaceIndex.Key().ID(successor).ID(s.id)})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // Stranded returns a batch of the snapshots that a policy has expired for successors which are now lost,
@@ -17,7 +18,7 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 	view, seen := c.viewer(r), map[record.ID]bool{}
 	var todo []*stored
 	asked := map[jobOfDataset]bool{}
-	for _, id := range pendingIndex.key().all(r) {
+	for _, id := range table.PendingIndex.Key().All(r) {
 		lost := load(r, record.ID(id))
 		if view.offers(lost) {
 			continue

@@ -4,20 +4,22 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // machines returns a set of site a. All sets have the same addresses, as when DNS names have moved.
-func machines(rebuilt int64, lineage, epoch uint64) catalog.Machines {
-	return catalog.Machines{Boot: catalog.Boot{Lineage: lineage, Epoch: epoch}, Rebuilt: rebuilt, Nodes: []string{"n1", "n2", "n3"}}
+func machineSet(rebuilt int64, lineage, epoch uint64) machines.Set {
+	return machines.Set{Boot: machines.Boot{Lineage: lineage, Epoch: epoch}, Rebuilt: rebuilt, Nodes: []string{"n1", "n2", "n3"}}
 }
 
 // succeed records all that a leader of the machines would, and reports whether they are then the site.
-func (s *story) succeed(tx kv.Tx, m catalog.Machines) bool {
+func (s *story) succeed(tx kv.Tx, m machines.Set) bool {
 	for range 10 {
-		next := s.a.Succession(tx, m)
+		next := machines.Next(s.a.Site, tx, m)
 		if next == nil {
-			return !s.a.Superseded(tx)
+			return !ledger.Superseded(tx)
 		}
 		s.a.Succeed(tx, next, 1)
 	}
@@ -28,8 +30,8 @@ func (s *story) succeed(tx kv.Tx, m catalog.Machines) bool {
 // hear gives other machines of site a all the records that site b has.
 func (s *story) hear(tx kv.Tx) {
 	for {
-		have := s.a.Vector(tx)
-		batch, _ := s.b.Missing(s.b.disk, catalog.Peer{Log: s.a.Cursor(tx).Log, Confirmed: have, Expected: have})
+		have := ledger.Vector(tx)
+		batch, _ := ledger.Missing(s.b.disk, ledger.Peer{Log: ledger.Now(tx).Log, Confirmed: have, Expected: have})
 		if batch.Steps == nil {
 			return
 		}
@@ -40,7 +42,7 @@ func (s *story) hear(tx kv.Tx) {
 }
 
 // runOn has the story's own site a run on those machines, and tell the others.
-func (s *story) runOn(m catalog.Machines) {
+func (s *story) runOn(m machines.Set) {
 	s.talk(s.sites...)
 	s.apply(s.a, func(tx kv.Tx) { s.succeed(tx, m) })
 	s.talk(s.sites...)
@@ -49,19 +51,19 @@ func (s *story) runOn(m catalog.Machines) {
 func TestWhichMachinesAreTheSite(t *testing.T) {
 	for name, c := range map[string]struct {
 		// The first machines are cut off, the second start empty, and the first come back as returning.
-		first, second, returning catalog.Machines
+		first, second, returning machines.Set
 		secondIs, returningIs    bool
 	}{
-		"rebuilt, and the old ones kept running":    {machines(0, 1, 1), machines(7, 2, 1), machines(0, 1, 1), true, false},
-		"rebuilt, and the old ones restart":         {machines(0, 1, 1), machines(7, 2, 1), machines(0, 1, 2), true, false},
-		"rebuilt on some of the old disks":          {machines(0, 1, 1), machines(7, 1, 2), machines(0, 1, 3), true, false},
-		"rebuilt, and a new node joins the old":     {machines(0, 1, 1), machines(7, 2, 1), machines(7, 1, 2), true, true},
-		"rebuilt again on the old ones":             {machines(0, 1, 1), machines(7, 2, 1), machines(8, 1, 2), true, true},
-		"the same folders, and the old ones run on": {machines(7, 1, 1), machines(7, 2, 1), machines(7, 1, 1), true, false},
-		"the first folders, and the old run on":     {machines(0, 1, 1), machines(0, 2, 1), machines(0, 1, 1), true, false},
-		"the data folders were only not mounted":    {machines(7, 1, 1), machines(7, 2, 1), machines(7, 1, 2), true, true},
-		"old machines are emptied":                  {machines(7, 1, 1), machines(0, 2, 1), machines(7, 1, 1), false, true},
-		"the nodes with new folders are down":       {machines(7, 1, 1), machines(0, 2, 1), machines(0, 1, 2), false, true},
+		"rebuilt, and the old ones kept running":    {machineSet(0, 1, 1), machineSet(7, 2, 1), machineSet(0, 1, 1), true, false},
+		"rebuilt, and the old ones restart":         {machineSet(0, 1, 1), machineSet(7, 2, 1), machineSet(0, 1, 2), true, false},
+		"rebuilt on some of the old disks":          {machineSet(0, 1, 1), machineSet(7, 1, 2), machineSet(0, 1, 3), true, false},
+		"rebuilt, and a new node joins the old":     {machineSet(0, 1, 1), machineSet(7, 2, 1), machineSet(7, 1, 2), true, true},
+		"rebuilt again on the old ones":             {machineSet(0, 1, 1), machineSet(7, 2, 1), machineSet(8, 1, 2), true, true},
+		"the same folders, and the old ones run on": {machineSet(7, 1, 1), machineSet(7, 2, 1), machineSet(7, 1, 1), true, false},
+		"the first folders, and the old run on":     {machineSet(0, 1, 1), machineSet(0, 2, 1), machineSet(0, 1, 1), true, false},
+		"the data folders were only not mounted":    {machineSet(7, 1, 1), machineSet(7, 2, 1), machineSet(7, 1, 2), true, true},
+		"old machines are emptied":                  {machineSet(7, 1, 1), machineSet(0, 2, 1), machineSet(7, 1, 1), false, true},
+		"the nodes with new folders are down":       {machineSet(7, 1, 1), machineSet(0, 2, 1), machineSet(0, 1, 2), false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(0, manualHost)
@@ -70,7 +72,7 @@ func TestWhichMachinesAreTheSite(t *testing.T) {
 			s.rollBack(s.a, 0)
 			s.apply(s.a, func(tx kv.Tx) { s.succeed(tx, c.second) }) // before any contact
 			s.runOn(c.second)
-			if is := !s.a.Superseded(s.a.disk); is != c.secondIs {
+			if is := !ledger.Superseded(s.a.disk); is != c.secondIs {
 				t.Errorf("the second machines are the site: %v", is)
 			}
 			s.hear(old)
@@ -92,7 +94,7 @@ func TestWhichMachinesAreTheSite(t *testing.T) {
 func TestARebuildThatAnEarlierReleaseRecordedStands(t *testing.T) {
 	s := newStory(0, manualHost)
 	s.set(s.a, "machines/rebuilt", "a/00000000000000000007", "n1 n2 n3")
-	if s.succeed(s.a.disk.Clone(), machines(0, 1, 1)) || !s.succeed(s.a.disk.Clone(), machines(7, 2, 1)) {
+	if s.succeed(s.a.disk.Clone(), machineSet(0, 1, 1)) || !s.succeed(s.a.disk.Clone(), machineSet(7, 2, 1)) {
 		t.Error("the machines of the rebuild must be the site, and no others")
 	}
 }
@@ -101,12 +103,12 @@ func TestACatalogRemembersOnlyTheLineagesOfItsHistory(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
 		s := newStory(0, manualHost)
 		if upgraded {
-			s.set(s.a, catalog.NodesTopic, "a", "n1 n2 n3")
+			s.set(s.a, members.NodesTopic, "a", "n1 n2 n3")
 		}
-		s.runOn(machines(0, 2, 1))
+		s.runOn(machineSet(0, 2, 1))
 		s.rollBack(s.a, 0)
-		s.runOn(machines(0, 3, 1))
-		if before, own := s.a.Remembers(s.a.disk, 1), s.a.Remembers(s.a.disk, 2); before != upgraded || !own {
+		s.runOn(machineSet(0, 3, 1))
+		if before, own := machines.Remembers(s.a.Site, s.a.disk, 1), machines.Remembers(s.a.Site, s.a.disk, 2); before != upgraded || !own {
 			t.Errorf("upgraded: %v; it remembers a lineage that it never recorded: %v, and one that it did: %v", upgraded, before, own)
 		}
 	}

@@ -7,13 +7,15 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // displacedBy yields the snapshots of which a policy has expired a life in favour of the given one.
 func displacedBy(r kv.Reader, successor record.ID) iter.Seq[*stored] {
 	return func(yield func(*stored) bool) {
-		for k := range displaceIndex.key().id(successor).all(r) {
-			if !yield(load(r, lastID(k))) {
+		for k := range table.DisplaceIndex.Key().ID(successor).All(r) {
+			if !yield(load(r, table.LastID(k))) {
 				return
 			}
 		}
@@ -26,7 +28,7 @@ func displacedBy(r kv.Reader, successor record.ID) iter.Seq[*stored] {
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
 // ever. The snapshot's nearest descendants that are kept take that place.
 func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
-	if !loadState(r).Synced {
+	if !table.LoadState(r).Synced {
 		return nil
 	}
 	exists := func(id record.ID) bool { return id.IsZero() || load(r, id) != nil }
@@ -77,7 +79,7 @@ func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
 func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 	var successor record.ID
 	var sameJob bool
-	members := unretired(loadMembers(r))
+	members := members.Unretired(members.AllRecorded(r))
 	for e := range c.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
 		if e.Snapshot.Order <= s.snapshot.Order {
 			break

@@ -6,6 +6,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // thinnerTopic holds the log of the site that last called Thin.
@@ -30,14 +33,14 @@ func (c *Catalog) Thin(tx kv.Tx, t Thinning) error {
 			return rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
 		}
 	}
-	log := kv.Encode(loadState(tx).Log)
-	if last, _ := c.Setting(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
+	log := kv.Encode(table.LoadState(tx).Log)
+	if last, _ := settings.Get(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
 		current := !missesChange(tx, t.Knew)
-		if err := c.set(tx, thinnerTopic, "", log, c.Vector(tx)); err != nil {
+		if err := settings.SetKnowing(c, tx, thinnerTopic, "", log, ledger.Vector(tx)); err != nil {
 			return err
 		}
 		if current { // This change is no reason to judge these expiries again.
-			t.Knew = c.Vector(tx)
+			t.Knew = ledger.Vector(tx)
 		}
 	}
 	c.DisplaceKnowing(tx, t.Knew, t.Displaced)

@@ -8,6 +8,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // LostFromTrash yields the snapshots that are Refetched. It reads all of the trash.
@@ -22,12 +24,12 @@ func (c *Catalog) TrashElsewhere(r kv.Reader) iter.Seq[Entry] {
 
 func (c *Catalog) trashWhere(r kv.Reader, match func(*Entry) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if c.halfway(r) {
+		if rebuild.Halfway(r) {
 			return
 		}
 		seen := map[record.ID]bool{}
-		for _, index := range []table{trashIndex, releasedIndex} {
-			for e := range c.entries(r, index.key().all(r), idInValue) {
+		for _, index := range []table.Table{table.TrashIndex, table.ReleasedIndex} {
+			for e := range c.entries(r, index.Key().All(r), idInValue) {
 				if match(&e) && !seen[e.ID] {
 					if seen[e.ID] = true; !yield(e) {
 						return
@@ -47,8 +49,8 @@ func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration)
 		return nil, since
 	}
 	lives = slices.Clone(lives)
-	for k := range r.Scan(trashIndex.key().number(max(nanos(since), 1)), kv.PrefixEnd(trashIndex.key())) {
-		lives = append(lives, lastDot(k))
+	for k := range r.Scan(table.TrashIndex.Key().Number(max(nanos(since), 1)), kv.PrefixEnd(table.TrashIndex.Key())) {
+		lives = append(lives, table.LastDot(k))
 	}
 	for _, born := range lives {
 		s := loadLife(r, born)
@@ -66,12 +68,12 @@ func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration)
 	if len(ids) > 0 {
 		return ids[:min(len(ids), c.limits.batch)], since
 	}
-	return nil, duration(u.state.Elapsed)
+	return nil, duration(u.State.Elapsed)
 }
 
 // rescuer returns an update that only reads, and whether the site knows enough to undelete of its own accord.
 func (c *Catalog) rescuer(r kv.Reader) (u *update, fit bool) {
-	u = &update{Catalog: c, tx: readOnly{r}, state: loadState(r)}
+	u = &update{Catalog: c, tx: readOnly{r}, State: table.LoadState(r)}
 	return u, u.Synced && u.mayPromise(nil) == nil
 }
 

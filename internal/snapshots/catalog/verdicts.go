@@ -6,6 +6,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Judge records the detector's verdicts and tells the other sites. It passes over snapshots that are unknown or judged already.
@@ -21,8 +23,8 @@ func (c *Catalog) Judge(tx kv.Tx, judgements ...record.Judgement) {
 // Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and then oldest first.
 func (c *Catalog) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
 	return func(yield func(DatasetName, record.ID) bool) {
-		for k := range unjudgedIndex.key().all(r) {
-			if !yield(datasetOf(k), lastID(k)) {
+		for k := range table.UnjudgedIndex.Key().All(r) {
+			if !yield(datasetOf(k), table.LastID(k)) {
 				return
 			}
 		}
@@ -32,7 +34,7 @@ func (c *Catalog) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
 func verdictOf(r kv.Reader, s *stored) record.Verdict {
 	v := s.snapshot.OwnVerdict()
 	if v.Pending() {
-		v, _ = kv.Load[record.Verdict](r, verdictTable.key().id(s.id))
+		v, _ = kv.Load[record.Verdict](r, table.Verdicts.Key().ID(s.id))
 	}
 	return v
 }
@@ -45,8 +47,8 @@ func (u *update) announceVerdicts(judgements []record.Judgement) {
 func (u *update) applyVerdicts(judgements []record.Judgement) {
 	for _, j := range judgements {
 		if s := load(u.tx, j.ID); s != nil && j.Verdict.Judged {
-			kv.Store(u.tx, verdictTable.key().id(s.id), new(verdictOf(u.tx, s).Merge(j.Verdict)))
-			u.tx.Delete(place(unjudgedIndex, &s.snapshot, s.id))
+			kv.Store(u.tx, table.Verdicts.Key().ID(s.id), new(verdictOf(u.tx, s).Merge(j.Verdict)))
+			u.tx.Delete(place(table.UnjudgedIndex, &s.snapshot, s.id))
 		}
 	}
 }
@@ -56,7 +58,7 @@ func (u *update) applyVerdicts(judgements []record.Judgement) {
 func (u *update) restateVerdicts() {
 	var known []record.Judgement
 	for _, id := range with(u.revived) {
-		if v, judged := kv.Load[record.Verdict](u.tx, verdictTable.key().id(id)); judged && !u.Superseded(u.tx) {
+		if v, judged := kv.Load[record.Verdict](u.tx, table.Verdicts.Key().ID(id)); judged && !ledger.Superseded(u.tx) {
 			known = append(known, record.Judgement{ID: id, Verdict: v})
 		}
 	}
@@ -66,7 +68,7 @@ func (u *update) restateVerdicts() {
 
 // indexUnjudged is for a snapshot that has become visible, or ceased to be.
 func (u *update) indexUnjudged(s *stored) {
-	switch k := place(unjudgedIndex, &s.snapshot, s.id); {
+	switch k := place(table.UnjudgedIndex, &s.snapshot, s.id); {
 	case verdictOf(u.tx, s).Judged:
 	case s.visible():
 		u.tx.Set(k, nil)

@@ -13,6 +13,10 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // world is a mesh of real catalogs and links, on tables in memory and a network
@@ -96,11 +100,11 @@ func newWorld(seed uint64, without catalog.Rule, founders ...string) *world {
 
 func (w *world) addSite(name string) *site {
 	s := &site{
-		Catalog: catalog.New(name, siteKey(name), w.founders), member: memberOf(name),
-		trash: time.Duration(w.IntN(3)) * time.Second, disk: kv.NewMemory(), copies: []*kv.Memory{kv.NewMemory()},
+		member: memberOf(name), trash: time.Duration(w.IntN(3)) * time.Second, disk: kv.NewMemory(), copies: []*kv.Memory{kv.NewMemory()},
 	}
+	pinned := func(_ kv.Reader, id record.ID) bool { return s.backup != nil && s.backup.base == id }
+	s.Catalog = catalog.New(members.Mesh{Site: name, Founders: w.founders}, siteKey(name), pinned)
 	s.Shrink(w.without)
-	s.Pinned = func(_ kv.Reader, id record.ID) bool { return s.backup != nil && s.backup.base == id }
 	w.sites = append(w.sites, s)
 	w.coldStart(s)
 	return s
@@ -112,7 +116,7 @@ func (w *world) coldStart(s *site) {
 	binary.BigEndian.PutUint64(nonce[:], w.Uint64())
 	s.backup = nil
 	w.newLeader(s)
-	if s.Founders(s.disk) != nil {
+	if s.Mesh.Unintroduced(s.disk) != nil {
 		s.owed = map[*site]map[record.ID]record.Dot{}
 		for _, other := range w.sites {
 			s.owed[other] = map[record.ID]record.Dot{}
@@ -123,7 +127,7 @@ func (w *world) coldStart(s *site) {
 	}
 	w.apply(s, func(tx kv.Tx) {
 		s.OpenLog(tx, nonce)
-		s.Start(tx, catalog.Beginning{Founders: s.Founders(tx)})
+		rebuild.Start(s.Mesh, s, tx, rebuild.Beginning{Founders: s.Mesh.Unintroduced(tx)})
 	})
 }
 
@@ -131,7 +135,7 @@ func (w *world) coldStart(s *site) {
 func (w *world) elect(s *site) {
 	if w.IntN(4) == 0 {
 		copied := s.disk.Clone()
-		_ = s.Set(copied, "uncommitted", fmt.Sprint(w.IntN(3)), fmt.Append(nil, w.Uint64())) // It is a valid setting.
+		_ = settings.Set(s, copied, "uncommitted", fmt.Sprint(w.IntN(3)), fmt.Append(nil, w.Uint64())) // It is a valid setting.
 		s.Release(copied, s.Due(copied, s.trash), s.trash)
 		s.copies = append(s.copies, copied)
 	}
@@ -154,7 +158,7 @@ func (w *world) newLeader(s *site) {
 // rollBack restarts a site on one of its earlier disks.
 func (w *world) rollBack(s *site, to int) {
 	w.note(s, "roll back", to)
-	knew := s.Sites(s.disk)
+	knew := s.Mesh.Sites(s.disk)
 	s.owed = nil
 	for _, other := range w.sites {
 		delete(other.owed, s)
@@ -165,7 +169,7 @@ func (w *world) rollBack(s *site, to int) {
 			w.forgot[[2]string{s.Site, m.Name}] = true
 		}
 	}
-	w.forgets(s, s.Vector(s.disk), s)
+	w.forgets(s, ledger.Vector(s.disk), s)
 	w.coldStart(s)
 }
 
@@ -193,11 +197,11 @@ func (w *world) apply(s *site, change func(kv.Tx)) {
 	if s.owed == nil {
 		return
 	}
-	stage := s.Rebuild(s.disk).Stage
-	if stage == catalog.Fetching { // It answers for those that are members now.
+	stage := rebuild.StatusOf(s.Mesh, s.disk).Stage
+	if stage == rebuild.Fetching { // It answers for those that are members now.
 		maps.DeleteFunc(s.owed, func(other *site, _ map[record.ID]record.Dot) bool { return !s.counts(other.Site) })
 	}
-	if stage == catalog.Whole {
+	if stage == rebuild.Whole {
 		w.judgeRebuilt(s)
 		s.owed = nil
 	}
@@ -209,9 +213,9 @@ func (w *world) send(from, to *site) bool {
 		return false
 	}
 	if from.links[to] == nil {
-		from.links[to] = gossip.NewLink(from.Catalog)
+		from.links[to] = gossip.NewLink(from.Catalog.Site)
 	}
-	if log := to.Cursor(to.disk).Log; from.briefed[to] != log || w.IntN(8) == 0 {
+	if log := ledger.Now(to.disk).Log; from.briefed[to] != log || w.IntN(8) == 0 {
 		from.briefed[to] = log
 		w.brief(to, from)
 		w.brief(from, to)
@@ -228,10 +232,10 @@ func (w *world) send(from, to *site) bool {
 
 // brief has one site answer another's inquiry, as they do before they exchange records.
 func (w *world) brief(from, to *site) {
-	for q := new(to.Inquiry(to.disk)); q != nil; {
-		summary := from.Summarize(from.disk, *q)
+	for q := new(rebuild.Inquire(to.Mesh, to.disk)); q != nil; {
+		summary := rebuild.Summarize(from.Mesh, from.disk, *q)
 		if summary != nil {
-			w.apply(to, func(tx kv.Tx) { to.Learn(tx, summary) })
+			w.apply(to, func(tx kv.Tx) { rebuild.Learn(to, tx, summary) })
 		}
 		q = q.Continue(summary)
 	}
@@ -241,7 +245,7 @@ func (w *world) brief(from, to *site) {
 func (w *world) deliver(m *message, patient bool) {
 	if m.reply == nil {
 		if m.intake == nil {
-			m.intake = gossip.NewIntake(m.to.Catalog, m.exchange.Request.Batch)
+			m.intake = gossip.NewIntake(m.to.Catalog.Mesh, m.exchange.Request.Batch)
 		}
 		problem := w.receive(m.to, m.intake)
 		if problem == "" && patient && m.intake.Blocked() {
@@ -251,7 +255,7 @@ func (w *world) deliver(m *message, patient bool) {
 		if problem != "" {
 			m.reply = &gossip.Reply{Problem: problem}
 		}
-		gossip.Answer(m.to.Catalog, m.to.disk, &m.exchange.Request, m.reply)
+		gossip.Answer(m.to.disk, &m.exchange.Request, m.reply)
 		return
 	}
 	w.messages = slices.DeleteFunc(w.messages, func(other *message) bool { return other == m })
@@ -260,7 +264,7 @@ func (w *world) deliver(m *message, patient bool) {
 	}
 	if m.reply.Pulled != nil {
 		w.reached["pull"]++
-		m.reply.Problem = w.receive(m.from, gossip.NewIntake(m.from.Catalog, *m.reply.Pulled))
+		m.reply.Problem = w.receive(m.from, gossip.NewIntake(m.from.Catalog.Mesh, *m.reply.Pulled))
 	}
 	m.link.Done(m.from.disk, w.now, m.exchange, m.reply)
 }
@@ -269,7 +273,7 @@ func (w *world) receive(s *site, intake *gossip.Intake) (problem string) {
 	if batch := intake.Next(s.disk); batch != nil {
 		w.apply(s, func(tx kv.Tx) {
 			if intake.Forgotten != nil {
-				s.Learn(tx, intake.Forgotten)
+				rebuild.Learn(s, tx, intake.Forgotten)
 			}
 			if err := s.Receive(tx, *batch); err != nil {
 				problem = err.Error()
@@ -326,7 +330,7 @@ func (w *world) settle(work func(*site), sites ...*site) {
 func versions(sites []*site) map[*site]uint64 {
 	all := map[*site]uint64{}
 	for _, s := range sites {
-		all[s] = s.Version(s.disk)
+		all[s] = ledger.Version(s.disk)
 	}
 	return all
 }

@@ -26,8 +26,8 @@ const (
 	orderPacks, orderChunks, orderBytes = 256, 1 << 17, 64 << 20
 )
 
-// ledger gathers the weights of a site's packs, and chooses which to empty.
-type ledger struct {
+// chooser gathers the weights of a site's packs, and chooses which to empty.
+type chooser struct {
 	live, waste uint64
 	candidates  []weight
 	// overflowed says that some candidates had to be left for the next collection.
@@ -44,7 +44,7 @@ type ledger struct {
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
-func (l *ledger) claim(w weight) {
+func (l *chooser) claim(w weight) {
 	if l.claims == nil {
 		l.claims = map[packtable.Number]uint64{}
 	}
@@ -57,7 +57,7 @@ func (l *ledger) claim(w weight) {
 
 // discount takes off a pack's garbage what the patches that depend on it would
 // grow by if it were emptied, since they would then be stored whole.
-func (l *ledger) discount(w weight) weight {
+func (l *chooser) discount(w weight) weight {
 	if claim := l.claims[w.Pack]; claim > 0 {
 		growth := float64(claim) * float64(w.Size) / float64(w.Plain)
 		w.Dead, w.Unused, w.growth = uint32(max(0, float64(w.Dead)-growth)), false, uint64(growth)
@@ -66,7 +66,7 @@ func (l *ledger) discount(w weight) weight {
 	return w
 }
 
-func (l *ledger) add(w weight) {
+func (l *chooser) add(w weight) {
 	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
 	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
 		l.candidates = append(l.candidates, w)
@@ -82,7 +82,7 @@ func (w weight) mergeable() bool {
 }
 
 // trim puts the emptiest packs first, and forgets those that are too many.
-func (l *ledger) trim() {
+func (l *chooser) trim() {
 	slices.SortFunc(l.candidates, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), cmp.Compare(a.Pack, b.Pack))
 	})
@@ -92,7 +92,7 @@ func (l *ledger) trim() {
 }
 
 // choose returns the packs to empty, and the condemned ones that are not worth it.
-func (l *ledger) choose() (chosen, pardoned []weight) {
+func (l *chooser) choose() (chosen, pardoned []weight) {
 	l.trim()
 	var small, spared []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)

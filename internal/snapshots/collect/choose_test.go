@@ -20,7 +20,7 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		skew := rapid.Float64Range(0.5, 40).Draw(t, "skew")
-		var l ledger
+		var l chooser
 		packs := make([]weight, rapid.IntRange(1, 2000).Draw(t, "packs"))
 		for i := range packs {
 			size := 1 + rng.Uint32N(store.PackSize)
@@ -45,13 +45,13 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 }
 
 func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
-	var l ledger
+	var l chooser
 	for i := range uint64(3 * mostCandidates) {
 		l.add(weight{Pack: i, Size: store.PackSize, Dead: store.PackSize / 100})
 	}
 	l.add(weight{Pack: 1 << 40, Size: store.PackSize, Dead: store.PackSize})
 	if len(l.candidates) >= 2*mostCandidates {
-		t.Errorf("the ledger holds %d packs", len(l.candidates))
+		t.Errorf("the chooser holds %d packs", len(l.candidates))
 	}
 	if chosen, _ := l.choose(); chosen[0].Pack != 1<<40 || len(chosen) > 1+cheapCopy/(store.PackSize*99/100) {
 		t.Errorf("chose %d packs, first %+v", len(chosen), chosen[0])

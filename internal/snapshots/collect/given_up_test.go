@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -36,7 +36,7 @@ func testNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) 
 	a.Restart(0, 1, 2)
 	a.awaitPending(snap)
 	a.Eventually("the rebuild to end", func() (whole bool) {
-		a.View(func(r kv.Reader) { whole = a.Catalog.Rebuild(r).Stage == catalog.Whole })
+		a.View(func(r kv.Reader) { whole = rebuild.StatusOf(a.Catalog.Mesh, r).Stage == rebuild.Whole })
 		return whole
 	})
 	if e, _ := a.Lookup(snap.ID); !e.Lost() {
@@ -69,18 +69,18 @@ func testARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot(t *testi
 		a.Wipe(i)
 	}
 	a.Restart(0, 1, 2)
-	stage := func() (stage catalog.Stage) {
-		a.View(func(r kv.Reader) { stage = a.Catalog.Rebuild(r).Stage })
+	stage := func() (stage rebuild.Stage) {
+		a.View(func(r kv.Reader) { stage = rebuild.StatusOf(a.Catalog.Mesh, r).Stage })
 		return stage
 	}
 	a.Eventually("the rebuild to hear of the damage", func() bool {
 		e, _ := a.Lookup(snap.ID)
-		return len(e.Damaged) == 1 && stage() != catalog.Replaying && stage() != catalog.Syncing
+		return len(e.Damaged) == 1 && stage() != rebuild.Replaying && stage() != rebuild.Syncing
 	})
-	if stage() != catalog.Fetching {
+	if stage() != rebuild.Fetching {
 		t.Fatal("the rebuild did not wait for the node that is away")
 	}
 	b.Wipe(away)
 	b.Restart(away)
-	a.Eventually("the rebuild to end", func() bool { return stage() == catalog.Whole })
+	a.Eventually("the rebuild to end", func() bool { return stage() == rebuild.Whole })
 }

@@ -102,9 +102,9 @@ func (u *run) collect(ctx context.Context) error {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := ledger{room: u.room() / 2, busy: u.Store.busy()} // The growth is only an estimate.
-	// later is the ledger of a collection after the trash has been freed.
-	later := ledger{room: math.MaxUint64}
+	l := chooser{room: u.room() / 2, busy: u.Store.busy()} // The growth is only an estimate.
+	// later is the chooser of a collection after the trash has been freed.
+	later := chooser{room: math.MaxUint64}
 	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
 		w.lastDependent = packtable.LastDependent(r, w.Pack)
 		u.account(r, &l, w)
@@ -147,9 +147,9 @@ func (u *run) room() uint64 {
 	return uint64(second)
 }
 
-// account puts a weight in the ledger, unless the pack, or one that depends on it, is past the horizon.
+// account puts a weight in the chooser, unless the pack, or one that depends on it, is past the horizon.
 // Interrupted work has no use for duplicates.
-func (u *run) account(r kv.Reader, l *ledger, w weight) {
+func (u *run) account(r kv.Reader, l *chooser, w weight) {
 	l.claim(w)
 	w = l.discount(w)
 	if w.lastDependent != 0 {

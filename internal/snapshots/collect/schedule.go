@@ -11,6 +11,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -59,7 +61,7 @@ type observation struct {
 func (c *Collector) look(r kv.Reader) observation {
 	n := c.Catalog.Counts(r)
 	return observation{
-		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Freed(), version: c.Catalog.Version(r) + packtable.Summarize(r).Last,
+		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Freed(), version: ledger.Version(r) + packtable.Summarize(r).Last,
 		at: c.Group.Applied(), pins: pin.All(r), behind: c.behind(r), starved: c.starved(r),
 	}
 }
@@ -88,7 +90,7 @@ func (c *Collector) behind(r kv.Reader) bool {
 				}
 			}
 		}
-		v.yes, v.until = coming == c.backlog || c.Catalog.Replaying(r), time.Now().Add(wait.Times(100, began, time.Minute))
+		v.yes, v.until = coming == c.backlog || rebuild.IsReplaying(r), time.Now().Add(wait.Times(100, began, time.Minute))
 	}
 	return v.yes
 }

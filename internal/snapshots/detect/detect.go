@@ -157,7 +157,7 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 			if t.urgent {
 				delay = min(delay, hurry)
 			}
-			if time.Since(t.since) >= delay && d.Catalog.MaySpeak(r) == nil {
+			if time.Since(t.since) >= delay && d.Catalog.Mesh.MaySpeak(r) == nil {
 				t.running = true
 				busy++
 				running.Go(func() { d.work(ctx, t) })
@@ -211,7 +211,7 @@ func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]re
 					continue
 				}
 				e, _ := d.Catalog.Lookup(r, id)
-				if verdicts[id] = e.Verdict; e.Visible() && e.Verdict.Pending() && d.Catalog.MaySpeak(r) == nil {
+				if verdicts[id] = e.Verdict; e.Visible() && e.Verdict.Pending() && d.Catalog.Mesh.MaySpeak(r) == nil {
 					waiting = append(waiting, catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset})
 				}
 			}

@@ -11,7 +11,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // site is a catalog and its chunks in memory, with one dataset.
@@ -54,7 +56,7 @@ type story struct {
 var today = time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)
 
 func newSite(t *testing.T) *site {
-	s := &site{t: t, cat: catalog.New("a", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil), tx: kv.NewMemory(), chunks: chunk.Map{}}
+	s := &site{t: t, cat: catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), tx: kv.NewMemory(), chunks: chunk.Map{}}
 	s.cat.OpenLog(s.tx, [16]byte{1})
 	return s
 }

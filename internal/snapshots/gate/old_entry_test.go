@@ -10,7 +10,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // A node that was behind at the upgrade must sign what the others did, or its site's log forks.
@@ -22,7 +24,7 @@ func TestACommitThatAnEarlierReleaseLoggedGetsTheSameID(t *testing.T) {
 	for _, line := range strings.Split(strings.TrimSpace(string(samples)), "\n")[1:] {
 		f := strings.Fields(line)
 		draft, _ := hex.DecodeString(f[3])
-		tx, c := kv.NewMemory(), catalog.New("hamburg", ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), nil)
+		tx, c := kv.NewMemory(), catalog.New(members.Mesh{Site: "hamburg"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds)
 		c.OpenLog(tx, [16]byte{1})
 		c.Follow(tx, 6)
 		entry := kv.Decode[commitment](kv.Encode(map[string]cbor.RawMessage{"Snapshot": draft}))

@@ -53,10 +53,10 @@ func (g *Gate) Begin(ctx context.Context, o Opening) (*Opened, error) {
 // Such a site is about to be switched off, and no other waits for it.
 func (g *Gate) mayTakeBackups() (err error) {
 	g.group.View(func(r kv.Reader, _ consensus.Position) {
-		if c := g.rules.Catalog; c.LeftBehind(r) {
+		if c := g.rules.Catalog; c.Mesh.LeftBehind(r) {
 			err = rpc.Errorf(rpc.Retired, "site %s is retired, and takes no backups: use another site, or run `meshvault site add %[1]s --kit KIT` at one", c.Site)
 		} else {
-			err = c.MaySpeak(r)
+			err = c.Mesh.MaySpeak(r)
 		}
 	})
 	return err

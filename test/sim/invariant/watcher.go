@@ -18,6 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/test/lab/checker"
 )
 
@@ -83,7 +85,7 @@ type state struct {
 
 // listing is a site's catalog.
 type listing struct {
-	cursor catalog.Cursor
+	cursor ledger.Cursor
 	// counts change also when a snapshot is freed with no new record.
 	counts    catalog.Counts
 	snapshots map[record.ID]*catalog.Entry
@@ -98,7 +100,7 @@ type listing struct {
 func New(names []string, machines Machines) *Watcher {
 	w := &Watcher{Contents: newContents(), Broken: func() {}, machines: machines, began: time.Now(), expiry: newExpiry()}
 	for index, name := range names {
-		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(name, nil, nil), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, era: newEra()})
+		w.sites = append(w.sites, &site{index: index, catalog: catalog.New(members.Mesh{Site: name}, nil, pin.Holds), entries: map[uint64]uint64{}, released: map[record.ID]bool{}, era: newEra()})
 	}
 	return w
 }
@@ -140,7 +142,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	before, era := s.state, s.era
 	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing}
 	var written []*record.Record
-	if s.catalog.Cursor(r) != before.cursor || s.catalog.Counts(r) != before.counts {
+	if ledger.Now(r) != before.cursor || s.catalog.Counts(r) != before.counts {
 		after.listing, written = s.readCatalog(r), s.readOwnRecords(r, before.vector)
 	}
 	packs := s.packs
@@ -171,12 +173,12 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 }
 
 func (s *site) readCatalog(r kv.Reader) *listing {
-	l := &listing{cursor: s.catalog.Cursor(r), counts: s.catalog.Counts(r), vector: s.catalog.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
-	l.synced = len(s.catalog.Unsynced(r)) == 0
+	l := &listing{cursor: ledger.Now(r), counts: s.catalog.Counts(r), vector: ledger.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
+	l.synced = len(s.catalog.Mesh.Unsynced(r)) == 0
 	for e := range s.catalog.Roots(r) {
 		l.snapshots[e.ID] = &e
 	}
-	for _, m := range s.catalog.Sites(r) {
+	for _, m := range s.catalog.Mesh.Sites(r) {
 		l.members[m.Name] = !m.Retired
 	}
 	return l
@@ -185,9 +187,9 @@ func (s *site) readCatalog(r kv.Reader) *listing {
 // readOwnRecords returns what the site has added to its present log beyond a vector, unless that is nil.
 func (s *site) readOwnRecords(r kv.Reader, known record.Vector) (written []*record.Record) {
 	others := func(site string) bool { return site != s.name() }
-	for log := s.catalog.Cursor(r).Log; known != nil; {
-		var batch catalog.Batch
-		batch, known = s.catalog.Missing(r, catalog.Peer{Expected: known, Hears: others})
+	for log := ledger.Now(r).Log; known != nil; {
+		var batch ledger.Batch
+		batch, known = ledger.Missing(r, ledger.Peer{Expected: known, Hears: others})
 		if len(batch.Steps) == 0 {
 			break
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -72,7 +73,7 @@ func Start(tb testing.TB, options Options) *Mesh {
 	founders, founded := make([]record.Site, len(options.Sites)), make(chan struct{})
 	for i, name := range options.Sites {
 		key := m.Node(name, name+"-1").SiteKey()
-		s := m.boot(tb, catalog.New(name, key, founders), options, founded)
+		s := m.boot(tb, catalog.New(members.Mesh{Site: name, Founders: founders}, key, pin.Holds), options, founded)
 		founders[i] = record.Site{Name: name, Key: []byte(key[32:])}
 		for _, n := range s.Nodes {
 			founders[i].Nodes = append(founders[i].Nodes, n.Addr)
@@ -86,7 +87,6 @@ func Start(tb testing.TB, options Options) *Mesh {
 }
 
 func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded <-chan struct{}) *Site {
-	c.Pinned = pin.Holds
 	s := &Site{Catalog: c, tb: tb}
 	s.commit = consensus.Command[record.Snapshot, record.ID]{
 		Kind: "test.commit",

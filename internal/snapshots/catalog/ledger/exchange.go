@@ -1,11 +1,11 @@
-package catalog
+package ledger
 
 import (
-	"fmt"
 	"maps"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // Cursor is a moment in one site's catalog.
@@ -17,9 +17,9 @@ type Cursor struct {
 	Version uint64
 }
 
-// Cursor returns the present moment.
-func (c *Catalog) Cursor(r kv.Reader) Cursor {
-	s := loadState(r)
+// Now returns the present moment.
+func Now(r kv.Reader) Cursor {
+	s := table.LoadState(r)
 	return Cursor{Log: s.Log, Version: s.Arrived}
 }
 
@@ -31,28 +31,19 @@ type Progress struct {
 	Have record.Vector
 }
 
-// Progress returns what has changed since an earlier answer. If that was given
+// ProgressSince returns what has changed since an earlier answer. If that was given
 // under another log, it returns everything.
-func (c *Catalog) Progress(r kv.Reader, since Cursor) Progress {
-	p := Progress{At: c.Cursor(r), Have: record.Vector{}}
+func ProgressSince(r kv.Reader, since Cursor) Progress {
+	p := Progress{At: Now(r), Have: record.Vector{}}
 	if since == p.At {
 		return p
 	}
-	for log, head := range loadHeads(r) {
+	for log, head := range Heads(r) {
 		if since.Log != p.At.Log || head.Arrival > since.Version {
 			p.Have[log] = head.Seq
 		}
 	}
 	return p
-}
-
-// Authors returns the site of each log that this site holds.
-func (c *Catalog) Authors(r kv.Reader) map[record.Log]string {
-	authors := map[record.Log]string{}
-	for log, head := range loadHeads(r) {
-		authors[log] = head.Site
-	}
-	return authors
 }
 
 // Batch is a run of records for one site, in causal order.
@@ -98,12 +89,12 @@ const (
 
 // Missing returns the next records that a peer lacks, and what it can be
 // expected to hold once it has taken them.
-func (c *Catalog) Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
+func Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
 	expected, required := record.Vector{}, record.Vector{}
 	expected.Merge(peer.Expected)
 	required.Merge(peer.Confirmed)
 	var tails []*tail
-	for log, head := range loadHeads(r) {
+	for log, head := range Heads(r) {
 		if head.Seq > expected[log] {
 			t := &tail{at: record.Dot{Log: log, Seq: expected[log]}, last: head.Seq}
 			t.skip = peer.Hears != nil && peer.Hears(head.Site)
@@ -146,11 +137,11 @@ func (t *tail) advance(r kv.Reader) {
 		return
 	}
 	t.at.Seq++
-	next := recordTable.key().dot(t.at)
+	next := table.Records.Key().Dot(t.at)
 	value, ok := r.Get(next)
 	if !ok {
-		found := take(r.Scan(next, kv.PrefixEnd(recordTable.key().log(t.at.Log))), 1)[0]
-		t.at, value = lastDot(found.key), found.value
+		found := table.Take(r.Scan(next, kv.PrefixEnd(table.Records.Key().Log(t.at.Log))), 1)[0]
+		t.at, value = table.LastDot(found.Key), found.Value
 	}
 	t.arrival, t.record = splitRecord(value)
 }
@@ -177,32 +168,24 @@ type Sifted struct {
 	Authors map[string]bool
 }
 
-// Short returns how many records this site must still get to hold all of a vector.
-func (c *Catalog) Short(r kv.Reader, of record.Vector) (records uint64) {
-	for log, seq := range of {
-		records += seq - min(seq, loadHead(r, log).Seq)
-	}
-	return records
-}
-
-func signedByAuthor(r kv.Reader, signed record.Signed, decoded *record.Record) bool {
-	author, known := loadAuthor(r, decoded.Site)
-	return known && signed.SignedBy(author.Site.Key)
+func signedByAuthor(keyOf Keys, r kv.Reader, signed record.Signed, decoded *record.Record) bool {
+	key, known := keyOf(r, decoded.Site)
+	return known && signed.SignedBy(key)
 }
 
 // Verify checks the signatures of the steps that are new, so that Sift need not. Batches
 // that wait for each other can do this side by side, and it is half of a record's cost.
-func (c *Catalog) Verify(r kv.Reader, steps []Step) {
+func Verify(keyOf Keys, r kv.Reader, steps []Step) {
 	for i, step := range steps {
-		if rec, err := step.Record.Decode(); err == nil && rec.At.Seq > loadHead(r, rec.At.Log).Seq {
-			steps[i].verified = signedByAuthor(r, step.Record, rec)
+		if rec, err := step.Record.Decode(); err == nil && rec.At.Seq > HeadOf(r, rec.At.Log).Seq {
+			steps[i].verified = signedByAuthor(keyOf, r, step.Record, rec)
 		}
 	}
 }
 
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
-func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
-	have, sifted := c.Vector(r), Sifted{Authors: map[string]bool{}}
+func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
+	have, sifted := Vector(r), Sifted{Authors: map[string]bool{}}
 	for i, step := range steps {
 		if !have.Covers(step.After) {
 			sifted.Blocked = steps[i:]
@@ -220,66 +203,11 @@ func (c *Catalog) Sift(r kv.Reader, steps []Step) Sifted {
 		sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh
 		if fresh {
 			have[rec.At.Log] = rec.At.Seq
-			if sifted.Verified == len(sifted.Ready) && (step.verified || signedByAuthor(r, step.Record, rec)) {
+			if sifted.Verified == len(sifted.Ready) && (step.verified || signedByAuthor(keyOf, r, step.Record, rec)) {
 				sifted.Verified++
 			}
 			sifted.Ready = append(sifted.Ready, step)
 		}
 	}
 	return sifted
-}
-
-// Receive takes a batch's records, as far as it holds what they must come
-// after. It returns why it refused one, if it did. The records before that one
-// stay, so this is the one method whose error does not mean "nothing happened".
-func (c *Catalog) Receive(tx kv.Tx, batch Batch) error {
-	u := c.begin(tx)
-	if batch.To != u.Log {
-		return nil
-	}
-	defer u.finish()
-	defer u.reap()
-	for i, step := range batch.Steps {
-		if c.Short(tx, step.After) > 0 {
-			return nil
-		}
-		if err := u.receive(step.Record, i < batch.Verified); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
-func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch Batch) error {
-	old := *c
-	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
-	return old.Receive(tx, batch)
-}
-
-func (u *update) receive(signed record.Signed, verified bool) error {
-	if len(signed) == 0 {
-		return nil
-	}
-	r, err := signed.Decode()
-	if err != nil {
-		return err
-	}
-	head := loadHead(u.tx, r.At.Log)
-	if r.At.Seq <= head.Seq {
-		return nil
-	}
-	author, known := loadAuthor(u.tx, r.Site)
-	switch {
-	case !known:
-		return fmt.Errorf("site %q is not in the mesh: add it with `meshvault site add`", r.Site)
-	case !verified && !signed.SignedBy(author.Site.Key):
-		return fmt.Errorf("%w: %v does not bear the signature of site %q", record.ErrCorrupt, r.At, r.Site)
-	case head.Seq > 0 && head.Site != r.Site:
-		return fmt.Errorf("%w: site %q wrote %v in a log of site %q", record.ErrCorrupt, r.Site, r.At, head.Site)
-	case r.At.Log == u.Log, r.At.Seq == head.Seq+1 && r.Prev != head.Hash:
-		return fmt.Errorf("the log of site %q forks at %v: the site was rolled back while running, or runs twice", r.Site, r.At)
-	}
-	u.store(r, signed, head)
-	return nil
 }

@@ -1,4 +1,4 @@
-package catalog
+package settings
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Try is a command's request to one site to change a setting. A paused site may come to it long after
@@ -20,9 +21,9 @@ type Try struct {
 }
 
 // TookEffect reports whether this site has applied or heard of the try, or an earlier one of its command.
-func (c *Catalog) TookEffect(r kv.Reader, try Try) bool {
+func TookEffect(r kv.Reader, try Try) bool {
 	keys := append(slices.Clone(try.Earlier), try.Key)
-	for k := range settingKey(versionsTopic, "").all(r) {
+	for k := range settingKey(versionsTopic, "").All(r) {
 		if slices.ContainsFunc(keys, func(key record.Key) bool { return strings.HasSuffix(string(k), key.String()) }) {
 			return true
 		}
@@ -32,11 +33,6 @@ func (c *Catalog) TookEffect(r kv.Reader, try Try) bool {
 
 // arrivedAfter reports whether this site stored the record of a version after it was at the given Version.
 func arrivedAfter(r kv.Reader, version string, seen uint64) bool {
-	s, _ := kv.Load[storedSetting](r, settingKey(versionsTopic, version))
-	value, stored := r.Get(recordTable.key().dot(s.Stamp.At))
-	if !stored || seen == 0 { // A summary may have brought it ahead of its record.
-		return false
-	}
-	arrival, _ := splitRecord(value)
-	return arrival > seen
+	s, _ := kv.Load[Stamped](r, settingKey(versionsTopic, version))
+	return seen != 0 && ledger.Arrival(r, s.Stamp.At) > seen // A summary may have brought it ahead of its record.
 }

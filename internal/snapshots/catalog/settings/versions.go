@@ -1,4 +1,4 @@
-package catalog
+package settings
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // Of two values that were Set apart, the catalog drops one. So each change that an operator makes is
@@ -62,27 +63,27 @@ func splitVersionKey(key string) (topic, name string) {
 }
 
 // unreplaced reports whether a plain setting still counts, and returns the key that would end that.
-func (c *Catalog) unreplaced(r kv.Reader, topic string, s storedSetting) (key string, counts bool) {
+func unreplaced(r kv.Reader, topic string, s Stamped) (key string, counts bool) {
 	key = versionKey(topic, s.Key, fmt.Sprintf("%d %x", s.Stamp.Clock, kv.Encode(s.Stamp.At.Log)))
-	return key, !c.replaced(r, key)
+	return key, !replaced(r, key)
 }
 
-func (c *Catalog) replaced(r kv.Reader, key string) bool {
-	_, is := c.Setting(r, replacedTopic, key)
+func replaced(r kv.Reader, key string) bool {
+	_, is := Get(r, replacedTopic, key)
 	return is
 }
 
 // Assign replaces every version of a setting that this site has heard of. A Try that is repeated, or void, does nothing.
-func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
+func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 	if a.Key == (record.Key{}) {
-		return c.Set(tx, a.Topic, a.Name, a.Value)
+		return Set(w, tx, a.Topic, a.Name, a.Value)
 	}
 	key := versionKey(a.Topic, a.Name, a.Key.String())
-	if _, repeated := tx.Get(settingKey(versionsTopic, key)); repeated || c.replaced(tx, key) {
+	if _, repeated := tx.Get(settingKey(versionsTopic, key)); repeated || replaced(tx, key) {
 		return nil
 	}
 	var olds []string
-	for old := range c.SettingsUnder(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "") {
+	for old := range Under(tx, versionsTopic, versionKey(a.Topic, a.Name, ""), "") {
 		if _, name := splitVersionKey(old.Key); name == a.Name {
 			olds = append(olds, old.Key)
 		}
@@ -92,14 +93,14 @@ func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
 	}
 	var knew record.Vector
 	if a.Retains {
-		knew = c.Vector(tx)
+		knew = ledger.Vector(tx)
 	}
 	// The new version goes first, so that no site is ever without one.
-	if err := c.set(tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label}), knew); err != nil {
+	if err := SetKnowing(w, tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label}), knew); err != nil {
 		return err
 	}
 	for _, old := range olds {
-		if err := c.Set(tx, versionsTopic, old, nil); err != nil {
+		if err := Set(w, tx, versionsTopic, old, nil); err != nil {
 			return err
 		}
 	}
@@ -107,20 +108,20 @@ func (c *Catalog) Assign(tx kv.Tx, a Assignment) error {
 		if earlier == a.Key {
 			continue
 		}
-		if err := c.Set(tx, replacedTopic, versionKey(a.Topic, a.Name, earlier.String()), []byte{1}); err != nil {
+		if err := Set(w, tx, replacedTopic, versionKey(a.Topic, a.Name, earlier.String()), []byte{1}); err != nil {
 			return err
 		}
 	}
-	if plain, exists := kv.Load[storedSetting](tx, settingKey(a.Topic, a.Name)); exists {
-		if key, counts := c.unreplaced(tx, a.Topic, plain); counts {
-			return c.Set(tx, replacedTopic, key, []byte{1})
+	if plain, exists := kv.Load[Stamped](tx, settingKey(a.Topic, a.Name)); exists {
+		if key, counts := unreplaced(tx, a.Topic, plain); counts {
+			return Set(w, tx, replacedTopic, key, []byte{1})
 		}
 	}
 	return nil
 }
 
 // Assigned returns the settings of a topic that have a value, in order of name.
-func (c *Catalog) Assigned(r kv.Reader, topic string) (all []Versions) {
+func Assigned(r kv.Reader, topic string) (all []Versions) {
 	byName := map[string]Versions{}
 	add := func(name string, one version) {
 		v := byName[name]
@@ -133,14 +134,14 @@ func (c *Catalog) Assigned(r kv.Reader, topic string) (all []Versions) {
 		byName[name] = v
 	}
 	for _, value := range kv.Prefix(r, settingKey(topic, "")) {
-		plain := kv.Decode[storedSetting](value)
-		if _, counts := c.unreplaced(r, topic, plain); counts {
+		plain := kv.Decode[Stamped](value)
+		if _, counts := unreplaced(r, topic, plain); counts {
 			add(plain.Key, version{Value: plain.Value})
 		}
 	}
-	for setting := range c.SettingsUnder(r, versionsTopic, versionKey(topic, ""), "") {
+	for setting := range Under(r, versionsTopic, versionKey(topic, ""), "") {
 		var one version
-		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil && !c.replaced(r, setting.Key) {
+		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil && !replaced(r, setting.Key) {
 			add(name, one)
 		}
 	}
@@ -155,14 +156,14 @@ func (c *Catalog) Assigned(r kv.Reader, topic string) (all []Versions) {
 }
 
 // IsAssigned reports whether a setting has a value.
-func (c *Catalog) IsAssigned(r kv.Reader, topic, name string) bool {
-	return slices.ContainsFunc(c.Assigned(r, topic), func(v Versions) bool { return v.Name == name })
+func IsAssigned(r kv.Reader, topic, name string) bool {
+	return slices.ContainsFunc(Assigned(r, topic), func(v Versions) bool { return v.Name == name })
 }
 
 // InForce returns every value of Assigned that decodes as a T. It is never nil.
-func InForce[T any](c *Catalog, r kv.Reader, topic string) []T {
+func InForce[T any](r kv.Reader, topic string) []T {
 	all := []T{}
-	for _, v := range c.Assigned(r, topic) {
+	for _, v := range Assigned(r, topic) {
 		for _, encoded := range v.Values {
 			var value T
 			if kv.Unmarshal(encoded, &value) == nil {
@@ -174,14 +175,14 @@ func InForce[T any](c *Catalog, r kv.Reader, topic string) []T {
 }
 
 // Disputes returns the labels of the settings that are Disputed.
-func (c *Catalog) Disputes(r kv.Reader) (labels []string) {
+func Disputes(r kv.Reader) (labels []string) {
 	topics := map[string]bool{}
-	for setting := range c.Settings(r, versionsTopic) {
+	for setting := range All(r, versionsTopic) {
 		topic, _ := splitVersionKey(setting.Key)
 		topics[topic] = true
 	}
 	for topic := range topics {
-		for _, v := range c.Assigned(r, topic) {
+		for _, v := range Assigned(r, topic) {
 			if v.Disputed() {
 				labels = append(labels, v.label)
 			}

@@ -14,20 +14,21 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
-	// maxAttempts bounds a host's backups in the ledger.
+	// maxAttempts bounds a host's backups in the book.
 	maxAttempts = 64
 	// abandonedQuotas is how many times its quota a host may leave behind in backups that never finish.
 	abandonedQuotas = 3
 	sweepEvery      = 10 * time.Minute
 )
 
-// ledger holds each host's attempts, the oldest first.
-type ledger struct {
+// book holds each host's attempts, the oldest first.
+type book struct {
 	Config
 	panel *gossip.Panel
 
@@ -39,11 +40,11 @@ type ledger struct {
 	fairness fairness
 }
 
-func newLedger(config Config, panel *gossip.Panel) *ledger {
-	return &ledger{Config: config, panel: panel, attempts: map[string]account{}, telling: make(chan struct{}, 1)}
+func newBook(config Config, panel *gossip.Panel) *book {
+	return &book{Config: config, panel: panel, attempts: map[string]account{}, telling: make(chan struct{}, 1)}
 }
 
-func (l *ledger) run(ctx context.Context) {
+func (l *book) run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { l.watchFrees(ctx) })
@@ -53,8 +54,8 @@ func (l *ledger) run(ctx context.Context) {
 	}
 }
 
-// look calls read with the ledger locked, and a state that is no older than that.
-func (l *ledger) look(read func(kv.Reader) error) (err error) {
+// look calls read with the book locked, and a state that is no older than that.
+func (l *book) look(read func(kv.Reader) error) (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.Group.Look(func(r kv.Reader) { err = read(r) })
@@ -62,7 +63,7 @@ func (l *ledger) look(read func(kv.Reader) error) (err error) {
 }
 
 // own returns a host's attempts at this site, after dropping those that no longer count.
-func (l *ledger) own(r kv.Reader, host string) account {
+func (l *book) own(r kv.Reader, host string) account {
 	attempts, known := l.attempts[host]
 	if !known {
 		attempts = l.told(r, host, true)
@@ -83,12 +84,12 @@ func (l *ledger) own(r kv.Reader, host string) account {
 }
 
 // account returns a host's attempts at all sites.
-func (l *ledger) account(r kv.Reader, host string) account {
+func (l *book) account(r kv.Reader, host string) account {
 	return slices.Concat(l.own(r, host), l.told(r, host, false))
 }
 
 // attempt returns a backup's entry, and all of its host's.
-func (l *ledger) attempt(r kv.Reader, b Backup) (*attempt, account) {
+func (l *book) attempt(r kv.Reader, b Backup) (*attempt, account) {
 	id, attempts := attemptID{l.Catalog.Site, b.Key}, l.own(r, b.Host)
 	own := &attempt{ID: id}
 	if i := slices.IndexFunc(attempts, func(a *attempt) bool { return a.ID == id }); i >= 0 {
@@ -102,12 +103,12 @@ func (l *ledger) attempt(r kv.Reader, b Backup) (*attempt, account) {
 	return own, all
 }
 
-func (l *ledger) isUnsavedHere(a *attempt) bool { return !a.Saved && a.ID.Site == l.Catalog.Site }
+func (l *book) isUnsavedHere(a *attempt) bool { return !a.Saved && a.ID.Site == l.Catalog.Site }
 
 // charge judges an upload by its size as it came. If it went by what the site
 // lacked, a host at its limit could test at will for what others have stored.
 // Only a site that lacks the host's snapshots goes by that, since the host has no choice but to send everything.
-func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
+func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	space := l.Space(ctx)
 	if u.Host == "" {
 		return nil, l.look(func(kv.Reader) error { return l.fairness.admitCopy(space, u) })
@@ -139,12 +140,12 @@ func (l *ledger) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	})
 }
 
-// judge calls decide with the ledger locked, and then tells the catalog what a quota needs it to know.
-func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, own *attempt, all account, quota *api.Quota) error) error {
+// judge calls decide with the book locked, and then tells the catalog what a quota needs it to know.
+func (l *book) judge(ctx context.Context, b Backup, decide func(r kv.Reader, own *attempt, all account, quota *api.Quota) error) error {
 	news := false
 	err := l.look(func(r kv.Reader) error {
 		own, all := l.attempt(r, b)
-		quota, was := loadQuotas(l.Catalog, r).of(b.Host), *own
+		quota, was := loadQuotas(r).of(b.Host), *own
 		err := decide(r, own, all, quota)
 		own.Refused = own.Refused || rpc.CodeOf(err) == rpc.Conflict
 		if bytes := untold(all); quota != nil {
@@ -159,7 +160,7 @@ func (l *ledger) judge(ctx context.Context, b Backup, decide func(r kv.Reader, o
 	return err
 }
 
-func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
+func (l *book) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 	return nil, l.look(func(r kv.Reader) error {
 		own, _ := l.attempt(r, o.Backup)
 		own.wire += o.Bytes
@@ -168,11 +169,11 @@ func (l *ledger) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 }
 
 // unsaved returns what each host's unsaved attempts have added here, and its freed ones anywhere.
-func (l *ledger) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
+func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
 	byHost := map[string]Unlisted{}
 	return &byHost, l.look(func(r kv.Reader) error {
 		hosts := slices.Collect(maps.Keys(l.attempts))
-		for setting := range l.Catalog.Settings(r, attemptsTopic) {
+		for setting := range settings.All(r, attemptsTopic) {
 			hosts = append(hosts, setting.Key[:max(0, strings.LastIndex(setting.Key, "/"))])
 		}
 		slices.Sort(hosts)

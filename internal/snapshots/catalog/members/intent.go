@@ -1,4 +1,4 @@
-package catalog
+package members
 
 import (
 	"maps"
@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
 // intentTime is how much running time ends an intent whose node has died.
@@ -20,42 +21,42 @@ type Intent struct {
 	Sites []string
 }
 
-// intent is the site's one Intent, which lasts until state.Elapsed reaches Until.
+// intent is the site's one Intent, which lasts until State.Elapsed reaches Until.
 type intent struct {
 	Intent
 	Until uint64
 }
 
 func loadIntent(r kv.Reader) (Intent, bool) {
-	if i, ok := kv.Load[intent](r, intentRow.key()); ok && loadState(r).Elapsed < i.Until {
+	if i, ok := kv.Load[intent](r, table.IntentRow.Key()); ok && table.LoadState(r).Elapsed < i.Until {
 		return i.Intent, true
 	}
 	return Intent{}, false
 }
 
 // Intend replaces the site's intent.
-func (c *Catalog) Intend(tx kv.Tx, i Intent) {
-	kv.Store(tx, intentRow.key(), &intent{i, loadState(tx).Elapsed + nanos(intentTime)})
+func Intend(tx kv.Tx, i Intent) {
+	kv.Store(tx, table.IntentRow.Key(), &intent{i, table.LoadState(tx).Elapsed + uint64(intentTime)})
 }
 
 // DropIntent ends an intent, unless another has replaced it.
-func (c *Catalog) DropIntent(tx kv.Tx, key record.Key) {
-	if i, _ := kv.Load[intent](tx, intentRow.key()); i.Key == key {
-		tx.Delete(intentRow.key())
+func DropIntent(tx kv.Tx, key record.Key) {
+	if i, _ := kv.Load[intent](tx, table.IntentRow.Key()); i.Key == key {
+		tx.Delete(table.IntentRow.Key())
 	}
 }
 
 // RetireAsIntended retires the sites of an intent, unless that has ended or been replaced.
-func (c *Catalog) RetireAsIntended(tx kv.Tx, key record.Key) error {
+func (mesh Mesh) RetireAsIntended(w Writer, tx kv.Tx, key record.Key) error {
 	i, ok := loadIntent(tx)
 	if !ok || i.Key != key {
-		return rpc.Errorf(rpc.Conflict, "another retirement has overtaken this one at site %s: see `meshvault site list`, and try again", c.Site)
+		return rpc.Errorf(rpc.Conflict, "another retirement has overtaken this one at site %s: see `meshvault site list`, and try again", mesh.Site)
 	}
-	return c.Retire(tx, i.Sites...)
+	return mesh.Retire(w, tx, i.Sites...)
 }
 
 // Leaving returns the sites that this one knows to be retired, or intends to retire.
-func (c *Catalog) Leaving(r kv.Reader) []string {
+func Leaving(r kv.Reader) []string {
 	i, _ := loadIntent(r)
-	return slices.AppendSeq(i.Sites, maps.Keys(c.Retired(r)))
+	return slices.AppendSeq(i.Sites, maps.Keys(Retired(r)))
 }

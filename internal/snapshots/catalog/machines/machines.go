@@ -1,21 +1,35 @@
-package catalog
+// Package machines decides which set of machines speaks for a site.
+//
+// A site keeps its name and its key when it is set up again, and may keep its addresses too. So it records
+// which machines are the site, in settings that reach all others.
+//
+//   - The site is the machines of its latest installation, whose number comes from the kit.
+//   - Machines of one installation differ in their lineage, as after a wipe. Of those, the last to start wins.
+//   - Any others stand down, and become a [Former].
+//
+// The leader asks [Next] what to record, and the catalog applies that.
+package machines
 
 import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // A site keeps its name and its key when it is rebuilt, and may keep its addresses too. So which
 // machines are the site is recorded: those of the latest rebuild, whose number comes from the kit.
 // Machines of the same rebuild differ in their lineage, as after a wipe, and of those the last to start wins.
 const (
-	// rebuiltTopic holds a tenure under SITE/NUMBER. Up to the third release it held addresses.
-	rebuiltTopic = "machines/rebuilt"
+	// tenureTopic holds a tenure under SITE/NUMBER. Up to the third release it held addresses.
+	tenureTopic = "machines/rebuilt"
 	// lineageTopic has the key SITE/LINEAGE for each lineage whose history the catalog has.
 	lineageTopic = "machines/lineage"
 	// earlierLineages is a key of lineageTopic if the catalog goes back to a release that recorded none.
@@ -31,8 +45,8 @@ type Boot struct {
 	Lineage, Epoch uint64
 }
 
-// Machines is what a site's leader knows of the machines that it leads.
-type Machines struct {
+// Set is what a site's leader knows of the machines that it leads.
+type Set struct {
 	Boot
 	// Rebuilt is the number of the latest rebuild from which any of them has its folder, or zero.
 	Rebuilt int64
@@ -59,12 +73,12 @@ type Succession struct {
 	Settings []record.Setting `cbor:",omitempty"`
 }
 
-// Succession returns the next thing that the machines must record, or nil.
-func (c *Catalog) Succession(r kv.Reader, m Machines) *Succession {
-	rebuilt, _ := kv.Load[int64](r, rebuiltRow.key())
-	latest, present := c.latestTenure(r, c.Site)
+// Next returns the next thing that the machines must record, or nil.
+func Next(site string, r kv.Reader, m Set) *Succession {
+	rebuilt, _ := kv.Load[int64](r, table.InstallationRow.Key())
+	latest, present := latestTenure(r, site)
 	self, superseded := loadFormer(r)
-	_, recorded := c.Setting(r, lineageTopic, lineageKey(c.Site, m.Lineage))
+	_, recorded := settings.Get(r, lineageTopic, lineageKey(site, m.Lineage))
 	switch {
 	case m.Rebuilt > rebuilt:
 		return &Succession{Rebuilt: m.Rebuilt}
@@ -73,25 +87,37 @@ func (c *Catalog) Succession(r kv.Reader, m Machines) *Succession {
 	case superseded:
 		return nil
 	case rebuilt < latest || rebuilt == latest && slices.Contains(present.Replaced, m.Boot):
-		return &Succession{StandDown: &Former{Site: c.Site, Nodes: m.Nodes, Lineage: m.Lineage, Rebuilt: rebuilt}}
+		return &Succession{StandDown: &Former{Site: site, Nodes: m.Nodes, Lineage: m.Lineage, Rebuilt: rebuilt}}
 	case !recorded:
-		return c.recordLineage(r, m.Lineage)
-	case c.lacksSettings(r):
+		return recordLineage(site, r, m.Lineage)
+	case rebuild.LacksSettings(r):
 		return nil // The machines can't know yet whom they replace.
 	case rebuilt > latest:
-		return c.recordTenure(rebuilt, tenure{Boot: m.Boot})
+		return recordTenure(site, rebuilt, tenure{Boot: m.Boot})
 	case present.Boot.Lineage != m.Lineage || present.Boot.Epoch < m.Epoch:
-		return c.recordTenure(rebuilt, present.passedTo(m.Boot))
-	case c.HasTwin(r) && slices.ContainsFunc(c.formers(r), func(f Former) bool { return slices.Contains(f.Closed, loadState(r).Log) }):
+		return recordTenure(site, rebuilt, present.passedTo(m.Boot))
+	case ledger.HasTwin(r) && slices.ContainsFunc(formers(r), func(f Former) bool { return slices.Contains(f.Closed, table.LoadState(r).Log) }):
 		return &Succession{Reopen: true}
 	}
 	return nil
 }
 
-// lacksSettings reports whether the site is replaying, and has yet to get all of any site's summary.
-func (c *Catalog) lacksSettings(r kv.Reader) bool {
-	b := loadRebuild(r)
-	return c.Replaying(r) && (b == nil || len(b.Summarized) == 0)
+// Apply makes the changes of a Succession that stay on these machines. If they
+// resume, it returns the setting which tells the other sites that they offer nothing as a Former.
+func (s *Succession) Apply(tx kv.Tx, state *table.State, site string) (resumed *record.Setting) {
+	if s.Rebuilt != 0 {
+		kv.Store(tx, table.InstallationRow.Key(), &s.Rebuilt)
+	}
+	if s.StandDown != nil {
+		self, logs := *s.StandDown, ledger.LogsOf(tx, site)
+		self.Closed, state.Synced = logs[:min(len(logs), maxClosed)], false
+		kv.Store(tx, table.SupersededRow.Key(), &self)
+	}
+	if self, superseded := loadFormer(tx); superseded && s.Resume {
+		tx.Delete(table.SupersededRow.Key())
+		return new(self.setting())
+	}
+	return nil
 }
 
 func (t tenure) passedTo(next Boot) tenure {
@@ -102,14 +128,14 @@ func (t tenure) passedTo(next Boot) tenure {
 	return t
 }
 
-func (c *Catalog) recordTenure(rebuilt int64, t tenure) *Succession {
-	return &Succession{Settings: []record.Setting{{Topic: rebuiltTopic, Key: fmt.Sprintf("%s/%020d", c.Site, rebuilt), Value: kv.Encode(t)}}}
+func recordTenure(site string, rebuilt int64, t tenure) *Succession {
+	return &Succession{Settings: []record.Setting{{Topic: tenureTopic, Key: fmt.Sprintf("%s/%020d", site, rebuilt), Value: kv.Encode(t)}}}
 }
 
 // latestTenure returns a site's latest rebuild. Its tenure is zero if none is recorded.
-func (c *Catalog) latestTenure(r kv.Reader, site string) (rebuilt int64, t tenure) {
+func latestTenure(r kv.Reader, site string) (rebuilt int64, t tenure) {
 	var value []byte
-	for s := range c.SettingsUnder(r, rebuiltTopic, site+"/", "") {
+	for s := range settings.Under(r, tenureTopic, site+"/", "") {
 		if n, err := strconv.ParseInt(s.Key[len(site)+1:], 10, 64); err == nil && s.Site == site {
 			rebuilt, value = n, s.Value
 		}
@@ -126,30 +152,23 @@ type Incarnation struct {
 	lineage uint64
 }
 
-// Incarnation returns that of a site's present machines.
-func (c *Catalog) Incarnation(r kv.Reader, site string) Incarnation {
-	rebuilt, t := c.latestTenure(r, site)
+// IncarnationOf returns that of a site's present machines.
+func IncarnationOf(r kv.Reader, site string) Incarnation {
+	rebuilt, t := latestTenure(r, site)
 	if len(t.Replaced) == 0 {
 		return Incarnation{rebuilt: rebuilt}
 	}
 	return Incarnation{rebuilt, t.Boot.Lineage}
 }
 
-// Routes returns the addresses at which to call superseded machines: those that their site does not use now.
-func (c *Catalog) Routes(r kv.Reader, f Former) []string {
-	announced, _ := c.Setting(r, NodesTopic, f.Site)
-	taken := strings.Fields(string(announced.Value))
-	return slices.DeleteFunc(slices.Clone(f.Nodes), func(addr string) bool { return slices.Contains(taken, addr) })
-}
-
 func lineageKey(site string, lineage uint64) string { return fmt.Sprintf("%s/%016x", site, lineage) }
 
 // recordLineage comes before the machines first announce their addresses. So a site
 // that has announced some, and has recorded no lineage, did so under an earlier release.
-func (c *Catalog) recordLineage(r kv.Reader, lineage uint64) *Succession {
-	s := &Succession{Settings: []record.Setting{{Topic: lineageTopic, Key: lineageKey(c.Site, lineage), Value: []byte{1}}}}
-	_, announced := c.Setting(r, NodesTopic, c.Site)
-	if announced && len(slices.Collect(c.SettingsUnder(r, lineageTopic, c.Site+"/", ""))) == 0 {
+func recordLineage(site string, r kv.Reader, lineage uint64) *Succession {
+	s := &Succession{Settings: []record.Setting{{Topic: lineageTopic, Key: lineageKey(site, lineage), Value: []byte{1}}}}
+	_, announced := settings.Get(r, members.NodesTopic, site)
+	if announced && len(slices.Collect(settings.Under(r, lineageTopic, site+"/", ""))) == 0 {
 		s.Settings = append(s.Settings, record.Setting{Topic: lineageTopic, Key: earlierLineages, Value: []byte{1}})
 	}
 	return s
@@ -157,8 +176,8 @@ func (c *Catalog) recordLineage(r kv.Reader, lineage uint64) *Succession {
 
 // Remembers reports whether the catalog has the history of one of this site's lineages.
 // If not, no site knows which snapshots are in the shards that the lineage left on the disks.
-func (c *Catalog) Remembers(r kv.Reader, lineage uint64) bool {
-	_, recorded := c.Setting(r, lineageTopic, lineageKey(c.Site, lineage))
-	_, earlier := c.Setting(r, lineageTopic, earlierLineages)
+func Remembers(site string, r kv.Reader, lineage uint64) bool {
+	_, recorded := settings.Get(r, lineageTopic, lineageKey(site, lineage))
+	_, earlier := settings.Get(r, lineageTopic, earlierLineages)
 	return recorded || earlier
 }

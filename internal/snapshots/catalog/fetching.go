@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+)
+
+const (
+	// leastExtensions come before a rebuild may end while backups keep coming. The first covers those made during the bulk of it.
+	leastExtensions = 2
+	// It then ends if it lacks at most one byte for so many that it has. Each further extension allows
+	// one more, so that it also ends where the usual lag is a large part of all that is kept.
+	bytesPerLacking = 20
+)
+
+// noteSync begins Fetching once the site has every member's catalog.
+func (u *update) noteSync() {
+	if !rebuild.BeginFetching(u.Mesh, u.tx, &u.State) {
+		return
+	}
+	for _, revocation := range settings.Settle(u.tx) {
+		u.append(record.Body{Setting: &revocation})
+	}
+	u.reconsider()
+	u.endRebuild()
+}
+
+// Fetched reports whether the site is Fetching, and lacks only snapshots that
+// came later, or that no member has or may get back.
+func (c *Catalog) Fetched(r kv.Reader) bool {
+	b := table.LoadRebuild(r)
+	if b == nil || b.Stage != table.Fetching {
+		return false
+	}
+	for e := range c.Pending(r, 0) {
+		if e.Seq > b.Through {
+			break
+		}
+		if !e.Lost() || mayReturn(r, &e) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayReturn reports whether a lost snapshot may become whole at another site: the
+// rest of it may only be away there, or two sites may mend it from what each has left.
+func mayReturn(r kv.Reader, e *Entry) bool {
+	if len(e.Damaged) != 1 {
+		return len(e.Damaged) > 1
+	}
+	forGood, _ := r.Get(damageKey(e.ID, e.Damaged[0]))
+	return len(forGood) == 0
+}
+
+// lacksLittle reports whether the snapshots that came since the last extension are small beside those that the site has.
+func (u *update) lacksLittle(b *table.Rebuild) bool {
+	var lacking, held uint64
+	for e := range u.Pending(u.tx, b.Through) {
+		if !e.Lost() {
+			lacking += e.Snapshot.Bytes
+		}
+	}
+	wanted := lacking / uint64(b.Extensions-leastExtensions+1) * bytesPerLacking
+	for e := range u.Visible(u.tx, "", "", nil) {
+		if held += e.Snapshot.Bytes; held >= wanted {
+			break
+		}
+	}
+	return held >= wanted
+}
+
+// EndRebuild ends the rebuild of a site that has Fetched, or extends it to the snapshots that came meanwhile.
+func (c *Catalog) EndRebuild(tx kv.Tx) { c.begin(tx).endRebuild() }
+
+func (u *update) endRebuild() {
+	for u.Fetched(u.tx) {
+		b := table.LoadRebuild(u.tx)
+		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.hasty || u.lacksLittle(b)) {
+			u.tx.Delete(table.RebuildRow.Key())
+			return
+		}
+		b.Through = u.PendingSeq
+		b.Extensions++
+		kv.Store(u.tx, table.RebuildRow.Key(), b)
+	}
+}

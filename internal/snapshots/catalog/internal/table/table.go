@@ -1,0 +1,71 @@
+// Package table lays out the catalog's rows in a site's replicated state. It lists the tables of all the
+// catalog's packages, so that no two take the same letter, and has the two rows that they share.
+//
+// Letters, keys and the names of stored fields are a stored format: add to them, and change none.
+package table
+
+// Table is the second byte of a key. The first is 'c'. Numbers are big-endian,
+// names end in a zero byte, and a dot is its log and then its position.
+type Table byte
+
+// The rows that several packages share.
+const (
+	StateRow   Table = '0' // -> State
+	RebuildRow Table = '1' // -> Rebuild, while there is one
+)
+
+// The tables of package ledger.
+const (
+	Heads   Table = 'v' // log -> Head
+	Records Table = 'j' // dot -> arrival count, signed record
+)
+
+// The tables of package settings.
+const (
+	Settings         Table = 'o' // topic key -> Stamped
+	RecordedSettings Table = 'q' // topic key -> Stamped, by the records, where a summary has overridden it
+)
+
+// The tables of package events.
+const (
+	Events Table = 'e' // topic clock log -> Event
+	Topics Table = 'n' // topic -> topic
+)
+
+// The tables of package members.
+const (
+	Sites      Table = 'm' // site -> Standing
+	HeardSites Table = 'x' // site -> Standing, from a summary or the configuration
+	Acks       Table = 'a' // log -> Ack, for logs that are not closed
+	IntentRow  Table = '3' // -> intent, while this site is about to retire running ones
+)
+
+// The rows of packages rebuild and machines.
+const (
+	AssumedRow      Table = '2' // -> nothing, if only the mark of a first start has ended a rebuild
+	InstallationRow Table = '7' // -> the number of the latest rebuild that these machines were part of
+	SupersededRow   Table = '8' // -> Former, while a rebuild has superseded these machines
+)
+
+// The tables of package catalog.
+const (
+	Snapshots      Table = 's' // ID -> stored
+	DatasetIndex   Table = 'd' // host dataset order ID -> 1 if visible, else 0
+	HeadIndex      Table = 'h' // host dataset order ID
+	KeyIndex       Table = 'k' // commit key, ID
+	PendingIndex   Table = 'p' // sequence number -> ID
+	LifeIndex      Table = 'l' // dot -> ID
+	TrashIndex     Table = 'w' // time of expiry, dot -> ID, until this site releases the life
+	ReleasedIndex  Table = 'r' // dot -> ID, from then until it is gone
+	DisplaceIndex  Table = 'u' // successor, ID
+	Costs          Table = 'b' // host date ID -> Cost
+	Damage         Table = 'g' // ID site, while that site's claim is that it is damaged there
+	Gone           Table = 't' // dot, from then until a checkpoint says so
+	Verdicts       Table = 'V' // ID -> record.Verdict, merged from all sites
+	UnjudgedIndex  Table = 'U' // host dataset order ID, while it is visible and its verdict is pending
+	PolicyExpiries Table = 'y' // ID dot -> the position of a policy's expiry of that life
+	Doubts         Table = 'z' // ID dot -> State.Arrived, from when that expiry was put in doubt until it is judged again
+	Forgets        Table = 'f' // ID dot -> the position of this site's forget of that life
+	PolicyChanges  Table = 'i' // log -> the position of its last change of the policies
+	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
+)
