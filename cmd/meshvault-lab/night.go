@@ -36,13 +36,14 @@ func newNight(o *options) *cobra.Command {
 		Use:   "night",
 		Short: "Measure a night of backups, and check that every site restores it",
 		Example: `  meshvault-lab night --workload mixed --seed 1
+  meshvault-lab night --workload estate --nights 60 --keep-last 7 --spindles shards --verify sample
   meshvault-lab night --workload databases --tool restic,borg,rsync,meshvault
   meshvault-lab night --workload mixed --scale 2 --rate 0.0125 --spread 5m --timeout 20m
   meshvault-lab night --workload mixed --backlog 12 --scale 0.5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.night.Progress = cmd.ErrOrStderr()
-			if c.night.During == "gc" && !cmd.Flags().Changed("earlier") {
+			if c.night.During == "gc" && c.night.KeepLast == 0 && !cmd.Flags().Changed("earlier") {
 				c.night.Earlier = 2
 			}
 			return c.run(cmd.Context())
@@ -59,9 +60,10 @@ func newNight(o *options) *cobra.Command {
 	f.IntVar(&c.nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&n.Earlier, "earlier", 1, "nights that fill the store before any is measured")
 	f.IntVar(&n.Nights, "nights", 1, "successive nights to measure")
+	f.IntVar(&n.KeepLast, "keep-last", 0, "after each night, collect and apply a policy that keeps this many `snapshots` of each host")
 	f.DurationVar(&n.Idle, "idle", 2*time.Second, "quiet time before a measured night")
 	f.DurationVar(&n.Timeout, "timeout", 10*time.Minute, "give up on a night, or on its restores, after this long")
-	f.StringVar(&n.Verify, "verify", "all", "restore each host at all sites, at one other site, or at none")
+	f.StringVar(&n.Verify, "verify", "all", "restore each host at all sites or at one other site, or only a sample of the snapshots, or none: all, one, sample, none")
 	f.Float64Var(&c.lossPercent, "loss", 0.01, "`percent` of packets lost")
 	f.Float64Var(&c.rateFactor, "rate", 1, "multiply every link's rate by this `factor`")
 	f.Float64Var(&c.delayFactor, "delay", 1, "multiply every link's round trip by this `factor`")
@@ -83,6 +85,7 @@ func newNight(o *options) *cobra.Command {
 	f.IntVar(&n.FaultSite, "fault-site", 0, "`index` of the site whose node is killed or rebuilt")
 	f.StringVar(&n.Disks.Spindles, "spindles", "", "give each node a cold spinning disk, for its shards or for all that it keeps: shards, all")
 	f.Int64Var(&n.Disks.SizeMiB, "spindle-size", 4096, "each spindle's size in `MiB`")
+	f.Int64Var(&n.Disks.FlashMiB, "flash-size", 0, "leave each node about this many `MiB` of flash (default: a twentieth of its spindle)")
 	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
 	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "push all file data out of the nodes' flash before each measurement")
 	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many `hosts`, the largest of each kind first, at their own site and at the next")

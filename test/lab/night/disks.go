@@ -5,22 +5,30 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/spindle"
 	"github.com/meshvault/meshvault/test/lab/tools"
 )
 
-// windowsExpire is how long it takes nodes to let go of what they have read from their spindles.
-const windowsExpire = 7 * time.Second
+const (
+	// windowsExpire is how long it takes nodes to let go of what they have read from their spindles.
+	windowsExpire = 7 * time.Second
+	// flashShare is how many times as large as its data folder a node's disks are.
+	flashShare = 20
+)
 
 // Disks says what the nodes store on, and what to measure of that.
 type Disks struct {
 	Spindles  string // as in mesh.Config
 	SizeMiB   int64
+	FlashMiB  int64         // if not zero, about how much each node may keep in its data folder
 	ColdFlash bool          // whether other data pushes the hosts' out of flash before each measurement
 	Settle    time.Duration // how long after the night its work is still counted
 	Restores  int           // how many of the largest hosts have their restores timed
@@ -59,12 +67,34 @@ type diskMeter struct {
 	cpu      time.Duration
 }
 
+// ballast is how much of a data folder must be taken to leave FlashMiB. A node leaves a sixteenth unused.
+func (d Disks) ballast() int64 {
+	if d.FlashMiB == 0 {
+		return 0
+	}
+	return max(0, d.SizeMiB<<20/flashShare*15/16-d.FlashMiB<<20)
+}
+
+// limitFlash puts a sparse file into each data folder, which the node counts against its flash.
+// Otherwise the flash that goes with a large spindle would hold all of the lab's data.
+func (r *run) limitFlash() error {
+	if r.product == nil || r.Disks.ballast() == 0 {
+		return nil
+	}
+	for _, node := range r.product.Nodes() {
+		file := filepath.Join(node.DataDir, "ballast")
+		if err := cmp.Or(os.WriteFile(file, nil, 0o600), os.Truncate(file, r.Disks.ballast())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // flushFlash backs up more noise than a site's flash holds, as the nights of many other hosts would.
 func (r *run) flushFlash(ctx context.Context) error {
 	if !r.Disks.ColdFlash {
 		return nil
 	}
-	const flashShare = 20
 	for _, node := range r.product.Nodes() {
 		node.Spindle.Pace(false)
 	}
@@ -77,28 +107,49 @@ func (r *run) flushFlash(ctx context.Context) error {
 
 // startDisks empties the page cache of the data on some sites' spindles, or on all, and has them take their time.
 func (r *run) startDisks(sites ...int) (*diskMeter, error) {
-	m := &diskMeter{}
+	cold := &diskMeter{}
 	if r.product == nil {
-		return m, nil
+		return cold, nil
 	}
 	for _, node := range r.product.Nodes() {
-		if node.Spindle == nil || sites != nil && !slices.Contains(sites, node.Site.Index) {
-			continue
+		if node.Spindle != nil && (sites == nil || slices.Contains(sites, node.Site.Index)) {
+			cold.spindles = append(cold.spindles, node.Spindle)
 		}
-		node.Spindle.Pace(false)
-		if err := node.Spindle.Chill(); err != nil {
-			return nil, err
-		}
-		m.spindles = append(m.spindles, node.Spindle)
 	}
-	for _, s := range m.spindles {
-		s.Pace(true)
-		m.work = append(m.work, s.Work())
-		m.used = append(m.used, s.Used())
+	if err := cold.chill(); err != nil {
+		return nil, err
 	}
+	cold.pace(true)
+	m := meterOf(cold.spindles)
 	servers, _ := r.tool.Usage()
 	m.cpu = servers.CPU
 	return m, nil
+}
+
+// meterOf counts the work of some spindles from now on.
+func meterOf(spindles []*spindle.Spindle) *diskMeter {
+	m := &diskMeter{spindles: spindles}
+	for _, s := range spindles {
+		m.work = append(m.work, s.Work())
+		m.used = append(m.used, s.Used())
+	}
+	return m
+}
+
+func (m *diskMeter) pace(on bool) {
+	for _, s := range m.spindles {
+		s.Pace(on)
+	}
+}
+
+// chill empties the page cache of the spindles' data, and leaves them fast.
+func (m *diskMeter) chill() error {
+	m.pace(false)
+	var group errgroup.Group
+	for _, s := range m.spindles {
+		group.Go(s.Chill)
+	}
+	return group.Wait()
 }
 
 // read returns the work since the start, or nil if there are no spindles.
@@ -116,8 +167,8 @@ func (m *diskMeter) read() *SpindleWork {
 	return all
 }
 
-// measureDisks is called as the night ends. It leaves the spindles fast, for checking restores and filling the store.
-func (r *run) measureDisks(ctx context.Context, m *diskMeter, race *race, report *DiskReport) error {
+// measureDisks is called as the night ends.
+func (r *run) measureDisks(ctx context.Context, m *diskMeter, report *DiskReport) error {
 	report.Night = m.read()
 	if r.Disks.Settle > 0 {
 		if err := sleep(ctx, r.Disks.Settle); err != nil {
@@ -128,25 +179,26 @@ func (r *run) measureDisks(ctx context.Context, m *diskMeter, race *race, report
 	}
 	if r.product != nil && r.Disks.Spindles == "shards" {
 		for _, node := range r.product.Nodes() {
-			report.Flash = max(report.Flash, folderSize(node.DataDir))
+			report.Flash = max(report.Flash, folderSize(node.DataDir)-r.Disks.ballast())
 		}
 	}
-	for _, s := range largest(race.snapshots(), r.Disks.Restores) {
+	return nil
+}
+
+func (r *run) timeRestores(ctx context.Context, snapshots []tools.Snapshot) (all []TimedRestore, err error) {
+	for _, s := range largest(snapshots, r.Disks.Restores) {
 		if err := r.flushFlash(ctx); err != nil {
-			return err
+			return nil, err
 		}
 		for _, site := range []int{s.Host.Site, (s.Host.Site + 1) % len(r.Links)} {
 			timed, err := r.timeRestore(ctx, s, site)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			report.Timed = append(report.Timed, timed)
+			all = append(all, timed)
 		}
 	}
-	for _, s := range m.spindles {
-		s.Pace(false)
-	}
-	return nil
+	return all, nil
 }
 
 // largest returns n snapshots: the largest of each kind of host, and then the largest of the rest.
@@ -194,15 +246,16 @@ func (r *run) timeRestore(ctx context.Context, s tools.Snapshot, site int) (time
 	return timed, os.RemoveAll(scratch)
 }
 
-func (d *DiskReport) print(line func(label, format string, args ...any)) {
-	work := func(label string, w *SpindleWork) {
-		if w != nil {
-			line(label, "busiest %.2f s; in all %d reads of %d MB, %d writes of %d MB, %d flushes; %d MB more kept",
-				w.Busiest, w.Reads, w.Read/1e6, w.Writes, w.Written/1e6, w.Flushes, w.Kept/1e6)
-		}
+func (w *SpindleWork) print(label string, line func(label, format string, args ...any)) {
+	if w != nil {
+		line(label, "busiest %.2f s; in all %d reads of %d MB, %d writes of %d MB, %d flushes; %d MB more kept",
+			w.Busiest, w.Reads, w.Read/1e6, w.Writes, w.Written/1e6, w.Flushes, w.Kept/1e6)
 	}
-	work("spindles", d.Night)
-	work("  settled", d.Settled)
+}
+
+func (d *DiskReport) print(line func(label, format string, args ...any)) {
+	d.Night.print("spindles", line)
+	d.Settled.print("  settled", line)
 	if d.SettledCPU > 0 {
 		line("  settled", "nodes' CPU %.1f s", d.SettledCPU)
 	}
@@ -211,6 +264,6 @@ func (d *DiskReport) print(line func(label, format string, args ...any)) {
 	}
 	for _, t := range d.Timed {
 		line("restore", "%s at %s: %d MB in %.2f s, %.0f MB/s", t.Host, t.Site, t.Bytes/1e6, t.Seconds, float64(t.Bytes)/1e6/t.Seconds)
-		work("  spindles", t.Spindles)
+		t.Spindles.print("  spindles", line)
 	}
 }

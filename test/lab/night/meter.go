@@ -87,6 +87,7 @@ func totalBytes(traffic [][]links.Counters) (total int64) {
 func (m *meter) readUsage(report *Report) {
 	servers, watching := m.tool.Usage()
 	report.NodeCPU, report.WatchCPU = seconds(servers.CPU-m.servers.CPU), seconds(watching-m.watching)
+	m.cpuAtDawn = servers.CPU
 	report.PeakNodeMemory, report.DiskWritten = servers.PeakMemory, servers.Written-m.servers.Written
 	if m.network != nil {
 		report.ShaperCPU = seconds(m.network.CPU() - m.shaper)

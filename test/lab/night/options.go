@@ -25,10 +25,12 @@ type Options struct {
 	Nights   int             // measured nights
 	Idle     time.Duration   // quiet before each night
 	Timeout  time.Duration   // for one night, and again for its restores
-	Verify   string          // "all": every host at every site; "one": at one other site; "none"
+	Verify   string          // "all": every host at every site; "one": at one other site; "sample": see toVerify; "none"
 	Links    links.Topology  // during the measured nights; its size is the number of sites
 	Conditions
 
+	// KeepLast, if not zero, sets a policy that keeps so many snapshots of each host. A Day then follows each night.
+	KeepLast int
 	// Backlog is how many nights the last site is cut off before each measured
 	// night. The cut lasts at least CutFor, and heals HealLead before that night starts.
 	Backlog          int
@@ -55,19 +57,23 @@ type Options struct {
 func (o Options) Check(shaped bool) error {
 	stressed := o.Backlog > 0 || o.Kill != "" || o.During != ""
 	switch {
-	case o.Earlier < 0 || o.Nights < 1 || o.Backlog < 0 || o.Skip < 0:
-		return errors.New("--nights must be at least 1, and --earlier, --backlog and --skip can't be negative")
+	case o.Earlier < 0 || o.Nights < 1 || o.Backlog < 0 || o.Skip < 0 || o.KeepLast < 0:
+		return errors.New("--nights must be at least 1, and --earlier, --backlog, --skip and --keep-last can't be negative")
 	case o.FaultSite < 0 || o.FaultSite >= len(o.Links):
 		return fmt.Errorf("--fault-site must be 0 to %d", len(o.Links)-1)
 	case stressed && o.Tool != "meshvault":
 		return fmt.Errorf("--backlog, --kill and --during work with meshvault only, not with %s", o.Tool)
+	case o.KeepLast > 0 && o.Backlog > 0:
+		return errors.New("--keep-last doesn't go with --backlog, whose oldest snapshots must stay to be restored")
 	case o.Backlog > 0 && !shaped:
 		return errors.New("--backlog cuts links, so it can't work with --loopback")
 	case o.Crawl < 0 || o.Crawl > 0 && (o.Kill == "" || o.Pause || o.Disks.Spindles == ""):
 		return errors.New("--crawl takes a positive factor, needs --kill and --spindles, and doesn't go with --pause")
 	case o.Disks.ColdFlash && (o.Disks.Spindles != "shards" || o.Tool != "meshvault"):
 		return errors.New("--cold-flash needs meshvault and --spindles shards")
-	case o.During == "gc" && o.Earlier < 2:
+	case o.Disks.FlashMiB < 0 || o.Disks.FlashMiB > 0 && o.Disks.Spindles != "shards":
+		return errors.New("--flash-size takes a positive size, and needs --spindles shards")
+	case o.During == "gc" && o.KeepLast == 0 && o.Earlier < 2:
 		return errors.New("--during gc collects the oldest night, so it needs --earlier 2 or more")
 	}
 	_, _, _, slowLink := o.slowLink(len(o.Links))
@@ -77,7 +83,7 @@ func (o Options) Check(shaped bool) error {
 		o.Conditions.check(shaped),
 		oneOf("spindles", o.Disks.Spindles, "", "shards", "all"),
 		oneOf("tool", o.Tool, tools.Names()...),
-		oneOf("verify", o.Verify, "all", "one", "none"),
+		oneOf("verify", o.Verify, "all", "one", "sample", "none"),
 		oneOf("kill", o.Kill, "", "node", "leader"),
 		oneOf("during", o.During, "", "gc", "scrub", "rebuild"),
 	)
@@ -93,6 +99,9 @@ func oneOf(flag, value string, allowed ...string) error {
 // meshConfig adds what the options need of the sites.
 func (o Options) meshConfig(cfg mesh.Config) mesh.Config {
 	cfg.Spindles, cfg.SpindleSize = o.Disks.Spindles, o.Disks.SizeMiB<<20
+	if o.KeepLast > 0 {
+		cfg.Trash = shortTrash
+	}
 	if o.During == "gc" {
 		cfg.Trash = "0s"
 	}

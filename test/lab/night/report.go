@@ -56,6 +56,10 @@ type Report struct {
 	CompetitorShare float64 `json:"cubic_share,omitempty"`
 
 	DiskReport
+	Holdings
+	Day *Day `json:"day,omitempty"`
+	// Trend is set on the last of several nights.
+	Trend *Trend `json:"trend,omitempty"`
 
 	// FasterThan is the last_s of other tools on the same night, divided by this one's.
 	FasterThan map[string]float64 `json:"faster_than,omitempty"`
@@ -129,7 +133,6 @@ func (r *Report) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "  %-13s"+format+"\n", append([]any{label}, args...)...)
 	}
-	mb := func(n int64) float64 { return float64(n) / 1e6 }
 	fmt.Fprintf(&b, "%s, %s, night %d (seed %d, scale %g, %d hosts)\n", r.Tool, r.Workload, r.Night, r.Seed, r.Scale, len(r.Hosts))
 	line("everywhere", "last %.2f s, p50 %.2f s, p99 %.2f s", r.Last, r.P50, r.P99)
 	line("off site", "p99 %.2f s", r.FirstOffsiteP99)
@@ -139,6 +142,14 @@ func (r *Report) String() string {
 	line("CPU", "nodes %.1f s, hosts %.1f s, shaper %.1f s, watching %.1f s", r.NodeCPU, r.HostCPU, r.ShaperCPU, r.WatchCPU)
 	line("disks", "%.0f MB written, %.0f MB more stored", mb(r.DiskWritten), mb(r.Stored))
 	r.DiskReport.print(line)
+	if r.Day != nil {
+		line("day", "nodes' CPU %.1f s; collection freed %.1f MB and copied %.1f MB", r.Day.NodeCPU, mb(r.Day.Freed), mb(r.Day.Copied))
+		r.Day.Spindles.print("  spindles", line)
+	}
+	if r.Live > 0 {
+		line("hosts", "%.0f MB, of which %.2f%% is in new chunks", mb(r.Logical), 100*float64(r.New)/float64(r.Logical))
+		line("a site holds", "%.0f MB, or %.2f times what its %d snapshots need", mb(r.Held), r.StoredOverLive, r.Snapshots)
+	}
 	if r.PeakNodeMemory > 0 {
 		line("memory", "%.0f MB at the largest node", mb(r.PeakNodeMemory))
 	}
@@ -165,6 +176,9 @@ func (r *Report) String() string {
 	}
 	for _, l := range r.Links {
 		fmt.Fprintf(&b, "  %9s > %-9s %7.1f MB %3.0f%% %6d dropped |%s|\n", l.From, l.To, mb(l.Bytes), 100*l.Utilisation, l.Overflowed, sparkline(l.Timeline))
+	}
+	if r.Trend != nil {
+		b.WriteString(r.Trend.table(r.figures()))
 	}
 	return b.String()
 }

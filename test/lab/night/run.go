@@ -26,12 +26,14 @@ type run struct {
 	network *links.Network // nil on loopback
 	fleet   *workload.Workload
 	tool    tools.Tool
-	product *tools.Meshvault   // the tool, if it is Meshvault
-	history [][]tools.Snapshot // of each night that is neither forgotten nor still to come
-	number  int                // of the coming night
+	product *tools.Meshvault // the tool, if it is Meshvault
+	kept    [][]expectation  // by host: its snapshots that have not expired, the oldest first
+	census  demand.Census
+	number  int // of the coming night
 	began   time.Time
 
-	victim, rebuilt *mesh.Node // chosen by prepareStress
+	cpuAtDawn       time.Duration // the servers', as the latest measured night ended
+	victim, rebuilt *mesh.Node    // chosen by prepareStress
 }
 
 // Run runs the nights in cfg.Dir, and calls report for each measured one whose restores were right.
@@ -53,9 +55,12 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 		var stop func()
 		ctx, stop = watchForCrashes(ctx, r.product.Mesh)
 		defer stop()
+	} else {
+		r.KeepLast = 0 // The peers keep everything, which saves them the work of pruning.
 	}
 
-	if err := r.reshape(r.earlierLinks()); err != nil {
+	r.kept = make([][]expectation, len(r.fleet.Hosts))
+	if err := cmp.Or(r.reshape(r.earlierLinks()), r.limitFlash(), r.setPolicy(ctx)); err != nil {
 		return err
 	}
 	for range o.Earlier {
@@ -65,14 +70,22 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 		if err := r.unmeasured(ctx, -1); err != nil {
 			return err
 		}
+		if err := r.upkeep(ctx, new(Day)); err != nil {
+			return err
+		}
 	}
 	if err := r.shapeMeasured(); err != nil {
 		return err
 	}
-	for range o.Nights {
-		result, err := r.measured(ctx)
+	var nights []*Report
+	for i := range o.Nights {
+		lastNight := i == o.Nights-1
+		result, err := r.measured(ctx, lastNight)
 		if err != nil {
 			return err
+		}
+		if nights = append(nights, result); lastNight {
+			result.Trend = trendOf(nights)
 		}
 		if err := report(result); err != nil {
 			return err
@@ -142,8 +155,7 @@ func (r *run) unmeasured(ctx context.Context, cutOff int) error {
 		return err
 	}
 	r.say("done in %.1f s", race.since().Seconds())
-	r.history = append(r.history, race.snapshots())
-	return nil
+	return r.remember(ctx, race.snapshots())
 }
 
 func (r *run) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -151,7 +163,7 @@ func (r *run) withTimeout(ctx context.Context) (context.Context, context.CancelF
 }
 
 // measured runs one measured night with its stress, and checks the restores.
-func (r *run) measured(ctx context.Context) (*Report, error) {
+func (r *run) measured(ctx context.Context, lastNight bool) (*Report, error) {
 	missed, err := r.buildBacklog(ctx)
 	if err != nil {
 		return nil, err
@@ -178,19 +190,27 @@ func (r *run) measured(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.measureDisks(ctx, disks, race, &report.DiskReport); err != nil {
+	r.say("every site has the night after %.2f s", report.Last)
+	sinceDawn := meterOf(disks.spindles)
+	if err := r.measureDisks(ctx, disks, &report.DiskReport); err != nil {
 		return nil, err
 	}
-	r.history = append(r.history, race.snapshots())
-	r.say("every site has the night after %.2f s", report.Last)
+	if r.KeepLast > 0 {
+		if report.Day, err = r.measureDay(ctx, sinceDawn); err != nil {
+			return nil, err
+		}
+	}
+	if report.Holdings, err = r.rememberAndCount(ctx, race.snapshots()); err != nil {
+		return nil, err
+	}
+	if report.Timed, err = r.timeRestores(ctx, race.snapshots()); err != nil {
+		return nil, err
+	}
+	disks.pace(false)
 
 	if r.Verify != "none" {
 		r.say("restoring and comparing")
-		tonight, err := r.expect(ctx, race.snapshots())
-		if err != nil {
-			return nil, err
-		}
-		if report.Restores, err = r.verify(ctx, append(tonight, missed.oldest...)); err != nil {
+		if report.Restores, err = r.verify(ctx, append(r.toVerify(lastNight), missed.oldest...)); err != nil {
 			return nil, err
 		}
 	}

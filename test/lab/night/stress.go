@@ -37,12 +37,12 @@ func (r *run) buildBacklog(ctx context.Context) (b backlog, err error) {
 		if err := r.unmeasured(ctx, away); err != nil {
 			return b, err
 		}
-		b.snapshots = append(b.snapshots, r.history[len(r.history)-1]...)
+		for _, e := range r.newest() {
+			b.snapshots = append(b.snapshots, e.snapshot)
+		}
 		b.needed = b.needed.Plus(needed.Across(1<<away, len(r.Links)))
-		if night == 0 && r.Verify != "none" {
-			if b.oldest, err = r.expect(ctx, b.snapshots); err != nil {
-				return b, err
-			}
+		if night == 0 {
+			b.oldest = r.newest()
 		}
 	}
 	return b, sleep(ctx, time.Until(healAt))
@@ -50,13 +50,8 @@ func (r *run) buildBacklog(ctx context.Context) (b backlog, err error) {
 
 // prepareStress does what must come before the clock starts.
 func (r *run) prepareStress(ctx context.Context) (err error) {
-	if r.During == "gc" {
-		forget := []string{"forget"}
-		for _, s := range r.history[0] {
-			forget = append(forget, s.ID)
-		}
-		r.history = r.history[1:]
-		if err := r.product.Sites[0].Ask(ctx, nil, forget...); err != nil {
+	if r.During == "gc" && r.KeepLast == 0 {
+		if err := r.forgetOldest(ctx); err != nil {
 			return err
 		}
 	}

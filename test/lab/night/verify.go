@@ -10,28 +10,31 @@ import (
 
 	"github.com/meshvault/meshvault/test/lab/inventory"
 	"github.com/meshvault/meshvault/test/lab/mesh"
-	"github.com/meshvault/meshvault/test/lab/tools"
 )
 
-// An expectation is a snapshot with what it must restore to.
-type expectation struct {
-	snapshot tools.Snapshot
-	files    inventory.Inventory
-}
-
-// expect reads the hosts, which must not have changed since these snapshots of them.
-func (r *run) expect(ctx context.Context, snapshots []tools.Snapshot) ([]expectation, error) {
-	all := make([]expectation, len(snapshots))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, s := range snapshots {
-		group.Go(func() (err error) {
-			all[i].snapshot = s
-			all[i].files, err = inventory.Take(ctx, s.Host.Dir, nil)
-			return err
-		})
+// toVerify chooses the snapshots to restore after a night: tonight's, and after the last night each host's oldest too.
+// A sample is both of one host, and after the last night one or the other of every host.
+func (r *run) toVerify(lastNight bool) (chosen []expectation) {
+	sample := r.Verify == "sample"
+	for host, kept := range r.kept {
+		newest, oldest := true, lastNight
+		if sample && lastNight {
+			newest, oldest = host%2 == 0, host%2 == 1
+		} else if sample {
+			newest = host == r.number%len(r.kept)
+			oldest = newest
+		}
+		if r.Tool == "rsync" || len(kept) == 1 { // A mirror has only the newest.
+			newest, oldest = newest || oldest, false
+		}
+		if newest {
+			chosen = append(chosen, kept[len(kept)-1])
+		}
+		if oldest {
+			chosen = append(chosen, kept[0])
+		}
 	}
-	return all, group.Wait()
+	return chosen
 }
 
 // verify restores the snapshots, compares them, and returns the number of restores.
@@ -43,7 +46,7 @@ func (r *run) verify(ctx context.Context, all []expectation) (restores int, err 
 	sites := len(r.Links)
 	for distance := range sites {
 		for i, e := range all {
-			if r.Verify == "one" && distance != 1+i%(sites-1) {
+			if r.Verify != "all" && distance != 1+(i+r.number)%(sites-1) {
 				continue
 			}
 			site := (e.snapshot.Host.Site + distance) % sites

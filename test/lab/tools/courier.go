@@ -56,7 +56,8 @@ func (c *courier) carry(load []parcel) {
 	for _, p := range load {
 		names.WriteString(p.name + "\n")
 	}
-	cmd := exec.Command("rsync", "--whole-file", "--ignore-times", "--files-from=-", c.store(c.from), c.url(c.to))
+	// With its time, a copy is still known as shipped when a host fails over to it.
+	cmd := exec.Command("rsync", "--whole-file", "--ignore-times", "--times", "--files-from=-", c.store(c.from), c.url(c.to))
 	cmd.Stdin = strings.NewReader(names.String())
 	err := c.transfer(c.from, cmd)
 	for _, p := range load {

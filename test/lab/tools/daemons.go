@@ -100,6 +100,14 @@ func (d *daemons) start(site int, privileged bool) error {
 
 func (d *daemons) StoreDir() string { return filepath.Join(d.dir, "data") }
 
+func (d *daemons) Held(context.Context) (sum int64, err error) {
+	files, err := listFiles(d.StoreDir(), ".")
+	for _, f := range files {
+		sum += f.size
+	}
+	return sum / int64(len(d.places)), err
+}
+
 func (d *daemons) store(site int) string { return filepath.Join(d.StoreDir(), mesh.SiteName(site)) }
 
 func (d *daemons) url(site int) string { return "rsync://" + d.addresses[site] + "/store/" }

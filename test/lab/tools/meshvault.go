@@ -77,6 +77,18 @@ func (m *Meshvault) Usage() (servers proc.Usage, watching time.Duration) {
 	return servers, watching
 }
 
+// Held implements Tool.
+func (m *Meshvault) Held(ctx context.Context) (sum int64, err error) {
+	for _, site := range m.Sites {
+		var status struct{ Storage struct{ Bytes int64 } }
+		if err := site.Ask(ctx, &status, "status"); err != nil {
+			return 0, err
+		}
+		sum += status.Storage.Bytes
+	}
+	return sum / int64(len(m.Sites)), nil
+}
+
 // StoreDir implements Tool.
 func (m *Meshvault) StoreDir() string { return filepath.Join(m.dir, "data") }
 

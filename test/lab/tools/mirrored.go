@@ -46,7 +46,6 @@ type mirrored struct {
 }
 
 type repository struct {
-	site int
 	name string
 
 	mu      sync.Mutex
@@ -84,7 +83,7 @@ func startMirrored(ctx context.Context, cfg mesh.Config, a archiver, hosts []wor
 		if m.repositories[name] != nil {
 			continue
 		}
-		m.repositories[name] = &repository{site: host.Site, name: name, shipped: map[file]shipment{}}
+		m.repositories[name] = &repository{name: name, shipped: map[file]shipment{}}
 		creating.Go(func() (err error) {
 			for _, cmd := range a.create(m.path(host, host.Site)) {
 				if _, err = m.run(ctx, cmd, m.home(host)); err != nil {
@@ -129,34 +128,34 @@ func (m *mirrored) Backup(ctx context.Context, host workload.Host) (Snapshot, er
 	for {
 		select {
 		case <-time.After(scanInterval):
-			_, _ = m.ship(repo, false) // the final scan meets the same error
+			_, _ = m.ship(repo, host.Site, false) // the final scan meets the same error
 		case <-ended.done:
 			if ended.err != nil {
 				return Snapshot{}, ended.err
 			}
 			id, err := m.archiver.id(r)
-			needs, scanErr := m.ship(repo, true)
+			needs, scanErr := m.ship(repo, host.Site, true)
 			m.needs.Store(id, needs)
 			return Snapshot{host, id, r.Usage}, errors.Join(err, scanErr)
 		}
 	}
 }
 
-// ship hands the repository's new files to the couriers, and returns the shipments of all its files.
-func (m *mirrored) ship(repo *repository, finished bool) (all []shipment, err error) {
+// ship hands the repository's new files at a site to the couriers, and returns the shipments of all its files.
+func (m *mirrored) ship(repo *repository, site int, finished bool) (all []shipment, err error) {
 	repo.mu.Lock()
 	defer repo.mu.Unlock()
 	if !finished && time.Since(repo.scanned) < scanInterval {
 		return nil, nil
 	}
-	files, err := listFiles(m.store(repo.site), repo.name)
+	files, err := listFiles(m.store(site), repo.name)
 	repo.scanned = time.Now()
 	parcels := make([][]parcel, len(m.places))
 	for _, f := range m.archiver.settled(files, finished) {
 		if repo.shipped[f] == nil {
 			s := make(shipment, len(m.places))
 			for to := range s {
-				if to != repo.site {
+				if to != site {
 					s[to] = newEvent()
 					parcels[to] = append(parcels[to], parcel{f, s[to]})
 				}
@@ -165,7 +164,7 @@ func (m *mirrored) ship(repo *repository, finished bool) (all []shipment, err er
 		}
 		all = append(all, repo.shipped[f])
 	}
-	for to, c := range m.couriers[repo.site] {
+	for to, c := range m.couriers[site] {
 		c.send(parcels[to])
 	}
 	return all, err
@@ -190,6 +189,9 @@ func listFiles(store, repository string) (files []file, err error) {
 func (m *mirrored) Await(ctx context.Context, s Snapshot, site int) error {
 	needs, _ := m.needs.Load(s.ID)
 	for _, shipment := range needs.([]shipment) {
+		if shipment[site] == nil {
+			continue // The host wrote this file there before it failed over.
+		}
 		if err := shipment[site].wait(ctx); err != nil {
 			return fmt.Errorf("mirror %s: %w", s.Host.Name, err)
 		}

@@ -38,7 +38,7 @@ func (r restic) create(repository string) []*exec.Cmd {
 // Otherwise restic 0.14 retries for up to a minute to read a lock that a finished
 // backup has removed. Nothing prunes here, so the locks protect nothing.
 func (r restic) backup(repository, home string, host workload.Host) (*exec.Cmd, error) {
-	view := filepath.Join(home, "repository")
+	view := filepath.Join(home, r.repository(host))
 	if err := os.MkdirAll(filepath.Join(view, "locks"), 0o700); err != nil {
 		return nil, err
 	}

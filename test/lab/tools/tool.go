@@ -31,6 +31,8 @@ type Tool interface {
 	// Usage returns what has been consumed so far by all but the hosts' backups:
 	// by the servers, and by the lab in watching them.
 	Usage() (servers proc.Usage, watching time.Duration)
+	// Held returns the bytes that an average site stores, without parity.
+	Held(ctx context.Context) (int64, error)
 	// StoreDir returns the folder that holds all that the sites store.
 	StoreDir() string
 	Close()

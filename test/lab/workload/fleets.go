@@ -24,6 +24,8 @@ func fleets() map[string]fleet {
 		"mixed-gzip":     {256 * kb, mixedGzip},
 		"databases":      {64 * kb, databases},
 		"databases-gzip": {64 * kb, databasesGzip},
+		"estate":         {256 * kb, estate},
+		"images":         {64 * kb, images},
 		"halvard":        {256 * kb, halvard},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},
@@ -34,7 +36,7 @@ func fleets() map[string]fleet {
 	}
 }
 
-// mixed is 48 hosts in five roles. A few of each role do most of its work.
+// mixed is 48 hosts in seven roles. A few of each role do most of its work.
 func mixed(l *layout) { mixedFleet(l, 360*mb, 90*mb, false) }
 
 // mixedGzip has as many bytes for the links, of which a fifth are gzipped logs and dumps.
@@ -54,8 +56,18 @@ func mixedFleet(l *layout, nightlyMedia, dailyLogs float64, zipped bool) {
 			dir: h.path("db"), bytes: l.size(260 * mb * h.share), churn: 0.025, growth: 0.02, corpus: l.corpus, zip: dumpCompressor(zipped, rank),
 		})
 	}
-	for _, h := range l.hosts("media", 8, 1) {
-		l.add(h, &media{h.path("scans"), l.size(60 * mb * h.share), l.size(nightlyMedia * h.share), l.size(20 * mb * h.share), l.fork()})
+	for rank, h := range l.hosts("media", 8, 1) {
+		if rank%3 == 2 {
+			l.add(h, &media{h.path("video"), l.size(60 * mb * h.share), l.size(nightlyMedia * h.share), l.size(20 * mb * h.share), l.fork()})
+		} else {
+			l.add(h, l.documents(h, [...]format{scans, photos}[rank%3], 60*mb, nightlyMedia))
+		}
+	}
+	for _, h := range l.hosts("office", 2, 1) {
+		l.add(h, l.documents(h, officeFiles, 100*mb, 15*mb))
+	}
+	for _, h := range l.hosts("mail", 2, 1) {
+		l.add(h, l.maildir(h, 16_000, 0.05))
 	}
 	servers := l.hosts("web", 12, 1)
 	for _, h := range servers {
@@ -66,7 +78,7 @@ func mixedFleet(l *layout, nightlyMedia, dailyLogs float64, zipped bool) {
 	for _, h := range desks {
 		l.add(h, l.tree(h, 24000*h.share, 0.03))
 	}
-	for _, h := range l.hosts("quiet", 8, 0.5) {
+	for _, h := range l.hosts("quiet", 4, 0.5) {
 		l.add(h, l.tree(h, 4000*h.share, 0.002))
 	}
 
@@ -106,7 +118,7 @@ func smallFiles(l *layout) {
 	}
 	mail := l.hosts("mail", 1, 0)[0]
 	l.Hosts[len(l.Hosts)-1].HugeFolder = true
-	l.add(mail, &maildir{dir: mail.path("cur"), messages: l.size(80_000), churn: 0.05, corpus: l.corpus})
+	l.add(mail, l.maildir(mail, 80_000, 0.05))
 }
 
 // incompressible has 85% of the bytes in one snapshot. Its hosts are at the third
@@ -185,6 +197,15 @@ func (l *layout) add(h host, p part) { l.parts = append(l.parts, placed{p, h.Hos
 
 func (l *layout) tree(h host, files, churn float64) *tree {
 	return &tree{dir: h.path("home"), files: l.size(files), churn: churn, corpus: l.corpus, rng: l.fork()}
+}
+
+// documents and maildir take the sizes of a whole role, and give the host its share.
+func (l *layout) documents(h host, f format, first, nightly float64) *documents {
+	return &documents{dir: h.path("share"), format: f, first: l.size(first * h.share), nightly: l.size(nightly * h.share), corpus: l.corpus, rng: l.fork()}
+}
+
+func (l *layout) maildir(h host, messages, churn float64) *maildir {
+	return &maildir{dir: h.path("cur"), messages: l.size(messages * h.share), churn: churn, corpus: l.corpus}
 }
 
 func (l *layout) size(atScaleOne float64) int { return max(1, int(atScaleOne*l.cfg.Scale)) }

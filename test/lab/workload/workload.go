@@ -58,7 +58,7 @@ func Kinds() []string { return slices.Sorted(maps.Keys(fleets())) }
 // Host is a machine to back up.
 type Host struct {
 	Name       string
-	Site       int
+	Site       int // where it backs up tonight
 	Dir        string
 	HugeFolder bool // it has a folder with a very great number of files
 }
@@ -119,6 +119,14 @@ func New(ctx context.Context, cfg Config) (*Workload, error) {
 	return w, nil
 }
 
+// siteOf returns where a host is tonight, which differs from where it was laid out after a failover.
+func (w *Workload) siteOf(h Host) int {
+	if i := slices.IndexFunc(w.Hosts, func(now Host) bool { return now.Name == h.Name }); i >= 0 {
+		return w.Hosts[i].Site
+	}
+	return h.Site
+}
+
 // Next makes the changes of the coming night and returns them. The copies of
 // old versions last until the next call.
 func (w *Workload) Next(ctx context.Context) ([]Change, error) {
@@ -133,7 +141,7 @@ func (w *Workload) Next(ctx context.Context) ([]Change, error) {
 		for _, do := range p.plan(night(w.next)) {
 			e := &editor{
 				rng:   rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-				site:  p.host.Site,
+				site:  w.siteOf(p.host),
 				attic: filepath.Join(attic, fmt.Sprint(len(editors))),
 			}
 			if !w.has(p.host) {
