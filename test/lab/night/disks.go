@@ -67,28 +67,27 @@ type diskMeter struct {
 	cpu      time.Duration
 }
 
-// ballast is how much of a data folder must be taken to leave FlashMiB. A node leaves a sixteenth unused.
-func (d Disks) ballast() int64 {
-	if d.FlashMiB == 0 {
-		return 0
-	}
-	return max(0, d.SizeMiB<<20/flashShare*15/16-d.FlashMiB<<20)
-}
-
 // limitFlash puts a sparse file into each data folder, which the node counts against its flash.
 // Otherwise the flash that goes with a large spindle would hold all of the lab's data.
 func (r *run) limitFlash() error {
-	if r.product == nil || r.Disks.ballast() == 0 {
+	if r.product == nil || r.Disks.FlashMiB == 0 {
 		return nil
 	}
 	for _, node := range r.product.Nodes() {
-		file := filepath.Join(node.DataDir, "ballast")
-		if err := cmp.Or(os.WriteFile(file, nil, 0o600), os.Truncate(file, r.Disks.ballast())); err != nil {
+		capacity, err := node.Spindle.Capacity()
+		if err != nil {
+			return err
+		}
+		allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
+		file, size := ballastOf(node), max(0, allowed-r.Disks.FlashMiB<<20)
+		if err := cmp.Or(os.WriteFile(file, nil, 0o600), os.Truncate(file, size)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func ballastOf(node *mesh.Node) string { return filepath.Join(node.DataDir, "ballast") }
 
 // flushFlash backs up more noise than a site's flash holds, as the nights of many other hosts would.
 func (r *run) flushFlash(ctx context.Context) error {
@@ -179,7 +178,7 @@ func (r *run) measureDisks(ctx context.Context, m *diskMeter, report *DiskReport
 	}
 	if r.product != nil && r.Disks.Spindles == "shards" {
 		for _, node := range r.product.Nodes() {
-			report.Flash = max(report.Flash, folderSize(node.DataDir)-r.Disks.ballast())
+			report.Flash = max(report.Flash, folderSize(node.DataDir)-folderSize(ballastOf(node)))
 		}
 	}
 	return nil

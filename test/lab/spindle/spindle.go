@@ -77,7 +77,7 @@ func (s *Spindle) mount(ctx context.Context) (err error) {
 		return err
 	}
 	defer unix.Unmount(served, unix.MNT_DETACH) //nolint:errcheck // the removal above then fails too, and the folder's janitor says so
-	if _, err := run(ctx, "mount", "-t", "ext4", "-o", "loop,noatime,noinit_itable", filepath.Join(served, "image"), s.Dir); err != nil {
+	if _, err := run(ctx, "mount", "-t", "ext4", "-o", "loop,discard,noatime,noinit_itable", filepath.Join(served, "image"), s.Dir); err != nil {
 		return err
 	}
 	if s.device, err = run(ctx, "findmnt", "-nro", "SOURCE", s.Dir); err != nil {
@@ -115,6 +115,13 @@ func (s *Spindle) Used() int64 {
 		return 0
 	}
 	return int64(stat.Blocks-stat.Bfree) * stat.Bsize
+}
+
+// Capacity returns the size of the file system, which is less than that of the disk.
+func (s *Spindle) Capacity() (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(s.Dir, &stat)
+	return int64(stat.Blocks) * stat.Bsize, err
 }
 
 // Chill writes out the disk's dirty pages, and drops its files and its metadata blocks from the page cache.
@@ -189,6 +196,11 @@ func (i *image) Write(_ context.Context, _ fusefs.FileHandle, data []byte, offse
 	defer i.wait(i.arm.transfer(true, offset, int64(len(data))))
 	n, err := i.file.WriteAt(data, offset)
 	return uint32(n), fusefs.ToErrno(err)
+}
+
+// Allocate gives back the memory of deleted files, or else the image would grow with all that was ever written. It is no work for the arm.
+func (i *image) Allocate(_ context.Context, _ fusefs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
+	return fusefs.ToErrno(unix.Fallocate(int(i.file.Fd()), mode, int64(offset), int64(size)))
 }
 
 func (i *image) Fsync(context.Context, fusefs.FileHandle, uint32) syscall.Errno {

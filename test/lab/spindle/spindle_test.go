@@ -2,9 +2,13 @@ package spindle
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestPiecesOfOneRequestCostOneSeek(t *testing.T) {
@@ -50,5 +54,22 @@ func TestAChilledFileIsReadFromTheDisk(t *testing.T) {
 		t.Errorf("%d bytes cost %+v to write and %+v to read", len(data), before, work)
 	} else {
 		t.Logf("%+v %+v", before, work)
+	}
+
+	allocated := func() int64 {
+		var stat unix.Stat_t
+		if err := errors.Join(s.Chill(), unix.Fstat(int(s.image.file.Fd()), &stat)); err != nil {
+			t.Fatal(err)
+		}
+		return stat.Blocks * 512
+	}
+	full := allocated()
+	if err := os.Remove(name); err != nil {
+		t.Fatal(err)
+	}
+	for began := time.Now(); allocated() > full-int64(len(data))/2; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the image keeps the memory of a deleted file")
+		}
 	}
 }

@@ -77,7 +77,7 @@ func TestNightsFollowTheSeedAndReportEveryChange(t *testing.T) {
 	for _, kind := range Kinds() {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases" || kind == "halvard") {
+			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases" || kind == "halvard" || kind == "estate") {
 				t.Skip(err)
 			}
 			first := runNights(t, kind, 1)
