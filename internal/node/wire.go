@@ -17,7 +17,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
 	"github.com/meshvault/meshvault/internal/ingest"
-	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
 	"github.com/meshvault/meshvault/internal/observe/metrics"
@@ -54,7 +53,6 @@ func (n *node) wire() error {
 		Commands: slices.Concat(
 			collect.Commands(),
 			verify.Commands(cat),
-			retention.Commands(cat),
 			register.Commands(),
 			report.Commands(cat),
 			console.Commands(),
@@ -96,11 +94,6 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
 	})
 	n.run(verifier.Run)
-	policies := retention.New(retention.Config{
-		Catalog: cat, Group: group, Gossip: links, Nodes: chunks.Nodes(), AwaitVerdicts: parts.Detector.AwaitAll, Mux: mux, Log: log,
-	})
-	replicator.Replacements = policies.Replacements
-	n.run(policies.Run)
 
 	// Hosts and operators.
 	guard := access.New(group, register, creds, mux)
@@ -133,7 +126,7 @@ func (n *node) wire() error {
 	sites.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
-		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: policies.FloorGrowth,
+		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth,
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{

@@ -39,13 +39,12 @@ type Config struct {
 	AlonePatience time.Duration
 	// HadPeers means that this node is known to have run in a mesh of several sites.
 	HadPeers bool
+	// Strained, if set, reports whether a site answers other calls, but slowly, as over a very slow link that is full.
+	Strained func(site string) bool
 }
 
 // Gossip is one node's part in the exchange.
 type Gossip struct {
-	// Strained reports whether a site answers other calls, but slowly, as over a very slow link that is full. Set it before Run.
-	Strained func(site string) bool
-
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
 
@@ -60,7 +59,7 @@ type Gossip struct {
 // New serves the other sites on config.Mux. Run sends to them.
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gossip{config: config, commands: newCommands(config.Catalog), Strained: func(string) bool { return false }}
+	g := &Gossip{config: config, commands: newCommands(config.Catalog)}
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
 	greetMethod.Handle(config.Mux, g.serveGreeting)

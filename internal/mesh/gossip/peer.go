@@ -95,10 +95,12 @@ func (p *peer) run(ctx context.Context) {
 	}
 }
 
+func (p *peer) strained() bool { return p.config.Strained != nil && p.config.Strained(p.name) }
+
 // timeout returns the time for a request that has so many bytes to wait for.
 func (p *peer) timeout(bytes int) time.Duration {
 	reply := replyTimeout
-	if p.Strained(p.name) {
+	if p.strained() {
 		reply *= strainFactor
 	}
 	return reply + 4*p.rtt + (time.Duration(bytes)*time.Second/slowRate)<<p.doublings
@@ -355,7 +357,7 @@ func (p *peer) missed(ctx context.Context, err error) {
 		return
 	}
 	patience := lostAfter
-	if p.Strained(p.name) {
+	if p.strained() {
 		patience = lostAfterStrain
 	}
 	p.updateContact(p.name, func(c *Contact, now time.Time) {

@@ -17,7 +17,7 @@ func TestABusyLinkThatWasOnlyCutGetsItsShortTimeoutBack(t *testing.T) {
 		"much, slowly":    {256 << 10, time.Minute, false},
 		"little, quickly": {100, 100 * time.Millisecond, false},
 	} {
-		p := &peer{Gossip: &Gossip{Strained: func(string) bool { return false }}, link: NewLink(""), rtt: 100 * time.Millisecond}
+		p := &peer{Gossip: &Gossip{}, link: NewLink(""), rtt: 100 * time.Millisecond}
 		short := p.timeout(maxBytesInFlight)
 		p.doublings = maxDoublings
 		p.relax(result{exchange: &Exchange{Bytes: c.bytes}, took: c.took})
@@ -33,7 +33,7 @@ func TestContactOutlastsLateAnswersOnlyWhileTheLinkIsStrained(t *testing.T) {
 		strained, up bool
 	}{{10 * time.Second, false, false}, {10 * time.Second, true, true}, {2 * time.Minute, true, false}} {
 		g := &Gossip{
-			config: Config{Log: slog.New(slog.DiscardHandler)}, Strained: func(string) bool { return c.strained },
+			config:   Config{Log: slog.New(slog.DiscardHandler), Strained: func(string) bool { return c.strained }},
 			contacts: map[string]Contact{"b": {Site: "b", Up: true, LastHeard: time.Now().Add(-c.silence)}},
 		}
 		(&peer{Gossip: g, name: "b"}).missed(t.Context(), context.DeadlineExceeded)

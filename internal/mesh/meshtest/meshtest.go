@@ -38,6 +38,8 @@ type Options struct {
 	Sites, Nodes int
 	Capacity     int64
 	Commands     func(*catalog.Catalog) []consensus.AnyCommand
+	// Replacements is as in datapath.Config.
+	Replacements func(context.Context) ([]catalog.Replacement, error)
 	// Idle names the loops that are not to run, such as "repair".
 	Idle []string
 	// Setup adds parts to each node as it starts.
@@ -101,7 +103,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Log: slog.New(slog.DiscardHandler),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, Log: slog.New(slog.DiscardHandler),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

@@ -20,7 +20,7 @@ var askSilences = rpc.Method[rpc.Empty, gossip.Silences]{Path: "/v1/replicate/si
 // silences returns how long ago this node last had a call or an answer from each site.
 func (r *Replicator) silences(context.Context, *rpc.Empty) (*gossip.Silences, error) {
 	silences := r.Gossip.Callers()
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		if called, ok := silences[p.site]; !ok || p.Silence() < called {
 			silences[p.site] = p.Silence()
 		}

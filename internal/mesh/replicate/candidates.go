@@ -66,7 +66,7 @@ func (r *Replicator) refreshCandidates() (all []baseCandidate, sources map[chunk
 
 // MayHaveSimilar reports whether some dataset has a snapshot of the sources with that hash.
 func (r *Replicator) MayHaveSimilar(sources chunk.Name) bool {
-	if len(r.peers.all()) == 0 {
+	if len(r.Peers.all()) == 0 {
 		return false
 	}
 	_, known := r.refreshCandidates()

@@ -97,7 +97,7 @@ func (r *Replicator) direct(ctx context.Context) {
 
 // tune gives the links their present round trips and caps, and lets the scheduler's time pass.
 func (d *director) tune() {
-	peers, limits := d.peers.all(), *d.limits.Load()
+	peers, limits := d.Peers.all(), *d.limits.Load()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -205,7 +205,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.Site, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		d.holders.note(now, wants[i].ID, n.Site, 0)
 		for _, site := range o.PushedTo {
-			if p := d.peers.get(site); p != nil {
+			if p := d.Peers.get(site); p != nil {
 				d.queue.Announced(wants[i].ID, schedule.Source{Site: site, Coming: true, Due: now.Add(p.RoundTrip())})
 			}
 		}

@@ -18,7 +18,7 @@ const fewNames = 1024
 
 // download fetches the body of s, which is the ordered segment or a part of it.
 func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) (*segmentReply, error) {
-	p, err := r.peers.named(o.From.Site)
+	p, err := r.Peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 
 // importSegment is the gateway's part. It is Busy if the next node should take its place.
 func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmentReply, error) {
-	p, err := r.peers.named(o.From.Site)
+	p, err := r.Peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		}
 		return nil, err
 	}
-	if p := r.peers.get(rpc.Caller(ctx).Site); p != nil {
+	if p := r.Peers.get(rpc.Caller(ctx).Site); p != nil {
 		rpc.Pace(ctx, p.Pacer(req.Old))
 		p.pushSender.served(time.Now(), req, reply)
 	}

@@ -19,7 +19,7 @@ var askReachable = rpc.Method[rpc.Empty, []string]{Path: "/v1/replicate/reachabl
 // reachableSites returns the member sites that this node reaches.
 func (r *Replicator) reachableSites(context.Context, *rpc.Empty) (*[]string, error) {
 	var sites []string
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		if p.listens() {
 			sites = append(sites, p.site)
 		}
@@ -52,7 +52,7 @@ func (r *Replicator) fetchesFromLostSite() bool {
 	if d == nil {
 		return false
 	}
-	peers := r.peers.all()
+	peers := r.Peers.all()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.ContainsFunc(peers, func(p *peer) bool { return !p.Reachable() && d.queue.Link(p.site).Stats().Asked > 0 })
@@ -60,7 +60,7 @@ func (r *Replicator) fetchesFromLostSite() bool {
 
 // betterConnected returns the voters that reach all the sites that this node does, and more.
 func (r *Replicator) betterConnected(ctx context.Context) (better []consensus.Member) {
-	if !slices.ContainsFunc(r.peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.Reachable() }) {
+	if !slices.ContainsFunc(r.Peers.all(), func(p *peer) bool { return !p.retired.Load() && !p.Reachable() }) {
 		return nil
 	}
 	own, _ := r.reachableSites(ctx, nil) // It can't fail.

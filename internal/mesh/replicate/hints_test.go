@@ -17,7 +17,7 @@ func TestSmallEditsGoWholeOnlyWhileFastLinksKeepUp(t *testing.T) {
 	} {
 		r, p := &Replicator{bodies: newBodies(bodyBudget)}, &peer{}
 		p.outbox.last.MaxSegment = c.wanted
-		r.peers.bySite = map[string]*peer{"b": p}
+		r.Peers = &Peers{bySite: map[string]*peer{"b": p}}
 		r.bodies.put(segment.ID{}, &body{data: make([]byte, c.waiting)})
 		if kept := r.worthwhileHints(block.Build([]chunk.Chunk{small, large}), like); len(kept) != c.hints || kept[large.Name] == nil {
 			t.Errorf("%+v: the hints are %v", c, kept)

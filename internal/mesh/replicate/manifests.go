@@ -60,7 +60,7 @@ func (d *director) startPlan(f schedule.Fetch) {
 
 // fetchPlan is the node's part.
 func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*planResult, error) {
-	p, err := r.peers.named(o.From.Site)
+	p, err := r.Peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
 	}

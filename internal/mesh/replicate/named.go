@@ -60,7 +60,7 @@ func (d *director) speedOf(site string) int {
 
 // fetchNamed returns the encoded blocks of those of the chunks that a site has. It asks for about a second's worth at a time.
 func (d *director) fetchNamed(ctx context.Context, site string, turn int, names []chunk.Name) (encoded [][]byte, err error) {
-	p, err := d.peers.named(site)
+	p, err := d.Peers.named(site)
 	for each := usualChunk; err == nil && len(names) > 0; {
 		asked := names[:min(len(names), elsewhere.NamesAtOnce, max(d.speedOf(site)/each, 1))]
 		names = names[len(asked):]
@@ -88,7 +88,7 @@ func (r *Replicator) chunksFor(ctx context.Context, o *elsewhere.ChunksOrder) (*
 	if d == nil {
 		return nil, consensus.ErrNotLeading
 	}
-	if p := d.peers.get(o.Site); p == nil || !p.Reachable() {
+	if p := d.Peers.get(o.Site); p == nil || !p.Reachable() {
 		return &elsewhere.ChunksResult{Failure: errNoHolder.Error()}, nil
 	}
 	encoded, err := d.fetchNamed(ctx, o.Site, o.Turn, o.Names)

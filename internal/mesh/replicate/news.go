@@ -42,7 +42,7 @@ type outbox struct {
 
 // announce tells the members in reach, but for their origin, of segments that this site fetches. It never waits.
 func (r *Replicator) announce(origin string, a announcements) {
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		if o := &p.outbox; p.site != origin && p.listens() {
 			o.mu.Lock()
 			if len(o.Coming)+len(o.Held) < maxAnnounced {
@@ -114,7 +114,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 				b.Offers[i].addressTo(p.site)
 			}
 			b.Node = r.Group.Self().Addr
-			b.Cap = schedule.Tighter(siteCap(limits, p.site), linkCap(limits, p.site, r.site, max(len(r.peers.all()), 1)))
+			b.Cap = schedule.Tighter(siteCap(limits, p.site), linkCap(limits, p.site, r.site, max(len(r.Peers.all()), 1)))
 			wait.Wake(p.outbox.wake) // There may be more.
 		}
 		calls <- struct{}{}
@@ -152,7 +152,7 @@ func (r *Replicator) tell(ctx context.Context, p *peer, n *news) *newsReply {
 
 // tellFor sends another node's news.
 func (r *Replicator) tellFor(ctx context.Context, n *passedNews) (*newsReply, error) {
-	p, err := r.peers.named(n.Site)
+	p, err := r.Peers.named(n.Site)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 }
 
 // HasPeers reports whether the mesh has other sites.
-func (r *Replicator) HasPeers() bool { return len(r.peers.all()) > 0 }
+func (r *Replicator) HasPeers() bool { return len(r.Peers.all()) > 0 }
 
 // offer encodes a segment while its chunks are still in memory, unless the links are
 // so far behind that it would not be there when they ask, and the store has no use for the deltas.
@@ -60,7 +60,7 @@ func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block, p
 	}
 	o.tickets = r.push(ctx, &o, parts)
 	r.offers.add(o)
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		wait.Wake(p.outbox.wake)
 	}
 	return blocks

@@ -18,27 +18,33 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// peers are the other sites of the mesh.
-type peers struct {
+// Peers are a node's links to the other sites of the mesh.
+type Peers struct {
 	mu     sync.Mutex
 	bySite map[string]*peer
 }
 
-func (ps *peers) get(site string) *peer {
+func (ps *Peers) get(site string) *peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return ps.bySite[site]
 }
 
+// Strained reports whether a site is in reach, but its answers have lately been slow.
+func (ps *Peers) Strained(site string) bool {
+	p := ps.get(site)
+	return p != nil && p.Strained()
+}
+
 // named is get for a site that should be a member.
-func (ps *peers) named(site string) (*peer, error) {
+func (ps *Peers) named(site string) (*peer, error) {
 	if p := ps.get(site); p != nil {
 		return p, nil
 	}
 	return nil, rpc.Errorf(rpc.NotFound, "site %s is not a member", site)
 }
 
-func (ps *peers) all() []*peer {
+func (ps *Peers) all() []*peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return slices.Collect(maps.Values(ps.bySite))
@@ -62,7 +68,7 @@ type peer struct {
 	pushReceiver pushReceiver
 }
 
-// followMembers keeps peers in step with the catalog's member sites, and with
+// followMembers keeps Peers in step with the catalog's member sites, and with
 // the retired ones that have returned. Superseded machines count as a retired site while they are needed.
 func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	sites, returned := map[string]members.Member{}, *r.returned.Load()
@@ -88,13 +94,13 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 	members, self := r.Group.Members(), r.Group.Self()
 	rank := max(0, slices.IndexFunc(members, func(m consensus.Member) bool { return m.ID == self.ID }))
 
-	r.peers.mu.Lock()
-	defer r.peers.mu.Unlock()
+	r.Peers.mu.Lock()
+	defer r.Peers.mu.Unlock()
 	next := map[string]*peer{}
 	names := append(slices.Collect(maps.Keys(sites)), r.site)
 	slices.Sort(names)
 	for site, m := range sites {
-		p := r.peers.bySite[site]
+		p := r.Peers.bySite[site]
 		if p == nil || p.incarnation != incarnations[site] {
 			p = r.connect(ctx, wg, site, cmp.Or(certified[site], site), m.Nodes, rank)
 			p.incarnation = incarnations[site]
@@ -104,12 +110,12 @@ func (r *Replicator) followMembers(ctx context.Context, wg *sync.WaitGroup) {
 		p.gateway.Store(int64(gatewayRank(names, site, r.site, min(len(members), len(m.Nodes)))))
 		next[site] = p
 	}
-	for site, p := range r.peers.bySite {
+	for site, p := range r.Peers.bySite {
 		if next[site] != p {
 			p.stop()
 		}
 	}
-	r.peers.bySite = next
+	r.Peers.bySite = next
 }
 
 func (r *Replicator) connect(ctx context.Context, wg *sync.WaitGroup, site, certified string, nodes []string, rank int) *peer {

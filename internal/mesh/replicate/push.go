@@ -186,7 +186,7 @@ func (s *pushSender) await(ctx context.Context, poll *pushPoll) *segmentRequest 
 }
 
 func (r *Replicator) servePoll(ctx context.Context, poll *pushPoll) (*segmentReply, error) {
-	p, err := r.peers.named(rpc.Caller(ctx).Site)
+	p, err := r.Peers.named(rpc.Caller(ctx).Site)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (r *Replicator) servePoll(ctx context.Context, poll *pushPoll) (*segmentRep
 }
 
 func (r *Replicator) acceptPush(_ context.Context, o *pushOrder) (*pushResult, error) {
-	p, err := r.peers.named(o.Site)
+	p, err := r.Peers.named(o.Site)
 	if err != nil {
 		return nil, err
 	}
@@ -227,7 +227,7 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	request := segmentRequest{ID: new(o.Segment.ID()), Node: r.Group.Self().Addr}
-	peers := slices.DeleteFunc(r.peers.all(), func(p *peer) bool { return !p.listens() })
+	peers := slices.DeleteFunc(r.Peers.all(), func(p *peer) bool { return !p.listens() })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	tickets = map[string]ticket{}
 	for _, p := range peers {

@@ -74,7 +74,7 @@ func (d *director) remainsOf(id record.ID) (e catalog.Entry, sites []string) {
 		}
 	})
 	return e, slices.DeleteFunc(slices.Clone(e.Damaged), func(site string) bool {
-		p := d.peers.get(site)
+		p := d.Peers.get(site)
 		return p == nil || !p.Reachable()
 	})
 }

@@ -56,16 +56,17 @@ type Config struct {
 	Log         *slog.Logger
 	// Offered, if set, is told the size on the wire of each segment of a backup that runs at this node.
 	Offered func(backup record.Key, bytes int)
+	// Peers is empty at first, and the replicator keeps it up to date.
+	Peers *Peers
+	// Replacements returns the snapshots that a policy would let go for successors that the site lacks.
+	Replacements func(context.Context) ([]catalog.Replacement, error)
 }
 
 // Replicator is one node's part in replication.
 type Replicator struct {
 	Config
-	// Replacements, if set, returns the snapshots that a policy would let go for successors that the site lacks. Set it before Run.
-	Replacements func(context.Context) ([]catalog.Replacement, error)
 
 	site   string
-	peers  peers
 	bodies *bodies
 	// encodings makes sites that want the same segment share one encoding of it.
 	encodings singleflight.Group
@@ -106,10 +107,6 @@ func New(c Config) *Replicator {
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
-	c.Gossip.Strained = func(site string) bool {
-		p := r.peers.get(site)
-		return p != nil && p.Strained()
-	}
 	tellNews.Handle(c.Mux, r.receiveNews)
 	doTell.Handle(c.Mux, r.tellFor)
 	getSegment.Handle(c.Mux, r.export)

@@ -61,7 +61,7 @@ func (d *director) report(ctx context.Context) *api.Replication {
 		report.Warning = "the kernel does not offer BBR, so packet loss slows the links; " +
 			"load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control"
 	}
-	peers := d.peers.all()
+	peers := d.Peers.all()
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
 	alive := d.alive(ctx, peers)
 

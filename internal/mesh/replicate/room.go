@@ -125,9 +125,6 @@ func (d *director) applicants(space store.Space) (all []applicant) {
 			}
 		}
 	})
-	if d.Replacements == nil {
-		return all
-	}
 	replacements, err := d.Replacements(d.ctx)
 	if err != nil && d.ctx.Err() == nil {
 		d.Log.Warn("can't tell which snapshots would make room", "error", err)

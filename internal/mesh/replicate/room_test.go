@@ -45,11 +45,9 @@ type fullSite struct {
 func startFull(t *testing.T) (a *meshtest.Site, b *fullSite) {
 	b = &fullSite{}
 	b.replacements.Store(new([]catalog.Replacement))
-	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Setup: func(_ *meshtest.Site, n *meshtest.Node) {
-		n.Replicator.Replacements = func(context.Context) ([]catalog.Replacement, error) {
-			defer b.asked.Add(1)
-			return *b.replacements.Load(), nil
-		}
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: smallCapacity, Replacements: func(context.Context) ([]catalog.Replacement, error) {
+		defer b.asked.Add(1)
+		return *b.replacements.Load(), nil
 	}})
 	b.Site = sites[1]
 	return sites[0], b

@@ -76,7 +76,7 @@ func (d *director) runOf(f schedule.Fetch) store.Run {
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread over the nodes.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
 	laborious := len(f.Segment.Segment.Bases) > 0 || d.effort.level >= segment.Strong && compressible(f.Segment.Segment, f.Size)
-	if p := d.peers.get(f.From.Site); p != nil && !laborious && !f.Inline && f.Failures == 0 {
+	if p := d.Peers.get(f.From.Site); p != nil && !laborious && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
 	return d.anyNode(int(f.Transfer.Backup[0]) + int(f.Run%(1<<30)) + f.Part/deltasTogether + f.Failures)

@@ -37,7 +37,7 @@ func (r *Replicator) largestCut() int {
 // wantedSegment returns the largest that all other sites want. Less than segmentSize means that one has only slow links.
 func (r *Replicator) wantedSegment() int {
 	size := largestSegment
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		p.outbox.mu.Lock()
 		size = min(size, p.outbox.last.MaxSegment)
 		p.outbox.mu.Unlock()

@@ -34,7 +34,7 @@ type view struct {
 func (d *director) look(id record.ID, failures int) (v view) {
 	d.Group.Look(func(r kv.Reader) { v.Entry, _ = d.Catalog.Lookup(r, id) })
 	for _, site := range v.Holders {
-		if p := d.peers.get(site); p != nil && p.Reachable() {
+		if p := d.Peers.get(site); p != nil && p.Reachable() {
 			v.holders = append(v.holders, p)
 		}
 	}

@@ -27,7 +27,7 @@ func (r *Replicator) supplyWanted(ctx context.Context) {
 // copyHere stores those of the chunks that a site in reach has.
 func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 	var sites []string
-	for _, p := range r.peers.all() {
+	for _, p := range r.Peers.all() {
 		if p.Reachable() {
 			sites = append(sites, p.site)
 		}

@@ -1,4 +1,4 @@
-// Package datapath wires the parts of a node that store, list and replicate snapshots.
+// Package datapath wires the parts of a node that store, list, replicate and expire snapshots.
 // Package node adds the rest, and tests run them alone through package meshtest.
 package datapath
 
@@ -12,12 +12,14 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -35,6 +37,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		[]consensus.AnyCommand{detect.Command(cat)},
 		gossip.Commands(cat),
 		expiry.Commands(cat),
+		retention.Commands(cat),
 		usage.Commands(cat),
 	)
 	return cfg
@@ -49,6 +52,8 @@ type Config struct {
 	Trash       time.Duration
 	// CanRefetch is verify.CanRefetch, on a node that audits damage.
 	CanRefetch func(context.Context, *consensus.Group, *catalog.Catalog, catalog.Confirm) bool
+	// Replacements, in tests, takes the place of Retention.Replacements.
+	Replacements func(context.Context) ([]catalog.Replacement, error)
 	// AlonePatience and HadPeers are as in gossip.Config.
 	AlonePatience time.Duration
 	HadPeers      bool
@@ -65,17 +70,18 @@ type Parts struct {
 	Replicator *replicate.Replicator
 	Expiry     *expiry.Expiry
 	Detector   *detect.Detector
+	Retention  *retention.Retention
 
-	catalog *catalog.Catalog
+	mesh members.Mesh
 }
 
 // Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
 func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
-	p := &Parts{catalog: cat}
+	p, peers := &Parts{mesh: cat.Mesh}, new(replicate.Peers)
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
-		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers,
+		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained,
 	})
 	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
 	if cfg.CanRefetch != nil {
@@ -86,14 +92,19 @@ func Open(cfg Config) (*Parts, error) {
 		return nil, err
 	}
 	p.Store, p.Repair = chunks, repair.New(chunks)
-	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted)
-	p.Gate.Repair = p.Repair.AddSpare
+	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpare)
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
+	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
+	p.Retention = retention.New(retention.Config{
+		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
+	})
+	if cfg.Replacements == nil {
+		cfg.Replacements = p.Retention.Replacements
+	}
 	p.Replicator = replicate.New(replicate.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Offered: p.Meter.Offered,
+		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Peers: peers, Offered: p.Meter.Offered, Replacements: cfg.Replacements,
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
 	})
-	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
 	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
 	return p, nil
 }
@@ -103,5 +114,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 	return map[string]func(context.Context){
 		"store": p.Store.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
+		"retention": p.Retention.Run,
 	}
 }

@@ -27,13 +27,13 @@ func (p *Parts) unexplainedNow(ctx context.Context) string {
 func (p *Parts) unexplained(h repair.Health) string {
 	var folders []string
 	p.Store.Group.Look(func(r kv.Reader) {
-		if stage := rebuild.StatusOf(p.catalog.Mesh, r).Stage; stage == rebuild.Replaying || stage == rebuild.Syncing {
+		if stage := rebuild.StatusOf(p.mesh, r).Stage; stage == rebuild.Replaying || stage == rebuild.Syncing {
 			return // Another site's catalog may yet explain them.
 		}
 		for _, n := range h.Nodes {
 			for _, d := range n.Disks {
 				for lineage, folder := range d.Earlier {
-					if !machines.Remembers(p.catalog.Site, r, lineage) {
+					if !machines.Remembers(p.mesh.Site, r, lineage) {
 						folders = append(folders, folder+" on "+n.Name)
 					}
 				}
@@ -49,5 +49,5 @@ func (p *Parts) unexplained(h repair.Health) string {
 	}
 	return fmt.Sprintf("the disks of site %s hold backups that can't be listed or restored, as no site has the catalog of their time; "+
 		"start a site on its earlier data folders if you find them, and keep these folders unless you give those backups up for good: %s",
-		p.catalog.Site, strings.Join(folders, ", "))
+		p.mesh.Site, strings.Join(folders, ", "))
 }

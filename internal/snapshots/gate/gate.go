@@ -34,22 +34,25 @@ var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here
 
 // Gate checks and lists snapshots on one node.
 type Gate struct {
-	// Repair, if set, gives a pack a spare now. Set it before the first Check.
-	Repair func(context.Context, packtable.Number) error
-
 	group    *consensus.Group
 	store    *store.Store
 	rules    Rules
 	listings listings
 	counted  func(context.Context) catalog.Counted
+	addSpare func(context.Context, packtable.Number) error
 	// mostInspected is lower in tests.
 	mostInspected uint64
 }
 
 // New returns the gate of a node whose group was opened with rules.Commands.
-// counted returns the sites whose copies count, without asking any of them.
-func New(group *consensus.Group, chunks *store.Store, rules Rules, counted func(context.Context) catalog.Counted) *Gate {
-	return &Gate{group: group, store: chunks, rules: rules, counted: counted, mostInspected: mostInspected, listings: listings{turn: make(chan struct{}, 1)}}
+// counted returns the sites whose copies count, without asking any of them. addSpare gives a pack a spare shard now.
+func New(group *consensus.Group, chunks *store.Store, rules Rules,
+	counted func(context.Context) catalog.Counted, addSpare func(context.Context, packtable.Number) error,
+) *Gate {
+	return &Gate{
+		group: group, store: chunks, rules: rules, counted: counted, addSpare: addSpare,
+		mostInspected: mostInspected, listings: listings{turn: make(chan struct{}, 1)},
+	}
 }
 
 // Check asks whether the site durably holds the whole tree at Root.

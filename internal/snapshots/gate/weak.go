@@ -80,15 +80,12 @@ func (c *checker) strengthen(ctx context.Context, names []chunk.Name, presence [
 
 // repairPacks is given the bytes that are needed of each weak pack. It reports whether it tried to repair any.
 func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]uint64) (tried bool) {
-	if c.Repair == nil {
-		return false
-	}
 	var repairs errgroup.Group
 	repairs.SetLimit(repairsAtOnce)
 	for n, bytes := range needed {
 		if p := c.store.Pack(n); p != nil && p.Condemned == 0 && bytes*worthRepair >= uint64(p.Size) {
 			tried = true
-			repairs.Go(func() error { return c.Repair(ctx, n) })
+			repairs.Go(func() error { return c.addSpare(ctx, n) })
 		}
 	}
 	_ = repairs.Wait() // What is still weak is copied.
