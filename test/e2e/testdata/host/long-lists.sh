@@ -23,4 +23,4 @@ test -L host/var
 backup --files-from payroll
 meshvault policy floor --host "$HOST" --off --kit "$(dirname "$MESHVAULT_PROFILE")"
 meshvault policy set long-lists --host "$HOST" --keep-last 1 --dry-run --json >plan
-same "$(grep -o '"keep":false' plan | wc -l)" 1
+same "$(grep -o '"host":"long-lists"[^}]*"keep":false' plan | wc -l)" 1 # The plan also covers the other scripts' hosts.
