@@ -23,6 +23,8 @@ import (
 const (
 	// nodesPerCore bounds the nodes that a user's tests run at once, over all test binaries.
 	nodesPerCore = 4
+	// leastSlots lets a small machine run two large meshes at once, since they mostly wait.
+	leastSlots = 24
 	// longestWait is when the first in the queue starts anyway. The tests that hold the
 	// slots may be waiting for it, since it occupies one of the places of go test's -parallel.
 	longestWait = 2 * time.Minute
@@ -48,7 +50,7 @@ func awaitTurn(t testing.TB, config mesh.Config) {
 	}
 	t.Cleanup(func() { holders.Delete(t.Name()) })
 	path := filepath.Join(os.TempDir(), fmt.Sprint("meshvault-test-slots-", os.Getuid()))
-	takeSlots(t, path, cmp.Or(len(config.Places), config.Sites, 4)*cmp.Or(config.Nodes, 3), nodesPerCore*runtime.GOMAXPROCS(0))
+	takeSlots(t, path, cmp.Or(len(config.Places), config.Sites, 4)*cmp.Or(config.Nodes, 3), max(nodesPerCore*runtime.GOMAXPROCS(0), leastSlots))
 }
 
 // takeSlots locks count of a file's slots, or all if it has fewer, until the file is closed or the test ends.
