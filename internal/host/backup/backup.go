@@ -58,8 +58,9 @@ type Backup struct {
 	opaqueFiles atomic.Int64
 	// now tells when a file is opened.
 	now func() time.Time
-	// rereadBytes is defaultRereadBytes, except in tests.
+	// These are defaultRereadBytes and maxWorkers, except in tests.
 	rereadBytes int64
+	workerLimit int
 }
 
 // Prepare checks the options. It reads no file, and touches no site.
@@ -74,7 +75,7 @@ func Prepare(options Options) (*Backup, error) {
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
 	}
-	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now, rereadBytes: defaultRereadBytes}, nil
+	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now, rereadBytes: defaultRereadBytes, workerLimit: maxWorkers}, nil
 }
 
 // distrust is what a pass must not take for granted, after commits were refused.

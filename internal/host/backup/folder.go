@@ -60,6 +60,8 @@ type folder struct {
 	notFound notFound
 	// hasWatched is set once an entry has been added that the sweep must look at.
 	hasWatched bool
+	// cameInSweep means that it may have taken another folder's path since the sweep began, alone or inside its parent.
+	cameInSweep bool
 	// finger finds entries to carry forward in old.
 	finger manifest.Finger
 }
@@ -80,7 +82,7 @@ func (e *saved) item() cache.Item {
 
 // newChild returns the folder that is saved under a name in f, and found at at.
 func (f *folder) newChild(name string, at *target) *folder {
-	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device}
+	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device, cameInSweep: f.cameInSweep}
 }
 
 // saveRoot saves f, which is "/", and reports whether it shuts anybody out.

@@ -78,7 +78,7 @@ type pass struct {
 func (p *pass) init(ctx context.Context) {
 	p.ctx, p.fail = context.WithCancelCause(ctx)
 	// More workers than cores, since a cold disk serves several reads at once.
-	p.workers = make(chan struct{}, min(maxWorkers, 2*runtime.NumCPU()+2))
+	p.workers = make(chan struct{}, min(p.workerLimit, 2*runtime.NumCPU()+2))
 	p.bundles = pool.New(cap(p.workers)+1, bundleSize)
 	p.windows = pool.New(maxWindows, chunk.Lookahead+windowSize)
 	p.aligning = semaphore.NewWeighted(maxAligning)

@@ -53,6 +53,7 @@ func (p *pass) sweepRoot(root *saved) {
 		if final || !p.sweep.displaced.Load() {
 			return
 		}
+		time.Sleep(scan.Tick) // The moves so far must not look as if they were made during the final sweep.
 	}
 }
 
@@ -66,6 +67,7 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	changed := n.listed && f.reopen(at, &n)
 	if f.dir != nil {
 		defer f.dir.Close()
+		f.cameInSweep = at.info.ID() != item.ID && (f.cameInSweep || !at.info.Settled(f.sweep.began))
 	}
 	found := &findings{}
 	found.names.spill, found.folders.spill = &f.spill, &f.spill
@@ -269,9 +271,12 @@ func (f *folder) isArrival(name string) bool {
 	return true
 }
 
-// mayHaveChangedInSweep reports whether a file may have got its name after the sweep began.
-// That would have moved the change times of both the file and its folder.
+// mayHaveChangedInSweep reports whether a file may have got its path after the sweep began.
+// Unless it came with its folder, that would have moved the change times of both.
 func (f *folder) mayHaveChangedInSweep(at *target) bool {
+	if f.cameInSweep {
+		return true
+	}
 	file, err := at.dir.Look(at.name, at.follow)
 	if f.dir == nil {
 		return err != nil || !file.Settled(f.sweep.began)

@@ -170,12 +170,26 @@ func TestAFileThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
 			h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
 				h.rename("log", to)
 				h.rename("busy", "log")
-				time.Sleep(tick)
 			})
 			h.save()
 			h.expectSomewhere([]byte("yesterday"))
 		})
 	}
+}
+
+func TestAFolderThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
+	h := newHost(t)
+	h.write("archive/trigger")
+	h.write("current/deep/ledger", []byte("yesterday"))
+	h.write("next/deep/ledger", []byte("today"))
+	h.adjust = (*backup.Backup).UseOneWorker
+	h.duringSweep("archive/trigger", "archive", func() {}, func() {
+		h.rename("current", "archive/last")
+		h.rename("next", "current")
+	})
+	h.save()
+	h.expectSomewhere([]byte("yesterday"))
+	h.expectSomewhere([]byte("today"))
 }
 
 func TestAFileThatIsMadeDuringTheSweepReplacesNothing(t *testing.T) {
@@ -236,6 +250,44 @@ func TestEveryFileThatMovesOnceIsSaved(t *testing.T) {
 			}
 			for _, file := range files {
 				h.expectSomewhere([]byte(file))
+			}
+		})
+	}
+}
+
+// Files and folders move once each, most of them during the sweep and onto a name that another has left.
+func TestNothingIsLostInAChainOfRenames(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h, random := newHost(t), rand.New(rand.NewPCG(seed, 0))
+			h.adjust = (*backup.Backup).UseOneWorker
+			pick := func(among ...string) string { return among[random.IntN(len(among))] }
+			folders := []string{"", "a/", "a/deep/", "m/", "z/", "z/deep/"}
+			for _, folder := range folders {
+				h.write(folder + "last")
+			}
+			var names, free []string
+			for i := range 14 {
+				names = append(names, fmt.Sprintf("%s%s%d.", pick(folders...), pick("b", "k"), i))
+				h.write(names[i]+pick("", "/file", "/sub", "/sub/file"), []byte(names[i]))
+			}
+			unmoved, sweeping := names, false
+			h.options.Notify = func(e backup.Event) {
+				if sweeping = sweeping || e.Path == h.path("z/last"); !sweeping && random.IntN(10) > 0 {
+					return
+				}
+				for range min(len(unmoved), 1+random.IntN(3)) {
+					to := fmt.Sprint(pick(folders...), "came ", len(unmoved))
+					if len(free) > 0 && random.IntN(4) > 0 {
+						to, free = free[0], free[1:]
+					}
+					h.rename(unmoved[0], to)
+					free, unmoved = append(free, unmoved[0]), unmoved[1:]
+				}
+			}
+			h.save()
+			for _, name := range names {
+				h.expectSomewhere([]byte(name))
 			}
 		})
 	}

@@ -77,10 +77,13 @@ func (i *Info) Version() uint64 {
 	return hash(i.ID(), uint64(i.Size), uint64(i.ModTime.Sec), uint64(i.ModTime.Nsec), uint64(i.ChangeTime.Sec), uint64(i.ChangeTime.Nsec))
 }
 
+// Tick is longer than a step of the clock that stamps files. Kernels tick every 10 ms at the slowest, Windows every 16.
+const Tick = 25 * time.Millisecond
+
 // Settled reports whether any edit after now will change the Version. One made
 // in the same tick of the file system's clock as the last edit would not.
 func (i *Info) Settled(now time.Time) bool {
-	tick := 25 * time.Millisecond // kernels tick every 10 ms at the slowest, Windows every 16
+	tick := Tick
 	if i.ChangeTime.Nsec == 0 {
 		tick = 3 * time.Second // a file system that counts in seconds, or in twos as FAT does
 	}
