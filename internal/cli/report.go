@@ -3,8 +3,10 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
@@ -204,6 +207,7 @@ The pattern with the most letters wins. Without one, backups are late after 26 h
 			if err != nil {
 				return err
 			}
+			a.warnOfUnmatched(cmd.Context(), *all)
 			if a.json {
 				return a.printJSON(all)
 			}
@@ -225,4 +229,20 @@ The pattern with the most letters wins. Without one, backups are late after 26 h
 	cmd.Flags().BoolVar(&remove, "remove", false, "remove what was set for these patterns")
 	cmd.MarkFlagsMutuallyExclusive("within", "never", "remove")
 	return cmd
+}
+
+// warnOfUnmatched names the expectations that apply to no dataset, since they may be mistyped.
+func (a *app) warnOfUnmatched(ctx context.Context, all []api.Expectation) {
+	r, err := ask(ctx, a, api.Report, &api.ReportRequest{All: true})
+	if err != nil {
+		a.messages.Printf("warning: the patterns could not be compared with the hosts: %v", err)
+		return
+	}
+	for _, e := range all {
+		if !e.Never && !slices.ContainsFunc(r.Datasets, func(row api.DatasetReport) bool {
+			return row.Seen() && glob.Match(e.Hosts, row.Host) && glob.Match(e.Datasets, row.Dataset)
+		}) {
+			a.messages.Printf("warning: no backup so far matches hosts %q and datasets %q", e.Hosts, e.Datasets)
+		}
+	}
 }
