@@ -52,6 +52,15 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 	}
 }
 
+func TestAFolderThatKeepsBeingReplacedIsPartial(t *testing.T) {
+	h := newHost(t)
+	h.deploy()
+	h.afterReading("site/pages/a", func() { h.must(os.RemoveAll(h.deploy())) })
+	if h.save(); !h.entry("site/pages").Partial || !h.reported(backup.Vanished, "site/pages/b") {
+		t.Errorf("a restore with --delete would remove what %+v lacks, after %v", h.entry("site/pages"), h.events)
+	}
+}
+
 func TestAFolderThatIsRenamedAndReplacedIsSavedUnderBothNames(t *testing.T) {
 	h := newHost(t)
 	h.deploy()

@@ -201,3 +201,14 @@ func TestOnlyAFatalSignalEndsAWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyListAndUnknownFieldsAreServedAsFiles(t *testing.T) {
+	store := chunk.Map{}
+	keys := record.Snapshot{Host: "keys", Order: 1, Root: mt.KeyList(store, map[string]string{"": "a", "..": "b", "../x": "c", "/": "d"})}
+	later := record.Snapshot{Host: "later", Order: 2, Root: mt.Tree{"/f": mt.File("e").With(func(e *manifest.Entry) { e.Extra = "\x40\x02hi" })}.Build(store)}
+	dir := serve(t, newInodeEvictor(keptNodes), store, keys, later)
+	read := exec.CommandContext(t.Context(), "sh", "-c", `find "$0/hosts" -type f -exec grep -h . {} + | sort | xargs`, dir)
+	if out, err := read.CombinedOutput(); string(out) != "a b c d e\n" {
+		t.Errorf("the mount holds %q: %v", out, err)
+	}
+}
