@@ -101,3 +101,30 @@ Retention used to work out which old snapshot still had an unreadable folder, an
 
 proc is recognised by its type, also when it is named as a source, because `backup /*` names it. A recovery kit is recognised by its root key, and not by a marker, so that existing kits are too.
 Only the kit's own three entries are left out, since `init --out .` may have put them into a home folder.
+
+## An independent check
+
+A model that wrote none of the code tried to break these rules, and ran the same cases with c806e23a where that could differ.
+
+| Case | What happened | Now |
+|---|---|---|
+| `mv current archive/last; mv next current` during the sweep | The new folder's files kept their change times, so they replaced the earlier ones with no final sweep | A folder passes the time of its arrival on to all inside it |
+| Chains of renames, each onto a name just left | 114 of 1,250 seeded runs lost a file. A move within one clock tick before the final sweep counted as made during it. The test of that case had slept for a tick | The final sweep waits for a tick. None of 2,500 runs loses a file |
+| A file is saved at one site, and is unreadable when the host fails over, or backs up with another cache | The older version was carried, and a policy expired the newer. c806e23a kept it in the case of the cache | The site counts all omissions as dropped unless the base is the job's only predecessor. After a partial backup, it offers the job's newest as the base |
+| `latest:/PATH`, where one job carries the path and another has read it since | March's copy and exit 1, where c806e23a gave June's | The later reading wins, by the sites' clocks |
+| A new `--exclude '*.key'` while a source is missing | The key was carried for ever | It is edited out of the carried folder. For 10,000 folders that took 14 s more, once |
+| An unreadable file moves into a new folder | It was dated 1970, and its old content had the time of a later edit | It keeps the base's date |
+| 200 files move among folders all the time | Up to 30 are missing, with exit 0. c806e23a lacked 64, but exited 3 | Open. Every test for a missed file that was considered also fires on uploads or deletions |
+
+These held: hard links across a carried and a live folder, wildcards behind an unreadable folder, three restores of two versions into one target, and copies of a recovery kit under other names.
+Carrying 400,000 files took 44 MiB, and restoring them 220 MiB.
+
+| Test that was changed or deleted | Verdict |
+|---|---|
+| `TestWhatKeepsMovingIsReported` | Weaker, as the promise is. A known issue now shows the difference |
+| `TestAFolderThatKeepsBeingReplacedIsReported` | It had no successor. `TestAFolderThatKeepsBeingReplacedIsPartial` is one |
+| The tests that counted passes | As strict: their successors count the bytes read, or compare the whole tree |
+| The tests of inotify | Their successor runs on a real btrfs, and so only as root |
+| `TestAFolderThatIsReplacedIsSavedWhole` | It no longer checks the time of a folder that only leads to a source, which nothing promises |
+| `TestFileChangesWhileItIsRead`, `TestFailOverHalfWay`, `restore-unread.sh` | As strict |
+| `restore-late-failure.sh`, `restic.sh`, `TestWithoutMarksDeleteEntersOnlyADiskThatIsASource` | Stricter |

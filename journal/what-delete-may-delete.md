@@ -18,12 +18,16 @@ and any two bind mounts without `/proc`. `delete-on-look-alike-disk.sh` swaps tw
 Only the last was built for Linux. It replaces four guesses in `--delete`: whether a path within a file system vouches for another, whether a volume was bound from under a mount point,
 which of two disks behind a symlink was meant, and whether a source in an old snapshot was a disk. The overlay of jobs in `restore-hosts` still uses the paths.
 
-`statfs` gives a lasting identity on ext4, btrfs and ZFS, and one for each tmpfs. On XFS it gives the device number, which the next disk in that slot gets, so XFS is asked for its UUID. Tests cover ext4, XFS and tmpfs.
+`statfs` gives a lasting identity on ext4, btrfs and ZFS, and one for each tmpfs. On XFS it gives the device number, which the next disk in that slot gets, so XFS is asked for its UUID. Tests cover ext4, XFS, btrfs and tmpfs.
 
 ## The cost
 
-`--delete` now does nothing, with a warning, on a replaced disk, on NFS and other file systems without an identity, and on any mounted disk with a snapshot of an earlier release.
+`--delete` now deletes nothing on a replaced disk, on NFS and other file systems without an identity, and on any mounted disk with a snapshot of an earlier release.
 I considered letting an old mark of a whole disk vouch for any whole disk. But a stray file can be deleted later, and a deleted one can't be brought back. `--trust-mounts` lets the user supply the knowledge.
+
+At first that was a warning with exit code 0. A model that wrote none of the code pointed out that a script which cleans up after ransomware would then succeed and leave every encrypted file,
+and that a new, empty disk got the warning for nothing. So on such a disk `--delete` still looks, and the restore exits 1 only if it finds something. Where the backup saw no disk, or another
+folder of one, nothing was ever deleted, and that stays a warning.
 
 A block-for-block clone has its original's identity, and passes for it.
 
