@@ -11,12 +11,9 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/cli"
 	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 // command runs the command line as an administrator who prefers site a.
@@ -37,15 +34,8 @@ func (m *apart) command(line string) {
 func (m *apart) expectKept(want ...int) {
 	m.t.Helper()
 	m.Heal()
-	all := record.Vector{}
+	exchangeAll(m.Mesh)
 	for _, s := range m.Sites {
-		s.View(func(r kv.Reader) { all.Merge(ledger.Vector(r)) })
-	}
-	for _, s := range m.Sites {
-		s.Eventually("the site has every record", func() (has bool) {
-			s.View(func(r kv.Reader) { has = ledger.Vector(r).Covers(all) })
-			return has
-		})
 		list, err := api.ListPolicies.Call(m.t.Context(), m.Client(m.Admin(), rpc.Options{}), s.Leader().Addr, nil)
 		meshtest.Must(m.t, err)
 		var got []int

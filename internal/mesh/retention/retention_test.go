@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
 func start(t *testing.T) *gossiptest.Mesh { return startSites(t, false) }
@@ -42,6 +43,20 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 		return err == nil
 	})
 	return m
+}
+
+// exchangeAll waits until each site has every record that any has now.
+func exchangeAll(m *gossiptest.Mesh) {
+	all := record.Vector{}
+	for _, s := range m.Sites {
+		s.View(func(r kv.Reader) { all.Merge(ledger.Vector(r)) })
+	}
+	for _, s := range m.Sites {
+		s.Eventually("the site has every record", func() (has bool) {
+			s.View(func(r kv.Reader) { has = ledger.Vector(r).Covers(all) })
+			return has
+		})
+	}
 }
 
 func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
@@ -118,6 +133,7 @@ func TestChangesMadeApartKeepWhatEitherWould(t *testing.T) {
 	}
 	keepsAll := func(disputes int) {
 		t.Helper()
+		exchangeAll(m) // The first of b's changes already makes a dispute, but the next change must replace the last.
 		for _, s := range m.Sites {
 			s.Eventually("the sites agree on the policy", func() bool {
 				all, err := api.ListPolicies.Call(ctx, admin, s.Leader().Addr, nil)
