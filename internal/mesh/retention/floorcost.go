@@ -44,12 +44,18 @@ func (p *planner) floorCost(policies []*policy, series []*candidate, added map[r
 		return cost
 	}
 	var stored []uint64
-	for _, c := range series[:min(recent, len(series)-1)] {
-		stored = append(stored, added[c.ID])
+	var intervals []time.Duration
+	for i, c := range series[:min(recent, len(series)-1)] {
+		before, backups := series[i+1], 1
+		if before.old == nil && before.Verdict.Judged { // Some in between may have been freed.
+			backups = max(1, int(c.Verdict.Backups)-int(before.Verdict.Backups))
+		}
+		stored, intervals = append(stored, added[c.ID]), append(intervals, c.Snapshot.Time.Sub(before.Snapshot.Time)/time.Duration(backups))
 	}
 	slices.Sort(stored)
+	slices.Sort(intervals)
 	usual, newest := stored[len(stored)/2], &series[0].Snapshot
-	interval := max(time.Hour, newest.Time.Sub(series[1].Snapshot.Time))
+	interval := max(time.Hour, intervals[len(intervals)/2])
 	room := func(gaps []time.Duration) (sum uint64) {
 		for _, gap := range gaps {
 			sum += uint64(min(float64(bytesOf(newest.Bytes)), float64(usual)*max(1, float64(gap)/float64(interval))))

@@ -32,3 +32,24 @@ func TestTheRoomThatTheFloorTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRoomThatTheFloorWillTakeGoesByTheUsualInterval(t *testing.T) {
+	eventual := func(h history) uint64 {
+		added := map[record.ID]uint64{}
+		for i := range h {
+			h[i].Snapshot.Bytes, h[i].Verdict.Backups, added[h[i].ID] = 1000, uint32(night(h[i].ID)), 1
+		}
+		p := nights(10).planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: 1}})
+		p.floor = nil
+		slices.Reverse(h)
+		return p.floorCost(p.policies, p.planJobs(p.policies, p.byJob(h)...)[0], added).EventualBytes
+	}
+	repeated, thinned := nights(10), nights(10)
+	repeated[9].Snapshot.Time = repeated[8].Snapshot.Time.Add(time.Minute)
+	thinned[9].Ancestors = []record.ID{thinned[0].ID}
+	for name, h := range map[string]history{"a backup is repeated": repeated, "the rest is freed": {thinned[0], thinned[9]}} {
+		if got, want := eventual(h), eventual(nights(10)); got != want {
+			t.Errorf("%s: %d bytes, want %d", name, got, want)
+		}
+	}
+}
