@@ -67,7 +67,8 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 }
 
 // replacements tries two of a job's snapshots that the site lacks: the newest, which takes
-// the place of most, and the oldest, which brings least. added has what each backup stored.
+// the place of most, and the oldest, which brings least. If neither frees anything, the floor may keep
+// the snapshot that would have gone, so it tries the oldest two. added has what each backup stored.
 func (p *planner) replacements(policies []*policy, series []member, added map[record.ID]uint64) (found []replacement) {
 	var lacking []int
 	for i, e := range series {
@@ -79,13 +80,15 @@ func (p *planner) replacements(policies []*policy, series []member, added map[re
 		return nil
 	}
 	anyway := p.displaced(policies, series)
-	for _, i := range slices.Compact([]int{lacking[0], lacking[len(lacking)-1]}) {
+	// try plans as if the site had fetched some snapshots. It also returns the place of the largest that goes, or zero.
+	try := func(fetched ...int) (r replacement, displaced map[record.ID]bool, largest int) {
 		with := slices.Clone(series)
-		with[i].Listed, with[i].Sites = true, p.members
-		displaced := p.displaced(policies, with)
-		r := replacement{catalog.Replacement{Successor: series[i].ID}, -brings(series[i:], added)}
-		brought, largest := uint64(-r.gain), 0
-		r.Brings = brought
+		r.Successor = series[fetched[0]].ID
+		for _, i := range fetched {
+			r.gain -= brings(with[i:], added)
+			with[i].Listed, with[i].Sites = true, p.members
+		}
+		displaced, r.Brings = p.displaced(policies, with), uint64(-r.gain)
 		for j := 1; j < len(series); j++ {
 			if e := &series[j]; displaced[e.ID] && !anyway[e.ID] {
 				r.ID, r.gain = e.ID, r.gain+holdsAlone(e, &series[j-1], added)
@@ -95,6 +98,11 @@ func (p *planner) replacements(policies []*policy, series []member, added map[re
 				}
 			}
 		}
+		return r, displaced, largest
+	}
+	for _, i := range slices.Compact([]int{lacking[0], lacking[len(lacking)-1]}) {
+		r, displaced, largest := try(i, i)
+		brought := r.Brings
 		if largest == 0 {
 			continue
 		}
@@ -113,6 +121,11 @@ func (p *planner) replacements(policies []*policy, series []member, added map[re
 			}
 		}
 		found = append(found, r)
+	}
+	if n := len(lacking); len(found) == 0 && n >= 2 {
+		if r, _, largest := try(lacking[n-1], lacking[n-2]); largest > 0 && r.gain >= 0 {
+			return []replacement{r}
+		}
 	}
 	if inDoubt := func(r replacement) bool { return r.gain < 0 }; len(found) > 1 && inDoubt(found[0]) != inDoubt(found[1]) {
 		return slices.DeleteFunc(found, inDoubt)

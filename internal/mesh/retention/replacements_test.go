@@ -65,3 +65,30 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		}
 	}
 }
+
+// The floor keeps the first night for a year, so the third frees nothing. The fourth frees the large second one.
+func TestAFullSiteLooksPastASnapshotThatTheFloorKeeps(t *testing.T) {
+	for second, want := range map[uint64][]int{100: {2, 3}, 15: nil} {
+		h, added := nights(6), map[record.ID]uint64{}
+		for i, size := range []uint64{30, second, 10, 10, 10, 10} {
+			if h[i].Snapshot.Bytes, added[h[i].ID] = size, size; i >= 2 {
+				h[i].Listed, h[i].Sites = false, []string{"b"}
+			}
+		}
+		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: 2}})
+		p.members, p.floor = []string{"a"}, nil
+		var fetched []int
+		for next := 2; next < 4; next++ {
+			newestFirst := slices.Clone(h)
+			slices.Reverse(newestFirst)
+			if slices.ContainsFunc(p.replacements(p.policies, p.byJob(newestFirst)[0], added), func(r replacement) bool {
+				return night(r.Successor) == next && night(r.ID) == 1
+			}) {
+				h[next].Listed, h[next].Sites, fetched = true, p.members, append(fetched, next)
+			}
+		}
+		if !slices.Equal(fetched, want) {
+			t.Errorf("with a second night of %d it fetches %v, want %v", second, fetched, want)
+		}
+	}
+}
