@@ -99,3 +99,45 @@ func TestASuddenLossKeepsTheLastGoodSnapshot(t *testing.T) {
 		"rotating-photos":       {".+..rrrr", func(n int) tree { return folder(noise, n/4, 7*n, 7*n+21) }},
 	})
 }
+
+// locked returns 20 files that an attack has changed, with a suffix on their names.
+func locked(suffix string, kind content, attack func(data string, i int) string) tree {
+	all := tree{}
+	for i := range 20 {
+		all[fmt.Sprint("/d/", i, ".dat", suffix)] = manifesttest.File(attack(kind(10_000, i), i))
+	}
+	return all
+}
+
+func TestASuddenAttackDoesNotPassForOrdinaryWork(t *testing.T) {
+	const gz, xz, zip = "\x1f\x8b\x08", "\xfd7zXZ\x00", "PK\x03\x04"
+	untouched := func(data string, _ int) string { return data }
+	firstPage := func(data string, i int) string { return noise(4096, 9, i) + data[4096:] + noise(256, 8, i) }
+	behind := func(header string) func(string, int) string {
+		return func(data string, i int) string { return header + noise(len(data), 9, i) }
+	}
+	afterDumps := func(path, data string) func(int) tree {
+		return func(n int) tree {
+			return from(4, tree{"/d/dump.gz": manifesttest.File(inChunks(gz + noise(1_200_000, n))...)}, tree{path: manifesttest.File(inChunks(data)...)})(n)
+		}
+	}
+	docs, photos := locked("", prose, untouched), locked("", noise, untouched)
+	tell(t, map[string]story{
+		"first-page":           {"..rr", from(2, docs, locked(".lock", prose, firstPage))},
+		"first-page-of-photos": {"..rr", from(2, photos, locked(".lock", noise, firstPage))},
+		"inside-gzip":          {"..rr", from(2, docs, locked(".gz", noise, func(data string, _ int) string { return gzipped(data) }))},
+		"photos-behind-xz":     {"..rr", from(2, photos, locked(".xz", noise, behind(xz)))},
+		"text-behind-xz":       {"..++++++", from(2, docs, locked(".xz", prose, behind(xz)))},
+		"dumps-into-locked-zips": {".+..rr", func(n int) tree {
+			return from(4, locked("", prose, func(_ string, i int) string { return prose(10_000, n, i) }), locked(".zip", prose, behind(zip)))(n)
+		}},
+		"a-dump-keeps-its-header": {".+..rr", afterDumps("/d/dump.gz.lock", gz+noise(1_200_000))},
+		"a-dump-is-armoured":      {".+..rr", afterDumps("/d/dump.gz.asc", prose(1_600_000))},
+		"a-dump-is-zeroed":        {".+..rr", afterDumps("/d/dump.gz", string(make([]byte, 1_200_000)))},
+		"nine-into-locked-zips":   {"..rr", from(2, folder(prose, 0, 0, 9), dense("/d/file%d.zip", zip, 700, 0, 0, 9))},
+		"armoured-after-growth":   {"...rr", func(n int) tree { return folder(prose, n/3, 0, 10+12*min(n, 1)) }},
+		"tiny-files-armoured": {"..rr", from(2,
+			locked("", prose, func(data string, _ int) string { return data[:24] }),
+			locked(".asc", prose, func(_ string, i int) string { return prose(32, 9, i) }))},
+	})
+}

@@ -36,13 +36,18 @@ func (d difference) share() float64 { return max(d.losses[inBytes].share, d.loss
 // loss is the content of a snapshot that a later one has neither kept, moved, edited nor compressed.
 type loss struct {
 	share float64
-	// replaced means that at least half as much has come, and hollow that under a quarter has, as when files turn into holes.
+	// archived is a further share that may be in archives that were not opened.
+	archived float64
+	// replaced means that at least half as much has come, and hollow that under a quarter has, as when files turn into holes or zeros.
 	replaced, hollow bool
 	// legible means that most of what has come is no noise.
 	legible bool
 	// noisier means that most of what is lost was legible, and that noise has come.
 	// encrypted adds that little has come that is legible.
 	noisier, encrypted bool
+	// disguised means that nearly all is lost, and that what has come may be encrypted although it is no noise: it has
+	// the lost files' names plus an extension, or formatted files have taken the place of text, as archives with a password do.
+	disguised bool
 }
 
 // measure finds what now has lost of was. Its work follows what has changed. It reads
@@ -80,14 +85,15 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 		return loss{share: went.total / whole}, nil
 	}
 	lost, err := went.estimate(ctx, t.chunks)
-	l, most := loss{share: min(1, lost.total()/whole)}, half*lost.total()
+	l, most := loss{share: min(1, lost.total()/whole), archived: lost.archived / whole}, half*lost.total()
 	if err != nil || l.share < notable {
 		return l, err
 	}
 	gained, err := came.estimate(ctx, t.chunks)
-	l.replaced, l.hollow, l.legible = came.total >= most, came.total < most/2, gained.legible > gained.noise
-	l.noisier = lost.legible > most && gained.noise-lost.noise > most/2
-	l.encrypted = l.noisier && lost.legible-gained.legible > most
+	l.replaced, l.hollow, l.legible = came.total >= most, came.total-gained.zeros < most/2, gained.legible() > gained.noise
+	l.noisier = lost.legible() > most && gained.noise-lost.noise > most/2
+	l.encrypted = l.noisier && lost.legible()-gained.legible() > most
+	l.disguised = l.share >= nearlyAll && (lost.suffixed > most || lost.text-gained.text > most && gained.formatted-lost.formatted > most)
 	return l, err
 }
 

@@ -1,9 +1,7 @@
 package detect
 
 import (
-	"compress/gzip"
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
@@ -14,19 +12,37 @@ func TestLogsAndExportsAreNotFlagged(t *testing.T) {
 	docs := folder(prose, 0, 0, 20)
 	logs, zipped := tree{}, tree{}
 	for i := range 20 {
-		var out strings.Builder
-		w := gzip.NewWriter(&out)
-		_, _ = io.WriteString(w, prose(9000, i))
-		_ = w.Close()
-		logs[fmt.Sprintf("/%d/log", i)], zipped[fmt.Sprintf("/%d/log.1.gz", i)] = manifesttest.File(prose(8000, i)), manifesttest.File(out.String())
+		logs[fmt.Sprintf("/%d/log", i)], zipped[fmt.Sprintf("/%d/log.1.gz", i)] = manifesttest.File(prose(8000, i)), manifesttest.File(gzipped(prose(9000, i)))
 	}
 	january := exports("/d/2027-01-01-%d.csv", "January", 0)
 	tell(t, map[string]story{
-		"nightly-dumps":       {".+....", func(n int) tree { return folder(noise, n, 0, 20) }},
-		"two-dumps-kept":      {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
-		"logs-fill-up":        {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
-		"logs-begin":          {"...+++++++++", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
-		"logs-are-zipped":     {"....", from(2, logs, zipped)},
+		"nightly-dumps":   {".+....", func(n int) tree { return folder(noise, n, 0, 20) }},
+		"two-dumps-kept":  {"......", func(n int) tree { return folder(noise, 0, max(0, n-1)*10, (n+1)*10) }},
+		"logs-fill-up":    {"............", func(n int) tree { return folder(prose, 0, max(0, n-3)*5, (n+1)*5) }},
+		"logs-begin":      {"...+++++++++", func(n int) tree { return folder(prose, 0, max(0, n-2)*5, max(0, n-2)*5+20) }},
+		"logs-are-zipped": {"....", from(2, logs, zipped)},
+		"logs-are-numbered": {"......", func(n int) tree {
+			all := tree{}
+			for i := range 20 {
+				if n < 4 {
+					all[fmt.Sprint("/d/", i, []string{".log", ".log.1"}[n/2])] = manifesttest.File(prose(8000+n/2*500, i))
+				} else {
+					all[fmt.Sprint("/d/", i, ".log.2.gz")] = manifesttest.File(gzipped(prose(8500, i)))
+				}
+			}
+			return all
+		}},
+		"logs-keep-their-extension": {"....", func(n int) tree {
+			all := tree{}
+			for i := range 20 {
+				if n < 2 {
+					all[fmt.Sprintf("/d/%c.log", 'g'+i)] = manifesttest.File(prose(8000, i))
+				} else {
+					all[fmt.Sprintf("/d/%c.1.log.gz", 'g'+i)] = manifesttest.File(gzipped(prose(9000, i)))
+				}
+			}
+			return all
+		}},
 		"letters-come-and-go": {"............", func(n int) tree { return letters("/d/invoice-%d.xml", 5*n, 5*n+20) }},
 		"renamed-and-edited": {"....", func(n int) tree {
 			all := tree{}
@@ -42,7 +58,7 @@ func TestLogsAndExportsAreNotFlagged(t *testing.T) {
 			return folder(prose, 0, days[n], days[n+2])
 		}},
 		"spring-cleaning":         {"..++..", from(2, docs, folder(prose, 0, 0, 12))},
-		"logs-are-packed-with-xz": {"....", from(2, logs, dense("/%d/log-20270101.xz", "\xfd7zXZ\x00", 5000, 0, 0, 20))},
+		"logs-are-packed-with-xz": {"..++", from(2, logs, dense("/%d/log-20270101.xz", "\xfd7zXZ\x00", 5000, 0, 0, 20))},
 		"a-small-job-is-replaced": {"....", from(2, folder(prose, 0, 0, 9), folder(prose, 1, 0, 9))},
 	})
 }
@@ -163,10 +179,14 @@ func TestRotatingPhotosAndDumpsAreNotFlagged(t *testing.T) {
 		"photos-are-moved": {".....", func(n int) tree {
 			return join(docs, jpegs("/d/a/%d.jpg", 0, max(0, n-1)*3, 30), jpegs("/d/x%dy.jpg", 0, 0, max(0, n-1)*3))
 		}},
-		"of-one-size":      {".+...", func(n int) tree { return tree{"/d/dump": large(noise, n)} }},
-		"beside-documents": {".+......", func(n int) tree { return join(docs, dense("/d/dump%d", "", 9000, n, 0, 1)) }},
-		"beside-mail":      {".+......", besideMail(4, 1)},
-		"beside-new-mail":  {".+.....", besideMail(1, -2)},
+		"with-a-checksum": {".+...", func(n int) tree {
+			return tree{"/d/dump": large(noise, n), "/d/dump.sum": manifesttest.File(prose(64, n))}
+		}},
+		"with-a-sealed-copy": {".+...", func(n int) tree { return tree{"/d/dump": large(prose, n), "/d/dump.gpg": large(noise, n)} }},
+		"of-one-size":        {".+...", func(n int) tree { return tree{"/d/dump": large(noise, n)} }},
+		"beside-documents":   {".+......", func(n int) tree { return join(docs, dense("/d/dump%d", "", 9000, n, 0, 1)) }},
+		"beside-mail":        {".+......", besideMail(4, 1)},
+		"beside-new-mail":    {".+.....", besideMail(1, -2)},
 	})
 }
 

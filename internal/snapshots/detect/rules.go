@@ -135,8 +135,8 @@ func (c *comparison) after(e *earlier, d difference) record.Verdict {
 	was := &e.Snapshot
 	before, now := [units]uint64{was.Bytes, was.Files}, [units]uint64{c.now.Bytes, c.now.Files}
 	for unit, l := range d.losses {
-		// A folder that will rotate fills up first, so growth counts too.
-		changed := l.share + min(0.5, max(0, 1-float64(before[unit]+1)/float64(now[unit]+1)))
+		// A folder that will rotate fills up first, so growth counts too, but never for enough to explain a loss of nearlyAll.
+		changed := l.share + min(0.39, max(0, 1-float64(before[unit]+1)/float64(now[unit]+1)))
 		if c.now.FarSmaller(was) {
 			changed = 0
 		}
@@ -171,6 +171,9 @@ func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaw
 		flagged = flagged && !history{v.Renewed[unit], 1}.explains(l, 1)
 	}
 	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
+	if l.disguised && e.backups == 1 {
+		l.noisier, l.encrypted = true, true
+	}
 	if was.Files < fewFiles && was.Bytes < fewBytes {
 		unusual, l.hollow, l.encrypted = false, false, l.noisier && fitsEncrypted(was, c.now)
 	}
@@ -181,6 +184,8 @@ func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaw
 		return record.Rewritten, true
 	case was.Omitted == 0 && c.now.Omitted > 0:
 		return 0, true
+	case l.archived >= much && l.share+l.archived >= nearlyAll: // Either logs were rotated, or an attack looks like that.
+		return 0, e.backups < many
 	case l.share >= much && l.replaced, l.encrypted:
 		return 0, suspect && e.backups < many
 	default:

@@ -3,7 +3,9 @@ package detect
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"path"
@@ -18,6 +20,9 @@ import (
 
 // sampleSize is how many chunks stand for any number.
 const sampleSize = 32
+
+// maxArchives is how many archives are searched for one file.
+const maxArchives = 8
 
 // change is the chunks that one snapshot has and another lacks.
 type change struct {
@@ -36,10 +41,11 @@ type piece struct {
 	weight, priority float64
 
 	// If the piece has gone, moved says that the later snapshot has it elsewhere. successors are the
-	// chunks that may be its edited form, and archive begins a file that may be its compressed form.
-	moved      bool
-	successors []chunk.Name
-	archive    chunk.Name
+	// chunks that may be its edited form, and archives begin the files that may be its compressed form.
+	moved                bool
+	successors, archives []chunk.Name
+	// sameType says that a successor's file has the same extension, and suffixed that a new file, no smaller, has its name plus another.
+	sameType, suffixed bool
 }
 
 // place counts the changed files of a folder, and the changed chunks of a file. It stays the same when a series of files is renumbered.
@@ -73,11 +79,16 @@ func (c *change) add(item manifest.Item) *piece {
 	if !item.Edited || item.Offset+item.Size == item.File.Size {
 		luck := 1 - c.random.Float64()
 		c.by[inBytes].add(&p, float64(item.Size), luck)
-		if renamed := len(item.File.Old) == 0 || item.File.Old[0].Name != item.File.Name; item.Offset == 0 || renamed && !sameFile {
+		if item.Offset == 0 || isRenamed(item.File) && !sameFile {
 			c.by[inFiles].add(&p, 1, luck)
 		}
 	}
 	return &c.last
+}
+
+// isRenamed reports whether the other snapshot has no file of that name.
+func isRenamed(file *manifest.Versions) bool {
+	return len(file.Old) == 0 || file.Old[0].Name != file.Name
 }
 
 func (s *sample) add(p *piece, weight, luck float64) {
@@ -95,12 +106,14 @@ type matcher struct {
 	gone    []*piece
 	byName  map[chunk.Name][]*piece
 	byPlace map[place][]*piece
+	byFile  map[string][]*piece
 }
 
 func newMatcher(gone *change) *matcher {
-	m := &matcher{slices.Concat(gone.by[inBytes].pieces, gone.by[inFiles].pieces), map[chunk.Name][]*piece{}, map[place][]*piece{}}
+	m := &matcher{slices.Concat(gone.by[inBytes].pieces, gone.by[inFiles].pieces), map[chunk.Name][]*piece{}, map[place][]*piece{}, map[string][]*piece{}}
 	for _, p := range m.gone {
 		m.byName[p.Name], m.byPlace[p.place] = append(m.byName[p.Name], p), append(m.byPlace[p.place], p)
+		m.byFile[p.File.Name] = append(m.byFile[p.File.Name], p)
 	}
 	return m
 }
@@ -113,6 +126,7 @@ func (m *matcher) add(come *piece) {
 		for _, p := range gone {
 			if len(p.successors) < manifest.MaxLike && !slices.Contains(p.successors, come.Name) {
 				p.successors = append(p.successors, come.Name)
+				p.sameType = p.sameType || manifest.EndingOf(come.File.Name) == manifest.EndingOf(p.File.Name)
 			}
 		}
 	}
@@ -121,28 +135,41 @@ func (m *matcher) add(come *piece) {
 	}
 	succeed(m.byPlace[come.place])
 	delete(m.byPlace, come.place) // Folders of one name must not crowd out the likelier successors.
+	if come.Offset == 0 && isRenamed(come.File) && manifest.EndingOf(come.File.Name) != manifest.EndingOf(".1") {
+		for _, p := range m.byFile[strings.TrimSuffix(come.File.Name, path.Ext(come.File.Name))] {
+			p.suffixed = p.suffixed || p.File.Name != come.File.Name && come.File.Size >= p.File.Size
+		}
+	}
 	if come.Offset == 0 && compressors[path.Ext(come.File.Name)] != "" {
 		for _, p := range m.gone {
-			if isRotated(p.File.Name, come.File.Name) {
-				p.archive = come.Name
+			if len(p.archives) < maxArchives && isRotated(p.File.Name, come.File.Name) {
+				p.archives = append(p.archives, come.Name)
 			}
 		}
 	}
 }
 
-// isRotated reports whether an archive is named after a file, as log.2.gz and log-20270101.xz are after log and log.1.
+// isRotated reports whether an archive is named after a file, as a.log.2.gz and a-20270101.log.xz are after a.log and a.log.1.
 func isRotated(file, archive string) bool {
 	if stem, numbered := strings.CutSuffix(strings.TrimRight(file, "0123456789"), "."); numbered {
 		file = stem
 	}
-	rest, found := strings.CutPrefix(archive, file)
+	rest, found := strings.CutPrefix(archive, strings.TrimSuffix(file, path.Ext(file)))
 	return found && strings.IndexAny(rest, ".-_") == 0
 }
 
-// mix is an amount of content. Noise neither compresses nor belongs to a file of a well-known format.
-type mix struct{ legible, noise float64 }
+// mix is an amount of content.
+type mix struct {
+	// Text compresses, formatted content belongs to a file of a well-known format, and noise does neither.
+	text, formatted, noise float64
+	// archived is text that may be in an archive that was not opened. Neither it nor zeros are part of the total.
+	archived, zeros float64
+	// suffixed is the part of the total whose pieces are so.
+	suffixed float64
+}
 
-func (m mix) total() float64 { return m.legible + m.noise }
+func (m mix) legible() float64 { return m.text + m.formatted }
+func (m mix) total() float64   { return m.legible() + m.noise }
 
 // estimate reads the sample, and returns how much of the change is content that the other snapshot has in no form.
 func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err error) {
@@ -159,12 +186,22 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 		drawn += max(p.weight, threshold)
 	}
 	for _, p := range pieces {
+		text, before := compresses(data[p.Name]), m.total()
 		switch amount := max(p.weight, threshold) * s.total / drawn; {
-		case p.moved, p.edited(data), isCompressed(data[p.archive]):
-		case hasFormat(data[p.head]), compresses(data[p.Name]):
-			m.legible += amount
+		case p.moved, p.edited(data), p.gzipped(data):
+		case len(bytes.TrimLeft(data[p.Name], "\x00")) == 0:
+			m.zeros += amount
+		case text && p.mayBeArchived(data):
+			m.archived += amount
+		case text:
+			m.text += amount
+		case hasFormat(data[p.head]):
+			m.formatted += amount
 		default:
 			m.noise += amount
+		}
+		if p.suffixed {
+			m.suffixed += m.total() - before
 		}
 	}
 	return m, nil
@@ -174,7 +211,7 @@ func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Nam
 	data := map[chunk.Name][]byte{}
 	var names []chunk.Name
 	for _, p := range pieces {
-		for _, name := range append([]chunk.Name{p.Name, p.head, p.archive}, p.successors...) {
+		for _, name := range slices.Concat([]chunk.Name{p.Name, p.head}, p.successors, p.archives) {
 			if !p.moved && !name.IsZero() && !slices.Contains(names, name) {
 				names = append(names, name)
 			}
@@ -195,12 +232,15 @@ func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Nam
 	return data, nil
 }
 
-// edited reports whether half of a piece can be found in its successors.
+// edited reports whether half of a piece can be found in its successors. Under another extension all of it must be
+// there, as in a rotated log, since much ransomware renames each file and encrypts only part of it.
 func (p *piece) edited(data map[chunk.Name][]byte) bool {
 	const probeSize, probes = 24, 16
 	old := data[p.Name]
 	if len(old) < 2*probeSize { // Any edit changes most of it, but leaves text as text.
-		return slices.ContainsFunc(p.successors, func(name chunk.Name) bool { return utf8.Valid(data[name]) == utf8.Valid(old) })
+		return slices.ContainsFunc(p.successors, func(name chunk.Name) bool {
+			return bytes.Contains(data[name], old) || p.sameType && utf8.Valid(data[name]) == utf8.Valid(old)
+		})
 	}
 	tried, found := 0, 0
 	for i := range probes {
@@ -213,7 +253,27 @@ func (p *piece) edited(data map[chunk.Name][]byte) bool {
 			found++
 		}
 	}
-	return found > 0 && 2*found >= tried
+	return found > 0 && (found == tried || p.sameType && 2*found >= tried)
+}
+
+// gzipped reports whether one of a piece's archives unpacks to what its file began with.
+func (p *piece) gzipped(data map[chunk.Name][]byte) bool {
+	head := data[p.head][:min(len(data[p.head]), 4<<10)]
+	return len(head) > 0 && slices.ContainsFunc(p.archives, func(name chunk.Name) bool {
+		r, err := gzip.NewReader(bytes.NewReader(data[name]))
+		if err != nil {
+			return false
+		}
+		unpacked, _ := io.ReadAll(io.LimitReader(r, int64(len(head)))) // Too little is unequal.
+		return bytes.Equal(unpacked, head)
+	})
+}
+
+// mayBeArchived reports whether a piece has an archive that gzipped does not open.
+func (p *piece) mayBeArchived(data map[chunk.Name][]byte) bool {
+	return len(p.archives) == maxArchives || slices.ContainsFunc(p.archives, func(name chunk.Name) bool {
+		return isCompressed(data[name]) && !bytes.HasPrefix(data[name], []byte(compressors[".gz"]))
+	})
 }
 
 // compresses also holds for text that is too short to compress.

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"compress/gzip"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -27,6 +28,14 @@ func noise(size int, seed ...int) string {
 
 func prose(size int, seed ...int) string {
 	return hex.EncodeToString([]byte(noise(size/2, append(seed, -1)...)))
+}
+
+func gzipped(data string) string {
+	var out strings.Builder
+	w := gzip.NewWriter(&out)
+	_, _ = w.Write([]byte(data)) // A Builder never fails.
+	_ = w.Close()
+	return out.String()
 }
 
 // folder returns the files from one number up to another, in some version.
