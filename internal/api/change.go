@@ -13,7 +13,7 @@ type Change struct {
 	Try *Try `json:"-" cbor:"Try,omitempty"`
 }
 
-// Try is a catalog.Try. It keeps a request that a site comes to late from undoing a newer one.
+// Try is a settings.Try. It keeps a request that a site comes to late from undoing a newer one.
 type Try struct {
 	Key     record.Key
 	Seen    uint64

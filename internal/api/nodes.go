@@ -44,8 +44,8 @@ type AdmitResponse struct {
 	Others []NodeAddress
 	// Racks has those of the others that have one, by name.
 	Racks map[string]string
-	// Rebuilt is the number of the site's last rebuild, which a copy of the kit may not know.
-	Rebuilt int64
+	// Installation is the number of the site's latest one, which a copy of the kit may not know.
+	Installation int64 `cbor:"Rebuilt"`
 	// Removed names the nodes that have left the site.
 	Removed []string
 }

@@ -80,7 +80,7 @@ func (f *sourceFlags) sources(a *app, args []string) ([]backup.Source, error) {
 		}
 		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: true}
 	}
-	spareFoundDevices(sources[len(args):])
+	skipFoundDevices(sources[len(args):])
 	return sources, errors.Join(f.markMadeUp(sources), f.mapPaths(sources))
 }
 
@@ -99,9 +99,9 @@ func (f *sourceFlags) markMadeUp(sources []backup.Source) error {
 	return nil
 }
 
-// spareFoundDevices keeps a list that comes from find from reading every disk: what it
+// skipFoundDevices keeps a list that comes from find from reading every disk: what it
 // names together with its folder is saved as it would be in that folder.
-func spareFoundDevices(listed []backup.Source) {
+func skipFoundDevices(listed []backup.Source) {
 	named := make(map[string]bool, len(listed))
 	for _, s := range listed {
 		named[s.Path] = true

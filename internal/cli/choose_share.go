@@ -42,8 +42,8 @@ type candidate struct {
 	gapped bool
 	// undecided says that it was beaten for lack of something that may have been deleted.
 	undecided bool
-	// doubted says that a remark names another corner. A job whose paths have dates has many.
-	doubted bool
+	// remarked says that a remark names another corner. A job whose paths have dates has many.
+	remarked bool
 	// overtaken says that a backup which ended before it has read the path after it.
 	overtaken bool
 	// remarks are about its choice, and are shown only if that stands.
@@ -155,10 +155,10 @@ func (c *candidate) beats(ctx context.Context, newer *candidate, since []*candid
 		}
 		fallthrough
 	case newer.share == corner || proof == unproven || c.mayHaveStopped(newer) || together && !c.isCloser(newer): // The last is likely one job, since edited.
-		if !newer.doubted {
+		if !newer.remarked {
 			newer.warn("it may have left out %s, which the older %s of dataset %s, made on %s, has", gap, c.ID.Short(), c.Snapshot.Dataset, text.Time(c.Snapshot.Time))
 		}
-		newer.doubted = newer.share == corner
+		newer.remarked = newer.share == corner
 		return false, nil
 	}
 	newer.undecided = proof == backdated
@@ -226,7 +226,7 @@ func (c *candidate) viewOf(ctx context.Context, other *candidate) (gap string, v
 		if err != nil {
 			return "", restore.View{}, err
 		}
-		view = own.Sees(ctx, others, at, withoutDoubt(view))
+		view = own.Sees(ctx, others, at, forChildren(view))
 		if view.Sight == restore.Unsure && !other.entry.SameData(c.entry) && others.Names(at.Path.String()) {
 			gap = c.path
 		}
@@ -234,8 +234,8 @@ func (c *candidate) viewOf(ctx context.Context, other *candidate) (gap string, v
 	return gap, view, nil
 }
 
-// withoutDoubt lets the folders below one that is in doubt be judged for themselves, since they may hold proof.
-func withoutDoubt(view restore.View) restore.View {
+// forChildren lets the folders below one that is undecided be judged for themselves, since they may hold proof.
+func forChildren(view restore.View) restore.View {
 	if view.Sight == restore.Unsure {
 		return restore.View{}
 	}
@@ -280,7 +280,7 @@ func (c *candidate) leftOut(ctx context.Context, other *candidate) (gap string, 
 	err = manifest.Compare(ctx, other.src, c.src, top, nil, func(at manifest.Change) error {
 		depth := at.Path.Depth() - top.Path.Depth()
 		if above = append(above[:depth], at); depth > 0 {
-			views = append(views[:depth], own.Sees(ctx, others, at, withoutDoubt(views[depth-1])))
+			views = append(views[:depth], own.Sees(ctx, others, at, forChildren(views[depth-1])))
 		}
 		if views[depth].Sight == restore.Unseen && !own.OnlyLeads(at) {
 			gap, proof = at.Path.String(), proven

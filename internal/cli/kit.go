@@ -103,7 +103,7 @@ those files and KIT/recovery/mesh.toml.`,
 			if err != nil {
 				return err
 			}
-			site, err := k.RebuildSite(args[0], args[1:])
+			site, err := k.ReinstallSite(args[0], args[1:])
 			if err != nil {
 				return err
 			}

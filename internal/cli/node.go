@@ -108,7 +108,7 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	if err != nil {
 		return "", err
 	}
-	cfg.Rack, cfg.Rebuilt = cmp.Or(rack, admitted.Rack, cfg.Rack), admitted.Rebuilt // The kit may have missed a rebuild, or have one that was never used.
+	cfg.Rack, cfg.Installation = cmp.Or(rack, admitted.Rack, cfg.Rack), admitted.Installation // The kit may have missed an installation, or have one that was never used.
 	// The kit names only the founders, which may all have gone. The node is not
 	// on its own list, so that it forms a site only with nodes that know of it.
 	present := []config.Member{{Name: req.Name, Addr: admitted.Addr}}

@@ -161,7 +161,7 @@ func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newe
 			return err
 		}
 		for _, link := range links {
-			d.spareFolderAt(link, job, &opts)
+			d.protectFolderAt(link, job, &opts)
 		}
 		for _, folder := range blind {
 			if remark := folder.Explain(opts.Target + filepath.FromSlash(folder.Path)); folder.Replaces && folder.Sight == restore.Unseen {
@@ -193,13 +193,13 @@ func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newe
 	return nil
 }
 
-// spareFolderAt leaves a symlink out if the files of an older job are in its place.
-func (d *datasetRestore) spareFolderAt(link restore.Link, job *locatedJob, opts *restore.Options) {
+// protectFolderAt leaves a symlink out if the files of an older job are in its place.
+func (d *datasetRestore) protectFolderAt(link restore.Link, job *locatedJob, opts *restore.Options) {
 	local := opts.Target + filepath.FromSlash(link.Path)
 	if info, err := os.Lstat(local); err != nil || !info.IsDir() {
 		return
 	}
-	opts.Spare = append(opts.Spare, link.Path)
+	opts.Protect = append(opts.Protect, link.Path)
 	remark := fmt.Sprintf("%s is the folder that an earlier job saved, and not the link to %s that was there later", local, link.Target)
 	if link.Crossed {
 		d.messages.Printf("warning: %s", remark)

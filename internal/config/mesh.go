@@ -50,8 +50,8 @@ type MeshSite struct {
 	Present []Member `toml:"present,omitempty"`
 	// RackOf has, in the recovery kit, the racks of nodes by name, where Racks does not say.
 	RackOf map[string]string `toml:"rack_of,omitempty"`
-	// Rebuilt is, in the recovery kit, when the site was last rebuilt, in Unix seconds. It only ever grows.
-	Rebuilt int64 `toml:"rebuilt,omitempty"`
+	// Installation is, in the recovery kit, when `kit rebuild-site` last ran for the site, in Unix seconds. It only ever grows.
+	Installation int64 `toml:"rebuilt,omitempty"`
 }
 
 // Members names the site's nodes.

@@ -34,8 +34,8 @@ type Node struct {
 	Nodes []Member
 	// Added means that this site joined a running mesh.
 	Added bool
-	// Rebuilt is the site's MeshSite.Rebuilt when this was written.
-	Rebuilt int64
+	// Installation is the site's MeshSite.Installation when this was written.
+	Installation int64
 	// Peers are the other sites.
 	Peers []Peer
 	Trash time.Duration
@@ -72,19 +72,19 @@ func (n *Node) Joins() bool {
 }
 
 type nodeFile struct {
-	Format   int        `toml:"format"`
-	Site     string     `toml:"site"`
-	Name     string     `toml:"name"`
-	Addr     string     `comment:"Where other machines reach this node. Add listen = \"IP:PORT\" to bind another." toml:"address"`
-	Listen   string     `toml:"listen,omitempty"`
-	Rack     string     `toml:"rack,omitempty"`
-	Trash    string     `comment:"How long an expired snapshot can be undeleted. Keep it equal on the site's nodes." toml:"trash"`
-	Cache    string     `comment:"Memory for caches. Add capacity = \"8TB\" to use less than the whole disk." toml:"cache"`
-	Capacity string     `toml:"capacity,omitempty"`
-	Added    bool       `toml:"added,omitempty"`
-	Rebuilt  int64      `toml:"rebuilt,omitempty"`
-	Nodes    []Member   `toml:"node"`
-	Peers    []peerFile `toml:"peer,omitempty"`
+	Format       int        `toml:"format"`
+	Site         string     `toml:"site"`
+	Name         string     `toml:"name"`
+	Addr         string     `comment:"Where other machines reach this node. Add listen = \"IP:PORT\" to bind another." toml:"address"`
+	Listen       string     `toml:"listen,omitempty"`
+	Rack         string     `toml:"rack,omitempty"`
+	Trash        string     `comment:"How long an expired snapshot can be undeleted. Keep it equal on the site's nodes." toml:"trash"`
+	Cache        string     `comment:"Memory for caches. Add capacity = \"8TB\" to use less than the whole disk." toml:"cache"`
+	Capacity     string     `toml:"capacity,omitempty"`
+	Added        bool       `toml:"added,omitempty"`
+	Installation int64      `toml:"rebuilt,omitempty"`
+	Nodes        []Member   `toml:"node"`
+	Peers        []peerFile `toml:"peer,omitempty"`
 }
 
 type peerFile struct {
@@ -103,7 +103,7 @@ func (n *Node) Save(dir string) error {
 		return err
 	}
 	file := nodeFile{
-		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Rebuilt: n.Rebuilt, Nodes: n.Nodes,
+		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Installation: n.Installation, Nodes: n.Nodes,
 		Trash: Duration(n.Trash).String(), Cache: Size(cmp.Or(n.CacheSize, DefaultCache)).String(),
 	}
 	if n.Listen != n.Addr {
@@ -167,7 +167,7 @@ func (f *nodeFile) parse() (*Node, error) {
 		}
 	}
 	n := &Node{
-		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added, Rebuilt: f.Rebuilt,
+		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added, Installation: f.Installation,
 		Trash: time.Duration(trash), CacheSize: int64(cache), Capacity: int64(capacity),
 	}
 	sites := []Site{{Name: f.Site}}

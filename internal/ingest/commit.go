@@ -44,7 +44,7 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 			return &Outcome{BaseGone: true}, nil
 		}
 		if err == nil && len(outcome.Missing) > 0 {
-			return outcome, in.Meter.Doubt(ctx, usage.Backup{Host: req.Host, Key: req.Key})
+			return outcome, in.Meter.AllowResend(ctx, usage.Backup{Host: req.Host, Key: req.Key})
 		}
 		if rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
 			return outcome, err

@@ -48,7 +48,7 @@ type Meter interface {
 	ChargeOffers(context.Context, usage.Backup)
 	Settle(context.Context, usage.Ending) (record.Added, error)
 	Withdraw(context.Context, usage.Ending)
-	Doubt(context.Context, usage.Backup) error
+	AllowResend(context.Context, usage.Backup) error
 }
 
 // Service takes in backups at one node.

@@ -60,11 +60,11 @@ func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 
 type unmetered struct{}
 
-func (unmetered) HasQuota(string) bool                       { return false }
-func (unmetered) Charge(context.Context, usage.Upload) error { return nil }
-func (unmetered) ChargeOffers(context.Context, usage.Backup) {}
-func (unmetered) Withdraw(context.Context, usage.Ending)     {}
-func (unmetered) Doubt(context.Context, usage.Backup) error  { return nil }
+func (unmetered) HasQuota(string) bool                            { return false }
+func (unmetered) Charge(context.Context, usage.Upload) error      { return nil }
+func (unmetered) ChargeOffers(context.Context, usage.Backup)      {}
+func (unmetered) Withdraw(context.Context, usage.Ending)          {}
+func (unmetered) AllowResend(context.Context, usage.Backup) error { return nil }
 func (unmetered) Settle(context.Context, usage.Ending) (record.Added, error) {
 	return record.Added{}, nil
 }

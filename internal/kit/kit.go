@@ -301,7 +301,7 @@ func (k *Kit) writeSite(site config.MeshSite) error {
 // writeNode writes a node's folder, with those of kept's settings that still apply.
 func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.Node) error {
 	node := config.Node{
-		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added, Rebuilt: site.Rebuilt,
+		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added, Installation: site.Installation,
 		Rack: cmp.Or(site.Rack(member.Name), kept.Rack), CacheSize: kept.CacheSize, Capacity: kept.Capacity,
 	}
 	if kept.Addr == member.Addr {

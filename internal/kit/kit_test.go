@@ -75,7 +75,7 @@ func TestRecoveryFolderIsEnough(t *testing.T) {
 
 	k, err := kit.Open(k.Dir)
 	check(t, err)
-	_, err = k.RebuildSite("b", site("elsewhere").Nodes)
+	_, err = k.ReinstallSite("b", site("elsewhere").Nodes)
 	check(t, err)
 	if after := load(t, k, "b-1"); after.Addr != "elsewhere:1" || !after.Credentials.SiteKey().Equal(before.Credentials.SiteKey()) {
 		t.Errorf("the rebuilt node is %+v", after)
@@ -105,7 +105,7 @@ func TestRebuildingKeepsEditedSettings(t *testing.T) {
 	check(t, os.Remove(filepath.Join(dir, "credentials.pem")))
 
 	for _, addrs := range [][]string{nil, site("elsewhere").Nodes} {
-		_, err := k.RebuildSite("b", addrs)
+		_, err := k.ReinstallSite("b", addrs)
 		check(t, err)
 		listen := edited.Listen
 		if addrs != nil {
@@ -120,7 +120,7 @@ func TestRebuildingKeepsEditedSettings(t *testing.T) {
 	}
 
 	check(t, os.WriteFile(k.NodeConfig("b-3"), []byte("trash = "), 0o600))
-	if _, err := k.RebuildSite("b", site("b").Nodes); err == nil || load(t, k, "b-1").Addr != "elsewhere:1" {
+	if _, err := k.ReinstallSite("b", site("b").Nodes); err == nil || load(t, k, "b-1").Addr != "elsewhere:1" {
 		t.Errorf("with an unreadable file, rebuilding gave %v or changed the others", err)
 	}
 }

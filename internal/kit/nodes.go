@@ -75,17 +75,17 @@ func byName(a, b config.Member) int {
 	return cmp.Or(cmp.Compare(stem(a), stem(b)), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 }
 
-// RebuildSite writes new folders for a site's nodes, which supersede its earlier
+// ReinstallSite writes new folders for a site's nodes, which supersede its earlier
 // machines. Each of nodes is an ADDRESS or NAME=ADDRESS. If there are none, the
 // addresses stay. The site keeps its name and its signing key.
-func (k *Kit) RebuildSite(name string, nodes []string) (config.MeshSite, error) {
+func (k *Kit) ReinstallSite(name string, nodes []string) (config.MeshSite, error) {
 	i, err := k.find(name)
 	if err != nil {
 		return config.MeshSite{}, err
 	}
 	sites := slices.Clone(k.Mesh.Sites)
 	site := &sites[i]
-	members, err := rebuiltNodes(*site, nodes)
+	members, err := reinstalledNodes(*site, nodes)
 	if err != nil {
 		return config.MeshSite{}, err
 	}
@@ -93,11 +93,11 @@ func (k *Kit) RebuildSite(name string, nodes []string) (config.MeshSite, error) 
 		*site = withNodes(*site, members)
 	}
 	// The time orders two rebuilds that were made from different copies of the kit.
-	site.Rebuilt = max(site.Rebuilt+1, time.Now().Unix())
+	site.Installation = max(site.Installation+1, time.Now().Unix())
 	return *site, k.update(sites, *site)
 }
 
-func rebuiltNodes(site config.MeshSite, nodes []string) ([]config.Member, error) {
+func reinstalledNodes(site config.MeshSite, nodes []string) ([]config.Member, error) {
 	known := lastKnown(site)
 	switch {
 	case len(nodes) == 0 && len(known) >= config.MinNodes:

@@ -30,7 +30,7 @@ func TestARebuiltSiteKeepsItsNodesNames(t *testing.T) {
 		check(t, k.NoteRemoval("b", "b-1"))
 		k, err := kit.Open(k.Dir)
 		check(t, err)
-		rebuilt, err := k.RebuildSite("b", strings.Fields(given))
+		rebuilt, err := k.ReinstallSite("b", strings.Fields(given))
 		if err != nil {
 			if !strings.Contains(err.Error(), want) {
 				t.Errorf("with %q: %v, want %s", given, err, want)
@@ -48,12 +48,12 @@ func TestARebuiltSiteKeepsItsNodesNames(t *testing.T) {
 func TestEachRebuildIsLaterThanTheLast(t *testing.T) {
 	k := create(t)
 	for range 3 {
-		before := load(t, k, "b-1").Rebuilt
-		_, err := k.RebuildSite("b", nil)
+		before := load(t, k, "b-1").Installation
+		_, err := k.ReinstallSite("b", nil)
 		check(t, err)
 		check(t, k.AddNode("b", "b-4", "b:4"))
-		if after := load(t, k, "b-1").Rebuilt; after <= before || load(t, k, "b-4").Rebuilt != after {
-			t.Errorf("after %d comes %d, and %d for a node that is added", before, after, load(t, k, "b-4").Rebuilt)
+		if after := load(t, k, "b-1").Installation; after <= before || load(t, k, "b-4").Installation != after {
+			t.Errorf("after %d comes %d, and %d for a node that is added", before, after, load(t, k, "b-4").Installation)
 		}
 	}
 }
@@ -65,7 +65,7 @@ func TestNodesThatHaveYetToStartStayInTheKit(t *testing.T) {
 	}
 	check(t, k.NoteNodes("b", site("b").Members()[1:], []string{"b-1"}, nil))
 	check(t, k.NoteRemoval("b", "b-2"))
-	rebuilt, err := k.RebuildSite("b", nil)
+	rebuilt, err := k.ReinstallSite("b", nil)
 	if got := fmt.Sprint(rebuilt.Members()); err != nil || got != "[{b-3 b:3} {b-4 b:4} {b-5 b:5} {b-6 b:6}]" {
 		t.Errorf("the site is rebuilt as %s: %v", got, err)
 	}
@@ -79,7 +79,7 @@ func TestARebuiltSiteKeepsItsAddedNodesAndItsRacks(t *testing.T) {
 		for _, nodes := range []string{given, ""} {
 			k, err := kit.Open(k.Dir)
 			check(t, errors.Join(err, os.RemoveAll(filepath.Join(k.Dir, "nodes"))))
-			rebuilt, err := k.RebuildSite("b", strings.Fields(nodes))
+			rebuilt, err := k.ReinstallSite("b", strings.Fields(nodes))
 			check(t, err)
 			got := ""
 			for _, node := range rebuilt.Members() {

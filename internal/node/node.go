@@ -36,21 +36,21 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	defer lock.Close()
 	defer profileOnSignals(cfg.Name, log)()
 
-	spare := headroom.Reserve(vfs.Default, filepath.Join(dir, headroomDir), log)
+	reserve := headroom.Reserve(vfs.Default, filepath.Join(dir, headroomDir), log)
 	ended := make(chan error, 1)
-	go func() { ended <- serveAfresh(ctx, cfg, dir, spare, log) }()
+	go func() { ended <- serveAfresh(ctx, cfg, dir, reserve, log) }()
 	var look <-chan time.Time
 	for stopping := ctx.Done(); ; {
 		select {
 		case err := <-ended:
 			return err
-		case err := <-spare.Failed():
+		case err := <-reserve.Failed():
 			return fmt.Errorf("the disk of data folder %s has failed: %w; give the node an empty folder on a sound one, and the site will fill it", dir, err)
 		case <-stopping:
 			stopping, look = nil, time.Tick(time.Second)
 		case <-look:
 			// A write that waits for space can't be called off. Leaving it is as safe as a crash.
-			if spare.Err() != nil {
+			if reserve.Err() != nil {
 				log.Warn("stopping without closing the databases, since the disk is full")
 				return nil
 			}
@@ -59,9 +59,9 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 }
 
 // serveAfresh serves, and starts again as an empty node if the disk's history is not the site's.
-func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *headroom.Headroom, log *slog.Logger) error {
+func serveAfresh(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.Headroom, log *slog.Logger) error {
 	for {
-		switch err := serve(ctx, cfg, dir, spare, log); {
+		switch err := serve(ctx, cfg, dir, reserve, log); {
 		case errors.Is(err, consensus.ErrRemoved):
 			return fmt.Errorf("%w; to bring it back, run: meshvault node add %s %s --site %s --kit KIT", err, cfg.Name, cfg.Addr, cfg.Site)
 		case !errors.Is(err, consensus.ErrDiverged):
@@ -78,13 +78,13 @@ func serveAfresh(ctx context.Context, cfg *config.Node, dir string, spare *headr
 
 // node is what the parts share, and the means to stop them in order.
 type node struct {
-	cfg    *config.Node
-	dir    string
-	spare  *headroom.Headroom
-	log    *slog.Logger
-	mux    *rpc.Mux
-	client *rpc.Client // for calls inside the site
-	group  *consensus.Group
+	cfg     *config.Node
+	dir     string
+	reserve *headroom.Headroom
+	log     *slog.Logger
+	mux     *rpc.Mux
+	client  *rpc.Client // for calls inside the site
+	group   *consensus.Group
 
 	loops   []func(context.Context)
 	closers []func() error
@@ -109,13 +109,13 @@ func (n *node) leave(ctx context.Context) {
 	n.group.Leave(ctx)
 }
 
-func serve(ctx context.Context, cfg *config.Node, dir string, spare *headroom.Headroom, log *slog.Logger) (err error) {
+func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.Headroom, log *slog.Logger) (err error) {
 	listener, err := rpc.Listen(ctx, cfg.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	n := &node{cfg: cfg, dir: dir, spare: spare, log: log, mux: rpc.NewMux(cfg.Credentials, cfg.Addr, log)}
+	n := &node{cfg: cfg, dir: dir, reserve: reserve, log: log, mux: rpc.NewMux(cfg.Credentials, cfg.Addr, log)}
 	n.client = rpc.NewClient(cfg.Credentials, rpc.Options{Site: cfg.Site, Local: n.mux})
 	defer n.client.Close()
 	defer func() { err = errors.Join(err, n.close()) }()

@@ -47,8 +47,8 @@ func (n *node) wire() error {
 	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds)
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
-		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Rebuilt: cfg.Rebuilt,
-		FS: n.spare.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.spare.Err, Damaged: n.spare.Fail,
+		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,
+		FS: n.reserve.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.reserve.Err, Damaged: n.reserve.Fail,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		Commands: slices.Concat(
 			collect.Commands(),
@@ -64,15 +64,15 @@ func (n *node) wire() error {
 	}
 	n.group = group
 	n.onClose(group.Close)
-	n.run(n.spare.Run)
+	n.run(n.reserve.Run)
 	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat.Mesh) })
 
 	// The site's chunks, and the other sites.
 	parts, err := datapath.Open(datapath.Config{
 		Store: store.Config{
 			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
-			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.spare.FS(headroom.Compactions),
-			IndexFS: n.spare.FS(headroom.Flushes, headroom.Compactions),
+			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.reserve.FS(headroom.Compactions),
+			IndexFS: n.reserve.FS(headroom.Flushes, headroom.Compactions),
 		},
 		Catalog: cat, Credentials: creds, Trash: cfg.Trash, CanRefetch: verify.CanRefetch, Log: log,
 		HadPeers: cfg.LastRun().HadPeers(),

@@ -34,12 +34,12 @@ func (m *Map[K, V]) Put(key K, value V, cost int64) {
 	m.cost -= m.young[key].cost
 	m.cost += cost
 	if m.young == nil || m.cost > m.Limit/2 {
-		spare := m.old // It has grown to the size that will be needed.
-		clear(spare)
-		if spare == nil {
-			spare = map[K]entry[V]{}
+		reused := m.old // It has grown to the size that will be needed.
+		clear(reused)
+		if reused == nil {
+			reused = map[K]entry[V]{}
 		}
-		m.young, m.old, m.cost = spare, m.young, cost
+		m.young, m.old, m.cost = reused, m.young, cost
 	}
 	delete(m.old, key)
 	m.young[key] = entry[V]{value, cost}

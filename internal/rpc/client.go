@@ -36,13 +36,13 @@ type Options struct {
 
 // Client makes calls with one identity. It is safe for concurrent use.
 type Client struct {
-	creds     *trust.Credentials
-	options   Options
-	made      time.Time
-	pool      pool
-	connected atomic.Bool
-	contacts  sync.Map // of *contact, by address
-	spares    sync.Map // of net.Conn, by address
+	creds        *trust.Credentials
+	options      Options
+	made         time.Time
+	pool         pool
+	connected    atomic.Bool
+	contacts     sync.Map // of *contact, by address
+	dialledAhead sync.Map // of net.Conn, by address
 
 	mu          sync.Mutex
 	multiplexed map[string]*multiplexed // by address

@@ -12,8 +12,8 @@ import (
 
 const (
 	dialTimeout = 10 * time.Second
-	// spareLife is how long a connection that Accepts has opened waits for a call.
-	spareLife = time.Second
+	// dialledAheadLife is how long a connection that Accepts has opened waits for a call.
+	dialledAheadLife = time.Second
 )
 
 // Dialer opens a connection as net.Dialer's DialContext does. Tests have one for a network in memory.
@@ -26,12 +26,12 @@ func (c *Client) Accepts(ctx context.Context, addr string) bool {
 	if err != nil {
 		return false
 	}
-	if _, taken := c.spares.LoadOrStore(addr, tcp); taken {
+	if _, taken := c.dialledAhead.LoadOrStore(addr, tcp); taken {
 		_ = tcp.Close()
 		return true
 	}
-	time.AfterFunc(spareLife, func() {
-		if c.spares.CompareAndDelete(addr, tcp) {
+	time.AfterFunc(dialledAheadLife, func() {
+		if c.dialledAhead.CompareAndDelete(addr, tcp) {
 			_ = tcp.Close()
 		}
 	})
@@ -102,8 +102,8 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 
 // openTCP returns the connection that Accepts has left, or else a new one.
 func (c *Client) openTCP(ctx context.Context, addr string) (net.Conn, error) {
-	if spare, ok := c.spares.LoadAndDelete(addr); ok {
-		return spare.(net.Conn), nil
+	if waiting, ok := c.dialledAhead.LoadAndDelete(addr); ok {
+		return waiting.(net.Conn), nil
 	}
 	return c.dialTCP(ctx, addr)
 }

@@ -16,7 +16,7 @@ var sized = Method[int, Bulk]{Path: "/sized", Allow: MeshNodes, Serial: true}
 // wanClient returns a client whose next connection to the node is conn.
 func (n pipeNode) wanClient(t *testing.T, conn net.Conn) *Client {
 	c := NewClient(n.creds, Options{WAN: true})
-	c.spares.Store("b", conn)
+	c.dialledAhead.Store("b", conn)
 	t.Cleanup(c.Close)
 	return c
 }

@@ -252,7 +252,7 @@ func TestANodeFromAnOlderCopyOfTheKitJoinsARebuiltSite(t *testing.T) {
 	w.run(site, "node", "replace", old.Name, site.Nodes[2].Address, "--kit", spare)
 	folder := filepath.Join(w.Kit, "nodes", old.Name)
 	w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(spare, "nodes", old.Name), folder)))
-	if got, want := w.config(site.Nodes[2]).Rebuilt, w.config(site.Nodes[0]).Rebuilt; got != want {
+	if got, want := w.config(site.Nodes[2]).Installation, w.config(site.Nodes[0]).Installation; got != want {
 		t.Fatalf("the replacement is of rebuild %d, and the site of %d", got, want)
 	}
 	w.heal(site)
@@ -272,7 +272,7 @@ func TestAReplacementTakesNoPartInARebuildThatWasNeverUsed(t *testing.T) {
 	w.run(site, "node", "replace", old.Name, site.Nodes[2].Address, "--kit", other)
 	folder := filepath.Join(w.Kit, "nodes", old.Name)
 	w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(other, "nodes", old.Name), folder)))
-	if got := w.config(site.Nodes[2]).Rebuilt; got != 0 {
+	if got := w.config(site.Nodes[2]).Installation; got != 0 {
 		t.Fatalf("the replacement is of rebuild %d, so it would keep away from a site that has few nodes left", got)
 	}
 	w.heal(site)

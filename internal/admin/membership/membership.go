@@ -84,7 +84,7 @@ func (s *Service) member(name string) (consensus.Member, error) {
 }
 
 func (s *Service) admit(ctx context.Context, req *api.AdmitRequest) (*api.AdmitResponse, error) {
-	resp := &api.AdmitResponse{Addr: req.Addr, Rebuilt: s.Group.Rebuilt(), Removed: s.Group.Removed(), Racks: map[string]string{}}
+	resp := &api.AdmitResponse{Addr: req.Addr, Installation: s.Group.Installation(), Removed: s.Group.Removed(), Racks: map[string]string{}}
 	switch old, err := s.member(req.Name); {
 	case req.Replace && err != nil:
 		return nil, err

@@ -125,7 +125,7 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 				size, freshSize = net.Added-presumed, fresh.Added
 			}
 			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
-			sure := all.left(own) - min(all.left(own), own.Resending.Doubted)
+			sure := all.left(own) - min(all.left(own), own.Resending.Refundable)
 			if saved+sure+freshSize > quota.NightlyBytes || (saved+unsaved+size)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)
 			}
@@ -149,7 +149,7 @@ func (l *book) judge(ctx context.Context, b Backup, decide func(r kv.Reader, own
 		err := decide(r, own, all, quota)
 		own.Refused = own.Refused || rpc.CodeOf(err) == rpc.Conflict
 		if bytes := untold(all); quota != nil {
-			changed := own.Settled != was.Settled || own.Refused != was.Refused || own.Resending.Doubted != was.Resending.Doubted
+			changed := own.Settled != was.Settled || own.Refused != was.Refused || own.Resending.Refundable != was.Resending.Refundable
 			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || changed && (own.told > 0 || len(own.Took) > 0)
 		}
 		return err

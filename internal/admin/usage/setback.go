@@ -15,14 +15,14 @@ import (
 type resending struct {
 	// Brought counts its chunks: all until a commit finds some missing, and from then on those that the site lacks.
 	Brought uint64
-	// Doubted is what it had added when a commit last found some missing.
-	Doubted uint64
+	// Refundable is what it had added when a commit last found some missing.
+	Refundable uint64 `cbor:"Doubted"`
 	// Chunks and Added are what it has added since the first such commit.
 	Chunks, Added uint64
 }
 
 func (r *resending) note(u *Upload) {
-	if r.Doubted == 0 {
+	if r.Refundable == 0 {
 		r.Brought += u.Chunks
 		return
 	}
@@ -32,19 +32,19 @@ func (r *resending) note(u *Upload) {
 // refund takes back what an attempt that has receipts for so many chunks has paid twice.
 func (a *attempt) refund(receipted uint64) {
 	r := a.Resending
-	if r.Doubted == 0 {
+	if r.Refundable == 0 {
 		return
 	}
 	twice := min(r.Chunks, r.Brought-min(r.Brought, receipted))
-	bytes := min(uint64(float64(r.Added)*(float64(twice)/float64(max(r.Chunks, 1)))), r.Doubted, a.Added)
+	bytes := min(uint64(float64(r.Added)*(float64(twice)/float64(max(r.Chunks, 1)))), r.Refundable, a.Added)
 	a.Added, a.sent, a.uploads.repeated = a.Added-bytes, a.sent-min(a.sent, bytes), a.uploads.repeated+bytes
 	a.Resending = resending{Brought: r.Brought - twice}
 }
 
-// doubt lets a backup send again what the site may have lost of it. Its next commit shows how much that was.
-func (l *book) doubt(ctx context.Context, b *Backup) (*rpc.Empty, error) {
+// allowResend lets a backup send again what the site may have lost of it. Its next commit shows how much that was.
+func (l *book) allowResend(ctx context.Context, b *Backup) (*rpc.Empty, error) {
 	return nil, l.judge(ctx, *b, func(_ kv.Reader, own *attempt, _ account, _ *api.Quota) error {
-		own.Resending.Doubted = own.Added
+		own.Resending.Refundable = own.Added
 		return nil
 	})
 }

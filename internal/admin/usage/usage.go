@@ -94,12 +94,12 @@ type Ending struct {
 }
 
 var (
-	chargeMethod   = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
-	offerMethod    = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
-	settleMethod   = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
-	doubtMethod    = rpc.Method[Backup, rpc.Empty]{Path: "/usage/doubt", Allow: rpc.SiteNodes}
-	withdrawMethod = rpc.Method[Ending, rpc.Empty]{Path: "/usage/withdraw", Allow: rpc.SiteNodes}
-	unsavedMethod  = rpc.Method[rpc.Empty, map[string]Unlisted]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
+	chargeMethod      = rpc.Method[Upload, rpc.Empty]{Path: "/usage/charge", Allow: rpc.SiteNodes}
+	offerMethod       = rpc.Method[offer, rpc.Empty]{Path: "/usage/offer", Allow: rpc.SiteNodes}
+	settleMethod      = rpc.Method[Ending, record.Added]{Path: "/usage/settle", Allow: rpc.SiteNodes}
+	allowResendMethod = rpc.Method[Backup, rpc.Empty]{Path: "/usage/doubt", Allow: rpc.SiteNodes}
+	withdrawMethod    = rpc.Method[Ending, rpc.Empty]{Path: "/usage/withdraw", Allow: rpc.SiteNodes}
+	unsavedMethod     = rpc.Method[rpc.Empty, map[string]Unlisted]{Path: "/usage/unsaved", Allow: rpc.SiteNodes}
 )
 
 // New serves operators and the site's nodes on config.Mux. Run keeps the book.
@@ -108,7 +108,7 @@ func New(config Config) *Service {
 	atLeader(s, chargeMethod, (*book).charge)
 	atLeader(s, offerMethod, (*book).offer)
 	atLeader(s, settleMethod, (*book).settle)
-	atLeader(s, doubtMethod, (*book).doubt)
+	atLeader(s, allowResendMethod, (*book).allowResend)
 	atLeader(s, withdrawMethod, (*book).withdraw)
 	atLeader(s, unsavedMethod, (*book).unsaved)
 	atLeader(s, leaderPageMethod, (*book).page)
@@ -183,8 +183,8 @@ func (s *Service) Withdraw(ctx context.Context, ending Ending) {
 	_, _ = consensus.CallLeader(ctx, s.Group, s.Client, withdrawMethod, &ending)
 }
 
-// Doubt must be called before a host is asked for missing chunks, so that it does not pay twice for any that the site has lost.
-func (s *Service) Doubt(ctx context.Context, b Backup) error {
-	_, err := consensus.CallLeader(ctx, s.Group, s.Client, doubtMethod, &b)
+// AllowResend must be called before a host is asked for missing chunks, so that it does not pay twice for any that the site has lost.
+func (s *Service) AllowResend(ctx context.Context, b Backup) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, allowResendMethod, &b)
 	return err
 }

@@ -94,8 +94,8 @@ func LooksRandom(data []byte) bool {
 // Room returns an empty buffer into which zstd may expand size bytes. Its spare
 // capacity lets the decoder take its overlapping copies, which save a quarter of its time.
 func Room(size int, loan *buffer.Loan) []byte {
-	const spare = 128 // more than it asks for, which has grown between versions
-	return loan.Get(size + spare)[: 0 : size+spare]
+	const slack = 128 // more than it asks for, which has grown between versions
+	return loan.Get(size + slack)[: 0 : size+slack]
 }
 
 // decompress expands frame, which must hold exactly size bytes.

@@ -51,7 +51,7 @@ type Piece struct {
 	marks   []mark
 	frames  []frame
 	payload []byte
-	spare   []token
+	reused  []token
 	// cutShort says that the bytes ended within a block that compresses.
 	cutShort bool
 	inflater
@@ -74,7 +74,7 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	p.content = append(p.content, from.Window...)
 	p.window, p.used = len(from.Window), make([]bool, len(from.Window))
 	if limits.Recipe {
-		p.tokens = append(p.spare, literal)[:0]
+		p.tokens = append(p.reused, literal)[:0]
 	}
 	full := func() bool { return p.at >= 8*until || len(p.content)-p.window >= limits.Content }
 
@@ -109,7 +109,7 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	p.frames = p.frames[:framesBefore(p.frames, p.at>>3)]
 	p.Content, p.Size, p.data = p.content, p.fileOffset(p.at>>3), nil
 	if limits.Recipe {
-		p.spare = p.tokens[:0]
+		p.reused = p.tokens[:0]
 	}
 }
 

@@ -101,9 +101,9 @@ func Within(copies []Copy, at, n int32) iter.Seq[Copy] {
 }
 
 // Make returns the patch that makes target with the given copies, which ascend and hold.
-// It reuses the memory of spare.
-func Make(spare Patch, target []byte, bases *Bases, copies []Copy) Patch {
-	w := writer{patch: Patch{spare.Steps[:0], spare.Literals[:0]}}
+// It takes the memory of reused.
+func Make(reused Patch, target []byte, bases *Bases, copies []Copy) Patch {
+	w := writer{patch: Patch{reused.Steps[:0], reused.Literals[:0]}}
 	done := 0
 	for _, c := range copies {
 		w.copy(target[done:c.At], bases.start(int(c.Base))+int(c.From), int(c.N))

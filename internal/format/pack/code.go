@@ -63,10 +63,10 @@ func (c Code) Encode(pack []byte) [][]byte {
 	return shards
 }
 
-// Rebuild fills in the nil elements of shards that want names, from any Data
+// Reconstruct fills in the nil elements of shards that want names, from any Data
 // others. The code works byte by byte, so the elements may be any stretches of
 // the shards, as long as they are the same stretches of each.
-func (c Code) Rebuild(shards [][]byte, want ...int) error {
+func (c Code) Reconstruct(shards [][]byte, want ...int) error {
 	required := make([]bool, c.Width())
 	for _, i := range want {
 		required[i] = true

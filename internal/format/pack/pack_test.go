@@ -43,7 +43,7 @@ func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
 		shards := code.Encode(sealed.Bytes)
 		lost := rapid.SliceOfN(rapid.IntRange(0, code.Width()-1), Spares, Spares).Draw(t, "lost")
 		shards[lost[0]], shards[lost[1]] = nil, nil
-		if err := code.Rebuild(shards, lost...); err != nil {
+		if err := code.Reconstruct(shards, lost...); err != nil {
 			t.Fatal(err)
 		}
 		read := func(r Range) []byte {

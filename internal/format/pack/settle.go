@@ -2,8 +2,8 @@ package pack
 
 import "slices"
 
-// Doubt is a stretch of a pack whose bytes may be any of several versions, or none.
-type Doubt struct {
+// Ambiguity is a stretch of a pack whose bytes may be any of several versions, or none.
+type Ambiguity struct {
 	Offset int
 	// Versions are of one length, and have the likeliest first.
 	Versions [][]byte
@@ -11,26 +11,26 @@ type Doubt struct {
 	Agreed bool
 }
 
-func (d Doubt) end() int { return d.Offset + len(d.Versions[0]) }
+func (d Ambiguity) end() int { return d.Offset + len(d.Versions[0]) }
 
-// Settle puts into buf, frame by frame, the versions with which the frame opens. The doubts
+// Settle puts into buf, frame by frame, the versions with which the frame opens. The ambiguities
 // ascend and do not overlap. A frame for which it finds none is left as a hole, for Salvage.
-func (c *Cipher) Settle(buf []byte, doubts []Doubt) {
+func (c *Cipher) Settle(buf []byte, ambiguities []Ambiguity) {
 	s := settler{Cipher: c, buf: buf}
-	for _, d := range doubts {
+	for _, d := range ambiguities {
 		s.take(d, 0)
 	}
-	for s.offset < len(buf) && len(doubts) > 0 {
-		if doubts[0].end() <= s.offset {
-			doubts = doubts[1:]
+	for s.offset < len(buf) && len(ambiguities) > 0 {
+		if ambiguities[0].end() <= s.offset {
+			ambiguities = ambiguities[1:]
 			continue
 		}
 		s.length = 0
-		s.settle(doubts)
+		s.settle(ambiguities)
 		s.offset += s.length
 		for found := s.length > 0; !found && s.offset < len(buf); {
 			s.offset++
-			found = s.startsFrame(doubts)
+			found = s.startsFrame(ambiguities)
 		}
 	}
 }
@@ -45,38 +45,38 @@ type settler struct {
 }
 
 // take puts a version in place. What lies before the frame is settled, and stays.
-func (s *settler) take(d Doubt, version int) {
+func (s *settler) take(d Ambiguity, version int) {
 	from := max(d.Offset, s.offset)
 	copy(s.buf[from:], d.Versions[version][from-d.Offset:])
 }
 
-// startsFrame reports whether there is a header at offset, as the bytes are or by another version of one doubt.
-func (s *settler) startsFrame(doubts []Doubt) bool {
+// startsFrame reports whether there is a header at offset, as the bytes are or by another version of one ambiguity.
+func (s *settler) startsFrame(ambiguities []Ambiguity) bool {
 	if _, ok := s.header(&s.scratch, s.buf[s.offset:], s.offset); ok {
 		return true
 	}
-	i, _ := slices.BinarySearchFunc(doubts, s.offset+1, func(d Doubt, at int) int { return d.end() - at })
-	if i == len(doubts) || doubts[i].Offset > s.offset {
+	i, _ := slices.BinarySearchFunc(ambiguities, s.offset+1, func(d Ambiguity, at int) int { return d.end() - at })
+	if i == len(ambiguities) || ambiguities[i].Offset > s.offset {
 		return false
 	}
-	return slices.ContainsFunc(doubts[i].Versions[1:], func(version []byte) bool {
+	return slices.ContainsFunc(ambiguities[i].Versions[1:], func(version []byte) bool {
 		var head [headerSize]byte
 		copy(head[:], s.buf[s.offset:])
-		copy(head[:], version[s.offset-doubts[i].Offset:])
+		copy(head[:], version[s.offset-ambiguities[i].Offset:])
 		_, ok := s.unmask(&s.scratch, head[:], s.offset, len(s.buf)-s.offset)
 		return ok
 	})
 }
 
-// settle tries each version of the doubts that lie in the header, and reports whether the frame opens.
-func (s *settler) settle(doubts []Doubt) bool {
-	if len(doubts) > 0 && doubts[0].Offset < s.offset+headerSize {
-		for version := range doubts[0].Versions {
-			if s.take(doubts[0], version); s.settle(doubts[1:]) {
+// settle tries each version of the ambiguities that lie in the header, and reports whether the frame opens.
+func (s *settler) settle(ambiguities []Ambiguity) bool {
+	if len(ambiguities) > 0 && ambiguities[0].Offset < s.offset+headerSize {
+		for version := range ambiguities[0].Versions {
+			if s.take(ambiguities[0], version); s.settle(ambiguities[1:]) {
 				return true
 			}
 		}
-		s.take(doubts[0], 0)
+		s.take(ambiguities[0], 0)
 		return false
 	}
 	length, ok := s.header(&s.scratch, s.buf[s.offset:], s.offset)
@@ -84,11 +84,11 @@ func (s *settler) settle(doubts []Doubt) bool {
 		return false
 	}
 	s.length = length
-	if beyond := slices.IndexFunc(doubts, func(d Doubt) bool { return d.Offset >= s.offset+length }); beyond >= 0 {
-		doubts = doubts[:beyond]
+	if beyond := slices.IndexFunc(ambiguities, func(d Ambiguity) bool { return d.Offset >= s.offset+length }); beyond >= 0 {
+		ambiguities = ambiguities[:beyond]
 	}
-	disputed := slices.DeleteFunc(slices.Clone(doubts), func(d Doubt) bool { return d.Agreed })
-	return s.opens() || s.solve(disputed) || len(disputed) < len(doubts) && s.solve(doubts)
+	disputed := slices.DeleteFunc(slices.Clone(ambiguities), func(d Ambiguity) bool { return d.Agreed })
+	return s.opens() || s.solve(disputed) || len(disputed) < len(ambiguities) && s.solve(ambiguities)
 }
 
 func (s *settler) opens() bool {

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// A frame with n pages in doubt has 2^n mixtures, which is too many to try. But GCM's tag is linear in
+// A frame with n ambiguous pages has 2^n mixtures, which is too many to try. But GCM's tag is linear in
 // the bytes: a version changes the tag by the same amount whatever the other pages are. So the
 // mixture with the right tag is the solution of 128 equations in bits.
 const (
@@ -23,23 +23,23 @@ type bitset [2]uint64
 
 func (a bitset) xor(b bitset) bitset { return bitset{a[0] ^ b[0], a[1] ^ b[1]} }
 
-// shift is an unknown: whether the doubts from one on switch between their first version and another.
+// shift is an unknown: whether the ambiguities from one on switch between their first version and another.
 // Damage comes in runs, so few are set even where many pages are wrong.
 type shift struct {
 	from, version int
 	effect        bitset
 }
 
-// solve looks for the versions with which the frame opens. The doubts are at their first, and stay so if it fails.
-func (s *settler) solve(doubts []Doubt) bool {
-	if len(doubts) == 0 {
+// solve looks for the versions with which the frame opens. The ambiguities are at their first, and stay so if it fails.
+func (s *settler) solve(ambiguities []Ambiguity) bool {
+	if len(ambiguities) == 0 {
 		return false
 	}
 	mismatch := s.mismatcher()
 	wrong := mismatch()
 	var shifts []shift
 	var effects [MaxData + Spares]bitset
-	for i, d := range slices.Backward(doubts) {
+	for i, d := range slices.Backward(ambiguities) {
 		for version := 1; version < len(d.Versions); version++ {
 			s.take(d, version)
 			effects[version] = effects[version].xor(mismatch().xor(wrong))
@@ -49,13 +49,13 @@ func (s *settler) solve(doubts []Doubt) bool {
 	}
 	random := rand.New(rand.NewPCG(0, 0))
 	for range draws {
-		// The first draw has the shifts of the first doubt, as suits a shard that is wrong throughout.
+		// The first draw has the shifts of the first ambiguity, as suits a shard that is wrong throughout.
 		drawn := shifts[max(len(shifts)-mostUnknowns, 0):]
 		if set := combination(drawn, wrong); set != 0 {
-			if s.apply(doubts, drawn, set); s.opens() {
+			if s.apply(ambiguities, drawn, set); s.opens() {
 				return true
 			}
-			s.apply(doubts, drawn, set)
+			s.apply(ambiguities, drawn, set)
 		}
 		if len(drawn) == len(shifts) {
 			break
@@ -81,10 +81,10 @@ func (s *settler) mismatcher() func() bitset {
 }
 
 // apply makes the shifts whose bits are set, or undoes them.
-func (s *settler) apply(doubts []Doubt, shifts []shift, set uint64) {
+func (s *settler) apply(ambiguities []Ambiguity, shifts []shift, set uint64) {
 	for ; set != 0; set &= set - 1 {
 		next := shifts[bits.TrailingZeros64(set)]
-		for _, d := range doubts[next.from:] {
+		for _, d := range ambiguities[next.from:] {
 			if next.version < len(d.Versions) {
 				bytes := s.buf[d.Offset:d.end()]
 				subtle.XORBytes(bytes, bytes, d.Versions[0])

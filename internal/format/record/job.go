@@ -24,7 +24,7 @@ func JobOf[Path string | []byte](paths []Path) Job {
 	return Job(chunk.Sum(bytes.Join(slices.CompactFunc(list, bytes.Equal), []byte{0})))
 }
 
-// Job returns the job that made s. See also JobInDoubt.
+// Job returns the job that made s. See also MaybeAbridged.
 func (s *Snapshot) Job() Job {
 	if s.MadeBy == (Job{}) {
 		return JobOf(s.Paths)
@@ -35,9 +35,9 @@ func (s *Snapshot) Job() Job {
 // Abridged reports that the sources were too many to list, so that Paths has only a folder above them all.
 func (s *Snapshot) Abridged() bool { return s.Job() != JobOf(s.Paths) }
 
-// JobInDoubt reports that s may be abridged without saying so, as versions 1 and 2 were, and so may
+// MaybeAbridged reports that s may be abridged without saying so, as versions 1 and 2 were, and so may
 // share its Job with another's snapshots. Whoever would destroy s for one of those must ask its manifest.
-func (s *Snapshot) JobInDoubt() bool { return s.MadeBy == Job{} && len(s.Paths) == 1 }
+func (s *Snapshot) MaybeAbridged() bool { return s.MadeBy == Job{} && len(s.Paths) == 1 }
 
 // SourcesHash is equal for snapshots with the same Paths, which are likely to have similar data.
 func (s *Snapshot) SourcesHash() chunk.Name { return chunk.Name(JobOf(s.Paths)) }

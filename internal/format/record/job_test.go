@@ -29,7 +29,7 @@ func TestLongListsAreAbridgedAndStillToldApart(t *testing.T) {
 		{[]string{deep}, deep[:4000]},
 	} {
 		s := record.Snapshot{Paths: record.Abridge(c.paths), MadeBy: record.JobOf(c.paths)}
-		if len(s.Paths) != 1 || string(s.Paths[0]) != c.want || !s.Abridged() || s.JobInDoubt() || jobs[s.Job()] {
+		if len(s.Paths) != 1 || string(s.Paths[0]) != c.want || !s.Abridged() || s.MaybeAbridged() || jobs[s.Job()] {
 			t.Errorf("%.40q and others are recorded as %.40q, of job %x", c.paths[0], s.Paths, s.Job())
 		}
 		jobs[s.Job()] = true

@@ -37,15 +37,15 @@ type OldSnapshot struct {
 	Private  bool       `cbor:"private"`
 
 	// The rest is the state of those releases' search for ransomware. See docs/formats/record.md.
-	Shrunken  bool     `cbor:"shrunken"`
-	Rewritten bool     `cbor:"rewritten"`
-	Turnover  uint64   `cbor:"turnover"`
-	Unproven  bool     `cbor:"unproven"`
-	Churn     uint16   `cbor:"churn"`
-	Spoiling  uint32   `cbor:"spoiling"`
-	Follows   int64    `cbor:"follows"`
-	Renewal   Renewal  `cbor:"renewal"`
-	Spares    []Spared `cbor:"spares"`
+	Shrunken  bool      `cbor:"shrunken"`
+	Rewritten bool      `cbor:"rewritten"`
+	Turnover  uint64    `cbor:"turnover"`
+	Unproven  bool      `cbor:"unproven"`
+	Churn     uint16    `cbor:"churn"`
+	Spoiling  uint32    `cbor:"spoiling"`
+	Follows   int64     `cbor:"follows"`
+	Renewal   Renewal   `cbor:"renewal"`
+	Keeps     []OldKept `cbor:"spares"`
 }
 
 // Renewal is how a job replaces content that does not compress. Nothing in such content tells an edit from encryption.
@@ -63,25 +63,25 @@ type Volume struct {
 	Bytes      uint64 `json:"bytes"`
 }
 
-// Spared names an earlier snapshot that may be the last to have some files intact.
-type Spared struct {
+// OldKept names an earlier snapshot that may be the last to have some files intact.
+type OldKept struct {
 	_  struct{} `cbor:",toarray"`
 	ID ID       `json:"id"`
 	// Order and Seconds are those of that snapshot. They tell which came before it, even once it is gone.
 	Order   uint64 `json:"order"`
 	Seconds int64  `json:"seconds"`
-	// Doubted counts the backups since it, if the files went missing or were ruined while the job was in doubt.
+	// Backups counts the backups since it, if the files went missing or were ruined while the job was suspect.
 	// It is zero if they could not be read.
-	Doubted uint32 `json:"doubted"`
-	// Returned means that they could not be read for a while, and came back ruined. Doubted then counts from their return.
+	Backups uint32 `json:"doubted"`
+	// Returned means that they could not be read for a while, and came back ruined. Backups then counts from their return.
 	Returned bool `json:"returned,omitempty"`
 }
 
 // Unread reports whether the files are among the omissions of a partial snapshot.
-func (k Spared) Unread() bool { return k.Doubted == 0 }
+func (k OldKept) Unread() bool { return k.Backups == 0 }
 
 // Covers reports whether other names the same snapshot as k, or one that is no later.
-func (k Spared) Covers(other Spared) bool {
+func (k OldKept) Covers(other OldKept) bool {
 	if k.Order == 0 || other.Order == 0 { // Imports go by their dates.
 		return other.Seconds <= k.Seconds
 	}
@@ -136,7 +136,7 @@ type oldItems struct {
 	Passed                                                  *[]ID
 	Unusual                                                 *uint32
 	UsualFiles, UsualBytes, ExcessFiles, ExcessBytes, Began *uint64
-	Spares                                                  *[]Spared
+	Keeps                                                   *[]OldKept
 	Private                                                 *bool
 }
 
@@ -147,7 +147,7 @@ func (a *oldArray) items() *oldItems {
 		&a.version, &a.Host, &a.Dataset, &a.Origin, &a.seconds, &a.nanos, &a.Order, &a.Parents, &a.Root, &a.Key, &a.Paths, &a.Tags,
 		&a.Files, &a.Bytes, &a.Omitted, &a.Changed, &a.Shrunken, &a.Rewritten, &a.Turnover,
 		&a.MadeBy, &a.Unproven, &a.Churn, &a.Spoiling, &a.Follows, &a.Passed,
-		&r.Unusual, &r.Usual.MilliFiles, &r.Usual.Bytes, &r.Excess.MilliFiles, &r.Excess.Bytes, &a.Began, &a.Spares, &a.Private,
+		&r.Unusual, &r.Usual.MilliFiles, &r.Usual.Bytes, &r.Excess.MilliFiles, &r.Excess.Bytes, &a.Began, &a.Keeps, &a.Private,
 	}
 }
 
@@ -159,7 +159,7 @@ func (o *OldSnapshot) length() int {
 		return 19
 	case o.Private:
 		return longestOld
-	case len(o.Spares) > 0:
+	case len(o.Keeps) > 0:
 		return 32
 	case o.Began != 0:
 		return 31

@@ -46,9 +46,9 @@ type Sweep struct {
 
 	mu sync.Mutex
 	// earned is what the reader has opened, less what walks fetched for it in vain.
-	// spare is the same, less half of the folders that were fetched.
-	earned, spare int64
-	opened        int
+	// unspent is the same, less half of the folders that were fetched.
+	earned, unspent int64
+	opened          int
 	// share is its part of the Window, as of the last entry opened.
 	share int64
 	// missed is the last path that walk had not fetched. Of those before it, inOrder
@@ -131,7 +131,7 @@ func (s *Sweep) Opened(ctx context.Context, at string, folder, e *manifest.Entry
 }
 
 func (s *Sweep) earn(cost int64) {
-	s.earned, s.spare = min(s.earned+cost, 2*maxAhead), min(s.spare+cost, maxAhead/2)
+	s.earned, s.unspent = min(s.earned+cost, 2*maxAhead), min(s.unspent+cost, maxAhead/2)
 }
 
 // follow takes the stop that the reader has opened, and at most as many after it as its streak.
@@ -168,7 +168,7 @@ func (s *Sweep) follow(w *walkAhead, at *stop) (foreseen []string) {
 // fetchFolder fetches a folder's small entries, or none if they are more than the reader has earned.
 func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
 	s.mu.Lock()
-	limit := min(2*s.spare, s.window())
+	limit := min(2*s.unspent, s.window())
 	s.mu.Unlock()
 	var names []chunk.Name
 	var cost int64
@@ -192,7 +192,7 @@ func (s *Sweep) fetchFolder(ctx context.Context, folder *manifest.Entry) {
 	}
 	s.mu.Lock()
 	if s.fetched != folder.Tree {
-		s.spare, s.fetched = s.spare-cost/2, folder.Tree
+		s.unspent, s.fetched = s.unspent-cost/2, folder.Tree
 	}
 	s.mu.Unlock()
 	for batch := range slices.Chunk(names, batchEvents/16) {

@@ -95,10 +95,10 @@ func appendItem(b []byte, it *Item) []byte {
 	return b
 }
 
-// decodePage returns a page's items, or none if it is malformed. It reuses the memory of spare.
-func decodePage(page []byte, spare []Item) []Item {
+// decodePage returns a page's items, or none if it is malformed. It takes the memory of reused.
+func decodePage(page []byte, reused []Item) []Item {
 	f := fields.Reader{Rest: page}
-	items := slices.Grow(spare[:0], min(pageItems, len(page)/usualItemSize+1))
+	items := slices.Grow(reused[:0], min(pageItems, len(page)/usualItemSize+1))
 	for f.More() {
 		it := Item{Name: string(f.Counted()), ID: f.Uint64(), Stamp: f.Uint64()}
 		it.Size = f.Uvarint()

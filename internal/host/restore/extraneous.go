@@ -7,14 +7,14 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-// extraneous holds the names in a folder that have not been spared, at nine bytes each.
-// Two that hash alike are spared together. A nil one is empty.
+// extraneous holds the names in a folder that have not been protected, at nine bytes each.
+// Two that hash alike are protected together. A nil one is empty.
 type extraneous struct {
 	seed maphash.Seed
-	// hashes are sorted and distinct, and left counts those that are not spared.
-	hashes []uint64
-	spared []bool
-	left   int
+	// hashes are sorted and distinct, and left counts those that are not protected.
+	hashes    []uint64
+	protected []bool
+	left      int
 }
 
 func listExtraneous(dir *dirfs.Dir) (*extraneous, error) {
@@ -24,7 +24,7 @@ func listExtraneous(dir *dirfs.Dir) (*extraneous, error) {
 	}
 	slices.Sort(s.hashes)
 	s.hashes = slices.Compact(s.hashes)
-	s.spared, s.left = make([]bool, len(s.hashes)), len(s.hashes)
+	s.protected, s.left = make([]bool, len(s.hashes)), len(s.hashes)
 	return s, nil
 }
 
@@ -35,12 +35,12 @@ func (s *extraneous) find(name string) (i int, found bool) {
 		return 0, false
 	}
 	i, found = slices.BinarySearch(s.hashes, maphash.String(s.seed, name))
-	return i, found && !s.spared[i]
+	return i, found && !s.protected[i]
 }
 
-func (s *extraneous) spare(name string) {
+func (s *extraneous) protect(name string) {
 	if i, found := s.find(name); found {
-		s.spared[i] = true
+		s.protected[i] = true
 		s.left--
 	}
 }

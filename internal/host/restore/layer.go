@@ -81,11 +81,11 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 		}
 		switch at, wasFolder := c.Path.String(), c.Old != nil && c.Old.Type == manifest.Dir; {
 		case c.New == nil && whole[c.Path.Depth()-1] && !l.Names(at) && !l.above[at]:
-			opts.Spare = append(opts.Spare, at)
+			opts.Protect = append(opts.Protect, at)
 		case c.New == nil || c.New.Type != manifest.Dir && c.New.Omitted != "":
 		case c.Old != nil && c.New.Carried != nil && !l.readBefore(c.Old, c.New.Carried):
 		case c.Old != nil && c.New.Carried != nil && !areFolders(c): // It would not replace what l puts there.
-			opts.Spare = append(opts.Spare, at)
+			opts.Protect = append(opts.Protect, at)
 		case !wasFolder:
 			opts.Keep = append(opts.Keep, at)
 		case c.New.Type == manifest.Dir:
@@ -93,7 +93,7 @@ func (l *Layer) compare(ctx context.Context, newer *Layer, opts *Options) error 
 			settled, whole = nil, append(whole[:depth], sight == Seen && newer.set.covers(c.Path) && newer.HasAllOf(c.New))
 		case c.New.Type == manifest.Symlink && (l.Names(at) || l.above[at]): // See Over.
 		default:
-			opts.Spare = append(opts.Spare, at)
+			opts.Protect = append(opts.Protect, at)
 		}
 		return nil
 	})
@@ -130,14 +130,14 @@ type Link struct {
 	Crossed bool
 }
 
-// Over makes a restore of l spare the sources of an older layer that l does not have, or not for sure.
+// Over makes a restore of l protect the sources of an older layer that l does not have, or not for sure.
 // It returns the folders that l has not seen, and the symlinks at which it stops short of the sources.
-// A folder in the place of such a link has the older layer's files, and must be spared too.
+// A folder in the place of such a link has the older layer's files, and must be protected too.
 func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, blind []Blind, err error) {
 	if !l.Overlaps(older) {
 		return nil, nil, nil
 	}
-	blind, unread := l.spareUnseen(ctx, older, opts)
+	blind, unread := l.protectUnseen(ctx, older, opts)
 	var finger manifest.Finger
 	// seen has what l holds on the way to the sources, and nil where it holds nothing.
 	seen := map[string]*manifest.Entry{}
@@ -164,7 +164,7 @@ func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []
 		}
 		switch {
 		case e == nil || (unread != nil || e.Partial) && e.IsEmptyDir() && !l.Names(source):
-			opts.Spare = append(opts.Spare, source)
+			opts.Protect = append(opts.Protect, source)
 		case e.Type == manifest.Dir && unread != nil && !l.Names(source):
 			opts.Unpruned = append(opts.Unpruned, source)
 		}

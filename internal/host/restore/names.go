@@ -135,8 +135,8 @@ func (p *planner) admitLeftover(f *folder, name string) {
 	f.unfinished.Wait()
 }
 
-// spareTemp returns a temporary name for e if its usual one is taken, and else "".
-func (s *nameSet) spareTemp(e *manifest.Entry) (temp string) {
+// otherTemp returns a temporary name for e if its usual one is taken, and else "".
+func (s *nameSet) otherTemp(e *manifest.Entry) (temp string) {
 	if len(s.leftovers) == 0 {
 		return ""
 	}

@@ -214,7 +214,7 @@ func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 	}
 	p.fill(p.stack[last])
 	it := &item{Entry: p.withoutParted(ev.Path, e), path: ev.Path, in: p.stack[last]}
-	it.temp = it.in.names.spareTemp(e)
+	it.temp = it.in.names.otherTemp(e)
 	it.in.refs.Add(1)
 	it.in.unfinished.Add(1)
 	it.in.items++

@@ -125,28 +125,28 @@ func (r *restorer) failedToLook(path *manifest.Path, err error) {
 	}
 }
 
-// account spares the names of an entry that is no folder, unless a folder is in its way.
+// account protects the names of an entry that is no folder, unless a folder is in its way.
 func (r *restorer) account(s *prunedFolder, ev manifest.Event) {
 	if s.extraneous.none() {
 		return
 	}
 	e := ev.Entry
-	s.extraneous.spare(tempName(e))
+	s.extraneous.protect(tempName(e))
 	if _, found := s.extraneous.find(e.Name); found {
 		info, err := s.dir.Lstat(e.Name)
 		if err != nil || info.Type != manifest.Dir || e.Omitted != "" || e.Carried != nil || r.keeps(e, info) {
-			s.extraneous.spare(e.Name)
+			s.extraneous.protect(e.Name)
 		}
 	} else if r.Overwrite == Never || r.Overwrite == IfNewer || e.Omitted != "" || e.Carried != nil {
 		r.keep(s, ev.Path) // Any other file may go under its old spelling, since it is restored afterwards.
 	}
 }
 
-// keep spares a name. If the folder finds it and does not list it, as where case is
-// ignored, any of the listed names may be that one, so all are spared.
+// keep protects a name. If the folder finds it and does not list it, as where case is
+// ignored, any of the listed names may be that one, so all are protected.
 func (r *restorer) keep(s *prunedFolder, path *manifest.Path) {
 	if _, listed := s.extraneous.find(path.Name()); listed || s.extraneous.none() {
-		s.extraneous.spare(path.Name())
+		s.extraneous.protect(path.Name())
 	} else if info, err := s.dir.Lstat(path.Name()); err == nil {
 		s.extraneous = nil
 		r.report(path, info.Type, Noted, errors.New("the target spells this name differently, so --delete leaves the folder around it alone"))

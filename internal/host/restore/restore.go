@@ -60,8 +60,8 @@ type Options struct {
 	TrustMounts bool
 	// Root is the top node of the snapshot, if that KnowsMounts. Otherwise it is zero.
 	Root chunk.Name
-	// Spare are paths at and below which nothing is written or deleted.
-	Spare []string
+	// Protect are paths at and below which nothing is written or deleted.
+	Protect []string
 	// Keep are paths at and below which what the target has stays, unchecked. Only what is missing is added.
 	Keep []string
 	// Unpruned are paths at and below which Delete removes nothing.
@@ -117,12 +117,12 @@ type restorer struct {
 	withheld bool
 	mounts   scan.MountTable
 	// selector belongs to the goroutine that walks.
-	selector *filter.Selector
-	spared   sourceSet
-	kept     sourceSet
-	unlocked sourceSet
-	unpruned sourceSet
-	sources  sourceSet
+	selector  *filter.Selector
+	protected sourceSet
+	kept      sourceSet
+	unlocked  sourceSet
+	unpruned  sourceSet
+	sources   sourceSet
 	// followed has the open folder behind each symlink that was kept, by its snapshot path.
 	// None lies deeper than followedDepth.
 	followed      sync.Map
@@ -151,7 +151,7 @@ func (r *restorer) run(ctx context.Context) error {
 	if r.Entry.Type != manifest.Dir {
 		r.base = r.base.Dir()
 	}
-	r.selector, r.sources, r.spared = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Spare)
+	r.selector, r.sources, r.protected = r.Filter.Below(r.base.Depth()), newSourceSet(r.Sources), newSourceSet(r.Protect)
 	r.kept, r.unlocked, r.unpruned = newSourceSet(r.Keep), newSourceSet(r.Unlocked), newSourceSet(r.Unpruned)
 	top, err := r.openTarget(ctx)
 	if err != nil {
@@ -287,7 +287,7 @@ func (r *restorer) local(path *manifest.Path) string {
 
 // selects reports whether a path is chosen, and whether anything below it could be.
 func (r *restorer) selects(path *manifest.Path, isFolder bool) (selected, below bool) {
-	if len(r.Spare) > 0 && r.spared.covers(path) {
+	if len(r.Protect) > 0 && r.protected.covers(path) {
 		return false, false
 	}
 	return r.selector.Select(path, isFolder)

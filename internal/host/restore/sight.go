@@ -130,8 +130,8 @@ type Blind struct {
 	Replaces bool
 }
 
-// spareUnseen keeps a restore of l from deleting what an older layer has in folders that l has not seen.
-func (l *Layer) spareUnseen(ctx context.Context, older *Layer, opts *Options) (blind []Blind, err error) {
+// protectUnseen keeps a restore of l from deleting what an older layer has in folders that l has not seen.
+func (l *Layer) protectUnseen(ctx context.Context, older *Layer, opts *Options) (blind []Blind, err error) {
 	if older.src == nil {
 		return nil, errors.New("the older snapshot can't be read")
 	}
@@ -150,7 +150,7 @@ func (l *Layer) spareUnseen(ctx context.Context, older *Layer, opts *Options) (b
 			at := top.Path.String()
 			listed, blind = true, append(blind, Blind{Path: at, Sight: sight})
 			if top.New.IsEmptyDir() { // The folder keeps the older one's owner and mode too.
-				opts.Spare = append(opts.Spare, at)
+				opts.Protect = append(opts.Protect, at)
 			} else {
 				opts.Unpruned = append(opts.Unpruned, older.pathsIn(ctx, at)...)
 			}

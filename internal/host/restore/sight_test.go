@@ -28,8 +28,8 @@ func TestWithoutRecordedMountsOnlyASharedFileShowsThatAFolderWasSeen(t *testing.
 		var over, under restore.Options
 		newer := layer("/", c.newer)
 		_, blind, err := newer.Over(t.Context(), older, &over)
-		kept := slices.Contains(over.Spare, "/home") || slices.Contains(over.Unpruned, "/home/bob")
-		restored := older.Under(t.Context(), newer, &under) && len(under.Spare) == 0
+		kept := slices.Contains(over.Protect, "/home") || slices.Contains(over.Unpruned, "/home/bob")
+		restored := older.Under(t.Context(), newer, &under) && len(under.Protect) == 0
 		if told := len(blind) == 1; err != nil || kept == c.seen || restored == c.seen || told == c.seen {
 			t.Errorf("%s: bob's files are restored: %v, and kept: %v, with %v, %v", name, restored, kept, blind, err)
 		}
@@ -49,8 +49,8 @@ func TestWithoutRecordedMountsAnyFolderMayBeAMountPoint(t *testing.T) {
 		if err != nil || len(blind) != 1 || blind[0].Path != "/var/disk" || !slices.Contains(over.Unpruned, "/var/disk/contracts") {
 			t.Errorf("over %s: %v are kept, with %v, %v", source, over.Unpruned, blind, err)
 		}
-		if !older.Under(t.Context(), newer, &under) || len(under.Spare) > 0 {
-			t.Errorf("%v of %s are not restored", under.Spare, source)
+		if !older.Under(t.Context(), newer, &under) || len(under.Protect) > 0 {
+			t.Errorf("%v of %s are not restored", under.Protect, source)
 		}
 	}
 }

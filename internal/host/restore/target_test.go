@@ -37,12 +37,12 @@ func TestNothingIsWrittenOutsideTheTarget(t *testing.T) {
 func TestDeleteStaysInsideWhatWasBackedUp(t *testing.T) {
 	f, outside := newFixture(t), t.TempDir()
 	x := mt.File("x")
-	spared := mt.Tree{
+	protected := mt.Tree{
 		"/beside": x, "/home/other/f": x, "/home/me/f": x, "/home/me/mnt/f": x, "/home/me/locked/f": x,
 		"/home/me/unreadable": x, "/home/me/cache/keep.me": x,
 	}
 	before := mt.Tree{"/home/me/stray": x, "/home/me/cache/f": x, "/home/me/old/deep/f": x, "/home/me/out": mt.Symlink(outside)}
-	for path, item := range spared {
+	for path, item := range protected {
 		before[path] = item
 	}
 	f.restore(before)
@@ -54,7 +54,7 @@ func TestDeleteStaysInsideWhatWasBackedUp(t *testing.T) {
 		"/home/me/f": x, "/home/me/mnt": mt.Dir().With(func(e *manifest.Entry) { e.Partial = true }),
 		"/home/me/locked": mt.Dir().With(omit), "/home/me/unreadable": mt.File().With(omit),
 	})
-	f.holds(spared)
+	f.holds(protected)
 	if len(f.contents(outside)) != 1 {
 		t.Error("a symlink was followed")
 	}

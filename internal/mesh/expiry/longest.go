@@ -45,16 +45,16 @@ func (e *Expiry) retireRunning(ctx context.Context, sites []string, periods map[
 	if _, err := e.commands.intend.Propose(ctx, e.config.Group, &intent); err != nil {
 		return err
 	}
-	if err := e.spareLongestTrash(ctx, periods); err != nil {
+	if err := e.protectLongestTrash(ctx, periods); err != nil {
 		return err
 	}
 	_, err := e.commands.retireIntended.Propose(ctx, e.config.Group, &intent.Key)
 	return err
 }
 
-// spareLongestTrash refuses to retire a running site that keeps its trash longer than any that stays. That period
+// protectLongestTrash refuses to retire a running site that keeps its trash longer than any that stays. That period
 // is the defence against a stolen administrator's profile, so ending it takes someone who can stop the site's nodes.
-func (e *Expiry) spareLongestTrash(ctx context.Context, retiring map[string]time.Duration) error {
+func (e *Expiry) protectLongestTrash(ctx context.Context, retiring map[string]time.Duration) error {
 	own, err := e.outlook(ctx, nil)
 	if err != nil {
 		return err

@@ -23,8 +23,8 @@ func (g *Gossip) announce(ctx context.Context) error {
 	c := g.config.Catalog
 	group := g.config.Group
 	self := machines.Set{
-		Boot:    machines.Boot{Lineage: group.Lineage(), Epoch: group.Epoch()},
-		Rebuilt: group.Rebuilt(), Nodes: addresses(group.Members()),
+		Boot:         machines.Boot{Lineage: group.Lineage(), Epoch: group.Epoch()},
+		Installation: group.Installation(), Nodes: addresses(group.Members()),
 	}
 	var announced settings.Setting
 	var superseded bool

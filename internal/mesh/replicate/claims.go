@@ -32,8 +32,8 @@ type attempt struct {
 	// names are those that it has claimed, and transfers those that rely on it.
 	names     []chunk.Name
 	transfers []*schedule.Transfer
-	// doubtful says that its link has stalled. It then claims nothing, so that no other snapshot waits for it.
-	doubtful bool
+	// onStalledLink says that its link has stalled. It then claims nothing, so that no other snapshot waits for it.
+	onStalledLink bool
 	// staged is since when it has been in an open pack. demanded says that a check waits for it.
 	staged   time.Time
 	demanded bool
@@ -68,7 +68,7 @@ func (c *claims) claim(a *attempt, t *schedule.Transfer, names []chunk.Name) (ta
 	for i, name := range names {
 		switch other := c.byName[name]; other {
 		case nil:
-			if !a.doubtful {
+			if !a.onStalledLink {
 				c.byName[name] = a
 			}
 		case a:

@@ -14,7 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// A byte is worth saving if the spare processors take less time over that than the links would to carry it.
+// A byte is worth saving if the free processors take less time over that than the links would to carry it.
 // savingCost is the processor seconds that opening files and the strong coder take at a site for each
 // byte that they save it. journal/coders.md has the measurements.
 const savingCost = 0.55e-6
@@ -33,9 +33,9 @@ const (
 	maxDeferred = 1024
 )
 
-// effortFor is the rule. spare is in processors, and rate in bytes a second.
-func effortFor(spare, rate float64) segment.Effort {
-	if spare/rate > savingCost {
+// effortFor is the rule. free is in processors, and rate in bytes a second.
+func effortFor(free, rate float64) segment.Effort {
+	if free/rate > savingCost {
 		return segment.Open | segment.Strong
 	}
 	return segment.Quick
@@ -89,18 +89,18 @@ func (d *director) chooseEffort(now time.Time) {
 		e.crowded = now
 	}
 	// Busy processors count for half: the night that they would delay may be waiting for the links anyway.
-	spare := d.processors() * (1 + e.idle.Share(now)) / 2
-	d.measureLinks(now, spare/savingCost)
+	free := d.processors() * (1 + e.idle.Share(now)) / 2
+	d.measureLinks(now, free/savingCost)
 	// A site that needs little never fills its links, and goes by those of the others.
 	rate := cmp.Or(e.shown, e.heard)
 	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
 	e.unsure = rate == 0 && !quiet && now.Sub(e.began) < trial
-	level := effortFor(spare, cmp.Or(rate, d.queue.Capacity()))
+	level := effortFor(free, cmp.Or(rate, d.queue.Capacity()))
 	if e.unsure || quiet {
 		level |= segment.Open
 	}
 	if level != e.level {
-		d.Log.Debug("changed the effort", "to", level, "spare", int(spare), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
+		d.Log.Debug("changed the effort", "to", level, "spare", int(free), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
 	}
 	e.level = level
 	d.takePaced(now)
@@ -156,8 +156,8 @@ func (e *effortState) noteWork(now time.Time) {
 
 // noteFetch takes the time that so many bytes spent on a link.
 func (e *effortState) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
-	const doubt = 3 * time.Millisecond // about the round trip
-	rate := float64(moved) / (max(took-link.Trip, 0) + doubt).Seconds()
+	const tripError = 3 * time.Millisecond // in the estimate of the round trip
+	rate := float64(moved) / (max(took-link.Trip, 0) + tripError).Seconds()
 	if e.peaks == nil {
 		e.peaks = map[string]peak{}
 	}

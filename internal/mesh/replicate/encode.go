@@ -26,7 +26,7 @@ const (
 	recodeWait = 4 * time.Second
 )
 
-var errNoneToSpare = errors.New("no processor is idle")
+var errNoneIdle = errors.New("no processor is idle")
 
 // encodeUpload makes the body of a segment whose blocks are still in memory, and returns them as they are to be stored.
 func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks []block.Block) (b *body, stored []block.Block, err error) {
@@ -128,10 +128,10 @@ func (r *Replicator) recode(ctx context.Context, b *body) *body {
 	better, err := r.shared(ctx, b.segment.ID(), "recode", func(ctx context.Context) (*body, error) {
 		waiting, cancel := context.WithTimeout(ctx, recodeWait)
 		defer cancel()
-		if r.spare.Acquire(waiting, 1) != nil {
-			return nil, errNoneToSpare
+		if r.recoders.Acquire(waiting, 1) != nil {
+			return nil, errNoneIdle
 		}
-		defer r.spare.Release(1)
+		defer r.recoders.Release(1)
 		parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 		if err != nil {
 			return nil, err

@@ -75,8 +75,8 @@ type Replicator struct {
 	encoders, decoders *semaphore.Weighted
 	// oldEncoders take the place of encoders for a backlog, behind which uploads and fresh segments must not queue.
 	oldEncoders *semaphore.Weighted
-	// spare bounds thorough encodings, which may only use idle processors.
-	spare *semaphore.Weighted
+	// recoders bounds thorough encodings, which may only use idle processors.
+	recoders *semaphore.Weighted
 	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
 	openers, closers *semaphore.Weighted
 	opener           archive.Opener
@@ -102,8 +102,8 @@ func New(c Config) *Replicator {
 	r := &Replicator{
 		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
-		spare:   semaphore.NewWeighted(max(1, min(cpus/2, 8))),
-		openers: semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
+		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
+		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
 	}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))

@@ -30,7 +30,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: f.From.Ready, Turn: f.Failures},
 		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience,
 	}
-	a.doubtful = d.queue.Link(f.From.Site).Stalled(time.Now())
+	a.onStalledLink = d.queue.Link(f.From.Site).Stalled(time.Now())
 	order.Unneeded, order.Drop = d.claims.claim(a, t, order.Segment.Names), d.holders.takeUnwanted(a.node.ID)
 	if t.IsErrand() {
 		order.Unneeded = nil // The others may find no room.

@@ -28,7 +28,7 @@ const (
 // question asks a manifest whether old is of the job of later, or if that is zero, whether it holds its folder whole.
 type question struct{ old, later record.ID }
 
-// oldJobs remembers the answers. No new snapshot is in doubt.
+// oldJobs remembers the answers. No new snapshot is MaybeAbridged.
 type oldJobs struct{ answers sync.Map }
 
 // jobsOf returns the job of each of a dataset's snapshots, and notes the dataset if the manifests could tell more.
@@ -52,14 +52,14 @@ func questionOf(old, later *catalog.Entry) question {
 	return question{old.ID, later.ID}
 }
 
-// sortIntoJobs takes the snapshots newest first. While one is in doubt it has a job to itself, and so stays.
+// sortIntoJobs takes the snapshots newest first. While one is MaybeAbridged it has a job to itself, and so stays.
 func sortIntoJobs(entries []catalog.Entry, ask func(old, later *catalog.Entry) (yes, known bool)) []record.Job {
 	jobs := make([]record.Job, len(entries))
 	// rivals has the place of each job's oldest snapshot so far, the nearest first.
 	var rivals []int
 	for i := range entries {
 		e := &entries[i]
-		if jobs[i] = e.Snapshot.Job(); e.Snapshot.JobInDoubt() {
+		if jobs[i] = e.Snapshot.Job(); e.Snapshot.MaybeAbridged() {
 			whole, known := false, false
 			if e.Visible() {
 				whole, known = ask(e, nil)

@@ -42,8 +42,8 @@ func clearUnproven(series []*candidate) {
 
 func (c *candidate) countsAsOld() bool { return c.counts && c.old != nil }
 
-func (c *candidate) position() record.Spared {
-	return record.Spared{Order: c.Snapshot.Order, Seconds: c.Snapshot.Time.Unix()}
+func (c *candidate) position() record.OldKept {
+	return record.OldKept{Order: c.Snapshot.Order, Seconds: c.Snapshot.Time.Unix()}
 }
 
 // marksKeep reports whether the marks of an old record forbid it to take the place of an earlier one.
@@ -64,12 +64,12 @@ func fallsShort(later, earlier *candidate) bool {
 func names(later, earlier *candidate) bool {
 	const maxUnread = 8
 	unread := 0
-	for _, k := range later.old.Spares {
+	for _, k := range later.old.Keeps {
 		if k.Unread() {
 			unread++
 		}
 	}
-	return slices.ContainsFunc(later.old.Spares, func(k record.Spared) bool {
+	return slices.ContainsFunc(later.old.Keeps, func(k record.OldKept) bool {
 		suffices := func(n *candidate) bool {
 			return n.ID == k.ID && n != earlier && n.countsAsOld() &&
 				(k.Returned || k.Unread() && n.flaws.within(partial) && n.old.Spoiling == 0 && n.old.Renewal.Unusual == 0)
@@ -112,8 +112,8 @@ func oldStarts(series []dated) (starts []int) {
 	last := slices.IndexFunc(series, func(c dated) bool { return c.old != nil })
 	for i := last + 1; last >= 0 && i < len(series); i++ {
 		o, next, c := series[last].old, series[i-1], series[i]
-		stillUnread := func(k record.Spared) bool { return k.Unread() && k.Covers(c.position()) && !k.Covers(next.position()) }
-		if next.old != nil && fallsShort(next.candidate, c.candidate) && (o.Omitted > 0 && o.MadeBy == record.Job{} || slices.ContainsFunc(o.Spares, stillUnread)) {
+		stillUnread := func(k record.OldKept) bool { return k.Unread() && k.Covers(c.position()) && !k.Covers(next.position()) }
+		if next.old != nil && fallsShort(next.candidate, c.candidate) && (o.Omitted > 0 && o.MadeBy == record.Job{} || slices.ContainsFunc(o.Keeps, stillUnread)) {
 			starts = append(starts, i)
 		}
 	}

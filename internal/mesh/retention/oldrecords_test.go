@@ -16,8 +16,8 @@ type oldNight struct {
 	Expired  bool
 }
 
-func (n oldNight) named(backupsSince uint32) record.Spared {
-	return record.Spared{ID: n.ID, Order: n.Snapshot.Order, Seconds: n.Snapshot.Time.Unix(), Doubted: backupsSince}
+func (n oldNight) named(backupsSince uint32) record.OldKept {
+	return record.OldKept{ID: n.ID, Order: n.Snapshot.Order, Seconds: n.Snapshot.Time.Unix(), Backups: backupsSince}
 }
 
 // oldHistory is a history in records of versions 1 to 3.
@@ -61,7 +61,7 @@ func sparesThird(files uint64, doubted ...uint32) func(oldHistory) {
 			if s.MadeBy, s.Omitted, s.Files = (record.Job{1}), 1, 100; i > 2 {
 				s.Files = files
 				for _, backups := range doubted {
-					s.Spares = append(s.Spares, h[2].named(backups))
+					s.Keeps = append(s.Keeps, h[2].named(backups))
 				}
 			}
 		}
@@ -75,7 +75,7 @@ func sparesLast(few, until int) func(oldHistory) {
 		for i := range h {
 			end := min(i, until)
 			for _, e := range h[max(0, end-few):end] {
-				h[i].Snapshot.Spares = append(h[i].Snapshot.Spares, e.named(0))
+				h[i].Snapshot.Keeps = append(h[i].Snapshot.Keeps, e.named(0))
 			}
 		}
 	}
@@ -128,7 +128,7 @@ func TestOldRecordsKeepWhatTheyKept(t *testing.T) {
 			nights: 8, policy: daily3, forGood: []int{2, 6, 7}, want: []int{2, 5, 6, 7},
 			change: func(h oldHistory) {
 				sparesThird(70)(h)
-				h[7].Snapshot.Spares = []record.Spared{h[6].named(0)}
+				h[7].Snapshot.Keeps = []record.OldKept{h[6].named(0)}
 			},
 		},
 		"another file is locked each night":  {nights: 8, policy: daily3, forGood: []int{6, 7}, want: []int{5, 6, 7}, change: sparesLast(1, 8)},
@@ -139,7 +139,7 @@ func TestOldRecordsKeepWhatTheyKept(t *testing.T) {
 		},
 		"the folder can be read again": {
 			nights: 8, policy: daily3, want: []int{5, 6, 7},
-			change: func(h oldHistory) { sparesThird(70, 0)(h); h[7].Snapshot.Spares, h[7].Snapshot.Files = nil, 100 },
+			change: func(h oldHistory) { sparesThird(70, 0)(h); h[7].Snapshot.Keeps, h[7].Snapshot.Files = nil, 100 },
 		},
 		"version 2 does not say what is missing": {
 			nights: 8, policy: daily3, forGood: []int{0, 1, 2, 7}, want: []int{0, 1, 2, 5, 6, 7},
@@ -230,7 +230,7 @@ func TestASnapshotKeptForReturnedFilesKeepsNoEarlierOnes(t *testing.T) {
 	for i, c := range []*candidate{&earlier, &kept, &newest} {
 		c.ID, c.Snapshot.Order, c.old = record.ID{byte(i + 1)}, uint64(i+1), &record.OldSnapshot{Spoiling: 1}
 	}
-	newest.old.Spares, newest.named = []record.Spared{{ID: kept.ID, Order: 2, Doubted: 1, Returned: true}}, []*candidate{&kept}
+	newest.old.Keeps, newest.named = []record.OldKept{{ID: kept.ID, Order: 2, Backups: 1, Returned: true}}, []*candidate{&kept}
 	for _, kept.counts = range []bool{true, false} {
 		if !names(&newest, &kept) || names(&newest, &earlier) == kept.counts {
 			t.Errorf("it is at every site: %v; it stays: %v, and the earlier one: %v", kept.counts, names(&newest, &kept), names(&newest, &earlier))

@@ -27,7 +27,7 @@ type planner struct {
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
 	elapsed time.Duration
-	// jobs are those of the snapshots whose records leave that in doubt, as far as their manifests have been read.
+	// jobs are those of the snapshots whose records leave that open, as far as their manifests have been read.
 	jobs *oldJobs
 	// unread are the datasets that jobs could not answer for.
 	unread [][]catalog.Entry
@@ -117,7 +117,7 @@ func (p *planner) examine(members []member) []*candidate {
 			link(&c.ancestors, id)
 		}
 		if c.old != nil {
-			for _, k := range c.old.Spares {
+			for _, k := range c.old.Keeps {
 				link(&c.named, k.ID)
 			}
 		}

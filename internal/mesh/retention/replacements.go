@@ -20,7 +20,7 @@ type replacement struct {
 
 // Replacements returns the ways in which a full site can make room. If it fetches a Successor, a policy
 // lets go of that ID and of at least as many bytes as came, by estimate. Those that gain most
-// come first, and those that the catalog leaves in doubt last.
+// come first, and those whose gain the catalog can't tell last.
 func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacement, err error) {
 	now, err := t.meshTime(ctx)
 	if err != nil {
@@ -127,8 +127,8 @@ func (p *planner) replacements(policies []*policy, series []member, added map[re
 			return []replacement{r}
 		}
 	}
-	if inDoubt := func(r replacement) bool { return r.gain < 0 }; len(found) > 1 && inDoubt(found[0]) != inDoubt(found[1]) {
-		return slices.DeleteFunc(found, inDoubt)
+	if unsure := func(r replacement) bool { return r.gain < 0 }; len(found) > 1 && unsure(found[0]) != unsure(found[1]) {
+		return slices.DeleteFunc(found, unsure)
 	}
 	return found
 }

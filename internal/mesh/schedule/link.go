@@ -15,8 +15,8 @@ const (
 	// that is added for the time that busy nodes and cold disks take over a segment.
 	leastSpan, mostOverhead = 600 * time.Millisecond, 4 * time.Second
 	// That time varies much from one segment to the next. So a link also asks ahead for a part
-	// in spareShare of the site's queue, which delays nothing by much, and for at most mostSpare.
-	spareShare, mostSpare = 30, 2 << 20
+	// in slackShare of the site's queue, which delays nothing by much, and for at most mostSlack.
+	slackShare, mostSlack = 30, 2 << 20
 	// minWindow keeps a few small segments moving on the slowest link.
 	minWindow = 128 << 10
 	// firstRate is assumed until a link has shown its own. A new connection needs
@@ -136,8 +136,8 @@ func (l *Link) Stats() Stats {
 // Crossed notes how long a segment and its request were on the link. Its rate is
 // at least what that shows, which is all that a link that is never full can tell.
 func (l *Link) Crossed(bytes int, took time.Duration) {
-	const doubt = 10 * time.Millisecond // about the round trip
-	if rate := float64(bytes) / (max(took-l.trip, 0) + doubt).Seconds(); l.trip > doubt && bytes >= minWindow && rate > cmp.Or(l.rate, firstRate) {
+	const tripError = 10 * time.Millisecond // in the estimate of the round trip
+	if rate := float64(bytes) / (max(took-l.trip, 0) + tripError).Seconds(); l.trip > tripError && bytes >= minWindow && rate > cmp.Or(l.rate, firstRate) {
 		l.rate = rate
 	}
 }
@@ -237,17 +237,17 @@ func (l *Link) unsent(now time.Time) int64 {
 
 // jammed reports whether bodies that were ready are arriving so slowly that two windows' time is queued.
 // That shows a link to have slowed well before its rate does.
-func (l *Link) jammed(now time.Time, spare int64) bool {
+func (l *Link) jammed(now time.Time, slack int64) bool {
 	return len(l.flying) > 1 && l.flying[0].Exact && now.Sub(l.flying[0].flight.at) > 2*l.roundTrip()+l.overhead &&
-		TimeFor(l.unsent(now)-spare, l.ceiling(now)) > 2*l.span()
+		TimeFor(l.unsent(now)-slack, l.ceiling(now)) > 2*l.span()
 }
 
 func (l *Link) usable(now time.Time) bool { return l.reachable && !now.Before(l.restUntil) }
 
 // room reports whether the link may be asked for more, while the site has a queue that takes so long.
 func (l *Link) room(now time.Time, drain time.Duration) bool {
-	spare := int64(min(l.speed()*min(drain/spareShare, mostOverhead).Seconds(), mostSpare))
-	return l.usable(now) && l.unsent(now) < l.window()+spare && !l.jammed(now, spare) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
+	slack := int64(min(l.speed()*min(drain/slackShare, mostOverhead).Seconds(), mostSlack))
+	return l.usable(now) && l.unsent(now) < l.window()+slack && !l.jammed(now, slack) && len(l.flying) < maxMoving && l.limit.open(now, l.limit.rate/4)
 }
 
 func (l *Link) start(now time.Time, seg *Segment, size int) flight {

@@ -13,8 +13,8 @@ const repeatShare = 4
 // joins it even if its dataset has had a turn.
 type round struct {
 	served set[Dataset]
-	// spare is the bytes that such snapshots may still take.
-	spare int64
+	// credit is the bytes that such snapshots may still take.
+	credit int64
 	// next are the transfers that wait for the following round. Some may have left.
 	next []*Transfer
 }
@@ -24,10 +24,10 @@ func (r *round) admit(t *Transfer, need int64) class {
 	switch _, served := r.served[t.Dataset]; {
 	case !served:
 		r.served[t.Dataset] = struct{}{}
-		r.spare += need / repeatShare
+		r.credit += need / repeatShare
 		t.hasTurn = true
-	case need*repeatShare <= r.spare || need == 0:
-		r.spare -= need
+	case need*repeatShare <= r.credit || need == 0:
+		r.credit -= need
 		t.hasTurn = false
 	default:
 		r.next = append(r.next, t)
@@ -40,9 +40,9 @@ func (r *round) admit(t *Transfer, need int64) class {
 func (r *round) giveBack(t *Transfer) {
 	if t.hasTurn {
 		delete(r.served, t.Dataset)
-		r.spare -= t.need / repeatShare
+		r.credit -= t.need / repeatShare
 	} else {
-		r.spare += t.need
+		r.credit += t.need
 	}
 }
 

@@ -50,9 +50,9 @@ const (
 type verdict int
 
 const (
-	usual    verdict = iota
-	doubtful         // The next probe should follow at once.
-	rerouted         // The route has become much longer.
+	usual      verdict = iota
+	probeAgain         // The next probe should follow at once.
+	rerouted           // The route has become much longer.
 )
 
 // path tells the delay of a route from that of its queues. It does no I/O.
@@ -77,7 +77,7 @@ func (p *path) judge(s sample) verdict {
 	p.add(s)
 	p.jumps = append(p.jumps[max(0, len(p.jumps)-jumpProbes):], s)
 	if len(p.jumps) < jumpProbes {
-		return doubtful
+		return probeAgain
 	}
 	trips := sortedTrips(p.jumps[len(p.jumps)-jumpProbes:])
 	agree := trips[jumpProbes-1]-trips[0] <= trips[0]/jumpSpread

@@ -96,7 +96,7 @@ func (g *Group) LeftOut() string {
 		}
 	}
 	for _, h := range g.peers.oldMachines() {
-		if len(members.Members) > 0 && h.Rebuilt < g.cfg.Rebuilt && h.leftOut(members) && !h.Stage.Running { // Those that run hand their backups over.
+		if len(members.Members) > 0 && h.Installation < g.cfg.Installation && h.leftOut(members) && !h.Stage.Running { // Those that run hand their backups over.
 			names = append(names, h.Name)
 		}
 	}

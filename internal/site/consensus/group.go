@@ -45,8 +45,8 @@ type Config struct {
 	// Founders are the nodes that form the site if all of them are empty. They
 	// are also where an empty node looks for a site to join.
 	Founders []Peer
-	// Rebuilt numbers the rebuild of the site from which the Founders are, if any.
-	Rebuilt int64
+	// Installation numbers the set of node folders from which the Founders are. It is zero for the first.
+	Installation int64
 	// LastMembers, if a note of this node's last run has outlasted its disk, take the place of the Founders in forming the site.
 	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.

@@ -70,7 +70,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	case moved && !slices.Contains(g.cfg.Founders, h.Peer):
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is not the site's, since the site's node of that name is at %s; "+
 			"to take its place, start this one on an empty data folder", h.Name, old.Addr)
-	case h.Rebuilt < g.Rebuilt():
+	case h.Installation < g.Installation():
 		return nil, rpc.Errorf(rpc.Conflict, "%s keeps its data, which is from before the site's rebuild and is not the site's; "+
 			"to give that up, start it on an empty data folder", h.Name)
 	case g.isRival(*h):

@@ -16,11 +16,11 @@ func TestOldMachinesKeepTheirDataIfTheirAddressesLeadToTheNewOnes(t *testing.T) 
 }
 
 func testMovedNames(t *testing.T, rebuild int64) {
-	var rebuilt int64
+	var installation int64
 	var old []consensus.Config
 	o := options(t, 3)
 	o.Configure = func(_ int, cfg *consensus.Config) {
-		if cfg.Rebuilt = rebuilt; len(old) < 3 {
+		if cfg.Installation = installation; len(old) < 3 {
 			old = append(old, *cfg)
 		}
 	}
@@ -32,7 +32,7 @@ func testMovedNames(t *testing.T, rebuild int64) {
 		old[i].FS = s.CopyDisk(i)
 		s.Wipe(i)
 	}
-	rebuilt = rebuild
+	installation = rebuild
 	s.Restart(0, 1, 2)
 
 	for _, cfg := range old {

@@ -176,7 +176,7 @@ func (g *Group) countUp(members []Member) int {
 
 // Margin returns how many more voters can stop before the site has no majority,
 // and whether it has all the voters that it should, all of them up. One that cannot call all the others does not count.
-func (g *Group) Margin() (spare int, full bool) {
+func (g *Group) Margin() (margin int, full bool) {
 	members := g.membership()
 	voters := members.voters()
 	up := g.countUp(slices.DeleteFunc(slices.Clone(voters), func(m Member) bool {
@@ -219,7 +219,7 @@ func (g *Group) Resign(ctx context.Context) { g.ResignTo(ctx, g.Members()) }
 // ResignTo is Resign, with a choice of candidates. It does nothing if none is a fit voter.
 func (g *Group) ResignTo(ctx context.Context, candidates []Member) {
 	r := g.replica()
-	if spare, _ := g.Margin(); r == nil || r.termLed.Load() == 0 || spare < 1 {
+	if margin, _ := g.Margin(); r == nil || r.termLed.Load() == 0 || margin < 1 {
 		return
 	}
 	members := g.membership()

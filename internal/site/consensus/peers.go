@@ -60,8 +60,8 @@ type hello struct {
 	// Checksum is its latest, and Outvoted says that its state must be replaced.
 	Checksum checksum
 	Outvoted bool
-	// Rebuilt is the number of the rebuild from which it has its folder, or zero.
-	Rebuilt int64 `cbor:",omitempty"`
+	// Installation is the one from which it has its folder, or zero.
+	Installation int64 `cbor:"Rebuilt,omitempty"`
 	// Disowns, in an answer, says that the caller is one of the site's old machines.
 	Disowns bool `cbor:",omitempty"`
 }

@@ -59,16 +59,16 @@ func TestAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
 }
 
 func testAnEmptyNodeOfARebuiltSiteDoesNotJoinTheOldMachines(t *testing.T) {
-	var rebuilt int64
+	var installation int64
 	o := hasty(t)
 	o.Configure = func(i int, cfg *consensus.Config) {
 		if i < 3 {
-			cfg.Rebuilt = rebuilt
+			cfg.Installation = installation
 		}
 	}
 	s := consensustest.Start(t, o)
 	old := outgrow(t, s)
-	rebuilt = 7
+	installation = 7
 	for i := range 3 {
 		s.Wipe(i)
 	}

@@ -104,7 +104,7 @@ func (g *Group) hello() hello {
 	h := hello{
 		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
 		Last: g.entries.lastID(), Applied: head.applied,
-		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Rebuilt: g.cfg.Rebuilt,
+		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
 	h.Excused, h.Kitless = g.excused.Load().current()
 	if err := g.hindrance(run.replica.Load()); err != nil {

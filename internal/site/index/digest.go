@@ -168,13 +168,13 @@ func (ds *digests) renew(db *pebble.DB, writing sync.Locker, held, budget int, p
 	}
 	for _, r := range due {
 		it.SetBounds(partitionBounds(r.p))
-		err = errors.Join(err, ds[r.p].rebuild(it, r.next, r.names))
+		err = errors.Join(err, ds[r.p].refill(it, r.next, r.names))
 	}
 	return errors.Join(err, it.Close())
 }
 
-// rebuild gives next all the names of an iterator, and then makes it the filter, built for that many.
-func (d *digest) rebuild(it *pebble.Iterator, next filter, names int) error {
+// refill gives next all the names of an iterator, and then makes it the filter, built for that many.
+func (d *digest) refill(it *pebble.Iterator, next filter, names int) error {
 	scanned := make([]chunk.Name, 0, 256)
 	for more := it.First(); more; scanned = scanned[:0] {
 		for ; more && len(scanned) < cap(scanned); more = it.Next() {

@@ -67,7 +67,7 @@ func (k *Keeper) boot(ctx context.Context, self uint64) error {
 	var err error
 	_ = k.reviews.rounds.Do(ctx, func() error {
 		k.reviews.inventoryDue = true
-		err = k.gatherDoubts(ctx, self, true)
+		err = k.queueReviews(ctx, self, true)
 		return errPartial
 	})
 	if err = errors.Join(err, ctx.Err()); err != nil {

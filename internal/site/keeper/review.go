@@ -15,16 +15,16 @@ import (
 )
 
 // Review returns once the table knows the state of every shard that there was
-// reason to doubt when it was called: one that a read found fault with, or whose
+// reason to suspect when it was called: one that a read found fault with, or whose
 // file anyone but the node has changed. It costs nothing while there is none.
 var Review = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/store/review", Allow: rpc.SiteNodes}
 
 const (
-	// ReviewLimit is the longest that a node reads doubted shards before it leaves
+	// ReviewLimit is the longest that a node reads suspect shards before it leaves
 	// the rest to the scrub. Otherwise copying a large disk would stop backups for days.
 	ReviewLimit = time.Minute
-	// maxDoubts is more shards than that allows.
-	maxDoubts = 1 << 18
+	// maxQueued is more shards than that allows.
+	maxQueued = 1 << 18
 	// What is found in reviewBatch shards is one command.
 	reviewBatch = 256
 )
@@ -32,9 +32,9 @@ const (
 // reviews is the state of a keeper's reviews. The turn of rounds guards the rest.
 type reviews struct {
 	rounds wait.Rounds
-	// doubts are in the order in which they lie, as far as that is known.
-	doubts []shard.Name
-	// behind is since when there have been doubts, if there are any.
+	// queued are in the order in which they lie, as far as that is known.
+	queued []shard.Name
+	// behind is since when there have been queued shards, if there are any.
 	behind       time.Time
 	inventoryDue bool
 	// recount may be read without the turn.
@@ -87,8 +87,8 @@ func (k *Keeper) reviewInPassing(ctx context.Context, self uint64) (err error) {
 	return err
 }
 
-// gatherDoubts collects what must be read, and makes an inventory if volumes have come or gone.
-func (k *Keeper) gatherDoubts(ctx context.Context, self uint64, thorough bool) error {
+// queueReviews collects what must be read, and makes an inventory if volumes have come or gone.
+func (k *Keeper) queueReviews(ctx context.Context, self uint64, thorough bool) error {
 	r := &k.reviews
 	touched, regrouped, err := k.Shards.Touched(thorough)
 	if err != nil {
@@ -101,7 +101,7 @@ func (k *Keeper) gatherDoubts(ctx context.Context, self uint64, thorough bool) e
 			suspects[n] = true
 		}
 	}
-	r.doubts = append(r.doubts, touched[:min(len(touched), maxDoubts-len(r.doubts))]...)
+	r.queued = append(r.queued, touched[:min(len(touched), maxQueued-len(r.queued))]...)
 	disks, last := k.Shards.Disks(), r.recount.Load()
 	if r.inventoryDue = r.inventoryDue || regrouped || last != nil && last.misses(disks); r.inventoryDue {
 		err = k.inventory(ctx, self)
@@ -116,11 +116,11 @@ func (k *Keeper) gatherDoubts(ctx context.Context, self uint64, thorough bool) e
 
 func (k *Keeper) review(ctx context.Context, self uint64, thorough bool) error {
 	r := &k.reviews
-	if err := k.gatherDoubts(ctx, self, thorough); err != nil {
+	if err := k.queueReviews(ctx, self, thorough); err != nil {
 		return err
 	}
 	defer k.noteNeed(self)
-	if len(r.doubts) == 0 {
+	if len(r.queued) == 0 {
 		return k.Shards.Reviewed()
 	}
 	if _, err := k.Group.Barrier(ctx); err != nil { // The table may name a shard that this node doesn't know it to.
@@ -129,17 +129,17 @@ func (k *Keeper) review(ctx context.Context, self uint64, thorough bool) error {
 	if r.behind.IsZero() {
 		r.behind = time.Now()
 	}
-	for len(r.doubts) > 0 && time.Since(r.behind) < ReviewLimit {
-		names := r.doubts[:min(len(r.doubts), reviewBatch)]
+	for len(r.queued) > 0 && time.Since(r.behind) < ReviewLimit {
+		names := r.queued[:min(len(r.queued), reviewBatch)]
 		if _, err := k.verify(ctx, names, isCounted, false); err != nil {
 			return err
 		}
-		r.doubts = r.doubts[len(names):]
+		r.queued = r.queued[len(names):]
 	}
-	if len(r.doubts) > 0 {
-		k.Log.Warn("more volumes were changed from outside than can be read now; the scrub will reach them, or run check --read-data", "shards_at_least", len(r.doubts))
+	if len(r.queued) > 0 {
+		k.Log.Warn("more volumes were changed from outside than can be read now; the scrub will reach them, or run check --read-data", "shards_at_least", len(r.queued))
 	}
-	r.doubts, r.behind = nil, time.Time{}
+	r.queued, r.behind = nil, time.Time{}
 	return k.Shards.Reviewed()
 }
 

@@ -101,9 +101,9 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	p.kept = s.holders(shape, func(n *roster.Node) bool { return n.Stays() && (s.present(n) || p.urgency != exposed) })
 	p.allowance = s.allowanceFor(shape, p)
 	room := stripe.RoomFor(s.View, size, p.allowance == reserveRoom)
-	cramped := func(n *roster.Node) bool { return !n.Report.Space.Spares(room.Shard) }
+	cramped := func(n *roster.Node) bool { return !n.Report.Space.FitsBesideKept(room.Shard) }
 	roomy := !slices.ContainsFunc(room.Now, cramped)
-	if p.allowance == spareRoom {
+	if p.allowance == standInRoom {
 		room.Now = slices.DeleteFunc(room.Now, cramped)
 	}
 	slices.SortStableFunc(room.Now, func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
@@ -112,7 +112,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	gaps := shape.Data + pack.Spares - len(p.kept)
 	if p.urgency == exposed {
 		p.targets = s.choose(shape, p.kept, free, gaps)
-		if len(free) == 0 && room.Data(shape.MostData) >= 1 && (roomy || p.allowance != spareRoom) {
+		if len(free) == 0 && room.Data(shape.MostData) >= 1 && (roomy || p.allowance != standInRoom) {
 			return p.recode(room.Data(shape.MostData), room), true
 		}
 		return p, len(free) > 0 || p.beyond
@@ -124,7 +124,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	recodable := len(room.Now) >= ideal+pack.Spares
 	switch {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable && (roomy || p.allowance == freeRoom):
-		p.allowance = min(p.allowance, spareRoom) // A narrower code does not give the room back.
+		p.allowance = min(p.allowance, standInRoom) // A narrower code does not give the room back.
 		return p.recode(ideal, room), true
 	case gaps > 0:
 		p.targets = s.choose(shape, p.kept, free, gaps)

@@ -15,9 +15,9 @@ type allowance int
 const (
 	// freeRoom is all that backups may use.
 	freeRoom allowance = iota
-	// spareRoom leaves backups the last of it. It is for shards that stand in for those of a
+	// standInRoom leaves backups the last of it. It is for shards that stand in for those of a
 	// node that is away, which take more space than those did and may soon not be needed.
-	spareRoom
+	standInRoom
 	// reserveRoom includes the reserve. It is for shards that are lost, whose space is free or soon will be.
 	reserveRoom
 )
@@ -30,7 +30,7 @@ func (s *assessment) allowanceFor(shape packtable.Shape, p plan) allowance {
 	case p.urgency == exposed && (lost || !away || s.blip == 0): // or a commit is waiting for it
 		return reserveRoom
 	case away:
-		return spareRoom
+		return standInRoom
 	case lost && len(p.kept) == len(shape.Holders):
 		return reserveRoom
 	}
@@ -38,5 +38,5 @@ func (s *assessment) allowanceFor(shape packtable.Shape, p plan) allowance {
 }
 
 func (a allowance) handling() shard.Handling {
-	return shard.Handling{Reserve: a == reserveRoom, StandIn: a == spareRoom, Background: true}
+	return shard.Handling{Reserve: a == reserveRoom, StandIn: a == standInRoom, Background: true}
 }

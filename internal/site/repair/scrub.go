@@ -97,7 +97,7 @@ func (r *Repair) scrubPart(ctx context.Context, id uint64, part int) (*keeper.Sc
 			if err == nil {
 				return done, nil
 			}
-			r.store.Roster.Doubt(id)
+			r.store.Roster.PollNow(id)
 			failure, tries = err, tries+1
 		}
 		if !wait.Sleep(ctx, lookEvery) {

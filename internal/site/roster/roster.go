@@ -165,8 +165,8 @@ func (p *peer) setUp(up bool) {
 	}
 }
 
-// Doubt has a node polled at once, after a call to it has failed.
-func (r *Roster) Doubt(id uint64) {
+// PollNow has a node polled at once, after a call to it has failed.
+func (r *Roster) PollNow(id uint64) {
 	r.group.Wake()
 	r.mu.Lock()
 	defer r.mu.Unlock()

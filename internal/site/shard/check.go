@@ -153,7 +153,7 @@ func (s *Store) Touched(thorough bool) (names []Name, regrouped bool, err error)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	names = s.suspects
-	volumes := slices.DeleteFunc(slices.Collect(maps.Keys(s.doubts)), func(v *volume) bool { return v.doubt != doubted })
+	volumes := slices.DeleteFunc(slices.Collect(maps.Keys(s.altered)), func(v *volume) bool { return v.alteration != unreported })
 	for i := 0; i < len(volumes) && len(names) < maxSuspects; i++ {
 		residents, err := s.locations.residents(volumes[i].id)
 		if err != nil {
@@ -164,7 +164,7 @@ func (s *Store) Touched(thorough bool) (names []Name, regrouped bool, err error)
 		}
 	}
 	for _, v := range volumes {
-		v.doubt = reported
+		v.alteration = reported
 	}
 	regrouped, s.suspects, s.regrouped = s.regrouped, nil, false
 	return names, regrouped, nil
@@ -195,16 +195,16 @@ func (s *Store) noteEvent(file string, certain bool) (relist bool) {
 // Reviewed says that all which Touched has named has been looked into, so that a restart need not.
 func (s *Store) Reviewed() error {
 	s.mu.Lock()
-	none := len(s.doubts) == 0
+	none := len(s.altered) == 0
 	s.mu.Unlock()
 	if none {
 		return nil
 	}
 	return s.edit(func(e *edit) {
-		for v := range s.doubts {
-			if v.doubt == reported {
-				v.doubt, e.changed[v] = trusted, true
-				delete(s.doubts, v)
+		for v := range s.altered {
+			if v.alteration == reported {
+				v.alteration, e.changed[v] = trusted, true
+				delete(s.altered, v)
 			}
 		}
 	})

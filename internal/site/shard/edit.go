@@ -55,7 +55,7 @@ func (e *edit) store(n Name, found *entry) { e.set(nameKey(n), kv.Encode(found))
 func (e *edit) enter(r *record, v *volume, at place) {
 	size, found := FileSize(r.size), e.find(r.name)
 	switch {
-	case r.spare || r.part != nil:
+	case r.cacheOnly || r.part != nil:
 		if found != nil {
 			e.cache(found, r.part, at)
 			e.store(r.name, found)

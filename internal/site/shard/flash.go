@@ -163,11 +163,11 @@ type cacheable struct {
 
 // cacheOnFlash has a copy of some bytes kept on flash as r, if that is not too busy.
 func (s *Store) cacheOnFlash(r *record, c content, data []byte) {
-	size, spare := int64(len(data)), int64(0)
+	size, margin := int64(len(data)), int64(0)
 	if c == wasRead { // It must leave room for the shards that hosts wait for.
-		spare = s.caching.Load() + s.flashMargin()/2
+		margin = s.caching.Load() + s.flashMargin()/2
 	}
-	if s.caching.Load() > cacheBacklogBytes || !s.flashTakes(size+spare) {
+	if s.caching.Load() > cacheBacklogBytes || !s.flashTakes(size+margin) {
 		return
 	}
 	own := buffer.Get(len(data))

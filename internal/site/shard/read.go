@@ -225,7 +225,7 @@ func (s *Store) readWhole(ctx context.Context, w Want, found *entry, p priority)
 		s.forgetCopies(w.Name, false) // That may be why the reader wants it all.
 	}
 	if x.sought && reading.Good() && !p.background && !p.checking && w.Size < directFrom {
-		s.cacheOnFlash(&record{header: found.header(w.Name), spare: true}, wasRead, x.data)
+		s.cacheOnFlash(&record{header: found.header(w.Name), cacheOnly: true}, wasRead, x.data)
 	}
 	return reading
 }

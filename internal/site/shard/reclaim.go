@@ -304,7 +304,7 @@ func (s *Store) deleteVolume(v *volume, d *disk) error {
 			s.flashUsed.Add(-v.Length)
 		}
 		delete(s.volumes, v.id)
-		delete(s.doubts, v)
+		delete(s.altered, v)
 	})
 }
 

@@ -144,10 +144,10 @@ type record struct {
 	cold  bool
 	// replaces is the record that this one is a copy of, if any.
 	replaces *place
-	// spare says that it is only a copy for the cache. So is an excerpt, which is
+	// cacheOnly says that it is only a copy for the cache. So is an excerpt, which is
 	// the range part of the shard, with no header.
-	spare bool
-	part  *pack.Range
+	cacheOnly bool
+	part      *pack.Range
 }
 
 // newRecord frames a shard, without copying it. The caller fills in the sums.

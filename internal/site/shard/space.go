@@ -30,8 +30,8 @@ func (s Space) Takes(size uint32, reserve bool) bool {
 // Kept returns the last of some room, which is for a site's own backups. It holds many packs unless the room is tiny.
 func Kept(size uint64) uint64 { return min(size/4, max(size/20, leastKept)) }
 
-// Spares reports whether a shard of the given size fits beside what is Kept.
-func (s Space) Spares(size uint32) bool {
+// FitsBesideKept reports whether a shard of the given size fits beside what is Kept.
+func (s Space) FitsBesideKept(size uint32) bool {
 	return FileSize(size) <= s.Free-int64(Kept(uint64(s.Used+s.Free)))
 }
 

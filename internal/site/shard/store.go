@@ -83,7 +83,7 @@ type Store struct {
 	// mu is held to edit the map, and guards the rest. It is locked last.
 	mu      sync.Mutex
 	volumes map[uint64]*volume
-	doubts  map[*volume]bool
+	altered map[*volume]bool
 	// suspects are single shards that Touched has yet to name.
 	suspects []Name
 	// regrouped says that shards have appeared or gone since Touched last said so.
@@ -104,7 +104,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg: cfg, fs: cfg.FS, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		loaded: make(chan struct{}), toCache: make(chan cacheable, cacheBacklog), wake: make(chan struct{}, 1),
 		wakeTidy: make(chan struct{}, 1), reclaiming: make(chan struct{}, 1),
-		volumes: map[uint64]*volume{}, doubts: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]map[uint64]string{},
+		volumes: map[uint64]*volume{}, altered: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]map[uint64]string{},
 	}
 	s.windows.held, s.staging.held = map[place]*window{}, map[Name]staged{}
 	s.flash = s.newDisk(s.fs.PathJoin(cfg.Dir, flashDir))
@@ -188,7 +188,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 		return fmt.Errorf("shard %s is stored already, on a disk that is away", n)
 	}
 	size, rooms := uint32(len(data)), s.rooms()
-	if space := s.space(rooms); !space.Takes(size, how.Reserve) || how.StandIn && !space.Spares(size) {
+	if space := s.space(rooms); !space.Takes(size, how.Reserve) || how.StandIn && !space.FitsBesideKept(size) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
 	r, sums := newRecord(header{name: n, label: label, metadata: cmp.Or(how.Metadata, label.Trailer), size: size}, data)

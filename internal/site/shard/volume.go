@@ -30,8 +30,8 @@ type volume struct {
 	frees int
 	// retryAt is when to try again to free its space.
 	retryAt time.Time
-	// doubt says whether someone else has changed the file.
-	doubt doubt
+	// alteration says whether someone else has changed the file.
+	alteration alteration
 
 	// changing is held while this process changes the file and takes its new stamp.
 	// It is locked before Store.mu.
@@ -68,18 +68,18 @@ const (
 	contents
 )
 
-type doubt uint8
+type alteration uint8
 
 const (
-	trusted  doubt = iota
-	doubted        // Touched has yet to name its shards.
-	reported       // They are being read.
+	trusted    alteration = iota
+	unreported            // Touched has yet to name its shards.
+	reported              // They are being read.
 )
 
-// row returns what to store. A doubt outlasts a restart as a stamp that fits no file.
+// row returns what to store. An alteration outlasts a restart as a stamp that fits no file.
 func (v *volume) row() volumeRow {
 	row := v.volumeRow
-	if v.doubt != trusted {
+	if v.alteration != trusted {
 		row.Stamp = fileStamp{}
 	}
 	return row
@@ -113,8 +113,8 @@ func stampOf(info fs.FileInfo) fileStamp {
 // distrust has v's shards read before anything more relies on them.
 func (s *Store) distrust(v *volume) {
 	_ = s.edit(func(e *edit) { // If the map can't be written, the stamp in it is wrong anyway.
-		v.doubt, v.sealed, v.Spoiled, e.changed[v] = doubted, true, true, true
-		s.doubts[v] = true
+		v.alteration, v.sealed, v.Spoiled, e.changed[v] = unreported, true, true, true
+		s.altered[v] = true
 	})
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
-// spareShare is the part of a block that is stored again rather than have the rest compressed again.
-const spareShare = 16
+// repeatedShare is the part of a block that is stored again rather than have the rest compressed again.
+const repeatedShare = 16
 
 // Lacking returns blocks with the chunks that the site does not hold durably, each once. It may
 // keep one that the site has just stored, and a few small ones among those that it lacks.
@@ -23,16 +23,16 @@ func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Bloc
 func lacking(blocks []block.Block, presence []Presence) []block.Block {
 	seen, keep := make(map[chunk.Name]bool, len(presence)), make([]bool, 0, len(presence))
 	for _, b := range blocks {
-		first, spare := len(keep), 0
+		first, repeated := len(keep), 0
 		for _, c := range b.Chunks {
 			held := presence[len(keep)].State == Durable || seen[c.Name]
 			if held {
-				spare += len(c.Data)
+				repeated += len(c.Data)
 			}
 			seen[c.Name] = true
 			keep = append(keep, !held)
 		}
-		if spare < b.Size()/spareShare {
+		if repeated < b.Size()/repeatedShare {
 			for i := first; i < len(keep); i++ {
 				keep[i] = true
 			}

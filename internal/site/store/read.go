@@ -147,18 +147,18 @@ func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (en
 				partial = append(partial, f)
 			}
 		}
-		rebuilt, err := s.rebuild(partial, names, how)
-		encoded = append(encoded, rebuilt...)
+		reencoded, err := s.reencode(partial, names, how)
+		encoded = append(encoded, reencoded...)
 		return err
 	})
 	return encoded, err
 }
 
-// rebuild encodes the wanted chunks of frames that hold others too. Remnants of
+// reencode encodes the wanted chunks of frames that hold others too. Remnants of
 // several blocks compress better together than each alone.
-func (s *Store) rebuild(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
+func (s *Store) reencode(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
-	rebuilt := make([][][]byte, len(runs))
+	reencoded := make([][][]byte, len(runs))
 	err := s.InParallel(cpu.Local, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
@@ -173,13 +173,13 @@ func (s *Store) rebuild(frames []*frame, names []chunk.Name, how reading) ([][]b
 			loose = append(loose, chunks...)
 		}
 		if how.raw {
-			rebuilt[i] = block.Encodings(block.BuildRaw(loose, how.loan))
+			reencoded[i] = block.Encodings(block.BuildRaw(loose, how.loan))
 		} else {
-			rebuilt[i] = block.Encodings(build(loose))
+			reencoded[i] = block.Encodings(build(loose))
 		}
 		return nil
 	})
-	return slices.Concat(rebuilt...), err
+	return slices.Concat(reencoded...), err
 }
 
 // want is a requested name, by its position in the request, and the copy to read.

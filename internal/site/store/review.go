@@ -20,7 +20,7 @@ type reviews struct {
 	heard atomic.Pointer[map[uint64]bool]
 }
 
-// Review has the nodes look into every shard file that they have reason to doubt.
+// Review has the nodes look into every shard file that they have reason to suspect.
 // What they find is in the site's log when it returns, and so is Disturbed.
 // Concurrent callers share one call to each node.
 //
@@ -87,7 +87,7 @@ func (s *Store) askForReviews(ctx context.Context, patience time.Duration) (hear
 			case a.err == nil:
 				heard[a.node] = true
 			case rpc.CodeOf(a.err) == rpc.Unavailable: // It has died or is starting.
-				s.Roster.Doubt(a.node)
+				s.Roster.PollNow(a.node)
 			case failure != nil:
 				return nil, rpc.Errorf(rpc.Busy, "two nodes could not vouch for their shards: %w", a.err)
 			default:

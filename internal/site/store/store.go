@@ -53,7 +53,7 @@ type Config struct {
 	Capacity int64
 	// CacheSize is the memory for caching the index and manifest nodes: 256 MiB.
 	CacheSize int64
-	// Grace is how long a node may be down before its data is rebuilt: a minute.
+	// Grace is how long a node may be down before its data is repaired: a minute.
 	Grace time.Duration
 	// OrphanAge is how long a shard that no pack claims is kept: 30 seconds.
 	OrphanAge time.Duration

@@ -221,7 +221,9 @@ func (t *sorting) wouldCrowd(p *packtable.Pack) bool {
 	return slices.ContainsFunc(t.view.Nodes, func(n *roster.Node) bool { return isCramped(n) && !slices.Contains(p.Shape().Holders, n.ID) })
 }
 
-func isCramped(n *roster.Node) bool { return n.ReportsRoom() && !n.Report.Space.Spares(PackSize) }
+func isCramped(n *roster.Node) bool {
+	return n.ReportsRoom() && !n.Report.Space.FitsBesideKept(PackSize)
+}
 
 func isInTheWay(l looseShard) bool { return isCramped(l.node) }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// mostPairs bounds the packs times the hosts that Vouch tells apart. Beyond it, every host is taken to use a pack in doubt.
+// mostPairs bounds the packs times the hosts that Vouch tells apart. Beyond it, every host is taken to use a pack that is short of shards.
 const mostPairs = 1 << 16
 
 // Vouch fails if a listed snapshot of one of the hosts may need data that the site can't answer for: what is
@@ -21,13 +21,13 @@ func Vouch(r kv.Reader, v *roster.View, hosts []string) error {
 	checking := slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && !n.Report.Counted })
 	// The picture of a node that has just started lacks members, which says nothing of their disks.
 	checking = checking || slices.ContainsFunc(consensus.MembersOf(r), func(m consensus.Member) bool { return v.Node(m.ID) == nil })
-	doubtful, packs := inDoubt(v, groups)
+	unreadable, packs := shortOfShards(v, groups)
 	for _, host := range hosts {
 		user := packtable.HostOf(host)
 		if mayHaveLost(r, user) {
 			return rpc.Errorf(rpc.Unavailable, "data is lost, and the site is finding out which snapshots of %s need it", host)
 		}
-		if packs*uint64(len(hosts)) <= mostPairs && !slices.ContainsFunc(doubtful, func(shape packtable.Shape) bool { return usesShape(r, user, shape) }) {
+		if packs*uint64(len(hosts)) <= mostPairs && !slices.ContainsFunc(unreadable, func(shape packtable.Shape) bool { return usesShape(r, user, shape) }) {
 			continue
 		}
 		if why := Halt(v, groups); why != "" && !checking && !packtable.LossAccepted(r) {
@@ -38,8 +38,8 @@ func Vouch(r kv.Reader, v *roster.View, hosts []string) error {
 	return nil
 }
 
-// inDoubt returns the shapes of which the nodes have not found enough shards, and counts their packs.
-func inDoubt(v *roster.View, groups []packtable.Group) (shapes []packtable.Shape, packs uint64) {
+// shortOfShards returns the shapes of which the nodes have not found enough shards, and counts their packs.
+func shortOfShards(v *roster.View, groups []packtable.Group) (shapes []packtable.Shape, packs uint64) {
 	// The shards of disks that are back can be read long before the table counts them again.
 	returned := slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Report.Readmitting }) && len(disksMissed(v)) == 0
 	for _, g := range groups {

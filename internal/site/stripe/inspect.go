@@ -32,7 +32,7 @@ func (s *Stripes) Inspect(ctx context.Context, reads []*Read) error {
 		want := keeper.Want{Size: code.ShardSize(), Ranges: []pack.Range{cover(code, r.Frames)}}
 		lacking[i] = code.Data + 1
 		for j, held := range r.Pack.Shards {
-			if s.rank(v, held) < doubtful {
+			if s.rank(v, held) < lastResort {
 				in := cmp.Or(inspections[held.Node], &inspection{node: v.Node(held.Node)})
 				want.Name, inspections[held.Node] = r.Pack.Name(j), in
 				in.wants, in.reads = append(in.wants, want), append(in.reads, i)
@@ -85,7 +85,7 @@ func (s *Stripes) inspectAt(ctx context.Context, in *inspection) error {
 		cancel()
 		if err != nil {
 			if ctx.Err() == nil {
-				s.roster.Doubt(in.node.ID)
+				s.roster.PollNow(in.node.ID)
 			}
 			return err
 		} else if len(*good) != len(wants) {
@@ -96,7 +96,7 @@ func (s *Stripes) inspectAt(ctx context.Context, in *inspection) error {
 	return nil
 }
 
-// cover returns the one range of each shard that it takes to read or to rebuild the frames.
+// cover returns the one range of each shard that it takes to read or to reconstruct the frames.
 func cover(code pack.Code, frames []pack.Range) pack.Range {
 	from, to := code.ShardSize(), uint32(0)
 	for _, frame := range frames {

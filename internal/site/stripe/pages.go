@@ -9,8 +9,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
-// mostDoubted bounds the memory for the versions of pages on which two ways agree, as a multiple of the pack's size.
-const mostDoubted = 4
+// mostAmbiguous bounds the memory for the versions of pages on which two ways agree, as a multiple of the pack's size.
+const mostAmbiguous = 4
 
 // unreadable is how a page comes that its disk can't read. No cipher text looks so.
 var unreadable [shard.PageSize]byte
@@ -18,10 +18,10 @@ var unreadable [shard.PageSize]byte
 // restorePages puts a pack together from the pages that pass their checks. Where those are too few it goes
 // by the others, since most of a rotten page is right, and all of it if the rot is in its sum. It then
 // returns what else each such page may be, for the cipher to choose from.
-func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pack.Doubt) {
+func restorePages(code pack.Code, remains []fetched) (whole []byte, ambiguities []pack.Ambiguity) {
 	size := int(code.ShardSize())
 	whole = make([]byte, size*code.Data)
-	room := mostDoubted * len(whole)
+	room := mostAmbiguous * len(whole)
 	for at := 0; at < size; at += shard.PageSize {
 		end := min(at+shard.PageSize, size)
 		good, all := make([][]byte, len(remains)), make([][]byte, len(remains))
@@ -37,7 +37,7 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pac
 		}
 		for i := range code.Data {
 			offset := i*size + at
-			if good[i] != nil || code.Rebuild(good, i) == nil {
+			if good[i] != nil || code.Reconstruct(good, i) == nil {
 				copy(whole[offset:], good[i])
 				continue
 			}
@@ -47,16 +47,16 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, doubts []pac
 			}
 			if len(versions) > 1 && (!agreed || room > 0) {
 				room -= len(versions) * len(versions[0])
-				doubts = append(doubts, pack.Doubt{Offset: offset, Versions: versions, Agreed: agreed})
+				ambiguities = append(ambiguities, pack.Ambiguity{Offset: offset, Versions: versions, Agreed: agreed})
 			}
 		}
 	}
-	slices.SortFunc(doubts, func(a, b pack.Doubt) int { return cmp.Compare(a.Offset, b.Offset) })
-	return whole[:code.Size], doubts
+	slices.SortFunc(ambiguities, func(a, b pack.Ambiguity) int { return cmp.Compare(a.Offset, b.Offset) })
+	return whole[:code.Size], ambiguities
 }
 
 // versionsOf returns what the first bytes of shard i's page may be: as they are, or as the
-// other shards have them, short of one that is in doubt. One on which two ways agree comes first.
+// other shards have them, short of one that is ambiguous. One on which two ways agree comes first.
 func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions [][]byte, agreed bool) {
 	if all[i] != nil {
 		versions = append(versions, all[i][:length])
@@ -64,7 +64,7 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 	for without := range all {
 		others := slices.Clone(all)
 		others[i], others[without] = nil, nil
-		if without == i || good[without] != nil || code.Rebuild(others, i) != nil {
+		if without == i || good[without] != nil || code.Reconstruct(others, i) != nil {
 			continue
 		}
 		version := others[i][:length]

@@ -42,8 +42,8 @@ func TestRotInDifferentPagesLosesNothingEvenWithoutTheSums(t *testing.T) {
 				remains[i] = fetched{data: data, rotten: rotten}
 			}
 		}
-		whole, doubts := restorePages(code, remains)
-		if cipher.Settle(whole, doubts); !bytes.Equal(whole, sealed) {
+		whole, ambiguities := restorePages(code, remains)
+		if cipher.Settle(whole, ambiguities); !bytes.Equal(whole, sealed) {
 			t.Fatalf("seed %d: a pack of %d data shards was not restored", seed, code.Data)
 		}
 	}
@@ -85,8 +85,8 @@ func TestManyBadPagesInOneFrameLoseNothingWithoutTheSums(t *testing.T) {
 					}
 				}
 			}
-			whole, doubts := restorePages(code, remains)
-			if cipher.Settle(whole, doubts); !bytes.Equal(whole, sealed) {
+			whole, ambiguities := restorePages(code, remains)
+			if cipher.Settle(whole, ambiguities); !bytes.Equal(whole, sealed) {
 				t.Errorf("%s: a pack of %d data shards was not restored", name, data)
 			}
 		}
@@ -106,8 +106,8 @@ func TestAPageThatIsWrongEverywhereCostsOnlyItsFrame(t *testing.T) {
 			}
 		}
 	}
-	whole, doubts := restorePages(pack.Code{Size: uint32(len(sealed)), Data: 1}, remains)
-	cipher.Settle(whole, doubts)
+	whole, ambiguities := restorePages(pack.Code{Size: uint32(len(sealed)), Data: 1}, remains)
+	cipher.Settle(whole, ambiguities)
 	if left := slices.Collect(cipher.Salvage(whole)); len(left) != 1 || !bytes.Equal(left[0], second) {
 		t.Errorf("%d frames are left, and it should be just the second", len(left))
 	}

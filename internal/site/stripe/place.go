@@ -14,7 +14,7 @@ import (
 
 // DataShards returns the number of data shards that suits a site of this many
 // nodes: three copies on three, 4+2 on six, and beyond that a width that leaves
-// one node free to rebuild on.
+// one node free for repairs.
 func DataShards(nodes int) int {
 	const all = 6 // up to this many nodes, a pack uses them all
 	if nodes <= all {

@@ -17,8 +17,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// rebuilders bounds the pieces of one node that a read reconstructs at once.
-const rebuilders = 8
+// reconstructedAtOnce bounds the pieces of one node that a read reconstructs at once.
+const reconstructedAtOnce = 8
 
 // Read is a request for frames of one pack, and its outcome.
 type Read struct {
@@ -74,7 +74,7 @@ const (
 	local = iota
 	prompt
 	slow
-	doubtful // bad, or on a node that seems to be down
+	lastResort // bad, or on a node that seems to be down
 	nowhere
 )
 
@@ -83,7 +83,7 @@ func (s *Stripes) rank(v *roster.View, shard packtable.Shard) int {
 	case n == nil:
 		return nowhere
 	case !n.Up || shard.Bad:
-		return doubtful
+		return lastResort
 	case s.slowReaders.Has(n.ID):
 		return slow
 	case n.ID == v.Self && !n.HasSpindles(): // If each node read its own copy, every spindle would seek for the same bytes.
@@ -125,9 +125,9 @@ func (s *Stripes) source(v *roster.View, p *packtable.Pack, shard int) (int, uin
 // readPieces returns the bytes of each piece, or nil for one that can't be had.
 // It asks n, unless that is nil, and reconstructs what n doesn't give in time.
 func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.View, n *roster.Node, pieces []piece) [][]byte {
-	rebuild := func(ctx context.Context, found [][]byte) ([][]byte, error) {
+	fromParity := func(ctx context.Context, found [][]byte) ([][]byte, error) {
 		var g errgroup.Group
-		g.SetLimit(rebuilders)
+		g.SetLimit(reconstructedAtOnce)
 		for i, p := range pieces {
 			if found[i] == nil {
 				g.Go(func() (err error) { found[i], err = s.reconstruct(ctx, v, p); return err })
@@ -135,7 +135,7 @@ func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.V
 		}
 		return found, g.Wait()
 	}
-	around := func(ctx context.Context) ([][]byte, error) { return rebuild(ctx, make([][]byte, len(pieces))) }
+	around := func(ctx context.Context) ([][]byte, error) { return fromParity(ctx, make([][]byte, len(pieces))) }
 	if n == nil {
 		found, _ := around(ctx)
 		return found
@@ -147,7 +147,7 @@ func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.V
 				found[i] = f.data
 			}
 		}
-		return rebuild(ctx, found)
+		return fromParity(ctx, found)
 	}, around)
 	return found
 }
@@ -157,7 +157,7 @@ func (s *Stripes) reconstruct(ctx context.Context, v *roster.View, p piece) ([]b
 	others := slices.DeleteFunc(s.ranked(v, p.pack), func(i int) bool { return i == p.shard })
 	shards, err := s.gather(ctx, nil, v, p.pack, p.ranges, others, roster.Patience)
 	if err == nil {
-		err = p.pack.Code().Rebuild(shards, p.shard)
+		err = p.pack.Code().Reconstruct(shards, p.shard)
 	}
 	if err != nil {
 		return nil, err

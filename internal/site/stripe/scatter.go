@@ -19,7 +19,7 @@ var scatterings sync.Map
 // One pattern, turned round the ring, gives a site only n sets of holders, and
 // each node an equal part in them. The pattern's members are at all distances from
 // each other about equally often. So a node shares its packs evenly with all
-// others, and all of them are read when it is rebuilt.
+// others, and all of them are read when it is repaired.
 //
 // Nothing that is stored depends on the pattern.
 func scatter(n int) []int {

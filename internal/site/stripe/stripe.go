@@ -55,7 +55,7 @@ func call[Req, Resp any](ctx context.Context, s *Stripes, m rpc.Method[Req, Resp
 	defer cancel()
 	resp, err := m.Call(bound, s.client, n.Addr, req)
 	if err != nil && ctx.Err() == nil && n.Up {
-		s.roster.Doubt(n.ID)
+		s.roster.PollNow(n.ID)
 	}
 	return resp, err
 }

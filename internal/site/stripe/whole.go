@@ -39,13 +39,13 @@ func (s *Stripes) ReadPack(ctx context.Context, loan *buffer.Loan, p *packtable.
 	return s.readRemains(ctx, p)
 }
 
-// join returns the data shards back to back, rebuilding those that are nil.
+// join returns the data shards back to back, reconstructing those that are nil.
 func join(loan *buffer.Loan, code pack.Code, shards [][]byte) ([]byte, bool) {
 	data := make([]int, code.Data)
 	for i := range data {
 		data[i] = i
 	}
-	if code.Rebuild(shards, data...) != nil {
+	if code.Reconstruct(shards, data...) != nil {
 		return nil, false
 	}
 	whole := loan.Get(code.Room())[:0]
@@ -99,8 +99,8 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	}
 
 	cipher := s.Cipher(p.ID)
-	whole, doubts := restorePages(code, remains)
-	if cipher.Settle(whole, doubts); cipher.Intact(whole) {
+	whole, ambiguities := restorePages(code, remains)
+	if cipher.Settle(whole, ambiguities); cipher.Intact(whole) {
 		return whole, nil
 	}
 	// A shard that was wrong before its node summed it passes its own checks.

@@ -42,7 +42,7 @@ type arrival struct {
 
 // send starts the calls. A node that is known to be slow is sent one shard at a
 // time, and only to learn when it has recovered, unless the pack needs it.
-func (s *Stripes) send(ctx context.Context, m *Shipment, spareSlow bool) {
+func (s *Stripes) send(ctx context.Context, m *Shipment, avoidSlow bool) {
 	code, stamp := m.Pack.Code(), s.group.Applied()
 	m.arrivals, m.pending = make(chan arrival, len(m.Nodes)), map[uint64]bool{}
 	brisk := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *roster.Node) bool { return n == nil || s.slowWriters.Has(n.ID) })
@@ -51,7 +51,7 @@ func (s *Stripes) send(ctx context.Context, m *Shipment, spareSlow bool) {
 		if n == nil {
 			continue
 		}
-		probe := spareSlow && len(brisk) > code.Data && !slices.Contains(brisk, n)
+		probe := avoidSlow && len(brisk) > code.Data && !slices.Contains(brisk, n)
 		if probe {
 			if _, busy := s.probes.LoadOrStore(n.ID, true); busy {
 				s.slowWriters.Mark(n.ID)

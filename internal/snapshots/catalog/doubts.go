@@ -12,7 +12,7 @@ import (
 // site knew what the other did, the expiry is in doubt. A site does not release it until it has judged it again.
 // Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
 
-// lifeKey returns the key of a life in policyExpiryTable, doubtTable or forgetTable.
+// lifeKey returns the key of a life in table.PolicyExpiries, Doubts or Forgets.
 func lifeKey(t table.Table, s *stored, born record.Dot) table.Key { return t.Key().ID(s.id).Dot(born) }
 
 func idOfLifeKey(k []byte) record.ID { return record.ID(k[2:]) }

@@ -104,23 +104,23 @@ func (v *viewer) undeletable(s *stored) bool {
 func (v *viewer) damaged(s *stored) (sites []string) {
 	v.readMembers()
 	for _, c := range s.Claims {
-		if _, said := v.r.Get(damageKey(s.id, c.Site)); said && c.Site != v.Site && !v.retired[c.Site] && !v.doubts(c) {
+		if _, said := v.r.Get(damageKey(s.id, c.Site)); said && c.Site != v.Site && !v.retired[c.Site] && !v.forgotten(c) {
 			sites = append(sites, c.Site)
 		}
 	}
 	return sites
 }
 
-// doubts reports whether a site has opened a log that had not seen its claim. It
+// forgotten reports whether a site has opened a log that had not seen its claim. It
 // has then lost the record, and so the chunks. A log corrects each old claim
 // before it acknowledges it.
-func (v *viewer) doubts(c claim) bool {
+func (v *viewer) forgotten(c claim) bool {
 	return slices.ContainsFunc(v.unsynced, func(a members.Ack) bool { return a.Site == c.Site && !a.Has(c.Stamp.At) })
 }
 
 // holders returns the Sites and the Holders of a snapshot.
 func (v *viewer) holders(s *stored) (sites, holders []string) {
-	var doubted []string
+	var rolledBack []string
 	for _, c := range s.Claims {
 		if c.Listed && c.Site != v.Site {
 			v.readMembers()
@@ -130,8 +130,8 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 		case c.Site == v.Site:
 			sites = append(sites, c.Site)
 			holders = append(holders, c.Site)
-		case v.doubts(c):
-			doubted = append(doubted, c.Site)
+		case v.forgotten(c):
+			rolledBack = append(rolledBack, c.Site)
 		case v.retired[c.Site]:
 			holders = append(holders, c.Site)
 		default:
@@ -140,7 +140,7 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 		}
 	}
 	if len(holders) == 0 {
-		holders = doubted // Of two logs that are both unsynced, the older one casts doubt too.
+		holders = rolledBack // Of two logs that are both unsynced, the older one makes a claim seem forgotten too.
 	}
 	if !s.Listed && v.former == nil {
 		v.former = machines.Formers(v.r)
@@ -257,7 +257,7 @@ func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 // manifest. If it is neither Expired nor Lost, they can be fetched.
 func (c *Catalog) Roots(r kv.Reader) iter.Seq[Entry] { return c.ByPrefix(r, "") }
 
-// selection picks rows of datasetIndex or headIndex. An empty host or dataset matches all.
+// selection picks rows of table.DatasetIndex or table.HeadIndex. An empty host or dataset matches all.
 type selection struct{ host, dataset string }
 
 func (s selection) prefix(t table.Table) table.Key {
@@ -307,7 +307,7 @@ func (c *Catalog) Datasets(r kv.Reader, after DatasetName) iter.Seq[DatasetName]
 	}
 }
 
-// datasetOf reads a key of datasetIndex or headIndex.
+// datasetOf reads a key of table.DatasetIndex or table.HeadIndex.
 func datasetOf(k []byte) DatasetName {
 	names := bytes.SplitN(k[2:], []byte{0}, 3)
 	return DatasetName{Host: string(names[0]), Dataset: string(names[1])}

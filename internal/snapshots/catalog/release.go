@@ -77,7 +77,7 @@ func (c *Catalog) NextTick(r kv.Reader, trash time.Duration) (time.Duration, boo
 	return 0, false
 }
 
-// trashBoundary returns the first key of trashIndex whose period has not passed.
+// trashBoundary returns the first key of table.TrashIndex whose period has not passed.
 func trashBoundary(r kv.Reader, trash time.Duration) table.Key {
 	now := table.LoadState(r).Elapsed
 	return table.TrashIndex.Key().Number(now - min(now, nanos(trash)) + 1)

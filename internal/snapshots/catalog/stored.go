@@ -229,7 +229,7 @@ func (u *update) write(s *stored) {
 	}
 }
 
-// place returns the snapshot's key in datasetIndex or headIndex.
+// place returns the snapshot's key in table.DatasetIndex or table.HeadIndex.
 func place(t table.Table, snapshot *record.Snapshot, id record.ID) table.Key {
 	k := t.Key().Name(snapshot.Host).Name(snapshot.Dataset).Number(snapshot.Order)
 	if snapshot.Imported {

@@ -10,8 +10,8 @@ import (
 )
 
 // machines returns a set of site a. All sets have the same addresses, as when DNS names have moved.
-func machineSet(rebuilt int64, lineage, epoch uint64) machines.Set {
-	return machines.Set{Boot: machines.Boot{Lineage: lineage, Epoch: epoch}, Rebuilt: rebuilt, Nodes: []string{"n1", "n2", "n3"}}
+func machineSet(installation int64, lineage, epoch uint64) machines.Set {
+	return machines.Set{Boot: machines.Boot{Lineage: lineage, Epoch: epoch}, Installation: installation, Nodes: []string{"n1", "n2", "n3"}}
 }
 
 // succeed records all that a leader of the machines would, and reports whether they are then the site.
@@ -83,7 +83,7 @@ func TestWhichMachinesAreTheSite(t *testing.T) {
 			if is := s.succeed(old, c.returning); is != c.returningIs {
 				t.Errorf("after a restart, they are the site: %v", is)
 			}
-			c.returning.Rebuilt = 9
+			c.returning.Installation = 9
 			if !s.succeed(old, c.returning) {
 				t.Error("a further rebuild does not make them the site")
 			}

@@ -94,28 +94,28 @@ func (l *chooser) trim() {
 // choose returns the packs to empty, and the condemned ones that are not worth it.
 func (l *chooser) choose() (chosen, pardoned []weight) {
 	l.trim()
-	var small, spared []weight
+	var small, passedOver []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	for _, w := range l.candidates {
 		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || !l.busy && copied+w.live() <= cheapCopy)
 		switch {
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
-			spared = append(spared, w)
+			passedOver = append(passedOver, w)
 			l.cramped = true
 		case worthwhile:
 			chosen, waste, copied, grown = append(chosen, w), waste-uint64(w.Dead), copied+w.live(), grown+w.growth
 		case w.mergeable():
 			small = append(small, w)
 		default:
-			spared = append(spared, w)
+			passedOver = append(passedOver, w)
 		}
 	}
 	if len(small) > 1 || copied > 0 {
 		chosen = append(chosen, small...)
 	} else { // One small pack has nothing to merge with.
-		spared = append(spared, small...)
+		passedOver = append(passedOver, small...)
 	}
-	return chosen, slices.DeleteFunc(spared, func(w weight) bool { return w.Condemned == 0 })
+	return chosen, slices.DeleteFunc(passedOver, func(w weight) bool { return w.Condemned == 0 })
 }
 
 // withDependents adds to chosen the packs that depend on them, which must go first. It

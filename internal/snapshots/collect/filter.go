@@ -22,8 +22,8 @@ const (
 	nodeBits = 512 << 23
 	// While that allows, a name gets bitsPerName, and one dead chunk in 40,000 is kept.
 	bitsPerName, mostHashes = 32, 6
-	// spareNames is room in each partition for names that are marked but not stored.
-	spareNames = 256
+	// extraNames is room in each partition for names that are marked but not stored.
+	extraNames = 256
 	// markBatch bounds the names in one call.
 	markBatch = 1 << 15
 )
@@ -53,7 +53,7 @@ type filterShape struct {
 
 // shapeFor returns the filters for a store of that many names, of which a node holds at most share.
 func shapeFor(names uint64, share int, salt uint64) filterShape {
-	names = names/partition.Count + spareNames
+	names = names/partition.Count + extraNames
 	size := min(names*bitsPerName, nodeBits/uint64(share))
 	hashes := math.Round(float64(size) / float64(names) * math.Ln2)
 	return filterShape{Salt: salt, Bits: uint(size), Hashes: uint(min(max(hashes, 1), mostHashes))}

@@ -21,23 +21,23 @@ type interruption struct {
 	Ended time.Time
 }
 
-// spared is what an automatic collection must leave alone, besides the work of open pins. It is all in
+// protected is what an automatic collection must leave alone, besides the work of open pins. It is all in
 // the site's state. A wrong clock, or a change of leader, can only make space wait or data be sent again.
-type spared struct {
+type protected struct {
 	interruptions []interruption
 	// traces are interruptions to which the leader has yet to give a time.
 	traces []pin.Trace
 }
 
-func (c *Collector) sparedIn(r kv.Reader) spared {
-	return spared{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool {
+func (c *Collector) protectedIn(r kv.Reader) protected {
+	return protected{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool {
 		_, committed := c.Catalog.ByKey(r, t.Key) // A renewal may cross the commit, and open the pin again.
 		return committed
 	})}
 }
 
-// horizon returns the position after which packs are to be spared.
-func (s spared) horizon() consensus.Position {
+// horizon returns the position after which packs are to be protected.
+func (s protected) horizon() consensus.Position {
 	horizon := consensus.Position(math.MaxUint64)
 	for _, i := range s.interruptions {
 		horizon = min(horizon, i.Since)
@@ -50,7 +50,7 @@ func (s spared) horizon() consensus.Position {
 
 // dated returns the interruptions, with the traces among them. It leaves out those that are over
 // period old, and work from before waived, which is where an operator last collected.
-func (s spared) dated(now time.Time, period time.Duration, waived consensus.Position) []interruption {
+func (s protected) dated(now time.Time, period time.Duration, waived consensus.Position) []interruption {
 	all := slices.DeleteFunc(slices.Clone(s.interruptions), func(i interruption) bool { return i.Since <= waived || now.Sub(i.Ended) > period })
 	for _, t := range s.traces {
 		switch n := len(all); {
@@ -69,7 +69,7 @@ func (c *Collector) dateInterruptions(ctx context.Context, waived consensus.Posi
 	var d dating
 	var due bool
 	c.Group.View(func(r kv.Reader, at consensus.Position) {
-		s := c.sparedIn(r)
+		s := c.protectedIn(r)
 		d = dating{Interruptions: s.dated(time.Now(), c.Timing.Resume, waived), UpTo: at}
 		due = len(pin.Traces(r)) > 0 || !sameInterruptions(d.Interruptions, s.interruptions)
 	})

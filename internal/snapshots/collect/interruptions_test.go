@@ -12,10 +12,10 @@ import (
 
 func TestAnInterruptionCountsForAWhileAndNoLonger(t *testing.T) {
 	period, begin := DefaultTiming().Resume, time.Now()
-	traced := spared{traces: []pin.Trace{{Since: 50}}}
-	dated := spared{interruptions: traced.dated(begin, period, 0)}
+	traced := protected{traces: []pin.Trace{{Since: 50}}}
+	dated := protected{interruptions: traced.dated(begin, period, 0)}
 	horizonAfter := func(wait time.Duration, waived consensus.Position) consensus.Position {
-		return spared{interruptions: dated.dated(begin.Add(wait), period, waived)}.horizon()
+		return protected{interruptions: dated.dated(begin.Add(wait), period, waived)}.horizon()
 	}
 	if traced.horizon() != 50 || horizonAfter(time.Second, 0) != 50 || horizonAfter(period, 49) != 50 || horizonAfter(2*period, 0) != math.MaxUint64 {
 		t.Error("an interrupted backup's uploads should be spared for a while, and no longer")

@@ -153,7 +153,7 @@ func (c *Collector) refusesData(ctx context.Context) bool {
 	return c.nearlyFull() && rpc.CodeOf(c.Store.Room(ctx)) == rpc.Full
 }
 
-// collect runs a collection and records its outcome. It spares what interrupted work has
+// collect runs a collection and records its outcome. It protects what interrupted work has
 // stored, unless an operator has asked, the site is full, or it waits for the room of a freed snapshot.
 func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome {
 	began, more := time.Now(), true
@@ -182,7 +182,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome 
 			return err
 		}
 		exact = false // These marks are as new as the request.
-		u := &run{marker: m, spares: !asked && !t.nearlyFull() && !plan.makesRoom()}
+		u := &run{marker: m, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
 		err = u.collect(ctx)
 		u.describe(&report, held)
 		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.

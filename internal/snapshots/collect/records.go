@@ -10,9 +10,9 @@ import (
 
 // Keys are "x", the version of this layout and a kind. Package verify has "x1d".
 const (
-	lastRunKey = "x1r" // -> api.Collection
-	sparedKey  = "x1s" // -> []interruption
-	datedKey   = "x1t" // -> consensus.Position at which those were written
+	lastRunKey       = "x1r" // -> api.Collection
+	interruptionsKey = "x1s" // -> []interruption
+	datedKey         = "x1t" // -> consensus.Position at which those were written
 )
 
 // Commands returns what the site's Raft group must know to apply.
@@ -31,7 +31,7 @@ func lastRun(r kv.Reader) *api.Collection {
 }
 
 var recordInterruptions = consensus.Change("collect.interruptions", func(tx kv.Tx, all *[]interruption) error {
-	kv.Store(tx, []byte(sparedKey), all)
+	kv.Store(tx, []byte(interruptionsKey), all)
 	return nil
 })
 
@@ -46,13 +46,13 @@ var recordDating = consensus.Command[dating, rpc.Empty]{Kind: "collect.dated", A
 		return &rpc.Empty{}, nil // It was made without the last one, whose traces are gone.
 	}
 	pin.WipeTraces(tx, d.UpTo)
-	kv.Store(tx, []byte(sparedKey), d.Interruptions)
+	kv.Store(tx, []byte(interruptionsKey), d.Interruptions)
 	kv.Store(tx, []byte(datedKey), at)
 	return &rpc.Empty{}, nil
 }}
 
 func recordedInterruptions(r kv.Reader) []interruption {
-	all, _ := kv.Load[[]interruption](r, []byte(sparedKey))
+	all, _ := kv.Load[[]interruption](r, []byte(interruptionsKey))
 	return all
 }
 

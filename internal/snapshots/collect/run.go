@@ -32,8 +32,8 @@ const (
 // run is one attempt at a collection.
 type run struct {
 	*marker
-	// spares says that it leaves what interrupted work has stored.
-	spares bool
+	// protects says that it leaves what interrupted work has stored.
+	protects bool
 	// horizon is the position after which packs are left alone, because work
 	// that no snapshot shows yet may have written them. pinned is that of the work that still runs.
 	horizon, pinned consensus.Position
@@ -53,8 +53,8 @@ func (u *run) collect(ctx context.Context) error {
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
 		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, at)
 		u.pinned = u.horizon
-		if u.spares {
-			u.horizon = min(u.horizon, u.sparedIn(r).horizon())
+		if u.protects {
+			u.horizon = min(u.horizon, u.protectedIn(r).horizon())
 		}
 	})
 	if err != nil || len(u.blocked) > 0 {

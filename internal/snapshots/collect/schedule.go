@@ -33,7 +33,7 @@ type Timing struct {
 	AfterFree time.Duration
 	// Period is the wait after any other change.
 	Period time.Duration
-	// Resume is how long what an interrupted backup or transfer has stored is spared,
+	// Resume is how long what an interrupted backup or transfer has stored is protected,
 	// unless the site needs the room or an operator collects.
 	Resume time.Duration
 	// Rest is how many times as long a site rests as its last collection took.

@@ -54,7 +54,7 @@ func fitsEncrypted(was, now *record.Snapshot) bool {
 // sources returns the paths that a backup named.
 func (t trees) sources(ctx context.Context, s *record.Snapshot) (map[string]bool, error) {
 	named := map[string]bool{}
-	if len(s.Paths) == 1 && (s.Abridged() || s.JobInDoubt()) {
+	if len(s.Paths) == 1 && (s.Abridged() || s.MaybeAbridged()) {
 		paths, err := manifest.Sources(ctx, t.nodes, s.Root, string(s.Paths[0]))
 		for _, name := range paths {
 			named[name] = true

@@ -34,7 +34,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 		// A node has been read already, and has no size if that failed.
 		return r.Node && r.Size > 0 || t.depth == readAll && t.memo.IsWhole(r.Name, false)
 	})
-	missing, doubtful := nameSet{}, []manifest.Ref(nil)
+	missing, toRead := nameSet{}, []manifest.Ref(nil)
 	for batch := range slices.Chunk(refs, lookupBatch) {
 		presence, err := t.Store.Have(ctx, treewalk.Names(batch), t.Group.Applied())
 		if err != nil {
@@ -45,29 +45,29 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 			_, listed := missing[batch[i].Name]
 			missing[batch[i].Name] = p.State == store.Absent
 			if !listed && p.State != store.Absent && (t.depth == readAll || t.depth == readWeak && p.State == store.Weak) {
-				doubtful = append(doubtful, batch[i])
+				toRead = append(toRead, batch[i])
 			}
 		}
 	}
-	for len(doubtful) > 0 {
+	for len(toRead) > 0 {
 		n, size := 0, uint64(0)
-		for ; n < min(len(doubtful), lookupBatch) && size < readBatch; n++ {
-			size += doubtful[n].Size
+		for ; n < min(len(toRead), lookupBatch) && size < readBatch; n++ {
+			size += toRead[n].Size
 		}
 		t.pacer.Spend(ctx, int(size), treewalk.PerByteRead)
-		found, err := t.Store.Get(ctx, treewalk.Names(doubtful[:n]))
+		found, err := t.Store.Get(ctx, treewalk.Names(toRead[:n]))
 		if err != nil {
 			return nil, err
 		}
 		for i, data := range found {
 			t.result.Read += uint64(len(data))
 			if data == nil {
-				missing[doubtful[i].Name] = true
+				missing[toRead[i].Name] = true
 			} else if t.depth == readAll {
-				t.memo.NoteRead(doubtful[i].Name)
+				t.memo.NoteRead(toRead[i].Name)
 			}
 		}
-		doubtful = doubtful[n:]
+		toRead = toRead[n:]
 	}
 	return missing, nil
 }

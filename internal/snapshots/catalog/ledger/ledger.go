@@ -99,7 +99,7 @@ func Authors(r kv.Reader) map[record.Log]string {
 // Only a later log of a site can have seen its present one, and it has opened none.
 func HasTwin(r kv.Reader) bool { return HeadOf(r, table.LoadState(r).Log).Closed }
 
-// splitRecord takes apart a value of recordTable.
+// splitRecord takes apart a value of table.Records.
 func splitRecord(value []byte) (arrival uint64, signed record.Signed) {
 	return binary.BigEndian.Uint64(value), value[8:]
 }

@@ -18,8 +18,6 @@ import (
 // Machines that are superseded can still sign for their site. They say nothing more of what
 // the site holds, has seen or has released, and only offer the snapshots that they have.
 
-// Machines that are superseded (see Succession) can still sign for their site. They say nothing more
-// of what the site holds, has seen or has released, and only offer the snapshots that they have.
 const (
 	// formerTopic holds each Former under its Name.
 	formerTopic = "machines/former"
@@ -40,8 +38,8 @@ type Former struct {
 	// Needed means that it has snapshots which no other site in contact lists.
 	Needed bool
 	// Lineage and Rebuilt are those that it had when it stood down. Up to the third release they were not recorded.
-	Lineage uint64 `cbor:",omitempty"`
-	Rebuilt int64  `cbor:",omitempty"`
+	Lineage      uint64 `cbor:",omitempty"`
+	Installation int64  `cbor:"Rebuilt,omitempty"`
 }
 
 // Name stands for the machines among an Entry's Holders. No site can have it.

@@ -24,9 +24,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-// A site keeps its name and its key when it is rebuilt, and may keep its addresses too. So which
-// machines are the site is recorded: those of the latest rebuild, whose number comes from the kit.
-// Machines of the same rebuild differ in their lineage, as after a wipe, and of those the last to start wins.
 const (
 	// tenureTopic holds a tenure under SITE/NUMBER. Up to the third release it held addresses.
 	tenureTopic = "machines/rebuilt"
@@ -48,13 +45,13 @@ type Boot struct {
 // Set is what a site's leader knows of the machines that it leads.
 type Set struct {
 	Boot
-	// Rebuilt is the number of the latest rebuild from which any of them has its folder, or zero.
-	Rebuilt int64
+	// Installation is the latest one from which any of them has its folder, or zero.
+	Installation int64
 	// Nodes are their addresses, which only tell others where to call.
 	Nodes []string
 }
 
-// tenure says which machines of one rebuild are the site.
+// tenure says which machines of one installation are the site.
 type tenure struct {
 	Boot Boot
 	// Replaced are the machines of other lineages that were the site before.
@@ -68,34 +65,34 @@ type Succession struct {
 	Resume    bool    `cbor:",omitempty"`
 	// Reopen begins a new log, since a Former has closed the present one.
 	Reopen bool `cbor:",omitempty"`
-	// Rebuilt, if not zero, is a rebuild that the machines belong to from now on, whichever of them are up.
-	Rebuilt  int64            `cbor:",omitempty"`
-	Settings []record.Setting `cbor:",omitempty"`
+	// Installation, if not zero, is an installation that the machines belong to from now on, whichever of them are up.
+	Installation int64            `cbor:"Rebuilt,omitempty"`
+	Settings     []record.Setting `cbor:",omitempty"`
 }
 
 // Next returns the next thing that the machines must record, or nil.
 func Next(site string, r kv.Reader, m Set) *Succession {
-	rebuilt, _ := kv.Load[int64](r, table.InstallationRow.Key())
+	installation, _ := kv.Load[int64](r, table.InstallationRow.Key())
 	latest, present := latestTenure(r, site)
 	self, superseded := loadFormer(r)
 	_, recorded := settings.Get(r, lineageTopic, lineageKey(site, m.Lineage))
 	switch {
-	case m.Rebuilt > rebuilt:
-		return &Succession{Rebuilt: m.Rebuilt}
-	case superseded && rebuilt >= latest && rebuilt > self.Rebuilt:
+	case m.Installation > installation:
+		return &Succession{Installation: m.Installation}
+	case superseded && installation >= latest && installation > self.Installation:
 		return &Succession{Resume: true}
 	case superseded:
 		return nil
-	case rebuilt < latest || rebuilt == latest && slices.Contains(present.Replaced, m.Boot):
-		return &Succession{StandDown: &Former{Site: site, Nodes: m.Nodes, Lineage: m.Lineage, Rebuilt: rebuilt}}
+	case installation < latest || installation == latest && slices.Contains(present.Replaced, m.Boot):
+		return &Succession{StandDown: &Former{Site: site, Nodes: m.Nodes, Lineage: m.Lineage, Installation: installation}}
 	case !recorded:
 		return recordLineage(site, r, m.Lineage)
 	case rebuild.LacksSettings(r):
 		return nil // The machines can't know yet whom they replace.
-	case rebuilt > latest:
-		return recordTenure(site, rebuilt, tenure{Boot: m.Boot})
+	case installation > latest:
+		return recordTenure(site, installation, tenure{Boot: m.Boot})
 	case present.Boot.Lineage != m.Lineage || present.Boot.Epoch < m.Epoch:
-		return recordTenure(site, rebuilt, present.passedTo(m.Boot))
+		return recordTenure(site, installation, present.passedTo(m.Boot))
 	case ledger.HasTwin(r) && slices.ContainsFunc(formers(r), func(f Former) bool { return slices.Contains(f.Closed, table.LoadState(r).Log) }):
 		return &Succession{Reopen: true}
 	}
@@ -105,8 +102,8 @@ func Next(site string, r kv.Reader, m Set) *Succession {
 // Apply makes the changes of a Succession that stay on these machines. If they
 // resume, it returns the setting which tells the other sites that they offer nothing as a Former.
 func (s *Succession) Apply(tx kv.Tx, state *table.State, site string) (resumed *record.Setting) {
-	if s.Rebuilt != 0 {
-		kv.Store(tx, table.InstallationRow.Key(), &s.Rebuilt)
+	if s.Installation != 0 {
+		kv.Store(tx, table.InstallationRow.Key(), &s.Installation)
 	}
 	if s.StandDown != nil {
 		self, logs := *s.StandDown, ledger.LogsOf(tx, site)
@@ -128,37 +125,37 @@ func (t tenure) passedTo(next Boot) tenure {
 	return t
 }
 
-func recordTenure(site string, rebuilt int64, t tenure) *Succession {
-	return &Succession{Settings: []record.Setting{{Topic: tenureTopic, Key: fmt.Sprintf("%s/%020d", site, rebuilt), Value: kv.Encode(t)}}}
+func recordTenure(site string, installation int64, t tenure) *Succession {
+	return &Succession{Settings: []record.Setting{{Topic: tenureTopic, Key: fmt.Sprintf("%s/%020d", site, installation), Value: kv.Encode(t)}}}
 }
 
-// latestTenure returns a site's latest rebuild. Its tenure is zero if none is recorded.
-func latestTenure(r kv.Reader, site string) (rebuilt int64, t tenure) {
+// latestTenure returns a site's latest installation. Its tenure is zero if none is recorded.
+func latestTenure(r kv.Reader, site string) (installation int64, t tenure) {
 	var value []byte
 	for s := range settings.Under(r, tenureTopic, site+"/", "") {
 		if n, err := strconv.ParseInt(s.Key[len(site)+1:], 10, 64); err == nil && s.Site == site {
-			rebuilt, value = n, s.Value
+			installation, value = n, s.Value
 		}
 	}
 	if kv.Unmarshal(value, &t) != nil {
-		return rebuilt, tenure{}
+		return installation, tenure{}
 	}
-	return rebuilt, t
+	return installation, t
 }
 
 // Incarnation tells apart the sets of machines that have been one site. It is zero for the first.
 type Incarnation struct {
-	rebuilt int64
-	lineage uint64
+	installation int64
+	lineage      uint64
 }
 
 // IncarnationOf returns that of a site's present machines.
 func IncarnationOf(r kv.Reader, site string) Incarnation {
-	rebuilt, t := latestTenure(r, site)
+	installation, t := latestTenure(r, site)
 	if len(t.Replaced) == 0 {
-		return Incarnation{rebuilt: rebuilt}
+		return Incarnation{installation: installation}
 	}
-	return Incarnation{rebuilt, t.Boot.Lineage}
+	return Incarnation{installation, t.Boot.Lineage}
 }
 
 func lineageKey(site string, lineage uint64) string { return fmt.Sprintf("%s/%016x", site, lineage) }

@@ -55,7 +55,7 @@ type Counts struct {
 // the remaining records like any others, and the checkpoint among them removes
 // the lives whose expiry it will never see. So there is one way to catch up.
 type History struct {
-	// Lives counts the lives that exist, and Gone the rows of goneTable.
+	// Lives counts the lives that exist, and Gone the rows of the table Gone.
 	Lives, Gone uint64
 	// Kept is the number of records after the last trim.
 	Kept int64

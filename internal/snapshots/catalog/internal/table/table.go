@@ -43,7 +43,7 @@ const (
 // The rows of packages rebuild and machines.
 const (
 	AssumedRow      Table = '2' // -> nothing, if only the mark of a first start has ended a rebuild
-	InstallationRow Table = '7' // -> the number of the latest rebuild that these machines were part of
+	InstallationRow Table = '7' // -> the number of the latest installation that these machines were part of
 	SupersededRow   Table = '8' // -> Former, while a rebuild has superseded these machines
 )
 

@@ -3,16 +3,16 @@ package consensus
 import "testing"
 
 func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
-	const rebuilt, ownLife, otherLife, memberDisk, otherDisk = 7, 1, 2, 10, 20
+	const installation, ownLife, otherLife, memberDisk, otherDisk = 7, 1, 2, 10, 20
 	founders := []Peer{{"s-1", "a"}, {"s-2", "b"}, {"s-3", "c"}}
-	founder := Config{Self: founders[0], Founders: founders, Rebuilt: rebuilt}
-	added := Config{Self: Peer{"s-9", "z"}, Founders: founders, Rebuilt: rebuilt}
+	founder := Config{Self: founders[0], Founders: founders, Installation: installation}
+	added := Config{Self: Peer{"s-9", "z"}, Founders: founders, Installation: installation}
 	site, empty := membership{Lineage: ownLife, Members: []Member{{Name: "s-2", ID: memberDisk}}}, membership{}
 	for name, c := range map[string]struct {
 		self          Config
 		members       membership
 		other         string
-		rebuilt       int64
+		installation  int64
 		lineage, disk uint64
 		want          bool
 	}{
@@ -26,11 +26,11 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 		"it is not named, and is empty":            {founder, site, "s-4", 0, 0, otherDisk, false},
 		"it is not named, and this node is empty":  {founder, empty, "s-4", 0, otherLife, otherDisk, false},
 		"it has admitted this node":                {added, empty, "s-2", 0, ownLife, memberDisk, false},
-		"it is of the same rebuild":                {founder, site, "s-2", rebuilt, otherLife, otherDisk, false},
-		"it is of a later rebuild":                 {founder, site, "s-2", rebuilt + 1, otherLife, otherDisk, false},
+		"it is of the same rebuild":                {founder, site, "s-2", installation, otherLife, otherDisk, false},
+		"it is of a later rebuild":                 {founder, site, "s-2", installation + 1, otherLife, otherDisk, false},
 	} {
 		for _, addr := range []string{"a", "b", "c", "elsewhere"} {
-			other := hello{Peer: Peer{c.other, addr}, Rebuilt: c.rebuilt, Disk: c.disk, Lineage: c.lineage, Applied: entryID{Index: c.lineage}}
+			other := hello{Peer: Peer{c.other, addr}, Installation: c.installation, Disk: c.disk, Lineage: c.lineage, Applied: entryID{Index: c.lineage}}
 			if got := c.self.disowns(c.members, &other); got != c.want {
 				t.Errorf("%s, at %s: disowned: %v", name, addr, got)
 			}

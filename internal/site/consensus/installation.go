@@ -8,19 +8,19 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// A site that is rebuilt on other machines keeps its name and those of its nodes. If it also keeps
+// A site that is reinstalled on other machines keeps its name and those of its nodes. If it also keeps
 // an address, its old machines find it there. They must not join it: they would give up the only
 // copy of their last backups, or take a new node's place. So each set is down to the other, and the
 // old one restarts as a site of its own, from which those backups can be fetched.
 
 var errOtherMachines = rpc.Errorf(rpc.Conflict, "the site has been rebuilt on other machines")
 
-// Rebuilt returns the number of the latest rebuild from which this node, or a member that is up, has its folder.
-func (g *Group) Rebuilt() int64 {
-	latest, members := g.cfg.Rebuilt, g.membership()
+// Installation returns the number of the latest installation from which this node, or a member that is up, has its folder.
+func (g *Group) Installation() int64 {
+	latest, members := g.cfg.Installation, g.membership()
 	for _, h := range g.peers.heard() {
 		if members.hasDiskOf(&h) {
-			latest = max(latest, h.Rebuilt)
+			latest = max(latest, h.Installation)
 		}
 	}
 	return latest
@@ -40,15 +40,15 @@ func (g *Group) disowns(self, other *hello) bool {
 }
 
 // disowns reports whether other is an old machine to a node whose data has those members. It is if its folder is from before
-// this node's rebuild, and either its data is of another lineage, or the rebuild has given its name to another disk.
+// this node's installation, and either its data is of another lineage, or the installation has given its name to another disk.
 func (c *Config) disowns(members membership, other *hello) bool {
-	if other.Rebuilt >= c.Rebuilt {
+	if other.Installation >= c.Installation {
 		return false
 	}
 	if members.Lineage != 0 && other.ofAnotherLife(members) {
 		return true
 	}
-	// A node that was added later is not on its own list, which names no rebuild's nodes.
+	// A node that was added later is not on its own list, which names no installation's nodes.
 	renewed := other.Name == c.Self.Name || hasName(c.Founders, c.Self.Name) && hasName(c.Founders, other.Name)
 	return renewed && !members.hasDiskOf(other)
 }
@@ -57,16 +57,16 @@ func hasName(nodes []Peer, name string) bool {
 	return slices.ContainsFunc(nodes, func(p Peer) bool { return p.Name == name })
 }
 
-// shuns reports whether h is an empty node of a rebuilt site, and other may be of the life before that rebuild.
+// shuns reports whether h is an empty node of a reinstalled site, and other may be of the life before that installation.
 // It has no data to tell by, so it goes by the nodes that it expects: most must answer, and none with another life than other's.
 func (h hello) shuns(other hello, heard map[string]hello) bool {
-	if len(h.Expects) == 0 || other.Lineage == 0 || other.Rebuilt >= h.Rebuilt {
+	if len(h.Expects) == 0 || other.Lineage == 0 || other.Installation >= h.Installation {
 		return false
 	}
 	answering := 0
 	for _, p := range h.Expects {
 		if fellow, ok := heard[p.Name]; ok {
-			if fellow.Rebuilt >= h.Rebuilt && fellow.ofAnotherLife(membership{Lineage: other.Lineage}) {
+			if fellow.Installation >= h.Installation && fellow.ofAnotherLife(membership{Lineage: other.Lineage}) {
 				return true
 			}
 			answering++
@@ -96,7 +96,7 @@ func keptApart(shunned []string) string {
 	return "; a rebuild lies between this node and " + listOf(shunned) + ", and most of the rebuilt site's nodes have yet to show that they belong together"
 }
 
-// successors returns the addresses that answer as machines of a rebuild which has left this node behind.
+// successors returns the addresses that answer as machines of an installation which has left this node behind.
 func (p *peers) successors() (addrs []string) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
@@ -141,11 +141,11 @@ func (p *peers) oldMachines() (all []hello) {
 	return all
 }
 
-// OldMachines returns the names of the machines from before the site's rebuild that this node has lately heard.
+// OldMachines returns the names of the machines from before the site's latest installation that this node has lately heard.
 func (g *Group) OldMachines() (names []string) {
 	for _, h := range g.peers.oldMachines() {
-		// One with a folder of this rebuild is only an old disk, unless another machine runs under its name.
-		if m, known := g.membership().byName(h.Name); h.Rebuilt < g.cfg.Rebuilt || known && m.ID != h.Disk && g.up(m) {
+		// One with a folder of this installation is only an old disk, unless another machine runs under its name.
+		if m, known := g.membership().byName(h.Name); h.Installation < g.cfg.Installation || known && m.ID != h.Disk && g.up(m) {
 			names = append(names, h.Name)
 		}
 	}
