@@ -69,6 +69,42 @@ linters:
           deny:
             - { pkg: github.com/meshvault/meshvault/internal/mesh, desc: a site lists and frees snapshots without talking to other sites }
             - { pkg: github.com/meshvault/meshvault/internal/admin, desc: a site lists and frees snapshots without talking to other sites }
+        # Inside the catalog:
+        #   ledger → settings → events → members → rebuild → machines → catalog
+        catalog-parts:
+          files: ["**/internal/snapshots/catalog/*/**", "!**/catalogtest/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog$, desc: a part writes through ledger.Appender }
+        catalog-ledger:
+          files: ["**/internal/snapshots/catalog/ledger/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/settings, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/events, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/members, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/machines, desc: a part of the catalog imports only those before it }
+        catalog-settings:
+          files: ["**/internal/snapshots/catalog/settings/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/events, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/members, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/machines, desc: a part of the catalog imports only those before it }
+        catalog-events:
+          files: ["**/internal/snapshots/catalog/events/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/members, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/machines, desc: a part of the catalog imports only those before it }
+        catalog-members:
+          files: ["**/internal/snapshots/catalog/members/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild, desc: a part of the catalog imports only those before it }
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/machines, desc: a part of the catalog imports only those before it }
+        catalog-rebuild:
+          files: ["**/internal/snapshots/catalog/rebuild/**", "!$test"]
+          deny:
+            - { pkg: github.com/meshvault/meshvault/internal/snapshots/catalog/machines, desc: a part of the catalog imports only those before it }
         storage:
           files: ["**/internal/site/**", "**/internal/snapshots/**", "**/internal/mesh/**", "**/internal/admin/**", "**/internal/ingest/**"]
           deny:

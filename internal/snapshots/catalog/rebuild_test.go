@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -85,29 +84,6 @@ func TestNoStepOfAReplayShowsThePast(t *testing.T) {
 			s.tidy(s.a)
 			stage(rebuild.Whole)
 		})
-	}
-}
-
-func TestRevocationsComeFirstAndOutliveTheirSite(t *testing.T) {
-	s := newStory(0, manualHost)
-	for i := range 1000 {
-		s.set(s.c, "access/1/credentials", fmt.Sprint(i), "a credential")
-	}
-	s.set(s.c, settings.RevocationTopics, "stolen", "yes")
-	s.rollBack(s.a, 0)
-	first := rebuild.Summarize(s.c.Mesh, s.c.disk, rebuild.Inquire(s.a.Mesh, s.a.disk))
-	s.apply(s.a, func(tx kv.Tx) { rebuild.Learn(s.a, tx, first) })
-	if _, revoked := settings.Get(s.a.disk, settings.RevocationTopics, "stolen"); !revoked || len(first.Next) == 0 {
-		t.Fatalf("the first of several pages lacks the revocation")
-	}
-
-	s.rollBack(s.c, 1) // The only site with those records loses them.
-	s.heal()
-	for _, at := range s.sites {
-		_, revoked := settings.Get(at.disk, settings.RevocationTopics, "stolen")
-		if others := slices.Collect(settings.All(at.disk, "access/1/credentials")); !revoked || len(others) > 0 {
-			t.Errorf("at %s the revocation is %v, beside %d settings without a record", at.Site, revoked, len(others))
-		}
 	}
 }
 

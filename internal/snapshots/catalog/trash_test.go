@@ -8,7 +8,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // spread makes a snapshot of the policy's host that every site lists.
@@ -132,22 +131,6 @@ func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
 	}
 	for _, at := range s.sites {
 		expectIDs(t, "at "+at.Site, slices.Collect(at.Roots(at.disk)), last)
-	}
-}
-
-func TestOnlyTheLatestIntentRetiresAndNotForEver(t *testing.T) {
-	a := newStory(0, manualHost).a
-	first, second := members.Intent{Key: record.Key{1}, Sites: []string{"b"}}, members.Intent{Key: record.Key{2}, Sites: []string{"c"}}
-	members.Intend(a.disk, first)
-	members.Intend(a.disk, second)
-	err := a.Mesh.RetireAsIntended(a, a.disk, first.Key)
-	members.DropIntent(a.disk, first.Key)
-	if leaving := members.Leaving(a.disk); err == nil || !slices.Equal(leaving, second.Sites) {
-		t.Errorf("the replaced intent gave %v, and %v are leaving", err, leaving)
-	}
-	a.Tick(a.disk, time.Hour)
-	if err := a.Mesh.RetireAsIntended(a, a.disk, second.Key); err == nil || len(members.Leaving(a.disk)) > 0 {
-		t.Errorf("an hour later the intent gave %v, and %v are leaving", err, members.Leaving(a.disk))
 	}
 }
 

@@ -1,7 +1,9 @@
-package catalog_test
+package machines_test
 
 import (
 	"testing"
+
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/catalogtest"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
@@ -9,47 +11,33 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
-// machines returns a set of site a. All sets have the same addresses, as when DNS names have moved.
+// machineSet returns a set of site a. All sets have the same addresses, as when DNS names have moved.
 func machineSet(installation int64, lineage, epoch uint64) machines.Set {
 	return machines.Set{Boot: machines.Boot{Lineage: lineage, Epoch: epoch}, Installation: installation, Nodes: []string{"n1", "n2", "n3"}}
 }
 
 // succeed records all that a leader of the machines would, and reports whether they are then the site.
-func (s *story) succeed(tx kv.Tx, m machines.Set) bool {
+func succeed(t *testing.T, a *catalogtest.Site, tx kv.Tx, m machines.Set) bool {
 	for range 10 {
-		next := machines.Next(s.a.Site, tx, m)
+		next := machines.Next(a.Site, tx, m)
 		if next == nil {
 			return !ledger.Superseded(tx)
 		}
-		s.a.Succeed(tx, next, 1)
+		a.Succeed(tx, next, 1)
 	}
-	s.violate("the machines %+v never stop writing", m)
+	t.Fatalf("the machines %+v never stop writing", m)
 	return false
 }
 
-// hear gives other machines of site a all the records that site b has.
-func (s *story) hear(tx kv.Tx) {
-	for {
-		have := ledger.Vector(tx)
-		batch, _ := ledger.Missing(s.b.disk, ledger.Peer{Log: ledger.Now(tx).Log, Confirmed: have, Expected: have})
-		if batch.Steps == nil {
-			return
-		}
-		if err := s.a.Receive(tx, batch); err != nil {
-			s.violate("%v", err)
-		}
-	}
-}
-
-// runOn has the story's own site a run on those machines, and tell the others.
-func (s *story) runOn(m machines.Set) {
-	s.talk(s.sites...)
-	s.apply(s.a, func(tx kv.Tx) { s.succeed(tx, m) })
-	s.talk(s.sites...)
+// runOn has the first site run on those machines, and tell the others.
+func runOn(t *testing.T, m machines.Set, sites ...*catalogtest.Site) {
+	catalogtest.Talk(sites...)
+	succeed(t, sites[0], sites[0].Disk, m)
+	catalogtest.Talk(sites...)
 }
 
 func TestWhichMachinesAreTheSite(t *testing.T) {
-	for name, c := range map[string]struct {
+	for name, story := range map[string]struct {
 		// The first machines are cut off, the second start empty, and the first come back as returning.
 		first, second, returning machines.Set
 		secondIs, returningIs    bool
@@ -66,25 +54,25 @@ func TestWhichMachinesAreTheSite(t *testing.T) {
 		"the nodes with new folders are down":       {machineSet(7, 1, 1), machineSet(0, 2, 1), machineSet(0, 1, 2), false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStory(0, manualHost)
-			s.runOn(c.first)
-			old := s.a.disk.Clone()
-			s.rollBack(s.a, 0)
-			s.apply(s.a, func(tx kv.Tx) { s.succeed(tx, c.second) }) // before any contact
-			s.runOn(c.second)
-			if is := !ledger.Superseded(s.a.disk); is != c.secondIs {
+			a, b, c := catalogtest.Found(t)
+			runOn(t, story.first, a, b, c)
+			old := a.Disk.Clone()
+			a.StartOn(kv.NewMemory())
+			succeed(t, a, a.Disk, story.second) // before any contact
+			runOn(t, story.second, a, b, c)
+			if is := !ledger.Superseded(a.Disk); is != story.secondIs {
 				t.Errorf("the second machines are the site: %v", is)
 			}
-			s.hear(old)
-			if is := s.succeed(old, c.returning); is != c.returningIs {
+			a.Hear(old, b)
+			if is := succeed(t, a, old, story.returning); is != story.returningIs {
 				t.Errorf("the returning machines are the site: %v", is)
 			}
-			c.returning.Epoch++
-			if is := s.succeed(old, c.returning); is != c.returningIs {
+			story.returning.Epoch++
+			if is := succeed(t, a, old, story.returning); is != story.returningIs {
 				t.Errorf("after a restart, they are the site: %v", is)
 			}
-			c.returning.Installation = 9
-			if !s.succeed(old, c.returning) {
+			story.returning.Installation = 9
+			if !succeed(t, a, old, story.returning) {
 				t.Error("a further rebuild does not make them the site")
 			}
 		})
@@ -92,23 +80,23 @@ func TestWhichMachinesAreTheSite(t *testing.T) {
 }
 
 func TestARebuildThatAnEarlierReleaseRecordedStands(t *testing.T) {
-	s := newStory(0, manualHost)
-	s.set(s.a, "machines/rebuilt", "a/00000000000000000007", "n1 n2 n3")
-	if s.succeed(s.a.disk.Clone(), machineSet(0, 1, 1)) || !s.succeed(s.a.disk.Clone(), machineSet(7, 2, 1)) {
+	a, _, _ := catalogtest.Found(t)
+	a.Set("machines/rebuilt", "a/00000000000000000007", "n1 n2 n3")
+	if succeed(t, a, a.Disk.Clone(), machineSet(0, 1, 1)) || !succeed(t, a, a.Disk.Clone(), machineSet(7, 2, 1)) {
 		t.Error("the machines of the rebuild must be the site, and no others")
 	}
 }
 
 func TestACatalogRemembersOnlyTheLineagesOfItsHistory(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
-		s := newStory(0, manualHost)
+		a, b, c := catalogtest.Found(t)
 		if upgraded {
-			s.set(s.a, members.NodesTopic, "a", "n1 n2 n3")
+			a.Set(members.NodesTopic, "a", "n1 n2 n3")
 		}
-		s.runOn(machineSet(0, 2, 1))
-		s.rollBack(s.a, 0)
-		s.runOn(machineSet(0, 3, 1))
-		if before, own := machines.Remembers(s.a.Site, s.a.disk, 1), machines.Remembers(s.a.Site, s.a.disk, 2); before != upgraded || !own {
+		runOn(t, machineSet(0, 2, 1), a, b, c)
+		a.StartOn(kv.NewMemory())
+		runOn(t, machineSet(0, 3, 1), a, b, c)
+		if before, own := machines.Remembers(a.Site, a.Disk, 1), machines.Remembers(a.Site, a.Disk, 2); before != upgraded || !own {
 			t.Errorf("upgraded: %v; it remembers a lineage that it never recorded: %v, and one that it did: %v", upgraded, before, own)
 		}
 	}
