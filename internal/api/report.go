@@ -27,7 +27,7 @@ type Finding string
 
 // The findings. Most are about a dataset's current snapshots: its heads, and the newest of each job that shares it.
 const (
-	// Nowhere means that no site holds the whole of one, and OutOfReach that only sites out of contact do.
+	// Nowhere means that no site holds the whole of one, and OutOfReach that only sites whose copies don't count do.
 	Nowhere    Finding = "lost"
 	OutOfReach Finding = "out_of_reach"
 	// Unrestorable means that the dataset's last test restore failed.

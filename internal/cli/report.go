@@ -174,7 +174,7 @@ func tested(record api.TestRecord) string {
 func heldAt(row *api.DatasetReport) string {
 	held := cmp.Or(strings.Join(row.Sites, ","), "-")
 	if len(row.Away) > 0 {
-		held += " (out of contact: " + strings.Join(row.Away, ",") + ")"
+		held += " (out of reach: " + strings.Join(row.Away, ",") + ")"
 	}
 	return held
 }

@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"encoding/json"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
@@ -34,4 +36,34 @@ func TestAHostBacksUpWhileItsLastSnapshotIsAway(t *testing.T) {
 	kill(site.Nodes[6:]...)
 	w.awaitProblem(site, site.Nodes[8].Name+" is down")
 	w.restoresLatest(site, w.backup(site))
+}
+
+func TestNoSiteCountsOnCopiesWhoseDisksAreAway(t *testing.T) {
+	w := startDisks(t, mesh.Config{Sites: 2, Nodes: 3, Disks: 1})
+	site, other := w.Sites[0], w.Sites[1]
+	w.heal(other)
+	stop(other.Nodes...)
+	w.backup(site)
+	w.heal(site)
+	stop(site.Nodes...) // so that no node can send the backup from its memory
+	mount := w.unmount(false, shardFolders(site.Nodes...)...)
+	w.startAll(site.Nodes...)
+	w.awaitProblem(site, "accept-loss")
+	w.startAll(other.Nodes...)
+	w.heal(other)
+	for _, at := range w.Sites {
+		var report api.ReportResponse
+		w.eventually(at.Name+" to hear of the backup", func() bool {
+			said, _ := at.Place.Run(w.ctx, at.Command(nil, "--site", at.Name, "--json", "report", "--all")) // It fails, since a site is not healthy.
+			return json.Unmarshal(said.Stdout, &report) == nil && len(report.Datasets) == 1 && report.Sites[0].Status != nil && report.Sites[1].Status != nil
+		})
+		if held := report.Datasets[0].Sites; len(held) > 0 {
+			t.Errorf("%s reports the backup as held at %v", at.Name, held)
+		}
+		w.contains(w.lostAsText(at), "site "+site.Name+" can't read all of its data", "It is not known whether snapshots are lost")
+	}
+	mount()
+	w.heal(site)
+	w.awaitAll(w.Sites...)
+	w.contains(w.lostAsText(other), "No snapshot is lost.")
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestARetiredSiteSaysSoWhileAThirdIsDown(t *testing.T) {
@@ -32,12 +33,15 @@ func TestSiteLostSaysThatNothingIsLostOnlyIfEverySiteHasAnswered(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
-	lost := func() string {
-		said, err := a.Place.Run(w.ctx, a.Command(nil, "--site", a.Name, "site", "lost"))
-		w.check(err)
-		return string(said.Stdout)
-	}
-	w.contains(lost(), "No snapshot is lost")
+	w.contains(w.lostAsText(a), "No snapshot is lost")
 	w.destroy(b.Nodes...)
-	w.contains(lost(), "It is not known whether snapshots are lost")
+	w.contains(w.lostAsText(a), "It is not known whether snapshots are lost")
+}
+
+// lostAsText returns all that `site lost` prints.
+func (w *world) lostAsText(site *mesh.Site) string {
+	w.t.Helper()
+	said, err := site.Place.Run(w.ctx, site.Command(nil, "--site", site.Name, "site", "lost"))
+	w.check(err)
+	return string(said.Stderr) + string(said.Stdout)
 }

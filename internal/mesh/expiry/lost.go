@@ -107,14 +107,22 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 	}
 }
 
-// noteUnconfirmed adds what a retired site that is running has, and no member that counts.
+// noteUnconfirmed warns of snapshots that no member which counts has, and adds those of them that a running retired site has.
 func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted catalog.Counted) {
-	if len(resp.Running) == 0 {
-		return
-	}
 	c := e.config.Catalog
+	warn := func(site string) {
+		if resp.Doubt == "" {
+			resp.Doubt = fmt.Sprintf("site %s can't read all of its data; see `meshvault status --site %[1]s`", site)
+		}
+	}
+	if !e.config.Gossip.Readable() {
+		warn(c.Site)
+	}
 	note := func(entry *catalog.Entry) {
 		unconfirmed := len(entry.Sites) > 0 && !counted.Any(entry.Sites)
+		if unconfirmed {
+			warn(entry.Sites[0]) // The survey has named any that did not answer.
+		}
 		if unconfirmed && heldByAny(entry, resp.Running) && len(resp.Snapshots) < page {
 			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
 		}
@@ -163,9 +171,9 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 			unheard = append(unheard, site)
 		case retired[site] && heard[i] == gossip.Partly:
 			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
-		case retired[site] && heard[i] == gossip.Wholly:
+		case retired[site] && heard[i] > gossip.Partly:
 			resp.Running = append(resp.Running, site)
-		case heard[i] != gossip.Wholly && (!retired[site] || unread):
+		case heard[i] <= gossip.Partly && (!retired[site] || unread):
 			unheard = append(unheard, site)
 		}
 	}

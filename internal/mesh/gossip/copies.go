@@ -15,14 +15,23 @@ import (
 // Counted is the set of sites on whose copies this one may count.
 //
 // The catalog says which sites once listed a snapshot, and such a site may since have been destroyed or rolled back.
-// So its listings count only if it has just answered while it had a leader, and all the records that it then had have
-// arrived here. CountedOn goes by the links' last answers. Whatever destroys data asks afresh, with Confirm.
+// So its listings count only if it has just answered while it had a leader and could read its data, and all the records
+// that it then had have arrived here. CountedOn goes by the links' last answers. Whatever destroys data asks afresh, with Confirm.
 type Counted = catalog.Counted
 
 // answerLife is how long a link's answer counts. An idle link gets one each heartbeat.
 const answerLife = 3 * heartbeat
 
 var countedMethod = rpc.Method[rpc.Empty, Counted]{Path: "/gossip/counted", Allow: rpc.SiteNodes, Prompt: true}
+
+// SetReadable gives the test by which Readable goes.
+func (g *Gossip) SetReadable(readable func() bool) { g.readable.Store(&readable) }
+
+// Readable reports whether this site can read all that it lists, and so whether its own copies count.
+func (g *Gossip) Readable() bool {
+	readable := g.readable.Load()
+	return readable == nil || (*readable)()
+}
 
 // CountedOn applies the rule to the leader's contacts.
 func CountedOn(contacts []Contact) Counted {
@@ -80,14 +89,14 @@ type answers struct {
 // note takes an answer by which the site was ahead in some logs, and returns a.level.
 // A busy site is ahead at every answer, so an answer may come to count only at a later one.
 func (a *answers) note(now time.Time, reply *Reply, ahead record.Vector, arrived func(record.Vector) bool) time.Time {
-	if reply.Replaying {
+	if reply.Replaying || reply.Unreadable {
 		*a = answers{}
 	}
 	if a.awaited != nil && arrived(a.awaited) {
 		a.level, a.awaited = a.awaitedAt, nil
 	}
 	switch {
-	case reply.NoLeader || reply.Replaying:
+	case reply.NoLeader || reply.Replaying || reply.Unreadable:
 	case len(ahead) == 0:
 		a.level, a.awaited = now, nil
 	case a.awaited == nil || now.Sub(a.awaitedAt) > answerLife:

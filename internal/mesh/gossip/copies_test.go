@@ -21,6 +21,8 @@ func TestAnAnswerCountsOnceItsRecordsHaveArrived(t *testing.T) {
 		{announced: 9, have: 9, counts: 4},
 		{reply: Reply{NoLeader: true}, announced: 9, have: 9, counts: 4},
 		{reply: Reply{Replaying: true}, announced: 9, have: 9},
+		{announced: 9, have: 9, counts: 7},
+		{reply: Reply{Unreadable: true}, announced: 9, have: 9},
 	} {
 		have, want := record.Vector{1: step.have}, time.Time{}
 		if step.counts > 0 {

@@ -47,6 +47,7 @@ type Config struct {
 type Gossip struct {
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
+	readable  atomic.Pointer[func() bool]
 
 	config   Config
 	commands commands

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -261,4 +262,23 @@ func testALinkLeavesANodeThatIsCutOffFromItsSite(t *testing.T) {
 		return len(contacts) == 1 && contacts[0].LastLed.After(cut)
 	})
 	a.Eventually("site b counts", leaderless(false))
+}
+
+func TestTheLastNodeOfASiteIsDescribedAndNotItsDeadOnes(t *testing.T) {
+	virtual.Test(t, testTheLastNodeOfASiteIsDescribedAndNotItsDeadOnes)
+}
+
+func testTheLastNodeOfASiteIsDescribedAndNotItsDeadOnes(t *testing.T) {
+	m, a, b, _ := start(t, 3)
+	m.Spread(a.Commit("web", time.Now()))
+	b.Kill(0, 1)
+	a.Commit("web", time.Now()) // The last node can't take this record.
+	contact := func() gossip.Contact { return a.Gossip(a.Leader()).Contacts()[0].Serving() }
+	a.Eventually("b to be out of contact", func() bool { return !contact().Up })
+	for range 30 {
+		if problem := contact().Problem; !strings.Contains(problem, "a node answers") {
+			t.Fatalf("the problem is %q", problem)
+		}
+		time.Sleep(time.Second)
+	}
 }

@@ -18,7 +18,9 @@ const (
 	Silent Hearing = iota
 	// Partly means that one did, and that some of its records have not arrived.
 	Partly
-	// Wholly means that this site has every record which the other had when it was asked.
+	// Unreadable means that all of them have, and that the other site can't read all that it lists.
+	Unreadable
+	// Wholly means that this site has every record which the other had when it was asked, and that those hold.
 	Wholly
 )
 
@@ -50,6 +52,8 @@ func (p *peer) level(ctx context.Context, patience time.Duration) Hearing {
 		var short uint64
 		p.config.Group.Look(func(r kv.Reader) { short = ledger.Short(r, opened.answer.Inquiry.Have) })
 		switch {
+		case short == 0 && opened.answer.Unreadable:
+			return Unreadable
 		case short == 0:
 			return Wholly
 		case stuck:

@@ -39,6 +39,8 @@ type Reply struct {
 	Now int64
 	// NoLeader means that the receiver has no leader, so it may be all that is left of its site.
 	NoLeader bool
+	// Unreadable means that the receiver's site can't read all that it lists.
+	Unreadable bool
 }
 
 const (

@@ -45,6 +45,9 @@ type peer struct {
 	rtt       time.Duration
 	doublings int
 	replies   answers
+	// broken is how a node that had greeted last failed to exchange records, and brokenAt when.
+	broken   error
+	brokenAt time.Time
 	// current means that only a node which is up to date with its site will do.
 	current bool
 }
@@ -89,6 +92,7 @@ func (p *peer) run(ctx context.Context) {
 		if errors.Is(err, context.DeadlineExceeded) {
 			p.doublings = min(p.doublings+1, maxDoublings)
 		}
+		p.broken, p.brokenAt = err, time.Now()
 		p.missed(ctx, err)
 		opened.route.close()
 		wait.Sleep(ctx, redial/4-time.Since(began)) // Don't spin on a node that greets and then fails.
@@ -365,7 +369,11 @@ func (p *peer) missed(ctx context.Context, err error) {
 			c.Up, c.Since = false, c.LastHeard
 			p.config.Log.Warn("site out of contact", "peer", p.name, "error", err)
 		}
-		if !c.Up {
+		switch {
+		case c.Up:
+		case now.Sub(p.brokenAt) < heartbeat/2: // A node that greets says more about its site than one that is dead.
+			c.Problem = fmt.Sprintf("a node answers, but exchanges no records, so it may have no leader (%v)", p.broken)
+		default:
 			c.Problem = err.Error()
 		}
 	})

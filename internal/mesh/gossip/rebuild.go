@@ -42,5 +42,5 @@ func (g *Gossip) hasNewestRecords(ctx context.Context, patience time.Duration) b
 			sites = append(sites, c.Site)
 		}
 	}
-	return !slices.ContainsFunc(g.Level(ctx, sites, patience), func(h Hearing) bool { return h != Wholly })
+	return !slices.ContainsFunc(g.Level(ctx, sites, patience), func(h Hearing) bool { return h <= Partly })
 }

@@ -32,7 +32,7 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 		return nil, err
 	}
 	_, led := g.config.Group.Leader()
-	reply.Now, reply.NoLeader = clock.Now().Unix(), !led
+	reply.Now, reply.NoLeader, reply.Unreadable = clock.Now().Unix(), !led, !g.Readable()
 	g.config.Group.Look(func(r kv.Reader) { Answer(r, request, reply) })
 	return reply, nil
 }

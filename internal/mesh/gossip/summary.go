@@ -19,6 +19,8 @@ type Greeting struct {
 	Summary *rebuild.Summary
 	// Current asks for a reply that covers all that the site has committed.
 	Current bool `cbor:",omitempty"`
+	// Unreadable is as in Reply.
+	Unreadable bool `cbor:",omitempty"`
 }
 
 var greetMethod = rpc.Method[Greeting, Greeting]{Path: "/gossip/greet", Allow: rpc.MeshNodes}
@@ -35,7 +37,7 @@ func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greetin
 	if err := g.learn(ctx, request.Summary); err != nil {
 		return nil, err
 	}
-	reply := &Greeting{}
+	reply := &Greeting{Unreadable: !g.Readable()}
 	g.config.Group.Look(func(r kv.Reader) {
 		reply.Inquiry = new(rebuild.Inquire(g.config.Catalog.Mesh, r))
 		if request.Inquiry != nil {

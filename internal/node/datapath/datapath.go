@@ -92,6 +92,7 @@ func Open(cfg Config) (*Parts, error) {
 		return nil, err
 	}
 	p.Store, p.Repair = chunks, repair.New(chunks)
+	p.Gossip.SetReadable(chunks.Readable)
 	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpare)
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})

@@ -27,7 +27,7 @@ const (
 
 // Conditions are what the catalog does not know of the sites.
 type Conditions struct {
-	// Away are out of contact, so their copies don't count. Full ones can take no more.
+	// Away are out of contact or can't read their data, so their copies don't count. Full ones can take no more.
 	Away, Full []string
 	// Unsaved is what each host's unfinished and freed backups have added.
 	Unsaved map[string]usage.Unlisted

@@ -100,13 +100,14 @@ func (s *Service) Conditions(ctx context.Context, maxAge time.Duration) Conditio
 	return sites
 }
 
-// surveySites asks the sites how they are. It alone decides whose copies count.
+// surveySites asks the sites how they are, and finds out whose copies count.
 func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions) {
 	found := survey{asked: time.Now()}
 	reports := s.askSites(ctx)
+	counted := s.counted(ctx, reports)
 	for _, site := range reports {
 		switch {
-		case site.Status == nil || site.Status.Leader == "":
+		case !counted[site.Name]:
 			found.Away = append(found.Away, site.Name)
 		case site.Status.Storage.RefusesCopies:
 			found.Full = append(found.Full, site.Name)

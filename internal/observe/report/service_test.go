@@ -21,12 +21,13 @@ import (
 // Sites a and b have the snapshot, and c lacks it. All stay in contact.
 func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 	t.Parallel()
-	var full, leaderless atomic.Bool
+	var full, leaderless, unreadable atomic.Bool
 	var morning *Service
 	m := gossiptest.Start(t, gossiptest.Options{
 		Loopback: true,
 		Sites:    []string{"a", "b", "c"}, Nodes: 1,
 		Setup: func(site *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
+			g.SetReadable(func() bool { return site.Catalog.Site != "b" || !unreadable.Load() })
 			reporter := &status.Reporter{Site: site.Catalog.Site, Group: n.Group, Client: n.Client}
 			reporter.Sections = append(reporter.Sections, func(_ context.Context, s *api.SiteStatus) error {
 				s.Storage.RefusesCopies = s.Site == "c" && full.Load()
@@ -67,4 +68,8 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 			t.Errorf("%+v: the hosts have %v, and the report %v", c, hosts, report)
 		}
 	}
+	unreadable.Store(true)
+	a.Eventually("the copy that b can't read not to count", func() bool {
+		return fmt.Sprint(morning.Report(t.Context(), 0).Datasets[0].Findings) == "[one_site]"
+	})
 }

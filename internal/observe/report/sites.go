@@ -2,11 +2,13 @@ package report
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -45,6 +47,25 @@ func (s *Service) askSites(ctx context.Context) []api.SiteReport {
 	}
 	asking.Wait()
 	return reports
+}
+
+// counted returns those of the sites with a leader whose copies count, this one included.
+func (s *Service) counted(ctx context.Context, reports []api.SiteReport) gossip.Counted {
+	counted, byLinks := gossip.Counted{}, s.Gossip.Counted(ctx)
+	var unsure []string
+	for _, site := range reports {
+		switch {
+		case site.Status == nil || site.Status.Leader == "":
+		case site.Name == s.Catalog.Site:
+			counted[site.Name] = s.Gossip.Readable()
+		case byLinks[site.Name]:
+			counted[site.Name] = true
+		default: // Its link may only just have come up.
+			unsure = append(unsure, site.Name)
+		}
+	}
+	maps.Copy(counted, s.Gossip.Confirm(ctx, unsure, sitePatience))
+	return counted
 }
 
 // ask returns the first status from a node that has a leader, or else any status.

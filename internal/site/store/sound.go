@@ -45,14 +45,29 @@ func (s *Store) HaveSpares(r kv.Reader, v *roster.View, host string, packs []pac
 func (s *Store) ReadableFor(ctx context.Context, host string) (readable bool) {
 	judge := func(v *roster.View) bool {
 		s.Group.Look(func(r kv.Reader) {
-			readable = !usesAny(r, packtable.HostOf(host), slices.DeleteFunc(s.weakGroups(r, v), func(g packtable.Group) bool {
-				down := slices.DeleteFunc(slices.Clone(g.Shape.Holders), func(id uint64) bool { return v.Node(id) != nil && v.Node(id).Up })
-				return len(g.Shape.Holders)-len(down) >= g.Shape.Data
-			}))
+			readable = !usesAny(r, packtable.HostOf(host), s.unreadableGroups(r, v))
 		})
 		return readable
 	}
 	return judge(s.Roster.View()) || judge(s.Roster.Steady(ctx))
+}
+
+// Readable reports whether enough nodes and disks are there to read every pack, and no
+// damage awaits its audit. Otherwise the site may list snapshots that it has lost.
+func (s *Store) Readable() (readable bool) {
+	v := s.Roster.View()
+	s.Group.Look(func(r kv.Reader) {
+		readable = packtable.Summarize(r).Unaudited == 0 && len(s.unreadableGroups(r, v)) == 0
+	})
+	return readable
+}
+
+// unreadableGroups returns the groups that have too few good shards on the nodes that are up.
+func (s *Store) unreadableGroups(r kv.Reader, v *roster.View) []packtable.Group {
+	return slices.DeleteFunc(s.weakGroups(r, v), func(g packtable.Group) bool {
+		down := slices.DeleteFunc(slices.Clone(g.Shape.Holders), func(id uint64) bool { return v.Node(id) != nil && v.Node(id).Up })
+		return len(g.Shape.Holders)-len(down) >= g.Shape.Data
+	})
 }
 
 // usesAny reports whether a host may use a pack of one of the groups.
