@@ -160,8 +160,10 @@ func TestPatchesOnRotInDataThatAnotherSiteHasSurviveTheLossOfANode(t *testing.T)
 func TestPatchesOnRotReachAnotherSiteWhileADiskIsAway(t *testing.T) {
 	w := startPatchedOnRot(t)
 	site := w.Sites[0]
+	stop(site.Nodes...) // so that no node can send the edits from its memory
 	mount := w.unmount(false, shardFolders(site.Nodes[0])...)
-	w.awaitProblem(site, site.Nodes[0].Name)
+	w.startAll(site.Nodes...)
+	w.awaitProblem(site, "is missing")
 	w.restart(w.Sites[1])
 	w.awaitAll(w.Sites[1])
 	mount()
