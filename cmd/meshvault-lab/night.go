@@ -85,7 +85,7 @@ func newNight(o *options) *cobra.Command {
 	f.IntVar(&n.FaultSite, "fault-site", 0, "`index` of the site whose node is killed or rebuilt")
 	f.StringVar(&n.Disks.Spindles, "spindles", "", "give each node a cold spinning disk, for its shards or for all that it keeps: shards, all")
 	f.Int64Var(&n.Disks.SizeMiB, "spindle-size", 4096, "each spindle's size in `MiB`")
-	f.Int64Var(&n.Disks.FlashMiB, "flash-size", 0, "leave each node about this many `MiB` of flash (default: a twentieth of its spindle)")
+	f.Int64Var(&n.Disks.FlashMiB, "flash-size", 0, "leave each node about this many `MiB` of flash for shards (default: a twentieth of its spindle)")
 	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
 	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "push all file data out of the nodes' flash before each measurement")
 	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many `hosts`, the largest of each kind first, at their own site and at the next")

@@ -49,12 +49,13 @@ func TestWorkFollowsTheChange(t *testing.T) {
 // although it needs no more manifest nodes in a larger or older job, they lie in more blocks there.
 var stillGrowing = []string{"edit, detector: calls", "edit, detector: bytes of calls", "edit, detector: index lookups", "edit, detector: bytes read of shards"}
 
-// slack allows for a manifest that is one level deeper, and for a node that shares its block with more others.
+// slack allows for a manifest that is one level deeper, for a node that shares its block with more
+// others, and for a host that finds its line slow and so sends its edits as patches.
 func slack(what string) int {
 	if strings.Contains(what, "bytes") {
 		return 256 << 10
 	}
-	return 8
+	return 16
 }
 
 // measure builds the job's history at two sites. It then counts the work of a backup with no change, and of one with

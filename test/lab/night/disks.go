@@ -3,6 +3,7 @@ package night
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ const (
 type Disks struct {
 	Spindles  string // as in mesh.Config
 	SizeMiB   int64
-	FlashMiB  int64         // if not zero, about how much each node may keep in its data folder
+	FlashMiB  int64         // if not zero, about how much flash each node has for shards
 	ColdFlash bool          // whether other data pushes the hosts' out of flash before each measurement
 	Settle    time.Duration // how long after the night its work is still counted
 	Restores  int           // how many of the largest hosts have their restores timed
@@ -69,6 +70,7 @@ type diskMeter struct {
 
 // limitFlash puts a sparse file into each data folder, which the node counts against its flash.
 // Otherwise the flash that goes with a large spindle would hold all of the lab's data.
+// The file shrinks as the node's log and index grow, since those would soon fill so small a flash.
 func (r *run) limitFlash() error {
 	if r.product == nil || r.Disks.FlashMiB == 0 {
 		return nil
@@ -79,8 +81,12 @@ func (r *run) limitFlash() error {
 			return err
 		}
 		allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
-		file, size := ballastOf(node), max(0, allowed-r.Disks.FlashMiB<<20)
-		if err := cmp.Or(os.WriteFile(file, nil, 0o600), os.Truncate(file, size)); err != nil {
+		metadata := folderSize(node.DataDir) - folderSize(ballastOf(node)) - folderSize(filepath.Join(node.DataDir, "flash"))
+		ballast, err := os.OpenFile(ballastOf(node), os.O_WRONLY|os.O_CREATE, 0o600)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(ballast.Truncate(max(0, allowed-metadata-r.Disks.FlashMiB<<20)), ballast.Close()); err != nil {
 			return err
 		}
 	}

@@ -60,7 +60,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 	}
 
 	r.kept = make([][]expectation, len(r.fleet.Hosts))
-	if err := cmp.Or(r.reshape(r.earlierLinks()), r.limitFlash(), r.setPolicy(ctx)); err != nil {
+	if err := cmp.Or(r.reshape(r.earlierLinks()), r.setPolicy(ctx)); err != nil {
 		return err
 	}
 	for range o.Earlier {
@@ -119,6 +119,9 @@ func (r *run) say(format string, args ...any) {
 func (r *run) generate(ctx context.Context) ([]workload.Change, error) {
 	r.say("making the data of night %d", r.number)
 	r.number++
+	if err := r.limitFlash(); err != nil {
+		return nil, err
+	}
 	return r.fleet.Next(ctx)
 }
 

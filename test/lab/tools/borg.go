@@ -17,7 +17,7 @@ type borg struct{}
 
 func (borg) command(args ...string) *exec.Cmd {
 	cmd := exec.Command("borg", args...)
-	cmd.Env = []string{"BORG_PASSPHRASE=lab"}
+	cmd.Env = []string{"BORG_PASSPHRASE=lab", "BORG_RELOCATED_REPO_ACCESS_IS_OK=yes"} // A host that fails over writes to the copy there.
 	return cmd
 }
 
