@@ -24,14 +24,8 @@ const answerLife = 3 * heartbeat
 
 var countedMethod = rpc.Method[rpc.Empty, Counted]{Path: "/gossip/counted", Allow: rpc.SiteNodes, Prompt: true}
 
-// SetReadable gives the test by which Readable goes.
-func (g *Gossip) SetReadable(readable func() bool) { g.readable.Store(&readable) }
-
 // Readable reports whether this site can read all that it lists, and so whether its own copies count.
-func (g *Gossip) Readable() bool {
-	readable := g.readable.Load()
-	return readable == nil || (*readable)()
-}
+func (g *Gossip) Readable() bool { return g.config.Readable == nil || g.config.Readable() }
 
 // CountedOn applies the rule to the leader's contacts.
 func CountedOn(contacts []Contact) Counted {

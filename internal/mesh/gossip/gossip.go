@@ -41,13 +41,14 @@ type Config struct {
 	HadPeers bool
 	// Strained, if set, reports whether a site answers other calls, but slowly, as over a very slow link that is full.
 	Strained func(site string) bool
+	// Readable, if set, reports whether the site can read all that it lists.
+	Readable func() bool
 }
 
 // Gossip is one node's part in the exchange.
 type Gossip struct {
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
-	readable  atomic.Pointer[func() bool]
 
 	config   Config
 	commands commands

@@ -72,27 +72,27 @@ type Parts struct {
 	Detector   *detect.Detector
 	Retention  *retention.Retention
 
-	mesh members.Mesh
+	mesh       members.Mesh
+	canRefetch func(context.Context) bool
 }
 
 // Open builds the parts, from the bottom up. None waits for the site to form. The caller must close the Store.
 func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
 	p, peers := &Parts{mesh: cat.Mesh}, new(replicate.Peers)
-	p.Gossip = gossip.New(gossip.Config{
-		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
-		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained,
-	})
 	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
-	if cfg.CanRefetch != nil {
-		cfg.Store.CanRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
-	}
 	chunks, err := store.Open(cfg.Store)
 	if err != nil {
 		return nil, err
 	}
 	p.Store, p.Repair = chunks, repair.New(chunks)
-	p.Gossip.SetReadable(chunks.Readable)
+	p.Gossip = gossip.New(gossip.Config{
+		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
+		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Readable,
+	})
+	if cfg.CanRefetch != nil {
+		p.canRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
+	}
 	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpare)
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
 	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
@@ -113,7 +113,8 @@ func Open(cfg Config) (*Parts, error) {
 // Loops returns, by name, what must run for as long as the node does.
 func (p *Parts) Loops() map[string]func(context.Context) {
 	return map[string]func(context.Context){
-		"store": p.Store.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
+		"store":  func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
+		"repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
 		"retention": p.Retention.Run,
 	}

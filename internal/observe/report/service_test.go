@@ -26,8 +26,8 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 	m := gossiptest.Start(t, gossiptest.Options{
 		Loopback: true,
 		Sites:    []string{"a", "b", "c"}, Nodes: 1,
+		Readable: func(site *gossiptest.Site) bool { return site.Catalog.Site != "b" || !unreadable.Load() },
 		Setup: func(site *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
-			g.SetReadable(func() bool { return site.Catalog.Site != "b" || !unreadable.Load() })
 			reporter := &status.Reporter{Site: site.Catalog.Site, Group: n.Group, Client: n.Client}
 			reporter.Sections = append(reporter.Sections, func(_ context.Context, s *api.SiteStatus) error {
 				s.Storage.RefusesCopies = s.Site == "c" && full.Load()

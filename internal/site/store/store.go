@@ -57,9 +57,7 @@ type Config struct {
 	Grace time.Duration
 	// OrphanAge is how long a shard that no pack claims is kept: 30 seconds.
 	OrphanAge time.Duration
-	// CanRefetch asks whether other sites have all that this one has lost and still needs. Nil means that there are none.
-	CanRefetch func(context.Context) bool
-	Log        *slog.Logger
+	Log       *slog.Logger
 }
 
 // Store is one node's handle on the site's chunks.
@@ -68,8 +66,6 @@ type Store struct {
 	Parts
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
-
-	canRefetch func(context.Context) bool
 
 	writer   writer
 	nodes    nodeCache
@@ -117,7 +113,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler(), canRefetch: cfg.CanRefetch}
+	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler()}
 	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
 	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
 	s.writer.packSize = packSizeWithin(cfg.Capacity)
@@ -152,9 +148,11 @@ func Open(cfg Config) (*Store, error) {
 
 // Run does the node's share of the store's work until ctx ends. It returns once
 // nothing of the store's uses the group any more.
-func (s *Store) Run(ctx context.Context) {
+// canRefetch asks whether other sites have all that this one has lost and still needs. Nil means that there are none.
+func (s *Store) Run(ctx context.Context, canRefetch func(context.Context) bool) {
+	sortStrays := func(ctx context.Context) { s.sortStraysForever(ctx, canRefetch) }
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.sortStraysForever} {
+	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, sortStrays} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

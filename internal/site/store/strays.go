@@ -42,14 +42,14 @@ func (s *Store) ReadStrays(ctx context.Context, loan *buffer.Loan, row *packtabl
 }
 
 // sortStraysForever has the leader release the strays that the site can do without, and store again what it may need of the rest.
-func (s *Store) sortStraysForever(ctx context.Context) {
+func (s *Store) sortStraysForever(ctx context.Context, canRefetch func(context.Context) bool) {
 	var fruitless time.Time // when the last look ended, if it found nothing to store
 	for s.Group.Rest(ctx, sortEvery) {
 		if leader, ok := s.Group.Leader(); !ok || leader.ID != s.Group.Self().ID || !s.Roster.View().HasStrays() {
 			fruitless = time.Time{}
 			continue
 		}
-		t, began := &sorting{Store: s, view: s.Roster.View()}, time.Now()
+		t, began := &sorting{Store: s, canRefetch: canRefetch, view: s.Roster.View()}, time.Now()
 		if time.Since(fruitless) < sortShelvedEvery && t.allStayShelved(ctx) {
 			continue
 		}
@@ -71,6 +71,7 @@ func (s *Store) sortStraysForever(ctx context.Context) {
 // sorting is one look at all the strays.
 type sorting struct {
 	*Store
+	canRefetch func(context.Context) bool
 	// view has as up only nodes whose losses the table has heard of.
 	view               *roster.View
 	restored, released int

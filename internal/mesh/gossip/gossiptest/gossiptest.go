@@ -32,6 +32,8 @@ type Options struct {
 	// Commands and Setup add to each site's group and to each node.
 	Commands func(*catalog.Catalog) []consensus.AnyCommand
 	Setup    func(*Site, *consensustest.Node, *gossip.Gossip)
+	// Readable is as in gossip.Config.
+	Readable func(*Site) bool
 	// Rules and Wire, if they are set, stand in for the wiring of gossip alone. What Wire returns, it must run.
 	Rules func(consensus.Config, *catalog.Catalog) consensus.Config
 	Wire  func(*Site, *consensustest.Node) *gossip.Gossip
@@ -123,7 +125,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 			}
 			g := gossip.New(gossip.Config{
 				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds,
-				AlonePatience: time.Nanosecond,
+				AlonePatience: time.Nanosecond, Readable: func() bool { return options.Readable == nil || options.Readable(s) },
 			})
 			s.gossips.Store(n, g)
 			n.Go(func(ctx context.Context) {

@@ -3,6 +3,7 @@
 package storetest
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -77,7 +78,7 @@ func (s *Site) open(n *consensustest.Node, options Options) *store.Store {
 		s.tb.Fatal(err)
 	}
 	disk.shards = st.Keeper.Shards
-	n.Go(st.Run)
+	n.Go(func(ctx context.Context) { st.Run(ctx, nil) })
 	n.Cleanup(func() {
 		if err := st.Close(); err != nil {
 			s.tb.Errorf("close the store of %s: %v", n.Name, err)
