@@ -121,7 +121,7 @@ func TestASuddenAttackDoesNotPassForOrdinaryWork(t *testing.T) {
 			return from(4, tree{"/d/dump.gz": manifesttest.File(inChunks(gz + noise(1_200_000, n))...)}, tree{path: manifesttest.File(inChunks(data)...)})(n)
 		}
 	}
-	docs, photos := locked("", prose, untouched), locked("", noise, untouched)
+	docs, photos, image := locked("", prose, untouched), locked("", noise, untouched), noise(2_000_000)
 	tell(t, map[string]story{
 		"first-page":           {"..rr", from(2, docs, locked(".lock", prose, firstPage))},
 		"first-page-of-photos": {"..rr", from(2, photos, locked(".lock", noise, firstPage))},
@@ -134,8 +134,11 @@ func TestASuddenAttackDoesNotPassForOrdinaryWork(t *testing.T) {
 		"a-dump-keeps-its-header": {".+..rr", afterDumps("/d/dump.gz.lock", gz+noise(1_200_000))},
 		"a-dump-is-armoured":      {".+..rr", afterDumps("/d/dump.gz.asc", prose(1_600_000))},
 		"a-dump-is-zeroed":        {".+..rr", afterDumps("/d/dump.gz", string(make([]byte, 1_200_000)))},
-		"nine-into-locked-zips":   {"..rr", from(2, folder(prose, 0, 0, 9), dense("/d/file%d.zip", zip, 700, 0, 0, 9))},
-		"armoured-after-growth":   {"...rr", func(n int) tree { return folder(prose, n/3, 0, 10+12*min(n, 1)) }},
+		"the-start-of-an-image": {"..++++++", from(2,
+			tree{"/d/vm.img": manifesttest.File(inChunks(image)...)},
+			tree{"/d/vm.img.lock": manifesttest.File(inChunks(noise(200_000, 9) + image[200_000:])...)})},
+		"nine-into-locked-zips": {"..rr", from(2, folder(prose, 0, 0, 9), dense("/d/file%d.zip", zip, 700, 0, 0, 9))},
+		"armoured-after-growth": {"...rr", func(n int) tree { return folder(prose, n/3, 0, 10+12*min(n, 1)) }},
 		"tiny-files-armoured": {"..rr", from(2,
 			locked("", prose, func(data string, _ int) string { return data[:24] }),
 			locked(".asc", prose, func(_ string, i int) string { return prose(32, 9, i) }))},

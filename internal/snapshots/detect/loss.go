@@ -43,11 +43,10 @@ type loss struct {
 	// legible means that most of what has come is no noise.
 	legible bool
 	// noisier means that most of what is lost was legible, and that noise has come.
-	// encrypted adds that little has come that is legible.
+	// encrypted adds that little has come that is legible. Both also hold if the lost files have gained an extension.
 	noisier, encrypted bool
-	// disguised means that nearly all is lost, and that what has come may be encrypted although it is no noise: it has
-	// the lost files' names plus an extension, or formatted files have taken the place of text, as archives with a password do.
-	disguised bool
+	// packed means that nearly all is lost, and that text has given way to formatted files, such as archives with a password.
+	packed bool
 }
 
 // measure finds what now has lost of was. Its work follows what has changed. It reads
@@ -93,7 +92,10 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 	l.replaced, l.hollow, l.legible = came.total >= most, came.total-gained.zeros < most/2, gained.legible() > gained.noise
 	l.noisier = lost.legible() > most && gained.noise-lost.noise > most/2
 	l.encrypted = l.noisier && lost.legible()-gained.legible() > most
-	l.disguised = l.share >= nearlyAll && (lost.suffixed > most || lost.text-gained.text > most && gained.formatted-lost.formatted > most)
+	if lost.suffixed > most {
+		l.noisier, l.encrypted = true, true
+	}
+	l.packed = l.share >= nearlyAll && lost.text-gained.text > most && gained.formatted-lost.formatted > most
 	return l, err
 }
 

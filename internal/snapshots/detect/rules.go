@@ -171,7 +171,7 @@ func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaw
 		flagged = flagged && !history{v.Renewed[unit], 1}.explains(l, 1)
 	}
 	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
-	if l.disguised && e.backups == 1 {
+	if l.packed && e.backups == 1 {
 		l.noisier, l.encrypted = true, true
 	}
 	if was.Files < fewFiles && was.Bytes < fewBytes {
