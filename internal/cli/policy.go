@@ -245,7 +245,7 @@ func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api
 	case report.Kept == 0:
 		return a.result(report, "No policy covers any of these snapshots, so none expires.")
 	case floor.EventualSnapshots > 0:
-		return a.result(report, "Would keep %s and expire %d. The floor keeps %d of them, which take about %s. In a year it would keep about %d, and take about %s.",
+		return a.result(report, "Would keep %s and expire %d. The floor keeps %d of them, which take up to about %s. In a year it would keep about %d, and take up to about %s.",
 			text.Count(report.Kept, "snapshot"), report.Expired, floor.Snapshots, text.Bytes(floor.Bytes), floor.EventualSnapshots, text.Bytes(floor.EventualBytes))
 	case report.DryRun:
 		return a.result(report, "Would keep %s and expire %d.", text.Count(report.Kept, "snapshot"), report.Expired)

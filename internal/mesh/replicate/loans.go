@@ -28,14 +28,14 @@ type loan struct {
 }
 
 // openLoans returns the loans that will yet be repaid, and the present time.
-// It leaves out an earlier try at the same replacement, which a takes over.
+// It leaves out those that a takes over: an earlier try at its snapshot, and any that the same snapshot repays.
 func (d *director) openLoans(ctx context.Context, a applicant) (open []loan, now time.Duration, err error) {
 	err = d.Group.Read(ctx, func(r kv.Reader) error {
 		now = d.Catalog.Elapsed(r)
 		open = slices.DeleteFunc(d.loans(r), func(l loan) bool {
 			to, _ := d.Catalog.Lookup(r, l.To)
 			old, known := d.Catalog.Lookup(r, l.RepaidBy)
-			return !known || !old.Expired && (old.Held || now-l.At > loanTerm) || !to.Listed && (l.To == a.id || l.RepaidBy == a.replaces.ID)
+			return !known || !old.Expired && (old.Held || now-l.At > loanTerm) || !to.Listed && l.To == a.id || l.RepaidBy == a.replaces.ID
 		})
 		return nil
 	})
