@@ -18,7 +18,7 @@ A snapshot is compared with the one before it, and with any that the verdict on 
 An ordinary host has one comparison, which is a diff in each direction. So has a flagged one on a quiet night, since what was said of a kept snapshot then still holds.
 The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It keeps at most four for flaws and four for smaller losses.
 
-The package has about 1,150 lines: 610 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
+The package has about 1,230 lines: 690 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
 The aim was a few hundred. The rest went into keeping each sudden case that the old design had.
 
 ## Both designs on the same histories
@@ -82,6 +82,33 @@ A node of the origin, chosen by the dataset's name, judges at once. Another site
 Two verdicts merge to the union of their flaws and kept snapshots. Letting the last one win made sites disagree in 19 of 24 seeds of the catalog's simulation. The simulation of whole nodes did not notice that in 139 seeds, so its sites seldom or never differ.
 Each site repeats a verdict when its snapshot is undeleted, since a site that joins later may hear of the snapshot only from that record.
 What cannot be read is kept, and the job's next verdict compares with it.
+
+## An independent test
+
+The old tests were too few to show that nobody is worse off. A model that wrote none of the code ran 204 sudden attacks on real processes, under `--keep-last 1` with the floor off:
+up to 14 ways to ruin files, on 18 kinds of job. It also ran 64 ordinary hosts for 18 nights, most of them with `logrotate` and uneven days. The kinds are model-labelled.
+
+| | c806e23a | The first detector | Now |
+|---|---|---|---|
+| Attacks after which the last good snapshot stays | 145 | 98 | 166 |
+| Those after which only c806e23a keeps it | | 55 | 3 |
+| Ordinary hosts that end flagged as rewritten | 17 | 12 | 5 |
+
+| What got through | Why | Now |
+|---|---|---|
+| Files renamed and only partly encrypted | Half of a chunk made it an edit | Under another extension, all of it must be there |
+| Noise in `NAME.gz` | An archive was trusted for its name and first bytes | It must unpack to the file's beginning |
+| Noise in `NAME.xz` | The same | Only text can have gone there. If nearly all has, the snapshot before stays for 100 backups, without a flag |
+| Anything legible, after a young job had doubled | Growth counted as a loss of half | It counts as 39% at most |
+| Dumps or small jobs put into zip files, armoured, or zeroed | Any format or text was legible | Text that turns into archives, and lost files that gain an extension, seem encrypted. Zeros are holes |
+
+Opening xz, zstd, bzip2 and lz4 too would need blocks of megabytes, and decoders that run on a host's bytes. Comparing sizes fails, since a log grows between its last backup and its rotation.
+The lower limit on growth seems to have cost one of the five false flags. Allowing legible content no discount instead flagged a log folder after a quiet day.
+
+The three that are left were not flagged by c806e23a either: an image that loses its first 150 kB of 2 MB, one that is cut to 55%, and five small documents, partly encrypted, beside a nightly dump.
+Neither design notices files that keep their names and three quarters of their bytes.
+
+The old tests' sudden attacks are flagged on the same night or sooner, and now must also name the last good snapshot. Their ordinary hosts are still never flagged, but many may keep one more snapshot on their second night, and `logs-begin` for longer.
 
 ## Wrong guesses
 

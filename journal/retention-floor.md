@@ -91,7 +91,39 @@ On 20,000 random histories of version 3, with the floor off, the new planner kep
 
 ## Room
 
-A snapshot is taken to hold alone what its job stores until the next kept one, up to its size before compression. That is right for dumps, and too high where the same files change each night. It was not compared with real stores.
+A snapshot is taken to hold alone what its job stores until the next kept one, up to its size before compression. That is right for dumps, and too high where the same files change each night. The test below compares it with real stores.
 The forecast spreads what the floor has yet to add over a year. A week's samples would miss that growth, since after an upgrade all jobs keep their next snapshot in the same week.
 
-A full site fetches a snapshot only if that one lets a policy free as much. If the floor keeps the snapshot that would have gone, the job stays behind at that site until the floor lets an older one go, or an operator makes room. Looking two snapshots ahead would shorten that, and was not built.
+A full site fetches a snapshot only if that one lets a policy free as much. If the floor keeps the snapshot that would have gone, the site tries the next two together, which share one loan of its kept room.
+With nights of 20, 110 and then 15 MB under `--keep-last 2`, c806e23a recovered, and the first floor stayed full. Looking two ahead, by itself, fetched only the third night: the fourth was taken for a second loan.
+If the floor's snapshots do not fit at all, the job stays behind at that site until the floor lets one go, or an operator makes room.
+
+## An independent test
+
+A model that wrote none of the code stated the table again, in `TestTheFloorHoldsForAnyLineage`, after reading the first test. There the host names any parents, imports come late and in any order, and verdicts and copies take weeks.
+500 histories pass. Its first versions failed for asking too much: that a backup built on an expired snapshot, or a later import, start that snapshot's five weeks again, and that imports be safe when no clock was ever right.
+Two sites with real catalogs, which thinned apart for 288 random rounds, left no gap. A series of 10,000 snapshots is planned in about 0.1 s with the floor or without, and in 0.5 s if 100 jobs share it.
+
+An ordinary policy cannot meet the table by itself. The last column picks each night from all snapshots that there have ever been, so no rule can add fewer:
+
+| Policy | The floor adds | The least that the table allows |
+|---|---|---|
+| last 3 | 10.3 | 9.0 |
+| daily 14, monthly 12 | 4.7 | 3.9 |
+| daily 7, weekly 5, monthly 12 | 3.3 | 2.6 |
+| daily 7, weekly 7, monthly 14 | 0.0 | 0.0 |
+
+The dry run's room was set against what turning the floor off freed, after 40 dated nights under `--keep-last 3`. The figure for a year was not measured.
+
+| Each night | Estimated, MB | Freed, MB |
+|---|---|---|
+| A compressed dump | 12.0 | 12.0 |
+| Another 4% of the files change | 9.1 | 7.8 |
+| A dump of new text | 43.6 | 9.5 |
+| The same 4% change | 9.0 | 1.5 |
+
+The estimate took a job's interval from its last two snapshots. One repeated backup made it 13 times too high, and freed snapshots 9 times too low. It now takes a median, and counts the backups in between.
+
+The gap after a clock is set back stays. A lone site that is down for a week, and whose clock then goes on from where it stopped, has the same disks as one that was never down.
+
+The planner's 22 cases for old marks are all in `oldrecords_test.go`. The five changed tests on real processes only turn the floor off. Without the floor, `TestAnAttackThatLooksLikeARotationLeavesAGoodSnapshot` fails in all three cases.
