@@ -18,7 +18,7 @@ A snapshot is compared with the one before it, and with any that the verdict on 
 An ordinary host has one comparison, which is a diff in each direction. So has a flagged one on a quiet night, since what was said of a kept snapshot then still holds.
 The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It keeps at most four for flaws and four for smaller losses.
 
-The package has about 1,230 lines: 690 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
+The package has about 1,220 lines: 690 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
 The aim was a few hundred. The rest went into keeping each sudden case that the old design had.
 
 ## Both designs on the same histories

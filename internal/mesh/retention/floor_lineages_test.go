@@ -183,7 +183,8 @@ func TestTheFloorHoldsForAnyLineage(t *testing.T) {
 			for step := range 200 {
 				g.now += time.Second + g.within(pick(g, time.Minute, pace, pace, 2*pace))
 				if wrongClock && g.IntN(10) == 0 {
-					g.clockAhead = pick[time.Duration](g, -1, 0, 1) * g.within(pick(g, week, 12*week, 2*year))
+					by := g.within(pick(g, week, 12*week, 2*year))
+					g.clockAhead = pick(g, -by, 0, by)
 				}
 				if g.IntN(100) < imports {
 					g.importOld(flawed)
