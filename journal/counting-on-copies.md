@@ -18,7 +18,16 @@ The rule is in `gossip/copies.go`, and yields a `Counted`, which is what the cal
 - `Confirm` asks afresh. The other site answers only after a barrier in its Raft group, so no stale belief in a leader passes. The full node and `site lost` go by such an answer.
 - `CountedOn` goes by the links' own exchange, whose answer counts for three heartbeats, or 9 s. The commit, `status` and a rebuilt site's old machines use it. It costs a commit one call to its own leader.
 
-`report` already asked each site for its status and counted only those with a leader. It still does that by itself, and does not wait for their records.
+`report` goes by `CountedOn`, and asks afresh of a site that gives its status and does not count yet, since its link may only just have come up.
+
+## A leader is not enough
+
+A model that wrote none of the rule deleted the shards of all three nodes of the site that had a backup's only copy. That site kept its leader and its listings, as it must while disks may return.
+`site lost` said "No snapshot is lost" there and at another site, and `report` gave the backup as held there. By the code, a full node would have dropped its last shards for such a copy too.
+
+So each answer now also says whether the site can read every pack on the nodes that are up, and has no damage left to audit. If not, none of its copies counts, not even in its own `report`.
+`site lost` then warns at that site, and elsewhere if some snapshot has no other copy. To tell which hosts are affected would be more exact, but each answer would have to list them.
+The price is that one unreadable pack strikes a site's copies out of `report` until it is mended or audited.
 
 ## Options
 

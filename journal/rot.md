@@ -35,7 +35,7 @@ These are computed, not measured.
 - **Check the first 2 GiB of a larger snapshot.** Aged data lies scattered. At worst that is 32,768 frames on ten nodes, or 136 s of a site's 2,400 seeks a second, for each of 3,000 commits. A cut-off site would not finish its night.
 - **Scrub first whatever the catalog shows to be at one site only.** The pack table knows which hosts use a pack, and not which snapshots. Each host's newest snapshot is at one site for part of each night, so this would read everything.
 - **Share one rate between the two scrubs.** The other pages of a lone site would then wait twice as long as before.
-- **Always check the bases of new patches.** If a tenth of a night's chunks are patches, that is 12 million seeks at a site, or 1.4 hours. It would spare the wait in the last item below.
+- **Always check the bases of new patches.** If a tenth of a night's chunks are patches, that is 12 million seeks at a site, or 1.4 hours.
 
 ## What failed
 
@@ -43,9 +43,19 @@ The design assumed that rot in data which another site has costs only a fetch. T
 
 - With two copies rotten and the third node back on an empty disk, repair halted, as if disks were away, until an operator ran `disk accept-loss`. It now takes two such nodes to halt it. The remains of a lost pack are kept either way.
 - New patches on the rotten data are given up with it, and return from their remains once their bases have been fetched. That was tried once a minute, and is now tried after 2 s and then ever more seldom.
-- While the third node is only down, the site gives nothing up, and so fetches nothing. Whole new chunks still reach the other sites, which can then restore the snapshot. Patches cannot be read, so their snapshot waits for the node. That is open: `storage/edits-on-rot-wait-for-lost-node`.
+- While the third node is only down, the site gives nothing up, and so it fetched nothing. Whole new chunks still reached the other sites. Patches could not be read, so their snapshot waited for the node. The next section has the fix.
 
 One wrong guess: I took a further hang for patches that never returned. The test had rotted the new data too.
+
+## Fetching before anything is given up
+
+To give a pack up is final, so it must wait for a node or disk that is away. To store a second copy of a chunk needs no such wait. A read that finds a chunk unreadable in such a pack now notes its name (`store/wanted.go`),
+and the node fetches it from any site in reach. Patches name their bases by hash, so they find the new copy. Nothing is fetched if the nodes and disks that are away explain the failure by themselves, or an outage would pull every restore over the WAN.
+
+Two options were not built. Fetching inside the read would let two sites wait for each other, and hold a reader for as long as a capped link takes. Fetching every chunk of the pack needs its trailer, which may have rotted too.
+
+On two sites of ten nodes, a stream of 2.2 GB was backed up, half of two nodes' volumes zeroed, and the stream backed up again with edits behind a 64 kbit cap. A third node was then destroyed and left down.
+The other site listed the snapshot 5 s after the cap was lifted. Both sites then gave the right bytes, in 9 s there and 16 s at the damaged site. That is one run.
 
 ## The age of the oldest unchecked page
 
@@ -60,3 +70,18 @@ At a site that is alone or cut off, a backup that reuses over 2 GiB is lost if o
 
 `TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. The simulation's fault `rot-and-empty-disk` finds the mutation `halt-for-one-node` at its first seed. At first 231 seeds did not: the flips seldom hit the same page twice, and the drill ran the `accept-loss` that `status` advised.
 The simulation never confirms a backup between rot and the loss of a node, so it has no mutation for the commit's check or for the scrub's order.
+
+## An independent check
+
+A model that wrote none of the rule tested it, and made the fix above.
+
+**Found.** Bases counted in full towards the limit. Patches that each take half of two bases counted for twice their size, so a snapshot of 1 GiB, which c806e23a checked, could go unchecked at a cut-off site. Chunks now count for no more than their own size.
+The stale listings that it found are in [the copy rule's entry](counting-on-copies.md).
+
+**Did not break.** At lone sites of three and six nodes, two nodes rotted and the third started on an empty folder. Repair gave the packs up and hid the snapshot, and three collections ran. When the old folder was put back, the snapshot was listed again and restored.
+Remains are deleted only once every damaged snapshot is listed again or freed, so the later halt keeps the loss reversible.
+
+**Changed tests.** `TestABackupIsNotConfirmedOnSilentRotInTwoCopies` is stricter, with a hole and more data. Three tests of inherited damage had relied on a hole to turn the commit's check off, and now also run beside a site with a copy, which does that. The tests of inspection and of refetching only gained cases.
+
+**Planted faults.** Tests failed for each of these: the age is not loaded, a late scrub is no problem, the commit trusts a base that no other site lists, `ONLY THERE` leaves out retired sites, and `site lost` ignores a silent site.
+None failed when patches were not tried again, or when a loss in the trash was called no loss. Both have a test now.
