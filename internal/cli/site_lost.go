@@ -37,15 +37,16 @@ A member answers, once it has asked all the other sites. It warns if one of them
 	}
 }
 
-// noneLost words an empty list.
+// noneLost words an empty list. No site can know what another confirmed just before it was destroyed or rolled back.
 func noneLost(lost *api.LostResponse) string {
+	const unheardOf = " A site that was destroyed or rolled back may have had backups that no other heard of."
 	switch {
 	case lost.Doubt != "":
 		return "It is not known whether snapshots are lost. None is among those that the sites in reach have heard of."
 	case lost.InTrash > 0:
-		return "Only snapshots in the trash are lost."
+		return "Of the known snapshots, only some in the trash are lost." + unheardOf
 	}
-	return "No snapshot is lost."
+	return "No known snapshot is lost." + unheardOf
 }
 
 func (a *app) noteLostTrash(lost *api.LostResponse) {

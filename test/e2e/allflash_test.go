@@ -34,11 +34,20 @@ func TestShardsThatNoCatalogExplainsAreKeptAndReported(t *testing.T) {
 		found, _ := filepath.Glob(filepath.Join(n.Disks[0], "*", strings.Repeat("[0-9a-f]", 16)))
 		folders = append(folders, found...)
 	}
+	for _, n := range b.Nodes { // This site keeps no shards, so it has to ask the other.
+		found, _ := filepath.Glob(filepath.Join(n.Disks[0], "*"))
+		for _, folder := range found {
+			w.check(os.RemoveAll(folder))
+		}
+	}
 	w.launch(a, b)
 	w.awaitProblem(a, "no site has the catalog")
-	said := w.anywhere(a, "site", "lost", "--site", a.Name)
-	if text := string(said.Stdout) + string(said.Stderr); strings.Contains(text, "No snapshot is lost") || !strings.Contains(text, "no site has the catalog") {
-		t.Errorf("site lost said %q", text)
+	w.heal(b)
+	for _, choice := range [][]string{{"--site", a.Name}, {"--site", b.Name}, nil} {
+		said := w.anywhere(a, append([]string{"site", "lost"}, choice...)...)
+		if !strings.HasPrefix(string(said.Stdout), "It is not known") || !strings.Contains(string(said.Stderr), "no site has the catalog") {
+			t.Errorf("site lost %v said %q and %q", choice, said.Stdout, said.Stderr)
+		}
 	}
 	w.run(a, "gc")
 	for _, volume := range volumes {

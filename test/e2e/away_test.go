@@ -65,5 +65,5 @@ func TestNoSiteCountsOnCopiesWhoseDisksAreAway(t *testing.T) {
 	mount()
 	w.heal(site)
 	w.awaitAll(w.Sites...)
-	w.contains(w.lostAsText(other), "No snapshot is lost.")
+	w.contains(w.lostAsText(other), "No known snapshot is lost.")
 }

@@ -33,7 +33,7 @@ func TestSiteLostSaysThatNothingIsLostOnlyIfEverySiteHasAnswered(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]
 	w.backup(a, "--wait-for", "all")
-	w.contains(w.lostAsText(a), "No snapshot is lost")
+	w.contains(w.lostAsText(a), "No known snapshot is lost")
 	w.destroy(b.Nodes...)
 	w.contains(w.lostAsText(a), "It is not known whether snapshots are lost")
 }

@@ -38,9 +38,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		if counted, err = e.survey(ctx, resp); err != nil {
 			return nil, err
 		}
-		if e.config.Unexplained != nil {
-			resp.Doubt = cmp.Or(e.config.Unexplained(ctx), resp.Doubt)
-		}
+		resp.Doubt = cmp.Or(e.unexplained(ctx, counted), resp.Doubt)
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		if c.Mesh.LeftBehind(r) { // It counts its own copies, and the members do not.

@@ -21,6 +21,7 @@ func (e *Expiry) serveSites() {
 	api.RetireSites.Handle(mux, e.retireSites)
 	api.DeclareNew.Handle(mux, e.declareNew)
 	api.Lost.Handle(mux, e.lost)
+	askUnexplained.Handle(mux, e.serveUnexplained)
 	trashPeriod.Handle(mux, func(context.Context, *rpc.Empty) (*time.Duration, error) { return &e.config.Trash, nil })
 	askOutlook.Handle(mux, e.outlook)
 }
