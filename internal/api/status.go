@@ -15,7 +15,20 @@ var Status = rpc.Method[StatusRequest, SiteStatus]{Path: "/v1/status", Allow: rp
 type StatusRequest struct {
 	// Local forbids a node that is not serving to pass the question to the leader.
 	Local bool
+	// Machines says who may answer, since a caller may have the addresses of a rebuilt site and of its old machines.
+	// The others refuse with rpc.Retired.
+	Machines Machines `cbor:",omitzero"`
 }
+
+// Machines chooses among the sets of machines that have been one site.
+type Machines uint8
+
+// The choices. A node that has no leader may not know its set, and so counts among OldMachines too.
+const (
+	AnyMachines Machines = iota
+	PresentMachines
+	OldMachines
+)
 
 // SiteStatus is a site as one of its nodes sees it. Without a Leader, only
 // Problems and Nodes are filled in.

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -13,11 +14,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
 func statusCommand(a *app) *cobra.Command {
-	return &cobra.Command{
+	var old bool
+	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show a site's health, its nodes and its links",
 		Long: `Show a site's health, its nodes and its links, and whether another node may be stopped.
@@ -31,10 +34,7 @@ scripts should read "healthy" and "safe_to_stop_a_node" from --json. "problems" 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus
 			err := a.atSite(func(site *client.Site) (err error) {
-				if s, err = client.Call(cmd.Context(), site, api.Status, &api.StatusRequest{}); err == nil {
-					site.SetLive(liveNodes(s))
-					site.SetMesh(s.Sites)
-				}
+				s, err = askStatus(cmd.Context(), site, old)
 				return err
 			})
 			if err != nil {
@@ -46,6 +46,24 @@ scripts should read "healthy" and "safe_to_stop_a_node" from --json. "problems" 
 			return printStatus(a.stdout, s)
 		},
 	}
+	cmd.Flags().BoolVar(&old, "old-machines", false, "ask the machines that the site had before it was rebuilt")
+	return cmd
+}
+
+// askStatus asks a site's old machines if old is set, or if none of its present ones answers.
+func askStatus(ctx context.Context, site *client.Site, old bool) (*api.SiteStatus, error) {
+	if old {
+		return client.Call(ctx, site, api.Status, &api.StatusRequest{Machines: api.OldMachines})
+	}
+	s, err := client.Call(ctx, site, api.Status, &api.StatusRequest{Machines: api.PresentMachines})
+	if rpc.CodeOf(err) == rpc.Retired {
+		return client.Call(ctx, site, api.Status, &api.StatusRequest{})
+	}
+	if err == nil {
+		site.SetLive(liveNodes(s))
+		site.SetMesh(s.Sites)
+	}
+	return s, err
 }
 
 func liveNodes(s *api.SiteStatus) (addrs []string) {

@@ -37,9 +37,11 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	w.launch(b)
 	w.heal(a)
 	onNew := w.backup(a, "--wait-for", "all")
+	w.contains(string(w.anywhere(a, "site", "lost").Stdout), "may have had backups that no other heard of")
 
 	w.launch(old)
 	w.awaitDismissal(old, atOld)
+	w.contains(string(harness.Exits(t, 0, old, atOld, "status").Stdout), "these are its old machines") // It knows of no others.
 	for _, command := range [][]string{
 		{"backup", w.source, "--host", "web"}, {"forget", onNew}, {"hold", onNew}, {"ls", "latest", "--host", "web"},
 		{"test-restore", "--host", "web"}, {"snapshots"}, {"trash"}, {"gc"}, {"check"}, {"usage"}, {"policy", "list"}, {"credential", "list"},
@@ -53,6 +55,9 @@ func TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown(t *testing.T) {
 	for range 12 { // The kit's profile has the addresses of both sets of machines.
 		w.run(a, "node", "drain", a.Nodes[0].Name, "--undo")
 		w.run(a, "ls", onNew)
+		if said := harness.Exits(t, 0, a, nil, "status").Stdout; strings.Contains(string(said), "these are its old machines") {
+			t.Fatalf("the old machines gave the site's status: %s", said)
+		}
 	}
 	// This lasts long enough for the host to look at the addresses that the site has not named.
 	dump := "for i in 1 2 3 4 5 6 7 8; do head -c 6000000 /dev/urandom; sleep 0.6; done"
@@ -102,7 +107,7 @@ func (w *world) awaitDismissal(old *mesh.Site, atOld []string) {
 		}
 	}()
 	w.eventually("the old machines to say that they are no longer needed", func() bool {
-		said, err := old.Run(w.ctx, atOld, "status")
+		said, err := old.Run(w.ctx, atOld, "status", "--old-machines")
 		last = said.Stdout
 		return err == nil && strings.Contains(string(last), "stop them for good")
 	})
@@ -126,8 +131,10 @@ func TestOldMachinesHandOverAlthoughTheNewOnesHaveOneOfTheirAddresses(t *testing
 			w.launch(old)
 			w.awaitAll(b)
 			w.launch(a)
-			kill(a.Nodes[nodes-1]) // The old profile has its address.
 			w.awaitDismissal(old, atOld)
+			for range 12 { // The old profile has the address of one new machine.
+				w.contains(string(harness.Exits(t, 0, old, atOld, "status", "--old-machines").Stdout), "these are its old machines")
+			}
 			kill(old.Nodes...)
 			w.heal(a)
 			w.backup(a, "--wait-for", "all")
@@ -266,14 +273,20 @@ func TestAReplacementTakesNoPartInARebuildThatWasNeverUsed(t *testing.T) {
 	w.check(os.CopyFS(filepath.Join(other, "recovery"), os.DirFS(filepath.Join(w.Kit, "recovery"))))
 	w.run(site, "kit", "rebuild-site", site.Name, "--kit", other)
 
-	old := site.Nodes[2]
-	w.destroy(old)
-	site.Nodes[2] = w.newNode(site, old.Name)
-	w.run(site, "node", "replace", old.Name, site.Nodes[2].Address, "--kit", other)
-	folder := filepath.Join(w.Kit, "nodes", old.Name)
-	w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(other, "nodes", old.Name), folder)))
-	if got := w.config(site.Nodes[2]).Installation; got != 0 {
-		t.Fatalf("the replacement is of rebuild %d, so it would keep away from a site that has few nodes left", got)
+	// With two of three gone, no replacement can wait for most of the nodes that its folder names.
+	w.destroy(site.Nodes[1:]...)
+	w.eventually("the site to be recovered", func() bool {
+		return site.Ask(w.ctx, nil, "node", "recover", "--without", site.Nodes[1].Name+","+site.Nodes[2].Name, "--kit", other) == nil
+	})
+	for i := 1; i < len(site.Nodes); i++ {
+		n := w.newNode(site, site.Nodes[i].Name)
+		site.Nodes[i] = n
+		w.run(site, "node", "replace", n.Name, n.Address, "--kit", other)
+		folder := filepath.Join(w.Kit, "nodes", n.Name)
+		w.check(errors.Join(os.RemoveAll(folder), os.Rename(filepath.Join(other, "nodes", n.Name), folder)))
+		if got := w.config(n).Installation; got != 0 {
+			t.Fatalf("the replacement is of rebuild %d, so it would keep away from a site that has few nodes left", got)
+		}
 	}
 	w.heal(site)
 	w.verify(site)

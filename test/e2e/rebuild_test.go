@@ -139,9 +139,9 @@ func TestAWipedSiteIsRebuildingWhileTheOthersAreStopped(t *testing.T) {
 	w.launch(a)
 	w.eventually("the site to form", func() bool { return harness.Run(t, a, nil, "snapshots").Exit == 0 })
 	w.refused(a, "is rebuilding", "site", "lost") // That waits for longer than a sole site would.
-	for exit, commands := range [][][]string{{{"snapshots"}, {"trash"}}, {{"ls", "latest", "--host", "web"}, {"ls", id}}} {
+	for exit, commands := range [][][]string{{{"snapshots"}}, {{"trash"}, {"ls", "latest", "--host", "web"}, {"ls", id}}} {
 		for _, command := range commands {
-			if said := harness.Run(t, a, nil, command...); said.Exit < exit || !strings.Contains(string(said.Stderr), "is rebuilding") {
+			if said := harness.Run(t, a, nil, command...); said.Exit != exit || !strings.Contains(string(said.Stderr), "is rebuilding") {
 				t.Errorf("%v said %q, with exit %d", command, said.Stderr, said.Exit)
 			}
 		}

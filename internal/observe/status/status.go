@@ -47,6 +47,13 @@ func (r *Reporter) Serve(mux *rpc.Mux) {
 }
 
 func (r *Reporter) answer(ctx context.Context, req *api.StatusRequest) (*api.SiteStatus, error) {
+	_, led := r.Group.Leader()
+	switch superseded := r.mux.Superseded.Load(); {
+	case req.Machines == api.PresentMachines && superseded:
+		return nil, rpc.Errorf(rpc.Retired, "only old machines of site %s answer", r.Site)
+	case req.Machines == api.OldMachines && !superseded && led:
+		return nil, rpc.Errorf(rpc.Retired, "no machine of site %s at this profile's addresses has stood down", r.Site)
+	}
 	if leader, ok := r.Group.LeaderElsewhere(); ok && !req.Local && r.Group.Blocked() != "" {
 		ctx, cancel := context.WithTimeout(ctx, 2*patience)
 		defer cancel()
