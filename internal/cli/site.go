@@ -168,7 +168,7 @@ func siteNewCommand(a *app) *cobra.Command {
 		Use:   "is-new NAME",
 		Short: "Say that an empty site has never run, so that it stops waiting for sites that have yet to start",
 		Long: `A site that starts empty can't tell whether it is new or has lost its disks. It takes backups, but it
-is not healthy until it has heard from all the other sites, or has the whole catalog of one.
+is not healthy until it has heard from all the other sites, or, if it has never run, has the whole catalog of one.
 If you start one site of a new mesh well before the rest, say so with this command.
 It is refused once another site has shown that this one has run before.`,
 		Args: cobra.ExactArgs(1),

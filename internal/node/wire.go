@@ -75,7 +75,7 @@ func (n *node) wire() error {
 			IndexFS: n.reserve.FS(headroom.Flushes, headroom.Compactions),
 		},
 		Catalog: cat, Credentials: creds, Trash: cfg.Trash, CanRefetch: verify.CanRefetch, Log: log,
-		HadPeers: cfg.LastRun().HadPeers(),
+		HadPeers: cfg.LastRun().HadPeers() || cfg.Installation != 0 && len(cfg.Peers) > 0,
 	})
 	if err != nil {
 		return err

@@ -90,8 +90,9 @@ func TestAnEmptySiteThatIsCutOffSaysSoAndTakesBackups(t *testing.T) {
 	w.restoresLatest(a, newest)
 }
 
-func TestAFirstSiteIsHealthyOnAnOperatorsWordAndASecondOnMeetingIt(t *testing.T) {
-	w := start(t, 1, 3)
+// startTwoOfThree founds a mesh of three sites, and starts two of them in turn, with one backup.
+func startTwoOfThree(t *testing.T) (w *world, first, second, third *mesh.Site) {
+	w = start(t, 1, 3)
 	dir := t.TempDir()
 	addrs, err := w.Sites[0].Place.FreeAddresses(9)
 	w.check(err)
@@ -112,7 +113,7 @@ func TestAFirstSiteIsHealthyOnAnOperatorsWordAndASecondOnMeetingIt(t *testing.T)
 		}
 		return site
 	}
-	first, second := founder("a"), founder("b")
+	first, second = founder("a"), founder("b")
 	w.launch(first)
 	w.awaitProblem(first, "site is-new")
 	w.backup(first)
@@ -121,8 +122,39 @@ func TestAFirstSiteIsHealthyOnAnOperatorsWordAndASecondOnMeetingIt(t *testing.T)
 	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "3")
 	w.verify(first)
 
-	w.heal(second) // The third has never started.
+	w.heal(second)
+	return w, first, second, founder("c")
+}
+
+func TestAFirstSiteIsHealthyOnAnOperatorsWordAndASecondOnMeetingIt(t *testing.T) {
+	w, _, second, _ := startTwoOfThree(t)
 	w.verify(second)
+}
+
+func TestAWipedSiteIsNotNewForMeetingOneThatNeverKnewIt(t *testing.T) {
+	t.Parallel()
+	for name, newFolders := range map[string]bool{"with its own folders": false, "with those of a rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			w, first, second, third := startTwoOfThree(t)
+			kill(second.Nodes...)
+			w.destroy(first.Nodes...)
+			w.launch(third)
+			w.awaitProblem(third, "site is-new")
+			w.run(third, "site", "is-new", third.Name)
+			w.heal(third)
+			if newFolders {
+				w.rebuildOn(first, first.Nodes)
+			}
+
+			w.launch(first)
+			w.eventually("the site to have the other's catalog", func() bool { return harness.Run(t, first, nil, "site", "lost").Exit == 0 })
+			w.contains(string(harness.Exits(t, 0, first, nil, "site", "lost").Stderr), "is rebuilding") // That waits for the silent site.
+			w.awaitProblem(first, "has yet to get the catalog of b")
+			w.launch(second)
+			w.heal(first)
+			w.verify(first)
+		})
+	}
 }
 
 func TestAWipedSiteIsRebuildingWhileTheOthersAreStopped(t *testing.T) {

@@ -84,16 +84,17 @@ func anyGoal(r kv.Reader, test func(table.Goal) bool) bool {
 func MayGoOnAlone(r kv.Reader) bool {
 	b := table.LoadRebuild(r)
 	switch {
-	case b == nil || Halfway(r):
+	case b == nil || b.HadPeers || Halfway(r):
 		return false
 	case b.Stage == Replaying:
-		return b.Lone && !b.HadPeers
+		return b.Lone
 	}
 	return b.Stage == Syncing && !b.Returned && !b.New
 }
 
 // GoOnAlone ends a wait for sites that have never run. That is safe for an empty site that knows of no other,
-// and for one that has another's whole catalog and finds no past of its own there. Any other needs DeclareNew.
+// and for one that has another's whole catalog and finds no past of its own there, unless its nodes know
+// that it has run beside another. Any other needs DeclareNew.
 func GoOnAlone(w members.Writer, tx kv.Tx) {
 	if MayGoOnAlone(tx) {
 		goOnAsNew(w, tx, table.LoadRebuild(tx))

@@ -34,7 +34,7 @@ type Rebuild struct {
 	// Lone means that the site is not new, and knows of no other. One that was
 	// added later may be about to call, so the site is not synced until GoOnAlone.
 	Lone bool
-	// HadPeers means that one is known to have been added, so that only an operator may end that wait.
+	// HadPeers means that the site is known to have run beside another, so that only an operator may end a wait for others.
 	HadPeers bool
 	// Goals holds what each site had when it first sent its summary. It is
 	// dropped when Replaying ends.
