@@ -98,3 +98,14 @@ of node, which may end after 2 items rather than 32:
 | 1,000 among those | 13.9 MB | 12.8 MB |
 | 1 among 100,000 keys of 516 bytes | 30 MB, in 1,816 nodes | 85 KB, in 7 nodes |
 | Nodes in the list of a million | 13,618 | 22,119 |
+
+## An independent test
+
+A model that wrote none of the code built a mesh with each earlier release, and one that went through all three. They had jobs, partial and flagged snapshots,
+imports, siblings, holds, trash, quotas, revocations, seed disks, and added, retired and rebuilt sites, as far as the release had those.
+The nodes were killed amid backups. In one more run for each release, a node had been down from the start.
+
+After the upgrade, the IDs, lists and restored bytes were the same, and no node's state differed from its site's. Of 200 files, the first backup read the one
+that had changed, and sent 22 KB for its 20 KB. An empty site also caught up from each release's catalog after 1,127 of 1,150 snapshots had been freed.
+
+The record's changed tests are as strict as before. They pin the same seven IDs, now from bytes that the third release wrote.

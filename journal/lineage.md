@@ -54,3 +54,31 @@ The script for [this bug](bugs/rebuilt-site-healthy-without-newest.md) failed ag
 In all seven, the rebuild had ended before the missing backups *began*, by 1.3 s or more. The script makes each backup while it expects the last to be on its way, and never checks that the site is still rebuilding. Under load a backup took longer than the fetch. In the first failure, two snapshots arrived half a second apart. The site then lagged like any whole site. So the script is at fault.
 
 The timelines showed a real gap beside it: twice the site turned healthy under a second before a backup was confirmed, and a record can be that long on a full link. A site now asks the members in contact for their newest records before it ends a rebuild. `TestARebuildDoesNotEndWhileARecordIsOnItsWay` fails without that.
+
+## An independent test
+
+A model that wrote none of the code ran the manual's disasters on real processes, beside the third release. It found three faults.
+
+| Steps | What happened | Now |
+|---|---|---|
+| Of three sites, a and b have run. Stop b, wipe a, and start c for the first time, with `site is-new`. | a found no past of its own in c's catalog, and was healthy with no snapshots. The third release waited for b. | A site is never taken for new if its note of the last run, or a rebuild's number, shows that it has run. With untouched copies of its first folders it still is. |
+| Lose all flash at two sites, and the disks of one. Or rebuild a site that took a backup while cut off. | `site lost` said "No snapshot is lost." | It asks every site for unexplained shards. Nobody can know of the second loss, so it says "No known snapshot is lost", and why. |
+| Ask for `status` with the addresses of both sets, as the kit's profile has them. | The old machines answered 10 times of 18. | The site answers, and `--old-machines` asks the others. An old machine without a leader may not know that it is old, so it can still answer either. |
+
+These held: two replacements after an unused rebuild, a replacement from an older kit, data folders that turn up after a new start, an older copy of them after a wipe, a hand-over across an upgrade, and a wiped site whose peer awaits its upgrade.
+
+**The four seconds stay.** No fact tells a new sole site from a wiped one that got copies of its first folders, after a second site was added. In one run of that, the third release said healthy with no snapshots, and this one did not.
+
+**So does the standing down** of a site that runs on folders from before its rebuild. Its data looks like that of old machines behind moved names. `kit rebuild-site` brought it back with its snapshot.
+
+**The script did race.** In 4 of 4 failing runs the rebuild had ended before the missing backup began. But a correction that slowed the link during each backup also passed the second release, which has the bug, in 2 of 2 runs. One with a steady slow link, which gives up if the rebuild ends too soon, fails that release in 3 of 3.
+
+| Changed test | Verdict |
+|---|---|
+| `TestMachinesAreSupersededUnless…`, `TestWhichNodesARebuildLeavesBehind` | They tested addresses. Their successors demand the answer whatever the addresses are. |
+| `TestARebuiltNodeWithDataJoinsNoSite…` | Its three cases are rows of the last. |
+| `TestAReplacementJoinsTheSite…` | Its successor replaced one node, and the bug needs two. Tightened. |
+| `TestANewSiteIsHealthyBefore…`, `TestAWipedSiteIsNotNewForHaving…`, `TestAWipedSiteThatIsCutOff…` | As strict about the new rule. None had the first fault above. |
+| `TestASiteThatOnlyAssumes…` | Its successor took any higher exit code. Tightened. |
+| `TestASiteIsNotTheFirstIf…` | Its guard is gone, since no silence makes a founder new. |
+| `TestALinkLeavesANode…` | Only its set-up waits longer. |
