@@ -55,7 +55,7 @@ func newNight(o *options) *cobra.Command {
 	f.Float64Var(&n.Workload.Scale, "scale", 1, "size of the workload")
 	f.StringSliceVar(&n.Workload.Corpus, "corpus", nil, "take real files from these `folders` (default: the Go toolchain and /usr)")
 	f.StringSliceVar(&c.tools, "tool", []string{"meshvault"}, "run the same nights through each of these: "+strings.Join(tools.Names(), ", "))
-	f.StringVar(&c.hostWork, "host-work", "", "put the hosts' files and the restores inside this `folder`, such as /dev/shm (default: as --work)")
+	f.StringVar(&c.hostWork, "host-work", "", "put the hosts' files and the restores inside this `folder`; on tmpfs, meshvault reads every file each night (default: as --work)")
 	f.IntVar(&c.sites, "sites", 4, "number of sites")
 	f.IntVar(&c.nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&n.Earlier, "earlier", 1, "nights that fill the store before any is measured")

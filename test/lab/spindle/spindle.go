@@ -194,8 +194,8 @@ func (i *image) Read(_ context.Context, _ fusefs.FileHandle, dest []byte, offset
 
 func (i *image) Write(_ context.Context, _ fusefs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	defer i.wait(i.arm.transfer(true, offset, int64(len(data))))
-	n, err := i.file.WriteAt(data, offset)
-	return uint32(n), fusefs.ToErrno(err)
+	n, err := unix.Pwrite(int(i.file.Fd()), data, offset)
+	return uint32(max(n, 0)), fusefs.ToErrno(err)
 }
 
 // Allocate gives back the memory of deleted files, or else the image would grow with all that was ever written. It is no work for the arm.
