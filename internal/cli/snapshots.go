@@ -80,6 +80,7 @@ type snapshotJSON struct {
 	Bytes       uint64   `json:"bytes"`
 	Omitted     uint64   `json:"omitted"`
 	Changed     uint64   `json:"changed"`
+	Busy        bool     `json:"busy"`
 	Shrunken    bool     `json:"shrunken"`
 	Rewritten   bool     `json:"rewritten"`
 	// LastGood are the snapshots beside which it is one of those.
@@ -97,7 +98,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported,
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
-		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
+		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
 		Head: info.Head, Sibling: info.Sibling, Held: info.Held,
 	}
@@ -166,9 +167,9 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "SITES", "TAGS", "NOTES", "PATHS")
 	for _, s := range list {
 		var notes []string
-		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Changed > 0, s.Shrunken, s.Rewritten, s.Pending, s.Held} {
+		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Changed > 0, s.Busy, s.Shrunken, s.Rewritten, s.Pending, s.Held} {
 			if applies {
-				notes = append(notes, []string{"sibling", "partial", "torn", "shrunken", "rewritten", "verdict_pending", "held"}[i])
+				notes = append(notes, []string{"sibling", "partial", "torn", "busy", "shrunken", "rewritten", "verdict_pending", "held"}[i])
 			}
 		}
 		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes),

@@ -122,6 +122,8 @@ type Snapshot struct {
 	// Dropped counts the omitted items of which a snapshot just before this one has,
 	// or may have, content that was not carried forward. It says nothing before version 4.
 	Dropped uint64 `json:"dropped,omitzero"`
+	// Busy says that folders were still changing as the backup ended, so that a file which kept moving may be missing.
+	Busy bool `json:"busy,omitzero"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
 	// LockedUntil is the end of the lock that it was committed with, or zero.

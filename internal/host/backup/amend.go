@@ -32,13 +32,14 @@ func (u *folderUpdate) applyTo(e *saved) {
 	e.Tree, e.record, e.note, e.Partial = u.Tree, u.Record, u.Note, e.Partial || u.Partial
 }
 
+// unamended returns the update that only marks a folder as partial.
+func unamended(item *cache.Item) *folderUpdate {
+	return &folderUpdate{Name: item.Name, Tree: item.Tree, Record: item.Folder, Note: item.Note, Partial: true}
+}
+
 // amend writes f anew, with the entries that it was saved with as item, and what the sweep has found.
 func (f *folder) amend(at *target, item *cache.Item, n note, found *findings) *folderUpdate {
-	u := &folderUpdate{Name: item.Name, Tree: item.Tree, Record: item.Folder, Note: item.Note, Partial: true}
-	adds := !found.names.isEmpty()
-	if !adds && found.folders.isEmpty() {
-		return u
-	}
+	u, adds := unamended(item), !found.names.isEmpty()
 	f.old, f.past, f.record = n.old, f.openPast(n.old), f.draft.Folder()
 	defer f.past.close()
 	m := &merger{

@@ -62,6 +62,8 @@ type folder struct {
 	hasWatched bool
 	// cameInSweep means that it may have taken another folder's path since the sweep began, alone or inside its parent.
 	cameInSweep bool
+	// subfolderLeft is set once a sweep has not found a subfolder under its name.
+	subfolderLeft atomic.Bool
 	// finger finds entries to carry forward in old.
 	finger manifest.Finger
 }
@@ -153,6 +155,9 @@ func (f *folder) save(at *target, old origin) error {
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {
 			f.changedDisks.add(note.disk)
+			if f.sweep != nil {
+				f.noteIfBusy(&now, manifest.Time{})
+			}
 		}
 	}
 	var err error

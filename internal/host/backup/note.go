@@ -25,7 +25,7 @@ type note struct {
 	// version is a listed folder's, from before its listing. It is zero if that would not show a change.
 	version uint64
 	disk    uint64
-	// modified is the entry's time of modification.
+	// modified is a file's time of modification, and a listed folder's change time.
 	modified manifest.Time
 	// old is a folder's origin, without its top node.
 	old origin
@@ -86,7 +86,7 @@ func (f *folder) noteFolder(at *target) note {
 	if !n.listed {
 		return n
 	}
-	f.kind = f.kindOf(at)
+	f.kind, n.modified = f.kindOf(at), at.info.ChangeTime
 	if f.kind.ShowsRenames() && at.info.Settled(time.Now()) {
 		n.version = at.info.Version()
 	}

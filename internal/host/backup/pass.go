@@ -68,7 +68,8 @@ type pass struct {
 	// changedDisks has those on which a folder changed between began and the end of its walk.
 	changedDisks diskSet
 	// sweep is nil during the walk.
-	sweep *sweep
+	sweep     *sweep
+	sightings sightings
 	// readTwice counts the bytes of the files that were read again because they changed.
 	readTwice atomic.Int64
 	// readSource is set once some source has turned out to be readable.
@@ -84,6 +85,7 @@ func (p *pass) init(ctx context.Context) {
 	p.aligning = semaphore.NewWeighted(maxAligning)
 	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
 	p.nesting.Limit = nestingRoom
+	p.sightings.files = map[[2]uint64]sighting{}
 	p.lister.TempDir, p.spill.dir = p.Cache.Dir(), p.Cache.Dir()
 }
 
@@ -107,7 +109,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	if !p.DryRun {
 		p.sweepRoot(&root)
 	}
-	commit.Root, commit.Private = root.Tree, private
+	commit.Root, commit.Private, commit.Busy = root.Tree, private, p.isBusy()
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed, commit.Dropped = p.counts.Omitted.Load(), p.counts.Changed.Load(), p.counts.Dropped.Load()
 	return root.record, p.uploads.Finish(commit)

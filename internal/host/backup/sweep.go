@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,27 +17,38 @@ import (
 // A walk misses what moves from a place that it has yet to reach to one that it has passed. So a sweep follows,
 // which lists again each folder that may have changed, and adds what the snapshot lacks. It removes no name.
 // What moved during the walk is found by the sweep, and what first moves during the sweep was saved by the walk.
+// While files go on moving, a few more sweeps follow.
 //
 // The sweep reads what the walk saw from the draft of the cache, so its memory does not grow with the host.
 
 // sweptPages of a folder's items are looked at side by side.
 const sweptPages = 16
 
+// maxSweeps bounds the sweeps of a pass, since a busy host may never be still.
+const maxSweeps = 4
+
 // sweep is the state of one sweep.
 type sweep struct {
-	began time.Time
+	// number counts from 1.
+	number int
+	began  time.Time
 	// saved has the folders as they are in the snapshot so far.
 	saved *cache.State
 	// A name that holds another file is read again, which takes the earlier file out of the snapshot. If that one
 	// left only after the sweep began, it may have gone to a folder that is already swept. displaced then asks
-	// for a final sweep, which finds it, and which leaves such names alone.
+	// for another sweep, which finds it. The last possible sweep leaves such names alone.
 	displaced atomic.Bool
-	final     bool
+	// busy means that a folder changed between began and its turn, and foundMoved that noteMove had news.
+	busy, foundMoved atomic.Bool
 }
 
 // sweepRoot brings root, which the walk has saved, up to date.
 func (p *pass) sweepRoot(root *saved) {
-	for final := false; p.ctx.Err() == nil; final = true {
+	defer p.reportRestless()
+	for number := 1; number <= maxSweeps && p.ctx.Err() == nil; number++ {
+		if number > 1 || p.changedDisks.hasOtherThan(0) {
+			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this sweep.
+		}
 		state, err := p.draft.Written()
 		if err != nil {
 			if p.changedDisks.hasOtherThan(0) { // Otherwise nothing left a folder ahead of the walk.
@@ -44,16 +56,16 @@ func (p *pass) sweepRoot(root *saved) {
 			}
 			return
 		}
-		p.sweep = &sweep{began: time.Now(), saved: state, final: final}
+		p.sweep = &sweep{number: number, began: time.Now(), saved: state}
 		item, top := root.item(), p.newRoot()
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
 		if u := top.sweepFolder(at, &item); u != nil {
 			root.Tree, root.record, root.note = u.Tree, u.Record, u.Note
 		}
-		if final || !p.sweep.displaced.Load() {
+		moving := p.isBusy() && (p.sweep.foundMoved.Load() || p.sightings.restless != "")
+		if !moving && !p.sweep.displaced.Load() {
 			return
 		}
-		time.Sleep(scan.Tick) // The moves so far must not look as if they were made during the final sweep.
 	}
 }
 
@@ -77,10 +89,20 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	if changed {
 		f.listAgain(item.Folder, found)
 	}
-	if found.names.isEmpty() && found.folders.isEmpty() && !f.partial.Load() {
-		return nil
+	var u *folderUpdate
+	if !found.names.isEmpty() || !found.folders.isEmpty() {
+		u = f.amend(at, item, n, found)
 	}
-	return f.amend(at, item, n, found)
+	if f.dir != nil && (changed || f.subfolderLeft.Load()) {
+		if now, err := f.dir.Stat(); err == nil {
+			f.noteIfBusy(&now, n.modified)
+		}
+	}
+	if f.partial.Load() {
+		u = cmp.Or(u, unamended(item))
+		u.Partial = true
+	}
+	return u
 }
 
 // reopen opens a folder that the walk listed, if there is anything to do in it, and reports whether its names may have changed.
@@ -166,7 +188,12 @@ func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates 
 		if at.dir == nil {
 			continue
 		}
-		sweepChild := func() { updates[i] = f.newChild(item.Name, at).sweepFolder(at, item) }
+		sweepChild := func() {
+			updates[i] = f.newChild(item.Name, at).sweepFolder(at, item)
+			if n.listed && at.info.ID() != item.ID {
+				f.subfolderLeft.Store(true)
+			}
+		}
 		if n.watchesInside || n.version == 0 {
 			f.fork(&work, sweepChild)
 		} else {
@@ -231,7 +258,11 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 	}
 	if f.holdsAnother(at, item, &n) {
 		madeInSweep := at.info.BirthTime.Time().After(f.sweep.began) // The walk can't have missed such a file.
-		return !madeInSweep && !f.leavesOut(at) && (!f.sweep.final || !f.mayHaveChangedInSweep(at))
+		if madeInSweep || f.leavesOut(at) {
+			return false
+		}
+		f.noteMove(at)
+		return f.sweep.number < maxSweeps || !f.mayHaveChangedInSweep(at)
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
 	// The walk may have met half a copy and no original. An edit since then would hide the earlier time.
@@ -268,6 +299,7 @@ func (f *folder) isArrival(name string) bool {
 		f.partial.Store(true) // One that has gone may have been renamed once more.
 		return false
 	}
+	f.noteMove(at)
 	return true
 }
 

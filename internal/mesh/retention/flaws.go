@@ -87,6 +87,8 @@ func objection(later, earlier *candidate) string {
 		return "every later snapshot is partial, shrunken, rewritten or not yet known to be good"
 	case s.Changed > 0 && was.Changed == 0:
 		return "it is the last in which no file changed while it was read"
+	case s.Busy && !was.Busy:
+		return "it is the last that can't have missed a moving file"
 	}
 	return ""
 }

@@ -206,6 +206,10 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 6, policy: last1, want: []int{2, 5},
 			change: func(h history) { h[3].Snapshot.Changed, h[4].Snapshot.Changed, h[5].Snapshot.Changed = 1, 1, 1 },
 		},
+		"folders change as the backups end": {
+			nights: 6, policy: last1, want: []int{3, 5},
+			change: func(h history) { h[4].Snapshot.Busy, h[5].Snapshot.Busy = true, true },
+		},
 		"unreadable files are carried forward": {nights: 8, policy: last1, want: []int{7}, change: drops(0, 8)},
 		"some could not be":                    {nights: 8, policy: last1, want: []int{2, 3, 7}, change: drops(1, 8)},
 		"until all can be read again":          {nights: 8, policy: last1, want: []int{7}, change: drops(1, 7)},

@@ -1,0 +1,82 @@
+package backup
+
+import (
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/scan"
+)
+
+// A file escapes a sweep only by leaving its folder after the sweep began. So a sweep that meets no such change
+// proves that the snapshot lacks nothing. Without that proof the snapshot is marked busy, which is no alarm,
+// since a temporary file changes a folder in the same way. It is partial if files were also seen to keep moving.
+
+// maxSightings bounds the moved files that a pass remembers.
+const maxSightings = 1 << 16
+
+// noteIfBusy marks the sweep if f may have changed since that began. now describes f after the
+// sweep is done with it, and listed is its change time from the walk, or zero.
+func (f *folder) noteIfBusy(now *scan.Info, listed manifest.Time) {
+	switch {
+	case now.Settled(f.sweep.began):
+	case now.ChangeTime != listed:
+		f.partial.Store(true) // A restore must not delete a file that was missed here.
+		f.sweep.busy.Store(true)
+	case listed.Nsec == 0: // Whole seconds may hide a change.
+		f.sweep.busy.Store(true)
+	}
+}
+
+// sightings remembers where the sweeps have found files and folders that are older than the pass.
+type sightings struct {
+	mu    sync.Mutex
+	files map[[2]uint64]sighting // by disk and ID
+	// restless is the path of one that two sweeps found under different new names, or empty.
+	restless string
+}
+
+type sighting struct {
+	sweep    int
+	pathHash uint64
+}
+
+// noteMove records that the sweep is about to save at, under a name that the snapshot does not have for it.
+func (f *folder) noteMove(at *target) {
+	info := &at.info
+	hasOneName := info.Type == manifest.Dir || info.Links == 1
+	// Without a birth time, an ID may as well be that of another file.
+	if !f.kind.ShowsRenames() || !hasOneName || info.BirthTime == (manifest.Time{}) || !info.OlderThan(f.began.Add(-scan.Tick)) {
+		return
+	}
+	key, now := [2]uint64{info.Disk(), info.ID()}, sighting{f.sweep.number, xxhash.Sum64String(f.path.Child(at.name).String())}
+	s := &f.sightings
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before, known := s.files[key]
+	if before.pathHash == now.pathHash {
+		return
+	}
+	f.sweep.foundMoved.Store(true)
+	if known && before.sweep != now.sweep {
+		s.restless = f.path.Child(at.name).String()
+	}
+	if known || len(s.files) < maxSightings {
+		s.files[key] = now
+	}
+}
+
+// isBusy reports whether the last sweep may have missed a file.
+func (p *pass) isBusy() bool { return p.sweep != nil && p.sweep.busy.Load() }
+
+// reportRestless makes the snapshot partial if files keep moving, so that the snapshot before it stays.
+func (p *pass) reportRestless() {
+	if !p.isBusy() || p.sightings.restless == "" {
+		return
+	}
+	p.report(Omitted, manifest.NewPath(p.sightings.restless), "", "it keeps moving, so it or others like it may be missing; back up such files from a file system snapshot")
+	if p.hasBase {
+		p.counts.Dropped.Add(1)
+	}
+}
