@@ -172,6 +172,14 @@ func (l *book) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
 	byHost := map[string]Unlisted{}
 	return &byHost, l.look(func(r kv.Reader) error {
+		counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
+		inCatalog, now := map[record.Key]bool{}, clock.Now()
+		for cost := range l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night)) {
+			if _, listed := l.Catalog.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
+				sum := byHost[cost.Host]
+				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
+			}
+		}
 		hosts := slices.Collect(maps.Keys(l.attempts))
 		for setting := range settings.All(r, attemptsTopic) {
 			hosts = append(hosts, setting.Key[:max(0, strings.LastIndex(setting.Key, "/"))])
@@ -179,10 +187,11 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 		slices.Sort(hosts)
 		for _, host := range slices.Compact(hosts) {
 			all := l.account(r, host)
-			counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 			for _, a := range all {
 				sum := byHost[host]
 				switch _, listed := l.Catalog.ByKey(r, a.ID.Key); {
+				case inCatalog[a.ID.Key] && a.Settled:
+					continue
 				case l.isUnsavedHere(a):
 					sum.Stored += all.left(a)
 				case a.Settled && !listed && all.left(a) > counted[a.ID.Key]:

@@ -1,6 +1,7 @@
 package usage_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -57,4 +59,38 @@ func testOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota(t *testing.T) {
 		got := *meshtest.Ask(other, api.Usage, api.UsageRequest{})
 		return len(got) == 1 && got[0].AddedBytes == mib
 	})
+}
+
+func TestANewLeaderCountsAFreedSnapshotUntilItIsADayOld(t *testing.T) {
+	virtual.Test(t, testANewLeaderCountsAFreedSnapshot)
+}
+
+func testANewLeaderCountsAFreedSnapshot(t *testing.T) {
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
+	s := sites[0]
+	// The meter hears nothing of these backups, as if they were made under another leader.
+	commit := func(host string, later time.Duration) record.ID {
+		snapshot := record.Snapshot{Host: host, Dataset: "d", Key: record.NewKey(), Time: time.Now().Add(later)}
+		saved, err := s.Lead().Gate.Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
+		meshtest.Must(t, err)
+		return saved
+	}
+	saved := commit("h", 0)
+	meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
+	s.Eventually("the snapshot to be freed", func() bool { _, known := s.Lookup(saved); return !known })
+	if got := *meshtest.Ask(s, api.Usage, api.UsageRequest{}); len(got) != 1 || got[0].AddedBytes != mib || got[0].WouldFreeBytes != 0 {
+		t.Errorf("the usage is %+v", got)
+	}
+	for _, c := range []struct {
+		later time.Duration
+		rows  int
+	}{{23 * time.Hour, 1}, {25 * time.Hour, 0}} {
+		commit("other", c.later)
+		s.Eventually("the cost to stay or go", func() (right bool) {
+			s.Lead().Group.Look(func(r kv.Reader) {
+				right = len(slices.Collect(s.Catalog.FreedCosts(r, time.Time{}, time.Now()))) == c.rows
+			})
+			return right
+		})
+	}
 }

@@ -63,6 +63,7 @@ func (l *book) tell(ctx context.Context, host string) error {
 }
 
 // watchFrees tells the attempts of any host, with a quota or not, once a snapshot that accounted for one has left the catalog.
+// A site that never applies the commit, such as one that is rebuilt later, has no catalog.FreedCost for it.
 func (l *book) watchFrees(ctx context.Context) {
 	var done uint64
 	for wait.Sleep(ctx, freesEvery) {

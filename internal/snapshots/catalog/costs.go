@@ -24,8 +24,10 @@ type Cost struct {
 
 // costKey sorts a host's snapshots by their dates.
 func costKey(s *stored) table.Key {
-	return table.Costs.Key().Name(s.snapshot.Host).Number(uint64(max(0, s.snapshot.Time.UnixMicro()))).ID(s.id)
+	return table.Costs.Key().Name(s.snapshot.Host).Number(micros(s.snapshot.Time)).ID(s.id)
 }
+
+func micros(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
 
 // Costs yields the costs of a host's snapshots that have not been freed, newest
 // first. It passes over those that added nothing, or whose site did not count.
@@ -51,4 +53,52 @@ func (c *Catalog) Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapsho
 		return s.snapshot, cost
 	}
 	return snapshot, cost
+}
+
+// FreedCost is what a backup added whose snapshot has been freed.
+type FreedCost struct {
+	_                struct{} `cbor:",toarray"`
+	Host             string
+	Key              record.Key
+	Bytes, WireBytes uint64
+}
+
+// A FreedCost stays until a backup is dated freedCostsLast later. Each commit deletes at most prunedCosts of them.
+const (
+	freedCostsLast = 24 * time.Hour
+	prunedCosts    = 16
+)
+
+// FreedCosts yields the costs of the freed snapshots with dates in a range, which should begin within the last day.
+func (c *Catalog) FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost] {
+	return func(yield func(FreedCost) bool) {
+		for _, v := range r.Scan(freedCostsAt(from), freedCostsAt(to)) {
+			if !yield(kv.Decode[FreedCost](v)) {
+				return
+			}
+		}
+	}
+}
+
+func freedCostsAt(t time.Time) table.Key { return table.FreedCosts.Key().Number(micros(t)) }
+
+// freeCost deletes the cost of a snapshot that is being freed, and leaves a FreedCost if it is among its host's latest.
+// Snapshots of earlier releases leave none, so the commands that those logged have the same effect when they are replayed.
+func (u *update) freeCost(s *stored) {
+	cost, counted := kv.Load[Cost](u.tx, costKey(s))
+	u.tx.Delete(costKey(s))
+	if !counted || s.snapshot.Old() != nil {
+		return
+	}
+	host, date := s.snapshot.Host, s.snapshot.Time
+	later := u.tx.Scan(table.Costs.Key().Name(host).Number(micros(date.Add(freedCostsLast))), kv.PrefixEnd(table.Costs.Key().Name(host)))
+	if len(table.Take(later, 1)) == 0 {
+		kv.Store(u.tx, freedCostsAt(date).ID(s.id), &FreedCost{Host: host, Key: s.snapshot.Key, Bytes: cost.Bytes, WireBytes: cost.WireBytes})
+	}
+}
+
+func (u *update) pruneFreedCosts(now time.Time) {
+	for _, row := range table.Take(u.tx.Scan(table.FreedCosts.Key(), freedCostsAt(now.Add(-freedCostsLast))), prunedCosts) {
+		u.tx.Delete(row.Key)
+	}
 }

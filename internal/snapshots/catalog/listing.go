@@ -127,6 +127,7 @@ func (u *update) applyCommit(r *record.Record) {
 		if added := r.Body.Added; added != nil {
 			first := len(s.snapshot.Parents) == 0 && !s.snapshot.Imported
 			kv.Store(u.tx, costKey(s), &Cost{Bytes: added.Stored, WireBytes: added.Wire, First: first})
+			u.pruneFreedCosts(s.snapshot.Time)
 		}
 		u.save(s)
 		u.adopt(s)

@@ -217,7 +217,7 @@ func (u *update) write(s *stored) {
 
 	if len(s.Lives) == 0 {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))
-		u.tx.Delete(costKey(s))
+		u.freeCost(s)
 		u.tx.Delete(table.Verdicts.Key().ID(s.id))
 		for _, c := range s.Claims {
 			if c.withdrawn() {
