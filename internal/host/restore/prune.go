@@ -19,10 +19,14 @@ type prunedFolder struct {
 	// backedUp says that it lies at or below a source, with nothing mounted in between.
 	backedUp bool
 	disk     diskMatch
-	// extraneous holds the names in it that the walk has not come to. It is nil
-	// where the snapshot doesn't say all that was in the folder.
+	// extraneous holds the names in it that the walk has not come to. It is nil where they are of no use.
 	extraneous *extraneous
+	// partial says that the snapshot may not list all that was in the folder, so those names stay.
+	partial bool
 }
+
+var errPartialFolder = errors.New("--delete has left files that the snapshot lacks, here and perhaps elsewhere, since the backup may not have listed " +
+	"all of this folder: something was excluded, the folder was changing, or it was on FUSE or an unknown file system")
 
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
 // anything is written: that makes room first, and on a file system that
@@ -111,7 +115,11 @@ func (r *restorer) stopOnOtherDisk(s *prunedFolder, path *manifest.Path) {
 }
 
 func (r *restorer) findExtraneous(s prunedFolder, ev manifest.Event) prunedFolder {
-	if s.dir != nil && s.backedUp && !ev.Entry.Partial && ev.Entry.Omitted == "" && (s.disk == savedDisk || !r.withheld) {
+	switch s.partial = ev.Entry.Partial; {
+	case s.dir == nil || !s.backedUp || ev.Entry.Omitted != "":
+	case s.partial && !r.warnedOfPartial:
+		s.extraneous, _ = listExtraneous(s.dir) // Only a warning depends on it.
+	case !s.partial && (s.disk == savedDisk || !r.withheld):
 		var err error
 		s.extraneous, err = listExtraneous(s.dir)
 		r.failedToLook(ev.Path, err)
@@ -163,22 +171,26 @@ func (s prunedFolder) close() {
 	}
 }
 
-// removeExtraneous deletes names in a folder. If that is not known to be safe, the first such folder fails instead.
+// removeExtraneous deletes names in a folder. If that is not known to be safe, the first such folder is reported instead.
 func (r *restorer) removeExtraneous(ctx context.Context, s prunedFolder, folder *manifest.Path, names []string) {
+	reported, action, why := &r.withheld, Failed, errUnprovenDisk
+	if s.partial {
+		reported, action, why = &r.warnedOfPartial, Noted, errPartialFolder
+	}
 	for _, name := range names {
 		path := folder.Child(name)
-		if s.disk == savedDisk {
+		if s.disk == savedDisk && !s.partial {
 			r.remove(ctx, s.dir, path)
 			continue
 		}
-		if r.withheld {
+		if *reported {
 			return
 		}
 		info, _ := s.dir.Lstat(name)
 		isFolder := info.Type == manifest.Dir
 		if selected, below := r.selects(path, isFolder); (selected || below && isFolder) && !r.isProtected(path) {
-			r.report(folder, manifest.Dir, Failed, errUnprovenDisk)
-			r.withheld = true
+			r.report(folder, manifest.Dir, action, why)
+			*reported = true
 			return
 		}
 	}

@@ -116,6 +116,8 @@ type restorer struct {
 	disk     diskMatch
 	withheld bool
 	mounts   scan.MountTable
+	// warnedOfPartial is set once Delete has left something in a partial folder.
+	warnedOfPartial bool
 	// selector belongs to the goroutine that walks.
 	selector  *filter.Selector
 	protected sourceSet

@@ -60,6 +60,19 @@ func TestDeleteStaysInsideWhatWasBackedUp(t *testing.T) {
 	}
 }
 
+func TestDeleteSaysOnceThatItLeavesFilesInPartialFolders(t *testing.T) {
+	f, x := newFixture(t), mt.File("x")
+	partial := mt.Dir().With(func(e *manifest.Entry) { e.Partial = true })
+	tree := mt.Tree{"/d/a": partial, "/d/a/f": x, "/d/b": partial, "/d/b/f": x, "/d/c": partial, "/d/c/f": x}
+	strays := mt.Tree{"/d/b/stray": x, "/d/c/stray": x}
+	f.restore(tree)
+	f.restore(strays)
+	f.opts.Delete = true
+	f.restore(tree)
+	f.expect(Noted, "/d/b")
+	f.expect(Deleted)
+}
+
 func TestFolderInAFilesPlaceGoesOnlyWithDelete(t *testing.T) {
 	f := newFixture(t)
 	before, after := mt.Tree{"/d/x/precious": mt.File("x")}, mt.Tree{"/d/x": mt.File("file")}
