@@ -153,7 +153,7 @@ func (p *pass) uncount(e *manifest.Entry, record cache.Ref, was *manifest.Entry)
 	c := p.counts
 	switch {
 	case e.Carried != nil:
-		if size, err := p.trim(new(*e), filter.Cursor{}); err == nil {
+		if size, err := p.trim(new(*e), filter.Cursor{}, true); err == nil {
 			c.addCarried(carriedSize{-size.files, -size.bytes, -size.changed})
 		}
 	case e.Type == manifest.Dir:

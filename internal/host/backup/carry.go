@@ -32,10 +32,11 @@ func (t *task) carry(at *target) bool {
 		}
 		return false
 	}
-	if t.excludesOld(at.cursor, old) {
+	keepsKit := t.isInNamedKit(old.Name) || at.source() != nil && t.isOldNamedKit(old)
+	if t.excludesOld(at.cursor, old) || !keepsKit && at.place == nil && t.isOldKit(t.old.entry, old) {
 		return false
 	}
-	size, err := t.trim(old, at.cursor)
+	size, err := t.trim(old, at.cursor, keepsKit)
 	if err != nil {
 		t.counts.Dropped.Add(1)
 		return false

@@ -206,3 +206,31 @@ func TestWhatIsExcludedIsNotCarried(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryKitIsCarriedOnlyIfItIsNamed(t *testing.T) {
+	const whole = "home home/kit home/kit/admin.profile home/kit/recovery home/kit/recovery/root.pem"
+	for _, c := range []struct{ source, locked, want string }{
+		{"", "home", "home home/kit home/root.pem"},
+		{"home", "home", "home home/kit home/root.pem"},
+		{"", "home/kit/recovery", "home home/kit home/kit/admin.profile home/kit/recovery home/root.pem"},
+		{"home/kit", "home/kit", whole},
+		{"home/kit", "home/kit/recovery", whole},
+		{"home/kit", "home/kit/recovery/root.pem", whole},
+	} {
+		t.Run(c.source+" "+c.locked, func(t *testing.T) {
+			h := newUserHost(t)
+			key := h.rootKey()
+			h.write("home/kit/recovery/root.pem", key)
+			h.write("home/kit/admin.profile", noise(1, 10))
+			h.write("home/root.pem", noise(2, 10))
+			h.options.Sources = []backup.Source{{Path: h.dir}, {Path: h.path("home/kit")}}
+			h.backup()
+			h.options.Sources = []backup.Source{{Path: h.path(c.source)}, {Path: h.TempDir()}}
+			h.lock(c.locked)
+			h.saveWith(1, 0)
+			if h.expect(c.want); c.want == whole {
+				h.expectContent("home/kit/recovery/root.pem", key)
+			}
+		})
+	}
+}

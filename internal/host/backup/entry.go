@@ -121,7 +121,7 @@ func (t *task) saveEntry(at *target) {
 		t.exclude(at)
 	case t.isUnnamedKit(at):
 		t.exclude(at)
-		t.report(Notice, t.path, t.stretch.names[at.index], "this belongs to a recovery kit, and is left out; to save it, name it as a source")
+		t.report(Notice, t.path, t.stretch.names[at.index], kitLeftOut)
 	case at.info.Type == manifest.File && t.reuse(at):
 		t.finish(at, nil)
 	case at.info.Type == manifest.File && at.info.Size <= smallFile:

@@ -62,6 +62,8 @@ type folder struct {
 	hasWatched bool
 	// cameInSweep means that it may have taken another folder's path since the sweep began, alone or inside its parent.
 	cameInSweep bool
+	// inNamedKit means that it lies in a source that is a recovery kit.
+	inNamedKit bool
 	// subfolderLeft is set once a sweep has not found a subfolder under its name.
 	subfolderLeft atomic.Bool
 	// finger finds entries to carry forward in old.
@@ -84,7 +86,10 @@ func (e *saved) item() cache.Item {
 
 // newChild returns the folder that is saved under a name in f, and found at at.
 func (f *folder) newChild(name string, at *target) *folder {
-	return &folder{pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device, cameInSweep: f.cameInSweep}
+	return &folder{
+		pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device,
+		cameInSweep: f.cameInSweep, inNamedKit: f.isInNamedKit(name),
+	}
 }
 
 // saveRoot saves f, which is "/", and reports whether it shuts anybody out.

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/kit"
@@ -13,6 +14,8 @@ import (
 
 // maxRootKey is far more bytes than the file of a root key has.
 const maxRootKey = 64 << 10
+
+const kitLeftOut = "this belongs to a recovery kit, and is left out; to save it, name it as a source"
 
 // isUnnamedKit reports whether an entry holds secrets of a recovery kit, and was not asked for.
 // Whoever may restore the snapshot could otherwise take over the mesh.
@@ -37,6 +40,14 @@ func (f *folder) isNamedKit(entries []string) bool {
 	return only && f.dir.EachName(func(name string) { only = only && slices.Contains(entries, name) }) == nil && only
 }
 
+// isInNamedKit reports whether an entry of f belongs to a kit that was asked for.
+func (f *folder) isInNamedKit(name string) bool {
+	among := func(entries []string) bool {
+		return slices.Contains(entries, name) && f.dir != nil && f.isNamedKit(entries)
+	}
+	return f.inNamedKit || among(kit.Entries) || among(kit.RecoveryEntries)
+}
+
 func (f *folder) isSource() bool { return f.place != nil && f.place.source != nil }
 
 func isRootKey(dir *scan.File, name string) bool {
@@ -54,4 +65,40 @@ func isRootKey(dir *scan.File, name string) bool {
 		_, err = trust.ParseKit(text)
 	}
 	return err == nil
+}
+
+// isOldKit is isUnnamedKit for the entry e of the base's folder dir. An earlier release, or a backup that named it, may have saved one.
+func (p *pass) isOldKit(dir, e *manifest.Entry) bool {
+	key := e
+	if slices.Contains(kit.Entries, e.Name) && dir != nil {
+		key, _ = manifest.Lookup(p.ctx, p.siteNodes(), dir.Tree, kit.RootFile)
+	}
+	if key == nil || key.Name != path.Base(kit.RootFile) || key.Type != manifest.File || key.Size > maxRootKey {
+		return false
+	}
+	var names []chunk.Name
+	for span, err := range manifest.Extents(p.ctx, p.siteNodes(), key, 0, key.Size) {
+		if err != nil {
+			return false
+		}
+		names = append(names, span.Name)
+	}
+	parts, err := p.siteNodes().Get(p.ctx, names)
+	if err == nil {
+		_, err = trust.ParseKit(slices.Concat(parts...))
+	}
+	return err == nil
+}
+
+// isOldNamedKit is isNamedKit for the base's version of a source.
+func (p *pass) isOldNamedKit(source *manifest.Entry) bool {
+	if source.Type != manifest.Dir {
+		return false
+	}
+	for e, err := range manifest.Entries(p.ctx, p.siteNodes(), source.Tree) {
+		if err != nil || !slices.Contains(kit.Entries, e.Name) && !slices.Contains(kit.RecoveryEntries, e.Name) {
+			return false
+		}
+	}
+	return true
 }

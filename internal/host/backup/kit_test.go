@@ -11,12 +11,17 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-func TestARecoveryKitIsSavedOnlyIfItIsNamed(t *testing.T) {
-	h := newHost(t)
+func (h *host) rootKey() []byte {
 	keys, err := trust.NewKit()
 	h.must(err)
 	key, err := keys.Marshal()
 	h.must(err)
+	return key
+}
+
+func TestARecoveryKitIsSavedOnlyIfItIsNamed(t *testing.T) {
+	h := newHost(t)
+	key := h.rootKey()
 	for _, name := range []string{"kit/recovery/root.pem", "home/recovery/root.pem", "copy/root.pem"} {
 		h.write(name, key)
 	}

@@ -24,15 +24,15 @@ func (p *pass) excludesOld(cursor filter.Cursor, e *manifest.Entry) bool {
 }
 
 // trim takes what is now excluded out of an entry of the base, whose place cursor has, and measures the rest.
-// It fails if the site lacks part of that, which the host could not send.
-func (p *pass) trim(old *manifest.Entry, cursor filter.Cursor) (size carriedSize, err error) {
+// Without keepsKit, that includes recovery kits. It fails if the site lacks part of the rest, which the host could not send.
+func (p *pass) trim(old *manifest.Entry, cursor filter.Cursor, keepsKit bool) (size carriedSize, err error) {
 	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
 		if e.Type == manifest.Dir || len(p.lost) > 0 {
 			return manifest.Open
 		}
 		return manifest.Show
 	}
-	t := trimmer{pass: p, top: cursor}
+	t := trimmer{pass: p, top: cursor, keepsKit: keepsKit}
 	if err = manifest.Walk(p.ctx, manifest.Narrowest(p.siteNodes()), "/", old, choose, t.visit); err == nil && len(t.edits) > 0 {
 		old.Tree, err = manifest.EditTree(p.ctx, p.siteNodes(), old.Tree, t.edits, p.send)
 	}
@@ -45,6 +45,7 @@ type trimmer struct {
 	*pass
 	top        filter.Cursor
 	topPartial bool
+	keepsKit   bool
 	// open are the entries that the walk is in.
 	open []trimmedEntry
 	size carriedSize
@@ -54,6 +55,7 @@ type trimmer struct {
 }
 
 type trimmedEntry struct {
+	entry  *manifest.Entry
 	cursor filter.Cursor
 	// excluded holds for all below an excluded folder too. partial says that an entry directly inside is excluded.
 	excluded, partial bool
@@ -90,16 +92,24 @@ func (t *trimmer) visit(ev manifest.Event) error {
 }
 
 func (t *trimmer) enter(ev manifest.Event) {
-	at := trimmedEntry{cursor: t.top}
+	at := trimmedEntry{entry: ev.Entry, cursor: t.top}
 	if len(t.open) > 0 {
 		parent := &t.open[len(t.open)-1]
 		at.cursor, at.excluded = parent.cursor.Child(ev.Entry.Name), parent.excluded
-		if !at.excluded && t.excludesOld(at.cursor, ev.Entry) {
+		if !at.excluded && (t.excludesOld(at.cursor, ev.Entry) || t.leavesOutKit(parent.entry, ev)) {
 			at.excluded, parent.partial = true, true
 			t.edit(ev, nil)
 		}
 	}
 	t.open = append(t.open, at)
+}
+
+func (t *trimmer) leavesOutKit(dir *manifest.Entry, ev manifest.Event) bool {
+	if t.keepsKit || !t.isOldKit(dir, ev.Entry) {
+		return false
+	}
+	t.report(Notice, ev.Path.Dir(), ev.Entry.Name, kitLeftOut)
+	return true
 }
 
 // edit puts e, or nothing, in the place of an event's entry.
