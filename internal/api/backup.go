@@ -193,8 +193,8 @@ type CommitRequest struct {
 
 	Files, Bytes, Omitted, Changed uint64
 	// These become the snapshot's.
-	Dropped uint64 `cbor:",omitempty"`
-	Busy    bool   `cbor:",omitempty"`
+	Dropped, Unread uint64 `cbor:",omitempty"`
+	Busy            bool   `cbor:",omitempty"`
 	// LastPack is that of Begin, or zero. Later packs have had no time to rot, and are not read back.
 	LastPack uint64
 	// Began is that of Begin, from a host that marks mount points in its manifests, or zero.

@@ -20,8 +20,8 @@ func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID)
 	return record.ID{}
 }
 
-// followsOnly reports whether each snapshot of its job that s descends from is the base, or an ancestor of that.
-// Otherwise what s has carried from the base may not be the last saved version.
+// followsOnly reports whether each snapshot of its job that s descends from is the base, has the same of the unread
+// files as s, or is an ancestor of such a one. Otherwise what s has carried from the base may not be the last saved version.
 func (in *Service) followsOnly(r kv.Reader, s *record.Snapshot, base record.ID) bool {
 	// open are the ancestors of s that have yet to be looked at, and beforeBase those of the base.
 	open, beforeBase := map[record.ID]bool{}, map[record.ID]bool{}
@@ -35,7 +35,7 @@ func (in *Service) followsOnly(r kv.Reader, s *record.Snapshot, base record.ID) 
 		isOpen, sameJob, set := open[e.ID], e.Snapshot.Job() == s.Job(), open
 		delete(open, e.ID)
 		switch {
-		case beforeBase[e.ID] || e.ID == base && sameJob:
+		case beforeBase[e.ID] || sameJob && (e.ID == base || s.Unread != 0 && e.Snapshot.Unread == s.Unread):
 			set = beforeBase
 		case !isOpen:
 			continue

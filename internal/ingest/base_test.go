@@ -24,6 +24,7 @@ func testOmissionsAreDropped(t *testing.T) {
 		Group: n.Group, Store: n.Store, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds, Trees: new(nameset.Cache),
 	})
 	snap := meshtest.Build(nil)
+	var unread uint64
 	// commit saves a backup of a path with one omission.
 	commit := func(what, path string, dropped uint64, base record.ID, parents ...record.ID) record.ID {
 		key, names := record.NewKey(), block.Names(snap.Blocks())
@@ -33,7 +34,7 @@ func testOmissionsAreDropped(t *testing.T) {
 		meshtest.Must(t, err)
 		outcome, err := in.Commit(ctx, &api.CommitRequest{
 			Host: "web", Dataset: "d", Key: key, Root: snap.Root, Receipts: []api.Receipt{{Names: names, MAC: stored.MAC}},
-			Paths: [][]byte{[]byte(path)}, Omitted: 1, Base: base, Parents: parents,
+			Paths: [][]byte{[]byte(path)}, Omitted: 1, Unread: unread, Base: base, Parents: parents,
 		}, func() error { return nil })
 		meshtest.Must(t, err)
 		s.Eventually("the snapshot", func() bool { _, known := s.Lookup(outcome.Saved); return known })
@@ -51,5 +52,12 @@ func testOmissionsAreDropped(t *testing.T) {
 	next := commit("the next", "/home", 0, joined, joined)
 	last := commit("the first after two jobs ran together", "/home", 0, next, next, other)
 	last = commit("one with an older base", "/home", 1, next, last)
-	commit("one without a base", "/home", 1, record.ID{}, last)
+	last = commit("one without a base", "/home", 1, record.ID{}, last)
+
+	// A host alternates between two sites, each of which has yet to fetch its last snapshot.
+	unread = 1
+	here := commit("one at this site", "/home", 0, last, last)
+	there := commit("one that carries the same from an older base", "/home", 0, last, here)
+	unread = 2
+	commit("one that carries something else", "/home", 1, here, there)
 }

@@ -38,6 +38,10 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || got.ID().String() != "cd52d9e86d85b636cca7dc45545de6cea2fe07922103281d2614bd5ad2672dbe" {
 		t.Errorf("ID %s, fields %s", got.ID(), fieldsOf(got))
 	}
+	s.Busy, s.Unread = true, 9
+	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || string(recordtest.WithKey(recordtest.WithKey(s.Encode(), 26, true), 27, 9)) != string(s.Encode()) {
+		t.Errorf("with keys 26 and 27, the fields are %s", fieldsOf(got))
+	}
 	cleared := must(record.DecodeSnapshot(s.Encode()))
 	cleared.Annotations = nil
 	if got := must(record.DecodeSnapshot(cleared.Reencode())); got.Annotations != nil {

@@ -122,6 +122,9 @@ type Snapshot struct {
 	// Dropped counts the omitted items of which a snapshot just before this one has,
 	// or may have, content that was not carried forward. It says nothing before version 4.
 	Dropped uint64 `json:"dropped,omitzero"`
+	// Unread is a hash of the omitted paths and of what was carried there, or zero. Where two snapshots
+	// have the same, neither has more of those files than the other.
+	Unread uint64 `json:"unread,omitzero"`
 	// Busy says that folders were still changing as the backup ended, so that a file which kept moving may be missing.
 	Busy bool `json:"busy,omitzero"`
 	// Kind says what the manifest holds. It is empty for files.

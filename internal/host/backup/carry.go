@@ -2,7 +2,10 @@ package backup
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
@@ -42,6 +45,7 @@ func (t *task) carry(at *target) bool {
 		return false
 	}
 	t.counts.addCarried(size)
+	t.hashUnread(t.path, at.out.Name, old.Content)
 	lastRead := t.old.lastReadOf(old)
 	old.Carried = &manifest.Carry{LastRead: lastRead, Why: at.out.Omitted}
 	*at.out = saved{Entry: *old, id: at.out.id, note: (&note{carriedSince: lastRead, modified: at.info.ModTime}).encode()}
@@ -50,6 +54,15 @@ func (t *task) carry(at *target) bool {
 	}
 	t.spill.store(at.out)
 	return true
+}
+
+// hashUnread adds an omitted path, and what was carried there, to the snapshot's Unread. The order of the calls does not matter.
+func (p *pass) hashUnread(dir *manifest.Path, name string, carried manifest.Content) {
+	data := append([]byte(manifest.Join(dir.String(), name)), carried.Tree[:]...)
+	for _, x := range carried.Extents {
+		data = binary.AppendUvarint(append(data, x.Name[:]...), x.Size)
+	}
+	p.unread.Add(xxhash.Sum64(data))
 }
 
 // lastVersion returns a copy of the base's entry for what could not be read: the same file

@@ -234,3 +234,25 @@ func TestARecoveryKitIsCarriedOnlyIfItIsNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadIsEqualOnlyIfTheSameWasOmittedAndCarried(t *testing.T) {
+	h := newUserHost(t)
+	h.write("books/ledger", noise(1, 10))
+	h.write("key", noise(2, 10))
+	h.write("never", noise(3, 10))
+	h.lock("never")
+	seen := map[uint64]bool{0: true, h.save().Snapshot.Snapshot.Unread: true}
+	for i, edited := range []string{"other", "books/ledger", "key"} {
+		h.write(edited, noise(4, 10))
+		h.save()
+		unlock := h.lock("books", "key")
+		unread := h.save().Snapshot.Snapshot.Unread
+		h.write("other", noise(i, 20))
+		h.loseCache()
+		if again := h.save().Snapshot.Snapshot; seen[unread] || again.Unread != unread || again.Dropped > 0 {
+			t.Errorf("after an edit of %s: %d, and then %+v, after %v", edited, unread, again, seen)
+		}
+		seen[unread] = true
+		unlock()
+	}
+}

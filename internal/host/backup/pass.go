@@ -72,6 +72,8 @@ type pass struct {
 	sightings sightings
 	// readTwice counts the bytes of the files that were read again because they changed.
 	readTwice atomic.Int64
+	// unread becomes the snapshot's Unread.
+	unread atomic.Uint64
 	// readSource is set once some source has turned out to be readable.
 	readSource atomic.Bool
 }
@@ -112,6 +114,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	commit.Root, commit.Private, commit.Busy = root.Tree, private, p.isBusy()
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed, commit.Dropped = p.counts.Omitted.Load(), p.counts.Changed.Load(), p.counts.Dropped.Load()
+	commit.Unread = p.unread.Load()
 	return root.record, p.uploads.Finish(commit)
 }
 
@@ -149,6 +152,7 @@ func (p *pass) report(kind EventKind, dir *manifest.Path, name, text string) {
 		p.counts.Changed.Add(1)
 	case Omitted:
 		p.counts.Omitted.Add(1)
+		p.hashUnread(dir, name, manifest.Content{})
 	case Vanished:
 		p.counts.Vanished.Add(1)
 	case Excluded, Notice:

@@ -195,7 +195,7 @@ func (s *site) commit(req *api.CommitRequest) (*api.CommitResponse, error) {
 	}
 	snapshot := record.Snapshot{
 		Host: req.Host, Dataset: req.Dataset, Key: req.Key, Root: req.Root, Paths: req.Paths,
-		Time: time.Now(), Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, Busy: req.Busy,
+		Time: time.Now(), Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, Busy: req.Busy, Unread: req.Unread,
 	}
 	s.snapshots = append(s.snapshots, api.SnapshotInfo{ID: snapshot.ID(), Snapshot: snapshot})
 	return &api.CommitResponse{Snapshot: &s.snapshots[len(s.snapshots)-1]}, nil

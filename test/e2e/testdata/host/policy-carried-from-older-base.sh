@@ -20,3 +20,8 @@ for name in after-complete after-partial; do
 	meshvault find $name --host "$HOST" | grep -F "books/$name"
 	test "$(count)" -le 4
 done
+
+# Nights without a cache add none that must stay.
+for _ in 1 2 3 4; do night --no-cache; done
+meshvault policy apply --host "$HOST"
+test "$(count)" -le 4
