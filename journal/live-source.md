@@ -45,8 +45,7 @@ Only the last was built. A backup without a cache now writes a draft too. If the
 
 - **A name that holds another file** must be read again, or a file that moved onto it is lost. But that takes the earlier file out, which is a removal. If that file was rotated away during
   the sweep, into a folder that was already swept, it moved once and is gone. So a file that was made after the sweep began replaces nothing. If an older file may have taken the name
-  after that time, a final sweep follows, which leaves such names alone. One case is left: a file moves onto an existing name during the first sweep, an older file takes its own name, and both it
-  and its new folder change again during the final sweep. Sweeping until nothing changes would close that, and would never end on a busy host.
+  after that time, another sweep follows. The fourth is the last, and leaves such names alone. If it has to, the snapshot is [busy](#files-that-move-more-than-once).
 - **A folder that replaced another** is merged with it. Replacing it would give a cleaner tree after a deployment, and would lose what had moved out. A folder on another mount than the walk saw is left alone,
   since after an unmount the files under the mount point would replace the disk's.
 - **Half a copy.** `mv` between disks may be copying when the walk passes, and finish before the walk reaches the original. The target's folder does not change again. Reading every file that has
@@ -78,6 +77,27 @@ The first version lacked the rule about files made during the sweep, so one stat
 The sweep costs in proportion to the entries of the changed folders, since each needs a `stat`. A host whose files all lie in one busy folder therefore pays nearly twice for the looking, though not for the reading.
 The inode numbers in a listing would be cheaper, but ext4 gives a new file the number of the one that was just deleted. No run took over 196 MB.
 
+### Files that move more than once
+
+No walk can promise these. A file that is never where the backup looks leaves only changed folders behind, as a lock file does. But a backup can prove that it missed nothing:
+a file escapes a sweep only by leaving its folder after that sweep began.
+
+| Option | Why not, or why |
+|---|---|
+| Sweep until nothing changes | It never ends on a busy host |
+| Exit 3, or count the snapshot as torn, without that proof | Every host with temporary files or uploads would raise an alert each night |
+| File handles, to ask whether a missing file still exists | They need root and Linux, and room in every host's cache. They say nothing of a file that no backup has seen |
+| A descriptor for each file | The file that matters is the one that was never opened |
+| inotify on the changed folders | It needs Linux, can overflow, and does not see other clients of a file server |
+| Carry forward all that has vanished | Deleted files would stay for ever |
+| **Mark the snapshot busy without the proof, and exit 3 on evidence** | The mark costs one more kept snapshot for each job. The evidence is an old file that two sweeps found under different new names |
+
+Only the last was built. With 200 files moving among 200 folders, each of 60 backups was whole or exited 3. A quiet host makes no more calls than before. One whose folders changed
+during the walk waits 25 ms. It sweeps again only while old files keep arriving, and those sweeps have not been timed.
+
+A busy snapshot with no evidence can still lack a file. A policy then keeps the last snapshot that is not busy, which need not be the last that has that file. To promise more, a host that
+is always busy would have to keep every snapshot. And `--delete` leaves only the folders that changed during a sweep, although the file may have moved on since.
+
 ## 2. Times count only where they are known to
 
 The list is now of the file systems that keep times, so an unknown one costs reading and never an edit. An overlay does not say what is beneath it, so it is read every time. That also ends the
@@ -96,6 +116,9 @@ Retention used to work out which old snapshot still had an unreadable folder, an
 - The host cannot send what it cannot read. If the site has lost a chunk of a carried entry, that entry is left out, or no backup would ever commit.
 - An import carries nothing, since its base may be from a later date.
 - Where the base may have something that cannot be carried, as after a rename with a lost cache, the snapshot counts it as dropped, and retention keeps the one before.
+- The site does so too if the base is not the job's last snapshot. At first that kept every snapshot of an always partial host that alternated between lagging sites. So each record has a hash of what was omitted and carried,
+  and a predecessor with the same hash needs no keeping. A host with no cache and a new unreadable file every night still keeps them all, since each such file may be a renamed one.
+- A recovery kit is edited out of a carried folder. The host fetches the base's `root.pem` to recognise it.
 
 ## Left out by default
 
@@ -114,14 +137,14 @@ A model that wrote none of the code tried to break these rules, and ran the same
 | `latest:/PATH`, where one job carries the path and another has read it since | March's copy and exit 1, where c806e23a gave June's | The later reading wins, by the sites' clocks |
 | A new `--exclude '*.key'` while a source is missing | The key was carried for ever | It is edited out of the carried folder. For 10,000 folders that took 14 s more, once |
 | An unreadable file moves into a new folder | It was dated 1970, and its old content had the time of a later edit | It keeps the base's date |
-| 200 files move among folders all the time | Up to 30 are missing, with exit 0. c806e23a lacked 64, but exited 3 | Open. Every test for a missed file that was considered also fires on uploads or deletions |
+| 200 files move among folders all the time | Up to 30 are missing, with exit 0. c806e23a lacked 64, but exited 3 | See [above](#files-that-move-more-than-once) |
 
 These held: hard links across a carried and a live folder, wildcards behind an unreadable folder, three restores of two versions into one target, and copies of a recovery kit under other names.
 Carrying 400,000 files took 44 MiB, and restoring them 220 MiB.
 
 | Test that was changed or deleted | Verdict |
 |---|---|
-| `TestWhatKeepsMovingIsReported` | Weaker, as the promise is. A known issue now shows the difference |
+| `TestWhatKeepsMovingIsReported` | It had no successor. `TestFilesThatKeepMovingMakeTheSnapshotPartial` is one |
 | `TestAFolderThatKeepsBeingReplacedIsReported` | It had no successor. `TestAFolderThatKeepsBeingReplacedIsPartial` is one |
 | The tests that counted passes | As strict: their successors count the bytes read, or compare the whole tree |
 | The tests of inotify | Their successor runs on a real btrfs, and so only as root |
