@@ -1,0 +1,27 @@
+"""Each document gives way to noise in an xz file of its name. CONTROL: in a gzip file."""
+
+import sys; sys.dont_write_bytecode = True
+import gzip
+import lzma
+from common import *
+
+with cluster(sites=1) as c:
+    tree = c.work / "tree"
+    tree.mkdir()
+    documents = [tree / f"{i}.txt" for i in range(20)]
+    for document in documents:
+        document.write_text(os.urandom(4000).hex())
+    for _ in range(3):
+        c.backup(0, tree, "web")
+    for document in documents:
+        packer, suffix = (gzip, ".gz") if CONTROL else (lzma, ".xz")
+        Path(f"{document}{suffix}").write_bytes(packer.compress(os.urandom(8000)))
+        document.unlink()
+    id = c.backup(0, tree, "web")
+
+    def snapshot() -> dict:
+        return next(s for s in c.must(0, "snapshots", "--host", "web") if s["id"] == id)
+
+    until("it is judged", lambda: not snapshot().get("verdict_pending"))
+    flagged = bool(snapshot().get("rewritten"))
+    verdict(flagged, f"rewritten is {flagged}")
