@@ -28,6 +28,8 @@ import (
 const (
 	labelFile   = "meshvault-seed.json"
 	labelFormat = 1
+	// labelCopy is read if the label can't be. Without either, no pack of the disk can be opened.
+	labelCopy = "meshvault-seed.copy"
 
 	magic      = "MVSEED\x00\x01"
 	headerSize = len(magic) + len(pack.ID{}) + 8
@@ -57,13 +59,26 @@ func keyCheck(key [32]byte) string {
 	return fmt.Sprintf("%x", check)
 }
 
-func readLabel(dir string) (l label, err error) {
-	data, err := os.ReadFile(filepath.Join(dir, labelFile))
+func parseLabel(path string) (l label, err error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return l, err
 	}
 	if err := json.Unmarshal(data, &l); err != nil {
-		return l, fmt.Errorf("its %s is damaged: %w", labelFile, err)
+		return l, fmt.Errorf("its %s is damaged: %w", filepath.Base(path), err)
+	}
+	return l, nil
+}
+
+func readLabel(dir string) (label, error) {
+	l, err := parseLabel(filepath.Join(dir, labelFile))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		if copied, failure := parseLabel(filepath.Join(dir, labelCopy)); failure == nil {
+			l, err = copied, nil
+		}
+	}
+	if err != nil {
+		return l, err
 	}
 	if l.Format != labelFormat {
 		return l, fmt.Errorf("its format is %d, and this program reads %d", l.Format, labelFormat)
@@ -71,17 +86,19 @@ func readLabel(dir string) (l label, err error) {
 	return l, nil
 }
 
-// write replaces a disk's label, whole or not at all.
+// write replaces a disk's label and then its copy, each whole or not at all.
 func (l label) write(dir string) error {
 	data, err := json.Marshal(l)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, labelFile)
-	if err := config.WriteFile(path, data); err != nil {
-		return err
+	for _, name := range []string{labelFile, labelCopy} {
+		path := filepath.Join(dir, name)
+		if err := config.WriteFile(path, data); err != nil {
+			return err
+		}
+		_ = os.Chmod(path, 0o644) //nolint:gosec // Another user will import the disk, whose file system may have no modes.
 	}
-	_ = os.Chmod(path, 0o644) //nolint:gosec // Another user will import the disk, whose file system may have no modes.
 	return nil
 }
 

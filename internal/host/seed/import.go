@@ -5,18 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
@@ -114,7 +110,7 @@ func (in *intake) readDisk(ctx context.Context, dir string, l label, key [32]byt
 	var first error
 	lost, total := 0, 0
 	for volume, count := range l.Volumes {
-		whole, err := readVolume(ctx, packsPath(dir, volume), key, func(b block.Block) {
+		whole, err := readVolume(ctx, dir, volume, key, func(b block.Block) {
 			if next.plain+b.Size() > api.MaxUploadBytes-chunk.MaxSize || len(next.Names)+len(b.Chunks) > api.MaxNames {
 				in.send(ctx, &next)
 			}
@@ -130,42 +126,6 @@ func (in *intake) readDisk(ctx context.Context, dir string, l label, key [32]byt
 		return fmt.Errorf("%d of its %d packs are damaged or missing, and what they lack will come over the WAN; the first: %w", lost, total, first)
 	}
 	return nil
-}
-
-// readVolume calls found for each block that is as it was sealed, and counts the packs that are whole.
-func readVolume(ctx context.Context, path string, key [32]byte, found func(block.Block)) (whole int, err error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return salvageVolume(ctx, f, info.Size(), key, found)
-}
-
-// salvageVolume is readVolume for one that is open. It goes on past sectors that can't be read.
-func salvageVolume(ctx context.Context, volume io.ReaderAt, size int64, key [32]byte, found func(block.Block)) (whole int, err error) {
-	readable := &sectorSkipper{file: volume, stopped: ctx.Err}
-	for p, err := range pieces(io.NewSectionReader(readable, 0, size)) {
-		cipher := pack.NewCipher(key, p.id)
-		if cipher.Intact(p.bytes) && len(p.bytes) > 0 {
-			whole++
-		}
-		for encoded := range cipher.Salvage(p.bytes) {
-			var loan buffer.Loan
-			if b, err := block.DecodeLent(encoded, &loan); err == nil && len(b) == 1 {
-				found(b[0])
-			}
-			loan.End()
-		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return whole, err
-		}
-	}
-	return whole, readable.firstErr
 }
 
 // upload is a request that is being filled.

@@ -14,7 +14,9 @@ const (
 
 // sectorSkipper reads a file from its start to its end, and gives zeros for the sectors that can't be read.
 type sectorSkipper struct {
-	file     io.ReaderAt
+	file io.ReaderAt
+	// sectors reads the same file after a failure, within one sector at a time.
+	sectors  io.ReaderAt
 	stopped  func() error
 	firstErr error
 	badRun   int
@@ -34,7 +36,7 @@ func (s *sectorSkipper) ReadAt(p []byte, offset int64) (int, error) {
 		}
 		at := offset + int64(done)
 		sector := p[done:min(len(p), done+sectorSize-int(at%sectorSize))]
-		switch n, err := s.file.ReadAt(sector, at); {
+		switch n, err := s.sectors.ReadAt(sector, at); {
 		case err == nil:
 			s.badRun = 0
 		case errors.Is(err, io.EOF) || s.badRun == maxBadSectors:

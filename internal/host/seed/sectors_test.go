@@ -42,7 +42,7 @@ func TestAnImportReadsPastABadSectorButGivesUpADeadDisk(t *testing.T) {
 	}
 	for to, want := range map[int64]int{2 * sectorSize: packs - 1, int64(volume.Len()): 0} {
 		disk, blocks := &scratched{Reader: bytes.NewReader(volume.Bytes()), from: sectorSize, to: to}, 0
-		whole, err := salvageVolume(t.Context(), disk, disk.Size(), key, func(block.Block) { blocks++ })
+		whole, err := salvageVolume(t.Context(), &sectorSkipper{file: disk, sectors: disk, stopped: t.Context().Err}, disk.Size(), nil, key, func(block.Block) { blocks++ })
 		if whole != want || blocks != want || !errors.Is(err, syscall.EIO) || disk.failures > 2*maxBadSectors+2 {
 			t.Errorf("with damage up to %d: %d whole packs and %d blocks after %d failed reads: %v", to, whole, blocks, disk.failures, err)
 		}
