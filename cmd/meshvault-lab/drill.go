@@ -173,6 +173,8 @@ func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error)
 			lacks = "--disks 2 or more"
 		case f.Racks && d.racks == 0:
 			lacks = "--racks"
+		case d.nodes < f.Nodes:
+			lacks = fmt.Sprintf("--nodes %d or more", f.Nodes)
 		case f.Links && lab.Network == nil:
 			lacks = "shaped links, and so root"
 		case f.Mount && !drill.CanMount(lab.Dir):

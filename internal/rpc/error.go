@@ -22,6 +22,7 @@ const (
 	Retired     Code = "retired"     // try another site
 	Rebuilding  Code = "rebuilding"  // try another site, or later
 	DisksAway   Code = "disks-away"  // read from another site
+	NodesDown   Code = "nodes-down"  // Unavailable, and no other node of the site would do better
 	Unsupported Code = "unsupported" // the node is too old for this request
 	Internal    Code = "internal"    // anything else
 )

@@ -49,7 +49,7 @@ func (o Options) Check() error {
 
 // Faults names every kind of fault and disturbance.
 func Faults() []string {
-	return append(Plan{Sites: 2, Disks: 2, Racks: 3}.possibleFaults(), disturbanceNames()...)
+	return append(Plan{Sites: 2, Nodes: 6, Disks: 2, Racks: 3}.possibleFaults(), disturbanceNames()...)
 }
 
 func disturbanceNames() (names []string) {
@@ -108,7 +108,7 @@ func choose(seed uint64, o Options) Plan {
 
 func (p Plan) possibleFaults() (names []string) {
 	for _, f := range drill.Faults() {
-		if (!f.Peers || p.Sites > 1) && (!f.Disks || p.Disks > 1) && (!f.Racks || p.Racks > 0) {
+		if (!f.Peers || p.Sites > 1) && (!f.Disks || p.Disks > 1) && (!f.Racks || p.Racks > 0) && p.Nodes >= f.Nodes {
 			names = append(names, f.Name)
 		}
 	}

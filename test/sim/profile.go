@@ -123,6 +123,7 @@ func storage(d dice, p *Plan) {
 	p.Operations = d.some(60, "rotate", "restore", "check", "forget", "gc", "reclaim")
 	p.Faults = d.some(30, "kill", "empty-disk", "old-disk", "rot", "lose-disk", "lose-rack", "absent-disks", "power-cut", "bad-sectors", "broken-disk", "fill")
 	p.Disturbances = d.some(50, "starve", "starve", "freeze", "crash", "overtake", "slow-disk")
+	p.Faults = append(p.Faults, d.some(60, "kill-three")...)
 }
 
 // expiry has snapshots forgotten, released and wanted back at sites that are apart or rolled back.

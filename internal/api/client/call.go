@@ -83,6 +83,8 @@ type call struct {
 	failure time.Time // when an attempt last ended in failure
 	lastErr error
 	pause   time.Duration
+	// nodesDown is a node's word that too many of the site's nodes are down for this call.
+	nodesDown error
 	// answered says that a node has had the last word, and unanswered counts the attempts whose outcome is unknown.
 	answered   bool
 	unanswered map[*node]int
@@ -117,6 +119,10 @@ func (c *call) run(ctx context.Context) (any, error) {
 				next.Reset(longestPause)
 			}
 		case e := <-c.events:
+			if rpc.CodeOf(e.err) == rpc.NodesDown {
+				e.err = rpc.Errorf(rpc.Unavailable, "%v", e.err)
+				c.nodesDown = e.err
+			}
 			code := rpc.CodeOf(e.err)
 			if e.ended && code != rpc.Unavailable {
 				c.unanswered[e.attempt.node]--
@@ -151,6 +157,9 @@ func (c *call) verdict() error {
 	}
 	if c.retired != nil && time.Since(c.trouble) > c.site.Timing.Outage {
 		return c.retired
+	}
+	if c.nodesDown != nil && time.Since(c.trouble) > c.site.Timing.Outage {
+		return c.site.unreachable(c.nodesDown)
 	}
 	if end, problem := c.site.hopeless(time.Since(c.trouble), c.lastErr); end {
 		return cmp.Or(c.retired, c.site.unreachable(problem))

@@ -105,6 +105,14 @@ func TestElectionAndBusySiteAreWaitedOut(t *testing.T) {
 	}
 }
 
+func TestASiteWithTooManyNodesDownIsLeftWithoutTheUsualPatience(t *testing.T) {
+	site, _ := start(t, func() error { return rpc.Errorf(rpc.NodesDown, "3 of its 6 nodes are down") })
+	site.Timing.Outage, site.Timing.Patience, site.Timing.FirstContact = time.Millisecond, time.Hour, time.Hour
+	if _, err := client.Call(t.Context(), site, which, nil); !errors.Is(err, client.ErrUnreachable) || !strings.Contains(err.Error(), "3 of its 6") {
+		t.Error(err)
+	}
+}
+
 func TestAnOldMachinesRefusalDoesNotEndTheWaitForTheOthers(t *testing.T) {
 	retired := func() error { return rpc.Errorf(rpc.Retired, "these are the old machines") }
 	for _, code := range []rpc.Code{rpc.Busy, rpc.Unavailable} {

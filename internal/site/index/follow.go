@@ -37,7 +37,7 @@ const (
 // follow indexes each pack as the table gains it.
 func (x *Index) follow(ctx context.Context) {
 	var shares assignment
-	var assigned time.Time
+	var assigned, failingSince time.Time
 	for ctx.Err() == nil {
 		changed := x.Group.Changed()
 		if time.Since(assigned) >= retryAfter/2 || shares.sets == nil {
@@ -47,12 +47,15 @@ func (x *Index) follow(ctx context.Context) {
 			}
 			assigned = time.Now()
 		}
-		moved, err := x.advance(ctx)
+		moved, err := x.advance(ctx, !failingSince.IsZero() && time.Since(failingSince) > briefAbsence)
 		if err != nil {
 			x.Log.Debug("can't index a pack yet", "error", err)
 			x.owed.Store(0) // Holding back writes won't help.
-			changed = nil
-		} else if moved {
+			changed, failingSince = nil, cmp.Or(failingSince, time.Now())
+		} else {
+			failingSince = time.Time{}
+		}
+		if moved {
 			continue
 		}
 		pause := retryAfter
@@ -66,8 +69,9 @@ func (x *Index) follow(ctx context.Context) {
 	}
 }
 
-// advance indexes the next packs, and reports whether there were any.
-func (x *Index) advance(ctx context.Context) (bool, error) {
+// advance indexes the next packs, and reports whether it moved on. If impatient, it
+// leaves those that are out of reach to fill, and still returns their error.
+func (x *Index) advance(ctx context.Context, impatient bool) (bool, error) {
 	s, trusted, _ := x.current()
 	if !trusted {
 		return false, nil
@@ -80,16 +84,19 @@ func (x *Index) advance(ctx context.Context) (bool, error) {
 		x.owed.Store(last)
 	}
 	updates, err := x.updatesOf(ctx, packs, s.Held, true)
-	unread, ok := x.passOver(packs, updates)
-	if err != nil && !ok {
-		for _, o := range updates {
-			if !o.covers.Empty() {
-				x.updates.put(o) // The next try need not read these again.
-			}
-		}
-		return false, err
+	if unread, ok := x.passOver(packs, updates); err == nil || ok {
+		err = x.accept(packs, updates, upTo, func(s *state) { s.addUnread(unread) })
+		return err == nil, err
 	}
-	return true, x.accept(packs, updates, unread, upTo)
+	if impatient && x.restOutOfReach(packs, updates) {
+		return true, errors.Join(err, x.accept(packs, updates, upTo, func(s *state) { s.fillLater(upTo) }))
+	}
+	for _, o := range updates {
+		if !o.covers.Empty() {
+			x.updates.put(o) // The next try need not read these again.
+		}
+	}
+	return false, err
 }
 
 // Pace holds a writer back while this node's index is more than a step behind. Writers
@@ -156,8 +163,16 @@ type assignment struct {
 func holdersOf(v *roster.View) []*roster.Node {
 	staying := v.Where((*roster.Node).Stays)
 	present := slices.DeleteFunc(slices.Clone(staying), func(n *roster.Node) bool { return !n.Up && time.Since(n.Since) > briefAbsence })
-	// A node that sees only a few others is more likely the one that is away.
-	if len(staying)-len(present) >= partition.Replicas(len(staying))-1 && 2*len(present) >= len(staying) {
+	votes := 0
+	for _, n := range v.Where(func(n *roster.Node) bool { return n.Voter }) {
+		if n.Up {
+			votes++
+		} else {
+			votes--
+		}
+	}
+	// A node that sees no majority is more likely the one that is away.
+	if len(staying)-len(present) >= partition.Replicas(len(staying))-1 && votes > 0 {
 		return present
 	}
 	return staying
@@ -219,8 +234,9 @@ func (x *Index) reassign(a *assignment) error {
 // housekeep does the work that lookups don't wait for.
 func (x *Index) housekeep(ctx context.Context) {
 	flushed, upTo := time.Now(), packtable.Number(0)
+	var ahead lookahead
 	for x.Group.Rest(ctx, retryAfter) {
-		err := errors.Join(x.fill(ctx), x.readUnread(ctx))
+		err := errors.Join(x.fill(ctx, &ahead), x.readUnread(ctx))
 		if err == nil {
 			err = x.purge(ctx)
 		}
@@ -262,40 +278,6 @@ func (x *Index) keepFilters(ctx context.Context) {
 				x.Log.Debug("can't build a filter yet", "error", err)
 				break
 			}
-		}
-	}
-}
-
-// fill indexes the old packs for the partitions that this node has taken on. A
-// pack that is dropped meanwhile has its live chunks in newer ones, which follow sees.
-func (x *Index) fill(ctx context.Context) error {
-	for {
-		was, trusted, _ := x.current()
-		if !trusted || was.Filling.Empty() || ctx.Err() != nil {
-			return nil
-		}
-		packs, upTo, _ := x.nextPacks(was.Filled, was.FillTo)
-		updates, err := x.updatesOf(ctx, packs, was.Filling, false)
-		unread, ok := x.passOver(packs, updates)
-		if err != nil && !ok {
-			return err
-		}
-		batch := x.db.NewBatch()
-		for i, p := range packs {
-			insert(batch, p.Number, updates[i].entries, &was.Filling)
-		}
-		err = x.commit(batch, func(s *state) {
-			s.addUnread(unread)
-			if s.Filling != was.Filling || s.Filled != was.Filled || s.FillTo != was.FillTo {
-				return // More was taken on meanwhile, and the fill starts over.
-			}
-			s.Filled = upTo
-			if upTo >= s.FillTo {
-				s.Filling = partition.Set{}
-			}
-		})
-		if err != nil {
-			return err
 		}
 	}
 }

@@ -6,6 +6,9 @@
 // reads the trailer of any pack whose update it missed. So a node always knows up
 // to which pack it is complete, and can say "absent" for certain. It passes over
 // a pack that is beyond parity, and until it has read that, answers only those who can do without.
+//
+// It does not wait for a pack whose nodes are down either. A partition that lacks such a pack
+// is incomplete: the copies that it names are real, but it proves no chunk absent.
 package index
 
 import (
@@ -186,12 +189,12 @@ func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 }
 
 // accept is commit for the updates of the next packs, which it may leave pending.
-func (x *Index) accept(packs []*packtable.Pack, updates []update, unread []packtable.Number, upTo packtable.Number) error {
+func (x *Index) accept(packs []*packtable.Pack, updates []update, upTo packtable.Number, change func(*state)) error {
 	x.writing.Lock()
 	defer x.writing.Unlock()
 	s, _, _ := x.current()
+	change(&s)
 	s.Cursor, s.Anchor = upTo, pack.ID{}
-	s.addUnread(unread)
 	for i, p := range packs {
 		x.pending.add(p.Number, updates[i].entries, &s.Held)
 		s.Anchor = p.ID

@@ -45,15 +45,16 @@ type lookupReply struct{ rpc.Bulk }
 // up to upTo, unless that pack has been dropped, and then they include the packs
 // that were added before the drop. With zero, any may be missing.
 func (x *Index) Lookup(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
-	return x.lookUp(ctx, names, reach{UpTo: upTo})
+	return x.lookUp(ctx, names, reach{UpTo: upTo}, nil)
 }
 
 // LookupReadable is Lookup for one who does not wait for packs that are beyond parity. It may leave those out.
-func (x *Index) LookupReadable(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]Location, error) {
-	return x.lookUp(ctx, names, reach{UpTo: upTo, Readable: true})
+// If no node can give all of a name's locations, it returns some, provided that enough is set and accepts them.
+func (x *Index) LookupReadable(ctx context.Context, names []chunk.Name, upTo packtable.Number, enough func([]Location) bool) ([][]Location, error) {
+	return x.lookUp(ctx, names, reach{UpTo: upTo, Readable: true}, enough)
 }
 
-func (x *Index) lookUp(ctx context.Context, names []chunk.Name, far reach) ([][]Location, error) {
+func (x *Index) lookUp(ctx context.Context, names []chunk.Name, far reach, enough func([]Location) bool) ([][]Location, error) {
 	found := make([][]Location, len(names))
 	order := make([]int, len(names))
 	for i := range order {
@@ -70,7 +71,7 @@ func (x *Index) lookUp(ctx context.Context, names []chunk.Name, far reach) ([][]
 			for j, i := range batch {
 				asked[j] = names[i]
 			}
-			part, err := x.persist(ctx, asked, far)
+			part, err := x.persist(ctx, asked, far, enough)
 			for j, locations := range part {
 				found[batch[j]] = locations
 			}
@@ -80,14 +81,47 @@ func (x *Index) lookUp(ctx context.Context, names []chunk.Name, far reach) ([][]
 	return found, batches.Wait()
 }
 
-func (x *Index) persist(ctx context.Context, names []chunk.Name, far reach) ([][]Location, error) {
+func (x *Index) persist(ctx context.Context, names []chunk.Name, far reach, enough func([]Location) bool) ([][]Location, error) {
 	began := time.Now()
 	for v := x.Roster.View(); ; v = x.Roster.Refresh(ctx) {
 		found, err := x.route(ctx, x.preferred(v), names, far)
-		if err == nil || time.Since(began) > persistFor || !wait.Sleep(ctx, max(time.Since(began)/4, time.Millisecond)) {
+		if err != nil && enough != nil && far.UpTo > 0 {
+			found, err = x.routeIncomplete(ctx, x.preferred(v), names, far, enough)
+		}
+		if err == nil || time.Since(began) > patience(v) || !wait.Sleep(ctx, max(time.Since(began)/4, time.Millisecond)) {
 			return found, err
 		}
 	}
+}
+
+// patience returns how long a lookup is tried. That is short once as many nodes as hold a partition
+// are down for longer than the others need to take it on, since only their return can complete it.
+func patience(v *roster.View) time.Duration {
+	down := v.Where(func(n *roster.Node) bool { return !n.Up && time.Since(n.Since) > briefAbsence+catchUpFor })
+	if len(down) >= partition.Replicas(len(v.Nodes)) {
+		return catchUpFor
+	}
+	return persistFor
+}
+
+// routeIncomplete takes what any holder knows of each name, and asks for a complete answer only where that is not enough.
+func (x *Index) routeIncomplete(ctx context.Context, nodes []*roster.Node, names []chunk.Name, far reach, enough func([]Location) bool) ([][]Location, error) {
+	found, err := x.route(ctx, nodes, names, reach{})
+	if err != nil {
+		return nil, err
+	}
+	var rest []chunk.Name
+	var places []int
+	for i, copies := range found {
+		if !enough(copies) {
+			rest, places = append(rest, names[i]), append(places, i)
+		}
+	}
+	complete, err := x.route(ctx, nodes, rest, far)
+	for j, copies := range complete {
+		found[places[j]] = copies
+	}
+	return found, err
 }
 
 // preferred returns the nodes to ask, best first: this one, then those after it.

@@ -17,7 +17,7 @@ func testIndex(tb testing.TB) *Index {
 
 func (x *Index) acceptPack(number uint64, entries []pack.Entry) error {
 	u, _ := parseUpdate(Update(pack.ID{}, entries, everything))
-	return x.accept([]*packtable.Pack{{Number: number}}, []update{u}, nil, number)
+	return x.accept([]*packtable.Pack{{Number: number}}, []update{u}, number, func(*state) {})
 }
 
 func TestPendingEntriesAreFoundOnceAndNeverBehindTheStoredCursor(t *testing.T) {

@@ -69,11 +69,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	for j, i := range pending {
 		asked[j] = f.names[i]
 	}
-	locate := f.locateAny
-	if exact {
-		locate = f.locate // every copy, since one may have failed
-	}
-	found, err := locate(ctx, asked, exact)
+	found, err := f.find(ctx, asked, exact)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +111,18 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		_, err = f.Group.Barrier(ctx)
 	}
 	return again, err
+}
+
+// find locates the copies for one round.
+func (f *fetcher) find(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
+	switch {
+	case !exact:
+		return f.locateAny(ctx, names, false)
+	case len(f.failed) > 0 || f.whole: // Some copies are of no use, so it needs to know them all.
+		return f.locate(ctx, names, true)
+	default:
+		return f.locateEnough(ctx, names, true, f.anyDurable)
+	}
 }
 
 // conclude gives up the names that have no copy left to try, with the proof that ctx asks for. It returns them if that may yet come.

@@ -126,7 +126,24 @@ func (l located) load(r kv.Reader, n packtable.Number) *packtable.Pack {
 // name without a live copy had none at some moment during the call. Unless
 // ctx asks for proof, that leaves aside the packs that are beyond parity.
 func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
-	for lookUp, complete := s.Index.LookupReadable, false; ; {
+	return s.locateEnough(ctx, names, exact, nil)
+}
+
+// anyDurable reports whether one of the copies is Durable. No other copy could then improve the chunk's state.
+func (s *Store) anyDurable(copies []index.Location) (durable bool) {
+	v := s.Roster.View()
+	s.Group.Look(func(r kv.Reader) {
+		durable = slices.ContainsFunc(copies, func(c index.Location) bool { return StateOf(r, v, c.Pack) == Durable })
+	})
+	return durable
+}
+
+// locateEnough is locate, but takes from an incomplete index the copies that enough accepts.
+func (s *Store) locateEnough(ctx context.Context, names []chunk.Name, exact bool, enough func([]index.Location) bool) (located, error) {
+	lookUp := func(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]index.Location, error) {
+		return s.Index.LookupReadable(ctx, names, upTo, enough)
+	}
+	for complete := false; ; {
 		var before, after packtable.Summary
 		if exact {
 			if before = s.Summary(); before.Packs == 0 {

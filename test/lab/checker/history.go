@@ -82,6 +82,7 @@ type Effect string
 const (
 	NodeDown  Effect = "node-down"  // One node is stopped. It excuses nothing.
 	NodeHurt  Effect = "node-hurt"  // One node runs, but is damaged, full, joining or leaving. It excuses nothing.
+	NodesDown Effect = "nodes-down" // More nodes are stopped than parity covers, but most voters run. See lacksNodes.
 	SiteDown  Effect = "site-down"  // Requests may fail. With no Site, at every site.
 	Stalled   Effect = "stalled"    // SiteDown, but it may still answer in part, so a host may wait for it in place of moving on.
 	SiteWiped Effect = "site-wiped" // SiteDown, and the site loses what it learned after Since.
@@ -123,6 +124,8 @@ type Event struct {
 	Error string `json:"error,omitempty"`
 	// Abandoned marks a request that the drill broke off on purpose.
 	Abandoned bool `json:"abandoned,omitempty"`
+	// Reported marks a check that printed its findings. One that could not finish prints none.
+	Reported bool `json:"reported,omitempty"`
 	// OverQuota marks a backup that was refused for its host's quota.
 	OverQuota bool `json:"over_quota,omitempty"`
 	// Digest sums up the tree that was backed up or restored. No two backups

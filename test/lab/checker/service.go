@@ -31,6 +31,9 @@ func (j *judge) checkRequests() {
 
 // mustSucceed reports whether a request had to succeed, and under which promise.
 func (f *facts) mustSucceed(e *Event) (Promise, bool) {
+	if f.lacksNodes(e) {
+		return "", false
+	}
 	if e.Site == "" {
 		return Available, f.couldFailOver(e)
 	}
@@ -68,6 +71,23 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	default:
 		return answer, true
 	}
+}
+
+// lacksNodes reports whether a fault with the effect NodesDown excuses a request. A backup must succeed if it
+// begins once the site has noticed. A restore or a check may go unanswered, but must not call anything lost.
+func (f *facts) lacksNodes(e *Event) bool {
+	return slices.ContainsFunc(f.faults(e.Site, e, NodesDown), func(down *Event) bool {
+		switch e.Kind {
+		case Backup, List, Status:
+			return e.Start < down.Struck+noticeWithin
+		case Check:
+			return !e.Reported
+		case Restore, Latest:
+			return e.unanswered()
+		default:
+			return true
+		}
+	})
 }
 
 // degraded reports whether a node of e's site was out at some time during it.

@@ -76,7 +76,7 @@ func (c *client) do(ctx context.Context, r request) checker.Event {
 
 	c.history.Begin(&e)
 	out, err := c.places[max(0, slices.Index(c.sites, e.Site))].Run(limited, c.command(r.env, args...))
-	e.Exit = out.Exit
+	e.Exit, e.Reported = out.Exit, e.Kind == checker.Check && len(out.Stdout) > 0
 	if e.OK() && r.parse != nil {
 		if err := r.parse(&e, out); err != nil {
 			e.Exit, e.Error = 1, fmt.Sprintf("success, but a malformed reply: %v", err)

@@ -24,6 +24,7 @@ type Fault struct {
 	Mount bool // It mounts a file system: see CanMount.
 	Disks bool // It needs nodes with several disks.
 	Racks bool // It needs a site whose nodes are in racks.
+	Nodes int  // It needs a site of at least so many nodes.
 	// Simulated means that only a Simulator can cause it.
 	Simulated bool
 	// Extra keeps it out of a drill that doesn't ask for it.
@@ -70,6 +71,7 @@ func Faults() []Fault {
 		{Name: "bad-sectors-site", run: (*lane).badSectorsSite, Simulated: true, Peers: true, alone: true},
 		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},
 		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
+		{Name: "kill-three", run: (*lane).killThree, Nodes: 6, OptIn: true, alone: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
 }

@@ -87,6 +87,41 @@ func (l *lane) killSite(ctx context.Context) error {
 	return l.take(ctx, l.restart(wholeSite(checker.SiteDown), l.outage(), nil, l.site.Nodes...))
 }
 
+// killThree kills three nodes at once, which is more than parity and the index cover, but leaves a majority of the voters.
+func (l *lane) killThree(ctx context.Context) error {
+	l.disturbing.Lock()
+	defer l.disturbing.Unlock()
+	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
+		return err
+	}
+	var status struct {
+		Nodes []struct {
+			Name  string
+			Voter bool
+		}
+	}
+	if err := l.site.Ask(ctx, &status, "status"); err != nil {
+		return err
+	}
+	voters := map[string]bool{}
+	for _, n := range status.Nodes {
+		if n.Voter {
+			voters[n.Name] = true
+		}
+	}
+	var victims []*mesh.Node
+	minority := (len(voters) - 1) / 2
+	for _, i := range l.rng.Perm(len(l.site.Nodes)) {
+		if node := l.site.Nodes[i]; len(victims) < 3 && (!voters[node.Name] || minority > 0) {
+			victims = append(victims, node)
+			if voters[node.Name] {
+				minority--
+			}
+		}
+	}
+	return l.take(ctx, l.restart(wholeSite(checker.NodesDown), 15*time.Second+l.outage(), nil, victims...))
+}
+
 // rack returns the nodes of one rack.
 func (l *lane) rack() []*mesh.Node {
 	rack := pick(l.rng, l.founders).Rack
