@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -32,14 +30,10 @@ func explainOutage[Req, Resp any](f *front, read func(context.Context, *Req) (*R
 func explainNodesDown[Req, Resp any](f *front, serve func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
 	return func(ctx context.Context, req *Req) (*Resp, error) {
 		resp, err := serve(ctx, req)
-		if rpc.CodeOf(err) != rpc.Unavailable {
-			return resp, err
+		if rpc.CodeOf(err) == rpc.Unavailable && f.Store.TooManyDown() {
+			err = rpc.Errorf(rpc.NodesDown, "more of its nodes are down than parity covers: %v", err)
 		}
-		v := f.Store.Roster.View()
-		if down := v.Where(func(n *roster.Node) bool { return !n.Up }); len(down) > pack.Spares {
-			err = rpc.Errorf(rpc.NodesDown, "%d of its %d nodes are down: %v", len(down), len(v.Nodes), err)
-		}
-		return nil, err
+		return resp, err
 	}
 }
 

@@ -80,7 +80,7 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	defer inBase.Close()
 	var changed uint64
 	proof, err := in.Gate.Check(ctx, gate.Check{
-		Root: req.Root, Base: req.Base, After: in.Group.Applied(), // Read has just caught up
+		Root: req.Root, Base: req.Base, FromHost: true, After: in.Group.Applied(), // Read has just caught up
 		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
 			if has, err := sent.Has(name); has || err != nil {
 				return has, err

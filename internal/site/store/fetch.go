@@ -118,10 +118,10 @@ func (f *fetcher) find(ctx context.Context, names []chunk.Name, exact bool) (loc
 	switch {
 	case !exact:
 		return f.locateAny(ctx, names, false)
-	case len(f.failed) > 0 || f.whole: // Some copies are of no use, so it needs to know them all.
+	case len(f.failed) > 0: // A copy has failed, so it needs to know them all.
 		return f.locate(ctx, names, true)
 	default:
-		return f.locateEnough(ctx, names, true, f.anyDurable)
+		return f.locateEnough(ctx, names, true, f.anyDurable(f.whole))
 	}
 }
 

@@ -129,13 +129,17 @@ func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (loc
 	return s.locateEnough(ctx, names, exact, nil)
 }
 
-// anyDurable reports whether one of the copies is Durable. No other copy could then improve the chunk's state.
-func (s *Store) anyDurable(copies []index.Location) (durable bool) {
-	v := s.Roster.View()
-	s.Group.Look(func(r kv.Reader) {
-		durable = slices.ContainsFunc(copies, func(c index.Location) bool { return StateOf(r, v, c.Pack) == Durable })
-	})
-	return durable
+// anyDurable returns a test of whether one of a chunk's copies is Durable and, with whole, no patch. No other copy could be better.
+func (s *Store) anyDurable(whole bool) func([]index.Location) bool {
+	return func(copies []index.Location) (durable bool) {
+		v := s.Roster.View()
+		s.Group.Look(func(r kv.Reader) {
+			durable = slices.ContainsFunc(copies, func(c index.Location) bool {
+				return StateOf(r, v, c.Pack) == Durable && (!whole || packtable.Get(r, c.Pack).Dependencies == nil)
+			})
+		})
+		return durable
+	}
 }
 
 // locateEnough is locate, but takes from an incomplete index the copies that enough accepts.

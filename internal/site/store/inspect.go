@@ -77,7 +77,7 @@ func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (
 		return nil, nil
 	}
 	names, _ = distinct(names)
-	found, err := in.store.locate(ctx, names, true)
+	found, err := in.store.locateEnough(ctx, names, true, in.store.anyDurable(whole))
 	if err != nil {
 		return nil, err
 	}

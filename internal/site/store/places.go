@@ -84,7 +84,7 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 	if len(rest) == 0 {
 		return l, nil
 	}
-	found, err := s.locateEnough(ctx, rest, exact, s.anyDurable)
+	found, err := s.locateEnough(ctx, rest, exact, s.anyDurable(false))
 	if err != nil {
 		return located{}, err
 	}

@@ -63,6 +63,8 @@ type Check struct {
 	// After is a position that covers the writes of the tree's chunks. Zero costs
 	// a Barrier. Too early a position can only make chunks look missing, or the proof fail.
 	After consensus.Position
+	// FromHost says that the tree's host is there to send what is missing. A chunk whose nodes are down then counts as missing.
+	FromHost bool
 	// Admit, if set, says whether the tree may refer to a name. One that it
 	// refuses is missing, and the store is never asked about it.
 	Admit func(context.Context, chunk.Name) (bool, error)
@@ -159,6 +161,11 @@ func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error
 	if err != nil {
 		return nil, err
 	}
+	if c.FromHost && c.store.TooManyDown() {
+		if names, places, err = c.inReach(ctx, names, places); err != nil {
+			return nil, err
+		}
+	}
 	found, err := c.store.Nodes().Get(ctx, names)
 	if err != nil {
 		return nil, err
@@ -170,6 +177,24 @@ func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error
 	return nodes, nil
 }
 
+func (c *checker) have(ctx context.Context, names []chunk.Name, after consensus.Position) ([]store.Presence, error) {
+	if c.FromHost {
+		return c.store.HaveInReach(ctx, names, after)
+	}
+	return c.store.Have(ctx, names, after)
+}
+
+// inReach keeps the names that can be read now, and their places.
+func (c *checker) inReach(ctx context.Context, names []chunk.Name, places []int) (kept []chunk.Name, keptPlaces []int, err error) {
+	presence, err := c.have(ctx, names, c.at)
+	for i, p := range presence {
+		if p.State != store.Absent {
+			kept, keptPlaces = append(kept, names[i]), append(keptPlaces, places[i])
+		}
+	}
+	return kept, keptPlaces, err
+}
+
 // flush looks the batch up. Nodes are looked up too: one that could be read may have come from a cache.
 func (c *checker) flush(ctx context.Context) error {
 	batch := c.batch
@@ -178,7 +203,7 @@ func (c *checker) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	presence, err := c.store.Have(ctx, names, c.at)
+	presence, err := c.have(ctx, names, c.at)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (c *checker) strengthen(ctx context.Context, names []chunk.Name, presence [
 	}
 	// review looks the weak ones up again, and keeps those that still are.
 	review := func() error {
-		now, err := c.store.Have(ctx, weak, c.group.Applied())
+		now, err := c.have(ctx, weak, c.group.Applied())
 		for i, p := range now {
 			for _, place := range places[weak[i]] {
 				presence[place] = p

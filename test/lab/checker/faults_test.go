@@ -48,12 +48,7 @@ func TestAFaultExcusesOnlyWhatItExplains(t *testing.T) {
 		"a host stays with a stalled site":        {"", amid(fault("a", Stalled), lostBackup)},
 		"three nodes down leave a restore undone": {"", amid(fault("b", NodesDown), Event{Kind: Restore, Site: "b", ID: "base", Exit: ExitUnreachable, Files: 3})},
 		"check takes three nodes down for damage": {Whole, amid(fault("a", NodesDown), Event{Kind: Check, Site: "a", Exit: 1, Reported: true})},
-		"a site with a majority takes no backup": {Available, func(s *story) {
-			s.during("fault", fault("a", NodesDown), func() {
-				s.now += 2 * noticeWithin
-				s.add("", Event{Kind: Backup, Site: "a", Host: "h", Dataset: "d", Exit: ExitUnreachable})
-			})
-		}},
+		"a site with a majority takes no backup":  {Available, amid(fault("a", NodesDown), Event{Kind: Backup, Site: "a", Host: "h", Dataset: "d", Exit: ExitUnreachable})},
 		"a host stays with a site that dies": {Available, func(s *story) {
 			amid(fault("a", SiteDown), lostBackup)(s)
 			s.at("fault").Struck = s.Events[len(s.Events)-1].Start + 1

@@ -73,13 +73,13 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	}
 }
 
-// lacksNodes reports whether a fault with the effect NodesDown excuses a request. A backup must succeed if it
-// begins once the site has noticed. A restore or a check may go unanswered, but must not call anything lost.
+// lacksNodes reports whether a fault with the effect NodesDown excuses a request. A backup must succeed.
+// A restore or a check may go unanswered, but must not call anything lost.
 func (f *facts) lacksNodes(e *Event) bool {
 	return slices.ContainsFunc(f.faults(e.Site, e, NodesDown), func(down *Event) bool {
 		switch e.Kind {
 		case Backup, List, Status:
-			return e.Start < down.Struck+noticeWithin
+			return false
 		case Check:
 			return !e.Reported
 		case Restore, Latest:
