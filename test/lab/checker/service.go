@@ -76,18 +76,19 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 // lacksNodes reports whether a fault with the effect NodesDown excuses a request. A backup must succeed.
 // A restore or a check may go unanswered, but must not call anything lost.
 func (f *facts) lacksNodes(e *Event) bool {
-	return slices.ContainsFunc(f.faults(e.Site, e, NodesDown), func(down *Event) bool {
-		switch e.Kind {
-		case Backup, List, Status:
-			return false
-		case Check:
-			return !e.Reported
-		case Restore, Latest:
-			return e.unanswered()
-		default:
-			return true
-		}
-	})
+	if len(f.faults(e.Site, e, NodesDown)) == 0 {
+		return false
+	}
+	switch e.Kind {
+	case Backup, List, Status:
+		return false
+	case Check:
+		return !e.Reported
+	case Restore, Latest:
+		return e.unanswered()
+	default:
+		return true
+	}
 }
 
 // degraded reports whether a node of e's site was out at some time during it.
