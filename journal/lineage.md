@@ -57,13 +57,14 @@ The timelines showed a real gap beside it: twice the site turned healthy under a
 
 ## An independent test
 
-A model that wrote none of the code ran the manual's disasters on real processes, beside the third release. It found three faults.
+A model that wrote none of the code ran the manual's disasters on real processes, beside the third release. It found four faults.
 
 | Steps | What happened | Now |
 |---|---|---|
 | Of three sites, a and b have run. Stop b, wipe a, and start c for the first time, with `site is-new`. | a found no past of its own in c's catalog, and was healthy with no snapshots. The third release waited for b. | A site is never taken for new if its note of the last run, or a rebuild's number, shows that it has run. With untouched copies of its first folders it still is. |
 | Lose all flash at two sites, and the disks of one. Or rebuild a site that took a backup while cut off. | `site lost` said "No snapshot is lost." | It asks every site for unexplained shards. Nobody can know of the second loss, so it says "No known snapshot is lost", and why. |
 | Ask for `status` with the addresses of both sets, as the kit's profile has them. | The old machines answered 10 times of 18. | The site answers, and `--old-machines` asks the others. An old machine without a leader may not know that it is old, so it can still answer either. |
+| Run `site is-new` the moment that a site answers. | Once it exited 0 and did nothing, since the catalog had yet to start. | It starts the catalog first. |
 
 These held: two replacements after an unused rebuild, a replacement from an older kit, data folders that turn up after a new start, an older copy of them after a wipe, a hand-over across an upgrade, and a wiped site whose peer awaits its upgrade.
 

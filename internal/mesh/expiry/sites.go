@@ -83,6 +83,9 @@ func (e *Expiry) others() (names []string) {
 
 // declareNew refuses until a site that was added has the catalog of another, since its sponsor has run.
 func (e *Expiry) declareNew(ctx context.Context, req *rpc.Empty) (*rpc.Empty, error) {
+	if err := e.config.Gossip.Start(ctx); err != nil { // Before that, there is no wait for the command to end.
+		return nil, err
+	}
 	if e.config.Catalog.Mesh.WasAdded() {
 		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
 			return nil, err

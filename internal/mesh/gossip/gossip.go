@@ -112,6 +112,9 @@ func (g *Gossip) lead(ctx context.Context) {
 	}
 }
 
+// Start records the founders of the mesh, at any node, if the leader has yet to do that.
+func (g *Gossip) Start(ctx context.Context) error { return g.start(ctx, false) }
+
 // start records the founders of the mesh in a catalog that has none. It also lets
 // the site go on without sites that have never run, once it has heard from another or waited for one.
 func (g *Gossip) start(ctx context.Context, waited bool) (err error) {
