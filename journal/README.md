@@ -8,6 +8,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 |---|---|
 | [main-job](main-job.md) | The main job, its number, the size to design for, and the baseline |
 | [prior-work](prior-work.md) | How others negotiate chunks and collect across sites |
+| [growing-formats](growing-formats.md) | Records and manifests that grow by optional fields, partial edits, and key lists |
+| [growing-messages](growing-messages.md) | Which unknown fields a node may skip |
+| [catalog-split](catalog-split.md) | The catalog as several packages |
 | [bugs](bugs/) | One file for each bug: how it showed, its cause, the fix and its test |
 | **On a host** | |
 | [chunker](chunker.md) | Where to cut files, and how large |
@@ -15,6 +18,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [host-cache](host-cache.md) | What a host remembers, and what a backup costs it |
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
+| [live-source](live-source.md) | Files that move, change or cannot be read |
+| [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
+| [what-delete-may-delete](what-delete-may-delete.md) | Which mounted disks `--delete` may enter |
 | [small-files](small-files.md) | The host's share of a night of small files |
 | [ingest](ingest.md) | From a host's start to its commit |
 | [distant-hosts](distant-hosts.md) | Hosts across a WAN |
@@ -28,7 +34,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
+| [rot](rot.md) | A commit checks only the old data that no other site has |
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |
+| [incomplete-index](incomplete-index.md) | Taking backups while a part of the index is away |
 | [restarts](restarts.md) | Why every run of a node is a new Raft member |
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
@@ -56,17 +64,24 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [wire](wire.md) | What a replicated byte costs |
 | [changing-links](changing-links.md) | Links that change, and links that are shared |
 | [rebuilding-site](rebuilding-site.md) | A site that has lost its history |
+| [lineage](lineage.md) | Which machines are the site, and whether it is new |
+| [counting-on-copies](counting-on-copies.md) | When a site counts on another's copy |
 | [forked-logs](forked-logs.md) | A catalog log for each leader |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
+| [retention-floor](retention-floor.md) | A floor that no later backup can lower |
+| [detector](detector.md) | One detector after the commit, against the old heuristics |
 | [imported-history](imported-history.md) | Where imported history goes in a dataset |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
 | [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
 | [seeding](seeding.md) | Shipping disks |
+| [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
+| [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
+| [virtual-time](virtual-time.md) | Raft's tests on virtual time, and CI's steps side by side |
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
