@@ -30,6 +30,14 @@ I stopped 81cd221 after 38 nights and c806e23a after 33. The latter read twice t
 Now nights 51–60 take 1.06 times the spindle reads and 0.83 times the CPU of nights 11–20, but the load fell during that run. In another, under a rising load, they took 1.55 and 1.30 times.
 So even the reads follow the load, probably because nodes repeat slow reads elsewhere. Only an idle machine can show whether the night is flat.
 
+Short runs with six nodes a site and the hosts on a disk agree. These are means of nights 7 to 9, or 7 and 8 for 81cd221:
+
+| | Spindle reads, MB | Nodes' CPU, s | Hosts' CPU, s | Seconds |
+|---|---|---|---|---|
+| 81cd221 | 127 | 4.6 | 2.3 | 2.1 |
+| c806e23a | 3,544 | 20.0 | 2.7 | 5.5 |
+| 9020db1d | 92 | 4.7 | 2.8 | 1.1 |
+
 `mixed` at scale 0.3, without spindles, shows far less, since a third to a half of it is new each night:
 
 | Nodes' CPU, s | Night 1 | 2 | 3 | 4 |
