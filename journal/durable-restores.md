@@ -38,6 +38,15 @@ So both are kept. **Small files beside a heavy writer still take over twice as l
 
 `fsync` is also used wherever `syncfs` is not known to reach the disk: FUSE, network file systems, ZFS, macOS and Windows. Their cost was not measured, and the code for macOS and Windows has only been compiled.
 
+## A few files need no flush
+
+At first every restore ended with a `syncfs`. On an ext4 with many other writers, restores of 5 kB then took up to 46 s. In three turns beside 600 MB of another
+program's unwritten data, a restore of one file took 21.7, 0.38 and 0.23 s, against 0.06, 0.15 and 0.11 s for c806e23a.
+
+Now the first 16 folders are synced by themselves, and the last flush runs only if something is left that no sync covered: more folders, a link, a special file, flags, the metadata
+of a file that was there, or `--delete`. Such restores, and those of over eight small files, still wait for other writers. The power cut in the test is on XFS only.
+Three more turns then took 0.34, 1.31 and 0.52 s, against 0.25, 0.57 and 0.08 s. The disk was calmer, so they show no gain: the test counts the flushes instead.
+
 ## What waiting for a flush changed
 
 - A file that has its mode can't be resumed, since others may have written to it. So one of over 48 MiB is synced before it gets its mode.

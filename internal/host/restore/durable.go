@@ -12,6 +12,9 @@ import (
 // fewFiles is how many a batch syncs one by one. A flush would also wait for all that other programs have written.
 const fewFiles = 8
 
+// fewFolders is how many a restore syncs one by one, for the same reason.
+const fewFolders = 16
+
 // fileSystem is one that the restore writes to. A file takes its name only when its content is on
 // the disk, and the restore ends only when the names are. See journal/durable-restores.md.
 type fileSystem struct {
@@ -20,6 +23,10 @@ type fileSystem struct {
 	path *manifest.Path
 	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
 	flushesAll bool
+
+	folders atomic.Int64 // finished so far
+	// dirty says that something has changed that was not synced by itself.
+	dirty atomic.Bool
 
 	begun atomic.Uint64 // flushes so far
 	mu    sync.Mutex
@@ -36,6 +43,17 @@ func (s *fileSystem) flush() error {
 		s.err = notOnDisk(s.dir.Flush())
 	}
 	return s.err
+}
+
+// syncFolder puts a finished folder on the disk, or leaves that to the last flush.
+func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
+	if s.folders.Add(1) > fewFolders {
+		s.dirty.Store(true)
+	}
+	if s.flushesAll && s.dirty.Load() {
+		return nil
+	}
+	return notOnDisk(dir.Sync())
 }
 
 func notOnDisk(err error) error {
@@ -70,11 +88,19 @@ func (r *restorer) beginWriting(f *folder) error {
 // flushAll is a restore's last step.
 func (r *restorer) flushAll() {
 	for _, s := range r.fileSystems {
-		if err := s.flush(); err != nil {
-			r.report(s.path, manifest.Dir, Failed, err)
+		if s.dirty.Load() || r.Delete || !s.flushesAll {
+			if err := s.flush(); err != nil {
+				r.report(s.path, manifest.Dir, Failed, err)
+			}
 		}
 		s.dir.Close()
 	}
+}
+
+// syncedWhole reports whether a placed item lacks only the sync of its folder. Flags, and the link
+// count of a file that had no name, change after the file's sync.
+func (it *item) syncedWhole(action Action) bool {
+	return action != Failed && it.complete && !it.unnamed && it.Flags|it.lifted|it.in.heritage == 0
 }
 
 // flushComplete puts the complete files among some items on the disk.

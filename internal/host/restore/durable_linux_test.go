@@ -66,6 +66,40 @@ func TestAFinishedRestoreSurvivesAPowerCut(t *testing.T) {
 	f.holds(tree)
 }
 
+func TestASmallRestoreSurvivesAPowerCutAndFlushesOnlyIfItMust(t *testing.T) {
+	folders := mt.Tree{}
+	for i := range fewFolders {
+		folders[fmt.Sprint("/", i)] = mt.Dir()
+	}
+	for name, c := range map[string]struct {
+		tree    mt.Tree
+		flushes uint64
+	}{
+		"files":   {version("new", fewFiles), 0},
+		"symlink": {mt.Tree{"/f": mt.File("new"), "/link": mt.Symlink("f")}, 1},
+		"folders": {folders, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			cut, reboot := onXFS(t, f)
+			f.opts.Target = filepath.Join(f.opts.Target, "new", "target")
+			f.load(c.tree)
+			r := &restorer{Options: f.opts, src: f.src, tally: &Tally{}}
+			f.must(r.run(t.Context()))
+			cut(beforeJournal)
+			reboot()
+			f.holds(c.tree)
+			var flushes uint64
+			for _, s := range r.fileSystems {
+				flushes += s.begun.Load()
+			}
+			if flushes != c.flushes {
+				t.Errorf("%d flushes of the whole file system, want %d", flushes, c.flushes)
+			}
+		})
+	}
+}
+
 func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
 	f := newFixture(t)
 	cut, reboot := onXFS(t, f)

@@ -196,8 +196,8 @@ func (r *restorer) release(f *folder) {
 		}
 	}
 	r.modes.RUnlock()
-	if f.on != nil && !f.on.flushesAll {
-		err = firstFailure(err, notOnDisk(f.dir.Sync()))
+	if f.on != nil {
+		err = firstFailure(err, f.on.syncFolder(f.dir))
 	}
 	r.filling.CompareAndDelete(f.id, f)
 	if f.dir != nil && !f.behindLink {
