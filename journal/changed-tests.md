@@ -46,3 +46,26 @@ A model that wrote none of the code read each change since 81cd221, and asked wh
 | `host/choosing-gaps.sh` | Two datasets with the same patterns get no warning after a file is added, where it was after a rename | **Weaker in one way,** a second reader found. A rename now gets a warning, since a snapshot does not record its patterns and so can't tell it from an exclusion. The choice of the newer snapshot is still demanded, and a deletion that keeps the folder's time has a case of its own. |
 | `TestSmallWritesSharePacks` | The disks hang while the writes are begun, since on a busy machine they did not overlap | Stricter: 10 packs at most, where 100 passed. A first version called `Submit`, and a second reader found that it no longer covered `Write`. |
 | `TestALinkLeavesANodeThatIsCutOffFromItsSite` | It waits until the surviving node holds the other site's records. A node without a leader can't take one, and its site then shows as down, which is safe. A first guess, that the node lagged behind its leader, did not end the failures | As strict, by a second reader, who found the cause. No demand or limit changed. |
+
+## For release 0.4
+
+Another model that wrote none of the code read the removed and altered lines of tests from 6a8380d8 to c506be25, and `.ci/` against 0.3. It ran none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `host/file-that-keeps-moving-is-missed` | Replaced by `busy-queue.sh` | **Weaker, as the promise is.** The script demanded every file or exit 3. The test lets a snapshot lack files with exit 0 if it is `busy`, and demands that a whole one stays. It makes 3 such backups, not 20. |
+| `TestWorkFollowsTheChange` | The slack on counts went from 8 to 16 | **Weaker**, to allow for a host that finds its line slow. Four of the detector's counts were exempt already. The test is new in 0.4. |
+| "logs-are-packed-with-xz" | It now keeps a snapshot | Still exact, but it accepts a cost: that is the price of keeping one before an attack that looks alike. |
+| `record/usage-misses-freed-backup` | Replaced by `TestANewLeaderCountsAFreedSnapshotUntilItIsADayOld` | **Narrower**: it commits behind the meter's back, and restarts no site. The bytes are exact. |
+| `storage/backup-confirmed-on-silent-rot` | Replaced by `TestABackupIsNotConfirmedOnSilentRotInTwoCopies` | Stricter in that a refusal no longer passes. **Narrower** in that the rot comes through a hard link, not from below ext4 on a `--disk`. |
+| Mutation `last-verdict-wins` | Replaced by `unshared-verdict` | **Left out**, since the simulated sites seldom disagree. The catalog's own simulation has them disagree, and demands equal verdicts. |
+| S3's `StartAfter` | It starts inside a common prefix | **Narrower in one way**: it no longer shows that the key itself is left out. |
+| `TestStoreErrorsMakeClientsRetryOrStop` | It sends 4 bytes, not 8 MiB | **Narrower in one way**: the large body moved to a test of its own, but only for a missing bucket. |
+| `TestOneHugeChunkIsStreamed`, `TestXMLIsBounded` | Live heap under 8 MiB, for allocations under 32; two inputs for one | As strict about what is held in memory. |
+| Six of the catalog's tests | Moved to its parts | The same demands, but no longer under the model's checks of each step and of healing. |
+| `TestPeersCarryANightOnLoopback` | A night's stored bytes may be negative | Right: it now expires snapshots, and the bytes held must be positive. |
+| The simulation's world `damage`, `TestTheFloorHoldsForAnyLineage` | One more fault; two draws in another order | Their seeds take other paths. No check changed. |
+| `long-lists.sh`, `late_test.go`, the tests of damage and of patches on rot | They count only their own host, wait for all records, or cut a site off in place of a cap | As strict, or with more cases. |
+| `storage/edits-on-rot-wait-for-lost-node`, `host/import-restic-misplaces-top-folder` | Replaced by tests of real processes | As strict. The lost node stays down, and a refusal no longer passes. |
+| `--delete` on look-alike disks, wiped sites, old machines, `site lost`, rotation in the sweep, the checker's `NodesDown` | Exact exit codes, more sites asked, a sleep and an excuse gone | Stricter. |
+| `.ci/` | Steps run side by side | No step, package, seed or planted bug is gone, and `may-skip` is the same. Known issues can now fail it. **Narrower in one way**: packages on virtual time have one thread under the race detector, so it sees fewer orders of events. |
