@@ -90,7 +90,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [simulation](simulation.md) | A simulation that runs the real program |
 | [checker](checker.md) | Judging a history without a model of the system |
 | [excuses](excuses.md) | What the checkers still excuse, and why |
-| [limits](limits.md) | Where the manual promises less than the brief, and why |
+| [limits](limits.md) | Where the manual promises less than was required, and why |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, judged by someone else |
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A design review counted the methods of `catalog.Catalog`. By the time of the split there were 179, and 85 more on its `update`, in 5,677 lines.
+By the time of the split, `catalog.Catalog` had 179 methods, and 85 more on its `update`, in 5,677 lines.
 The type was the signed logs, the members, the settings, the audit events, the rebuild and the snapshots at once. Any method could touch any table,
 so no part could state an invariant of its own, and code that read one setting had to be handed all of it.
 

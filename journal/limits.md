@@ -1,6 +1,6 @@
-# Where the manual promises less than the brief
+# Where the manual promises less than was required
 
-A reader who wrote none of the code listed 32 places where the manual of 81cd221 narrowed the brief. This is how each stands. The names are files in [bugs](bugs/).
+A reader who wrote none of the code listed 32 places where the manual of 81cd221 narrowed the requirements. This is how each stands. The names are files in [bugs](bugs/).
 
 ## Fixed
 
@@ -29,9 +29,9 @@ A reader who wrote none of the code listed 32 places where the manual of 81cd221
 | | The limit | Why |
 |---|---|---|
 | 1 | Disks must honour `fsync`, and a node must not be resumed from a copy of its memory | A program can't see either |
-| 2 | A lost site takes along the backups that had not left it | The brief has a site confirm by itself, also when it is cut off. `--wait-for 2` is the other choice |
+| 2 | A lost site takes along the backups that had not left it | A site must confirm by itself, also when it is cut off. `--wait-for 2` is the other choice |
 | 5 | Most voters going back to old copies lose later backups | No disk has them any more |
-| 8 | More nodes down than parity covers stop restores | The bytes are not in reach. The brief asks for one node, and the site gives two |
+| 8 | More nodes down than parity covers stop restores | The bytes are not in reach. One node was required, and the site gives two |
 | 10 | Damage beyond parity stays listed until it is found | Only reading finds it, and a listing can't read 180 TB. A restore then fails or moves on, and never writes wrong bytes |
 | 12, 22 | A rolled-back site acts on its old state until it meets another | Old disks look like a restart, and a cut-off site must go on. What it confirms is fetched again by those that freed it, or reported as lost |
 | 23 | Sites don't wait for one that they don't know, or that is retired | No record of it is left in the first case. The second is what the operator asked for |
@@ -45,6 +45,6 @@ A reader who wrote none of the code listed 32 places where the manual of 81cd221
 | | The limit | Known issue |
 |---|---|---|
 | 3, 4 | A large backup can be confirmed on silent rot, or on a change to a node's files that was not noticed | `lone-site-confirms-much-on-rot`; see [rot](rot.md) |
-| 13 | A wiped site with a fresh `first-start` calls itself healthy, although its answers warn that it only assumes that it is new | `wiped-site-passes-for-new`, which has the proof |
 
+Number 13, a wiped site that passed for new, ended with the file `first-start`: see [lineage](lineage.md).
 Numbers 28 and 30 to 32 concern speed, or sizes that were never run. The manual still states them.

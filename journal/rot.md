@@ -39,7 +39,7 @@ These are computed, not measured.
 
 ## What failed
 
-The design assumed that rot in data which another site has costs only a fetch. The first test of that on real processes hung.
+We assumed that rot in data which another site has costs only a fetch. The first test of that on real processes hung.
 
 - With two copies rotten and the third node back on an empty disk, repair halted, as if disks were away, until an operator ran `disk accept-loss`. It now takes two such nodes to halt it. The remains of a lost pack are kept either way.
 - New patches on the rotten data are given up with it, and return from their remains once their bases have been fetched. That was tried once a minute, and is now tried after 2 s and then ever more seldom.

@@ -34,7 +34,7 @@ Two tests of `consensus` became stricter. They had up to five and ten rounds to 
 
 ### What went wrong
 
-- **Mutexes.** Five tests of `consensus` hung, because the tests themselves held a mutex while time had to pass. A review had expected hung disks to need the simulation, but a channel in the test was enough.
+- **Mutexes.** Five tests of `consensus` hung, because the tests themselves held a mutex while time had to pass. We had expected hung disks to need the simulation, but a channel in the test was enough.
   Such a hang can also come by chance, when a second goroutine happens to want the mutex. So a throwaway patch of the runtime listed every mutex that a goroutine held while it waited.
   Four in the product are held while time passes. That of `usage` is contended, and is now a channel. No test contends for those of `replicate`'s `hurry` and `elsewhere.Nodes`.
   A write to a hung disk holds its volume's, so the tests of `store` that hang a disk stay on the real clock.

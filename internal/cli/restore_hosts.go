@@ -24,7 +24,7 @@ import (
 const (
 	stateFailed = "failed"
 	stateStale  = "stale"
-	// stateDoubtful is a snapshot that is partial, shrunken or rewritten.
+	// stateDoubtful is a snapshot that is partial, shrunken, rewritten or not yet compared.
 	stateDoubtful = "doubtful"
 	stateRestored = "restored"
 )
@@ -70,7 +70,7 @@ If the newest can't be had, the newest that can is restored, and counts as stale
 names every host that is stale, doubtful or failed. Run it again to resume, or to catch up.
 Without --before, it never replaces what it has restored by something older.
 The exit code is 1 if a host failed or a newer snapshot is unreachable, and 3 if
-a snapshot is only old, partial, shrunken or rewritten.`,
+a snapshot is only old, or doubtful: partial, shrunken, rewritten or not yet compared.`,
 		Example: `  meshvault restore-hosts '*' --target /srv/recovered --dry-run
   meshvault restore-hosts 'web-*' db-1 --target /srv/recovered --before "2027-01-30 12:00"`,
 		Args: cobra.MinimumNArgs(1),

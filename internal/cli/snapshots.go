@@ -27,9 +27,9 @@ func snapshotsCommand(a *app) *cobra.Command {
 		Long: `List the snapshots that a site can restore, by dataset and oldest first.
 
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
-(something could not be read), torn (a file changed while it was read), shrunken (far smaller than
-the one before), rewritten (nearly all of its content suddenly replaced), verdict_pending (not yet
-compared with the one before) and held.`,
+(something could not be read), torn (a file changed while it was read), busy (a moving file may
+be missing), shrunken (far smaller than the one before), rewritten (nearly all suddenly replaced),
+verdict_pending (not yet compared with the one before) and held.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			req, err := among.latestRequest()

@@ -26,10 +26,10 @@ func statusCommand(a *app) *cobra.Command {
 		Long: `Show a site's health, its nodes and its links, and whether another node may be stopped.
 
 A site is healthy when all its nodes are up and caught up, all its data has full
-redundancy, and it is not rebuilding. The exit code is 0 whenever the site answers:
-scripts should read "healthy" and "safe_to_stop_a_node" from --json. "problems" and
-"stop_risks" say why either is false, "warnings" don't affect health, and
-"storage.survives" says what the site can lose now.`,
+redundancy and is in a catalog, its scrub is not late, and it is not rebuilding.
+The exit code is 0 whenever the site answers: scripts should read "healthy" and
+"safe_to_stop_a_node" from --json. "problems" and "stop_risks" say why either is false,
+"warnings" don't affect health, and "storage.survives" says what the site can lose now.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus

@@ -1,6 +1,6 @@
 # Once the old machines of a rebuilt site are back, `forget` says at random that the site knows of no such snapshot
 
-**Found by** CI, in which `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown` failed. That cost the landing of a whole session.
+**Found by** CI, in which `TestTheOldMachinesOfARebuiltSiteHandOverAndStandDown` failed.
 
 **Showed as** With a profile that has the addresses of both sets of machines, `forget` of a snapshot that was just saved exits 1. Twenty copies of the test at once showed it in about two runs of five. It had passed the one full run before the hand-in by chance. `snapshots`, `trash`, `gc`, `check`, `usage`, `policy list` and `credential list` were answered by either set too, with exit 0.
 

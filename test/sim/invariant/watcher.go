@@ -2,7 +2,7 @@
 //
 // A history shows only what a client happened to ask for, and the other sites mend
 // most losses before one does. Here a chunk that is dropped too soon is a violation
-// at that moment. Every rule is one of docs/promises.md or docs/expiry.md, and is
+// at that moment. Every rule is one of docs/promises.md or docs/retention.md, and is
 // judged from the state alone, without the code that is meant to uphold it.
 package invariant
 
