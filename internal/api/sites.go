@@ -57,9 +57,9 @@ type LostRequest struct {
 type LostResponse struct {
 	Snapshots []Brief
 	Next      uint64
-	// Doubt says why the list may be incomplete. Running are the retired sites that answered. Both are on the first page.
-	Doubt   string
-	Running []string
+	// Incomplete says why the list may be incomplete. Running are the retired sites that answered. Both are on the first page.
+	Incomplete string `cbor:"Doubt"`
+	Running    []string
 	// InTrash counts the further snapshots that can be undeleted, but that no member has the whole of. It is on the first page.
 	InTrash int64
 }

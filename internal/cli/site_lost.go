@@ -41,7 +41,7 @@ A member answers, once it has asked all the other sites. It warns if one of them
 func noneLost(lost *api.LostResponse) string {
 	const unheardOf = " A site that was destroyed or rolled back may have had backups that no other heard of."
 	switch {
-	case lost.Doubt != "":
+	case lost.Incomplete != "":
 		return "It is not known whether snapshots are lost. None is among those that the sites in reach have heard of."
 	case lost.InTrash > 0:
 		return "Of the known snapshots, only some in the trash are lost." + unheardOf
@@ -58,30 +58,30 @@ func (a *app) noteLostTrash(lost *api.LostResponse) {
 // findLost returns the answer of the first site that is sure of it. If none is, it warns,
 // and returns all that any calls lost: one of them may not know that it has been retired.
 func (a *app) findLost(ctx context.Context) (sure *api.LostResponse, err error) {
-	doubtful, seen := &api.LostResponse{Snapshots: []api.Brief{}}, map[string]bool{}
-	var doubts []string
+	merged, seen := &api.LostResponse{Snapshots: []api.Brief{}}, map[string]bool{}
+	var reasons []string
 	err = a.atSite(func(site *client.Site) error {
 		lost, err := lostAt(ctx, site)
-		if err != nil || lost.Doubt == "" {
+		if err != nil || lost.Incomplete == "" {
 			sure = lost
 			return err
 		}
-		doubts, doubtful.Doubt, doubtful.Running = append(doubts, lost.Doubt), lost.Doubt, lost.Running
-		doubtful.InTrash = max(doubtful.InTrash, lost.InTrash)
+		reasons, merged.Incomplete, merged.Running = append(reasons, lost.Incomplete), lost.Incomplete, lost.Running
+		merged.InTrash = max(merged.InTrash, lost.InTrash)
 		for _, s := range lost.Snapshots {
 			if id := s.ID.String(); !seen[id] {
-				seen[id], doubtful.Snapshots = true, append(doubtful.Snapshots, s)
+				seen[id], merged.Snapshots = true, append(merged.Snapshots, s)
 			}
 		}
-		return rpc.Errorf(rpc.Rebuilding, "%s", lost.Doubt)
+		return rpc.Errorf(rpc.Rebuilding, "%s", lost.Incomplete)
 	})
-	if len(doubts) == 0 || !slices.Contains([]rpc.Code{rpc.Rebuilding, rpc.Retired}, rpc.CodeOf(err)) {
+	if len(reasons) == 0 || !slices.Contains([]rpc.Code{rpc.Rebuilding, rpc.Retired}, rpc.CodeOf(err)) {
 		return sure, err
 	}
-	for _, doubt := range doubts {
-		a.warnIncomplete(doubt)
+	for _, reason := range reasons {
+		a.warnIncomplete(reason)
 	}
-	return doubtful, nil
+	return merged, nil
 }
 
 // lostAt joins the pages of one site's answer.

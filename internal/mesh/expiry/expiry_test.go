@@ -224,7 +224,7 @@ func testWhatIsLostCoversAllThatARetiredSiteHasConfirmed(t *testing.T) {
 		}
 	}
 	m.Cut(m.a, m.b)
-	if doubt := ask(m, m.a, api.Lost, nil, "").Doubt; !strings.Contains(doubt, "b, c") {
+	if doubt := ask(m, m.a, api.Lost, nil, "").Incomplete; !strings.Contains(doubt, "b, c") {
 		t.Errorf("a site that is cut off says %q", doubt)
 	}
 	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, "")

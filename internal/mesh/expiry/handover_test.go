@@ -53,7 +53,7 @@ func testAnUndeleteSaysWhatOldMachinesHaveYetToHandOver(t *testing.T) {
 	id := m.offered()
 	m.c.Kill(0)
 	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}, Force: true}, "")
-	if lost := ask(m, m.a, api.Lost, nil, ""); lost.InTrash != 1 || lost.Doubt == "" {
+	if lost := ask(m, m.a, api.Lost, nil, ""); lost.InTrash != 1 || lost.Incomplete == "" {
 		t.Errorf("site lost says %+v", lost)
 	}
 	if kept := ask(m, m.a, api.Undelete, ids(id), ""); len(kept.Lost) > 0 || !slices.Equal(kept.Coming, []record.ID{id}) {

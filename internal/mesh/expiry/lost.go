@@ -38,7 +38,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		if counted, err = e.survey(ctx, resp); err != nil {
 			return nil, err
 		}
-		resp.Doubt = cmp.Or(e.unexplained(ctx, counted), resp.Doubt)
+		resp.Incomplete = cmp.Or(e.unexplained(ctx, counted), resp.Incomplete)
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		if c.Mesh.LeftBehind(r) { // It counts its own copies, and the members do not.
@@ -52,7 +52,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 		case rebuild.Replaying:
 			return progress.Refusal()
 		default:
-			resp.Doubt = progress.String()
+			resp.Incomplete = progress.String()
 		}
 		if req.After == 0 {
 			e.noteHandovers(r, resp)
@@ -80,7 +80,7 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 	noteFormers := func(entry *catalog.Entry) {
 		for _, f := range formers {
 			if slices.Contains(entry.Holders, f.Name()) {
-				resp.Doubt = fmt.Sprintf("the old machines of site %s have snapshots that no site has; keep them running until those are copied", f.Name())
+				resp.Incomplete = fmt.Sprintf("the old machines of site %s have snapshots that no site has; keep them running until those are copied", f.Name())
 			}
 		}
 	}
@@ -109,8 +109,8 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted catalog.Counted) {
 	c := e.config.Catalog
 	warn := func(site string) {
-		if resp.Doubt == "" {
-			resp.Doubt = fmt.Sprintf("site %s can't read all of its data; see `meshvault status --site %[1]s`", site)
+		if resp.Incomplete == "" {
+			resp.Incomplete = fmt.Sprintf("site %s can't read all of its data; see `meshvault status --site %[1]s`", site)
 		}
 	}
 	if !e.config.Gossip.Readable() {
@@ -176,10 +176,10 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 		}
 	}
 	if len(unheard) > 0 {
-		resp.Doubt = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
+		resp.Incomplete = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
 	}
 	if len(otherVersion) > 0 {
-		resp.Doubt += fmt.Sprintf("; %s is running another version of meshvault, and can't pass on its backups until the upgrade is finished", strings.Join(otherVersion, ", "))
+		resp.Incomplete += fmt.Sprintf("; %s is running another version of meshvault, and can't pass on its backups until the upgrade is finished", strings.Join(otherVersion, ", "))
 	}
 	return gossip.Confirmed(others, heard), nil
 }
