@@ -58,7 +58,14 @@ func newControlGroup(t *testing.T) string {
 	hierarchy, _, _ := strings.Cut(must(t, "findmnt", "--noheadings", "--types", "cgroup2", "--output", "TARGET"), "\n")
 	group := filepath.Join(hierarchy, name)
 	harness.Check(t, os.Mkdir(group, 0o755))
-	t.Cleanup(func() { must(t, "find", "/sys/fs/cgroup", "-depth", "-type", "d", "-path", "*/"+name+"*", "-delete") })
+	t.Cleanup(func() {
+		// Only this container's groups are walked, since those of the others vanish as they shut down.
+		must(t, "find", group, "-depth", "-type", "d", "-delete")
+		legacy, _ := filepath.Glob("/sys/fs/cgroup/*/" + name) // The pattern is valid.
+		for _, twin := range legacy {
+			must(t, "find", twin, "-depth", "-type", "d", "-delete")
+		}
+	})
 	return group
 }
 
