@@ -79,7 +79,12 @@ func call[Req, Resp any](h host, m rpc.Method[Req, Resp], req *Req) *Resp {
 // prepare uploads a file, and returns the commit that claims it to be that many files.
 func (h host) prepare(content string, files uint64) *api.CommitRequest {
 	h.t.Helper()
-	snap, key := meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(content)}), record.NewKey()
+	return h.prepareTree(manifesttest.Tree{"/file": manifesttest.File(content)}, files)
+}
+
+func (h host) prepareTree(tree manifesttest.Tree, files uint64) *api.CommitRequest {
+	h.t.Helper()
+	snap, key := meshtest.Build(tree), record.NewKey()
 	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: "d", Key: key})
 	upload := &api.UploadRequest{Host: "web", Key: key, Names: block.Names(snap.Blocks()), Bulk: rpc.Bulk{Parts: block.Encodings(snap.Blocks())}}
 	return &api.CommitRequest{
