@@ -70,13 +70,11 @@ func (f *folder) noteMove(at *target) {
 // isBusy reports whether the last sweep may have missed a file.
 func (p *pass) isBusy() bool { return p.sweep != nil && p.sweep.busy.Load() }
 
-// reportRestless makes the snapshot partial if files keep moving, so that the snapshot before it stays.
+// reportRestless makes the snapshot partial if files keep moving, so that the last complete snapshot stays.
+// It counts nothing as dropped, or a host whose files always move would keep every snapshot.
 func (p *pass) reportRestless() {
 	if !p.isBusy() || p.sightings.restless == "" {
 		return
 	}
 	p.report(Omitted, manifest.NewPath(p.sightings.restless), "", "it keeps moving, so it or others like it may be missing; back up such files from a file system snapshot")
-	if p.hasBase {
-		p.counts.Dropped.Add(1)
-	}
 }

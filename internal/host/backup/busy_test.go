@@ -40,7 +40,8 @@ func TestFilesThatKeepMovingMakeTheSnapshotPartial(t *testing.T) {
 		h.rename(fmt.Sprint("z/job ", pass), fmt.Sprint("z/job ", pass+1))
 		return true
 	})
-	if h.saveWith(1, 1); !h.entry("z").Partial {
+	// A policy expires no snapshot that has dropped a file until a backup is complete, which here may be never.
+	if h.saveWith(1, 0); !h.entry("z").Partial {
 		t.Error("a restore with --delete would remove what was missed")
 	}
 }
