@@ -93,7 +93,20 @@ a file escapes a sweep only by leaving its folder after that sweep began.
 | **Mark the snapshot busy without the proof, and exit 3 on evidence** | The mark costs one more kept snapshot for each job. The evidence is an old file that two sweeps found under different new names |
 
 Only the last was built. With 200 files moving among 200 folders, each of 60 backups was whole or exited 3. A quiet host makes no more calls than before. One whose folders changed
-during the walk waits 25 ms. It sweeps again only while old files keep arriving, and those sweeps have not been timed.
+during the walk waits 25 ms. It sweeps again while old files keep arriving, or names keep passing to other files.
+
+A model that wrote none of the code timed that on one folder of 100,000 tiny files, on tmpfs, with up to 100 changes a second. The figures are seconds of CPU in three runs.
+The machine was overloaded, and the two programs ran one after the other.
+
+| The folder | c806e23a | Now |
+|---|---|---|
+| Quiet | 2.5 to 2.7 | 2.3 to 2.4 |
+| Temporary files come and go | 2.8 to 2.9 | 2.5 to 2.7 |
+| Files are replaced by renaming new ones over them | 3.0 to 3.2 | 4.9 to 5.3, and 8 to 9 s of waiting in place of 2 to 3 |
+| Old files are renamed, each once | 5.4 to 6.0, exit 3 | 5.5 to 5.8, exit 0 |
+
+It also found that a backup which saw a file keep moving counted that file as dropped. So a host whose files always move expired nothing: `--keep-last 2` kept 11 of 11 snapshots,
+where c806e23a kept three. Such a snapshot is now only partial, and three stay, among them the last complete one.
 
 A busy snapshot with no evidence can still lack a file. A policy then keeps the last snapshot that is not busy, which need not be the last that has that file. To promise more, a host that
 is always busy would have to keep every snapshot. And `--delete` leaves only the folders that changed during a sweep, although the file may have moved on since.
