@@ -70,6 +70,9 @@ func testListings(w world) {
 	out, err := w.s3.ListObjectsV2(w.ctx, &sdk.ListObjectsV2Input{Bucket: w.bucket, StartAfter: new("a/1"), Delimiter: new("/")})
 	w.ok(out, err)
 	w.equal(w.page(out.Contents, out.CommonPrefixes, 1000), []string{"a0", "z/", "é"})
+	out, err = w.s3.ListObjectsV2(w.ctx, &sdk.ListObjectsV2Input{Bucket: w.bucket, StartAfter: new("a0"), Delimiter: new("/")})
+	w.ok(out, err)
+	w.equal(w.page(out.Contents, out.CommonPrefixes, 1000), []string{"z/", "é"})
 }
 
 func testUploadListings(w world) {
