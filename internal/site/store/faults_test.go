@@ -155,8 +155,8 @@ func TestAnIndexThatIsBehindNeverSaysAbsent(t *testing.T) {
 	s.Expect(2, store.Durable, missed)
 }
 
+// This test computes much on the real clock. It is not parallel, since under the race detector the parallel tests share one thread.
 func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
-	t.Parallel()
 	s := start(t, 3, nil)
 	s.Kill(2)
 	s.Write(0, storetest.Chunks(1, 1<<17, 8)) // This is all that the index takes in one step.
