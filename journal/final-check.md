@@ -198,6 +198,31 @@ Three scripts on real processes also found nothing:
 - 856 restores of random trees with hard links over other trees, with each `--overwrite` and `--verify`. With `never` and `if-newer`, `--verify` exits 1 for a kept file of the same time and other content.
 - 243 dumps ended by SIGHUP, SIGINT or SIGTERM. None was saved, and `after` ran in each job that had one.
 
+## After the redesign of retention, commits and rebuilt sites
+
+A model that wrote none of the code checked **7c88dbba** on 2027-01-08. All runs shared twelve cores of a busy machine. No restore gave wrong bytes, no node crashed, and nothing was lost that a promise covers. **Both drills failed on their time limits.**
+
+| Run | Backups | Restores | Faults | Result |
+|---|---|---|---|---|
+| Recorder, seed 71, all faults, on a saturated disk | 1,428 | 72 | 33 and 9 cuts | Stopped after 6 min, without its last checks. Two restores had timed out. |
+| The same for 16 min, with the disks in memory | 7,670 | 4,423 | 113 and 22 cuts | 12 flags. The catalogs agreed, and all space returned. |
+| Drill, on the saturated disk | 887 | 43 | 89 | Three `gc` calls took over a minute. A rebuild took over two, which ended the run before its last checks. |
+| The same with the disks in memory | 2,470 | 1,331 | 129 | Two `gc` calls took over a minute. |
+
+The drills had `--seed 8108 --faults add,drain,destroy-site,rot,kill,cut,isolate --with policy,churn --duration 10m`, and both passed through `refound` several times.
+
+| Flags | What | Why |
+|---|---|---|
+| 6 | Four confirmed backups were lost. | Each was made under two seconds before its site was wiped or rolled back. Two exited 0 only afterwards, since `backup` was waiting for the comparison. |
+| 5 | A request waited while three nodes of four were up. | A second node had crashed, which is a stated limit. |
+| 1 | A host passed its quota by one backup. | One of its backups was among the lost. |
+
+- **Small restores waited for every other writer on the disk.** [A few files now need no flush](durable-restores.md#a-few-files-need-no-flush).
+- **Slow `gc` is not fixed.** Around the call that was traced, collections of 14 to 30 s ran back to back, and waited up to 10 s each for other sites' manifests. In 100 s side by side, the median collection took 10.0 s, and 8.8 s on c806e23a. The longest took 35 and 24 s.
+
+Of 171 scripts of earlier bugs, 163 were right. One shows the known issue of quotas, two showed bugs that 0488b90d no longer has, and four are right once their set-ups are brought up to date.
+The set-up of `mesh/missed-confirmation-makes-siblings` lost a race in two runs of three, and in neither of two on c806e23a. It is right with a longer delay.
+
 ## Earlier checks
 
 ### Before the last changes for speed
