@@ -12,13 +12,13 @@ The retention floor now answers slow attacks. The detector looks only for sudden
 A snapshot is compared with the one before it, and with any that the verdict on that one keeps. Bytes and files are each weighed against the job's own history.
 
 - Under half the size is *shrunken*. Four fifths lost within three backups is *rewritten*.
-- A smaller loss keeps the earlier snapshot without a flag: for three backups, or for up to 100 if other content took its place.
+- A smaller loss keeps the earlier snapshot without a flag: for three backups, or for up to 100 unless files were merely deleted.
 - A loss does not count if the job has lost as much in as many backups before, unless legible content gave way to noise or holes.
 
 An ordinary host has one comparison, which is a diff in each direction. So has a flagged one on a quiet night, since what was said of a kept snapshot then still holds.
 The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It keeps at most four for flaws and four for smaller losses.
 
-The package has about 1,220 lines: 690 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
+The package has about 1,310 lines: 780 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
 The aim was a few hundred. The rest went into keeping each sudden case that the old design had.
 
 ## Both designs on the same histories
@@ -88,13 +88,13 @@ What cannot be read is kept, and the job's next verdict compares with it.
 The old tests were too few to show that nobody is worse off. A model that wrote none of the code ran 204 sudden attacks on real processes, under `--keep-last 1` with the floor off:
 up to 14 ways to ruin files, on 18 kinds of job. It also ran 64 ordinary hosts for 18 nights, most of them with `logrotate` and uneven days. The kinds are model-labelled.
 
-| | c806e23a | The first detector | Now |
+| | c806e23a | The first detector | Mended |
 |---|---|---|---|
 | Attacks after which the last good snapshot stays | 145 | 98 | 166 |
 | Those after which only c806e23a keeps it | | 55 | 3 |
 | Ordinary hosts that end flagged as rewritten | 17 | 12 | 5 |
 
-| What got through | Why | Now |
+| What got through | Why | Mended |
 |---|---|---|
 | Files renamed and only partly encrypted | Half of a chunk made it an edit | Under another extension, all of it must be there |
 | Noise in `NAME.gz` | An archive was trusted for its name and first bytes | It must unpack to the file's beginning |
@@ -102,13 +102,40 @@ up to 14 ways to ruin files, on 18 kinds of job. It also ran 64 ordinary hosts f
 | Anything legible, after a young job had doubled | Growth counted as a loss of half | It counts as 39% at most |
 | Dumps or small jobs put into zip files, armoured, or zeroed | Any format or text was legible | Text that turns into archives, and lost files that gain an extension, seem encrypted. Zeros are holes |
 
-Opening xz, zstd, bzip2 and lz4 too would need blocks of megabytes, and decoders that run on a host's bytes. Comparing sizes fails, since a log grows between its last backup and its rotation.
+Comparing an archive's size with its file's fails, since a log grows between its last backup and its rotation.
 The lower limit on growth seems to have cost one of the five false flags. Allowing legible content no discount instead flagged a log folder after a quiet day.
 
-The three that are left were not flagged by c806e23a either: an image that loses its first 150 kB of 2 MB, one that is cut to 55%, and five small documents, partly encrypted, beside a nightly dump.
+The three that were left were not flagged by c806e23a either: an image that loses its first 150 kB of 2 MB, one that is cut to 55%, and five small documents, partly encrypted, beside a nightly dump.
 Neither design notices files that keep their names and three quarters of their bytes.
 
 The old tests' sudden attacks are flagged on the same night or sooner, and now must also name the last good snapshot. Their ordinary hosts are still never flagged, but many may keep one more snapshot on their second night, and `logs-begin` for longer.
+
+## Closing what that test left
+
+The same attacks and hosts ran again on real processes. The last two rows are seeded histories in memory, in which one day or week is up to 20 times as busy as another.
+
+| | c806e23a | Mended | Now |
+|---|---|---|---|
+| Of 204 attacks, those after which the last good snapshot stays | 145 | 166 | 169 |
+| Those after which only c806e23a keeps it | | 3 | 0 |
+| Of 64 ordinary hosts, those that end flagged as rewritten | 17 | 5 | 0 |
+| Of 660 log folders that rotate daily, those ever flagged as rewritten | Not run | 144 | 0 |
+| Of 180 that rotate weekly | Not run | 18 | 17 |
+
+- **Rotation is measured in files.** It keeps a number of files, so the bytes that go show only how busy a day was. If the usual share of the files gives way to legible content, the snapshot before is kept without a flag.
+  For that, a job of a few files now counts them too, and a night of far fewer bytes still counts in the history of files. The price: a large file that is replaced by legible content, beside files that rotate, is kept for 100 backups and not flagged.
+- **Archives are opened.** 4 KiB are unpacked from the first chunk, in all five formats, with windows and blocks of 8 MiB at most. That flags noise in real xz files.
+  The xz library allocates the dictionary that a header asks for, so its LZMA2 reader is used directly. From 48 KiB of the real tools' output, gzip and xz always unpacked. Large zstd, bzip2 and lz4 files did not, since their first block is longer, nor did `zstd --long`.
+- **A job of a few files** keeps the snapshot before if one of them seems encrypted, whatever its size. That covers the image that lost its first 150 kB, and the five documents. It costs a read of the first chunks that have changed.
+- **Only a deletion of files is soon let go.** Any other unusual loss of a fifth keeps the snapshot for 100 backups. That covers the image that was cut short.
+
+What is left:
+
+- An archive whose first chunk does not unpack keeps the snapshot for 100 backups, without a flag. Noise behind an xz signature could be told from a long first block, but an attack could then write a long block. A flag for both would fall on large logs.
+- Two attacks on a nightly dump, which ruin its first 150 kB, were flagged by c806e23a a night late. Their last good snapshot stays, without a flag.
+- Two of the 64 hosts, with `rotate 1` and compression, end flagged as shrunken. They never regain half the size of their first backup.
+- A job that has lost nothing for a week, and then most of its bytes, may have rotated a busy week away, or been robbed. The snapshots are the same in both cases, so on that night no rule can tell.
+  Later rotations could end the flag, but an attack that repeats would then end it too. So it stays until an operator accepts the change.
 
 ## Wrong guesses
 

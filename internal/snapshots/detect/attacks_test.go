@@ -137,6 +137,21 @@ func TestASuddenAttackDoesNotPassForOrdinaryWork(t *testing.T) {
 		"the-start-of-an-image": {"..++++++", from(2,
 			tree{"/d/vm.img": manifesttest.File(inChunks(image)...)},
 			tree{"/d/vm.img.lock": manifesttest.File(inChunks(noise(200_000, 9) + image[200_000:])...)})},
+		"the-first-chunk-of-an-image": {"..++++++", from(2,
+			tree{"/d/vm.img": manifesttest.File(inChunks(image)...)},
+			tree{"/d/vm.img.lock": manifesttest.File(inChunks(noise(110_000, 9) + image[110_000:])...)})},
+		"an-image-is-cut-short": {"..++++++", from(2,
+			tree{"/d/vm.img": manifesttest.File(inChunks(image)...)},
+			tree{"/d/vm.img": manifesttest.File(inChunks(image[:1_100_000])...)})},
+		"five-beside-a-dump": {".+..++++++", func(n int) tree {
+			all := tree{"/d/dump": large(noise, n)}
+			for i := range 5 {
+				all = join(all, from(4,
+					tree{fmt.Sprint("/d/", i, ".txt"): manifesttest.File(prose(6000, i))},
+					tree{fmt.Sprint("/d/", i, ".txt.lock"): manifesttest.File(firstPage(prose(6000, i), i))})(n))
+			}
+			return all
+		}},
 		"nine-into-locked-zips": {"..rr", from(2, folder(prose, 0, 0, 9), dense("/d/file%d.zip", zip, 700, 0, 0, 9))},
 		"armoured-after-growth": {"...rr", func(n int) tree { return folder(prose, n/3, 0, 10+12*min(n, 1)) }},
 		"tiny-files-armoured": {"..rr", from(2,

@@ -27,11 +27,18 @@ const (
 // difference is what a diff of two snapshots shows.
 type difference struct {
 	losses [units]loss
+	// small means that the job has too few files to be flagged for the share of them that is lost.
+	small bool
 	// quiet means that little has gone, and little has come.
 	quiet bool
 }
 
-func (d difference) share() float64 { return max(d.losses[inBytes].share, d.losses[inFiles].share) }
+func (d difference) share() float64 {
+	if d.small {
+		return d.losses[inBytes].share
+	}
+	return max(d.losses[inBytes].share, d.losses[inFiles].share)
+}
 
 // loss is the content of a snapshot that a later one has neither kept, moved, edited nor compressed.
 type loss struct {
@@ -64,14 +71,10 @@ func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d differ
 	if err := t.diff(ctx, was.Root, now.Root, func(item manifest.Item) error { match.add(come.add(item)); return nil }); err != nil {
 		return d, err
 	}
-	d.quiet = true
+	d.quiet, d.small = true, all[inFiles] < fewFiles
 	for unit := range units {
-		if unit == inFiles && all[unit] < fewFiles {
-			d.losses[inFiles] = d.losses[inBytes]
-			break
-		}
 		went, came, whole := &gone.by[unit], &come.by[unit], max(1, all[unit])
-		d.quiet = d.quiet && max(went.total, came.total) < notable*whole
+		d.quiet = d.quiet && (max(went.total, came.total) < notable*whole || d.small && unit == inFiles)
 		if d.losses[unit], err = t.lossOf(ctx, went, came, whole); err != nil {
 			return d, err
 		}

@@ -16,7 +16,7 @@ const (
 	nearlyAll = 0.8
 	// half is still one afterwards.
 	half = 0.5
-	// much keeps the snapshot for many backups, if other content has taken its place.
+	// much keeps the snapshot for many backups, unless files were merely deleted.
 	much = 0.2
 	// notable keeps it for a few, since a backup may have met an attack that had just begun. If it looks encrypted, for many.
 	notable = 1.0 / 16
@@ -81,7 +81,7 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		default:
 			kept.Flaws, keep = 0, false
 			for unit := range units {
-				flaws, needed := c.weigh(e, d.losses[unit], unit, v)
+				flaws, needed := c.weigh(e, d, unit, v)
 				kept.Flaws, keep = kept.Flaws|flaws, keep || needed
 			}
 		}
@@ -137,7 +137,7 @@ func (c *comparison) after(e *earlier, d difference) record.Verdict {
 	for unit, l := range d.losses {
 		// A folder that will rotate fills up first, so growth counts too, but never for enough to explain a loss of nearlyAll.
 		changed := l.share + min(0.39, max(0, 1-float64(before[unit]+1)/float64(now[unit]+1)))
-		if c.now.FarSmaller(was) {
+		if 2*now[unit] < before[unit] {
 			changed = 0
 		}
 		renewed := append([]byte{byte(100 * min(1, changed))}, e.Verdict.Renewed[unit]...)
@@ -158,16 +158,34 @@ func (c *comparison) shrunken(e *earlier) bool {
 	return c.now.FarSmaller(&e.Snapshot) && (e.recent() || e.Snapshot.Omitted == 0 && c.previous[0].Snapshot.Omitted > 0)
 }
 
+// past returns what is usual for the job. The backups up to e show that.
+// If there are none, those since must, apart from the one that made the loss. v has the new snapshot's history.
+func (e *earlier) past(unit int, v record.Verdict) history {
+	switch {
+	case e.late:
+		return history{v.Renewed[unit], int(v.Backups)}
+	case e.Verdict.Backups == 0:
+		return history{v.Renewed[unit], e.backups - 1}
+	}
+	return history{e.Verdict.Renewed[unit], int(e.Verdict.Backups)}
+}
+
+// rotated reports whether some of e's files have given way to legible ones, at the job's usual pace.
+// Rotation keeps a number of files, so the bytes that it deletes show only how busy a day was.
+func (e *earlier) rotated(d difference, v record.Verdict) bool {
+	files := loss{share: d.losses[inFiles].share, legible: true}
+	return d.losses[inBytes].legible && files.share >= notable && files.share < nearlyAll*float64(e.backups) &&
+		e.past(inFiles, v).explains(files, e.backups+e.idle)
+}
+
 // weigh decides whether what the new snapshot has lost of e is a flaw, and whether e is kept. v has the new snapshot's history.
-func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaws record.Flaws, keep bool) {
-	was := &e.Snapshot
+func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict) (flaws record.Flaws, keep bool) {
+	was, l, past := &e.Snapshot, d.losses[unit], e.past(unit, v)
+	if d.small && unit == inFiles {
+		return 0, l.encrypted && e.backups < many
+	}
 	flagged := e.was.Flaws&record.Rewritten != 0
-	// The backups up to e show what is usual. If there are none, those since must, apart from the one that made the loss.
-	past := history{e.Verdict.Renewed[unit], int(e.Verdict.Backups)}
-	if e.late {
-		past = history{v.Renewed[unit], int(v.Backups)}
-	} else if past.backups == 0 {
-		past = history{v.Renewed[unit], e.backups - 1}
+	if !e.late && e.Verdict.Backups == 0 {
 		flagged = flagged && !history{v.Renewed[unit], 1}.explains(l, 1)
 	}
 	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
@@ -180,13 +198,13 @@ func (c *comparison) weigh(e *earlier, l loss, unit int, v record.Verdict) (flaw
 	suspect := unusual || l.encrypted && e.recent()
 	switch {
 	case flagged && l.share >= half,
-		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0)):
+		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0 && !e.rotated(d, v))):
 		return record.Rewritten, true
 	case was.Omitted == 0 && c.now.Omitted > 0:
 		return 0, true
 	case l.archived >= much && l.share+l.archived >= nearlyAll: // Either logs were rotated, or an attack looks like that.
 		return 0, e.backups < many
-	case l.share >= much && l.replaced, l.encrypted:
+	case l.share >= much && (l.replaced || c.now.Files >= was.Files), l.encrypted: // It is no mere deletion of files.
 		return 0, suspect && e.backups < many
 	default:
 		return 0, suspect && e.backups < few && l.share >= notable

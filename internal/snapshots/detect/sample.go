@@ -3,9 +3,7 @@ package detect
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"path"
@@ -181,17 +179,22 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 	if err != nil {
 		return m, err
 	}
-	drawn := 0.0
+	drawn, unpacked := 0.0, map[chunk.Name][]byte{}
 	for _, p := range pieces {
 		drawn += max(p.weight, threshold)
+		for _, name := range p.archives {
+			if _, done := unpacked[name]; !done {
+				unpacked[name] = unpack(data[name])
+			}
+		}
 	}
 	for _, p := range pieces {
 		text, before := compresses(data[p.Name]), m.total()
 		switch amount := max(p.weight, threshold) * s.total / drawn; {
-		case p.moved, p.edited(data), p.gzipped(data):
+		case p.moved, p.edited(data), p.archived(data, unpacked):
 		case len(bytes.TrimLeft(data[p.Name], "\x00")) == 0:
 			m.zeros += amount
-		case text && p.mayBeArchived(data):
+		case text && p.mayBeArchived(data, unpacked):
 			m.archived += amount
 		case text:
 			m.text += amount
@@ -256,23 +259,17 @@ func (p *piece) edited(data map[chunk.Name][]byte) bool {
 	return found > 0 && (found == tried || p.sameType && 2*found >= tried)
 }
 
-// gzipped reports whether one of a piece's archives unpacks to what its file began with.
-func (p *piece) gzipped(data map[chunk.Name][]byte) bool {
-	head := data[p.head][:min(len(data[p.head]), 4<<10)]
-	return len(head) > 0 && slices.ContainsFunc(p.archives, func(name chunk.Name) bool {
-		r, err := gzip.NewReader(bytes.NewReader(data[name]))
-		if err != nil {
-			return false
-		}
-		unpacked, _ := io.ReadAll(io.LimitReader(r, int64(len(head)))) // Too little is unequal.
-		return bytes.Equal(unpacked, head)
-	})
+// archived reports whether one of a piece's archives unpacks to what its file began with.
+func (p *piece) archived(data, unpacked map[chunk.Name][]byte) bool {
+	head := data[p.head][:min(len(data[p.head]), unpackedSize)]
+	return len(head) > 0 && slices.ContainsFunc(p.archives, func(name chunk.Name) bool { return bytes.HasPrefix(unpacked[name], head) })
 }
 
-// mayBeArchived reports whether a piece has an archive that gzipped does not open.
-func (p *piece) mayBeArchived(data map[chunk.Name][]byte) bool {
+// mayBeArchived reports whether a piece has an archive whose content is unknown. A real gzip file always unpacks from its first chunk.
+func (p *piece) mayBeArchived(data, unpacked map[chunk.Name][]byte) bool {
 	return len(p.archives) == maxArchives || slices.ContainsFunc(p.archives, func(name chunk.Name) bool {
-		return isCompressed(data[name]) && !bytes.HasPrefix(data[name], []byte(compressors[".gz"]))
+		format := compressorOf(data[name])
+		return unpacked[name] == nil && format != "" && format != ".gz"
 	})
 }
 
@@ -281,24 +278,12 @@ func compresses(data []byte) bool {
 	return utf8.Valid(data) || len(block.Build([]chunk.Chunk{{Data: data}})[0].Encoded) < len(data)*9/10
 }
 
-// compressors are the formats that hold one file and take no password, by extension, with the bytes that they begin with.
-var compressors = map[string]string{".gz": "\x1f\x8b\x08", ".xz": "\xfd7zXZ\x00", ".zst": "\x28\xb5\x2f\xfd", ".bz2": "BZh", ".lz4": "\x04\x22\x4d\x18"}
-
-func isCompressed(head []byte) bool {
-	for _, magic := range compressors {
-		if bytes.HasPrefix(head, []byte(magic)) {
-			return true
-		}
-	}
-	return false
-}
-
 // hasFormat reports whether a file begins like a well-known binary format, such as a photo's or an archive's.
 func hasFormat(head []byte) bool {
 	if len(head) < 8 {
 		return false
 	}
-	if isCompressed(head) || string(head[4:8]) == "ftyp" || slices.Contains([]string{"II*\x00", "MM\x00*", "fLaC"}, string(head[:4])) {
+	if compressorOf(head) != "" || string(head[4:8]) == "ftyp" || slices.Contains([]string{"II*\x00", "MM\x00*", "fLaC"}, string(head[:4])) {
 		return true // net/http does not know HEIC, TIFF and FLAC.
 	}
 	kind := http.DetectContentType(head)

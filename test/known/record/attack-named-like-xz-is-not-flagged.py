@@ -1,7 +1,6 @@
-"""Each document gives way to noise in an xz file of its name. CONTROL: in a gzip file."""
+"""Each document gives way to NAME.xz, which is noise behind the first bytes of an xz file. CONTROL: the noise is in a whole xz file."""
 
 import sys; sys.dont_write_bytecode = True
-import gzip
 import lzma
 from common import *
 
@@ -14,8 +13,8 @@ with cluster(sites=1) as c:
     for _ in range(3):
         c.backup(0, tree, "web")
     for document in documents:
-        packer, suffix = (gzip, ".gz") if CONTROL else (lzma, ".xz")
-        Path(f"{document}{suffix}").write_bytes(packer.compress(os.urandom(8000)))
+        packed = lzma.compress(os.urandom(8000))
+        Path(f"{document}.xz").write_bytes(packed if CONTROL else packed[:6] + os.urandom(8000))
         document.unlink()
     id = c.backup(0, tree, "web")
 

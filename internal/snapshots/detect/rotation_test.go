@@ -1,0 +1,57 @@
+package detect
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+)
+
+// daysOfLogs returns the logs of so many programs for the days up to n that are kept. Each day has its own size.
+func daysOfLogs(programs, kept, n int, sizes []int) tree {
+	all := tree{}
+	for day := max(0, n-kept+1); day <= n; day++ {
+		for i := range programs {
+			all[fmt.Sprintf("/d/%c-%d.log", 'g'+i, day)] = manifesttest.File(inChunks(prose(sizes[day], day, i))...)
+		}
+	}
+	return all
+}
+
+func TestDailyRotationIsNoRewriteHoweverUnevenTheDays(t *testing.T) {
+	for seed := range 48 {
+		random, sizes := rand.New(rand.NewPCG(uint64(seed), 0)), make([]int, 12)
+		for day := range sizes {
+			sizes[day] = []int{300, 1800, 2000}[random.IntN(3)]
+		}
+		s, kept := newSite(t), 2+seed%3
+		for n := seed % 2 * kept; n < len(sizes); n++ { // Half of the folders are full at their first backup.
+			s.backup(daysOfLogs(12, kept, n, sizes))
+		}
+		if strings.ContainsAny(s.marks, "rb") {
+			t.Errorf("%d days of the sizes %v are taken for %s", kept, sizes, s.marks)
+		}
+	}
+}
+
+func TestAFirstRotationIsToldFromAnAttack(t *testing.T) {
+	logs := func(programs, busy int) func(int) tree {
+		return func(n int) tree { return daysOfLogs(programs, 2, n, []int{busy, busy / 6, busy, busy, busy}) }
+	}
+	tell(t, map[string]story{
+		"many-logs": {"..+++", logs(12, 6000)},
+		"one-log":   {"..+++", logs(1, 1_200_000)},
+		"the-older-day-is-encrypted": {"..rr", func(n int) tree {
+			all := logs(12, 6000)(min(n, 1))
+			for i := range n / 2 * 12 {
+				all[fmt.Sprintf("/d/%c-0.log", 'g'+i)] = manifesttest.File(noise(6000, i))
+			}
+			return all
+		}},
+		"all-is-armoured-beside-a-queue": {".+..rr", func(n int) tree {
+			return join(folder(prose, min(n, 4), 0, 20), tree{"/db": large(prose, n/4)})
+		}},
+	})
+}
