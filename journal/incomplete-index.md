@@ -63,9 +63,10 @@ A model that wrote none of the code found no loss and no wrong answer.
 |---|---|
 | Three of six, or seven of twelve, real nodes are killed, and seven hosts back up edited files. The nodes return, in three runs of five without their shards, and another is wiped | All 35 new snapshots restore |
 | `gc` and `check` during that outage | They fail after 64 s and 11 s, and hide nothing. With the shards back, `check --read-data` finds no damage |
+| Twelve real nodes are split six to six, or four to eight, with four of the seven voters on the first side. Hosts reach both sides | Backups take 10 to 23 s. After the healing, a collection and the loss of one more node, all restore. One run each |
 | A host loses 590 of 600 files during the outage, under `--keep-last 1` | It is flagged shrunken, and the good snapshot stays, in four runs of four |
 | Another site takes a backup | It is not listed after 60 s, and is once the nodes are back |
 | A stream is under way | It fails each time: `storage/stream-fails-when-three-nodes-die` |
-| `kill-three` in the simulation: 60 seeds alone, 131 with rot, crashes, power cuts and empty disks, and 86 on twelve nodes with `cut-site` and `cut-node` | None fails. `kill-three` waits for the drill's other faults to heal, so only the simulation's disturbances can overlap it |
+| `kill-three` in the simulation: 60 seeds alone, 131 with rot, crashes, power cuts and empty disks, and 86 on twelve nodes with `cut-node` and `flaky-network` | None fails. `kill-three` waits for the drill's other faults to heal, so only the simulation's disturbances can overlap it |
 | Six safeguards of the index are taken out in turn | `TestAnIncompleteIndex…` or `TestAnIndexThatIsBehindMoves…` fails for each, three times of three. With none out, both pass 40 times of 40 |
 | The node never answers `nodes-down` | `TestAReadThatNeedsThreeDeadNodes…`, which is new, fails |
