@@ -149,13 +149,22 @@ func (all account) takeOver(own, other *attempt, most uint64) uint64 {
 
 // spent returns what a host's night has cost apart from own: by the catalog, and by the matching attempts that are not in that.
 func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *attempt, match func(*attempt) bool) uint64 {
-	return addedSince(c, r, host, clock.Now(), api.Night) + all.sum(func(a *attempt) bool {
-		if a.ID.Key == own.ID.Key || !match(a) {
-			return false
+	now, byBackup := clock.Now(), map[record.Key]uint64{}
+	for _, a := range all {
+		if match(a) {
+			byBackup[a.ID.Key] += all.left(a)
 		}
-		_, listed := c.ByKey(r, a.ID.Key)
-		return !listed
-	})
+	}
+	for cost := range c.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night)) {
+		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
+	}
+	total := addedSince(c, r, host, now, api.Night)
+	for key, bytes := range byBackup {
+		if _, listed := c.ByKey(r, key); !listed && key != own.ID.Key {
+			total += bytes
+		}
+	}
+	return total
 }
 
 // shorten drops one of a site's attempts if they are too many: the oldest that is saved, and so

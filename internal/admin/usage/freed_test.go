@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -88,9 +89,44 @@ func testANewLeaderCountsAFreedSnapshot(t *testing.T) {
 		commit("other", c.later)
 		s.Eventually("the cost to stay or go", func() (right bool) {
 			s.Lead().Group.Look(func(r kv.Reader) {
-				right = len(slices.Collect(s.Catalog.FreedCosts(r, time.Time{}, time.Now()))) == c.rows
+				right = len(slices.Collect(s.Catalog.FreedCosts(r, time.Time{}, time.Now()))) == c.rows &&
+					len(slices.Collect(s.Catalog.FreedCostsOf(r, "h", time.Time{}, time.Now()))) == c.rows
 			})
 			return right
 		})
+	}
+}
+
+func TestAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
+	virtual.Test(t, testAQuotaCountsAFreedSnapshotOnce)
+}
+
+func testAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
+	s := sites[0]
+	// The hosts have no quota yet, so their attempts are only in the leader's memory.
+	hosts := []string{"new-leader", "same-leader"}
+	for _, host := range hosts {
+		backup := usage.Backup{Host: host, Key: record.NewKey()}
+		meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: 3 * mib, Plain: 3 * mib, Added: 3 * mib}))
+		added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
+		meshtest.Must(t, err)
+		saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+		meshtest.Must(t, err)
+		if host == "new-leader" {
+			s.Lead().Meter.Forget()
+		}
+		meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
+		s.Eventually("the snapshot to be freed", func() bool { _, known := s.Lookup(saved); return !known })
+	}
+	meshtest.Ask(s, api.SetQuota, api.Quota{Name: "all", Hosts: []string{"*"}, NightlyBytes: 5 * mib})
+	for _, host := range hosts {
+		tooLarge := usage.Upload{Backup: usage.Backup{Host: host, Key: record.NewKey()}, Sent: 2*mib + 1, Plain: 2*mib + 1, Added: 2*mib + 1}
+		if err := s.Lead().Meter.Charge(t.Context(), tooLarge); rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("%s: an upload past the quota got %v", host, err)
+		}
+		if saved := endTogether(t, sites, host, 2*mib, 2*mib); saved != 1 {
+			t.Errorf("%s: %d backups were let through, with room for one", host, saved)
+		}
 	}
 }

@@ -80,6 +80,24 @@ func (c *Catalog) FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost
 	}
 }
 
+// FreedCostsOf yields those of FreedCosts that are one host's.
+func (c *Catalog) FreedCostsOf(r kv.Reader, host string, from, to time.Time) iter.Seq[FreedCost] {
+	return func(yield func(FreedCost) bool) {
+		rows := func() table.Key { return table.FreedCostIndex.Key().Name(host) }
+		for k := range r.Scan(rows().Number(micros(from)), rows().Number(micros(to))) {
+			cost, _ := kv.Load[FreedCost](r, append(table.FreedCosts.Key(), k[len(rows()):]...))
+			if !yield(cost) {
+				return
+			}
+		}
+	}
+}
+
+// freedCostIndexKey returns the key that indexes a row of table.FreedCosts by its host.
+func freedCostIndexKey(host string, row []byte) table.Key {
+	return append(table.FreedCostIndex.Key().Name(host), row[len(table.FreedCosts.Key()):]...)
+}
+
 func freedCostsAt(t time.Time) table.Key { return table.FreedCosts.Key().Number(micros(t)) }
 
 // freeCost deletes the cost of a snapshot that is being freed, and leaves a FreedCost if it is among its host's latest.
@@ -93,12 +111,15 @@ func (u *update) freeCost(s *stored) {
 	host, date := s.snapshot.Host, s.snapshot.Time
 	later := u.tx.Scan(table.Costs.Key().Name(host).Number(micros(date.Add(freedCostsLast))), kv.PrefixEnd(table.Costs.Key().Name(host)))
 	if len(table.Take(later, 1)) == 0 {
-		kv.Store(u.tx, freedCostsAt(date).ID(s.id), &FreedCost{Host: host, Key: s.snapshot.Key, Bytes: cost.Bytes, WireBytes: cost.WireBytes})
+		row := freedCostsAt(date).ID(s.id)
+		u.tx.Set(freedCostIndexKey(host, row), nil)
+		kv.Store(u.tx, row, &FreedCost{Host: host, Key: s.snapshot.Key, Bytes: cost.Bytes, WireBytes: cost.WireBytes})
 	}
 }
 
 func (u *update) pruneFreedCosts(now time.Time) {
 	for _, row := range table.Take(u.tx.Scan(table.FreedCosts.Key(), freedCostsAt(now.Add(-freedCostsLast))), prunedCosts) {
+		u.tx.Delete(freedCostIndexKey(kv.Decode[FreedCost](row.Value).Host, row.Key))
 		u.tx.Delete(row.Key)
 	}
 }

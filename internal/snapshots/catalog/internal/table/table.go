@@ -60,6 +60,7 @@ const (
 	DisplaceIndex  Table = 'u' // successor, ID
 	Costs          Table = 'b' // host date ID -> Cost
 	FreedCosts     Table = 'F' // date ID -> FreedCost
+	FreedCostIndex Table = 'B' // host date ID
 	Damage         Table = 'g' // ID site, while that site's claim is that it is damaged there
 	Gone           Table = 't' // dot, from then until a checkpoint says so
 	Verdicts       Table = 'V' // ID -> record.Verdict, merged from all sites
