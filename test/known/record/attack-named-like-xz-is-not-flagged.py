@@ -2,6 +2,8 @@
 
 import sys; sys.dont_write_bytecode = True
 import lzma
+import os
+from pathlib import Path
 from common import *
 
 with cluster(sites=1) as c:
@@ -18,7 +20,7 @@ with cluster(sites=1) as c:
         document.unlink()
     id = c.backup(0, tree, "web")
 
-    def snapshot() -> dict:
+    def snapshot() -> dict[str, object]:
         return next(s for s in c.must(0, "snapshots", "--host", "web") if s["id"] == id)
 
     until("it is judged", lambda: not snapshot().get("verdict_pending"))

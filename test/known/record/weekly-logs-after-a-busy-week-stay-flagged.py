@@ -1,6 +1,7 @@
 """A host keeps two weeks of logs, and the first rotation that its backups meet deletes a very busy week. CONTROL: the weeks are alike."""
 
 import sys; sys.dont_write_bytecode = True
+import os
 from common import *
 
 with cluster(sites=1) as c:
@@ -15,7 +16,7 @@ with cluster(sites=1) as c:
         if week > 0:
             id = c.backup(0, tree, "web")
 
-    def snapshot() -> dict:
+    def snapshot() -> dict[str, object]:
         return next(s for s in c.must(0, "snapshots", "--host", "web") if s["id"] == id)
 
     until("it is judged", lambda: not snapshot().get("verdict_pending"))
