@@ -10,7 +10,7 @@ The first guess was a freed snapshot. That was wrong here, but is [a bug too](qu
 **Left open** A Raft entry for each upload would fix it, at [a cost to every backup](../fair-shares.md#where-to-count). A count in the receipts would miss an upload whose reply was lost.
 An estimate at the commit would ignore compression and deduplication, and so refuse hosts that are within their quota. None of these was built.
 
-**The checker** The manual lets a host add a sixteenth of its quota more at each change of leader, which is 20 KiB here, against an excess of 16 KiB. The checker allowed nothing.
-It now allows that sixteenth for each backup that met a fault before its host had a quota, since a history does not show changes of leader. The bug has no such bound, so a seed in which three such backups are forgotten can still fail.
+**The checker** Commit 70655903 allowed a sixteenth of the quota for each backup that had met a fault, since the manual allows that at a change of leader. It was reverted: it excused more than the manual does,
+and what the seed had found is a real bug with no such bound. So a rare seed fails until the bug is fixed. Of seeds 1 to 200 at 0488b90d, none did.
 
 **Test** `test/known/record/new-leader-forgets-uploads.py`, which is expected to fail.

@@ -36,26 +36,3 @@ func TestAQuotaRefusesNeitherTooLateNorTooSoon(t *testing.T) {
 		}
 	}
 }
-
-func TestAChangeOfLeaderExcusesASixteenthOfALaterQuota(t *testing.T) {
-	for name, c := range map[string]struct {
-		faultAt time.Duration
-		excess  int64
-		broken  bool
-	}{
-		"a sixteenth":     {faultAt: 12, excess: 100},
-		"more":            {faultAt: 12, excess: 101, broken: true},
-		"between backups": {faultAt: 22, excess: 1, broken: true},
-		"under the quota": {faultAt: 42, excess: 1, broken: true},
-	} {
-		h := History{Header: Header{Sites: []string{"a"}}, Events: []Event{
-			{Seq: 1, Kind: Backup, Site: "a", Host: "h", ID: "1", Digest: "1", Bytes: 800, Start: 10, End: 20},
-			{Seq: 2, Kind: Quota, Site: "a", Host: "h", Limit: 1600, Start: 30, End: 31},
-			{Seq: 3, Kind: Backup, Site: "a", Host: "h", ID: "2", Digest: "2", Bytes: 800 + c.excess, Start: 40, End: 50},
-			{Seq: 4, Kind: Fault, Site: "a", Effect: NodeDown, Target: "a-1", Start: c.faultAt, End: c.faultAt + 2},
-		}}
-		if got := Judge(h).Violations; slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == Rationed }) != c.broken {
-			t.Errorf("%s: %v", name, got)
-		}
-	}
-}
