@@ -109,7 +109,12 @@ It also found that a backup which saw a file keep moving counted that file as dr
 where c806e23a kept three. Such a snapshot is now only partial, and three stay, among them the last complete one.
 
 A busy snapshot with no evidence can still lack a file. A policy then keeps the last snapshot that is not busy, which need not be the last that has that file. To promise more, a host that
-is always busy would have to keep every snapshot. And `--delete` leaves only the folders that changed during a sweep, although the file may have moved on since.
+is always busy would have to keep every snapshot.
+
+At first `--delete` left only the folders that had changed during a sweep. But the missed file can move on to a quiet folder, and a restore then removed its only copy. Now `--delete` of a busy
+snapshot removes nothing, and names what it leaves. In `restore-hosts`, an older job deletes nothing in the sources of a newer busy one either. Deleting only files born after the backup was
+considered and not built: a snapshot has the site's time and not the host's, and a move between disks gives an old file a new birth time. The cost is that a host which is always busy must remove
+the named files itself, or restore into an empty folder. A snapshot that is not busy still deletes whatever arrived in its sources later, even a file that another job's backup missed.
 
 ## 2. Times count only where they are known to
 

@@ -57,6 +57,9 @@ func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact b
 	if !l.Overlaps(newer) {
 		return true
 	}
+	if newer.snapshot.Busy { // l may lack the same file that newer has missed.
+		opts.Unpruned = append(opts.Unpruned, newer.sources...)
+	}
 	if newer.src == nil || l.compare(ctx, newer, opts) != nil {
 		opts.Keep = append(opts.Keep, newer.sources...)
 		return false

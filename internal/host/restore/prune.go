@@ -28,6 +28,8 @@ type prunedFolder struct {
 var errPartialFolder = errors.New("--delete has left files that the snapshot lacks, here and perhaps elsewhere, since the backup may not have listed " +
 	"all of this folder: something was excluded, the folder was changing, or it was on FUSE or an unknown file system")
 
+var errBusySnapshot = errors.New("--delete has left this, since the snapshot is busy and may lack a file that was moving; remove it yourself if it is not needed")
+
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
 // anything is written: that makes room first, and on a file system that
 // ignores case it can't delete a restored file under its old spelling.
@@ -180,20 +182,30 @@ func (r *restorer) removeExtraneous(ctx context.Context, s prunedFolder, folder 
 	for _, name := range names {
 		path := folder.Child(name)
 		if s.disk == savedDisk && !s.partial {
-			r.remove(ctx, s.dir, path)
+			if !r.Busy {
+				r.remove(ctx, s.dir, path)
+			} else if r.isUpForDeletion(s.dir, path) {
+				r.report(path, manifest.Dir, Noted, errBusySnapshot)
+			}
 			continue
 		}
 		if *reported {
 			return
 		}
-		info, _ := s.dir.Lstat(name)
-		isFolder := info.Type == manifest.Dir
-		if selected, below := r.selects(path, isFolder); (selected || below && isFolder) && !r.isProtected(path) {
+		if r.isUpForDeletion(s.dir, path) {
 			r.report(folder, manifest.Dir, action, why)
 			*reported = true
 			return
 		}
 	}
+}
+
+// isUpForDeletion reports whether remove would act at or below a path, which lies in dir.
+func (r *restorer) isUpForDeletion(dir *dirfs.Dir, path *manifest.Path) bool {
+	info, _ := dir.Lstat(path.Name())
+	isFolder := info.Type == manifest.Dir
+	selected, below := r.selects(path, isFolder)
+	return (selected || below && isFolder) && !r.isProtected(path)
 }
 
 // isProtected reports whether a path may belong to another layer.
