@@ -116,6 +116,9 @@ snapshot removes nothing, and names what it leaves. In `restore-hosts`, an older
 considered and not built: a snapshot has the site's time and not the host's, and a move between disks gives an old file a new birth time. The cost is that a host which is always busy must remove
 the named files itself, or restore into an empty folder. A snapshot that is not busy still deletes whatever arrived in its sources later, even a file that another job's backup missed.
 
+That rule showed that a quiet source could be marked busy: `mkfs` stamps `lost+found` in whole seconds, and such a time proves nothing until it is 3 s old. If that is all that the first sweep
+has against a source, the backup now waits 3 s and sweeps again.
+
 ## 2. Times count only where they are known to
 
 The list is now of the file systems that keep times, so an unknown one costs reading and never an edit. An overlay does not say what is beneath it, so it is read every time. That also ends the

@@ -25,7 +25,7 @@ func (f *folder) noteIfBusy(now *scan.Info, listed manifest.Time) {
 		f.partial.Store(true) // A restore must not delete a file that was missed here.
 		f.sweep.busy.Store(true)
 	case listed.Nsec == 0: // Whole seconds may hide a change.
-		f.sweep.busy.Store(true)
+		f.sweep.unsettled.Store(true)
 	}
 }
 
@@ -68,7 +68,9 @@ func (f *folder) noteMove(at *target) {
 }
 
 // isBusy reports whether the last sweep may have missed a file.
-func (p *pass) isBusy() bool { return p.sweep != nil && p.sweep.busy.Load() }
+func (p *pass) isBusy() bool {
+	return p.sweep != nil && (p.sweep.busy.Load() || p.sweep.unsettled.Load())
+}
 
 // reportRestless makes the snapshot partial if files keep moving, so that the last complete snapshot stays.
 // It counts nothing as dropped, or a host whose files always move would keep every snapshot.

@@ -40,6 +40,8 @@ type sweep struct {
 	displaced atomic.Bool
 	// busy means that a folder changed between began and its turn, and foundMoved that noteMove had news.
 	busy, foundMoved atomic.Bool
+	// unsettled means that a folder's time is in whole seconds, and too recent to rule out such a change.
+	unsettled atomic.Bool
 }
 
 // sweepRoot brings root, which the walk has saved, up to date.
@@ -61,6 +63,10 @@ func (p *pass) sweepRoot(root *saved) {
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
 		if u := top.sweepFolder(at, &item); u != nil {
 			root.Tree, root.record, root.note = u.Tree, u.Record, u.Note
+		}
+		if number == 1 && p.sweep.unsettled.Load() && !p.sweep.busy.Load() {
+			time.Sleep(scan.CoarseTick) // The next sweep can then tell whether the source is quiet.
+			continue
 		}
 		moving := p.isBusy() && (p.sweep.foundMoved.Load() || p.sightings.restless != "")
 		if !moving && !p.sweep.displaced.Load() {

@@ -80,12 +80,15 @@ func (i *Info) Version() uint64 {
 // Tick is longer than a step of the clock that stamps files. Kernels tick every 10 ms at the slowest, Windows every 16.
 const Tick = 25 * time.Millisecond
 
+// CoarseTick is the Tick of a file system that counts in seconds, or in twos as FAT does.
+const CoarseTick = 3 * time.Second
+
 // Settled reports whether any edit after now will change the Version. One made
 // in the same tick of the file system's clock as the last edit would not.
 func (i *Info) Settled(now time.Time) bool {
 	tick := Tick
 	if i.ChangeTime.Nsec == 0 {
-		tick = 3 * time.Second // a file system that counts in seconds, or in twos as FAT does
+		tick = CoarseTick
 	}
 	return i.ChangeTime.Time().Add(tick).Before(now)
 }
