@@ -12,7 +12,8 @@ other sites before the commit. So whatever counts must count uploads, which are 
 | The size of the difference from the base, at the commit | It comes too late, and ignores deduplication and compression. |
 | A sealed count in each receipt | The host chooses which receipts it shows. |
 | A Raft entry for each upload | It doubles the entries and syncs of the nightly path. |
-| The leader's memory, with one call inside the site for each upload | Chosen. A change of leader forgets unfinished backups, which errs in the host's favour. |
+| The leader's memory, with one call inside the site for each upload | Chosen at first. [A change of leader forgot unfinished backups](bugs/new-leader-forgets-uploads.md). |
+| The same, and a Raft entry that all waiting uploads share | Chosen. |
 
 None of these was timed. What a saved backup added travels beside its commit, and not in the snapshot, which its host can read:
 the figure would tell it what other hosts have stored. For that reason an upload is also judged by its size as it came. A host

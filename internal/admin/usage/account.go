@@ -33,8 +33,6 @@ type attempt struct {
 	// Refused means that it has met the quota.
 	Refused   bool
 	Resending resending
-	// UnderWay is uploads.recent, and is set only in the catalog.
-	UnderWay []charged `cbor:",omitempty"`
 
 	sent, plain, wire uint64
 	uploads           uploads

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -34,14 +35,29 @@ type book struct {
 
 	// telling keeps what is told in order. It is held across a call, where a mutex would stop the virtual time of tests.
 	telling chan struct{}
+	// keeping does the same for what is kept, and guards kept, the last of the changes that the log has.
+	keeping chan struct{}
+	kept    uint64
+	propose func([]keptHost) error
 
 	mu       sync.Mutex
 	attempts map[string]account
 	fairness fairness
+	// changes counts the calls of keep, and unkept has each host's last that the log lacks.
+	changes uint64
+	unkept  map[string]uint64
 }
 
-func newBook(config Config, panel *gossip.Panel) *book {
-	return &book{Config: config, panel: panel, attempts: map[string]account{}, telling: make(chan struct{}, 1)}
+// newBook returns the book of the leader whose mandate is given.
+func newBook(mandate context.Context, config Config, panel *gossip.Panel) *book {
+	return &book{
+		Config: config, panel: panel, attempts: map[string]account{}, unkept: map[string]uint64{},
+		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
+		propose: func(hosts []keptHost) error {
+			_, err := keepCommand.Propose(mandate, config.Group, &hosts)
+			return err
+		},
+	}
 }
 
 func (l *book) run(ctx context.Context) {
@@ -51,6 +67,7 @@ func (l *book) run(ctx context.Context) {
 	for wait.Sleep(ctx, sweepEvery) {
 		_, _ = l.unsaved(ctx, nil) // It can't fail, and drops what is over.
 		l.retract(ctx)
+		l.dropKept(ctx)
 	}
 }
 
@@ -66,6 +83,9 @@ func (l *book) look(read func(kv.Reader) error) (err error) {
 func (l *book) own(r kv.Reader, host string) account {
 	attempts, known := l.attempts[host]
 	if !known {
+		attempts, known = loadKept(r, host)
+	}
+	if !known { // A site that was rebuilt has only what it told the others.
 		attempts = l.told(r, host, true)
 	}
 	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
@@ -140,20 +160,24 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	})
 }
 
-// judge calls decide with the book locked, and then tells the catalog what a quota needs it to know.
+// judge calls decide with the book locked, keeps the result, and tells the catalog what a quota needs it to know.
 func (l *book) judge(ctx context.Context, b Backup, decide func(r kv.Reader, own *attempt, all account, quota *api.Quota) error) error {
-	news := false
+	counted, news := false, false
 	err := l.look(func(r kv.Reader) error {
 		own, all := l.attempt(r, b)
 		quota, was := loadQuotas(r).of(b.Host), *own
 		err := decide(r, own, all, quota)
 		own.Refused = own.Refused || rpc.CodeOf(err) == rpc.Conflict
+		counted = (err == nil || own.Refused != was.Refused) && own.sent+own.total()+was.total() > 0
 		if bytes := untold(all); quota != nil {
 			changed := own.Settled != was.Settled || own.Refused != was.Refused || own.Resending.Refundable != was.Resending.Refundable
 			news = bytes >= quota.NightlyBytes/steps || bytes > 0 && err != nil || changed && (own.told > 0 || len(own.Took) > 0)
 		}
 		return err
 	})
+	if counted {
+		err = cmp.Or(err, l.keep(ctx, b.Host))
+	}
 	if news {
 		_ = l.tell(ctx, b.Host) // The next step makes up for a failure.
 	}
@@ -180,7 +204,7 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
 			}
 		}
-		hosts := slices.Collect(maps.Keys(l.attempts))
+		hosts := slices.AppendSeq(keptHosts(r), maps.Keys(l.attempts))
 		for setting := range settings.All(r, attemptsTopic) {
 			hosts = append(hosts, setting.Key[:max(0, strings.LastIndex(setting.Key, "/"))])
 		}

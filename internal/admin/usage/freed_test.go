@@ -104,7 +104,7 @@ func TestAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
 func testAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 	s := sites[0]
-	// The hosts have no quota yet, so their attempts are only in the leader's memory.
+	// The hosts have no quota yet, so their attempts are not in the catalog.
 	hosts := []string{"new-leader", "same-leader"}
 	for _, host := range hosts {
 		backup := usage.Backup{Host: host, Key: record.NewKey()}

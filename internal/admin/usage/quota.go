@@ -104,7 +104,7 @@ func setCommand(w ledger.Appender) consensus.Command[quotaChange, rpc.Empty] {
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(w ledger.Appender) []consensus.AnyCommand {
-	return []consensus.AnyCommand{setCommand(w)}
+	return []consensus.AnyCommand{keepCommand, setCommand(w)}
 }
 
 func (s *Service) serveQuotas() {

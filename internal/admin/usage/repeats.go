@@ -42,19 +42,3 @@ func (all *uploads) note(u *Upload) {
 	}
 	all.recent = append(all.recent, charged{Names: [16]byte(u.Names[:]), Sent: u.Sent, Added: u.Added})
 }
-
-// withUploads returns copies of the attempts for the catalog, which name their recent uploads, since
-// those may fail with the leader and come again. The attempts that were active last share the room for that.
-func (all account) withUploads() account {
-	copies := make(account, len(all))
-	for i, a := range all {
-		copies[i] = new(*a)
-	}
-	room := 2 * recentUploads
-	for _, a := range slices.SortedFunc(slices.Values(copies), func(a, b *attempt) int { return b.Last.Compare(a.Last) }) {
-		recent := a.uploads.recent
-		a.UnderWay = recent[max(0, len(recent)-room):]
-		room -= len(a.UnderWay)
-	}
-	return copies
-}

@@ -2,6 +2,8 @@ package usage_test
 
 import (
 	"cmp"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
@@ -109,5 +111,33 @@ func testANewLeaderChargesOnceForAnUploadThatWasUnderWay(t *testing.T) {
 		if err = cmp.Or(err, refusal); c.want == 0 && rpc.CodeOf(err) != rpc.Conflict || c.want > 0 && (err != nil || added.Stored != c.want) {
 			t.Errorf("%s: %+v, %v", host, added, err)
 		}
+	}
+}
+
+func TestANewLeaderCountsWhatAHostWithoutAQuotaHadSent(t *testing.T) {
+	virtual.Test(t, testANewLeaderCountsWhatAHostWithoutAQuotaHadSent)
+}
+
+func testANewLeaderCountsWhatAHostWithoutAQuotaHadSent(t *testing.T) {
+	const hosts, uploads = 5, 20
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
+	s := sites[0]
+	backup := func(host byte) usage.Backup { return usage.Backup{Host: string('a' + host), Key: record.Key{1, host}} }
+	var charging sync.WaitGroup
+	for i := range byte(hosts * uploads) {
+		charging.Go(func() {
+			if err := s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup(i % hosts), Sent: mib, Plain: mib, Added: mib, Names: chunk.Name{i}}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	charging.Wait()
+	s.Lead().Meter.Forget()
+	got := *meshtest.Ask(s, api.Usage, api.UsageRequest{})
+	if len(got) != hosts || slices.ContainsFunc(got, func(u api.HostUsage) bool { return u.AddedBytes != uploads*mib }) {
+		t.Errorf("the usage is %+v", got)
+	}
+	if added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup(0), Changed: uploads * mib}); err != nil || added.Stored != uploads*mib {
+		t.Errorf("the backup cost %+v: %v", added, err)
 	}
 }

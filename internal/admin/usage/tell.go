@@ -12,7 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// What a host with a quota has added tonight must outlast a leader, and the snapshot too, and other sites must know of it
+// What a host with a quota has added tonight must outlast the snapshot, and other sites must know of it
 // before it is saved. So each site keeps its attempts in the catalog, which it updates whenever they have grown by a step.
 const (
 	attemptsTopic = "usage/1/attempts" // host/site -> []attempt
@@ -31,7 +31,7 @@ func (l *book) told(r kv.Reader, host string, own bool) (all account) {
 		}
 	}
 	for _, a := range all {
-		a.told, a.uploads.recent, a.UnderWay = a.total(), a.UnderWay, nil
+		a.told = a.total()
 	}
 	return all
 }
@@ -55,7 +55,7 @@ func (l *book) tell(ctx context.Context, host string) error {
 			a.told = a.total()
 		}
 		if len(attempts) > 0 {
-			value = kv.Encode(attempts.withUploads())
+			value = kv.Encode(attempts)
 		}
 		return nil
 	})

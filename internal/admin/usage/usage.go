@@ -3,7 +3,7 @@
 // that is running out.
 //
 // What a saved backup added is in the catalog, so every site has it. What running
-// and abandoned backups have added is in the memory of their site's leader, and for
+// and abandoned backups have added is in their site's Raft log, and for
 // a host with a quota in the catalog too.
 package usage
 
@@ -134,7 +134,7 @@ func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*book,
 func (s *Service) Run(ctx context.Context) {
 	defer s.panel.Close()
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		l := newBook(s.Config, s.panel)
+		l := newBook(ctx, s.Config, s.panel)
 		s.book.Store(l)
 		defer s.book.Store(nil)
 		l.run(ctx)

@@ -1,0 +1,124 @@
+package usage
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// The leader answers a charge only once the site's Raft log has the host's attempts, so the next leader has the same book.
+// One command is under way at a time, and carries every host that has changed since the last.
+const keptPrefix = "usage/book/" // host -> []keptAttempt
+
+// keptAttempt is an attempt with what only its own site needs to know.
+type keptAttempt struct {
+	Attempt                                     *attempt
+	Sent, Plain, Wire, Presumed, Repeated, Told uint64    `cbor:",omitempty"`
+	Recent                                      []charged `cbor:",omitempty"`
+}
+
+// keptHost is a host's encoded attempts, which are empty if it has none.
+type keptHost struct {
+	Host     string
+	Attempts []byte
+}
+
+var keepCommand = consensus.Change("usage/keep", func(tx kv.Tx, hosts *[]keptHost) error {
+	for _, h := range *hosts {
+		if key := []byte(keptPrefix + h.Host); len(h.Attempts) == 0 {
+			tx.Delete(key)
+		} else {
+			tx.Set(key, h.Attempts)
+		}
+	}
+	return nil
+})
+
+// encodeKept includes the recent uploads, since those may fail with the leader and come again.
+// The attempts that were active last share the room for them.
+func encodeKept(all account) []byte {
+	if len(all) == 0 {
+		return nil
+	}
+	rows := make([]*keptAttempt, len(all))
+	for i, a := range all {
+		rows[i] = &keptAttempt{Attempt: a, Sent: a.sent, Plain: a.plain, Wire: a.wire, Presumed: a.presumed, Repeated: a.uploads.repeated, Told: a.told}
+	}
+	room := 2 * recentUploads
+	for _, row := range slices.SortedStableFunc(slices.Values(rows), func(a, b *keptAttempt) int { return b.Attempt.Last.Compare(a.Attempt.Last) }) {
+		recent := row.Attempt.uploads.recent
+		row.Recent = recent[max(0, len(recent)-room):]
+		room -= len(row.Recent)
+	}
+	return kv.Encode(rows)
+}
+
+func loadKept(r kv.Reader, host string) (all account, found bool) {
+	rows, found := kv.Load[[]keptAttempt](r, []byte(keptPrefix+host))
+	for _, row := range rows {
+		a := row.Attempt
+		a.sent, a.plain, a.wire, a.presumed, a.told = row.Sent, row.Plain, row.Wire, row.Presumed, row.Told
+		a.uploads = uploads{recent: row.Recent, repeated: row.Repeated}
+		all = append(all, a)
+	}
+	return all, found
+}
+
+func keptHosts(r kv.Reader) (hosts []string) {
+	for key := range kv.Prefix(r, []byte(keptPrefix)) {
+		hosts = append(hosts, string(key[len(keptPrefix):]))
+	}
+	return hosts
+}
+
+// keep returns once the log has the hosts' attempts as they are now.
+func (l *book) keep(ctx context.Context, hosts ...string) error {
+	l.mu.Lock()
+	l.changes++
+	change := l.changes
+	for _, host := range hosts {
+		l.unkept[host] = change
+	}
+	l.mu.Unlock()
+	select {
+	case l.keeping <- struct{}{}:
+		defer func() { <-l.keeping }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if l.kept >= change {
+		return nil
+	}
+	var rows []keptHost
+	_ = l.look(func(r kv.Reader) error {
+		change = l.changes
+		for _, host := range slices.Sorted(maps.Keys(l.unkept)) {
+			rows = append(rows, keptHost{host, encodeKept(l.own(r, host))})
+		}
+		return nil
+	})
+	if err := l.propose(rows); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "counting the backup: %w", err)
+	}
+	l.kept = change
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.unkept, func(_ string, last uint64) bool { return last <= change })
+	return nil
+}
+
+// dropKept takes the hosts out of the log whose attempts are all a night old.
+func (l *book) dropKept(ctx context.Context) {
+	var over []string
+	_ = l.look(func(r kv.Reader) error {
+		over = slices.DeleteFunc(keptHosts(r), func(host string) bool { return len(l.own(r, host)) > 0 })
+		return nil
+	})
+	if len(over) > 0 {
+		_ = l.keep(ctx, over...) // The next sweep tries again.
+	}
+}
