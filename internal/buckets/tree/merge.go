@@ -1,0 +1,199 @@
+package tree
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// Merge returns the state that has the writes of both. Its work grows with their difference, and its memory with the versions of one key.
+//
+// They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
+// That needs no common key: one may have pruned the data that the other's new index names. A clash does not change the result.
+func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
+	m := &merger{nodes: nodes}
+	for side, s := range []State{ours, theirs} {
+		if m.seen[side], err = s.Vector(ctx, nodes); err != nil {
+			return State{}, false, err
+		}
+	}
+	switch {
+	case m.seen[0].Covers(m.seen[1]):
+		merged = ours
+	case m.seen[1].Covers(m.seen[0]):
+		merged = theirs
+	default:
+		if merged, err = m.trees(ctx, ours, theirs); err != nil {
+			return State{}, false, err
+		}
+	}
+	all := maps.Clone(m.seen[0])
+	all.Merge(m.seen[1])
+	heads := [2][]record.Dot{ours.Writes.Heads, theirs.Writes.Heads}
+	merged.Writes = Writes{
+		Heads:  surviving(heads, m.seen, func(d record.Dot) record.Dot { return d }),
+		Recent: recent(all, slices.Concat(heads[:]...), interleave(ours.Writes.Recent, theirs.Writes.Recent)),
+	}
+	merged.Setups = surviving([2][]Setup{ours.Setups, theirs.Setups}, m.seen, func(u Setup) record.Dot { return u.Born })
+	return merged, m.clash, nil
+}
+
+func interleave(a, b []record.Dot) (both []record.Dot) {
+	for ; len(a) > 0; a, b = b, a[1:] {
+		both = append(both, a[0])
+	}
+	return append(both, b...)
+}
+
+// merger edits our tree, which is side 0, wherever theirs differs.
+type merger struct {
+	nodes  Nodes
+	seen   [2]record.Vector
+	totals Totals
+	clash  bool
+}
+
+// pair is one version as each side has it, or nil where it does not.
+type pair [2]*version
+
+func (p pair) either() *version { return cmp.Or(p[0], p[1]) }
+
+func (m *merger) trees(ctx context.Context, ours, theirs State) (State, error) {
+	f, err := readFolders(ctx, m.nodes, ours.Root)
+	if err != nil {
+		return State{}, err
+	}
+	other, err := readFolders(ctx, m.nodes, theirs.Root)
+	if err != nil {
+		return State{}, err
+	}
+	m.totals = ours.Totals
+	if f.versions, err = m.versions(ctx, f.versions, other.versions); err != nil {
+		return State{}, err
+	}
+	if f.removed, err = m.removed(ctx, f.removed, other.removed); err != nil {
+		return State{}, err
+	}
+	if err := f.raise(ctx, m.nodes, m.seen[1].Beyond(m.seen[0]), m.nodes.Emit); err != nil {
+		return State{}, err
+	}
+	root, err := f.write(m.nodes.Emit)
+	return State{Root: root, Totals: m.totals}, err
+}
+
+// differences visits the versions in which two key lists differ, in order.
+func (m *merger) differences(ctx context.Context, ours, theirs manifest.Entry, visit func(pair) error) error {
+	top := manifest.Change{Path: manifest.NewPath("/"), Old: &ours, New: &theirs}
+	return manifest.Compare(ctx, m.nodes, m.nodes, top, nil, func(c manifest.Change) (err error) {
+		if c.Path.Depth() == 0 {
+			return nil
+		}
+		var p pair
+		for side, e := range []*manifest.Entry{c.Old, c.New} {
+			if p[side], err = decodeVersion(e); err != nil {
+				return err
+			}
+		}
+		return visit(p)
+	})
+}
+
+// survivor returns a version with its surviving lives, or nil if it has none.
+func (m *merger) survivor(p pair) *version {
+	if lives := surviving([2][]life{p[0].lives(), p[1].lives()}, m.seen, life.born); len(lives) > 0 {
+		return p.either().with(lives)
+	}
+	return nil
+}
+
+func (m *merger) removed(ctx context.Context, ours, theirs manifest.Entry) (manifest.Entry, error) {
+	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.countRemoved}
+	if err := m.differences(ctx, ours, theirs, func(p pair) error { return out.replace(ctx, p[0], m.survivor(p)) }); err != nil {
+		return ours, err
+	}
+	return out.finish(ctx)
+}
+
+func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry) (manifest.Entry, error) {
+	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.count}
+	around := &cursor{src: m.nodes, dir: ours}
+	defer around.close()
+	var differing []pair // of one key
+	settle := func() error {
+		if len(differing) == 0 {
+			return nil
+		}
+		all, err := withCommon(ctx, around, differing)
+		if differing = nil; err != nil {
+			return err
+		}
+		return m.key(ctx, out, all)
+	}
+	err := m.differences(ctx, ours, theirs, func(p pair) (err error) {
+		if len(differing) > 0 && differing[0].either().key != p.either().key {
+			err = settle()
+		}
+		differing = append(differing, p)
+		return err
+	})
+	if err == nil {
+		err = settle()
+	}
+	if err != nil {
+		return ours, err
+	}
+	return out.finish(ctx)
+}
+
+// withCommon adds to the differing versions of a key those common ones that matter: the newest, which may be
+// the current one, and the null ones if a null version differs. The result is in order, the newest first.
+func withCommon(ctx context.Context, ours *cursor, pairs []pair) ([]pair, error) {
+	differs, nulls := map[string]bool{}, false
+	for _, p := range pairs {
+		differs[p.either().id] = true
+		nulls = nulls || slices.ContainsFunc(slices.Concat(p[0].lives(), p[1].lives()), func(l life) bool { return l.Null })
+	}
+	newest := true
+	err := ours.key(ctx, pairs[0].either().key, func(v *version) bool {
+		if differs[v.id] {
+			return true
+		}
+		if newest || v.bornNull() {
+			pairs = append(pairs, pair{v, v})
+		}
+		newest = false
+		return nulls
+	})
+	slices.SortFunc(pairs, func(a, b pair) int { return cmp.Compare(a.either().id, b.either().id) })
+	return pairs, err
+}
+
+// key merges the versions of one key, which come newest first.
+func (m *merger) key(ctx context.Context, out *editor, pairs []pair) error {
+	shown := func(v *version) bool { return v != nil && !v.hidden() }
+	var hasNull, hasCurrent bool
+	var hadCurrent [2]bool
+	for _, p := range pairs {
+		v := m.survivor(p)
+		if v != nil && v.bornNull() {
+			v.Outranked, hasNull = hasNull, true
+		}
+		for side, was := range p {
+			if !shown(was) {
+				continue
+			}
+			dropped, replaced := !shown(v), hasCurrent && !hadCurrent[side]
+			m.clash = m.clash || !was.DeleteMarker && (dropped || replaced)
+			hadCurrent[side] = true
+		}
+		hasCurrent = hasCurrent || shown(v)
+		if err := out.replace(ctx, p[0], v); err != nil {
+			return err
+		}
+	}
+	return nil
+}
