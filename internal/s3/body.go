@@ -154,14 +154,14 @@ func (b *body) verify() (err error) {
 
 // stage gives the body to the store, and returns the stored bytes only if the body has passed all its checks.
 // That does not depend on the store, which may stop at the last byte or overlook an error. The caller releases the content.
-func (r *request) stage(b *body) (bucket.Span, error) {
+func (r *request) stage(b *body, part int) (bucket.Span, error) {
 	switch {
 	case b.size < 0:
 		return bucket.Span{}, s3err.MissingContentLength
 	case b.size > bucket.MaxPartSize:
 		return bucket.Span{}, s3err.EntityTooLarge
 	}
-	content, err := r.store.Stage(r.ctx, r.bucket, r.key, b.size, b)
+	content, err := r.store.Stage(r.ctx, r.bucket, bucket.Place{Key: r.key, Part: part}, b.size, b)
 	if err != nil {
 		if b.err != nil && !errors.Is(b.err, io.EOF) {
 			err = b.err

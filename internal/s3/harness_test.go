@@ -50,7 +50,7 @@ func (c testContent) WriteRange(ctx context.Context, w io.Writer, offset, size i
 	return c.Content.WriteRange(ctx, w, offset, size)
 }
 
-func (s *testStore) Stage(ctx context.Context, id bucket.ID, key string, size int64, data io.Reader) (bucket.Content, error) {
+func (s *testStore) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
 	s.staged.Add(1)
 	if s.onStage != nil {
 		if err := s.onStage(); err != nil {
@@ -59,7 +59,7 @@ func (s *testStore) Stage(ctx context.Context, id bucket.ID, key string, size in
 	}
 	buffer := make([]byte, size)
 	_, _ = io.ReadFull(data, buffer)
-	return s.hold(s.Memory.Stage(ctx, id, key, size, strings.NewReader(string(buffer))))
+	return s.hold(s.Memory.Stage(ctx, id, at, size, strings.NewReader(string(buffer))))
 }
 
 type testView struct {

@@ -29,7 +29,7 @@ type discardingStore struct {
 	heap *atomic.Int64
 }
 
-func (s discardingStore) Stage(_ context.Context, _ bucket.ID, _ string, size int64, data io.Reader) (bucket.Content, error) {
+func (s discardingStore) Stage(_ context.Context, _ bucket.ID, _ bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
 	if _, err := io.CopyN(io.Discard, data, size-1); err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	data, err := r.stage(body)
+	data, err := r.stage(body, part.Number)
 	if err != nil {
 		return err
 	}

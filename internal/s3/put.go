@@ -15,7 +15,7 @@ func putObject(r *request) error {
 	if _, err := read(r, func(s bucket.State) (bucket.Edit, error) { return bucket.Decide(s, put) }); err != nil {
 		return err
 	}
-	if put.Data, err = r.stage(body); err != nil {
+	if put.Data, err = r.stage(body, 0); err != nil {
 		return err
 	}
 	defer put.Data.Content.Release()

@@ -26,8 +26,8 @@ type Aligner struct {
 
 	// expected is the old offset that the next new extent should start at.
 	expected int64
-	// offset is where that extent starts in the new file.
-	offset int64
+	// offset is where that extent starts in the new file, and first where the first did.
+	offset, first int64
 	// guessed is how many bytes have passed since expected was last confirmed.
 	guessed int64
 	// unproven is the same, but a Cut that the old file has in many places proves nothing unless it
@@ -38,8 +38,8 @@ type Aligner struct {
 	// places are those of the latest suggestions.
 	places []int
 
-	// more reads old extents from an offset on. It is nil once there are none.
-	more func(offset int64) []Extent
+	// more reads old extents from an offset on, and says where they start. It is nil once there are none.
+	more func(offset int64) (start int64, extents []Extent)
 }
 
 // NewAligner returns an Aligner over all the extents of an old file.
@@ -53,21 +53,32 @@ func NewAligner(old []Extent) *Aligner {
 // old's extents as it advances, in bounded memory. If some can't be read, the
 // rest of the file gets no suggestions.
 func AlignWith(ctx context.Context, src chunk.Source, old *Entry) *Aligner {
-	switch {
-	case old == nil || old.Type != File:
+	if old == nil || old.Type != File {
 		return &Aligner{}
-	case old.Tree.IsZero():
-		return NewAligner(old.Extents)
 	}
-	return &Aligner{more: func(offset int64) (extents []Extent) {
-		for span, err := range Extents(ctx, src, old, uint64(offset), old.Size) {
+	return AlignWithin(ctx, src, old, 0, old.Size, 0)
+}
+
+// AlignWithin is AlignWith for size bytes of the new file, which are expected at an
+// offset in the file old. It reads only the old extents that are within reach of those.
+func AlignWithin(ctx context.Context, src chunk.Source, old *Entry, offset, size, reach uint64) *Aligner {
+	a := &Aligner{first: int64(offset), offset: int64(offset), expected: int64(offset)}
+	if old.Tree.IsZero() {
+		a.index(0, old.Extents)
+		return a
+	}
+	a.more = func(from int64) (start int64, extents []Extent) {
+		for span, err := range Extents(ctx, src, old, max(uint64(from), offset-min(offset, reach)), min(old.Size, offset+size+reach)) {
 			if err != nil || len(extents) == 2*alignWindow {
 				break
 			}
-			extents = append(extents, span.Extent)
+			if extents = append(extents, span.Extent); len(extents) == 1 {
+				start = int64(span.Offset)
+			}
 		}
-		return extents
-	}}
+		return start, extents
+	}
+	return a
 }
 
 func (a *Aligner) index(start int64, old []Extent) {
@@ -90,11 +101,14 @@ func (a *Aligner) slide() {
 		return
 	}
 	keep := max(0, at-alignWindow)
-	more := a.more(a.start(len(a.old)))
+	start, more := a.more(a.start(len(a.old)))
+	if len(a.old) > 0 {
+		start = a.start(keep)
+	}
 	if len(more) < 2*alignWindow {
 		a.more = nil
 	}
-	a.index(a.start(keep), append(a.old[keep:len(a.old):len(a.old)], more...))
+	a.index(start, append(a.old[keep:len(a.old):len(a.old)], more...))
 }
 
 // at returns the index of the old extent that holds offset.
@@ -138,7 +152,7 @@ func (a *Aligner) Span() (from, to uint64) {
 // shared no boundary between chunks for long, or none yet though the old one has some.
 func (a *Aligner) Adrift() bool {
 	const long = 1 << 20
-	return a.unproven > long && len(a.old) > 0 || a.unproven == a.offset && len(a.old) > 1
+	return a.unproven > long && len(a.old) > 0 || a.unproven == a.offset-a.first && len(a.old) > 1
 }
 
 func (a *Aligner) place(next Extent) (places []int, held bool) {

@@ -44,9 +44,9 @@ type Store interface {
 	Create(ctx context.Context, id ID, settings Settings) error
 	// Read calls read once, and returns its error. The call is short, and never waits for a client.
 	Read(ctx context.Context, id ID, read func(View) error) error
-	// Stage stores the size bytes of data without showing them. The key is a hint for finding similar data.
+	// Stage stores the size bytes of data without showing them. The place is a hint for finding similar data.
 	// It does not use data after it returns.
-	Stage(ctx context.Context, id ID, key string, size int64, data io.Reader) (Content, error)
+	Stage(ctx context.Context, id ID, at Place, size int64, data io.Reader) (Content, error)
 	// Apply passes each change to Decide in turn, and makes its edit. It returns a result for each: a refusal does not stop the rest.
 	Apply(ctx context.Context, id ID, changes ...Change) ([]Result, error)
 }
@@ -78,6 +78,12 @@ type Stamp struct {
 	LockTime time.Time
 	// Write names the change uniquely among all sites and for all time, in at most 48 letters and digits. A View may leave it empty.
 	Write string
+}
+
+// Place says where staged bytes are meant to go. Part is zero for a whole object.
+type Place struct {
+	Key  string
+	Part int
 }
 
 // Content is a hold on stored bytes.

@@ -94,7 +94,7 @@ func (m *Memory) Read(_ context.Context, id bucket.ID, read func(bucket.View) er
 }
 
 // Stage implements bucket.Store.
-func (m *Memory) Stage(_ context.Context, _ bucket.ID, _ string, _ int64, data io.Reader) (bucket.Content, error) {
+func (m *Memory) Stage(_ context.Context, _ bucket.ID, _ bucket.Place, _ int64, data io.Reader) (bucket.Content, error) {
 	all, err := io.ReadAll(data)
 	return content(all), err
 }

@@ -171,7 +171,7 @@ func testContentOutlivesObject(w world) {
 		return err
 	}))
 	w.ok(w.delete("k", nil))
-	staged, err := w.Store.Stage(w.ctx, w.id(), "k", 3, body("new"))
+	staged, err := w.Store.Stage(w.ctx, w.id(), bucket.Place{Key: "k"}, 3, body("new"))
 	w.ok(staged, err)
 	staged.Release()
 	w.lacks("k")

@@ -114,6 +114,11 @@ var Renew = renewing("pin.extend", leaveTrace)
 // End ends pins by Key. One whose Renewed is set ends only if it was not renewed since.
 var End = ending("pin.abandon", leaveTrace)
 
+// Extend and Finish are Renew and End for work that is never resumed. They leave no trace.
+var Extend, Finish = renewing("pin.renew", traceless), ending("pin.end", traceless)
+
+func traceless(kv.Tx, consensus.Position, Pin) {}
+
 func renewing(kind string, leave tracer) consensus.Command[Pin, rpc.Empty] {
 	return consensus.Command[Pin, rpc.Empty]{Kind: kind, Apply: func(tx kv.Tx, at consensus.Position, p *Pin) (*rpc.Empty, error) {
 		if was, open := kv.Load[Pin](tx, pinKey(p.Key)); open && p.Since > was.Since {
@@ -136,12 +141,8 @@ func ending(kind string, leave tracer) consensus.Command[[]Pin, rpc.Empty] {
 	}}
 }
 
-// Commands returns what the Raft group must know to apply. The last two are in
-// the logs of earlier releases, which all members must apply alike.
-func Commands() []consensus.AnyCommand {
-	traceless := func(kv.Tx, consensus.Position, Pin) {}
-	return []consensus.AnyCommand{Renew, End, renewing("pin.renew", traceless), ending("pin.end", traceless)}
-}
+// Commands returns what the Raft group must know to apply.
+func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{Renew, End, Extend, Finish} }
 
 // Expire revokes abandoned pins whenever this node leads, until ctx ends.
 func Expire(ctx context.Context, group *consensus.Group) {

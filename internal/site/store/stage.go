@@ -138,7 +138,15 @@ func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block, shared
 	return s.stage(ctx, blocks, shared, func(p *part) {
 		p.position, p.counted = run.Position, int64(p.size)
 		s.copying.Add(p.counted)
-		s.addToRun(openKey{run.ID, p.patches > 0}, p)
+		s.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Remote)
+	})
+}
+
+// Append is Stage for blocks of a stream that one of the site's own hosts is sending.
+func (s *Store) Append(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
+	return s.stage(ctx, blocks, nil, func(p *part) {
+		p.position = run.Position
+		s.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Local)
 	})
 }
 
@@ -294,12 +302,12 @@ func (w *writer) split(blocks []block.Block) (runs [][]block.Block) {
 }
 
 // addToRun and closeRun need the writer's lock.
-func (s *Store) addToRun(key openKey, p *part) {
+func (s *Store) addToRun(key openKey, p *part, from cpu.Origin) {
 	w := &s.writer
 	b := w.open[key]
 	if b == nil || !b.add(p.load, w.packSize) {
 		s.closeRun(key)
-		b = &batch{load: p.load, from: cpu.Remote}
+		b = &batch{load: p.load, from: from}
 		b.expiry = time.AfterFunc(openFor, func() { s.Flush(key.run) })
 		w.open[key] = b
 	}

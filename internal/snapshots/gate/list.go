@@ -18,7 +18,7 @@ const maxListings = 256
 
 type listing struct {
 	ID    record.ID
-	Proof claim
+	Proof Claim
 }
 
 // listings gathers the listings that come while an earlier entry is being
@@ -48,7 +48,7 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 	if e.ID != id {
 		return errUnknown(id)
 	}
-	return g.present(ctx, e.Snapshot.Host, proof, func(c claim) error { return g.enqueue(ctx, id, proof, c) })
+	return g.present(ctx, e.Snapshot.Host, proof, func(c Claim) error { return g.enqueue(ctx, id, proof, c) })
 }
 
 func errUnknown(id record.ID) error {
@@ -56,7 +56,7 @@ func errUnknown(id record.ID) error {
 }
 
 // enqueue returns the log's answer to one listing.
-func (g *Gate) enqueue(ctx context.Context, id record.ID, proof *Proof, c claim) error {
+func (g *Gate) enqueue(ctx context.Context, id record.ID, proof *Proof, c Claim) error {
 	w, q := &waiter{listing{id, c}, proof, make(chan error, 1)}, &g.listings
 	q.mu.Lock()
 	q.waiting = append(q.waiting, w)
@@ -125,7 +125,7 @@ func (u Rules) list() consensus.Command[[]listing, []error] {
 			case root.IsZero() || root != l.Proof.Root:
 				refusals[i] = errUnknown(l.ID)
 			case !u.stands(tx, l.Proof):
-				refusals[i] = errOvertaken
+				refusals[i] = ErrOvertaken
 			default:
 				u.recordUse(tx, l.Proof)
 				whole = append(whole, l.ID)

@@ -22,8 +22,8 @@ const (
 	mostRenewals = 64
 )
 
-// errOvertaken refuses a proof. A new Check may well succeed.
-var errOvertaken = rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
+// ErrOvertaken refuses a proof. A new Check may well succeed.
+var ErrOvertaken = rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
 
 // errNoSpare refuses a proof that counted on nodes which have not answered since.
 var errNoSpare = rpc.Errorf(rpc.Busy, "nodes that hold part of the snapshot have stopped answering; try again")
@@ -40,8 +40,8 @@ type Proof struct {
 	Trusted string
 }
 
-// claim is the part of a Proof that goes into the log.
-type claim struct {
+// Claim is the part of a Proof that goes into the log.
+type Claim struct {
 	Root chunk.Name
 	Base record.ID
 	At   consensus.Position
@@ -54,7 +54,7 @@ type claim struct {
 // The log refuses a claim that is older than any condemnation or damage, because
 // it cannot tell what those have touched. This node can. While all that the proof
 // relied on is still sound, it renews the claim with no new lookup.
-func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(claim) error) error {
+func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(Claim) error) error {
 	use := &packtable.Use{Host: packtable.HostOf(host), Packs: p.Packs, Anywhere: p.Trusted != "" && p.Trusted != host}
 	if len(p.Packs) > entryPacks {
 		for part := range slices.Chunk(p.Packs, entryPacks) {
@@ -64,9 +64,9 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(c
 		}
 		use.Packs = nil
 	}
-	c := claim{Root: p.Root, Base: p.Base, At: p.At, Use: use}
+	c := Claim{Root: p.Root, Base: p.Base, At: p.At, Use: use}
 	for range mostRenewals {
-		if err := submit(c); !errors.Is(err, errOvertaken) {
+		if err := submit(c); !errors.Is(err, ErrOvertaken) {
 			return err
 		}
 		var holds bool
@@ -78,7 +78,7 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(c
 			break
 		}
 	}
-	return errOvertaken
+	return ErrOvertaken
 }
 
 // keepsSpares reports whether all that a proof relied on has a spare on the nodes that are up in v.
@@ -89,7 +89,7 @@ func (g *Gate) keepsSpares(v *roster.View, p *Proof) (kept bool) {
 }
 
 // stands reports whether all that a claim relies on still holds.
-func (u Rules) stands(r kv.Reader, c claim) bool {
+func (u Rules) stands(r kv.Reader, c Claim) bool {
 	if _, listed := u.Catalog.Tree(r, c.Base); !c.Base.IsZero() && !listed {
 		return false
 	}
@@ -97,7 +97,7 @@ func (u Rules) stands(r kv.Reader, c claim) bool {
 }
 
 // recordUse must precede the listing of a claim's snapshot.
-func (u Rules) recordUse(tx kv.Tx, c claim) {
+func (u Rules) recordUse(tx kv.Tx, c Claim) {
 	if c.Use == nil {
 		return
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
-	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -100,26 +99,16 @@ type commitment struct {
 	Draft []byte
 	// OldDraft takes its place in the entries that earlier releases left in the log.
 	OldDraft *record.OldSnapshot `cbor:"Snapshot,omitempty"`
-	Proof    claim
+	Proof    Claim
 	Added    record.Added
 }
 
 // Commit adds a host's snapshot of the proven tree to the catalog, lists it,
 // and ends its pin. Repeated with the same key, it returns the first ID.
 func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added record.Added) (record.ID, error) {
-	if err := g.mayTakeBackups(); err != nil {
-		return record.ID{}, err
-	}
 	s.Root = proof.Root
 	var id *record.ID
-	err := g.present(ctx, s.Host, proof, func(c claim) error {
-		v, err := g.store.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
-		if err != nil {
-			return err
-		}
-		if !g.keepsSpares(v, proof) {
-			return errNoSpare
-		}
+	err := g.Present(ctx, s.Host, proof, func(c Claim) (err error) {
 		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{Draft: s.Reencode(), Proof: c, Added: added})
 		return err
 	})
@@ -132,7 +121,7 @@ func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, adde
 func (u Rules) commit() consensus.Command[commitment, record.ID] {
 	return consensus.Command[commitment, record.ID]{Kind: "gate.commit", Apply: func(tx kv.Tx, _ consensus.Position, c *commitment) (*record.ID, error) {
 		if !u.stands(tx, c.Proof) {
-			return nil, errOvertaken
+			return nil, ErrOvertaken
 		}
 		if c.OldDraft != nil {
 			c.Draft = c.OldDraft.Encode()

@@ -69,7 +69,7 @@ func (c *checker) strengthen(ctx context.Context, names []chunk.Name, presence [
 	}
 	for _, name := range weak {
 		if !lost[name] {
-			return errOvertaken
+			return ErrOvertaken
 		}
 		for _, place := range places[name] {
 			presence[place] = store.Presence{}

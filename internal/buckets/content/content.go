@@ -1,0 +1,111 @@
+// Package content stores and reads the bytes of objects, with the chunks, packs, deltas and gate that snapshots use.
+//
+// Stage turns a stream into a Ref, and Join makes one of ranges of others. Commit proves that the site
+// holds some Refs safely, for an entry of its log that will keep them. Until then only a pin does.
+package content
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+const (
+	// maxWriting and maxReading bound the bytes of objects that a node holds for all its clients.
+	maxWriting, maxReading = 256 << 20, 256 << 20
+	// commitTries is how often bytes are checked afresh when collection overtakes their proof.
+	commitTries = 3
+)
+
+var errMissing = rpc.Errorf(rpc.Unavailable, "part of the object is out of reach at this site")
+
+// Ref says where an object's bytes are. It has at most manifest.MaxInline names.
+type Ref = manifest.Content
+
+// Config is what a node gives a Store.
+type Config struct {
+	Group      *consensus.Group
+	Store      *store.Store
+	Gate       *gate.Gate
+	Replicator *replicate.Replicator
+}
+
+// Store is one node's handle on the bytes of the site's objects.
+type Store struct {
+	group            *consensus.Group
+	chunks           *store.Store
+	gate             *gate.Gate
+	replicator       *replicate.Replicator
+	pins             pins
+	writing, reading *semaphore.Weighted
+}
+
+// New returns a node's Store, which pins nothing unless Run runs.
+func New(c Config) *Store {
+	return &Store{
+		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
+		writing: semaphore.NewWeighted(maxWriting), reading: semaphore.NewWeighted(maxReading),
+	}
+}
+
+// Held is a Ref that collection leaves alone until Release. It implements bucket.Content.
+type Held struct {
+	Ref   Ref
+	store *Store
+	pin   *sharedPin
+	once  sync.Once
+}
+
+// Open holds a Ref that the site's state has just named. It waits for nothing.
+func (s *Store) Open(ref Ref) *Held { return &Held{Ref: ref, store: s, pin: s.pins.join()} }
+
+// Release ends the hold.
+func (h *Held) Release() { h.once.Do(func() { h.store.pins.leave(h.pin) }) }
+
+// Commit proves that refs would survive the loss of any one node, and has propose put the claim into an entry
+// of the site's log. That entry must pass the claim to gate.Rules.Accept, and propose must return its refusal.
+// propose is called again only after gate.ErrOvertaken.
+func (s *Store) Commit(ctx context.Context, owner string, refs []Ref, propose func(gate.Claim) error) error {
+	for tries := 1; ; tries++ {
+		proof, err := s.gate.CheckFiles(ctx, refs)
+		if err == nil && proof == nil {
+			return errMissing
+		}
+		mayHaveApplied := false
+		if err == nil {
+			err = s.gate.Present(ctx, owner, proof, func(c gate.Claim) error {
+				err := propose(c)
+				mayHaveApplied = !errors.Is(err, gate.ErrOvertaken)
+				return err
+			})
+		}
+		if mayHaveApplied || rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
+			return err
+		}
+	}
+}
+
+// Explain turns the site's errors into those that tell an S3 client to stop or to retry. It leaves others as they are.
+func Explain(err error) error {
+	if refusal := (*s3err.Error)(nil); err == nil || errors.As(err, &refusal) {
+		return err
+	}
+	switch rpc.CodeOf(err) {
+	case rpc.Full:
+		return s3err.Full.Withf("%v", err)
+	case rpc.Busy, rpc.Unavailable:
+		return s3err.Overloaded.Withf("%v", err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,134 @@
+package content
+
+import (
+	"context"
+	"io"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+)
+
+// A read fetches readStep bytes at a time, and up to readsAhead such batches before they are needed.
+const readStep, readsAhead = 2 << 20, 6
+
+var zeros [32 << 10]byte
+
+// batch is cuts whose chunks are fetched together.
+type batch struct {
+	cuts []cut
+	// size is what it takes of the budget for reading.
+	size int64
+	// chunks and err are set before done is closed. Holes have no chunks.
+	chunks [][]byte
+	err    error
+	done   chan struct{}
+}
+
+// WriteRange writes exactly size bytes, starting at offset. Each chunk is checked against its name first.
+func (h *Held) WriteRange(ctx context.Context, w io.Writer, offset, size int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &reader{Store: h.store, ctx: ctx, to: w, next: &batch{}}
+	defer r.abandon()
+	defer cancel()
+	err := h.store.eachCut(ctx, Span{h.Ref, offset, size}, r.add)
+	if err == nil {
+		err = r.fetchNext()
+	}
+	for err == nil && len(r.ahead) > 0 {
+		err = r.writeFirst()
+	}
+	return Explain(err)
+}
+
+// reader is one WriteRange under way.
+type reader struct {
+	*Store
+	ctx context.Context
+	to  io.Writer
+	// ahead are being fetched, in order, and next is being gathered.
+	ahead []*batch
+	next  *batch
+}
+
+func (r *reader) add(c cut) error {
+	if r.next.cuts = append(r.next.cuts, c); !c.Hole() {
+		r.next.size += int64(c.Size)
+	}
+	if r.next.size < readStep {
+		return nil
+	}
+	return r.fetchNext()
+}
+
+// fetchNext reads ahead only with memory that is free, and waits for memory only while it holds none.
+func (r *reader) fetchNext() error {
+	b := r.next
+	for len(r.ahead) >= readsAhead || !r.reading.TryAcquire(b.size) {
+		if len(r.ahead) == 0 {
+			if err := r.reading.Acquire(r.ctx, b.size); err != nil {
+				return err
+			}
+			break
+		}
+		if err := r.writeFirst(); err != nil {
+			return err
+		}
+	}
+	b.done, r.ahead, r.next = make(chan struct{}), append(r.ahead, b), &batch{}
+	go func() {
+		defer close(b.done)
+		var names []chunk.Name
+		for _, c := range b.cuts {
+			if !c.Hole() {
+				names = append(names, c.Name)
+			}
+		}
+		if len(names) > 0 {
+			b.chunks, b.err = r.chunks.Get(r.ctx, names)
+		}
+	}()
+	return nil
+}
+
+func (r *reader) writeFirst() error {
+	b := r.ahead[0]
+	r.ahead[0], r.ahead = nil, r.ahead[1:]
+	defer r.reading.Release(b.size)
+	if <-b.done; b.err != nil {
+		return b.err
+	}
+	for _, c := range b.cuts {
+		if c.Hole() {
+			if err := writeZeros(r.to, c.to-c.from); err != nil {
+				return err
+			}
+			continue
+		}
+		data, err := c.of(b.chunks[0])
+		if b.chunks = b.chunks[1:]; err == nil {
+			_, err = r.to.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// abandon gives back the memory of the batches that were not written.
+func (r *reader) abandon() {
+	for _, b := range r.ahead {
+		<-b.done
+		r.reading.Release(b.size)
+	}
+}
+
+func writeZeros(w io.Writer, count uint64) error {
+	for count > 0 {
+		n, err := w.Write(zeros[:min(count, uint64(len(zeros)))])
+		if err != nil {
+			return err
+		}
+		count -= uint64(n)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package content
+
+import (
+	"context"
+	"io"
+
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/archive"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+)
+
+const (
+	// A stream is read a window at a time, and has at most windowsAtOnce in work.
+	windowSize, windowsAtOnce = 2 << 20, 8
+	// leastBased is the smallest object for which a base is worth the search.
+	leastBased = 8 << 10
+	// baseReach is how far beyond its own place in the base a stream looks for data that has moved.
+	baseReach = 256 << 20
+)
+
+// Source is a stream to stage.
+type Source struct {
+	Size int64
+	Data io.Reader
+	// Base, if set, finds the object from which the stream probably derives. It is called at most once.
+	Base func() Base
+}
+
+// Base is an older object of the same owner, and the offset in it at which a stream is expected to begin.
+// It is a hint: a wrong or zero one only costs bytes.
+type Base struct {
+	Ref    Ref
+	Offset int64
+}
+
+// Stage stores the bytes of a stream, and offers them to the other sites meanwhile. It returns
+// how many bytes that has added to the site, after compression and before coding, even if it fails.
+func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64, err error) {
+	return s.write(ctx, func(w *writer) (Ref, error) {
+		var base Base
+		if src.Base != nil && src.Size >= leastBased && s.replicator.HasPeers() { // A lone site searches for no deltas.
+			base = src.Base()
+		}
+		st := &stream{writer: w, aligned: make(chan struct{})}
+		close(st.aligned)
+		st.follow(base, uint64(src.Size))
+		if err := st.read(src.Data, src.Size); err != nil {
+			return Ref{}, err
+		}
+		<-st.aligned
+		return st.builder.Finish()
+	})
+}
+
+// stream is one Stage under way. The caller's goroutine reads and cuts, and each window
+// has a goroutine of its own that hashes it, waits its turn to align it, and stores it.
+type stream struct {
+	*writer
+	// aligned is closed once all windows so far have had their turn at the fields below.
+	aligned chan struct{}
+	aligner *manifest.Aligner
+	builder *manifest.FileBuilder
+	// compressed says that the object has a base, and is of a kind that sites can open.
+	compressed bool
+}
+
+func (st *stream) follow(base Base, size uint64) {
+	old := &manifest.Entry{Type: manifest.File, Content: base.Ref}
+	var outline *manifest.Outline
+	if base.Offset == 0 && old.Size <= size+baseReach {
+		outline, _ = manifest.ReadOutline(st.ctx, st.chunks.Nodes(), old) // Without one, nodes travel whole.
+	}
+	st.aligner = manifest.AlignWithin(st.ctx, st.chunks.Nodes(), old, uint64(base.Offset), size, baseReach)
+	st.builder, st.compressed = manifest.NewFileBuilder(outline, st.emit), old.Size > 0
+}
+
+func (st *stream) read(data io.Reader, size int64) error {
+	var rest []byte // the uncut end of the last window
+	for left := size; left > 0; {
+		count := int(min(left+int64(len(rest)), windowSize))
+		if err := st.writing.Acquire(st.ctx, int64(count)); err != nil {
+			return err
+		}
+		window := buffer.Get(count)
+		release := func() {
+			buffer.Put(window)
+			st.writing.Release(int64(count))
+		}
+		n, err := io.ReadFull(data, window[copy(window, rest):])
+		if err != nil {
+			release()
+			return err
+		}
+		if left == size {
+			st.compressed = st.compressed && count >= archive.LeastSize && deflate.Sniff(window) != deflate.Plain
+		}
+		left -= int64(n)
+		parts, uncut := chunk.Split(window, left == 0)
+		rest = append(rest[:0], uncut...)
+
+		turn, done, position := st.aligned, make(chan struct{}), uint64(size-left)
+		st.aligned = done
+		st.work.Go(func() error {
+			defer release()
+			pieces := st.name(parts, count)
+			<-turn
+			err := st.align(pieces)
+			close(done)
+			if err != nil {
+				return err
+			}
+			return st.put(pieces, position)
+		})
+	}
+	return nil
+}
+
+func (st *stream) name(parts [][]byte, size int) []piece {
+	pieces := make([]piece, len(parts))
+	st.chunks.Compute(cpu.Local, size, func() {
+		for i, part := range parts {
+			pieces[i].Chunk = chunk.New(part)
+		}
+	})
+	return pieces
+}
+
+// align adds pieces to the object's extents, and gives them their hints.
+func (st *stream) align(pieces []piece) error {
+	for i := range pieces {
+		p := &pieces[i]
+		x := extentOf(p.Chunk)
+		if err := st.builder.Add(x); err != nil {
+			return err
+		}
+		p.like, p.inBase = st.aligner.Align(x)
+		p.guessed, p.compressed = st.aligner.Adrift(), st.compressed
+	}
+	return nil
+}
+
+func extentOf(c chunk.Chunk) manifest.Extent {
+	return manifest.Extent{Name: c.Name, Size: uint64(len(c.Data)), Cut: manifest.CutOf(c.Data)}
+}

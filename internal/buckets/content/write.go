@@ -1,0 +1,200 @@
+package content
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/store"
+)
+
+const (
+	// mostSeen bounds the names by which a writer knows the repeats in its object, until the index does.
+	mostSeen = 4096
+	// nodesTogether is how many manifest nodes a writer gathers before it stores them.
+	nodesTogether = 32
+)
+
+// piece is a chunk with what is known of its past.
+type piece struct {
+	chunk.Chunk
+	// like are its delta bases, and guessed says that they go by offset alone.
+	like    []chunk.Name
+	guessed bool
+	// inBase says that the object's base has this very chunk.
+	inBase bool
+	// compressed says that other sites may prefer to fetch it once they know its whole object.
+	compressed bool
+}
+
+// writer stores the chunks of one object, in packs of their own if they are many.
+type writer struct {
+	*Store
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// backup is the key of its pin, under which its chunks are offered.
+	backup record.Key
+	run    store.RunID
+	// work is what may still call put, and writes what waits for the disks.
+	work   errgroup.Group
+	writes sync.WaitGroup
+	added  atomic.Uint64
+	// nodes belong to whoever uses the object's builder.
+	nodes []piece
+
+	mu   sync.Mutex
+	seen map[chunk.Name]bool
+}
+
+// write calls build, and waits until all that it has put is stored.
+func (s *Store) write(ctx context.Context, build func(*writer) (Ref, error)) (_ *Held, added uint64, err error) {
+	held := s.Open(Ref{})
+	w := &writer{Store: s, backup: held.pin.key, run: store.RunID(record.NewKey()), seen: map[chunk.Name]bool{}}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	defer w.fail(nil)
+	w.work.SetLimit(windowsAtOnce)
+	if held.Ref, err = build(w); err == nil {
+		err = w.putNodes()
+	}
+	err = cmp.Or(w.work.Wait(), err)
+	s.chunks.Flush(w.run)
+	w.writes.Wait()
+	if err = cmp.Or(context.Cause(w.ctx), err); err != nil {
+		held.Release()
+		return nil, w.added.Load(), Explain(err)
+	}
+	return held, w.added.Load(), nil
+}
+
+func (w *writer) emit(n manifest.Node) error {
+	if w.nodes = append(w.nodes, piece{Chunk: n.Chunk, like: n.Like, inBase: n.Held}); len(w.nodes) < nodesTogether {
+		return nil
+	}
+	return w.putNodes()
+}
+
+func (w *writer) putNodes() error {
+	nodes := w.nodes
+	w.nodes = nil
+	return w.put(nodes, math.MaxUint64)
+}
+
+// put starts to store those of the pieces that the site lacks, and no longer needs their bytes when it returns. A failure ends the writer.
+func (w *writer) put(pieces []piece, position uint64) (err error) {
+	defer func() {
+		if err != nil {
+			w.fail(err)
+		}
+	}()
+	if pieces, err = w.lacking(w.unseen(pieces)); err != nil || len(pieces) == 0 {
+		return err
+	}
+	if err := w.chunks.Index.Pace(w.ctx); err != nil {
+		return err
+	}
+	var loan buffer.Loan
+	defer loan.End()
+	blocks, like, later := w.encode(pieces, &loan)
+	blocks = w.replicator.Offer(w.ctx, w.backup, blocks, like, later...)
+	staged, err := w.chunks.Append(w.ctx, store.Run{ID: w.run, Position: position}, blocks)
+	if err != nil {
+		return err
+	}
+	for _, b := range blocks {
+		w.added.Add(uint64(len(b.Encoded)))
+	}
+	w.writes.Go(func() {
+		if err := staged.Wait(w.ctx); err != nil {
+			w.fail(err)
+		}
+	})
+	return nil
+}
+
+func (w *writer) unseen(pieces []piece) []piece {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.seen) > mostSeen {
+		clear(w.seen)
+	}
+	return slices.DeleteFunc(pieces, func(p piece) bool {
+		seen := w.seen[p.Name]
+		w.seen[p.Name] = true
+		return seen
+	})
+}
+
+// lacking returns the pieces that the site does not hold durably, or holds on a disk that may have rotted.
+func (w *writer) lacking(pieces []piece) (lacking []piece, err error) {
+	if len(pieces) == 0 {
+		return nil, nil
+	}
+	names := make([]chunk.Name, len(pieces))
+	for i, p := range pieces {
+		names[i] = p.Name
+	}
+	presence, err := w.chunks.HaveInReach(w.ctx, names, 0)
+	if err != nil {
+		return nil, err
+	}
+	var reused []chunk.Name
+	baseIsCopied := sync.OnceValue(func() bool { return w.gate.HasCopies(w.ctx) })
+	for i, p := range pieces {
+		if presence[i].State != store.Durable {
+			lacking = append(lacking, p)
+		} else if !p.inBase || !baseIsCopied() {
+			reused = append(reused, p.Name)
+		}
+	}
+	if err = w.inspect(reused); rpc.CodeOf(err) == rpc.Busy {
+		return pieces, nil // The client's bytes are still at hand.
+	}
+	return lacking, err
+}
+
+// inspect fails with Busy if it finds rot under the chunks.
+func (w *writer) inspect(names []chunk.Name) error {
+	if len(names) == 0 {
+		return nil
+	}
+	in := w.chunks.NewInspection(0)
+	if err := in.Add(w.ctx, names, nil); err != nil {
+		return err
+	}
+	return in.Run(w.ctx)
+}
+
+// encode makes blocks of pieces, and the hints for their offer. It leaves edited chunks raw, for the offer to turn into patches.
+func (w *writer) encode(pieces []piece, loan *buffer.Loan) (blocks []block.Block, like map[chunk.Name][]chunk.Name, later []chunk.Name) {
+	var whole []chunk.Chunk
+	like, size := map[chunk.Name][]chunk.Name{}, 0
+	for _, p := range pieces {
+		if !p.guessed || !block.LooksRandom(p.Data) { // What is encrypted afresh has nothing of its old version.
+			like[p.Name] = p.like
+		}
+		if p.compressed {
+			later = append(later, p.Name)
+		}
+		if len(p.like) > 0 && !p.guessed && !p.compressed && block.WorthCompressing(p.Data) && !manifest.LooksLikeNode(p.Data) {
+			raw := block.BuildRaw([]chunk.Chunk{p.Chunk}, loan)[0]
+			raw.Uncompressed = true
+			blocks = append(blocks, raw)
+		} else {
+			whole, size = append(whole, p.Chunk), size+len(p.Data)
+		}
+	}
+	w.chunks.Compute(cpu.Local, size, func() { blocks = append(blocks, block.BuildLent(whole, loan)...) })
+	return blocks, like, later
+}
