@@ -136,7 +136,7 @@ func (n *node) wire() error {
 		return err
 	}
 	n.run(recordSignOuts)
-	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts})
+	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts, Traffic: chunks.Traffic})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/miniature"
 )
 
 const (
@@ -77,7 +78,7 @@ func build(chunks []chunk.Chunk, e *effort, loan *buffer.Loan) []Block {
 // every group short.
 func groupLength(chunks []chunk.Chunk) int {
 	n, size := 1, len(chunks[0].Data)
-	if size >= smallChunk {
+	if size >= smallChunk || miniature.StandsForLarge(size) {
 		return 1
 	}
 	for n < min(len(chunks), MaxChunks) && size+len(chunks[n].Data) <= groupSize {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/miniature"
 )
 
 // The shelves hold scratch state only. An encoder costs ten times more to make
@@ -56,7 +57,7 @@ func (c *compressor) join(group []chunk.Chunk) []byte {
 // compress returns plain as a zstd frame, if that saves more than 1/64 of it.
 // The result is valid until c is used again.
 func (c *compressor) compress(plain []byte) ([]byte, bool) {
-	if LooksRandom(plain) {
+	if LooksRandom(plain) || miniature.StandsForLarge(len(plain)) {
 		return nil, false
 	}
 	c.frame = c.encoder.EncodeAll(plain, c.frame[:0])

@@ -34,6 +34,8 @@ type Config struct {
 	// Status refuses a caller who has been revoked.
 	Status func(context.Context) (*api.SiteStatus, error)
 	Hosts  func(ctx context.Context, maxAge time.Duration) *api.HostReport
+	// Traffic may be nil.
+	Traffic Traffic
 }
 
 // Serve adds /metrics to config.Mux, for any operator's credential.
@@ -42,6 +44,7 @@ func Serve(config Config) {
 	node := prometheus.NewRegistry()
 	node.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	observeCalls(config.Mux, prometheus.WrapRegistererWith(labels, node))
+	prometheus.WrapRegistererWith(labels, node).MustRegister(prometheus.CollectorFunc(config.Traffic.collect))
 
 	scrapes := make(chan struct{}, maxScrapes)
 	config.Mux.HandlePage("GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -14,7 +15,9 @@ import (
 const leastShard = 32 << 10
 
 // MostData returns the most data shards that a pack of this size is worth.
-func MostData(size uint32) int { return min(max(int(size/leastShard), 1), pack.MaxData) }
+func MostData(size uint32) int {
+	return int(min(max(miniature.Enlarge(uint64(size))/leastShard, 1), pack.MaxData))
+}
 
 // Shape is all that decides how exposed a pack is and what repair it needs.
 // Packs are placed by one pattern, and repaired shape by shape, so a site has few

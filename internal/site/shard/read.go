@@ -90,6 +90,9 @@ func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit in
 		} else {
 			order = append(order, i)
 		}
+		if !p.checking {
+			s.traffic.count(w, entries[i], p.background)
+		}
 	}
 	home := func(i int) place {
 		if entries[i] == nil {

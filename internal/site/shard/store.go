@@ -55,6 +55,7 @@ type Store struct {
 	flashLimit, flashUsed atomic.Int64
 	// resting is the bytes of the shards that are Dropped.
 	resting atomic.Int64
+	traffic trafficMeter
 	// lastPut is in Unix nanoseconds.
 	lastPut atomic.Int64
 

@@ -96,9 +96,10 @@ func namesOfMoves(moves []move) []chunk.Name {
 type rewriter struct {
 	store  *Store
 	blocks []block.Block
-	// size is what blocks take in a pack, and plain what they take in memory.
-	size, plain int
-	written     uint64
+	// load is what blocks take in a pack, and plain what they take in memory.
+	load    load
+	plain   int
+	written uint64
 }
 
 // copy keeps a block as it is if all its chunks move, and a patch if its bases are Durable.
@@ -199,12 +200,12 @@ func (r *rewriter) addInOrder(ctx context.Context, blocks []block.Block, names [
 }
 
 func (r *rewriter) add(ctx context.Context, b block.Block) error {
-	if r.size+pack.MaxSealedSize(b) > r.store.writer.packSize || r.plain > mostPlain {
+	for r.plain > mostPlain || !r.load.add(load{size: pack.MaxSealedSize(b), chunks: len(b.Chunks)}, r.store.writer.packSize) {
 		if err := r.flush(ctx); err != nil {
 			return err
 		}
 	}
-	r.blocks, r.size, r.plain = append(r.blocks, b), r.size+pack.MaxSealedSize(b), r.plain+b.Size()
+	r.blocks, r.plain = append(r.blocks, b), r.plain+b.Size()
 	return nil
 }
 
@@ -212,6 +213,6 @@ func (r *rewriter) flush(ctx context.Context) error {
 	if err := r.store.WriteReserved(ctx, r.blocks); err != nil {
 		return err
 	}
-	r.blocks, r.size, r.plain, r.written = nil, 0, 0, r.written+uint64(r.size)
+	r.blocks, r.load, r.plain, r.written = nil, load{}, 0, r.written+uint64(r.load.size)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
@@ -65,13 +66,13 @@ type part struct {
 }
 
 // load is what counts against the limits of a pack.
-type load struct{ size, patches int }
+type load struct{ size, patches, chunks int }
 
 func loadOf(b block.Block) load {
 	if patch.Is(b.Encoded) {
-		return load{pack.MaxSealedSize(b), 1}
+		return load{pack.MaxSealedSize(b), 1, len(b.Chunks)}
 	}
-	return load{size: pack.MaxSealedSize(b)}
+	return load{size: pack.MaxSealedSize(b), chunks: len(b.Chunks)}
 }
 
 // packSizeWithin returns how large a node with that capacity lets its packs grow. Each must
@@ -85,11 +86,12 @@ func packSizeWithin(capacity int64) int {
 
 // add adds more to l, if that is empty or a pack of that size has room for both.
 func (l *load) add(more load, packSize int) bool {
-	if l.size > 0 && (l.size+more.size > packSize || l.patches+more.patches > packPatches) {
+	if l.size > 0 && (l.size+more.size > packSize || l.patches+more.patches > packPatches || miniature.Overfull(l.chunks+more.chunks)) {
 		return false
 	}
 	l.size += more.size
 	l.patches += more.patches
+	l.chunks += more.chunks
 	return true
 }
 
@@ -266,6 +268,7 @@ func (s *Store) newPart(blocks []block.Block, size int, shared *buffer.Shared) *
 		}
 		p.blocks = append(p.blocks, described)
 		p.patches += loadOf(b).patches
+		p.chunks += len(b.Chunks)
 		for _, c := range b.Chunks {
 			s.nodes.consider(c) // The gate is about to read it.
 		}

@@ -68,6 +68,7 @@ type Store struct {
 	*cpu.Scheduler
 
 	writer   writer
+	written  writeMeter
 	nodes    nodeCache
 	places   places
 	shapes   atomic.Pointer[shapeList]

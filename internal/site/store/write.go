@@ -188,5 +188,6 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 		return err
 	}
 	s.places.noteWritten(&shipment.Pack, sealed.Entries)
+	s.written.count(blocks, how.Reserve)
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -42,7 +43,10 @@ type Timing struct {
 
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
-	return Timing{Patience: 2 * time.Second, Retry: 20 * time.Second, AfterFree: 5 * time.Minute, Period: 6 * time.Hour, Resume: 24 * time.Hour, Rest: 10}
+	return Timing{
+		Patience: 2 * time.Second, Retry: 20 * time.Second, Rest: 10,
+		AfterFree: miniature.Shorten(5 * time.Minute), Period: miniature.Shorten(6 * time.Hour), Resume: miniature.Shorten(24 * time.Hour),
+	}
 }
 
 // observation is what the schedule sees of a site.

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -40,6 +41,9 @@ type Reuse struct {
 //
 // If there is too much to read now, it has the scrub read it next.
 func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
+	if miniature.Enabled() { // Even a lone site then stands for one of several.
+		return nil
+	}
 	copiedID, copiedRoot := g.copiedElsewhere(ctx, u)
 	in := g.store.NewInspection(u.LastOld)
 	if p := u.Proof; p != nil && p.Base == copiedID && !slices.ContainsFunc(p.Packs, in.Concerns) {

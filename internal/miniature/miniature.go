@@ -1,0 +1,48 @@
+// Package miniature lets test/scale give a store of tiny chunks the counts of a
+// real one: a block for each chunk, as many packs and shards, and short days.
+// Nothing else turns it on, and the meshvault program cannot.
+package miniature
+
+import "time"
+
+const (
+	// ChunkSize is the size of the chunks that stand for real ones.
+	ChunkSize = 8
+	// FrameSize is what one takes among the blocks of a pack, and trailerEntrySize what it takes in the trailer.
+	FrameSize, trailerEntrySize = 35, 35
+	// PackChunks is how many real chunks fill a pack.
+	PackChunks = 225
+	// RealChunkSize is what a real chunk takes in a pack.
+	RealChunkSize = 16 << 20 / PackChunks
+)
+
+// day is zero in a real store.
+var day time.Duration
+
+// Enable makes this process part of a miniature store whose days last that long. It must come before any other work.
+func Enable(dayLength time.Duration) { day = dayLength }
+
+// Enabled reports whether this process is part of a miniature store.
+func Enabled() bool { return day > 0 }
+
+// Shorten returns the time that stands for d, which is a wait of minutes or hours in a site's daily round.
+func Shorten(d time.Duration) time.Duration {
+	if !Enabled() {
+		return d
+	}
+	return time.Duration(float64(d) * float64(day) / float64(24*time.Hour))
+}
+
+// StandsForLarge reports whether a chunk of that size is to be treated as a large one that does not compress.
+func StandsForLarge(size int) bool { return size == ChunkSize && Enabled() }
+
+// Overfull reports whether so many chunks would be too many for a pack, were they real.
+func Overfull(chunks int) bool { return Enabled() && chunks > PackChunks }
+
+// Enlarge returns the bytes of real packs for which so many bytes of this store's packs of file data stand.
+func Enlarge(bytes uint64) uint64 {
+	if !Enabled() {
+		return bytes
+	}
+	return bytes * (RealChunkSize / (FrameSize + trailerEntrySize))
+}
