@@ -1,0 +1,120 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/upload"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// patience is how long anything is tried again.
+const patience = 10 * time.Minute
+
+// errSendAgain is no failure: `meshvault backup` would go on by itself.
+var errSendAgain = errors.New("the site asked for chunks again")
+
+// persist tries until it succeeds.
+func persist(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		err := try()
+		if err == nil || time.Since(began) > patience || !wait.Sleep(ctx, 100*time.Millisecond+time.Since(began)/50) {
+			return err
+		}
+	}
+}
+
+// connect returns a connection to a site, and the function that closes it.
+func (p *plan) connect(credentials *trust.Credentials, site int) (*client.Site, func()) {
+	connection := rpc.NewClient(credentials, rpc.Options{Site: siteNames[site]})
+	s := client.New(siteNames[site], connection, p.sites()[site])
+	s.Timing = s.Timing.LastResort()
+	return s, func() { connection.Close() }
+}
+
+func issue(authority *trust.Credentials, host string) (*trust.Credentials, error) {
+	key, err := trust.NewKey()
+	if err != nil {
+		return nil, err
+	}
+	public, err := key.Public()
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	chain, err := authority.Issue(trust.Identity{Role: trust.Host, Name: host, Issued: now, Expires: now.Add(24 * time.Hour)}, public)
+	if err != nil {
+		return nil, err
+	}
+	return authority.Adopt(key, chain)
+}
+
+// backup makes the calls that `meshvault backup` makes, for files that exist only in memory.
+type backup struct {
+	*upload.Uploader
+	request *api.CommitRequest
+	// base is nil in a first backup.
+	base *api.SnapshotInfo
+	// end must be called last.
+	end   func()
+	saved bool
+}
+
+func beginBackup(ctx context.Context, site *client.Site, host, dataset string) (*backup, error) {
+	request := &api.CommitRequest{Host: host, Dataset: dataset, Key: record.NewKey(), Paths: [][]byte{[]byte("/")}}
+	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{Host: host, Dataset: dataset, Key: request.Key, Job: record.JobOf(request.Paths), Afresh: true})
+	if err != nil {
+		return nil, err
+	}
+	site.SetLive(begun.Nodes)
+	request.Parents, request.Began, request.LastPack = begun.Parents, begun.Began, begun.LastPack
+	if begun.Base != nil {
+		request.Base = begun.Base.ID
+	}
+	stopRenewing := site.KeepAlive(ctx, api.RenewRequest{Key: request.Key, Snapshot: request.Base}, begun.Lease)
+	uploads, fail := context.WithCancelCause(ctx)
+	b := &backup{request: request, base: begun.Base, Uploader: upload.New(uploads, fail, upload.Config{
+		Site: site, Host: host, Key: request.Key, Base: request.Base, Counters: &upload.Counters{}, OnReceipt: func(api.Receipt) {},
+	})}
+	b.end = func() {
+		fail(nil)
+		if stopRenewing(); !b.saved {
+			site.Unpin(ctx, request.Key)
+		}
+	}
+	return b, nil
+}
+
+// finish makes the root of some entries, and waits until the site has every chunk.
+func (b *backup) finish(entries ...*manifest.Entry) (err error) {
+	root := manifest.NewDirBuilder(nil, func(n manifest.Node) error {
+		b.AddNode(upload.Piece{Chunk: n.Chunk})
+		return nil
+	})
+	for _, e := range entries {
+		err = errors.Join(err, root.Add(e))
+	}
+	if err == nil {
+		b.request.Root, err = root.Finish()
+	}
+	return errors.Join(err, b.Finish(b.request))
+}
+
+func (b *backup) commit(ctx context.Context, tag string) error {
+	b.request.Tags = []string{tag}
+	reply, err := client.Call(ctx, b.Site, api.Commit, b.request)
+	if err == nil && reply.Snapshot == nil {
+		return errSendAgain
+	}
+	b.saved = err == nil
+	return err
+}

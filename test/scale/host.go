@@ -1,0 +1,192 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/miniature"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+const dataset = "default"
+
+// host makes one snapshot for each step of its folders, and tags it with the step.
+// It keeps nothing on disk, since its last snapshot says where it is.
+type host struct {
+	plan        *plan
+	number      int
+	credentials *trust.Credentials
+	folders     [2]*folder
+	// saved is how many steps the site has confirmed.
+	saved int
+}
+
+func hostName(number int) string { return fmt.Sprintf("host-%06d", number) }
+
+// numberOf returns the number with which a snapshot is tagged, or -1.
+func numberOf(info *api.SnapshotInfo) int {
+	if info != nil && len(info.Snapshot.Tags) == 1 {
+		if number, err := strconv.Atoi(info.Snapshot.Tags[0]); err == nil {
+			return number
+		}
+	}
+	return -1
+}
+
+// replay brings the folders to where they have taken that many steps.
+func (h *host) replay(steps int) error {
+	if h.folders[0] == nil || len(h.folders[0].history) > steps {
+		h.folders = h.plan.folders(h.number)
+	}
+	for _, f := range h.folders {
+		for len(f.history) < steps {
+			if _, err := f.advance(discard{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// backUp saves a step, and calls linger just before the commit. It returns how long the commit took, or zero if the site had the step.
+func (h *host) backUp(ctx context.Context, step int, linger func()) (time.Duration, error) {
+	site, disconnect := h.plan.connect(h.credentials, 0)
+	defer disconnect()
+	b, err := beginBackup(ctx, site, hostName(h.number), dataset)
+	if err != nil {
+		return 0, err
+	}
+	defer b.end()
+	switch last := numberOf(b.base); {
+	case last == step:
+		return 0, h.replay(step + 1)
+	case last != step-1:
+		return 0, fmt.Errorf("the site offers step %d as the base of step %d", last, step)
+	}
+	if err := h.replay(step); err != nil {
+		return 0, err
+	}
+	entries := []*manifest.Entry{{Name: "own"}, {Name: "shared"}}
+	for i, f := range h.folders {
+		entries[i].Type, entries[i].Mode = manifest.Dir, 0o755
+		if entries[i].Content, err = f.advance(b); err != nil {
+			return 0, err
+		}
+		b.request.Files += uint64(f.files())
+	}
+	b.request.Bytes = b.request.Files * fileChunks * miniature.ChunkSize
+	if err := b.finish(entries...); err != nil {
+		return 0, err
+	}
+	linger()
+	began := time.Now()
+	err = b.commit(ctx, strconv.Itoa(step))
+	return time.Since(began), err
+}
+
+// live counts the chunks of the snapshots that the policy keeps, so that a sum over all hosts has each once.
+func (h *host) live() int64 {
+	if h.saved == 0 {
+		return 0
+	}
+	first := max(h.saved-h.plan.Keep, 0)
+	roots := int64(h.saved - first)
+	chunks := roots + h.folders[0].live(first, h.saved-1)
+	if h.plan.headsFamily(h.number) {
+		chunks += h.folders[1].live(first, h.saved-1)
+	}
+	return chunks
+}
+
+// list returns a dataset's snapshots by the numbers in their tags.
+func list(ctx context.Context, site *client.Site, host, dataset string) (map[int]api.SnapshotInfo, error) {
+	found := map[int]api.SnapshotInfo{}
+	for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: host, Dataset: dataset}) {
+		if err != nil {
+			return nil, err
+		}
+		if number := numberOf(&info); info.Snapshot.Order > found[number].Snapshot.Order {
+			found[number] = info
+		}
+	}
+	return found, nil
+}
+
+// check fails unless a site lists every snapshot that the policy keeps, and restores the oldest and the newest. It returns the chunks that it read.
+func (h *host) check(ctx context.Context, siteIndex int) (chunks int, err error) {
+	site, disconnect := h.plan.connect(h.credentials, siteIndex)
+	defer disconnect()
+	listed, err := list(ctx, site, hostName(h.number), dataset)
+	if err != nil {
+		return 0, err
+	}
+	first := max(h.saved-h.plan.Keep, 0)
+	for step := first; step < h.saved; step++ {
+		info, ok := listed[step]
+		if !ok {
+			return 0, fmt.Errorf("%s does not list step %d of %s", site.Name, step, hostName(h.number))
+		}
+		if step == first || step == h.saved-1 {
+			want := h.contentAt(step)
+			if err := compare(ctx, site, info, want); err != nil {
+				return 0, fmt.Errorf("restoring step %d of %s from %s: %w", step, hostName(h.number), site.Name, err)
+			}
+			chunks += len(want) / miniature.ChunkSize
+		}
+	}
+	return chunks, nil
+}
+
+// contentAt returns all of a step's files, back to back.
+func (h *host) contentAt(step int) (content []byte) {
+	for _, f := range h.plan.folders(h.number) {
+		for s := 1; s <= step; s++ {
+			f.mutate(s)
+		}
+		for place := range f.files() * fileChunks {
+			content = append(content, f.content(place)...)
+		}
+	}
+	return content
+}
+
+func compare(ctx context.Context, site *client.Site, info api.SnapshotInfo, want []byte) error {
+	got, err := restore(ctx, site, info)
+	if err == nil && !bytes.Equal(got, want) {
+		err = fmt.Errorf("its %d bytes differ from the %d that were saved", len(got), len(want))
+	}
+	return err
+}
+
+// restore returns all of a snapshot's files, back to back.
+func restore(ctx context.Context, site *client.Site, info api.SnapshotInfo) (content []byte, err error) {
+	source := site.Source(info.ID)
+	var names []chunk.Name
+	err = manifest.Walk(ctx, source, "/", manifest.Root(info.Snapshot.Root), manifest.OpenAll, func(e manifest.Event) error {
+		for _, extent := range e.Extents {
+			names = append(names, extent.Name)
+		}
+		return e.Err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(names, api.MaxNames) {
+		chunks, err := source.Get(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		content = append(content, bytes.Join(chunks, nil)...)
+	}
+	return content, nil
+}

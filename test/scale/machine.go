@@ -1,0 +1,149 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// machine runs one node and, at the first site, a share of the hosts. The first machine is also the operator.
+type machine struct {
+	*plan
+	*options
+	index, site int
+	node        *node
+	admin       *config.Profile
+	// sites are the administrator's connections.
+	sites []*client.Site
+	crowd crowd
+	meter meter
+	// violations are those that need not stop the run.
+	violations error
+}
+
+func newMachine(p *plan, o *options, index int) (m *machine, err error) {
+	m = &machine{plan: p, options: o, index: index, site: min(index/p.Nodes, 1)}
+	m.node = &node{name: fmt.Sprintf("%s-%d", siteNames[m.site], index-m.site*p.Nodes+1), address: p.Addresses[index]}
+	if m.node.dir, err = filepath.Abs(filepath.Join(o.work, m.node.name)); err != nil {
+		return nil, err
+	}
+	m.admin, err = config.LoadProfile(m.profile())
+	return m, err
+}
+
+func (m *machine) profile() string { return filepath.Join(m.kit, "mesh", "admin.profile") }
+
+// play goes on from the first night that some machine has not finished.
+func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
+	go func() {
+		for wait.Sleep(ctx, time.Second) {
+			if err := m.node.crashed(); err != nil {
+				fail(err)
+			}
+		}
+	}()
+	for site := range m.plan.sites() {
+		connection, disconnect := m.connect(m.admin.Credentials, site)
+		defer disconnect()
+		m.sites = append(m.sites, connection)
+	}
+	night, err := m.resume(ctx)
+	if err != nil {
+		return err
+	}
+	var o *operator
+	if m.index == 0 {
+		if o, err = newOperator(ctx, m, out, night); err != nil {
+			return err
+		}
+	}
+	for ; night <= m.until; night++ {
+		if err := m.playNight(ctx, night, o); err != nil {
+			return fmt.Errorf("machine %d, night %d: %w", m.index, night, err)
+		}
+	}
+	return nil
+}
+
+// resume starts the node and the hosts, and returns the night to play next.
+func (m *machine) resume(ctx context.Context) (night int, err error) {
+	// A node leaves notes beside its configuration, so it gets a copy.
+	if err := os.CopyFS(m.node.path("config"), os.DirFS(filepath.Join(m.kit, "mesh", "nodes", m.node.name))); err != nil && !errors.Is(err, fs.ErrExist) {
+		return 0, err
+	}
+	if m.site == 0 {
+		if err := errors.Join(m.node.start(m.options), m.enrol()); err != nil {
+			return 0, err
+		}
+	}
+	for ; ; night++ {
+		notes, err := m.posted(ctx, 0, topicOf(night, "end"))
+		if err != nil {
+			return 0, err
+		}
+		if len(notes) < len(m.Addresses) {
+			_, err := m.takeReading(ctx)
+			return night, err
+		}
+	}
+}
+
+// playNight plays a night and the day after it. o is nil on all machines but the first.
+func (m *machine) playNight(ctx context.Context, night int, o *operator) error {
+	if m.site == 1 && m.away.has(night) {
+		m.node.end(syscall.SIGTERM)
+	} else if err := m.node.start(m.options); err != nil {
+		return err
+	}
+	if o != nil {
+		if err := o.openNight(ctx, night); err != nil {
+			return err
+		}
+	}
+	if _, err := m.await(ctx, 0, topicOf(night, "start"), 1); err != nil {
+		return err
+	}
+	if m.site == 0 {
+		tally, err := m.backUp(ctx, night)
+		if err == nil {
+			err = m.post(ctx, topicOf(night, "backups"), tally)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if o != nil {
+		if err := o.spendDay(ctx); err != nil {
+			return err
+		}
+	}
+	if _, err := m.await(ctx, 0, topicOf(night, "evening"), 1); err != nil {
+		return err
+	}
+	reading, err := m.takeReading(ctx)
+	if err == nil {
+		err = m.post(ctx, topicOf(night, "end"), reading)
+	}
+	if err == nil && o != nil {
+		return o.closeNight(ctx)
+	} else if err == nil {
+		_, err = m.await(ctx, 0, topicOf(night, "end"), len(m.Addresses))
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+//go:build linux
+
+// Scale plays the life of a large store on real nodes: a first backup of every host, then
+// night after night of changes, expiry and collection. Chunks are eight bytes long, so
+// that a real firm's counts fit on few disks. docs/dev/scale.md says how to run it.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/cli"
+	"github.com/meshvault/meshvault/internal/miniature"
+)
+
+// dayVariable makes this program stand in for meshvault, in a miniature store whose days last as long as it says.
+const dayVariable = "MESHVAULT_SCALE_DAY"
+
+func main() {
+	standIn()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command(ctx, os.Stdout, os.Args[1:]...)
+	stop()
+	if err != nil && !errors.Is(err, flag.ErrHelp) {
+		fmt.Fprintln(os.Stderr, "scale:", err)
+		os.Exit(1)
+	}
+}
+
+// standIn makes this process part of a miniature store. If it was started as meshvault, it runs that and exits.
+func standIn() {
+	if day, err := time.ParseDuration(os.Getenv(dayVariable)); err == nil {
+		miniature.Enable(day)
+		os.Exit(cli.Main())
+	}
+	miniature.Enable(time.Hour) // Hosts take no notice of the day.
+}
+
+func command(ctx context.Context, out io.Writer, args ...string) error {
+	if len(args) > 0 {
+		flags := flag.NewFlagSet(args[0], flag.ContinueOnError)
+		switch args[0] {
+		case "init":
+			return initCommand(ctx, flags, args[1:])
+		case "play":
+			return playCommand(ctx, out, flags, args[1:])
+		case "stop":
+			return stopCommand(flags, args[1:])
+		}
+	}
+	return errors.New("usage: scale init|play|stop [--help]")
+}
+
+// options are those that may differ from one phase of a run to the next.
+type options struct {
+	kit, work string
+	// only is the one machine to play, or negative for all.
+	only               int
+	until, atOnce      int
+	day, down          time.Duration
+	killNode, killSite int
+	away               nights
+	gc, json           bool
+}
+
+func (o *options) addPlaces(flags *flag.FlagSet) {
+	flags.StringVar(&o.kit, "kit", "", "the `folder` that init wrote")
+	flags.StringVar(&o.work, "work", "", "the `folder` for the nodes' data and logs (default: inside the kit)")
+	flags.IntVar(&o.only, "machine", -1, "be only the machine with this `index`, from 0, and leave its node running")
+}
+
+// machines returns those that this process is to be.
+func (o *options) machines() (machines []*machine, err error) {
+	p, err := loadPlan(o.kit)
+	if err != nil {
+		return nil, err
+	}
+	if o.only >= len(p.Addresses) {
+		return nil, fmt.Errorf("the kit has only %d machines, counted from 0", len(p.Addresses))
+	}
+	if o.work == "" {
+		o.work = filepath.Join(o.kit, "work")
+	}
+	for index := range p.Addresses {
+		if o.only < 0 || o.only == index {
+			m, err := newMachine(p, o, index)
+			if err != nil {
+				return nil, err
+			}
+			machines = append(machines, m)
+		}
+	}
+	return machines, nil
+}
+
+func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args []string) error {
+	o := &options{}
+	o.addPlaces(flags)
+	flags.IntVar(&o.until, "until", 70, "the last `night` to play; night 0 has the first backups")
+	flags.IntVar(&o.atOnce, "at-once", 4, "backups that each machine runs at a time")
+	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; a node that is started shortens its waits to suit")
+	flags.IntVar(&o.killNode, "kill-node", -1, "kill the leader in the middle of this `night`")
+	flags.IntVar(&o.killSite, "kill-site", -1, "kill every node of the first site in the middle of this `night`")
+	flags.DurationVar(&o.down, "down", 10*time.Second, "how long killed nodes stay down")
+	flags.Var(&o.away, "away", "the `nights`, such as 56-67, in which the second site is down")
+	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
+	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	if o.day <= 0 || o.atOnce < 1 {
+		return errors.New("--day and --at-once must be positive")
+	}
+	machines, err := o.machines()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, m := range machines {
+		group.Go(func() error { return m.play(ctx, out) })
+	}
+	err = group.Wait()
+	for _, m := range machines {
+		if err = errors.Join(err, m.violations); o.only < 0 {
+			m.node.end(syscall.SIGTERM)
+		}
+	}
+	return err
+}
+
+func stopCommand(flags *flag.FlagSet, args []string) error {
+	o := &options{}
+	o.addPlaces(flags)
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	machines, err := o.machines()
+	for _, m := range machines {
+		m.node.end(syscall.SIGTERM)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/proc"
+)
+
+// The hosts back up to the first site. The second, if there is one, only receives.
+var siteNames = [2]string{"hamburg", "santos"}
+
+// plan is what stays the same throughout a store's life. Every machine derives the same hosts from it.
+type plan struct {
+	// Addresses has one node for each machine, and the first Nodes of them are the first site.
+	Addresses []string
+	Nodes     int
+	Hosts     int
+	// These are means for a host, in chunks.
+	Own, Shared, Change int
+	Keep                int
+	Quiet               nights
+}
+
+// nights is a range of nights. The zero value is empty.
+type nights struct{ From, End int }
+
+func (n nights) has(night int) bool { return n.From <= night && night < n.End }
+
+func (n *nights) String() string { return "" }
+
+func (n *nights) Set(text string) error {
+	_, err := fmt.Sscanf(text, "%d-%d", &n.From, &n.End)
+	n.End++
+	return err
+}
+
+func (p *plan) sites() [][]string {
+	if len(p.Addresses) == p.Nodes {
+		return [][]string{p.Addresses}
+	}
+	return [][]string{p.Addresses[:p.Nodes], p.Addresses[p.Nodes:]}
+}
+
+const (
+	// familySize hosts have the same shared folder, of which sharedChange is new each night.
+	familySize, sharedChange = 50, 0.002
+	// slowHosts come on top of the plan's. They take turns, and each backup of theirs stays open until the next night.
+	slowHosts = 2
+)
+
+// folders returns a host's own folder, and the one that it shares with its family.
+func (p *plan) folders(host int) [2]*folder {
+	size, churn := skew(host, math.Phi), skew(host, math.Sqrt2)
+	families := max(p.Hosts/familySize, 1)
+	return [2]*folder{
+		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.Quiet),
+		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, p.Quiet),
+	}
+}
+
+// headsFamily reports whether a host is the one for which its shared folder is counted.
+func (p *plan) headsFamily(host int) bool { return host < max(p.Hosts/familySize, 1) }
+
+// skew returns factors that are log-normal over the hosts, with a mean of 1. The largest of 12,000 is about 15.
+// Steps of an irrational size cover the distribution evenly, so that a few hosts have that mean too.
+func skew(host int, step float64) float64 {
+	const sigma = 0.8
+	_, quantile := math.Modf(0.5 + float64(host)*step)
+	return math.Exp(sigma*math.Sqrt2*math.Erfinv(2*quantile-1) - sigma*sigma/2)
+}
+
+func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err error) {
+	p := &plan{}
+	kit := flags.String("kit", "", "the `folder` to write, which every machine needs")
+	pattern := flags.String("addresses", "", "the machines' addresses, with %d for the index, such as m%d.example:7401 (default: loopback)")
+	second := flags.Int("second-site", 0, "further machines, which form a second site")
+	flags.IntVar(&p.Nodes, "machines", 6, "machines of the first site, each with a node and a share of the hosts")
+	flags.IntVar(&p.Hosts, "hosts", 60, "hosts")
+	flags.IntVar(&p.Own, "own", 20_000, "mean chunks of a host that no other has")
+	flags.IntVar(&p.Shared, "shared", 10_000, "chunks that a host shares with fifty others")
+	flags.IntVar(&p.Change, "change", 700, "mean new chunks of a host in a night")
+	flags.IntVar(&p.Keep, "keep", 55, "snapshots that the policy keeps of each host")
+	flags.Var(&p.Quiet, "quiet", "`nights`, such as 13-54, with a third of the change")
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	if *kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || *second < 0 || p.Hosts > mostFolders/2 {
+		return fmt.Errorf("init needs --kit, positive counts and at most %d hosts", mostFolders/2)
+	}
+	if *pattern == "" {
+		if p.Addresses, err = proc.Here().FreeAddresses(p.Nodes + *second); err != nil {
+			return err
+		}
+	}
+	for i := len(p.Addresses); i < p.Nodes+*second; i++ {
+		p.Addresses = append(p.Addresses, fmt.Sprintf(*pattern, i))
+	}
+	return p.writeKit(ctx, *kit)
+}
+
+func (p *plan) writeKit(ctx context.Context, kit string) error {
+	var mesh strings.Builder
+	for i, addresses := range p.sites() {
+		fmt.Fprintf(&mesh, "[[site]]\nname = %q\ntrash = \"0s\"\nnodes = [\"%s\"]\n", siteNames[i], strings.Join(addresses, `", "`))
+	}
+	file := filepath.Join(kit, "mesh.toml")
+	if err := errors.Join(os.MkdirAll(kit, 0o700), os.WriteFile(file, []byte(mesh.String()), 0o600)); err != nil {
+		return err
+	}
+	if _, err := proc.Here().Succeed(ctx, meshvault(time.Hour, "init", file, "--out", filepath.Join(kit, "mesh"))); err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(kit, "plan.json"), encoded, 0o600)
+}
+
+func loadPlan(kit string) (*plan, error) {
+	encoded, err := os.ReadFile(filepath.Join(kit, "plan.json"))
+	if err != nil {
+		return nil, fmt.Errorf("--kit must name a folder that init wrote: %w", err)
+	}
+	p := &plan{}
+	return p, json.Unmarshal(encoded, p)
+}

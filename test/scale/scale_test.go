@@ -1,0 +1,99 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/miniature"
+	"github.com/meshvault/meshvault/test/harness"
+)
+
+func TestMain(m *testing.M) {
+	standIn()
+	os.Exit(m.Run())
+}
+
+// TestLife plays a tiny store's life in two phases, with every fault. The program itself fails if a node
+// crashes or outgrows its memory, a backup fails while the site is up, or a site lacks a snapshot or restores it wrongly.
+func TestLife(t *testing.T) {
+	kit := t.TempDir()
+	var out bytes.Buffer
+	for _, line := range []string{
+		"init --machines 3 --second-site 3 --hosts 24 --own 2000 --shared 500 --change 400 --keep 3",
+		"play --json --day 1s --until 3 --away 1-2",
+		"play --json --day 1s --until 6 --kill-node 4 --kill-site 5 --down 1s --gc",
+	} {
+		if err := command(t.Context(), &out, append(strings.Fields(line), "--kit", kit)...); err != nil {
+			t.Fatalf("%s: %v\n%s", line, err, &out)
+		}
+	}
+	nights := 0
+	for line := range bytes.Lines(out.Bytes()) {
+		var r report
+		harness.Check(t, json.Unmarshal(line, &r))
+		t.Log(&r)
+		for claim, holds := range map[string]bool{
+			"each night is played once":        r.Night == nights,
+			"each night has new chunks":        r.Ingested > 24*200,
+			"no live chunk is gone":            int64(r.Stored) >= r.Live,
+			"no pack has too many chunks":      r.Stored <= r.Packs*miniature.PackChunks,
+			"expiry is followed by restores":   r.Night < 3 || r.Restored > 0,
+			"nodes die in nights 4 and 5 only": (r.Seconds["restart to commit"] > 0) == (r.Night == 4 || r.Night == 5),
+			"a site that is up gets copies":    (r.Seconds["until copied"] == 0) == (r.Night == 1 || r.Night == 2),
+		} {
+			if !holds {
+				t.Errorf("night %d: it is not true that %s", r.Night, claim)
+			}
+		}
+		nights++
+	}
+	if nights != 7 {
+		t.Errorf("%d nights were reported, want 7", nights)
+	}
+}
+
+// TestLiveCountsDistinctChunks compares a folder's arithmetic with the names themselves.
+func TestLiveCountsDistinctChunks(t *testing.T) {
+	const first, last = 3, 9
+	f, names := newFolder(7, 20_000, 900, nights{5, 7}), map[chunk.Name]bool{}
+	for step := range last + 1 {
+		_, err := f.advance(discard{})
+		harness.Check(t, err)
+		if step < first {
+			continue
+		}
+		for place := range f.files() * fileChunks {
+			names[chunk.Sum(f.content(place))] = true
+		}
+		for _, level := range f.levels {
+			for _, b := range level {
+				for _, name := range b.nodes {
+					names[name] = true
+				}
+			}
+		}
+	}
+	if got := f.live(first, last); got != int64(len(names)) {
+		t.Errorf("counted %d live chunks, but there are %d", got, len(names))
+	}
+}
+
+// TestPackStandsForRealOne holds package miniature's sizes, on which the prices rest, to the format.
+func TestPackStandsForRealOne(t *testing.T) {
+	f, chunks := newFolder(0, fileChunks, 0, nights{}), make([]chunk.Chunk, miniature.PackChunks)
+	for i := range chunks {
+		chunks[i] = chunk.New(f.content(i))
+	}
+	size := len(pack.NewCipher([32]byte{}, pack.NewID()).Seal(nil, pack.DescribeAll(block.Build(chunks))).Bytes)
+	if share := float64(miniature.Enlarge(uint64(size))) / (16 << 20); share < 0.99 || share > 1.01 {
+		t.Errorf("a full pack of %d bytes stands for %.3f real ones", size, share)
+	}
+}
