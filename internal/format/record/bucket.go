@@ -1,6 +1,10 @@
 package record
 
-import "strings"
+import (
+	"maps"
+	"strings"
+	"time"
+)
 
 // The Kinds of a bucket's snapshots. docs/formats/bucket.md specifies them.
 const (
@@ -32,3 +36,34 @@ func BucketOf(dataset string) (string, bool) {
 
 // OfBucket reports whether s is a seal or a restore point, and so no host's backup.
 func (s *Snapshot) OfBucket() bool { return s.Kind == KindSeal || s.Kind == KindPoint }
+
+// The annotations of a restore point, beside those of its seal.
+const (
+	sealOriginAnnotation = "sealed-by"
+	sealTimeAnnotation   = "sealed-at"
+	clashAnnotation      = "clash"
+)
+
+// Point returns a restore point with the state of the seal s, without parents. The two sides of
+// a clash have a Key that every site derives alike, so that sites which both find it are seen to agree.
+func (s *Snapshot) Point(now time.Time, clash bool) Snapshot {
+	bucket, _ := BucketOf(s.Dataset)
+	point := Snapshot{
+		Host: s.Host, Dataset: PointsDataset(bucket), Kind: KindPoint, Time: now, Root: s.Root, Paths: s.Paths, MadeBy: s.MadeBy, Files: s.Files, Bytes: s.Bytes,
+		Annotations: map[string]string{sealOriginAnnotation: s.Origin, sealTimeAnnotation: s.Time.UTC().Format(time.RFC3339Nano)},
+	}
+	maps.Copy(point.Annotations, s.Annotations)
+	if id := s.ID(); clash {
+		point.Key, point.Annotations[clashAnnotation] = Key(id[:len(Key{})]), "1"
+	}
+	return point
+}
+
+// Sealed returns where and when the seal of a restore point was made.
+func (s *Snapshot) Sealed() (origin string, at time.Time) {
+	at, _ = time.Parse(time.RFC3339Nano, s.Annotations[sealTimeAnnotation]) // It is zero for any other snapshot.
+	return s.Annotations[sealOriginAnnotation], at
+}
+
+// IsClash reports whether s is a restore point that was made for one side of a clash.
+func (s *Snapshot) IsClash() bool { return s.Kind == KindPoint && s.Annotations[clashAnnotation] != "" }

@@ -91,7 +91,8 @@ func (v Verdict) Merge(other Verdict) Verdict {
 	return v
 }
 
-// OwnVerdict returns the verdict that a record of versions 1 to 3 has in itself. For any other it is pending.
+// OwnVerdict returns the verdict that a record of versions 1 to 3 has in itself. A bucket's snapshots have no flaws,
+// since programs prune and rewrite their repositories as a matter of course. For any other it is pending.
 func (s *Snapshot) OwnVerdict() Verdict {
-	return Verdict{Judged: s.IsOld(), Flaws: s.oldFlaws, Follows: s.oldFollows}
+	return Verdict{Judged: s.IsOld() || s.OfBucket(), Flaws: s.oldFlaws, Follows: s.oldFollows}
 }

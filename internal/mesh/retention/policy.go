@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -71,7 +72,7 @@ func matchesAny(patterns []string, name string) bool {
 }
 
 func (p *policy) covers(name catalog.DatasetName) bool {
-	return matchesAny(p.Hosts, name.Host) && !matchesAny(p.ExceptHosts, name.Host) &&
+	return !record.IsSealsDataset(name.Dataset) && matchesAny(p.Hosts, name.Host) && !matchesAny(p.ExceptHosts, name.Host) &&
 		(len(p.Datasets) == 0 || matchesAny(p.Datasets, name.Dataset))
 }
 

@@ -50,6 +50,9 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 		if s.held() {
 			return ErrHeld(id)
 		}
+		if err := c.viewer(tx).mayForget(s); err != nil {
+			return err
+		}
 		for _, l := range s.Lives {
 			if !slices.Contains(l.Successors, record.ID{}) {
 				expiries = append(expiries, record.Expiry{Life: l.Born})

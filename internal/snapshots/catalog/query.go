@@ -33,7 +33,7 @@ type Entry struct {
 	Damaged []string
 	// Listed means whole at this site, even if it is in the trash.
 	Listed bool
-	// Expired means in the trash. Released means that this site has let go of it
+	// Expired means in the trash, or a seal that this site has no more use for. Released means that this site has let go of it
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
@@ -155,13 +155,13 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
-		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired(), Released: s.releasedBy(v.Site),
+		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired() || s.skipped(), Released: s.releasedBy(v.Site),
 		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up, Verdict: verdictOf(v.r, s),
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
 	}
 	e.Sites, e.Holders = v.holders(s)
-	e.Undeletable = e.Expired && v.undeletable(s)
-	e.Refetched = e.Expired && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
+	e.Undeletable = s.trashed() && v.undeletable(s)
+	e.Refetched = s.trashed() && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
 	if !e.Refetched && e.Undeletable && !e.Listed {
 		// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
 		offered := slices.ContainsFunc(v.former, func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) })

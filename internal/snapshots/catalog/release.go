@@ -83,12 +83,15 @@ func trashBoundary(r kv.Reader, trash time.Duration) table.Key {
 	return table.TrashIndex.Key().Number(now - min(now, nanos(trash)) + 1)
 }
 
-// served yields the lives whose trash period has passed, and that this site has not released.
+// served yields the lives whose trash period has passed or that have none, and that this site has not released.
 func served(r kv.Reader, trash time.Duration) iter.Seq2[*stored, *life] {
 	return func(yield func(*stored, *life) bool) {
-		for k, id := range r.Scan(table.TrashIndex.Key().Number(min(nanos(trash), 1)), trashBoundary(r, trash)) {
-			if s := load(r, record.ID(id)); !yield(s, s.life(table.LastDot(k))) {
-				return
+		passed := r.Scan(table.TrashIndex.Key().Number(min(nanos(trash), 1)), trashBoundary(r, trash))
+		for _, rows := range []iter.Seq2[[]byte, []byte]{table.SpentIndex.Key().All(r), passed} {
+			for k, id := range rows {
+				if s := load(r, record.ID(id)); !yield(s, s.life(table.LastDot(k))) {
+					return
+				}
 			}
 		}
 	}
@@ -127,7 +130,7 @@ const (
 // obstacle returns why this site cannot release an expired life now, or "".
 func (c *Catalog) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	switch {
-	case trashLeft(now, l, trash) > 0:
+	case trashLeft(now, l, trash) > 0 && !s.spent(l):
 		return InTrash
 	case !now.Synced && c.obeys(ruleSyncFirst):
 		return NotSynced
@@ -320,7 +323,7 @@ func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.
 		for _, index := range []table.Table{table.ReleasedIndex, table.TrashIndex} {
 			for k, id := range index.Key().AllAfter(r, position) {
 				s := load(r, record.ID(id))
-				if !s.expired() || s.Lives[0].Born != table.LastDot(k) {
+				if !s.trashed() || s.Lives[0].Born != table.LastDot(k) {
 					continue
 				}
 				t := Trashed{Entry: view.entry(s), Position: k}

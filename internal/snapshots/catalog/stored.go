@@ -24,7 +24,7 @@ type stored struct {
 
 	// Listed means that the gate has found every chunk durable here.
 	Listed bool
-	// PendingSeq is not zero exactly while the snapshot is unexpired and not Listed.
+	// PendingSeq is not zero exactly while the snapshot is unexpired, and neither Listed nor a seal that is skipped.
 	PendingSeq uint64
 	// Arrived is State.Elapsed when this site heard of the snapshot, and
 	// Undeleted when it last heard of an undelete, or zero.
@@ -184,7 +184,7 @@ func (u *update) save(s *stored) {
 // write stores an edited snapshot, with its indexes and its share of the totals.
 func (u *update) write(s *stored) {
 	switch {
-	case s.Listed || s.expired():
+	case s.Listed || s.expired() || s.skipped():
 		s.PendingSeq = 0
 	case s.PendingSeq == 0:
 		u.PendingSeq++
@@ -212,6 +212,9 @@ func (u *update) write(s *stored) {
 	}
 	if counted.Visible != s.counted.Visible {
 		u.indexUnjudged(s)
+	}
+	if s.snapshot.OfBucket() {
+		u.noteBucketChange(s, counted)
 	}
 	s.indexed, s.counted = indexed, counted
 
@@ -261,6 +264,8 @@ func (s *stored) indexes(site string) []table.Row {
 		rows = append(rows, table.Row{Key: table.LifeIndex.Key().Dot(l.Born), Value: id})
 		if l.releasedBy(site) {
 			rows = append(rows, table.Row{Key: table.ReleasedIndex.Key().Dot(l.Born), Value: id})
+		} else if s.spent(&l) {
+			rows = append(rows, table.Row{Key: table.SpentIndex.Key().Dot(l.Born), Value: id})
 		} else if l.expired() {
 			rows = append(rows, table.Row{Key: table.TrashIndex.Key().Number(l.Since).Dot(l.Born), Value: id})
 		}
@@ -270,14 +275,14 @@ func (s *stored) indexes(site string) []table.Row {
 			}
 		}
 	}
-	return rows
+	return append(rows, s.bucketIndexes()...)
 }
 
 func (s *stored) counts() Counts {
 	switch {
 	case len(s.Lives) == 0:
 		return Counts{}
-	case s.expired():
+	case s.expired() || s.skipped():
 		return Counts{Trashed: 1}
 	case s.Listed:
 		return Counts{Visible: 1}

@@ -20,6 +20,8 @@ type State struct {
 	Arrived uint64
 	// PendingSeq counts the times that a snapshot became pending.
 	PendingSeq uint64
+	// BucketChange counts the changes to the snapshots of buckets.
+	BucketChange uint64 `cbor:",omitempty"`
 	// Elapsed is how long the site has run, by monotonic clocks, in nanoseconds.
 	Elapsed uint64
 	// Reap, if not nil, is where a pass over the released lives resumes.

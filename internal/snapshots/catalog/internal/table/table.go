@@ -47,6 +47,15 @@ const (
 	SupersededRow   Table = '8' // -> Former, while a rebuild has superseded these machines
 )
 
+// The tables that package catalog has for buckets.
+const (
+	Buckets       Table = 'K' // host bucket -> bucketRow
+	BucketChanges Table = 'N' // number of a bucket's last change -> BucketName
+	SealIndex     Table = 'Q' // host dataset order ID, until the seal expires
+	SpentIndex    Table = 'X' // dot -> ID, in place of TrashIndex for a seal that has given way to another
+	ClashIndex    Table = 'Z' // host dataset order ID -> commit key, while a clash's restore point is held
+)
+
 // The tables of package catalog.
 const (
 	Snapshots      Table = 's' // ID -> stored

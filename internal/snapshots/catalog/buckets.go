@@ -1,0 +1,214 @@
+package catalog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+)
+
+// A seal holds all that its ancestors do, so it differs from other snapshots in three ways. A site that lists
+// a descendant does not fetch it. It skips the trash when it gives way to another. And no operator can forget it while a member has it.
+
+func (s *stored) isSeal() bool { return s.snapshot.Kind == record.KindSeal }
+
+// skipped reports whether s is a seal that this site has passed by.
+func (s *stored) skipped() bool { return s.isSeal() && s.Covered && !s.Listed }
+
+// spent reports whether a life is that of a seal which has given way to another.
+func (s *stored) spent(l *life) bool {
+	return s.isSeal() && slices.ContainsFunc(l.Successors, func(id record.ID) bool { return !id.IsZero() })
+}
+
+// trashed reports whether s has expired, and goes through the trash.
+func (s *stored) trashed() bool {
+	return s.expired() && slices.ContainsFunc(s.Lives, func(l life) bool { return !s.spent(&l) })
+}
+
+// mayForget refuses a seal that some member has.
+func (v *viewer) mayForget(s *stored) error {
+	if !s.isSeal() {
+		return nil
+	}
+	if sites, _ := v.holders(s); len(sites) == 0 {
+		return nil
+	}
+	bucket, _ := record.BucketOf(s.snapshot.Dataset)
+	return rpc.Errorf(rpc.Conflict, "snapshot %s holds the objects of bucket %s, and goes by itself once they change: delete those with an S3 client",
+		s.id.Short(), bucket)
+}
+
+// BucketName names a bucket.
+type BucketName struct{ Host, Bucket string }
+
+func (n BucketName) key(t table.Table) table.Key { return t.Key().Name(n.Host).Name(n.Bucket) }
+
+func bucketOf(name DatasetName) (BucketName, bool) {
+	bucket, ok := record.BucketOf(name.Dataset)
+	return BucketName{name.Host, bucket}, ok
+}
+
+// bucketRow is what the catalog keeps of a bucket beside its snapshots.
+type bucketRow struct {
+	// Change is the bucket's key in table.BucketChanges.
+	Change uint64
+	// Seals counts those that have not been freed.
+	Seals int64
+}
+
+// bucketIndexes returns the rows that only a bucket's snapshots have.
+func (s *stored) bucketIndexes() []table.Row {
+	switch {
+	case s.isSeal() && !s.expired():
+		return []table.Row{{Key: place(table.SealIndex, &s.snapshot, s.id)}}
+	case s.snapshot.IsClash() && s.held():
+		return []table.Row{{Key: place(table.ClashIndex, &s.snapshot, s.id), Value: s.snapshot.Key[:]}}
+	}
+	return nil
+}
+
+// noteBucketChange is for a snapshot of a bucket that is being written with these counts.
+func (u *update) noteBucketChange(s *stored, counted Counts) {
+	name, _ := bucketOf(DatasetName{s.snapshot.Host, s.snapshot.Dataset})
+	row, known := kv.Load[bucketRow](u.tx, name.key(table.Buckets))
+	if known {
+		u.tx.Delete(table.BucketChanges.Key().Number(row.Change))
+	}
+	if total := func(c Counts) int64 { return c.Visible + c.Pending + c.Trashed }; s.isSeal() {
+		row.Seals += total(counted) - total(s.counted)
+	}
+	u.BucketChange++
+	row.Change = u.BucketChange
+	kv.Store(u.tx, name.key(table.Buckets), &row)
+	kv.Store(u.tx, table.BucketChanges.Key().Number(row.Change), &name)
+}
+
+// ChangedBuckets returns the buckets of whose seals or restore points anything has changed since a call
+// that returned the given number, or all of them for zero. It also returns the number for the next call.
+func (c *Catalog) ChangedBuckets(r kv.Reader, since uint64) (names []BucketName, next uint64) {
+	for _, name := range table.BucketChanges.Key().AllAfter(r, table.BucketChanges.Key().Number(since)) {
+		names = append(names, kv.Decode[BucketName](name))
+	}
+	return names, table.LoadState(r).BucketChange
+}
+
+// Seals yields the seals of a bucket that no site has expired, newest first.
+func (c *Catalog) Seals(r kv.Reader, host, bucket string) iter.Seq[Entry] {
+	s := selection{host, record.SealsDataset(bucket)}
+	return c.entries(r, s.backwards(r, table.SealIndex), s.pick)
+}
+
+// UnfreedSeals counts a bucket's seals in any state, without a scan.
+func (c *Catalog) UnfreedSeals(r kv.Reader, host, bucket string) int {
+	row, _ := kv.Load[bucketRow](r, BucketName{host, bucket}.key(table.Buckets))
+	return int(row.Seals)
+}
+
+// AwaitsBucket reports that the site must not answer for a bucket yet, since a program would take it for missing, and begin again.
+// head is the seal that the site shows, or zero. An empty bucket stands for any of the host's.
+func (c *Catalog) AwaitsBucket(r kv.Reader, host, bucket string, head record.ID) bool {
+	if !head.IsZero() {
+		return false
+	}
+	if rebuild.IsReplaying(r) {
+		return true
+	}
+	rebuilding := table.LoadRebuild(r) != nil
+	if bucket != "" {
+		listed, coming := c.hasSeal(r, BucketName{host, bucket})
+		return listed || rebuilding && coming
+	}
+	if !rebuilding {
+		return false
+	}
+	for k := range table.Buckets.Key().Name(host).All(r) {
+		if listed, coming := c.hasSeal(r, BucketName{host, datasetOf(k).Dataset}); coming && !listed {
+			return true
+		}
+	}
+	return false
+}
+
+// hasSeal reports whether this site lists a seal of a bucket, and whether any member does.
+func (c *Catalog) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
+	for e := range c.Seals(r, name.Host, name.Bucket) {
+		if e.Listed {
+			return true, true
+		}
+		anywhere = anywhere || !e.Lost()
+	}
+	return false, anywhere
+}
+
+// ExpireSeals expires seals, each for one that covers it. It passes over any that is held or expired, or whose successor is not visible.
+func (c *Catalog) ExpireSeals(tx kv.Tx, spent []Displacement) {
+	var expiries []record.Expiry
+	for _, d := range spent {
+		s, successor := load(tx, d.ID), load(tx, d.Successor)
+		if s == nil || !s.isSeal() || s.held() || successor == nil || !successor.visible() {
+			continue
+		}
+		for _, l := range s.Lives {
+			if !l.expired() {
+				expiries = append(expiries, record.Expiry{Life: l.Born, Successor: d.Successor})
+			}
+		}
+	}
+	c.expire(tx, nil, expiries)
+}
+
+// Point asks for a restore point with the state of a seal.
+type Point struct {
+	Seal record.ID
+	Time time.Time
+	// Clash marks it as one side of a clash, and holds it. A seal gets one such point, unless sites make them apart.
+	Clash bool
+}
+
+// CommitPoint adds a restore point, and lists it. It needs no check, since the site lists the seal, whose tree it shares.
+func (c *Catalog) CommitPoint(tx kv.Tx, p Point) error {
+	seal := load(tx, p.Seal)
+	if seal == nil || !seal.isSeal() || !seal.Listed {
+		return rpc.Errorf(rpc.Overtaken, "site %s does not list seal %s", c.Site, p.Seal.Short())
+	}
+	point := seal.snapshot.Point(p.Time, p.Clash)
+	_, known := c.ByKey(tx, point.Key)
+	for _, head := range c.Heads(tx, point.Host, point.Dataset) {
+		point.Parents = append(point.Parents, head.ID)
+	}
+	id, err := c.Commit(tx, point)
+	if err == nil && p.Clash && !known {
+		u := c.begin(tx)
+		u.giveLife(load(tx, id), true)
+		u.finish()
+	}
+	return err
+}
+
+// ClashPoints returns the restore points of a bucket's clashes that have not been dismissed. Unhold dismisses them.
+func (c *Catalog) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID) {
+	for k := range (selection{host, record.PointsDataset(bucket)}).prefix(table.ClashIndex).All(r) {
+		ids = append(ids, table.LastID(k))
+	}
+	return ids
+}
+
+// Clashes counts the clashes that have not been dismissed, by bucket. An empty host matches all.
+func (c *Catalog) Clashes(r kv.Reader, host string) map[BucketName]int {
+	seen, sides := map[record.Key]bool{}, map[BucketName]int{}
+	for k, key := range (selection{host: host}).prefix(table.ClashIndex).All(r) {
+		if name, _ := bucketOf(datasetOf(k)); !seen[record.Key(key)] {
+			seen[record.Key(key)] = true
+			sides[name]++
+		}
+	}
+	for name, n := range sides {
+		sides[name] = (n + 1) / 2
+	}
+	return sides
+}
