@@ -4,12 +4,14 @@ import (
 	"context"
 	"io"
 
+	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
 
 const (
@@ -25,28 +27,19 @@ const (
 type Source struct {
 	Size int64
 	Data io.Reader
-	// Base, if set, finds the object from which the stream probably derives. It is called at most once.
-	Base func() Base
-}
-
-// Base is an older object of the same owner, and the offset in it at which a stream is expected to begin.
-// It is a hint: a wrong or zero one only costs bytes.
-type Base struct {
-	Ref    Ref
-	Offset int64
+	// At is where it is meant to go, and Sealed a recent state of that bucket. They
+	// serve to find the object from which it derives, so wrong or zero ones only cost bytes.
+	At     bucket.Place
+	Sealed tree.State
 }
 
 // Stage stores the bytes of a stream, and offers them to the other sites meanwhile. It returns
 // how many bytes that has added to the site, after compression and before coding, even if it fails.
 func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64, err error) {
 	return s.write(ctx, func(w *writer) (Ref, error) {
-		var base Base
-		if src.Base != nil && src.Size >= leastBased && s.replicator.HasPeers() { // A lone site searches for no deltas.
-			base = src.Base()
-		}
 		st := &stream{writer: w, aligned: make(chan struct{})}
 		close(st.aligned)
-		st.follow(base, uint64(src.Size))
+		st.follow(&src)
 		if err := st.read(src.Data, src.Size); err != nil {
 			return Ref{}, err
 		}
@@ -67,14 +60,33 @@ type stream struct {
 	compressed bool
 }
 
-func (st *stream) follow(base Base, size uint64) {
-	old := &manifest.Entry{Type: manifest.File, Content: base.Ref}
-	var outline *manifest.Outline
-	if base.Offset == 0 && old.Size <= size+baseReach {
-		outline, _ = manifest.ReadOutline(st.ctx, st.chunks.Nodes(), old) // Without one, nodes travel whole.
+// follow finds the stream's base.
+func (st *stream) follow(src *Source) {
+	nodes := st.chunks.Nodes()
+	var base tree.Item
+	if src.Size >= leastBased && st.replicator.HasPeers() { // A lone site searches for no deltas.
+		whole := src.Size
+		if src.At.Part > 0 {
+			whole = 0
+		}
+		base = src.Sealed.Similar(st.ctx, nodes, src.At.Key, whole)
 	}
-	st.aligner = manifest.AlignWithin(st.ctx, st.chunks.Nodes(), old, uint64(base.Offset), size, baseReach)
+	old := &manifest.Entry{Type: manifest.File, Content: base.Content}
+	var outline *manifest.Outline
+	if src.At.Part == 0 && base.Size <= src.Size+baseReach {
+		outline, _ = manifest.ReadOutline(st.ctx, nodes, old) // Without one, nodes travel whole.
+	}
+	st.aligner = manifest.AlignWithin(st.ctx, nodes, old, uint64(offsetIn(base.Object, src)), uint64(src.Size), baseReach)
 	st.builder, st.compressed = manifest.NewFileBuilder(outline, st.emit), old.Size > 0
+}
+
+// offsetIn returns where a stream would begin in its base. A client cuts an object into parts as it did the last.
+func offsetIn(base bucket.Object, src *Source) int64 {
+	part := max(src.At.Part, 1)
+	if offset, _, err := base.PartRange(part); err == nil {
+		return offset
+	}
+	return min(int64(part-1)*src.Size, base.Size)
 }
 
 func (st *stream) read(data io.Reader, size int64) error {

@@ -172,9 +172,9 @@ func (c *check) settle() (*settleResult, error) {
 	}
 	order := &settleOrder{
 		diff:  diff{Root: c.view.Snapshot.Root, Base: c.view.base.ID, Beside: c.view.beside.Snapshot.Root, Skip: c.Resume.Skip},
-		After: c.Group.Committed(),
+		After: c.Group.Committed(), Bucket: c.view.Snapshot.OfBucket(),
 	}
-	if order.Base.IsZero() && order.Beside.IsZero() {
+	if order.Base.IsZero() && order.Beside.IsZero() && !order.Bucket {
 		order.Candidates = c.candidates(&c.view.Snapshot)
 	}
 	return consensus.CallMember(c.ctx, c.Group, c.Client, c.node, doSettle, order)

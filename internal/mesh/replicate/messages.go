@@ -272,6 +272,8 @@ type diff struct {
 
 type settleOrder struct {
 	diff
+	// Bucket says that the tree is a bucket's.
+	Bucket bool `cbor:",omitempty"`
 	// Candidates are roots of other datasets, of which one may stand in for Beside.
 	Candidates []chunk.Name
 	After      consensus.Position

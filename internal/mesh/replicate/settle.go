@@ -31,6 +31,8 @@ func (r *Replicator) settle(ctx context.Context, o *settleOrder) (*settleResult,
 func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(*settleResult, int) error) (*settleResult, error) {
 	likeBeside, stop := r.likeBeside(ctx, o)
 	defer stop()
+	objects := r.newObjectBases(ctx, o)
+	defer objects.stop()
 	var cut diffCutter
 	var absent chunk.Name
 	page, names, seen := &settleResult{}, 0, 0
@@ -46,7 +48,10 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 		if held && len(o.Candidates) > 0 { // It has no base, and would outweigh all the deltas of its segment.
 			return nil
 		}
-		if !held && !item.Node {
+		if inBase := objects.hint(&item, held); held && inBase {
+			return nil
+		}
+		if !held && !item.Node && !o.Bucket {
 			beside := likeBeside(item.Name)
 			item.Like = slices.Concat(item.Like, beside.Like)
 			if len(item.File.Old) == 0 && beside.File != nil {
