@@ -97,8 +97,8 @@ func roleAndName(args []string) (role trust.Role, name string, err error) {
 		name, err = args[1], trust.CheckName(args[1])
 	}
 	if len(args) > 0 {
-		if role = trust.Role(args[0]); !role.Valid() {
-			err = fmt.Errorf("%q is not a role: they are host, token, viewer, restorer, admin and node", role)
+		if role = trust.Role(args[0]); !role.Valid() && role != trust.BucketKey {
+			err = fmt.Errorf("%q is not a role: they are host, bucket-key, token, viewer, restorer, admin and node", role)
 		}
 	}
 	return role, name, err
@@ -132,7 +132,8 @@ func credentialRevokeCommand(a *app) *cobra.Command {
 		Short: "End a credential for good, at every site",
 		Long: `End every credential that the site knows by this role and name, or the one with
 this key. Each other site refuses it once it hears of this, so during a partition,
-run the command on both sides. A host's snapshots are kept.
+run the command on both sides. A host's bucket keys end with it. Its snapshots and
+buckets are kept.
 
 Revoking an administrator also ends the operators and tokens that they issued, and
 all that those issued in turn. Hosts go on backing up unless you add --enrolled.

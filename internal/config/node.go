@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -45,6 +44,7 @@ type Node struct {
 	Capacity int64
 	// Disks are the absolute paths of the folders for shards. They come from the command line.
 	Disks []string
+	S3    S3
 
 	Credentials *trust.Credentials
 	// Dir is the folder from which LoadNode read it.
@@ -83,6 +83,7 @@ type nodeFile struct {
 	Capacity     string     `toml:"capacity,omitempty"`
 	Added        bool       `toml:"added,omitempty"`
 	Installation int64      `toml:"rebuilt,omitempty"`
+	S3           S3         `toml:"s3,omitempty"`
 	Nodes        []Member   `toml:"node"`
 	Peers        []peerFile `toml:"peer,omitempty"`
 }
@@ -103,7 +104,7 @@ func (n *Node) Save(dir string) error {
 		return err
 	}
 	file := nodeFile{
-		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Installation: n.Installation, Nodes: n.Nodes,
+		Format: format, Site: n.Site, Name: n.Name, Addr: n.Addr, Rack: n.Rack, Added: n.Added, Installation: n.Installation, Nodes: n.Nodes, S3: n.S3,
 		Trash: Duration(n.Trash).String(), Cache: Size(cmp.Or(n.CacheSize, DefaultCache)).String(),
 	}
 	if n.Listen != n.Addr {
@@ -143,8 +144,7 @@ func LoadNode(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	host, _, _ := net.SplitHostPort(n.Addr) // parse has checked it.
-	if n.Credentials, err = trust.ParseNode(text, host); err != nil {
+	if n.Credentials, err = trust.ParseNode(text, n.certifiedNames()...); err != nil {
 		return nil, inFile(credentialsPath, err)
 	}
 	if id := n.Credentials.Identity(); id.Site != n.Site || id.Name != n.Name {
@@ -156,7 +156,7 @@ func LoadNode(path string) (*Node, error) {
 func (f *nodeFile) parse() (*Node, error) {
 	trash, cache, capacity := Duration(DefaultTrash), Size(DefaultCache), Size(0)
 	if err := cmp.Or(
-		checkFormat(f.Format), CheckAddr(f.Addr),
+		checkFormat(f.Format), CheckAddr(f.Addr), f.S3.check(),
 		setIfGiven("trash", f.Trash, &trash), setIfGiven("cache", f.Cache, &cache), setIfGiven("capacity", f.Capacity, &capacity),
 	); err != nil {
 		return nil, err
@@ -168,7 +168,7 @@ func (f *nodeFile) parse() (*Node, error) {
 	}
 	n := &Node{
 		Site: f.Site, Name: f.Name, Addr: f.Addr, Listen: cmp.Or(f.Listen, f.Addr), Rack: f.Rack, Nodes: f.Nodes, Added: f.Added, Installation: f.Installation,
-		Trash: time.Duration(trash), CacheSize: int64(cache), Capacity: int64(capacity),
+		Trash: time.Duration(trash), CacheSize: int64(cache), Capacity: int64(capacity), S3: f.S3,
 	}
 	sites := []Site{{Name: f.Site}}
 	names := map[string]bool{}

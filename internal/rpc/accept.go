@@ -45,12 +45,31 @@ type acceptedConn struct {
 	conn
 	peer     trust.Identity
 	protocol string
-	leave    func()
+	acceptor *acceptor
+
+	mu     sync.Mutex
+	holder trust.Fingerprint
+	leave  func() // nil once the connection is closed
 }
 
 func (c *acceptedConn) Close() error {
-	c.leave()
+	c.mu.Lock()
+	if c.leave != nil {
+		c.leave()
+		c.leave = nil
+	}
+	c.mu.Unlock()
 	return c.conn.Close()
+}
+
+// moveTo counts the connection against another holder.
+func (c *acceptedConn) moveTo(holder trust.Fingerprint, limit int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leave != nil && c.holder != holder {
+		c.leave()
+		c.holder, c.leave = holder, c.acceptor.enter(holder, c.socket.Conn, limit)
+	}
 }
 
 func newAcceptor(m *Mux, serve func(*acceptedConn)) *acceptor {
@@ -111,6 +130,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	defer endTurn()
 	config := a.mux.creds.ServerTLS()
 	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
+	config.GetCertificate = a.mux.chooseCertificate(config.GetCertificate)
 	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
 		case a.turns <- struct{}{}:
@@ -129,7 +149,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	s.onWrite = nil
 
 	state := secure.ConnectionState()
-	c := &acceptedConn{conn: conn{Conn: secure, socket: s}, protocol: state.NegotiatedProtocol}
+	c := &acceptedConn{conn: conn{Conn: secure, socket: s}, protocol: state.NegotiatedProtocol, acceptor: a}
 	if len(state.PeerCertificates) > 0 {
 		c.peer, err = a.mux.creds.Verify(state.PeerCertificates)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// HTTP carries pages. The calls of the protocol's first version came that way too, and are told to upgrade.
+// HTTP carries pages, and the requests of a Guest. The calls of the protocol's first version came that way too, and are told to upgrade.
 const (
 	// The media type of such a call carries the protocol's version.
 	mediaPrefix = "application/vnd.meshvault."
@@ -21,6 +21,10 @@ const (
 )
 
 func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	if m.isForGuest(r) {
+		m.Guest.ServeHTTP(w, r)
+		return
+	}
 	caller := Caller(r.Context())
 	version, isCall := strings.CutPrefix(r.Header.Get("Content-Type"), mediaPrefix)
 	if r.Method != http.MethodPost || !isCall {

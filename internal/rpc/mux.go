@@ -23,6 +23,8 @@ type Mux struct {
 
 	// Dial, if set, is how the node's own clients connect. Set it before making any.
 	Dial Dialer
+	// Guest, if set, shares the port. Set it before Serve.
+	Guest Guest
 
 	creds *trust.Credentials
 	self  trust.Identity

@@ -92,7 +92,7 @@ func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handle
 		Handler:     handler,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return WithCaller(ctx, c.(*acceptedConn).peer)
+			return WithCaller(context.WithValue(ctx, connKey{}, c), c.(*acceptedConn).peer)
 		},
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),

@@ -35,8 +35,10 @@ type Key struct{ Owner, Secret string }
 // Config sets up a handler. Store and Keys are required.
 type Config struct {
 	Store bucket.Store
-	// Keys looks up an access key. It returns s3err.InvalidAccessKeyID for one that is unknown or revoked.
+	// Keys looks up an access key. It returns s3err.InvalidAccessKeyID for one that is unknown.
 	Keys func(ctx context.Context, accessKey string) (Key, error)
+	// Authorize can refuse a request whose signature holds. Work that strangers must not cause belongs here, and not in Keys.
+	Authorize func(ctx context.Context, accessKey, owner string) error
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
 	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 10 MiB. One owner may use a quarter.
@@ -119,6 +121,11 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	}
 	if r.signature, err = claim.Verify(key.Secret, time.Now()); err != nil {
 		return err
+	}
+	if h.Authorize != nil {
+		if err := h.Authorize(r.ctx, claim.AccessKey, key.Owner); err != nil {
+			return err
+		}
 	}
 	r.bucket.Owner, r.region = key.Owner, claim.Region
 	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.Domains)

@@ -32,7 +32,10 @@ const (
 	Token Role = "token"
 )
 
-// Valid reports whether r is one of the roles.
+// BucketKey is the role of an S3 access key among the credentials. No certificate has it.
+const BucketKey Role = "bucket-key"
+
+// Valid reports whether a certificate may have the role.
 func (r Role) Valid() bool {
 	switch r {
 	case Node, Admin, Restorer, Viewer, Host, Token:

@@ -64,7 +64,7 @@ func (k *Kit) SitePublicKey(site string) ed25519.PublicKey {
 
 // Node issues a node's credentials. Each node gets an authority of its own for
 // the site, so that one can be revoked without the others. Hosts are the names
-// or addresses by which browsers know the node.
+// or addresses by which browsers and S3 clients know the node.
 func (k *Kit) Node(site, name string, hosts ...string) (*Credentials, error) {
 	if err := CheckName(site); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -46,7 +47,9 @@ func (c *Credentials) renewNode() error {
 	for _, host := range c.node.hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if CheckName(host) == nil {
+		}
+		// An IPv4 address is listed as a name too, since pgBackRest 2.45 compares only names.
+		if CheckName(strings.TrimPrefix(host, "*.")) == nil {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

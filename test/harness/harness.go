@@ -25,7 +25,7 @@ const (
 
 // Main is the TestMain of a package that calls Start. The test binary stands in
 // for meshvault, so that go test knows when a cached result is stale.
-func Main(m *testing.M) {
+func Main(m interface{ Run() int }) {
 	if os.Getenv(asProgram) != "" {
 		os.Exit(cli.Main())
 	}

@@ -23,7 +23,7 @@ const (
 
 // inheritedTopic returns the topic in which an issuer's key revokes the credentials of a role.
 func inheritedTopic(role trust.Role) string {
-	if role == trust.Host {
+	if backsUp(role) {
 		return revokedHostsTopic
 	}
 	return revokedOperatorsTopic

@@ -65,6 +65,8 @@ func (reg Register) State(r kv.Reader, c api.Credential, now time.Time) api.Cred
 		return api.CredentialRevoked
 	case contested:
 		return api.CredentialContested
+	case c.Role == trust.BucketKey:
+		return reg.bucketKeyState(r, c)
 	case c.Role != trust.Node && now.After(c.Expires):
 		return api.CredentialExpired
 	}

@@ -186,7 +186,7 @@ func (reg Register) planRevocation(r kv.Reader, caller trust.Identity, req *api.
 	if slices.ContainsFunc(roots, mayIssue) {
 		for _, c := range is.descendants(roots) {
 			switch {
-			case req.Only || c.Role == trust.Host && !req.Enrolled:
+			case req.Only || backsUp(c.Role) && !req.Enrolled:
 				if reg.State(r, c, time.Now()) == api.CredentialValid {
 					plan.Kept++
 				}
@@ -203,6 +203,7 @@ func (reg Register) planRevocation(r kv.Reader, caller trust.Identity, req *api.
 	if slices.ContainsFunc(plan.Revoked, func(c api.Credential) bool { return c.Key == caller.Key }) {
 		return nil, rpc.Errorf(rpc.Conflict, "that administrator issued your own credential, which would be revoked too; use another administrator's, or --only")
 	}
+	plan.Revoked = append(plan.Revoked, reg.bucketKeysAskedBy(r, plan.Revoked)...)
 	return plan, nil
 }
 
@@ -213,6 +214,9 @@ func (reg Register) named(r kv.Reader, caller trust.Identity, req *api.RevokeReq
 		if req.Key == "" || c.Key == req.Key {
 			found = append(found, c)
 		}
+	}
+	if req.Role == trust.Host && req.Key == "" {
+		found = append(found, reg.bucketKeysGivenTo(r, req.Name)...)
 	}
 	switch {
 	case len(found) > 0:

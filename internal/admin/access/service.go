@@ -50,6 +50,7 @@ func New(group *consensus.Group, register Register, creds *trust.Credentials, mu
 	api.Issue.Handle(mux, s.issue)
 	api.EnterNode.Handle(mux, s.enterNode)
 	api.Extend.Handle(mux, s.extend)
+	api.IssueBucketKey.Handle(mux, s.issueBucketKey)
 	api.Revoke.Handle(mux, s.revoke)
 	api.Credentials.Handle(mux, s.list)
 	return s

@@ -45,6 +45,15 @@ type Claim struct {
 	lifetime  time.Duration
 }
 
+// IsSigned reports whether a request has an AWS signature of any version, valid or not.
+func IsSigned(r *http.Request) bool {
+	if strings.HasPrefix(r.Header.Get("Authorization"), "AWS") {
+		return true
+	}
+	query := r.URL.Query()
+	return query.Has("X-Amz-Algorithm") || query.Has("AWSAccessKeyId")
+}
+
 // Parse finds the signature of a request whose parsed query is given.
 func Parse(r *http.Request, query url.Values) (*Claim, error) {
 	c := &Claim{request: r, query: query, payload: r.Header.Get("X-Amz-Content-Sha256"), presigned: query.Has("X-Amz-Algorithm")}

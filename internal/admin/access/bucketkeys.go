@@ -1,0 +1,148 @@
+package access
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// A bucket key is a credential in its host's name. It never expires, since no S3 client could renew it.
+// One that a host has asked for is worth no more than the credential with which it asked.
+
+// maxBucketKeys bounds the keys that a host can add to the register by itself.
+const maxBucketKeys = 1000
+
+// backsUp reports whether credentials of a role outlive their issuer, unless the revocation says otherwise.
+func backsUp(role trust.Role) bool { return role == trust.Host || role == trust.BucketKey }
+
+func (s *Service) issueBucketKey(ctx context.Context, req *api.BucketKeyRequest) (*api.BucketKeyResponse, error) {
+	caller, self := rpc.Caller(ctx), s.creds.Identity()
+	if err := trust.CheckName(req.Host); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	if caller.Role == trust.Host && caller.Name != req.Host {
+		return nil, rpc.Errorf(rpc.Denied, "%s may have a key only for its own buckets", caller)
+	}
+	key := trust.NewAccessKey(req.Host, req.Nonce)
+	c := api.Credential{
+		Role: trust.BucketKey, Name: req.Host, Key: key.Fingerprint(),
+		Site: self.Site, Issuer: self.Issuer, Issued: time.Now().UTC().Truncate(time.Second),
+	}
+	event := audit.NewEvent(ctx, issueAction, describe(c))
+	by := &api.Issuer{Who: caller.String(), Key: caller.Key, Signer: caller.Issuer}
+	if _, err := s.register.issueBucketKey().Propose(ctx, s.group, &entering{Credential: c, Event: &event, By: by, Sole: true}); err != nil {
+		return nil, err
+	}
+	resp := &api.BucketKeyResponse{AccessKey: key, SecretKey: s.creds.SecretKey(key)}
+	s.group.Look(func(r kv.Reader) { resp.Sites = s.register.Catalog.Mesh.Addresses(r) })
+	return resp, nil
+}
+
+func (reg Register) issueBucketKey() consensus.Command[entering, rpc.Empty] {
+	return consensus.Change("access.bucket-key", func(tx kv.Tx, req *entering) error {
+		c := req.Credential
+		byHost := req.By.Who == trust.Identity{Role: trust.Host, Name: c.Name}.String()
+		if byHost && !reg.entered(tx, c) && reg.countBucketKeys(tx, c.Name) >= maxBucketKeys {
+			return rpc.Errorf(rpc.Conflict, "%[1]s has %[2]d bucket keys; use one of them, or have an administrator run: meshvault credential revoke bucket-key %[1]s", c.Name, maxBucketKeys)
+		}
+		if _, registered, err := reg.admit(tx, req); err != nil || registered {
+			return err
+		}
+		// Like an administrator's backup, the key takes the name, so that no token can enrol a machine that reads its buckets.
+		if !byHost && !reg.used(tx, c.Name) {
+			if err := reg.claim(tx, api.Credential{Name: c.Name, Issued: c.Issued}); err != nil {
+				return err
+			}
+		}
+		if err := req.Event.Write(tx, reg.Catalog); err != nil {
+			return err
+		}
+		return reg.store(tx, keyOf(c), c)
+	})
+}
+
+func (reg Register) countBucketKeys(r kv.Reader, host string) (count int) {
+	for c := range reg.Credentials(r, trust.BucketKey, host, "") {
+		if !reg.RevokedItself(r, c) {
+			count++
+		}
+	}
+	return count
+}
+
+// asker returns the credential with which a host has asked for its bucket key, unless an administrator asked.
+func (reg Register) asker(r kv.Reader, key api.Credential) (host api.Credential, found bool) {
+	issuer, _ := reg.issuerOf(r, key.Key)
+	for c := range reg.Credentials(r, trust.Host, key.Name, "") {
+		if c.Key == issuer.Key {
+			return c, true
+		}
+	}
+	return host, false
+}
+
+// bucketKeyState is the state of a key that is not revoked in its own right.
+func (reg Register) bucketKeyState(r kv.Reader, key api.Credential) api.CredentialState {
+	if host, found := reg.asker(r, key); found {
+		return reg.State(r, host, host.Expires) // A host that only speaks S3 never renews its credential.
+	}
+	return api.CredentialValid
+}
+
+// bucketKeysGivenTo returns the keys that administrators have made for a host.
+func (reg Register) bucketKeysGivenTo(r kv.Reader, host string) (keys []api.Credential) {
+	for key := range reg.Credentials(r, trust.BucketKey, host, "") {
+		if _, asked := reg.asker(r, key); !asked {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// bucketKeysAskedBy returns the keys that the hosts in a list have asked for, and that the list lacks.
+func (reg Register) bucketKeysAskedBy(r kv.Reader, list []api.Credential) (keys []api.Credential) {
+	for _, host := range list {
+		if host.Role != trust.Host {
+			continue
+		}
+		for key := range reg.Credentials(r, trust.BucketKey, host.Name, "") {
+			issuer, _ := reg.issuerOf(r, key.Key)
+			if issuer.Key == host.Key && !slices.ContainsFunc(list, func(c api.Credential) bool { return c.Key == key.Key }) {
+				key.IssuedBy = &issuer
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// CheckBucketKey refuses a key whose holder has shown its secret, if the site knows of a reason to.
+// A key that the site has not heard of passes, so that it works at a site that is cut off. That ends
+// once any node is revoked, since the node's thief can make up such keys.
+func (s *Service) CheckBucketKey(ctx context.Context, key trust.AccessKey, host string) error {
+	if !s.group.Ready() || s.group.CatchUp(ctx) != nil {
+		return rpc.Errorf(rpc.Unavailable, "this node has not caught up with its site")
+	}
+	c, entered, state := api.Credential{Role: trust.BucketKey, Name: host, Key: key.Fingerprint()}, false, api.CredentialValid
+	s.group.Look(func(r kv.Reader) {
+		if entry, ok := s.register.lookup(r, c); ok {
+			c, entered = entry, true
+		}
+		state = s.register.State(r, c, time.Now())
+	})
+	switch {
+	case state != api.CredentialValid:
+		s.remember() // What this node has once refused, it refuses on any data disk.
+		return rpc.Errorf(rpc.Denied, "the key is %s", state)
+	case !entered && len(*s.revokedNodes.Load()) > 0:
+		return rpc.Errorf(rpc.Unavailable, "this site has not heard of the key yet")
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func bucketCommand(a *app) *cobra.Command {
+	return groupCommand("bucket", "Let programs that speak S3 back up to the mesh",
+		bucketKeyCommand(a),
+	)
+}
