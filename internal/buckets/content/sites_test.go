@@ -1,0 +1,122 @@
+package content_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+const partSize = 1 << 20
+
+// repository is a bucket to which a test writes, and which it seals, by hand.
+type repository struct {
+	*site
+	state  tree.State
+	head   meshtest.Snapshot
+	writes uint64
+}
+
+// put writes an object, in parts if it is large.
+func (r *repository) put(key string, data []byte) (ref content.Ref, added uint64) {
+	var spans []content.Span
+	for part := range slices.Chunk(data, partSize) {
+		src := content.Source{At: bucket.Place{Key: key}, Sealed: r.state}
+		if len(data) > partSize {
+			src.At.Part = len(spans) + 1
+		}
+		ref, more := r.stageAs(src, part)
+		spans, added = append(spans, content.Span{Ref: ref, Size: int64(len(part))}), added+more
+	}
+	ref, _ = r.released(r.objects.Join(r.t.Context(), spans...))
+	r.seal(ref, key)
+	return ref, added
+}
+
+func (r *repository) seal(ref content.Ref, keys ...string) {
+	var writes []tree.Write
+	for _, key := range keys {
+		r.writes++
+		w := tree.Write{Number: record.Dot{Log: 1, Seq: r.writes}, Content: ref}
+		if w.Add = (&bucket.Version{Key: key, ID: "v", Object: bucket.Object{Size: int64(ref.Size)}}); r.writes == 1 {
+			w.Create, w.Settings = time.Now(), &bucket.Settings{}
+		}
+		writes = append(writes, w)
+	}
+	nodes := chunk.Map{}
+	state, err := tree.Apply(r.t.Context(), r.node.Store.Nodes(), r.state, writes, func(n manifest.Node) error { nodes.Add(n.Data); return nil })
+	meshtest.Must(r.t, err)
+	seal := state.Seal(bucket.ID{Owner: "h", Name: "backups"})
+	seal.Key, seal.Time, r.state = record.NewKey(), time.Now(), state
+	proof := r.Prove(r.Upload(&meshtest.Snapshot{Root: state.Root, Chunks: nodes}), r.head.ID)
+	r.head.ID, err = r.Lead().Gate.Commit(r.t.Context(), seal, proof, record.Added{})
+	meshtest.Must(r.t, err)
+}
+
+func (s *site) received() (total int64) {
+	report, err := s.Lead().Replicator.Report(s.t.Context())
+	meshtest.Must(s.t, err)
+	for _, l := range report.Links {
+		total += l.ReceivedBytes
+	}
+	return total
+}
+
+func TestTonightsObjectIsADeltaOnLastNights(t *testing.T) {
+	for _, c := range []struct {
+		size int
+		cut  bool
+	}{{partSize, false}, {partSize, true}, {6 * partSize, false}, {6 * partSize, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) {
+				m, sites := start(t, meshtest.Options{Sites: 2})
+				a, b, data := &repository{site: sites[0]}, sites[1], sample.Text(1, c.size)
+				_, whole := a.put("base/20270107T020003/data.tar", data)
+				var between []string // These keep the two nights' objects in leaves that are far apart.
+				for i := range 2000 {
+					between = append(between, fmt.Sprint("base/20270107T020003/empty/", i))
+				}
+				a.seal(content.Ref{}, between...)
+				b.AwaitListed(&a.head, 2)
+				if c.cut {
+					m.Cut(a.Site.Site, b.Site.Site)
+				}
+				for i := 1000; i < len(data); i += 30_000 {
+					copy(data[i:], "edit")
+				}
+				before := b.received()
+				ref, added := a.put("base/20270108T020011/data.tar", data)
+				time.Sleep(time.Minute) // The offers lapse.
+				m.Heal()
+				b.AwaitListed(&a.head, 2)
+				b.expect(ref, 0, data)
+				if moved := uint64(b.received() - before); added > whole/10 || moved > whole/10 {
+					t.Errorf("the first night added %d bytes; the second added %d, and sent %d", whole, added, moved)
+				}
+			})
+		})
+	}
+}
+
+func TestAnObjectCrossesWhileItIsWritten(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, meshtest.Options{Sites: 2})
+		a, b, data := sites[0], sites[1], sample.Noise(1, 8<<20)
+		rest, client := io.Pipe()
+		defer client.Close()
+		go a.objects.Stage(t.Context(), content.Source{Size: 1 << 30, Data: io.MultiReader(bytes.NewReader(data), rest)})
+		b.Eventually("the object's start to arrive", func() bool { return b.received() > 4<<20 })
+	})
+}
