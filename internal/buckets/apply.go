@@ -1,0 +1,166 @@
+package buckets
+
+import (
+	"context"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+const (
+	// maxWeight is the weight at which a request, or an entry of the log, takes no more orders.
+	maxWeight = 512
+	// largeCall is the size from which a call's bytes take so long to prove that no other call should wait for it.
+	largeCall = 32 << 20
+	// patience is how long a request may take. It outlasts an election.
+	patience = 30 * time.Second
+)
+
+// call is the orders of one caller, and what came of them.
+type call struct {
+	orders  []order
+	answers []answer
+	err     error
+}
+
+// Create implements bucket.Store.
+func (s *Store) Create(ctx context.Context, id bucket.ID, settings bucket.Settings) error {
+	return s.submitNew(ctx, id, order{Create: &settings})
+}
+
+// submitNew submits an order that makes a bucket.
+func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
+	if err := bucket.CheckName(id.Name); err != nil {
+		return err
+	}
+	results, err := s.submit(ctx, id, []order{o})
+	if err != nil {
+		return err
+	}
+	return results[0].Err
+}
+
+// Apply implements bucket.Store.
+func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
+	orders := make([]order, len(changes))
+	for i, change := range changes {
+		o, data := orderFor(change)
+		made, err := s.attach(ctx, id, &o, data)
+		if err != nil {
+			return nil, content.Explain(err)
+		}
+		if made != nil {
+			defer made.Release()
+		}
+		orders[i] = o
+	}
+	return s.submit(ctx, id, orders)
+}
+
+// attach gives an order its bytes. If it has to put them together, it returns the hold on them.
+func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.Span) (_ *content.Held, err error) {
+	var spans []content.Span
+	if source, ok := data.Content.(held); ok {
+		if o.Content, o.Added = source.Ref, int64(source.added); data.Size == int64(source.Ref.Size) {
+			return nil, nil
+		}
+		spans = []content.Span{{Ref: source.Ref, Offset: data.Offset, Size: data.Size}}
+	} else if data.Size > 0 {
+		return nil, rpc.Errorf(rpc.Internal, "a %T is not this store's", data.Content)
+	} else if o.CompleteUpload != nil {
+		spans, err = s.findParts(ctx, id, o)
+	}
+	if err != nil || len(spans) == 0 {
+		return nil, err
+	}
+	made, added, err := s.content.Join(ctx, spans...)
+	if err != nil {
+		return nil, err
+	}
+	o.Content, o.Added = made.Ref, o.Added+int64(added)
+	return made, nil
+}
+
+func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]bucket.Result, error) {
+	c := &call{orders: orders}
+	var size uint64
+	for i := range orders {
+		size += orders[i].Content.Size
+	}
+	if size >= largeCall {
+		s.send(ctx, id, []*call{c})
+	} else if err := s.sending.share(ctx, id, c, weight(orders), maxWeight, func(calls []*call) {
+		ctx, cancel := context.WithTimeout(s.life, patience) // A client that leaves must not fail the others.
+		defer cancel()
+		s.send(ctx, id, calls)
+	}); err != nil {
+		return nil, content.Explain(err)
+	}
+	if c.err != nil {
+		return nil, content.Explain(c.err)
+	}
+	results := make([]bucket.Result, len(orders))
+	for i := range results {
+		results[i] = c.answers[i].result()
+	}
+	return results, nil
+}
+
+// send makes one request of some calls, and fills in what came of each.
+func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
+	req := request{Bucket: id}
+	s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
+	var refs []content.Ref
+	for _, c := range calls {
+		for _, o := range c.orders {
+			req.Orders, refs = append(req.Orders, o), append(refs, o.Content)
+		}
+	}
+	var answers []answer
+	asked := false
+	err := s.content.Commit(ctx, id.Owner, refs, func(claim gate.Claim) (err error) {
+		req.Claim, asked = claim, true
+		answers, err = s.ask(ctx, req)
+		return err
+	})
+	if half := len(calls) / 2; err != nil && !asked && half > 0 && ctx.Err() == nil {
+		// The bytes of one call may be lost, as those of a copy of a damaged object are. The others must not fail with it.
+		s.send(ctx, id, calls[:half])
+		s.send(ctx, id, calls[half:])
+		return
+	}
+	for _, c := range calls {
+		if c.err = err; err == nil {
+			c.answers, answers = answers[:len(c.orders)], answers[len(c.orders):]
+		}
+	}
+}
+
+func (s *Store) ask(ctx context.Context, req request) ([]answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	switch reply, err := consensus.CallLeader(ctx, s.Group, s.Client, askLeader, &req); {
+	case err != nil:
+		return nil, err
+	case reply.Overtaken:
+		return nil, s.overtaken(ctx)
+	case len(reply.Answers) != len(req.Orders):
+		return nil, rpc.Errorf(rpc.Internal, "the leader gave %d answers to %d changes", len(reply.Answers), len(req.Orders))
+	default:
+		return reply.Answers, nil
+	}
+}
+
+// overtaken returns gate.ErrOvertaken once this node knows what has overtaken a claim.
+func (s *Store) overtaken(ctx context.Context) error {
+	if _, err := s.Group.Barrier(ctx); err != nil {
+		return err
+	}
+	return gate.ErrOvertaken
+}

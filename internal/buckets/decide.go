@@ -1,0 +1,143 @@
+package buckets
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// roomPatience is how long writes wait for a full journal to be sealed, before they are told to slow down.
+const roomPatience = 2 * time.Second
+
+// decision is a request at the leader, and what came of it.
+type decision struct {
+	*request
+	reply reply
+	err   error
+}
+
+func (s *Store) serve(ctx context.Context, req *request) (*reply, error) {
+	d := &decision{request: req}
+	if err := s.deciding.share(ctx, req.Bucket, d, weight(req.Orders), maxWeight, s.decideAll); err != nil {
+		return nil, err
+	}
+	return &d.reply, d.err
+}
+
+// decideAll decides some requests for one bucket. Their tickets make it safe to ask again after any failure.
+func (s *Store) decideAll(waiting []*decision) {
+	t, err := s.term.Load(), consensus.ErrNotLeading
+	if t != nil && t.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(t.ctx, patience)
+		defer cancel()
+		for err = nil; len(waiting) > 0 && (err == nil || errors.Is(err, journal.ErrMoved)); {
+			var settled int
+			settled, err = s.confirm(ctx, t, waiting)
+			waiting = waiting[settled:]
+		}
+		wait.Wake(t.written)
+	}
+	for _, d := range waiting {
+		d.err = err
+	}
+}
+
+// confirm proposes one entry for the requests, and returns how many of them that has settled.
+func (s *Store) confirm(ctx context.Context, t *term, waiting []*decision) (settled int, err error) {
+	id, places, creates := waiting[0].Bucket, map[bucket.Position]bool{}, false
+	for _, d := range waiting {
+		for i := range d.Orders {
+			change, at := d.Orders[i].change()
+			if creates = creates || change == nil; at.Key != "" {
+				places[at] = true
+			}
+		}
+	}
+	if creates {
+		release, err := s.creating.hold(ctx, bucket.ID{Owner: id.Owner})
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+	}
+	s.awaitRoom(ctx, id)
+	var draft *journal.Draft
+	s.Group.Look(func(r kv.Reader) {
+		now := t.clock.Now()
+		draft = s.Journal.View(ctx, r, id).Draft(now.Clock)
+		draft.Prefetch(places)
+		for _, d := range waiting {
+			d.reply.Answers = make([]answer, len(d.Orders))
+			for i := range d.Orders {
+				d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, &d.Orders[i]))
+			}
+			draft.EndRequest(d.Ticket, d.Claim)
+		}
+	})
+	progress, err := draft.Propose(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if progress.Refusal == nil {
+		return progress.Applied, nil
+	}
+	refused := waiting[progress.Applied]
+	if refused.reply = (reply{Overtaken: errors.Is(progress.Refusal, gate.ErrOvertaken)}); !refused.reply.Overtaken {
+		refused.reply.Answers = slices.Repeat([]answer{answerOf(bucket.Edit{}, progress.Refusal)}, len(refused.Orders))
+	}
+	return progress.Applied + 1, nil
+}
+
+// decide adds the edit of one order to a draft.
+func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, o *order) (bucket.Edit, error) {
+	v, err := s.open(r, id, draft.View)
+	change, _ := o.change()
+	switch {
+	case change == nil && err == nil:
+		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
+	case change == nil && errors.Is(err, s3err.NoSuchBucket):
+		return bucket.Edit{}, s.create(r, id, draft, o)
+	case err != nil:
+		return bucket.Edit{}, err
+	case v.info.ReadOnly && o.RemoveBucket != nil:
+		draft.Show(nil)
+		return bucket.Edit{RemoveBucket: true}, nil
+	}
+	v.stamp = bucket.Stamp{Time: now.Clock, LockTime: now.Clock, Write: draft.NextWrite()}
+	v.passed = func(since time.Time) time.Time { return now.Passed(r, since) }
+	edit, err := bucket.Decide(v, change)
+	if err != nil {
+		return bucket.Edit{}, err
+	}
+	if len(edit.Join) > 0 {
+		if spans, _ := spansOf(draft.View, edit.Join); sumOf(spans) != o.Joined {
+			return bucket.Edit{}, errPartsChanged
+		}
+	}
+	return edit, draft.Make(edit, o.Content, o.Added)
+}
+
+// create decides an order that makes a bucket whose name is free.
+func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order) error {
+	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(b bucket.Info) bool { return b.Name == id.Name })
+	switch err := bucket.CheckCreate(others, id.Name); {
+	case err != nil:
+		return err
+	case o.Create != nil:
+		return draft.Create(*o.Create)
+	case o.Show != nil:
+		draft.Show(o.Show)
+		return nil
+	}
+	return s3err.NotImplemented
+}

@@ -1,0 +1,154 @@
+package journal
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+var (
+	errFull           = s3err.Overloaded.Withf("The bucket is taking writes faster than the site can seal them.")
+	errTooManyUploads = s3err.Overloaded.Withf("The bucket has %d unfinished uploads and parts. Complete or abort some.", maxUploadRows)
+)
+
+// Draft is an entry of the site's log in the making. Its View shows each edit as soon as it is made.
+type Draft struct {
+	*View
+	now   time.Time
+	full  bool
+	entry entry
+	// These belong to the request that is being decided.
+	outcome outcome
+	writes  []tree.Write
+	tally   Tally
+}
+
+// Draft begins an entry on a view, which it takes over.
+func (v *View) Draft(now time.Time) *Draft {
+	return &Draft{View: v, now: now, full: v.Fullness(v.reader) >= 1, entry: entry{Bucket: v.id, Revision: v.Revision, Log: ledger.Now(v.reader).Log}}
+}
+
+// NextWrite returns the bucket.Stamp.Write of the next edit.
+func (d *Draft) NextWrite() string { return fmt.Sprintf("%016x%x", uint64(d.entry.Log), d.Numbered+1) }
+
+// Create makes the bucket, which must not exist.
+func (d *Draft) Create(settings bucket.Settings) error {
+	if d.full {
+		return errFull
+	}
+	d.Numbered++
+	created := d.now.UTC().Truncate(time.Second)
+	d.setUp(Setup{Exists: true, Created: created, Settings: settings})
+	d.write(tree.Write{Create: created, Settings: &settings})
+	return nil
+}
+
+// Show gives the name of a bucket that does not exist to a restore point, or with nil takes it back.
+func (d *Draft) Show(shown *Shown) {
+	s := Setup{Created: d.now.UTC().Truncate(time.Second), Shown: shown}
+	if shown != nil {
+		if s.Settings = shown.State.Info().Settings; shown.WithRemoved {
+			s.Settings.Versioning = bucket.Enabled
+		}
+	}
+	d.setUp(s)
+}
+
+func (d *Draft) setUp(s Setup) { d.Setup, d.outcome.Setup = s, &s }
+
+func (d *Draft) write(w tree.Write) {
+	w.Number = record.Dot{Log: d.entry.Log, Seq: d.Numbered}
+	d.writes = append(d.writes, w)
+	overwrite(&d.versions, w)
+}
+
+// Make makes an edit, whole or not at all. content has the bytes that it adds, which have added so many to the chunk store.
+func (d *Draft) Make(edit bucket.Edit, content manifest.Content, added int64) (err error) {
+	w := tree.Write{Settings: edit.Settings, RemoveBucket: edit.RemoveBucket, Add: edit.Add, Relock: edit.Relock, Content: content}
+	if edit.Remove != nil {
+		w.Remove = &bucket.Version{Key: edit.Remove.Key, ID: edit.Remove.ID}
+	}
+	isWrite := w.Settings != nil || w.RemoveBucket || w.Remove != nil || w.Add != nil || w.Relock != nil
+	switch {
+	case isWrite && d.full:
+		return errFull
+	case (edit.Begin != nil || edit.AddPart != nil) && d.UploadRows >= maxUploadRows:
+		return errTooManyUploads
+	case w.Relock != nil:
+		if w.Content, err = d.ContentOf(w.Relock); err != nil {
+			return err
+		}
+	}
+	d.Numbered++
+	if isWrite {
+		d.write(w)
+	}
+	d.tally.count(edit.Remove, -1)
+	d.tally.count(edit.Add, 1)
+	if edit.Add != nil {
+		d.tally.Added += added
+	}
+	d.editUploads(edit, content, added)
+	if edit.Settings != nil {
+		d.setUp(Setup{Exists: true, Created: d.Created, Settings: *edit.Settings})
+	}
+	if edit.RemoveBucket {
+		d.setUp(Setup{})
+	}
+	return nil
+}
+
+func (t *Tally) count(v *bucket.Version, sign int64) {
+	if v != nil && !v.DeleteMarker {
+		t.add(Tally{Objects: 1, Bytes: v.Size}, sign)
+	}
+}
+
+func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content, added int64) {
+	var e uploadEdit
+	switch {
+	case edit.Begin != nil:
+		e.Begin = edit.Begin
+		d.uploads.set(uploadPlace(*e.Begin), e.Begin)
+	case edit.AddPart != nil:
+		e.AddPart = &Part{*edit.AddPart, content, added}
+		d.parts.set(partPlace(*e.AddPart), e.AddPart)
+	case edit.End != nil:
+		e.End = new(uploadPlace(*edit.End))
+		d.uploads.remove(*e.End)
+	case edit.RemoveBucket:
+		e.EndAll = true
+		for u := range d.Uploads("", "") {
+			d.uploads.remove(uploadPlace(u))
+		}
+	default:
+		return
+	}
+	d.outcome.Uploads = append(d.outcome.Uploads, e)
+}
+
+// EndRequest says that the edits since the last call are those of one request. The claim must cover all their bytes.
+func (d *Draft) EndRequest(ticket Ticket, claim gate.Claim) {
+	o := d.outcome
+	o.Ticket, o.Claim, o.Numbered = ticket, claim, d.Numbered
+	if len(d.writes) > 0 {
+		o.Page = &page{Writes: kv.Encode(d.writes), Tally: d.tally, Time: d.now}
+		o.Page.Tally.Size = int64(len(o.Page.Writes))
+	}
+	d.entry.Outcomes = append(d.entry.Outcomes, o)
+	d.outcome, d.writes, d.tally = outcome{}, nil, Tally{}
+}
+
+// Propose commits the requests that have ended. It no longer needs the view's reader.
+func (d *Draft) Propose(ctx context.Context) (*Progress, error) {
+	return d.journal.write().Propose(ctx, d.journal.group, &d.entry)
+}

@@ -1,0 +1,71 @@
+package buckets
+
+import (
+	"context"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+// nodeBytes is how much of a seal's manifest is gathered before it is stored.
+const nodeBytes = 8 << 20
+
+// nodes reads and stores the manifest nodes of one seal. It implements tree.Nodes.
+type nodes struct {
+	chunk.Source
+	store *Store
+	ctx   context.Context
+	// key is the seal's.
+	key record.Key
+	// pinned keeps collection from what has been stored.
+	pinned *content.Held
+
+	waiting []chunk.Chunk
+	like    map[chunk.Name][]chunk.Name
+	size    int
+}
+
+func (s *Store) newNodes(ctx context.Context) *nodes {
+	return &nodes{Source: s.Chunks.Nodes(), store: s, ctx: ctx, key: record.NewKey(), like: map[chunk.Name][]chunk.Name{}}
+}
+
+func (n *nodes) close() {
+	if n.pinned != nil {
+		n.pinned.Release()
+	}
+}
+
+func (n *nodes) Emit(node manifest.Node) error {
+	if _, repeated := n.like[node.Name]; repeated || node.Held {
+		return nil
+	}
+	n.waiting, n.like[node.Name], n.size = append(n.waiting, node.Chunk), node.Like, n.size+len(node.Data)
+	if n.size < nodeBytes {
+		return nil
+	}
+	return n.Flush(n.ctx)
+}
+
+func (n *nodes) Flush(ctx context.Context) error {
+	if len(n.waiting) == 0 {
+		return nil
+	}
+	if n.pinned == nil {
+		n.pinned = n.store.content.Open(content.Ref{})
+	}
+	chunks := n.store.Chunks
+	var blocks []block.Block
+	chunks.Compute(cpu.Local, n.size, func() { blocks = block.Build(n.waiting) })
+	blocks = n.store.Replicator.Offer(ctx, n.key, blocks, n.like)
+	n.waiting, n.like, n.size = nil, map[chunk.Name][]chunk.Name{}, 0
+	err := chunks.Write(ctx, blocks)
+	if rpc.CodeOf(err) == rpc.Full { // A delete frees nothing until it is sealed.
+		err = chunks.WriteReserved(ctx, blocks)
+	}
+	return err
+}

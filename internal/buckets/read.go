@@ -1,0 +1,148 @@
+package buckets
+
+import (
+	"context"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// view implements bucket.View.
+type view struct {
+	*journal.View
+	store *Store
+	info  bucket.Info
+	stamp bucket.Stamp
+	// passed, if set, gives the bucket.Stamp.LockTime for a version that was written at some time.
+	passed func(since time.Time) time.Time
+	// last is the version that was read last.
+	last tree.Item
+}
+
+// open returns the view of a bucket that clients can see.
+func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View) (*view, error) {
+	info, exists := v.Describe()
+	switch {
+	case !info.ReadOnly && s.awaits(r, id, v.Seal):
+		return nil, s3err.Rebuilding
+	case !exists:
+		return nil, s3err.NoSuchBucket
+	}
+	return &view{View: v, store: s, info: info}, nil
+}
+
+// awaits reports whether a rebuilding site has yet to get a bucket, or with no name any of an owner's.
+func (s *Store) awaits(r kv.Reader, id bucket.ID, seal record.ID) bool {
+	return s.Catalog.AwaitsBucket(r, id.Owner, id.Name, seal)
+}
+
+func (v *view) Info() bucket.Info { return v.info }
+
+// Stamp has a LockTime that holds for each locked version which has been read. A decision can judge no others.
+func (v *view) Stamp() bucket.Stamp { return v.stamp }
+
+func (v *view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
+	return func(yield func(bucket.Version, error) bool) {
+		for item, err := range v.Items(key, id) {
+			if v.last = item; v.passed != nil && item.Lock.Mode != "" {
+				if passed := v.passed(item.Modified); passed.Before(v.stamp.LockTime) {
+					v.stamp.LockTime = passed
+				}
+			}
+			if !yield(item.Version, err) {
+				return
+			}
+		}
+	}
+}
+
+func (v *view) Parts(upload string, number int) iter.Seq2[bucket.Part, error] {
+	return func(yield func(bucket.Part, error) bool) {
+		for p, err := range v.StoredParts(upload, number) {
+			if !yield(p.Part, err) {
+				return
+			}
+		}
+	}
+}
+
+func (v *view) Open(version bucket.Version) (_ bucket.Content, err error) {
+	ref := v.last.Content
+	if v.last.Key != version.Key || v.last.ID != version.ID {
+		if ref, err = v.ContentOf(&version); err != nil {
+			return nil, err
+		}
+	}
+	return held{Held: v.store.content.Open(ref)}, nil
+}
+
+// look calls read with a bucket as this node has it, which may lag the site.
+func (s *Store) look(ctx context.Context, id bucket.ID, read func(*view) error) (err error) {
+	s.Group.Look(func(r kv.Reader) {
+		var v *view
+		if v, err = s.open(r, id, s.Journal.View(ctx, r, id)); err == nil {
+			v.stamp.Time = s.now()
+			err = read(v)
+		}
+	})
+	return err
+}
+
+// Read implements bucket.Store.
+func (s *Store) Read(ctx context.Context, id bucket.ID, read func(bucket.View) error) error {
+	if err := s.Group.CatchUp(ctx); err != nil {
+		return content.Explain(err)
+	}
+	return content.Explain(s.look(ctx, id, func(v *view) error { return read(v) }))
+}
+
+// Buckets implements bucket.Store.
+func (s *Store) Buckets(ctx context.Context, owner string) (owned []bucket.Info, err error) {
+	if err := s.Group.CatchUp(ctx); err != nil {
+		return nil, content.Explain(err)
+	}
+	s.Group.Look(func(r kv.Reader) {
+		if s.awaits(r, bucket.ID{Owner: owner}, record.ID{}) {
+			err = s3err.Rebuilding
+		} else {
+			owned = s.Journal.Owned(r, owner)
+		}
+	})
+	return owned, err
+}
+
+// held is the store's bucket.Content.
+type held struct {
+	*content.Held
+	// added is what its bytes added to the chunk store.
+	added uint64
+}
+
+// Stage implements bucket.Store.
+func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
+	staged, added, err := s.content.Stage(ctx, content.Source{Size: size, Data: data, Base: func() content.Base { return s.baseFor(ctx, id, at, size) }})
+	if err != nil {
+		return nil, err
+	}
+	return held{staged, added}, nil
+}
+
+// baseFor returns the object from which some bytes probably derive, if it can find one.
+func (s *Store) baseFor(ctx context.Context, id bucket.ID, at bucket.Place, size int64) (base content.Base) {
+	_ = s.look(ctx, id, func(v *view) (err error) { // A failure only costs bytes.
+		if similar, offset, ok := content.Similar(v, at, size); ok {
+			base.Offset = offset
+			base.Ref, err = v.ContentOf(&similar)
+		}
+		return err
+	})
+	return base
+}

@@ -1,0 +1,139 @@
+package buckets
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+// Seal seals the writes to a bucket that this node has applied.
+func (s *Store) Seal(ctx context.Context, id bucket.ID) error {
+	release, err := s.sealing.hold(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return s.seal(ctx, id)
+}
+
+func (s *Store) seal(ctx context.Context, id bucket.ID) error {
+	var h journal.Head
+	var writes []tree.Write
+	s.Group.Look(func(r kv.Reader) {
+		h = journal.Load(r, id)
+		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
+	})
+	if len(writes) == 0 {
+		return nil
+	}
+	nodes := s.newNodes(ctx)
+	defer nodes.close()
+	next, err := tree.Apply(ctx, nodes, h.State, writes, nodes.Emit)
+	if err != nil {
+		return err
+	}
+	return s.commit(ctx, nodes, journal.Step{Bucket: id, From: h.Seal, UpTo: h.LastPage}, next, nil)
+}
+
+// commit takes a step to a new seal of a state, which was made from the bucket's seal and some others.
+func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, others []record.ID) error {
+	if err := nodes.Flush(ctx); err != nil {
+		return err
+	}
+	check := gate.Check{Root: state.Root, Base: step.From, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
+		if !held {
+			return rpc.Errorf(rpc.Unavailable, "the site lacks chunk %s of the bucket", item.Name)
+		}
+		return nil
+	}}
+	proof, err := s.Gate.Check(ctx, check)
+	if errors.Is(err, gate.ErrBaseGone) {
+		check.Base = record.ID{}
+		proof, err = s.Gate.Check(ctx, check)
+	}
+	if err != nil {
+		return err
+	}
+	seal := state.Seal(step.Bucket)
+	seal.Time, seal.Key = s.now(), nodes.key
+	seal.Parents = slices.DeleteFunc(append([]record.ID{step.From}, others...), record.ID.IsZero)
+	slices.SortFunc(seal.Parents, record.ID.Compare)
+	seal.Parents = slices.Compact(seal.Parents)
+	return s.Gate.Present(ctx, seal.Host, proof, func(claim gate.Claim) error {
+		step.Commit, step.Claim = &seal, claim
+		return s.Journal.Advance(ctx, step)
+	})
+}
+
+// Next says what takes the place of a bucket's seal. The zero value leaves it.
+type Next struct {
+	// Switch is a seal that the site lists.
+	Switch record.ID
+	// State, if set, is sealed instead. It was made from the bucket's seal and those in With.
+	State *tree.State
+	With  []record.ID
+	// Points are made in the same entry of the site's log.
+	Points []catalog.Point
+}
+
+// Replace changes a bucket's tree in one entry of the site's log. It holds back the bucket's writes, seals them, and
+// gives choose that seal, which is zero if there is none. Only the leader can hold writes back: elsewhere they make it fail.
+func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx context.Context, seal record.ID, state tree.State, nodes tree.Nodes) (Next, error)) error {
+	endSealing, err := s.sealing.hold(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer endSealing()
+	resumeWrites, err := s.deciding.hold(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer resumeWrites()
+	if err := s.seal(ctx, id); err != nil {
+		return err
+	}
+	var h journal.Head
+	s.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
+	nodes := s.newNodes(ctx)
+	defer nodes.close()
+	next, err := choose(ctx, h.Seal, h.State, nodes)
+	step := journal.Step{Bucket: id, From: h.Seal, UpTo: h.SealedPage, Replaces: true, Switch: next.Switch, Points: next.Points}
+	switch {
+	case err != nil:
+		return err
+	case next.State != nil:
+		return s.commit(ctx, nodes, step, *next.State, next.With)
+	case next.Switch.IsZero() && len(next.Points) == 0:
+		return nil
+	}
+	return s.Journal.Advance(ctx, step)
+}
+
+// Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket
+// or the site no longer lists the point. See journal.Shown.
+func (s *Store) Show(ctx context.Context, id bucket.ID, point record.ID, withRemoved bool) error {
+	shown := &journal.Shown{ID: point, WithRemoved: withRemoved}
+	err := s.Group.Read(ctx, func(r kv.Reader) (err error) {
+		e, _ := s.Catalog.Lookup(r, point)
+		if !e.Listed || e.Snapshot.Host != id.Owner {
+			return rpc.Errorf(rpc.NotFound, "site %s lists no restore point %s of host %s", s.Catalog.Site, point.Short(), id.Owner)
+		}
+		shown.State, err = tree.StateOf(&e.Snapshot)
+		return err
+	})
+	if err != nil {
+		return content.Explain(err)
+	}
+	return s.submitNew(ctx, id, order{Show: shown})
+}

@@ -1,0 +1,72 @@
+package buckets
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// sealEvery is the least time between the starts of two seals of a bucket.
+	sealEvery = time.Second
+	// A bucket with more than manySeals that are not freed, as during a cut, is sealed every sealSlowly.
+	manySeals, sealSlowly = 500, 5 * time.Minute
+	// urgentFullness is the journal.Head.Fullness from which it is sealed all the same.
+	urgentFullness = 0.5
+	// parallelSeals is how many buckets are sealed at once.
+	parallelSeals = 32
+)
+
+// sealAll seals the buckets that have changed, until the term ends.
+func (s *Store) sealAll(t *term) {
+	var sealers sync.WaitGroup
+	defer sealers.Wait()
+	var busy sync.Map // has the buckets that are being sealed, or resting after that
+	slots := make(chan struct{}, parallelSeals)
+	// An entry whose proposer gave up may still apply, and wakes nobody.
+	for pause := time.Duration(0); wait.Nap(t.ctx, pause, t.written); pause = patience {
+		var changed []bucket.ID
+		s.Group.Look(func(r kv.Reader) { changed = journal.Unsealed(r) })
+		for _, id := range changed {
+			if _, taken := busy.LoadOrStore(id, true); !taken {
+				sealers.Go(func() {
+					s.sealAndRest(t.ctx, id, slots)
+					busy.Delete(id)
+					wait.Wake(t.written)
+				})
+			}
+		}
+	}
+}
+
+func (s *Store) sealAndRest(ctx context.Context, id bucket.ID, slots chan struct{}) {
+	began := time.Now()
+	for pause := sealEvery / 4; ; pause = min(2*pause, patience) {
+		slots <- struct{}{}
+		err := s.Seal(ctx, id)
+		<-slots
+		if err == nil || !wait.Sleep(ctx, pause) {
+			break
+		}
+		if pause > 2*sealEvery {
+			s.Log.Warn("a bucket's last writes can't be sealed yet, so other sites lack them", "host", id.Owner, "bucket", id.Name, "error", err)
+		}
+	}
+	for next := sealEvery; wait.Sleep(ctx, next-time.Since(began)) && next < sealSlowly && s.mayLag(id); {
+		next += sealEvery
+	}
+}
+
+// mayLag reports whether a bucket has too many seals, and room in its journal to do without the next.
+func (s *Store) mayLag(id bucket.ID) (may bool) {
+	s.Group.Look(func(r kv.Reader) {
+		h := journal.Load(r, id)
+		may = h.Fullness(r) < urgentFullness && s.Catalog.UnfreedSeals(r, id.Owner, id.Name) > manySeals
+	})
+	return may
+}

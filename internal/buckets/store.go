@@ -1,0 +1,115 @@
+// Package buckets is a site's store of buckets. Every node serves all of them.
+//
+// A read waits until its node has caught up with the site's log, and then looks at one tree and the journal.
+// A write takes these steps:
+//
+//  1. The client's node stores its bytes (package content).
+//  2. That node gathers the bucket's waiting writes into one request, has the gate prove their bytes, and sends it to the leader (apply.go).
+//  3. The leader decides the bucket's waiting requests in turn, and confirms them all with one entry of the log (decide.go).
+//  4. The leader seals the journal: it edits the bucket's tree, and commits that through the gate as a snapshot (seal.go).
+//
+// Package across then does what concerns other sites.
+package buckets
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+)
+
+// Config is what a node gives a Store.
+type Config struct {
+	// Group must know Commands.
+	Group      *consensus.Group
+	Chunks     *store.Store
+	Catalog    *catalog.Catalog
+	Gate       *gate.Gate
+	Replicator *replicate.Replicator
+	Mux        *rpc.Mux
+	Client     *rpc.Client // for calls inside the site
+	Clock      lockclock.Source
+	Log        *slog.Logger
+}
+
+// Commands returns what the site's Raft group must know to apply.
+func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
+	return append(journal.Commands(cat), lockclock.Command)
+}
+
+// Store is one node's handle on the site's buckets.
+type Store struct {
+	Config
+	Journal *journal.Journal
+	content *content.Store
+
+	// sending gathers this node's calls, and deciding the requests that it gets as the leader.
+	sending  lanes[*call]
+	deciding lanes[*decision]
+	// sealing lets one seal of a bucket be made at a time, and creating one bucket of an owner.
+	sealing, creating lanes[struct{}]
+	// term is nil until this node first leads.
+	term atomic.Pointer[term]
+	// life ends when Run does.
+	life context.Context
+	end  context.CancelFunc
+}
+
+var _ bucket.Store = (*Store)(nil)
+
+// term is a time for which this node leads.
+type term struct {
+	ctx   context.Context
+	clock *lockclock.Clock
+	// written wakes the sealer.
+	written chan struct{}
+}
+
+// New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
+func New(cfg Config) *Store {
+	s := &Store{
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()),
+		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
+	}
+	s.life, s.end = context.WithCancel(context.Background())
+	askLeader.Handle(cfg.Mux, s.serve)
+	return s
+}
+
+// Run works until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	context.AfterFunc(ctx, s.end)
+	var pinning sync.WaitGroup
+	defer pinning.Wait()
+	pinning.Go(func() { s.content.Run(ctx) })
+	s.Group.WhileLeader(ctx, s.lead)
+}
+
+func (s *Store) lead(ctx context.Context) {
+	t := &term{ctx: ctx, written: make(chan struct{}, 1)}
+	s.Group.Look(func(r kv.Reader) { t.clock = lockclock.Start(s.Clock, s.Catalog.Elapsed(r)) })
+	s.term.Store(t)
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { t.clock.Record(ctx, s.Group) })
+	loops.Go(func() { s.expireUploads(ctx) })
+	s.sealAll(t)
+}
+
+func (s *Store) now() time.Time {
+	wall, _ := s.Clock()
+	return wall
+}

@@ -1,0 +1,79 @@
+package buckets
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// expireEvery is how often the leader looks for uploads that are too old, and maxExpired how many it then aborts.
+	expireEvery = 10 * time.Minute
+	maxExpired  = 100_000
+)
+
+var errPartsChanged = s3err.Overloaded.Withf("The upload or its key changed while it was being completed. Try again.")
+
+// findParts returns the bytes that an order to complete an upload would now join. It returns none if the order
+// would join nothing, and leaves it to the leader to say why.
+func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []content.Span, err error) {
+	if err := s.Group.CatchUp(ctx); err != nil {
+		return nil, err
+	}
+	err = s.look(ctx, id, func(v *view) error {
+		change := *o.CompleteUpload
+		change.Condition = bucket.WriteCondition{}
+		v.stamp.LockTime = v.stamp.Time
+		if edit, _ := bucket.Decide(v, change); len(edit.Join) > 0 {
+			spans, o.Added = spansOf(v.View, edit.Join)
+			o.Joined = sumOf(spans)
+		}
+		return nil
+	})
+	return spans, err
+}
+
+// spansOf returns the bytes of some of the parts of an upload, which are in order, and what they added to the chunk store.
+func spansOf(v *journal.View, parts []bucket.Part) (spans []content.Span, added int64) {
+	for p := range v.StoredParts(parts[0].UploadID, parts[0].Number) {
+		if len(spans) < len(parts) && p.Number == parts[len(spans)].Number {
+			spans, added = append(spans, content.Span{Ref: p.Content, Size: p.Size}), added+p.Added
+		}
+	}
+	return spans, added
+}
+
+func sumOf(spans []content.Span) chunk.Name { return chunk.Sum(kv.Encode(spans)) }
+
+// expireUploads aborts uploads once they are too old, until ctx ends.
+func (s *Store) expireUploads(ctx context.Context) {
+	for {
+		old, count := map[bucket.ID][]bucket.Change{}, 0
+		s.Group.Look(func(r kv.Reader) {
+			for id, u := range journal.UploadsBefore(r, s.now().Add(-bucket.UploadLifetime)) {
+				old[id] = append(old[id], bucket.AbortUpload{Key: u.Key, UploadID: u.ID})
+				if count++; count == maxExpired {
+					return
+				}
+			}
+		})
+		for id, aborts := range old {
+			for some := range slices.Chunk(aborts, maxWeight) {
+				if _, err := s.Apply(ctx, id, some...); err != nil && ctx.Err() == nil {
+					s.Log.Warn("could not abort old uploads", "host", id.Owner, "bucket", id.Name, "error", err)
+				}
+			}
+		}
+		if !wait.Sleep(ctx, expireEvery) {
+			return
+		}
+	}
+}
