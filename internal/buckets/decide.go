@@ -98,6 +98,20 @@ func (s *Store) confirm(ctx context.Context, t *term, waiting []*decision) (sett
 	return progress.Applied + 1, nil
 }
 
+// awaitRoom waits a little if the bucket's journal is full.
+func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) {
+	for deadline := time.Now().Add(roomPatience); time.Now().Before(deadline); {
+		full := false
+		s.Group.Look(func(r kv.Reader) {
+			h := journal.Load(r, id)
+			full = h.Fullness(r) >= 1
+		})
+		if !full || !wait.Sleep(ctx, roomPatience/100) {
+			return
+		}
+	}
+}
+
 // decide adds the edit of one order to a draft.
 func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, o *order) (bucket.Edit, error) {
 	v, err := s.open(r, id, draft.View)

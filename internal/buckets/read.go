@@ -128,21 +128,11 @@ type held struct {
 
 // Stage implements bucket.Store.
 func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
-	staged, added, err := s.content.Stage(ctx, content.Source{Size: size, Data: data, Base: func() content.Base { return s.baseFor(ctx, id, at, size) }})
+	source := content.Source{Size: size, Data: data, At: at}
+	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
+	staged, added, err := s.content.Stage(ctx, source)
 	if err != nil {
 		return nil, err
 	}
 	return held{staged, added}, nil
-}
-
-// baseFor returns the object from which some bytes probably derive, if it can find one.
-func (s *Store) baseFor(ctx context.Context, id bucket.ID, at bucket.Place, size int64) (base content.Base) {
-	_ = s.look(ctx, id, func(v *view) (err error) { // A failure only costs bytes.
-		if similar, offset, ok := content.Similar(v, at, size); ok {
-			base.Offset = offset
-			base.Ref, err = v.ContentOf(&similar)
-		}
-		return err
-	})
-	return base
 }

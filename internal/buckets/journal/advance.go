@@ -55,7 +55,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 			return ErrMoved
 		}
 		for _, p := range s.Points {
-			if err := u.commitPoint(tx, p); err != nil {
+			if err := u.catalog.CommitPoint(tx, p); err != nil {
 				return err
 			}
 		}

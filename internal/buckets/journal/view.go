@@ -41,7 +41,9 @@ func (j *Journal) View(ctx context.Context, r kv.Reader, id bucket.ID) *View {
 }
 
 // Describe is Journal.Info.
-func (v *View) Describe() (info bucket.Info, exists bool) { return v.journal.Info(v.reader, v.id, v.Setup) }
+func (v *View) Describe() (info bucket.Info, exists bool) {
+	return v.journal.Info(v.reader, v.id, v.Setup)
+}
 
 // Items yields the versions from a place on.
 func (v *View) Items(key, id string) iter.Seq2[tree.Item, error] {

@@ -27,6 +27,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
@@ -40,6 +41,8 @@ type Options struct {
 	Commands     func(*catalog.Catalog) []consensus.AnyCommand
 	// Replacements is as in datapath.Config.
 	Replacements func(context.Context) ([]catalog.Replacement, error)
+	// BucketClock is too.
+	BucketClock lockclock.Source
 	// Idle names the loops that are not to run, such as "repair".
 	Idle []string
 	// Setup adds parts to each node as it starts.
@@ -103,7 +106,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, Log: slog.New(slog.DiscardHandler),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, BucketClock: o.BucketClock, Log: slog.New(slog.DiscardHandler),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
+	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -39,6 +41,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		expiry.Commands(cat),
 		retention.Commands(cat),
 		usage.Commands(cat),
+		buckets.Commands(cat),
 	)
 	return cfg
 }
@@ -54,6 +57,8 @@ type Config struct {
 	CanRefetch func(context.Context, *consensus.Group, *catalog.Catalog, catalog.Confirm) bool
 	// Replacements, in tests, takes the place of Retention.Replacements.
 	Replacements func(context.Context) ([]catalog.Replacement, error)
+	// BucketClock, in tests, takes the place of lockclock.System.
+	BucketClock lockclock.Source
 	// AlonePatience and HadPeers are as in gossip.Config.
 	AlonePatience time.Duration
 	HadPeers      bool
@@ -71,6 +76,7 @@ type Parts struct {
 	Expiry     *expiry.Expiry
 	Detector   *detect.Detector
 	Retention  *retention.Retention
+	Buckets    *buckets.Store
 
 	mesh       members.Mesh
 	canRefetch func(context.Context) bool
@@ -107,6 +113,12 @@ func Open(cfg Config) (*Parts, error) {
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
 	})
 	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
+	if cfg.BucketClock == nil {
+		cfg.BucketClock = lockclock.System
+	}
+	p.Buckets = buckets.New(buckets.Config{
+		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Clock: cfg.BucketClock, Log: log,
+	})
 	return p, nil
 }
 
@@ -116,6 +128,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 		"store":  func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
 		"repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
-		"retention": p.Retention.Run,
+		"retention": p.Retention.Run, "buckets": p.Buckets.Run,
 	}
 }

@@ -7,9 +7,10 @@
 //
 // The first byte of a key names its owner:
 //
-//	a  access and audit    m  consensus      r  replication
+//	a  access and audit    l  lock clock     u  use of space
+//	b  buckets             m  consensus      w  web console
 //	c  catalog             p  chunk store    x  collection
-//	g  gate                u  use of space   w  web console
+//	g  gate                r  replication
 //
 // Keys that start with 0x00 or 0xff are reserved.
 package kv

@@ -1,0 +1,74 @@
+package buckets_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3test"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+func headAt(n *meshtest.Node, id bucket.ID) (h journal.Head) {
+	n.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
+	return h
+}
+
+// spread writes at one node and reads at another. If eager, it seals every other write at once.
+type spread struct {
+	bucket.Store
+	writer *meshtest.Node
+	eager  bool
+	writes atomic.Int64
+}
+
+func (s *spread) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
+	return s.writer.Buckets.Stage(ctx, id, at, size, data)
+}
+
+func (s *spread) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
+	results, err := s.writer.Buckets.Apply(ctx, id, changes...)
+	if err == nil && s.eager && s.writes.Add(1)%2 == 0 {
+		if err = s.writer.Buckets.Seal(ctx, id); errors.Is(err, journal.ErrMoved) { // The leader was first.
+			err = nil
+		}
+	}
+	return results, err
+}
+
+func TestConformance(t *testing.T) {
+	for name, eager := range map[string]bool{"mostly in the journal": false, "mostly in the tree": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s3test.Run(t, func(t *testing.T) s3test.Subject {
+				var ahead atomic.Int64
+				_, sites := meshtest.Start(t, meshtest.Options{BucketClock: func() (wall, steady time.Time) {
+					now := time.Now().Add(time.Duration(ahead.Load()))
+					return now.Round(0), now
+				}})
+				lead := sites[0].Lead()
+				sites[0].Eventually("the site to serve buckets", func() bool {
+					_, err := lead.Buckets.Buckets(t.Context(), s3test.Owner)
+					return err == nil
+				})
+				return s3test.Subject{
+					Store:   &spread{Store: lead.Buckets, writer: sites[0].Follower(), eager: eager},
+					Advance: func(d time.Duration) { ahead.Add(int64(d)) },
+					OpenReadOnly: func(ctx context.Context, id bucket.ID, as string) error {
+						sites[0].Eventually("a seal", func() bool {
+							_, err := lead.Group.Barrier(ctx)
+							return err == nil && new(headAt(lead, id)).IsSealed()
+						})
+						return lead.Buckets.Show(ctx, bucket.ID{Owner: id.Owner, Name: as}, headAt(lead, id).Seal, false)
+					},
+				}
+			})
+		})
+	}
+}
