@@ -61,7 +61,7 @@ func newRoot() *cobra.Command {
 	f.StringArrayVar(&o.env, "env", nil, "add `KEY=value` to the environment of nodes and hosts")
 	f.BoolVar(&o.loopback, "loopback", false, "use loopback instead of shaped links, which needs no root")
 	root.AddCommand(
-		newNight(o), newRemote(o),
+		newNight(o), newRemote(o), newBuckets(o),
 		newDrill(o),
 		newFleet(o),
 	)
