@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/admin/membership"
+	"github.com/meshvault/meshvault/internal/buckets/door"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
@@ -87,7 +88,7 @@ func (n *node) wire() error {
 	// Their upkeep.
 	collector := collect.New(chunks, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest,
+		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, Unsealed: parts.Buckets.Journal.Roots,
 	})
 	n.run(collector.Run)
 	verifier := verify.New(verify.Config{
@@ -111,6 +112,9 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
+	if err := door.Serve(door.Config{Node: cfg, Mux: mux, Store: parts.Buckets, CheckKey: guard.CheckBucketKey, Log: log}); err != nil {
+		return err
+	}
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
 		report.Growth(group),

@@ -95,10 +95,17 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 		return err
 	}
 	var cohorts []*cohort
+	var unsealed []manifest.Ref
 	m.Group.View(func(r kv.Reader, at consensus.Position) {
 		cohorts = m.cohorts(r)
+		if m.Unsealed != nil {
+			unsealed = slices.Collect(m.Unsealed(r))
+		}
 		also(r, at)
 	})
+	if err := m.markUnsealed(ctx, unsealed); err != nil {
+		return err
+	}
 	for _, c := range cohorts {
 		if err := m.markCohort(ctx, c); err != nil || len(m.blocked) > 0 {
 			return err
@@ -246,7 +253,7 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	if err := m.tellAll(ctx, p); err != nil {
 		return p, err
 	}
-	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{treewalk.Trees(batch), c.mark, pass, sites})
+	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{Trees: treewalk.Trees(batch), Mark: c.mark, Pass: pass, Sites: sites})
 	if err != nil {
 		return p, err
 	}
@@ -279,6 +286,8 @@ type walkOrder struct {
 	Pass  treewalk.Pass
 	// Sites are asked for the nodes that this one lacks.
 	Sites []string
+	// Chunks are marked too.
+	Chunks []chunk.Name `cbor:",omitempty"`
 }
 
 type walkResult struct {
@@ -292,6 +301,11 @@ var doWalk = orderMethod[walkOrder, walkResult]("walk")
 
 // walk reads past the cache of nodes, so that it notices one that is lost.
 func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
+	if len(o.Chunks) > 0 {
+		if _, err := t.raise(ctx, o.Chunks, o.Mark); err != nil {
+			return nil, err
+		}
+	}
 	result = &walkResult{}
 	w := &treewalk.Walker{Source: t.Store.nodes(o.Sites), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
 	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
