@@ -1,0 +1,2 @@
+// Package images tests disk images from outside, with real nodes and QEMU's own programs.
+package images
