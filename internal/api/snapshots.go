@@ -64,7 +64,23 @@ type ReadRequest struct {
 	Names    []chunk.Name
 	// Near says that the reader is on the site's LAN, so nothing need be compressed just for it.
 	Near bool
+	// Place, if it is set, is where the chunks are. The site follows it from the manifest's root, and need not search.
+	// A chunk that is elsewhere looks absent, and a manifest node comes with those that follow it on the way.
+	Place *Place `cbor:"Place?,omitzero"`
 }
+
+// Place is the bytes of a file from one offset up to another, and the manifest nodes that lead to them.
+type Place struct {
+	Path     []byte
+	From, To uint64
+}
+
+const (
+	// MaxPlacePath is the length of a Place's longest path.
+	MaxPlacePath = 64 << 10
+	// MaxPlaceExtents is how many chunks and holes it may have.
+	MaxPlaceExtents = 1 << 18
+)
 
 // ReadResponse has as its bulk part encoded blocks with those of the chunks that
 // exist, in any order. The reader hashes them and matches them by name.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 )
 
 type dumpRun struct {
@@ -70,7 +71,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if f, ok := r.stdout.(*os.File); ok && r.target == "" && term.IsTerminal(int(f.Fd())) {
 		return errors.New("that is a folder, and an archive is not for a terminal; redirect it, or use --target")
 	}
-	if isBlockDevice(r.target) {
+	if rawfile.IsDevice(r.target) {
 		return fmt.Errorf("that is a folder, and %s is a device, so nothing was written; name the device's image in the snapshot, which ls --recursive shows", r.target)
 	}
 	archive := browse.Archive{Source: s.src, Path: at, Entry: e, LeftOut: func(path, why string) {

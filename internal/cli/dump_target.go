@@ -3,15 +3,14 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
@@ -32,7 +31,7 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 	if f, err := openDescriptor(r.target); err != nil {
 		return err
 	} else if f != nil {
-		if !isBlockDevice(r.target) {
+		if !rawfile.IsDevice(r.target) {
 			return cmp.Or(buffered(f), f.Close())
 		}
 		_ = f.Close() // A device is opened anew, to learn whether it is in use.
@@ -44,7 +43,7 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 			return err
 		}
 		return replaceFile(r.target, buffered)
-	case isBlockDevice(r.target):
+	case rawfile.IsDevice(r.target):
 		return writeDevice(r.target, size, buffered)
 	case r.isStdout(old):
 		return buffered(r.stdout)
@@ -81,11 +80,6 @@ func (r *dumpRun) isStdout(file fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, file)
 }
 
-func isBlockDevice(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Mode().Type() == os.ModeDevice
-}
-
 // replaceFile writes a file under another name, and gives it its own once it is whole. It waits until both are on the disk.
 func replaceFile(path string, write func(io.Writer) error) error {
 	folder := localpath.Beside(path, ".")
@@ -103,30 +97,15 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	dir, err := dirfs.Open(folder)
-	if errors.Is(err, fs.ErrPermission) {
-		return nil // A folder that can't be read can't be synced.
-	} else if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return rawfile.SyncName(path)
 }
 
 // writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
 func writeDevice(path string, size uint64, write func(io.Writer) error) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_EXCL, 0) // which Linux refuses for one that is mounted
-	if errors.Is(err, syscall.EBUSY) {
-		return fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
-	} else if err != nil {
+	f, err := rawfile.OpenDevice(path, size)
+	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if room, err := f.Seek(0, io.SeekEnd); err == nil && room > 0 && uint64(room) < size {
-		return fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
-	}
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	return cmp.Or(write(f), f.Sync())
+	return cmp.Or(write(f.File), f.Sync())
 }

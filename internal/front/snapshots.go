@@ -4,16 +4,12 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/buffer"
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // One reply lists pageSize snapshots, or as many as have pageBytes of paths and tags.
@@ -111,34 +107,4 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 		return found, rpc.Errorf(rpc.NotFound, "site %s %s snapshot %.80q", f.Catalog.Site, why, req.Spec)
 	}
 	return found, nil
-}
-
-// read hands out chunks. All but administrators get only those of the snapshot
-// that they name, which the audit log records, and to them any other looks absent.
-func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
-	if len(req.Names) > api.MaxNames {
-		return nil, rpc.Errorf(rpc.Invalid, "a read of %d chunks is past the limit of %d", len(req.Names), api.MaxNames)
-	}
-	e, err := f.listed(ctx, req.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	ctx = store.Expecting(ctx, e.Snapshot.Root)
-	names := req.Names
-	if rpc.Caller(ctx).Role != trust.Admin {
-		tree := f.Trees.Of(f.Store.Nodes(), e.Snapshot.Root, f.Scratch)
-		names = make([]chunk.Name, 0, len(req.Names))
-		for _, name := range req.Names {
-			own, err := tree.Has(ctx, name)
-			if err != nil {
-				return nil, err
-			}
-			if own {
-				names = append(names, name)
-			}
-		}
-	}
-	var loan buffer.Loan
-	blocks, err := f.Store.LendBlocks(ctx, names, req.Near, &loan)
-	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks, Lent: loan.Pass()}}, err
 }

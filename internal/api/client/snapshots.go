@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/block"
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -126,40 +124,6 @@ func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Si
 
 // ErrSnapshotGone ends a wait for copies of a snapshot that its own site no longer has.
 var ErrSnapshotGone = errors.New("the snapshot may be lost, since no site is known to have it any more")
-
-// Source reads the chunks of a snapshot. Callers keep each Get near 8 MiB.
-func (s *Site) Source(snapshot record.ID) chunk.Source { return source{s, snapshot} }
-
-type source struct {
-	site     *Site
-	snapshot record.ID
-}
-
-func (src source) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	found := make(chunk.Map, len(names))
-	distinct := slices.Clone(names)
-	distinct = slices.DeleteFunc(distinct, func(name chunk.Name) bool {
-		_, repeated := found[name]
-		found[name] = nil
-		return repeated
-	})
-	for batch := range slices.Chunk(distinct, api.MaxNames) {
-		resp, err := Call(ctx, src.site, api.Read, &api.ReadRequest{Snapshot: src.snapshot, Names: batch, Near: src.site.Near()})
-		if err != nil {
-			return nil, err
-		}
-		blocks, err := block.DecodeAll(resp.Bytes())
-		if err != nil {
-			return nil, fmt.Errorf("reading from site %s: %w", src.site.Name, err)
-		}
-		for _, b := range blocks {
-			for _, c := range b.Chunks {
-				found[c.Name] = c.Data
-			}
-		}
-	}
-	return found.Get(ctx, names)
-}
 
 // pinGrace is how long a command that has finished waits to leave no pin behind.
 const pinGrace = time.Second

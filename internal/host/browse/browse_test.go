@@ -59,7 +59,7 @@ func TestWriteFileIsExactOrFails(t *testing.T) {
 func TestReadAtAnywhere(t *testing.T) {
 	store, e := stored(t, large())
 	want := large().Text()
-	file := OpenFile(t.Context(), fetch.NewCache(1<<20).Over(t.Context(), store), e, &Window{})
+	file := OpenFile(t.Context(), fetch.NewCache(1<<20).Over(t.Context(), store), "/f", e, &Window{})
 	rapid.Check(t, func(t *rapid.T) {
 		offset, p := rapid.IntRange(0, len(want)+10).Draw(t, "offset"), bytes.Repeat([]byte{1}, rapid.IntRange(0, 200000).Draw(t, "size"))
 		n, err := file.ReadAt(t.Context(), p, uint64(offset))
@@ -72,7 +72,7 @@ func TestReadAtAnywhere(t *testing.T) {
 func TestSmallReadFetchesOneChunk(t *testing.T) {
 	store, e := stored(t, large())
 	src := &mt.Counter{Source: store}
-	if _, err := OpenFile(t.Context(), src, e, &Window{}).ReadAt(t.Context(), make([]byte, 10), 5<<20); err != nil || len(src.Names) != 3 {
+	if _, err := OpenFile(t.Context(), src, "/f", e, &Window{}).ReadAt(t.Context(), make([]byte, 10), 5<<20); err != nil || len(src.Names) != 3 {
 		t.Fatalf("fetched %d nodes and chunks, %v", len(src.Names), err)
 	}
 }

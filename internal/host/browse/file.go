@@ -2,34 +2,58 @@ package browse
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
+const (
+	// MaxStretch is the most bytes of a file to ask Spans about at once.
+	MaxStretch = 64 << 20
+	// aheadStep is how much one request fetches ahead, and how much a run must have read to earn that.
+	aheadStep = batchBytes / 2
+	// maxRuns is how many readers of one file are told apart, such as a guest and the job that copies its disk.
+	maxRuns = 16
+)
+
 // File reads parts of one file. A read fetches only the chunks that it touches,
 // until reads follow one another: then the File fetches ahead by as much as has
-// been read in a row, within its share of a Window.
+// been read in a row, within its share of a Window. Each request tells the site
+// its place, so it costs the same anywhere in the file, and at any node.
 // It is safe for concurrent use.
 type File struct {
 	src   chunk.Source
+	path  string
 	entry *manifest.Entry
 	// ahead ends the reading ahead.
 	ahead  context.Context
 	window *Window
 
 	mu sync.Mutex
-	// The current run of reads covers the bytes from start up to end, and
-	// those up to asked have been asked for.
-	start, end, asked uint64
+	// runs are in the order of their last use.
+	runs []*run
 }
 
-// OpenFile returns a reader of the file e, which reads ahead until ctx ends.
-// src must cache, since that is where the chunks wait.
-func OpenFile(ctx context.Context, src chunk.Source, e *manifest.Entry, window *Window) *File {
-	return &File{src: src, entry: e, ahead: ctx, window: window}
+// run is reads that have followed one another.
+type run struct {
+	// It has come as far as end, and the bytes up to asked have been asked for.
+	end, asked uint64
+	bytes      uint64
+	used       time.Time
 }
+
+// OpenFile returns a reader of the file e, which is at path in its snapshot. It reads ahead until ctx ends.
+// src must cache, since that is where the chunks wait.
+func OpenFile(ctx context.Context, src chunk.Source, path string, e *manifest.Entry, window *Window) *File {
+	return &File{src: src, path: path, entry: e, ahead: ctx, window: window}
+}
+
+// Size returns the file's length.
+func (f *File) Size() uint64 { return f.entry.Size }
 
 // ReadAt fills p from offset on, and returns how much of that the file has.
 func (f *File) ReadAt(ctx context.Context, p []byte, offset uint64) (int, error) {
@@ -39,55 +63,101 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset uint64) (int, error)
 	p = p[:min(uint64(len(p)), f.entry.Size-offset)]
 	end := offset + uint64(len(p))
 	f.readAhead(offset, end)
-	spans, data, err := f.chunks(ctx, offset, end)
+	spans, err := f.Spans(ctx, offset, end)
+	if err == nil {
+		err = f.Fill(ctx, p, offset, spans)
+	}
 	if err != nil {
 		return 0, err
-	}
-	clear(p)
-	for i, s := range spans {
-		if uint64(len(data[i])) != s.Size {
-			return 0, &manifest.MissingError{Name: s.Name}
-		}
-		from := max(s.Offset, offset)
-		copy(p[from-offset:], data[i][from-s.Offset:])
 	}
 	return len(p), nil
 }
 
-// chunks fetches the extents between two offsets that are no holes.
-func (f *File) chunks(ctx context.Context, from, to uint64) (spans []manifest.Span, data [][]byte, err error) {
-	var names []chunk.Name
-	for s, err := range manifest.Extents(ctx, f.src, f.entry, from, to) {
+// Spans returns the extents that hold any of the bytes between two offsets.
+func (f *File) Spans(ctx context.Context, from, to uint64) (spans []manifest.Span, err error) {
+	for s, err := range manifest.Extents(client.At(ctx, f.path, from, to), f.src, f.entry, from, to) {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
+		spans = append(spans, s)
+	}
+	return spans, nil
+}
+
+// Fill copies spans into p, which stands for the file from offset on, and leaves the rest of it alone. Each must reach into p.
+func (f *File) Fill(ctx context.Context, p []byte, offset uint64, spans []manifest.Span) error {
+	end := offset + uint64(len(p))
+	data, err := f.chunks(ctx, offset, end, spans)
+	if err != nil {
+		return err
+	}
+	for _, s := range spans {
+		from := max(s.Offset, offset)
+		part := p[from-offset : min(s.Offset+s.Size, end)-offset]
+		switch {
+		case s.Hole():
+			clear(part)
+		case uint64(len(data[0])) != s.Size:
+			return &manifest.MissingError{Name: s.Name}
+		default:
+			copy(part, data[0][from-s.Offset:])
+			data = data[1:]
+		}
+	}
+	return nil
+}
+
+// chunks fetches those of spans that are no holes.
+func (f *File) chunks(ctx context.Context, from, to uint64, spans []manifest.Span) ([][]byte, error) {
+	var names []chunk.Name
+	for _, s := range spans {
 		if !s.Hole() {
-			spans = append(spans, s)
 			names = append(names, s.Name)
 		}
 	}
-	data, err = f.src.Get(ctx, names)
-	return spans, data, err
+	return f.src.Get(client.At(ctx, f.path, from, to), names)
 }
 
 func (f *File) readAhead(offset, end uint64) {
-	// The kernel sends neighbouring reads together, and they arrive in any order.
-	const disorder = 1 << 20
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if offset > f.end+disorder || offset+disorder < f.end {
-		f.start, f.end, f.asked = offset, end, end
+	r := f.runAt(offset, end-offset)
+	r.end, r.bytes, r.used = max(r.end, end), r.bytes+end-offset, time.Now()
+	r.asked = max(r.asked, r.end)
+	if r.end == f.entry.Size {
+		f.window.leave(r)
 	}
-	f.end = max(f.end, end)
-	f.asked = max(f.asked, f.end)
-	if f.end == f.entry.Size {
-		f.window.leave(f)
-	}
-	if f.end == f.entry.Size || f.end-f.start < batchBytes/2 {
+	if r.end == f.entry.Size || r.bytes < aheadStep {
 		return
 	}
-	goal := f.end + min(f.end-f.start, uint64(f.window.share(f)))
-	for ; f.asked+batchBytes/2 <= goal && f.asked < f.entry.Size; f.asked += batchBytes / 2 {
-		go f.chunks(f.ahead, f.asked, f.asked+batchBytes/2) //nolint:errcheck // the read that needs them will try again
+	goal := r.end + min(r.bytes, uint64(f.window.share(r)))
+	for ; r.asked+aheadStep <= goal && r.asked < f.entry.Size; r.asked += aheadStep {
+		go f.fetch(r.asked, r.asked+aheadStep)
 	}
+}
+
+// fetch brings chunks into the cache. If it fails, the read that needs them tries again.
+func (f *File) fetch(from, to uint64) {
+	if spans, err := f.Spans(f.ahead, from, to); err == nil {
+		_, _ = f.chunks(f.ahead, from, to, spans)
+	}
+}
+
+// runAt returns the run that a read continues, or a new one. Scattered reads push out no run that is being fetched ahead of.
+func (f *File) runAt(offset, size uint64) *run {
+	// Neighbouring reads are sent together, and arrive in any order.
+	disorder := max(1<<20, 8*size)
+	i := slices.IndexFunc(f.runs, func(r *run) bool { return offset <= r.end+disorder && r.end <= offset+disorder })
+	r := &run{}
+	if i >= 0 {
+		r = f.runs[i]
+	} else if len(f.runs) == maxRuns {
+		i = max(0, slices.IndexFunc(f.runs, func(r *run) bool { return r.bytes < aheadStep || time.Since(r.used) > readerIdle }))
+		f.window.leave(f.runs[i])
+	}
+	if i >= 0 {
+		f.runs = slices.Delete(f.runs, i, i+1)
+	}
+	f.runs = append(f.runs, r)
+	return r
 }

@@ -95,7 +95,7 @@ func TestSweepSavesRequestsAndFetchesLittleInVain(t *testing.T) {
 				for _, name := range next {
 					foreseen[path.Join(path.Dir(at), name)] = true
 				}
-				if _, err := OpenFile(ctx, s.Src, e, s.Window).ReadAt(ctx, make([]byte, 100), 0); err != nil {
+				if _, err := OpenFile(ctx, s.Src, "", e, s.Window).ReadAt(ctx, make([]byte, 100), 0); err != nil {
 					t.Fatal(err)
 				}
 			}

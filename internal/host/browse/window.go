@@ -15,7 +15,7 @@ const (
 	readerIdle = 5 * time.Second
 )
 
-// Window divides one allowance for fetching ahead among the Files and Sweeps
+// Window divides one allowance for fetching ahead among the Sweeps, and the runs of Files,
 // that are being read, so that memory does not grow with their number. The zero
 // value is ready, and is safe for concurrent use.
 type Window struct {

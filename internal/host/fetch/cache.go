@@ -53,7 +53,12 @@ func (c *Cache) Over(lifetime context.Context, src chunk.Source) chunk.Source {
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		entries, fresh := c.claim(names)
 		if len(fresh) > 0 {
-			go c.fill(lifetime, src, fresh)
+			go func() {
+				ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // It keeps the reader's place.
+				defer cancel()
+				defer context.AfterFunc(lifetime, cancel)()
+				c.fill(ctx, src, fresh)
+			}()
 		}
 		data := make([][]byte, len(names))
 		for i, e := range entries {

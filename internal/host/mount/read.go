@@ -47,7 +47,7 @@ func (n *node) Read(ctx context.Context, _ fs.FileHandle, dest []byte, offset in
 
 func (n *node) reader() *browse.File {
 	if n.file.Load() == nil {
-		n.file.CompareAndSwap(nil, browse.OpenFile(n.fsys.lifetime, n.src, n.entry, &n.fsys.window))
+		n.file.CompareAndSwap(nil, browse.OpenFile(n.fsys.lifetime, n.src, n.path(), n.entry, &n.fsys.window))
 	}
 	return n.file.Load()
 }
@@ -73,7 +73,7 @@ func (n *node) handOver(ctx context.Context, names []string) {
 	var data []byte
 	for _, file := range files {
 		data = slices.Grow(data[:0], int(file.entry.Size))[:file.entry.Size]
-		if _, err := browse.OpenFile(n.fsys.lifetime, file.src, file.entry, &n.fsys.window).ReadAt(ctx, data, 0); err != nil {
+		if _, err := browse.OpenFile(n.fsys.lifetime, file.src, file.path(), file.entry, &n.fsys.window).ReadAt(ctx, data, 0); err != nil {
 			return
 		}
 		_ = file.WriteCache(0, data)

@@ -1,0 +1,78 @@
+// Package rawfile opens the files and devices that hold a disk's bytes, for one user at a time.
+package rawfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+)
+
+// File is a plain file or a block device. Until it is closed, neither QEMU nor another File can have it.
+type File struct{ *os.File }
+
+// Open opens a plain file, or makes one that only its owner can read.
+func Open(path string) (File, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return File{}, fmt.Errorf("%s is not a plain file", path)
+	}
+	return open(path, os.O_CREATE)
+}
+
+// IsDevice reports whether path is a block device.
+func IsDevice(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().Type() == os.ModeDevice
+}
+
+// OpenDevice opens a block device that has room for size bytes.
+func OpenDevice(path string, size uint64) (File, error) {
+	f, err := open(path, os.O_EXCL) // which Linux refuses for one that is mounted
+	if err != nil {
+		return f, err
+	}
+	room, err := f.Seek(0, io.SeekEnd)
+	if err == nil && uint64(room) < size && tellsDeviceSize {
+		err = fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
+	} else {
+		_, err = f.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		_ = f.Close()
+	}
+	return f, err
+}
+
+func open(path string, flag int) (File, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
+	if err == nil {
+		if err = lock(f); err != nil {
+			_ = f.Close()
+			err = &fs.PathError{Op: "lock", Path: path, Err: err}
+		}
+	}
+	if errors.Is(err, syscall.EBUSY) || errors.Is(err, errLocked) {
+		err = fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
+	}
+	return File{f}, err
+}
+
+// NextData returns the first offset from offset on that is not in a hole.
+func (f File) NextData(offset int64) int64 { return dirfs.NextData(f.File, offset) }
+
+// SyncName waits until the name of a new file is on the disk.
+func SyncName(path string) error {
+	dir, err := dirfs.Open(localpath.Beside(path, "."))
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // A folder that can't be read can't be synced.
+	} else if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
