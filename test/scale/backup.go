@@ -20,14 +20,18 @@ import (
 // patience is how long anything is tried again.
 const patience = 10 * time.Minute
 
-// errSendAgain is no failure: `meshvault backup` would go on by itself.
-var errSendAgain = errors.New("the site asked for chunks again")
+var (
+	// errSendAgain is no failure: `meshvault backup` would go on by itself.
+	errSendAgain = errors.New("the site asked for chunks again")
+	// errWrongBase ends the run, since a snapshot that was confirmed is gone or hidden.
+	errWrongBase = errors.New("the site does not offer the host's last snapshot as its base")
+)
 
 // persist tries until it succeeds.
 func persist(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
-		if err == nil || time.Since(began) > patience || !wait.Sleep(ctx, 100*time.Millisecond+time.Since(began)/50) {
+		if err == nil || errors.Is(err, errWrongBase) || time.Since(began) > patience || !wait.Sleep(ctx, 100*time.Millisecond+time.Since(began)/50) {
 			return err
 		}
 	}

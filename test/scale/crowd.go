@@ -82,6 +82,7 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 		if turns <- struct{}{}; i == len(m.crowd.hosts)/3 {
 			close(peak)
 		}
+		m.progress("night %d has reached host %d of %d", night, i+1, len(m.crowd.hosts))
 		group.Go(func() error {
 			defer func() { <-turns }()
 			return persist(ctx, func() error {

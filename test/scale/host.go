@@ -71,7 +71,7 @@ func (h *host) backUp(ctx context.Context, step int, linger func()) (time.Durati
 	case last == step:
 		return 0, h.replay(step + 1)
 	case last != step-1:
-		return 0, fmt.Errorf("the site offers step %d as the base of step %d", last, step)
+		return 0, fmt.Errorf("%w: step %d for step %d", errWrongBase, last, step)
 	}
 	if err := h.replay(step); err != nil {
 		return 0, err

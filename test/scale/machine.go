@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +32,8 @@ type machine struct {
 	sites []*client.Site
 	crowd crowd
 	meter meter
+	// spoke is when the night began or progress was last shown, in Unix seconds.
+	spoke atomic.Int64
 	// violations are those that need not stop the run.
 	violations error
 }
@@ -45,6 +49,14 @@ func newMachine(p *plan, o *options, index int) (m *machine, err error) {
 }
 
 func (m *machine) profile() string { return filepath.Join(m.kit, "mesh", "admin.profile") }
+
+// progress shows a line a minute during a long night.
+func (m *machine) progress(format string, args ...any) {
+	if now := time.Now().Unix(); now-m.spoke.Load() >= 60 {
+		m.spoke.Store(now)
+		log.Printf("machine %d: %s", m.index, fmt.Sprintf(format, args...))
+	}
+}
 
 // play goes on from the first night that some machine has not finished.
 func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
@@ -106,6 +118,7 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 
 // playNight plays a night and the day after it. o is nil on all machines but the first.
 func (m *machine) playNight(ctx context.Context, night int, o *operator) error {
+	m.spoke.Store(time.Now().Unix())
 	if m.site == 1 && m.away.has(night) {
 		m.node.end(syscall.SIGTERM)
 	} else if err := m.node.start(m.options); err != nil {
@@ -142,7 +155,7 @@ func (m *machine) playNight(ctx context.Context, night int, o *operator) error {
 	}
 	if err == nil && o != nil {
 		return o.closeNight(ctx)
-	} else if err == nil {
+	} else if err == nil && night == m.until { // The next phase must find this night finished.
 		_, err = m.await(ctx, 0, topicOf(night, "end"), len(m.Addresses))
 	}
 	return err

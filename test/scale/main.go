@@ -64,6 +64,7 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 // options are those that may differ from one phase of a run to the next.
 type options struct {
 	kit, work string
+	disks     []string
 	// only is the one machine to play, or negative for all.
 	only               int
 	until, atOnce      int
@@ -108,11 +109,15 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	o.addPlaces(flags)
 	flags.IntVar(&o.until, "until", 70, "the last `night` to play; night 0 has the first backups")
 	flags.IntVar(&o.atOnce, "at-once", 4, "backups that each machine runs at a time")
-	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; a node that is started shortens its waits to suit")
+	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; nodes shorten their waits to suit, and restart if it changes")
 	flags.IntVar(&o.killNode, "kill-node", -1, "kill the leader in the middle of this `night`")
 	flags.IntVar(&o.killSite, "kill-site", -1, "kill every node of the first site in the middle of this `night`")
 	flags.DurationVar(&o.down, "down", 10*time.Second, "how long killed nodes stay down")
 	flags.Var(&o.away, "away", "the `nights`, such as 56-67, in which the second site is down")
+	flags.Func("disk", "a `folder` for shards, which are otherwise under --work; may be repeated", func(folder string) error {
+		o.disks = append(o.disks, folder)
+		return nil
+	})
 	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
 	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")
 	if err := flags.Parse(args); err != nil {

@@ -44,7 +44,7 @@ func (m *machine) takeReading(ctx context.Context) (*reading, error) {
 		}
 	}
 	cpu := m.node.cpu()
-	r := &reading{Counters: m.meter.gained, CPU: cpu - m.meter.cpu, Scrape: time.Since(began).Seconds(), PeakMemory: m.node.takePeak(), Disk: m.node.diskUse()}
+	r := &reading{Counters: m.meter.gained, CPU: cpu - m.meter.cpu, Scrape: time.Since(began).Seconds(), PeakMemory: m.node.takePeak(), Disk: m.node.diskUse(m.disks)}
 	m.meter.gained, m.meter.cpu = nil, cpu
 	return r, nil
 }

@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -22,9 +21,11 @@ import (
 func meshvault(day time.Duration, args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	cmd := exec.Command(self, args...)
-	cmd.Env, cmd.Err = append(os.Environ(), dayVariable+"="+day.String()), err
+	cmd.Env, cmd.Err = append(os.Environ(), daySetting(day)), err
 	return cmd
 }
+
+func daySetting(day time.Duration) string { return dayVariable + "=" + day.String() }
 
 // node is a machine's storage node. Its process may outlive this one, so a file has its ID.
 type node struct {
@@ -51,8 +52,11 @@ func (n *node) pid() int {
 	return pid
 }
 
-// start starts the node unless it runs.
+// start starts the node, unless it runs with the right length of day.
 func (n *node) start(o *options) error {
+	if environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", n.pid())); !bytes.Contains(environment, []byte(daySetting(o.day))) {
+		n.end(syscall.SIGTERM)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.wanted = true; n.pid() != 0 {
@@ -64,6 +68,9 @@ func (n *node) start(o *options) error {
 	}
 	defer log.Close()
 	cmd := meshvault(o.day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
+	for _, disk := range o.disks {
+		cmd.Args = append(cmd.Args, "--disk", filepath.Join(disk, n.name))
+	}
 	cmd.Env = append(cmd.Env, "MESHVAULT_PPROF="+n.dir)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
 	if o.only < 0 {
@@ -134,16 +141,24 @@ func (n *node) takePeak() uint64 {
 	return status.VmHWM
 }
 
-// diskUse returns the bytes that each folder of the node's data takes on the disk.
-func (n *node) diskUse() map[string]int64 {
+// diskUse returns the bytes that each kind of the node's data takes on its disks.
+func (n *node) diskUse(disks []string) map[string]int64 {
 	use := map[string]int64{}
-	_ = fs.WalkDir(os.DirFS(n.path("data")), ".", func(path string, entry fs.DirEntry, err error) error { // Files come and go while a node runs.
-		if top, _, inside := strings.Cut(path, "/"); inside && err == nil {
-			if info, err := entry.Info(); err == nil {
-				use[top] += info.Sys().(*syscall.Stat_t).Blocks * 512
-			}
+	for _, folder := range []string{"consensus", "index", "shardmap", "shards"} {
+		use[folder] = sizeOf(n.path("data/" + folder))
+	}
+	for _, disk := range disks {
+		use["shards"] += sizeOf(filepath.Join(disk, n.name))
+	}
+	return use
+}
+
+func sizeOf(folder string) (size int64) {
+	_ = filepath.Walk(folder, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil { // Files come and go while a node runs.
+			size += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}
 		return nil
 	})
-	return use
+	return size
 }

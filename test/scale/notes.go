@@ -63,6 +63,11 @@ func (m *machine) await(ctx context.Context, site int, t topic, count int) (map[
 		if err != nil || len(notes) >= count {
 			return notes, err
 		}
+		late := 0
+		for !notes[late].ID.IsZero() {
+			late++
+		}
+		m.progress("%s at %s waits for %d machines, such as %d", t, siteNames[site], count-len(notes), late)
 		if !wait.Sleep(ctx, min(time.Duration(count)*5*time.Millisecond+time.Since(began)/20, time.Second/2)) {
 			return nil, context.Cause(ctx)
 		}

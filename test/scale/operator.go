@@ -115,7 +115,7 @@ func (o *operator) spendDay(ctx context.Context) error {
 		err = o.awaitCopies(ctx)
 		o.report.Seconds["until copied"] = time.Since(o.began).Seconds()
 	}
-	if err == nil && night >= o.Keep {
+	if err == nil && night >= o.Keep && sites == len(o.sites) { // A policy counts only what every site lists.
 		err = o.timed("policy apply", func() error { return persist(ctx, func() error { return o.run(ctx, "policy", "apply") }) })
 	}
 	if err == nil && o.gc {
