@@ -30,6 +30,8 @@ type attempt struct {
 	// Tries are those of its commit that were let through and have not failed, until it is saved. Withdrawn means that one has failed.
 	Tries     []record.Key `cbor:",omitempty"`
 	Withdrawn bool         `cbor:",omitempty"`
+	// Objects means that it is an hour's writes to buckets, which the catalog never has.
+	Objects bool `cbor:",omitempty"`
 	// Refused means that it has met the quota.
 	Refused   bool
 	Resending resending
@@ -171,9 +173,10 @@ func (all account) shorten() account {
 	if len(all) <= maxAttempts {
 		return all
 	}
-	if i := slices.IndexFunc(all, func(a *attempt) bool { return a.Saved }); i >= 0 {
-		return slices.Delete(all, i, i+1)
+	backups := slices.DeleteFunc(slices.Clone(all), func(a *attempt) bool { return a.Objects }) // A night has too few hours to fill the book.
+	i := slices.IndexFunc(backups, func(a *attempt) bool { return a.Saved })
+	if i < 0 {
+		i, backups[1].Added, backups[1].wire = 0, backups[1].Added+all.left(backups[0]), backups[1].wire+backups[0].wire
 	}
-	all[1].Added, all[1].wire = all[1].Added+all.left(all[0]), all[1].wire+all[0].wire
-	return all[1:]
+	return slices.DeleteFunc(all, func(a *attempt) bool { return a == backups[i] })
 }

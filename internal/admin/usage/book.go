@@ -46,6 +46,9 @@ type book struct {
 	// changes counts the calls of keep, and unkept has each host's last that the log lacks.
 	changes uint64
 	unkept  map[string]uint64
+	// unrecorded has the hosts that have written objects since watchObjects last looked, and counted wakes that.
+	unrecorded map[string]bool
+	counted    chan struct{}
 }
 
 // newBook returns the book of the leader whose mandate is given.
@@ -53,6 +56,7 @@ func newBook(mandate context.Context, config Config, panel *gossip.Panel) *book 
 	return &book{
 		Config: config, panel: panel, attempts: map[string]account{}, unkept: map[string]uint64{},
 		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
+		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1),
 		propose: func(hosts []keptHost) error {
 			_, err := keepCommand.Propose(mandate, config.Group, &hosts)
 			return err
@@ -64,6 +68,7 @@ func (l *book) run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { l.watchFrees(ctx) })
+	watching.Go(func() { l.watchObjects(ctx) })
 	for wait.Sleep(ctx, sweepEvery) {
 		_, _ = l.unsaved(ctx, nil) // It can't fail, and drops what is over.
 		l.retract(ctx)

@@ -41,7 +41,7 @@ func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
 
 // Unlisted is what a host has added in the last night, and no snapshot in the catalog accounts for.
 type Unlisted struct {
-	// Stored is what its running and abandoned backups have added to this site, and Freed what those added that have been freed.
+	// Stored is what its running and abandoned backups have added to this site, and Freed what its freed backups and its objects added.
 	Stored, Freed uint64
 	// Wire is what this site has offered of both to each other site.
 	Wire uint64

@@ -106,6 +106,7 @@ var (
 func New(config Config) *Service {
 	s := &Service{Config: config, panel: config.Gossip.NewPanel(), offered: map[record.Key]uint64{}}
 	atLeader(s, chargeMethod, (*book).charge)
+	atLeader(s, objectMethod, (*book).chargeObject)
 	atLeader(s, offerMethod, (*book).offer)
 	atLeader(s, settleMethod, (*book).settle)
 	atLeader(s, allowResendMethod, (*book).allowResend)

@@ -1,0 +1,130 @@
+package usage
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// All that a host writes to its buckets in one hour at one site is one attempt, which counts as saved from its start.
+// Seals carry no cost, so neither the book nor the catalog grows with the number of writes.
+
+// objectsEvery is how often the leader records the writes of hosts that have no quota. The others' are recorded before they are confirmed.
+const objectsEvery = time.Second
+
+// object is an object or a part of one.
+type object struct {
+	Host string
+	// Size is its size as it came. Added is what storing it has added to the site, and zero before that.
+	Size, Added uint64
+}
+
+var objectMethod = rpc.Method[object, rpc.Empty]{Path: "/usage/object", Allow: rpc.SiteNodes}
+
+// ChargeObject calls store if the host may write an object of that size, and counts what that adds, even if it fails.
+// The object must not be confirmed after an error. That is rpc.Full for a host beyond its quota or its share.
+func (s *Service) ChargeObject(ctx context.Context, host string, size int64, store func() (added uint64, err error)) error {
+	o := &object{Host: host, Size: uint64(size)}
+	if _, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o); err != nil {
+		return err
+	}
+	var failure error
+	if o.Added, failure = store(); o.Added == 0 {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin) // Hanging up must not save a client the charge.
+	defer cancel()
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o)
+	return cmp.Or(failure, err)
+}
+
+// chargeObject judges an object by its size as it came, as charge does. It does so again after it is stored, since others may have overtaken it.
+func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) {
+	space := l.Space(ctx)
+	var quota *api.Quota
+	refusal := l.look(func(r kv.Reader) (err error) {
+		if quota = loadQuotas(r).of(o.Host); quota != nil {
+			err = l.checkQuota(r, o, quota)
+		}
+		if o.Added > 0 {
+			l.count(r, o)
+		} else if err == nil {
+			brought := l.own(r, o.Host).sum(func(a *attempt) bool { return a.Objects || l.isUnsavedHere(a) })
+			err = l.checkShare(r, space, &Upload{Backup: Backup{Host: o.Host}, Sent: o.Size}, brought)
+		}
+		return err
+	})
+	if quota != nil && o.Added > 0 {
+		_ = l.recordObjects(ctx, o.Host) // watchObjects tries again. A repeated call would count the object twice.
+	}
+	return nil, refusal
+}
+
+func (l *book) checkQuota(r kv.Reader, o *object, quota *api.Quota) error {
+	spent := l.account(r, o.Host).spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled })
+	if spent+o.Size <= quota.NightlyBytes {
+		return nil
+	}
+	return rpc.Errorf(rpc.Full, "this write would take host %s past its quota %q of %s a night; ask an administrator to raise the quota",
+		o.Host, quota.Name, text.Bytes(quota.NightlyBytes))
+}
+
+func (l *book) count(r kv.Reader, o *object) {
+	hour := sha256.Sum256(fmt.Appendln(nil, "objects", o.Host, l.Catalog.Site, clock.Now().Truncate(time.Hour).Unix()))
+	own, _ := l.attempt(r, Backup{o.Host, record.Key(hour[:len(record.Key{})])})
+	own.Objects, own.Settled, own.Saved = true, true, true
+	own.Added += o.Added
+	l.unrecorded[o.Host] = true
+	wait.Wake(l.counted)
+}
+
+// watchObjects runs until ctx ends.
+func (l *book) watchObjects(ctx context.Context) {
+	for wait.Nap(ctx, sweepEvery, l.counted) {
+		l.mu.Lock()
+		hosts := l.unrecorded
+		l.unrecorded = map[string]bool{}
+		l.mu.Unlock()
+		if len(hosts) > 0 && l.recordObjects(ctx, slices.Sorted(maps.Keys(hosts))...) != nil {
+			l.mu.Lock()
+			maps.Copy(l.unrecorded, hosts)
+			l.mu.Unlock()
+			wait.Wake(l.counted)
+		}
+		wait.Sleep(ctx, objectsEvery)
+	}
+}
+
+// recordObjects keeps the hosts' attempts. It tells the other sites of those that have grown by a step of the quota, or else of their sum.
+func (l *book) recordObjects(ctx context.Context, hosts ...string) error {
+	err := l.keep(ctx, hosts...)
+	for _, host := range hosts {
+		news := false
+		_ = l.look(func(r kv.Reader) error {
+			attempts := l.own(r, host)
+			whole := attempts.sum(func(a *attempt) bool { return a.Objects })
+			if quota := loadQuotas(r).of(host); quota != nil {
+				whole = quota.NightlyBytes
+			}
+			news = untold(attempts) > whole/steps
+			return nil
+		})
+		if news && err == nil {
+			err = l.tell(ctx, host)
+		}
+	}
+	return err
+}
