@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/ingest/padding"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -57,7 +58,7 @@ type Service struct {
 	signer   signer
 	expanded *semaphore.Weighted
 	// editTimes are of the uploads that have Edits, which take other work.
-	uploadTimes, editTimes uploadTimes
+	uploadTimes, editTimes padding.Times
 }
 
 // New returns a node's Service.

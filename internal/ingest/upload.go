@@ -74,7 +74,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	if len(req.Edits) > 0 {
 		times = &in.editTimes
 	}
-	times.pad(ctx, began, sent, encodedSize(lacking))
+	times.Pad(ctx, began, sent, encodedSize(lacking))
 	return &api.UploadResponse{MAC: in.signer.sign(req.Host, req.Names)}, nil
 }
 

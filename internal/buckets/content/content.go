@@ -12,8 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/ingest/padding"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/rpc/fair"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -21,8 +23,10 @@ import (
 )
 
 const (
-	// maxWriting and maxReading bound the bytes of objects that a node holds for all its clients.
-	maxWriting, maxReading = 256 << 20, 256 << 20
+	// These bound the bytes of objects that a node holds for all its clients. No owner gets more than half of the first two.
+	maxWriting, maxReading, maxAhead = 256 << 20, 128 << 20, 128 << 20
+	// maxWaiting bounds the requests that wait for such memory.
+	maxWaiting = 1 << 14
 	// commitTries is how often bytes are checked afresh when collection overtakes their proof.
 	commitTries = 3
 )
@@ -47,20 +51,25 @@ type Store struct {
 	gate             *gate.Gate
 	replicator       *replicate.Replicator
 	pins             pins
-	writing, reading *semaphore.Weighted
+	writing, reading *fair.Queue
+	ahead            *semaphore.Weighted
+	// times are from the end of a stream until it is stored.
+	times padding.Times
 }
 
 // New returns a node's Store, which pins nothing unless Run runs.
 func New(c Config) *Store {
 	return &Store{
 		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
-		writing: semaphore.NewWeighted(maxWriting), reading: semaphore.NewWeighted(maxReading),
+		writing: fair.New(maxWriting, maxWaiting), reading: fair.New(maxReading, maxWaiting), ahead: semaphore.NewWeighted(maxAhead),
 	}
 }
 
 // Held is a Ref that collection leaves alone until Release. It implements bucket.Content.
 type Held struct {
-	Ref   Ref
+	Ref Ref
+	// Owner is the host whose share of the node's memory a read takes.
+	Owner string
 	store *Store
 	pin   *sharedPin
 	once  sync.Once
@@ -100,10 +109,10 @@ func Explain(err error) error {
 	if refusal := (*s3err.Error)(nil); err == nil || errors.As(err, &refusal) {
 		return err
 	}
-	switch rpc.CodeOf(err) {
-	case rpc.Full:
+	switch code := rpc.CodeOf(err); {
+	case code == rpc.Full:
 		return s3err.Full.Withf("%v", err)
-	case rpc.Busy, rpc.Unavailable:
+	case code == rpc.Busy || code == rpc.Unavailable || errors.Is(err, fair.ErrFull):
 		return s3err.Overloaded.Withf("%v", err)
 	default:
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
 
@@ -15,8 +16,10 @@ var zeros [32 << 10]byte
 // batch is cuts whose chunks are fetched together.
 type batch struct {
 	cuts []cut
-	// size is what it takes of the budget for reading.
+	// size is what it takes of the node's memory, until free is called.
 	size int64
+	free func()
+	loan buffer.Loan
 	// chunks and err are set before done is closed. Holes have no chunks.
 	chunks [][]byte
 	err    error
@@ -26,14 +29,14 @@ type batch struct {
 // WriteRange writes exactly size bytes, starting at offset. Each chunk is checked against its name first.
 func (h *Held) WriteRange(ctx context.Context, w io.Writer, offset, size int64) error {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &reader{Store: h.store, ctx: ctx, to: w, next: &batch{}}
+	r := &reader{Store: h.store, ctx: ctx, owner: h.Owner, to: w, next: &batch{}}
 	defer r.abandon()
 	defer cancel()
 	err := h.store.eachCut(ctx, Span{h.Ref, offset, size}, r.add)
 	if err == nil {
 		err = r.fetchNext()
 	}
-	for err == nil && len(r.ahead) > 0 {
+	for err == nil && len(r.fetching) > 0 {
 		err = r.writeFirst()
 	}
 	return Explain(err)
@@ -42,11 +45,12 @@ func (h *Held) WriteRange(ctx context.Context, w io.Writer, offset, size int64) 
 // reader is one WriteRange under way.
 type reader struct {
 	*Store
-	ctx context.Context
-	to  io.Writer
-	// ahead are being fetched, in order, and next is being gathered.
-	ahead []*batch
-	next  *batch
+	ctx   context.Context
+	owner string
+	to    io.Writer
+	// fetching are under way, in order, and next is being gathered.
+	fetching []*batch
+	next     *batch
 }
 
 func (r *reader) add(c cut) error {
@@ -59,21 +63,25 @@ func (r *reader) add(c cut) error {
 	return r.fetchNext()
 }
 
-// fetchNext reads ahead only with memory that is free, and waits for memory only while it holds none.
-func (r *reader) fetchNext() error {
-	b := r.next
-	for len(r.ahead) >= readsAhead || !r.reading.TryAcquire(b.size) {
-		if len(r.ahead) == 0 {
-			if err := r.reading.Acquire(r.ctx, b.size); err != nil {
-				return err
-			}
-			break
+// reserve reads ahead only with memory that is free, and waits for memory only while it holds none.
+func (r *reader) reserve(size int64) (free func(), err error) {
+	for len(r.fetching) > 0 {
+		if len(r.fetching) < readsAhead && r.ahead.TryAcquire(size) {
+			return func() { r.ahead.Release(size) }, nil
 		}
 		if err := r.writeFirst(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	b.done, r.ahead, r.next = make(chan struct{}), append(r.ahead, b), &batch{}
+	return r.reading.Acquire(r.ctx, r.owner, size)
+}
+
+func (r *reader) fetchNext() (err error) {
+	b := r.next
+	if b.free, err = r.reserve(b.size); err != nil {
+		return err
+	}
+	b.done, r.fetching, r.next = make(chan struct{}), append(r.fetching, b), &batch{}
 	go func() {
 		defer close(b.done)
 		var names []chunk.Name
@@ -83,16 +91,16 @@ func (r *reader) fetchNext() error {
 			}
 		}
 		if len(names) > 0 {
-			b.chunks, b.err = r.chunks.Get(r.ctx, names)
+			b.chunks, b.err = r.chunks.Lend(r.ctx, names, &b.loan)
 		}
 	}()
 	return nil
 }
 
 func (r *reader) writeFirst() error {
-	b := r.ahead[0]
-	r.ahead[0], r.ahead = nil, r.ahead[1:]
-	defer r.reading.Release(b.size)
+	b := r.fetching[0]
+	r.fetching[0], r.fetching = nil, r.fetching[1:]
+	defer b.end()
 	if <-b.done; b.err != nil {
 		return b.err
 	}
@@ -116,10 +124,15 @@ func (r *reader) writeFirst() error {
 
 // abandon gives back the memory of the batches that were not written.
 func (r *reader) abandon() {
-	for _, b := range r.ahead {
+	for _, b := range r.fetching {
 		<-b.done
-		r.reading.Release(b.size)
+		b.end()
 	}
+}
+
+func (b *batch) end() {
+	b.loan.End()
+	b.free()
 }
 
 func writeZeros(w io.Writer, count uint64) error {

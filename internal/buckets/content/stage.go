@@ -1,8 +1,10 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -25,8 +27,9 @@ const (
 
 // Source is a stream to stage.
 type Source struct {
-	Size int64
-	Data io.Reader
+	Owner string
+	Size  int64
+	Data  io.Reader
 	// At is where it is meant to go, and Sealed a recent state of that bucket. They
 	// serve to find the object from which it derives, so wrong or zero ones only cost bytes.
 	At     bucket.Place
@@ -36,16 +39,26 @@ type Source struct {
 // Stage stores the bytes of a stream, and offers them to the other sites meanwhile. It returns
 // how many bytes that has added to the site, after compression and before coding, even if it fails.
 func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64, err error) {
-	return s.write(ctx, func(w *writer) (Ref, error) {
-		st := &stream{writer: w, aligned: make(chan struct{})}
-		close(st.aligned)
+	st := &stream{aligned: make(chan struct{})}
+	close(st.aligned)
+	var ended time.Time
+	held, added, err = s.write(ctx, func(w *writer) (Ref, error) {
+		st.writer = w
 		st.follow(&src)
-		if err := st.read(src.Data, src.Size); err != nil {
+		if err := st.read(&src); err != nil {
 			return Ref{}, err
 		}
+		ended = time.Now()
 		<-st.aligned
 		return st.builder.Finish()
 	})
+	if err == nil && src.Size > 0 {
+		held.Owner = src.Owner
+		// Only about one window is still in work when a stream ends.
+		windows := (src.Size + windowSize - 1) / windowSize
+		s.times.Pad(ctx, ended, int(src.Size/windows), int(st.lacked.Load()/windows))
+	}
+	return held, added, err
 }
 
 // stream is one Stage under way. The caller's goroutine reads and cuts, and each window
@@ -89,20 +102,21 @@ func offsetIn(base bucket.Object, src *Source) int64 {
 	return min(int64(part-1)*src.Size, base.Size)
 }
 
-func (st *stream) read(data io.Reader, size int64) error {
+func (st *stream) read(src *Source) error {
 	var rest []byte // the uncut end of the last window
-	for left := size; left > 0; {
+	for size, left := src.Size, src.Size; left > 0; {
 		count := int(min(left+int64(len(rest)), windowSize))
-		if err := st.writing.Acquire(st.ctx, int64(count)); err != nil {
+		free, err := st.writing.Acquire(st.ctx, src.Owner, int64(count))
+		if err != nil {
 			return err
 		}
 		window := buffer.Get(count)
 		release := func() {
 			buffer.Put(window)
-			st.writing.Release(int64(count))
+			free()
 		}
-		n, err := io.ReadFull(data, window[copy(window, rest):])
-		if err != nil {
+		n, err := io.ReadFull(src.Data, window[copy(window, rest):])
+		if err := cmp.Or(err, st.ctx.Err()); err != nil {
 			release()
 			return err
 		}

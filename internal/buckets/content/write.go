@@ -50,6 +50,8 @@ type writer struct {
 	// work is what may still call put, and writes what waits for the disks.
 	work   errgroup.Group
 	writes sync.WaitGroup
+	// lacked is the plain size of the chunks that were new to the site, and added their stored size.
+	lacked atomic.Int64
 	added  atomic.Uint64
 	// nodes belong to whoever uses the object's builder.
 	nodes []piece
@@ -113,6 +115,7 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 		return err
 	}
 	for _, b := range blocks {
+		w.lacked.Add(int64(b.Size()))
 		w.added.Add(uint64(len(b.Encoded)))
 	}
 	w.writes.Go(func() {

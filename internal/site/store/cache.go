@@ -53,11 +53,11 @@ func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 
 // read is not bound by MaxRead. Nodes are mostly small, and whoever walks a tree can't know which are not.
 func (c *nodeCache) read(ctx context.Context, names []chunk.Name) (all [][]byte, err error) {
-	if all, err = c.store.get(ctx, names, c.considerUnnamed); !errors.Is(err, errTooMuch) {
+	if all, err = c.store.get(ctx, names, reading{beside: c.considerUnnamed}); !errors.Is(err, errTooMuch) {
 		return all, err
 	}
 	for batch := range slices.Chunk(names, MaxRead/chunk.MaxSize) {
-		found, err := c.store.get(ctx, batch, c.considerUnnamed)
+		found, err := c.store.get(ctx, batch, reading{beside: c.considerUnnamed})
 		if err != nil {
 			return nil, err
 		}

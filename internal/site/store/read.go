@@ -27,13 +27,17 @@ const (
 // and reads condemned packs too. A chunk is nil if no pack has it, or if the nodes have too
 // little of it. Nodes that cannot be reached cause an error instead. See also Conclusive.
 func (s *Store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return s.get(ctx, names, nil)
+	return s.get(ctx, names, reading{})
 }
 
-// get is Get. It shows beside, if set, every chunk of the blocks that it expands for only some.
-func (s *Store) get(ctx context.Context, names []chunk.Name, beside func([]byte)) ([][]byte, error) {
+// Lend is Get for a stretch of a file, whose bytes are valid until loan ends.
+func (s *Store) Lend(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([][]byte, error) {
+	return s.get(ctx, names, reading{loan: loan})
+}
+
+func (s *Store) get(ctx context.Context, names []chunk.Name, how reading) ([][]byte, error) {
 	s.noteBusy()
-	chunks, err := s.read(ctx, names, reading{beside: beside})
+	chunks, err := s.read(ctx, names, how)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +73,8 @@ type reading struct {
 	// unhashed takes the index's word for the names of file data in an authenticated frame.
 	unhashed bool
 	// raw leaves uncompressed what must be encoded anew.
-	raw    bool
+	raw bool
+	// beside, if set, is shown every chunk of the blocks that are expanded for only some.
 	beside func([]byte)
 	// from is the origin of the backup that the read serves.
 	from cpu.Origin

@@ -1,4 +1,5 @@
-package ingest
+// Package padding hides from a host whether the site already had what it sent.
+package padding
 
 import (
 	"context"
@@ -22,22 +23,22 @@ const (
 	longestPadding = time.Second
 )
 
-// uploadTimes remembers how long it lately took to store new uploads, so that one which the
+// Times remembers how long it lately took to store new uploads, so that one which the
 // site already had can be answered as late. A host could otherwise test for another's data.
-type uploadTimes struct {
+type Times struct {
 	mu    sync.Mutex
 	times [sizeClasses][]time.Duration
 }
 
-// pad is called once stored of an upload's size bytes have been stored.
-func (u *uploadTimes) pad(ctx context.Context, began time.Time, size, stored int) {
+// Pad is called once stored of an upload's size bytes have been stored.
+func (u *Times) Pad(ctx context.Context, began time.Time, size, stored int) {
 	if left := u.owed(time.Since(began), size, stored); left > 0 {
 		wait.Sleep(ctx, left)
 	}
 }
 
 // owed returns how much longer an upload that has taken so long should take.
-func (u *uploadTimes) owed(took time.Duration, size, stored int) time.Duration {
+func (u *Times) owed(took time.Duration, size, stored int) time.Duration {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	times := &u.times[min(bits.Len(uint(size/smallUpload)), sizeClasses-1)]

@@ -1,4 +1,4 @@
-package ingest
+package padding
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 
 func TestAnUploadThatTheSiteHadTakesAsLongAsNewOnesOfItsSize(t *testing.T) {
 	const small, large, lookup = 50_000, 12 << 20, time.Millisecond
-	var u uploadTimes
+	var u Times
 	if u.owed(lookup, small, 0) <= 0 {
 		t.Error("a node that has stored nothing yet answers at once")
 	}
