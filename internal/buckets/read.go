@@ -19,6 +19,7 @@ import (
 type view struct {
 	*journal.View
 	store *Store
+	owner string
 	info  bucket.Info
 	stamp bucket.Stamp
 	// passed, if set, gives the bucket.Stamp.LockTime for a version that was written at some time.
@@ -36,7 +37,7 @@ func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View) (*view, error) 
 	case !exists:
 		return nil, s3err.NoSuchBucket
 	}
-	return &view{View: v, store: s, info: info}, nil
+	return &view{View: v, store: s, owner: id.Owner, info: info}, nil
 }
 
 // awaits reports whether a rebuilding site has yet to get a bucket, or with no name any of an owner's.
@@ -81,7 +82,9 @@ func (v *view) Open(version bucket.Version) (_ bucket.Content, err error) {
 			return nil, err
 		}
 	}
-	return held{Held: v.store.content.Open(ref)}, nil
+	opened := v.store.content.Open(ref)
+	opened.Owner = v.owner
+	return held{Held: opened}, nil
 }
 
 // look calls read with a bucket as this node has it, which may lag the site.
@@ -128,7 +131,7 @@ type held struct {
 
 // Stage implements bucket.Store.
 func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
-	source := content.Source{Size: size, Data: data, At: at}
+	source := content.Source{Owner: id.Owner, Size: size, Data: data, At: at}
 	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
 	staged, added, err := s.content.Stage(ctx, source)
 	if err != nil {
