@@ -121,7 +121,7 @@ type UploadRequest struct {
 	// Like is empty, or has for each of Names the old chunks that it resembles.
 	// They are hints for deltas between sites and for patches of the chunks that come uncompressed.
 	Like [][]chunk.Name
-	// Edits says where in Base the Like are of the chunks that come uncompressed. See BeginResponse.TakesRaw.
+	// Edits says where in Base the Like are of the chunks that come uncompressed or as patches. See BeginResponse.TakesRaw.
 	Edits []Stretch
 	// Sources is the hash of the backup's paths, by which a first backup may be seen to resemble another host's.
 	Sources chunk.Name
@@ -201,6 +201,8 @@ type CommitRequest struct {
 	Began uint64
 	// Private becomes the snapshot's.
 	Private bool `cbor:",omitempty"`
+	// Annotations become the snapshot's. A host may set only those of disks.
+	Annotations map[string]string `cbor:",omitempty"`
 
 	// Receipts hold at most MaxInlineNames names in all.
 	Receipts []Receipt

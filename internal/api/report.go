@@ -35,7 +35,9 @@ const (
 	// Rewritten means that one has suddenly lost nearly all of the last good one's content.
 	Rewritten Finding = "rewritten"
 	Shrunken  Finding = "shrunken"
-	Late      Finding = "late"
+	// WrongBitmap means that a disk's list of changed blocks missed a change, so that earlier snapshots may lack others.
+	WrongBitmap Finding = "wrong_bitmap"
+	Late        Finding = "late"
 	// NeverSeen is of a host that has a valid credential, or a host or dataset that is expected by name, with no snapshot.
 	NeverSeen Finding = "never_seen"
 	// InTrash means that all of the dataset's snapshots have expired.
@@ -60,7 +62,7 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, WrongBitmap, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 

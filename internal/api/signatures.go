@@ -18,6 +18,8 @@ const MaxBaseBytes = 2 * MaxUploadBytes
 type SignaturesRequest struct {
 	Base  record.ID
 	Names []chunk.Name
+	// Edits, unless empty, says where in Base they are, so that the site need not search it.
+	Edits []Stretch `cbor:"Edits?,omitempty"`
 }
 
 // SignaturesResponse has the signature of each (see package delta). It is empty for one that

@@ -32,7 +32,8 @@ once that site confirms it. The sites then copy it among themselves. Only what h
 is sent, and a backup that was interrupted resumes when it is run again.`,
 		Example: `  meshvault backup /etc /home --exclude '*.tmp'
   meshvault backup --config /etc/meshvault/backup.toml --wait-for 2
-  meshvault backup --dataset db --stdin-from-command --stdin-filename db.sql -- pg_dump shop`,
+  meshvault backup --dataset db --stdin-from-command --stdin-filename db.sql -- pg_dump shop
+  meshvault backup --dataset web-1 --qemu /run/web-1/backup.qmp`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if flags.config == "" && len(flags.jobs) > 0 {
@@ -67,6 +68,13 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 		return nil, err
 	}
 	options.Notify = func(e backup.Event) { a.backupEvent(e, flags) }
+	if flags.hasDisks() {
+		return a.backupDisks(ctx, flags, options, started)
+	}
+	return a.runBackup(ctx, flags, options, started)
+}
+
+func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
 	options.Progress = new(atomic.Pointer[backup.Counts])
 	job, err := backup.Prepare(options)
 	if err != nil {

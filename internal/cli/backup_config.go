@@ -24,7 +24,7 @@ type table = map[string]any
 var jobKeys = []string{"name", "paths", "command", "before", "after"}
 
 // fileKeys are the flags that name a file.
-var fileKeys = []string{"profile", "exclude-file", "iexclude-file", "files-from", "files-from-verbatim", "files-from-raw"}
+var fileKeys = []string{"profile", "exclude-file", "iexclude-file", "files-from", "files-from-verbatim", "files-from-raw", "qcow2", "qemu", "qemu-nbd", "guest-agent", "scratch"}
 
 // loadJobs reads a config file, and returns the jobs to run. A file without [[job]] is one job.
 // A list in the file adds to the command line. Any other value gives way to it, and a shared one to a job's.
@@ -130,7 +130,7 @@ func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
 		return nil, errors.New("give paths or a command, not both")
 	case job.fromCommand && len(args) > 0 && a.line.mixed:
 		return nil, errCommandNeedsDashes
-	case job.name != "" && len(job.args)+len(job.paths)+lists == 0 && !job.fromStdin:
+	case job.name != "" && len(job.args)+len(job.paths)+lists == 0 && !job.fromStdin && !job.hasDisks():
 		return nil, errors.New("it has nothing to save: give it paths or a command")
 	}
 	return job, nil

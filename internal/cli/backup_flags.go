@@ -23,6 +23,7 @@ type backupFlags struct {
 	date                  instant
 	tags                  []string
 	sourceFlags
+	diskFlags
 	excludeFlags
 
 	// started is when the job's command before began, if it has one.
@@ -46,6 +47,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.StringSliceVar(&f.tags, "tag", nil, "add these `tags`, separated by commas")
 	set.Var(&f.date, "time", "for operators: import the snapshot as history of this local `time`"+`, as in "2021-12-31 23:00:00"`)
 	f.sourceFlags.register(set)
+	f.diskFlags.register(set)
 	f.excludeFlags.register(set)
 	set.BoolVarP(&f.force, "force", "f", false, "read every file, also those that look unchanged")
 	set.BoolVar(&f.trustTimes, "trust-times", false, "skip files that look unchanged also on FUSE, overlayfs, tmpfs, FAT and other file systems whose times may hide an edit")
@@ -73,6 +75,9 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 		}
 	}
 	if o.Sources, err = f.sources(a, args); err != nil {
+		return o, err
+	}
+	if err = f.checkDisks(len(o.Sources)); err != nil {
 		return o, err
 	}
 	if o.Exclude, err = f.exclusions(a, o.Sources); err != nil {

@@ -76,6 +76,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			upCommand(a),
 			kitCommand(a),
 			versionCommand(a),
+			guardCommand(a),
 		},
 	}
 }

@@ -90,6 +90,9 @@ type snapshotJSON struct {
 	Head    bool `json:"head"`
 	Sibling bool `json:"sibling"`
 	Held    bool `json:"held"`
+	// These are only in snapshots of disks.
+	Checkpoint  string `json:"checkpoint,omitempty"`
+	WrongBitmap bool   `json:"wrong_bitmap,omitempty"`
 }
 
 func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
@@ -101,6 +104,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
 		Head: info.Head, Sibling: info.Sibling, Held: info.Held,
+		Checkpoint: s.Annotations[record.NoteCheckpoint], WrongBitmap: s.Annotations[record.NoteUnlisted] != "",
 	}
 	for _, path := range s.Paths {
 		out.Paths = append(out.Paths, string(path))

@@ -59,8 +59,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 		}
 	})
 	begun.LastPack = in.Store.Summary().Last
-	// A lone site searches for no deltas, and a quota goes by the bytes as they come.
-	begun.TakesRaw = in.Replicator.HasPeers() && !in.Meter.HasQuota(req.Host)
+	begun.TakesRaw = in.takesRaw(req.Host)
 	return begun, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -40,13 +41,22 @@ func (in *Service) provenHints(ctx context.Context, req *api.UploadRequest) map[
 	if err != nil {
 		return nil
 	}
-	ctx = store.Expecting(ctx, root)
+	own := in.chunksIn(store.Expecting(ctx, root), root, req.Edits)
+	like := hintsOf(req)
+	for name, bases := range like {
+		like[name] = slices.DeleteFunc(slices.Clone(bases), func(base chunk.Name) bool { return !own[base] })
+	}
+	return like
+}
+
+// chunksIn returns the chunks in some stretches of the tree at root.
+func (in *Service) chunksIn(ctx context.Context, root chunk.Name, edits []api.Stretch) map[chunk.Name]bool {
 	files := map[string]func() (*manifest.Entry, error){}
 	var mu sync.Mutex
 	own := map[chunk.Name]bool{}
 	var lookups errgroup.Group
 	lookups.SetLimit(editsAtOnce)
-	for _, edit := range req.Edits {
+	for _, edit := range edits {
 		path := string(edit.Path)
 		if files[path] == nil {
 			files[path] = sync.OnceValues(func() (*manifest.Entry, error) {
@@ -72,9 +82,18 @@ func (in *Service) provenHints(ctx context.Context, req *api.UploadRequest) map[
 		})
 	}
 	_ = lookups.Wait() // A failure only costs bytes.
-	like := hintsOf(req)
-	for name, bases := range like {
-		like[name] = slices.DeleteFunc(slices.Clone(bases), func(base chunk.Name) bool { return !own[base] })
+	return own
+}
+
+func checkEdits(edits []api.Stretch) error {
+	if len(edits) > api.MaxEdits || slices.ContainsFunc(edits, func(e api.Stretch) bool { return e.Length > api.MaxEditLength }) {
+		return rpc.Errorf(rpc.Invalid, "an upload may name %d edited stretches of up to %d bytes", api.MaxEdits, api.MaxEditLength)
 	}
-	return like
+	return nil
+}
+
+// takesRaw reports whether the site would rather compress a host's edited chunks itself.
+// A lone site searches for no deltas, and a quota goes by the bytes as they come.
+func (in *Service) takesRaw(host string) bool {
+	return in.Replicator.HasPeers() && !in.Meter.HasQuota(host)
 }

@@ -19,10 +19,15 @@ func totalLength[Text string | []byte](texts []Text) (total int) {
 	return total
 }
 
-// checkLabels refuses paths and tags that would swell every site's catalog.
+// checkLabels refuses paths, tags and annotations that would swell every site's catalog.
 func checkLabels(req *api.CommitRequest) error {
 	if size := LabelBytes(req.Paths, req.Tags); size > maxLabelBytes {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
+	}
+	for name, value := range req.Annotations {
+		if name != record.NoteCheckpoint && name != record.NoteUnlisted || record.CheckNote(value) != nil {
+			return rpc.Errorf(rpc.Invalid, "a backup may not have the annotation %.100q = %.100q", name, value)
+		}
 	}
 	return nil
 }

@@ -14,15 +14,19 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
-// ownChunks reads those of the names that are in the host's snapshot base. Any other is nil, as if
+// ownChunks reads those of the names that are in the host's snapshot base, within edits if there are any. Any other is nil, as if
 // the site lacked it, so that a host learns nothing of another's data. Call release when done with them.
-func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, names []chunk.Name) (found chunk.Map, release func(), err error) {
+func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, edits []api.Stretch, names []chunk.Name) (found chunk.Map, release func(), err error) {
 	root, err := in.ownTree(ctx, host, base)
 	if err != nil {
 		return nil, nil, err
 	}
 	ctx = store.Expecting(ctx, root)
-	tree := in.Trees.Of(in.Store.Nodes(), root, in.Scratch)
+	edited := in.chunksIn(ctx, root, edits)
+	owns := func(_ context.Context, name chunk.Name) (bool, error) { return edited[name], nil }
+	if len(edits) == 0 {
+		owns = in.Trees.Of(in.Store.Nodes(), root, in.Scratch).Has
+	}
 	var own []chunk.Name
 	found = chunk.Map{}
 	for _, name := range names {
@@ -30,7 +34,7 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, n
 			continue
 		}
 		found[name] = nil
-		if has, err := tree.Has(ctx, name); err != nil {
+		if has, err := owns(ctx, name); err != nil {
 			return nil, nil, err
 		} else if has {
 			own = append(own, name)
@@ -56,7 +60,10 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, n
 
 // Signatures describes chunks of a host's snapshot, so that the host can send patches against them.
 func (in *Service) Signatures(ctx context.Context, host string, req *api.SignaturesRequest) (*api.SignaturesResponse, error) {
-	found, release, err := in.ownChunks(ctx, host, req.Base, req.Names)
+	if err := checkEdits(req.Edits); err != nil {
+		return nil, err
+	}
+	found, release, err := in.ownChunks(ctx, host, req.Base, req.Edits, req.Names)
 	if err != nil {
 		return nil, err
 	}
@@ -90,22 +97,35 @@ func (in *Service) applyPatches(ctx context.Context, req *api.UploadRequest) (*a
 			names = append(names, req.Like[i]...)
 		}
 	}
-	found, release, err := in.ownChunks(ctx, req.Host, req.Base, names)
+	found, release, err := in.ownChunks(ctx, req.Host, req.Base, req.Edits, names)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	whole := *req
+	whole, takesRaw := *req, len(req.Edits) > 0 && in.takesRaw(req.Host)
 	in.Store.Compute(cpu.Local, plain, func() {
 		var chunks []chunk.Chunk
 		if chunks, err = patchedChunks(req, found); err == nil {
-			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(block.BuildQuick(chunks))...)}}
+			blocks := rebuild(chunks, func(i int) bool { return takesRaw && req.Patched[i] > 0 })
+			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(blocks)...)}}
 		}
 	})
 	if err != nil {
 		return nil, invalid
 	}
 	return &whole, nil
+}
+
+// rebuild puts chunks in blocks as a host on a LAN would. Those that it leaves raw can be stored as patches.
+func rebuild(chunks []chunk.Chunk, raw func(i int) bool) (blocks []block.Block) {
+	from := 0
+	for i := range chunks {
+		if raw(i) {
+			blocks = append(append(blocks, block.BuildQuick(chunks[from:i])...), block.BuildRaw(chunks[i:i+1], nil)...)
+			from = i + 1
+		}
+	}
+	return append(blocks, block.BuildQuick(chunks[from:])...)
 }
 
 func patchedChunks(req *api.UploadRequest, found chunk.Map) (chunks []chunk.Chunk, err error) {

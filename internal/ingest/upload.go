@@ -161,12 +161,10 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 	case count > api.MaxNames || plain > api.MaxUploadBytes:
 		return 0, rpc.Errorf(rpc.Invalid, "an upload of %d chunks and %d bytes is past the limits of %d and %d",
 			count, plain, api.MaxNames, api.MaxUploadBytes)
-	case len(req.Edits) > api.MaxEdits || slices.ContainsFunc(req.Edits, func(e api.Stretch) bool { return e.Length > api.MaxEditLength }):
-		return 0, rpc.Errorf(rpc.Invalid, "an upload may name %d edited stretches of up to %d bytes", api.MaxEdits, api.MaxEditLength)
 	case len(req.Like) != 0 && len(req.Like) != len(req.Names):
 		return 0, rpc.Errorf(rpc.Invalid, "the upload has hints for %d of its %d chunks", len(req.Like), len(req.Names))
 	}
-	return max(plain-len(req.Bytes()), 0), nil
+	return max(plain-len(req.Bytes()), 0), checkEdits(req.Edits)
 }
 
 // verifyUpload decodes and hashes an upload's chunks.

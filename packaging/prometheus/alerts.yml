@@ -97,7 +97,7 @@ groups:
           summary: "No site holds the whole of some hosts' newest backups. Run meshvault report."
       # A site that is cut off sees the others' hosts as late, so all sites must agree.
       - alert: MeshvaultHostsNeedALook
-        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial|torn|test_failed|grown"}) > 0
+        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

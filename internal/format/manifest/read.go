@@ -139,16 +139,21 @@ type Span struct {
 // Extents yields, in order, the extents of file that hold any of the bytes
 // from one offset up to another, and reads only their nodes. An error ends the sequence.
 func Extents(ctx context.Context, src chunk.Source, file *Entry, from, to uint64) iter.Seq2[Span, error] {
+	return ExtentsWhere(ctx, src, file, func(start, end uint64) bool { return start < to && end > from })
+}
+
+// ExtentsWhere is Extents for any set of bytes. wanted reports whether one of them lies from one offset up to another.
+func ExtentsWhere(ctx context.Context, src chunk.Source, file *Entry, wanted func(from, to uint64) bool) iter.Seq2[Span, error] {
 	var open func(c child, offset uint64) step[Span]
 	inside := func(n *node, offset uint64) (steps []step[Span]) {
 		for _, x := range n.extents {
-			if offset < to && offset+x.Size > from {
+			if wanted(offset, offset+x.Size) {
 				steps = append(steps, step[Span]{result: Span{offset, x}})
 			}
 			offset += x.Size
 		}
 		for _, c := range n.children {
-			if offset < to && offset+c.Size > from {
+			if wanted(offset, offset+c.Size) {
 				steps = append(steps, open(c, offset))
 			}
 			offset += c.Size

@@ -56,6 +56,8 @@ type Backup struct {
 	lastSite   string
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
+	// unlisted is set once a disk has shown a change that its list lacks.
+	unlisted atomic.Bool
 	// now tells when a file is opened.
 	now func() time.Time
 	// These are defaultRereadBytes and maxWorkers, except in tests.
@@ -144,7 +146,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	lastOrder, unconfirmed := b.Cache.LastOrder()
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: last.Snapshot, Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: cmp.Or(b.diskBase(), last.Snapshot), Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 		Afresh: !b.resumes(), LastOrder: lastOrder, Unconfirmed: unconfirmed || !b.committing.IsZero(),
 		Elapsed: began.Sub(b.Started),
 	})
@@ -214,7 +216,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 // newPass prepares a pass that leads to commit.
 func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.BeginResponse, commit *api.CommitRequest, last *cache.State, d distrust) *pass {
 	p := &pass{
-		Backup: b, distrust: d, last: last, counts: &Counts{},
+		Backup: b, distrust: d, last: last, counts: &Counts{}, base: begun.Base,
 		lastIsBase: !commit.Base.IsZero() && commit.Base == last.Snapshot,
 		site:       site.Source(commit.Base),
 	}
@@ -234,7 +236,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 	}
 	p.uploads = upload.New(p.ctx, p.fail, upload.Config{
 		Site: site, Host: b.Host, Key: commit.Key, Base: commit.Base, Sources: (&record.Snapshot{Paths: commit.Paths}).SourcesHash(),
-		Limit: b.Limit, TakesRaw: begun.TakesRaw, DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
+		Limit: b.Limit, TakesRaw: begun.TakesRaw, Patch: !b.diskBase().IsZero(), DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
 	})
 	if !b.DryRun {
 		p.draft = b.Cache.Draft()

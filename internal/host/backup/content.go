@@ -180,10 +180,15 @@ func (p *pass) readWindow(r io.Reader) (w window) {
 	return w
 }
 
-// readLong adds all of r to c. Beyond one window it is a pipeline: a goroutine
+// readLong adds all of r to c.
+func (t *task) readLong(c *content, r io.Reader) error {
+	return t.cutLong(r, func(chunks []chunk.Chunk, last bool) []upload.Piece { return c.add(nil, chunks, last) })
+}
+
+// cutLong passes the chunks of r to pick, and uploads what that returns. Beyond one window it is a pipeline: a goroutine
 // reads ahead, this one cuts, and each window has a goroutine of its own that
 // hashes it, waits its turn to align it, and compresses what is new.
-func (t *task) readLong(c *content, r io.Reader) error {
+func (t *task) cutLong(r io.Reader, pick func(chunks []chunk.Chunk, last bool) []upload.Piece) error {
 	w := t.readWindow(r)
 	ahead := make(chan window, 1)
 	if w.err == nil {
@@ -215,7 +220,7 @@ func (t *task) readLong(c *content, r io.Reader) error {
 		add := func() {
 			chunks := name(parts)
 			<-turn
-			pieces := c.add(nil, chunks, last)
+			pieces := pick(chunks, last)
 			close(done)
 			t.uploads.AddData(pieces)
 			t.windows.Put(buf)

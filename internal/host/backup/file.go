@@ -202,14 +202,19 @@ func (t *task) readShort(c *content, file *scan.File, size int) error {
 	return nil
 }
 
-// saveStream saves the output of a command. Unlike a file, it fails the backup
-// if it can't be read: half a dump is worse than none.
-func (t *task) saveStream(at *target) {
+// describeMadeUp describes a file that is in no folder of the host.
+func (t *task) describeMadeUp(at *target) {
 	at.info = scan.Info{
 		Type: manifest.File, Mode: 0o600, ModTime: manifest.TimeOf(clock.Now()),
 		UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid())),
 	}
 	t.describe(at)
+}
+
+// saveStream saves the output of a command. Unlike a file, it fails the backup
+// if it can't be read: half a dump is worse than none.
+func (t *task) saveStream(at *target) {
+	t.describeMadeUp(at)
 	t.consumed.Store(true)
 	stream, err := at.source().Stream(t.ctx)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
@@ -22,6 +23,8 @@ type Options struct {
 	Time time.Time
 	// Started is when a command began that may have frozen the files. If it is zero, the backup starts with its first try.
 	Started time.Time
+	// Checkpoint, unless empty, names the moment that the sources show, which must all be disks.
+	Checkpoint string
 	// Force reads every file, whatever the cache says.
 	Force bool
 	// TrustTimes lets times and inodes show that a file is unchanged on every kind of file system.
@@ -63,6 +66,8 @@ type Source struct {
 	// Stream, if set, opens the bytes of the file As. It is called at most once.
 	// Any error from the reader, also from its Close, fails the whole backup.
 	Stream func(context.Context) (io.ReadCloser, error)
+	// Disk, if set, has the bytes of the file As, which is its Path.
+	Disk *image.Disk
 }
 
 // Exclusions say what to leave out. Nothing else ever is.

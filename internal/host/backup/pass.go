@@ -38,6 +38,8 @@ type pass struct {
 	ctx  context.Context //nolint:containedctx // the lifetime of the pass
 	fail context.CancelCauseFunc
 
+	// base may be nil.
+	base *api.SnapshotInfo
 	// site reads the base.
 	site    chunk.Source
 	uploads *upload.Uploader
@@ -114,7 +116,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	commit.Root, commit.Private, commit.Busy = root.Tree, private, p.isBusy()
 	commit.Files, commit.Bytes = p.counts.Files.Load(), p.counts.Bytes.Load()
 	commit.Omitted, commit.Changed, commit.Dropped = p.counts.Omitted.Load(), p.counts.Changed.Load(), p.counts.Dropped.Load()
-	commit.Unread = p.unread.Load()
+	commit.Unread, commit.Annotations = p.unread.Load(), p.annotations()
 	return root.record, p.uploads.Finish(commit)
 }
 

@@ -28,6 +28,9 @@ func (t *task) savePlace(at *target) {
 	case source.Stream != nil:
 		t.saveStream(at)
 		return
+	case source.Disk != nil:
+		t.saveDisk(at)
+		return
 	default:
 		err := at.lookAtSource(leads)
 		if at.excluded() {

@@ -98,7 +98,7 @@ func arrange(sources []Source) (*sourceTree, error) {
 		s := &sources[i]
 		names := filter.Components(cmp.Or(s.As, s.Path))
 		stored := "/" + strings.Join(names, "/")
-		if slices.Contains(names, "..") || s.Stream != nil && len(names) == 0 {
+		if slices.Contains(names, "..") || s.Path == "" && len(names) == 0 {
 			return nil, fmt.Errorf("%q can't be a path in a snapshot", s.As)
 		}
 		at := t.root.grow(names, s.Path, s)

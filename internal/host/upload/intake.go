@@ -94,14 +94,15 @@ type hinted struct {
 //
 // On a fast line it leaves edited chunks raw. The site compares them with their
 // old versions anyway, and then need compress and store only the differences.
+// Neither does it compress those that are sure to become patches here.
 func (u *Uploader) encode(pieces []Piece, loan *buffer.Loan) (blocks []hinted) {
 	fast := u.TakesRaw && u.Limit == 0 && u.Site.Fast()
 	from := 0
 	for i, p := range pieces {
-		if fast && p.Edit.Path != nil && p.Edit.Length <= api.MaxEditLength && block.WorthCompressing(p.Data) {
+		if p.Edit.Path != nil && p.Edit.Length <= api.MaxEditLength && (u.Patch || fast && block.WorthCompressing(p.Data)) {
 			raw := block.BuildRaw([]chunk.Chunk{p.Chunk}, loan)[0]
 			blocks = append(blocks, u.compress(pieces[from:i], loan)...)
-			blocks = append(blocks, hinted{Block: raw, like: [][]chunk.Name{p.Like}, edit: p.Edit})
+			blocks = append(blocks, hinted{Block: raw, like: [][]chunk.Name{p.Like}, alike: []int{0}, edit: p.Edit})
 			from = i + 1
 		}
 	}

@@ -18,7 +18,9 @@ const (
 )
 
 // dear reports whether the line is worth more than the work that patches take at both ends.
-func (u *Uploader) dear() bool { return !u.Base.IsZero() && (u.Limit > 0 || u.Site.Distant()) }
+func (u *Uploader) dear() bool {
+	return !u.Base.IsZero() && (u.Patch || u.Limit > 0 || u.Site.Distant())
+}
 
 // deliverPatched sends a batch as patches if it can. If the site refuses those, as it must once in
 // a long while when a signature has misled, the batch goes as it is.
@@ -79,7 +81,7 @@ func (u *Uploader) patched(b *batch) *batch {
 // signatures asks for those of the chunks that the batch resembles. A failure only costs bytes.
 func (u *Uploader) signatures(b *batch) map[chunk.Name][]byte {
 	signatures := map[chunk.Name][]byte{}
-	req := &api.SignaturesRequest{Base: u.Base}
+	req := &api.SignaturesRequest{Base: u.Base, Edits: b.Edits}
 	for _, i := range b.alike {
 		for _, name := range b.Like[i] {
 			if _, asked := signatures[name]; !asked {

@@ -76,6 +76,8 @@ type Config struct {
 	Limit int
 	// TakesRaw is that of an api.BeginResponse.
 	TakesRaw bool
+	// Patch sends edited chunks as patches on any line, and not only on a slow one.
+	Patch bool
 	// DryRun only counts.
 	DryRun   bool
 	Counters *Counters
@@ -207,7 +209,7 @@ func (u *Uploader) queue(pieces []Piece) {
 			u.startBatch()
 		}
 		u.open.add(block)
-		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.encoded >= u.encodedLimit() || len(u.open.Names) >= batchChunks {
+		if u.open.plain+hintWork*u.open.hinted >= u.size || u.open.encoded >= u.encodedLimit() || len(u.open.Names) >= batchChunks || len(u.open.Edits) == api.MaxEdits {
 			u.dispatch()
 			u.size = min(batchGrowth*u.size, u.fullSize())
 		}

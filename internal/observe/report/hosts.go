@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -167,6 +168,7 @@ func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding
 		api.Rewritten:     e.Verdict.Rewritten(),
 		api.Shrunken:      e.Verdict.Shrunken(),
 		api.Unjudged:      e.Verdict.Pending() && !e.Lost(),
+		api.WrongBitmap:   e.Snapshot.Annotations[record.NoteUnlisted] != "",
 		api.Torn:          e.Snapshot.Changed > 0,
 		api.Partial:       e.Snapshot.Omitted > 0,
 		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,

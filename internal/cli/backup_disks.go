@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/image"
+	"github.com/meshvault/meshvault/internal/host/localpath"
+	"github.com/meshvault/meshvault/internal/host/qemu"
+)
+
+const guardName = "guard-qemu"
+
+// diskFlags name the disks of a virtual machine.
+type diskFlags struct {
+	nbd, qcow2, as                 string
+	checkpoint, base, changedSince string
+	machine                        qemu.Machine
+}
+
+func (f *diskFlags) register(set *pflag.FlagSet) {
+	set.StringVar(&f.qcow2, "qcow2", "", "save the disk in this `file` of a stopped machine, reading only what has changed")
+	set.StringVar(&f.machine.Monitor, "qemu", "", "save the disks of the running QEMU that has this QMP `socket`, reading only what has changed")
+	set.StringSliceVar(&f.machine.Disks, "qemu-disk", nil, "with --qemu, save the drives or nodes with these `names` (default: all that can be written)")
+	set.StringVar(&f.machine.Server, "qemu-nbd", "", "with --qemu, the `socket` of the NBD server that it already runs")
+	set.StringVar(&f.machine.Agent, "guest-agent", "", "with --qemu, freeze the guest through this `socket` (default: the one that QEMU has for its agent)")
+	set.StringVar(&f.machine.Scratch, "scratch", "/var/tmp", "with --qemu, keep in this `folder` what the guest overwrites during the backup")
+	set.StringVar(&f.nbd, "nbd", "", "save the NBD export at this `URI`, such as nbd+unix:///?socket=FILE")
+	set.StringVar(&f.as, "as", "", "the `path` in the snapshot of the disk, or with --qemu of the disks' folder")
+	set.StringVar(&f.checkpoint, "checkpoint", "", "with --nbd, record the `name` of the bitmap that starts now")
+	set.StringVar(&f.base, "base", "", "with --nbd, the `ID` of the snapshot that recorded --changed-since")
+	set.StringVar(&f.changedSince, "changed-since", "", "with --nbd and --base, read only around what the bitmap of this `name` marks")
+}
+
+func (f *diskFlags) hasDisks() bool { return f.nbd+f.qcow2+f.machine.Monitor != "" }
+
+// checkDisks refuses flags that don't go together, or with so many other sources.
+func (f *diskFlags) checkDisks(others int) error {
+	switch m := f.machine; {
+	case min(others, 1)+min(len(f.nbd), 1)+min(len(f.qcow2), 1)+min(len(m.Monitor), 1) > 1:
+		return errors.New("give only one of --nbd, --qcow2, --qemu, and paths or a command")
+	case f.nbd == "" && f.checkpoint+f.base+f.changedSince != "":
+		return errors.New("--checkpoint, --base and --changed-since go with --nbd")
+	case m.Monitor == "" && (len(m.Disks) > 0 || m.Server+m.Agent != ""):
+		return errors.New("--qemu-disk, --qemu-nbd and --guest-agent go with --qemu")
+	case f.as != "" && !f.hasDisks():
+		return errors.New("--as goes with --nbd, --qcow2 or --qemu; for files, use --map-path")
+	case f.nbd != "" && f.as == "":
+		return errors.New("--nbd needs --as, the disk's path in the snapshot")
+	}
+	if err := record.CheckNote(f.checkpoint); err != nil {
+		return fmt.Errorf("--checkpoint: %w", err)
+	}
+	return nil
+}
+
+func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, error) {
+	stored := func(otherwise string) string { return path.Join("/", filepath.ToSlash(cmp.Or(f.as, otherwise))) }
+	if f.nbd != "" {
+		return image.OpenNBD(ctx, image.NBD{URI: f.nbd, Path: stored(""), Checkpoint: f.checkpoint, Base: f.base, ChangedSince: f.changedSince})
+	}
+	if f.qcow2 != "" {
+		file, err := localpath.Abs(f.qcow2)
+		if err != nil {
+			return nil, err
+		}
+		return qemu.OpenFile(ctx, job, file, stored(qemu.RawName(file)))
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return qemu.OpenMachine(ctx, job, f.machine, stored(""), []string{self, guardName})
+}
+
+// backupDisks lets go of the disks before any wait for other sites.
+func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
+	view, err := flags.openDisks(ctx, qemu.Job{Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun, Notify: a.messages.Printf})
+	if err != nil {
+		return nil, fmt.Errorf("nothing was saved: %w", err)
+	}
+	options.Checkpoint, options.Started = view.Checkpoint, cmp.Or(options.Started, started)
+	for _, disk := range view.Disks {
+		options.Sources = append(options.Sources, backup.Source{As: disk.Path, Disk: disk})
+	}
+	var id record.ID
+	saved, err := a.runBackup(ctx, flags, options, started)
+	if err == nil && saved.Snapshot != nil {
+		id = saved.Snapshot.ID
+	}
+	if err := view.Close(id); err != nil {
+		a.warn(fmt.Errorf("the next backup will finish cleaning up: %w", err))
+	}
+	return saved, err
+}
+
+// guardCommand is the process that cleans up after a backup of a running QEMU that was killed.
+func guardCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use: guardName, Hidden: true, Args: cobra.NoArgs,
+		Short: "Clean up after backup --qemu, which starts this itself",
+		RunE:  func(cmd *cobra.Command, _ []string) error { return qemu.Guard(cmd.Context(), a.stdin) },
+	}
+}

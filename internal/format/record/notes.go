@@ -1,0 +1,25 @@
+package record
+
+import (
+	"fmt"
+	"unicode/utf8"
+)
+
+// The annotations of a snapshot of disks.
+const (
+	// NoteCheckpoint names the moment that its disks show, so that a list of changed blocks can start from it.
+	NoteCheckpoint = "checkpoint"
+	// NoteUnlisted is "true" if a disk was read in full because its list of changed blocks proved wrong.
+	NoteUnlisted = "unlisted_change"
+)
+
+// maxNote is the longest name of a bitmap in a qcow2 file.
+const maxNote = 1023
+
+// CheckNote refuses what can't be the value of one of those.
+func CheckNote(value string) error {
+	if len(value) > maxNote || !utf8.ValidString(value) {
+		return fmt.Errorf("it must be UTF-8 text of at most %d bytes", maxNote)
+	}
+	return nil
+}

@@ -1,0 +1,46 @@
+package image
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/nbd"
+)
+
+// View is some disks as they were at one moment.
+type View struct {
+	Disks []*Disk
+	// Checkpoint names that moment, or is empty.
+	Checkpoint string
+	// Close must be called once, with the snapshot of them that a site has confirmed, or else zero.
+	Close func(saved record.ID) error
+}
+
+// NBD is an export whose bitmaps the user manages.
+type NBD struct {
+	URI, Path, Checkpoint string
+	// Base is the ID of the snapshot that recorded ChangedSince. Either may be empty.
+	Base, ChangedSince string
+}
+
+// OpenNBD connects to an export.
+func OpenNBD(ctx context.Context, n NBD) (*View, error) {
+	changes, contexts := Changes{Checkpoint: n.ChangedSince, Bitmap: n.ChangedSince}, []string{nbd.Allocation}
+	switch {
+	case n.Base == "" || n.ChangedSince == "":
+		changes.Unknown = "--base and --changed-since are not both given"
+	case changes.Base.UnmarshalText([]byte(n.Base)) != nil:
+		changes = Changes{Unknown: fmt.Sprintf("--base %.80q is not the whole ID of a snapshot", n.Base)}
+	default:
+		contexts = append(contexts, nbd.DirtyBitmap(n.ChangedSince))
+	}
+	client, err := nbd.Dial(ctx, n.URI, contexts...)
+	if err != nil {
+		return nil, err
+	}
+	return &View{
+		Disks: []*Disk{{Export: client, Path: n.Path, Changes: changes}}, Checkpoint: n.Checkpoint,
+		Close: func(record.ID) error { return client.Close() },
+	}, nil
+}

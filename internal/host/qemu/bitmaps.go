@@ -1,0 +1,89 @@
+package qemu
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/image"
+)
+
+// granularity is the bytes for each bit. A finer bitmap would save little, since whole chunks are read.
+const granularity = 64 << 10
+
+// Job is the series of backups that some bitmaps belong to. Their names hold all of its state:
+//
+//	meshvault/JOB/DISK/CHECKPOINT           is being saved, or its backup has failed
+//	meshvault/JOB/DISK/CHECKPOINT/SNAPSHOT  marks all that was written since that snapshot
+//
+// The second kind records until a later snapshot is confirmed, so a failed backup costs nothing.
+type Job struct {
+	Host, Dataset string
+	// DryRun starts no bitmap.
+	DryRun bool
+	// Notify tells the user something.
+	Notify func(format string, args ...any)
+}
+
+// bitmap is one that a disk has.
+type bitmap struct {
+	name string
+	// sound says that it is recording, and was stored whole.
+	sound bool
+}
+
+// tracking is what one backup does with the bitmaps of one disk.
+type tracking struct {
+	changes image.Changes
+	// next is the bitmap to start, or empty.
+	next string
+	// failed are left from backups that failed. superseded may go once this one is confirmed.
+	failed, superseded []string
+}
+
+func newCheckpoint() string {
+	return time.Now().UTC().Format("20060102T150405Z-") + rand.Text()[:16]
+}
+
+func shortHash(text string) string { return chunk.Sum([]byte(text)).String()[:16] }
+
+func isUnconfirmed(name string) bool {
+	return strings.HasPrefix(name, "meshvault/") && strings.Count(name, "/") == 3
+}
+
+// track plans for a disk that is saved at path.
+func (j Job) track(path, checkpoint string, info *imageInfo, bitmaps []bitmap) tracking {
+	ofJob := "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/"
+	ofDisk := ofJob + shortHash(path) + "/"
+	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
+	for _, b := range bitmaps {
+		var base record.ID
+		switch parts := strings.Split(b.name, "/"); {
+		case !strings.HasPrefix(b.name, ofJob):
+			continue
+		case len(parts) != 5 || base.UnmarshalText([]byte(parts[4])) != nil:
+			t.failed = append(t.failed, b.name)
+			continue
+		case !strings.HasPrefix(b.name, ofDisk):
+		case b.sound && b.name > t.changes.Bitmap:
+			t.changes = image.Changes{Base: base, Checkpoint: parts[3], Bitmap: b.name}
+		case t.changes.Bitmap == "":
+			t.changes.Unknown = "its bitmap is inconsistent or disabled, as after a crash of QEMU"
+		}
+		t.superseded = append(t.superseded, b.name)
+	}
+	// Going back to a snapshot that is older than a bitmap changes blocks that it has not marked.
+	if len(info.Snapshots) > 0 {
+		j.Notify("%s: the next backup will read the whole disk, because its image has internal snapshots", path)
+	}
+	if len(info.Snapshots) > 0 || j.DryRun {
+		t.next = ""
+	}
+	return t
+}
+
+// confirmed returns the name that the next bitmap takes once its snapshot is saved.
+func (t tracking) confirmed(saved record.ID) string { return fmt.Sprintf("%s/%s", t.next, saved) }

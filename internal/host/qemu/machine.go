@@ -1,0 +1,213 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/image"
+	"github.com/meshvault/meshvault/internal/nbd"
+)
+
+// ours begins the name of each node, job and export that a backup adds to QEMU.
+const ours = "meshvault-"
+
+// Machine is a running QEMU or qemu-storage-daemon.
+type Machine struct {
+	// Monitor is the path of a QMP socket.
+	Monitor string
+	// Disks names the drives or nodes to save, unless all are.
+	Disks []string
+	// Agent is the guest agent's socket, unless QEMU is to be asked.
+	Agent string
+	// Server is the socket of the NBD server that QEMU runs already, if any. It can have only one.
+	Server string
+	// Scratch is a folder for the old bytes of what the guest overwrites during the backup.
+	Scratch string
+}
+
+// session is a backup of a Machine.
+type session struct {
+	Machine
+	*qmp
+	job Job
+	// dir is its own folder in Scratch.
+	dir    string
+	drives []*drive
+}
+
+// drive is a disk that is being saved.
+type drive struct {
+	*node
+	tracking
+	path string
+	// view names its overlay, the job that fills that, and its export.
+	view string
+}
+
+// OpenMachine freezes a view of a machine's disks, to be saved in the folder stored. The guest runs on.
+// guard is a command that calls Guard.
+func OpenMachine(ctx context.Context, job Job, m Machine, stored string, guard []string) (_ *image.View, err error) {
+	s := &session{Machine: m, job: job}
+	if s.qmp, err = dialMonitor(ctx, m.Monitor); err != nil {
+		return nil, err
+	}
+	if s.Agent == "" {
+		s.Agent = s.findAgent()
+	}
+	dismiss, err := s.prepare(guard)
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	view := &image.View{Checkpoint: newCheckpoint()}
+	ctx, disconnect := context.WithCancel(ctx)
+	view.Close = func(saved record.ID) error {
+		disconnect()
+		err := errors.Join(s.confirm(saved), s.cleanUp(s.Agent), os.RemoveAll(s.dir))
+		s.close()
+		dismiss(err == nil)
+		return err
+	}
+	if err := s.open(ctx, view, stored); err != nil {
+		return nil, errors.Join(err, view.Close(record.ID{}))
+	}
+	return view, nil
+}
+
+// prepare makes the session's folder, and starts its guard.
+func (s *session) prepare(guard []string) (dismiss func(clean bool), err error) {
+	scratch, err := filepath.Abs(s.Scratch)
+	if err != nil {
+		return nil, err
+	}
+	if s.dir, err = os.MkdirTemp(scratch, ours); err != nil {
+		return nil, fmt.Errorf("--scratch: %w", err)
+	}
+	if dismiss, err = startGuard(guard, orders{s.Monitor, s.Agent, s.dir}); err != nil {
+		return nil, errors.Join(err, os.Remove(s.dir))
+	}
+	return dismiss, nil
+}
+
+func (s *session) open(ctx context.Context, view *image.View, stored string) error {
+	if err := s.cleanUp(s.Agent); err != nil {
+		return fmt.Errorf("cleaning up after an earlier backup: %w", err)
+	}
+	nodes, err := s.qmp.drives(s.Disks)
+	if err != nil {
+		return err
+	}
+	for i, name := range slices.Sorted(maps.Keys(nodes)) {
+		d := &drive{node: nodes[name], path: path.Join(stored, name+".raw"), view: s.prefix + strconv.Itoa(i)}
+		d.tracking = s.job.track(d.path, view.Checkpoint, &d.Image, d.bitmaps())
+		s.drives = append(s.drives, d)
+	}
+	if err := s.addOverlays(); err != nil {
+		return err
+	}
+	server := cmp.Or(s.Server, filepath.Join(s.dir, serverSocket))
+	if s.Server == "" {
+		if err := s.call("nbd-server-start", object{"addr": object{"type": "unix", "data": object{"path": server}}}, nil); err != nil {
+			return fmt.Errorf("%w; if QEMU runs an NBD server already, name its socket with --qemu-nbd", err)
+		}
+	}
+	if err := s.whileFrozen(s.job, s.Agent, s.fixMoment); err != nil {
+		return err
+	}
+	for _, d := range s.drives {
+		disk, err := s.export(ctx, server, d)
+		if err != nil {
+			return err
+		}
+		view.Disks = append(view.Disks, disk)
+	}
+	return nil
+}
+
+// copyOfChanges names the bitmap that has the changes up to the view's moment. The original goes on recording.
+func (d *drive) copyOfChanges() string { return d.view }
+
+func (d *drive) addBitmap(name string, lasting bool) object {
+	return action("block-dirty-bitmap-add", object{
+		"node": d.Name, "name": name, "granularity": granularity, "persistent": lasting && d.storesBitmaps(), "disabled": !lasting,
+	})
+}
+
+func (d *drive) copyBitmap(from, to string, lasting bool) []object {
+	return []object{d.addBitmap(to, lasting), action("block-dirty-bitmap-merge", object{"node": d.Name, "target": to, "bitmaps": []string{from}})}
+}
+
+// fixMoment starts all views and bitmaps between two of the guest's writes.
+func (s *session) fixMoment() error {
+	var jobs, bitmaps []object
+	for _, d := range s.drives {
+		jobs = append(jobs, action("blockdev-backup", object{"job-id": d.view, "device": d.Name, "target": d.view, "sync": "none"}))
+		if d.next != "" {
+			bitmaps = append(bitmaps, d.addBitmap(d.next, true))
+		}
+	}
+	// In this order, a write that slips between two steps is in both bitmaps rather than in neither.
+	actions := slices.Concat(bitmaps, jobs)
+	for _, d := range s.drives {
+		if d.changes.Bitmap != "" {
+			actions = append(actions, d.copyBitmap(d.changes.Bitmap, d.copyOfChanges(), false)...)
+		}
+	}
+	return s.call("transaction", object{"actions": actions}, nil)
+}
+
+func (s *session) export(ctx context.Context, server string, d *drive) (*image.Disk, error) {
+	disk := &image.Disk{Path: d.path, Changes: d.changes}
+	options, contexts := object{"type": "nbd", "id": d.view, "node-name": d.view}, []string{nbd.Allocation}
+	if d.changes.Bitmap != "" {
+		disk.Changes.Bitmap = d.copyOfChanges()
+		options["bitmaps"], contexts = []string{disk.Changes.Bitmap}, append(contexts, nbd.DirtyBitmap(disk.Changes.Bitmap))
+	}
+	if err := s.call("block-export-add", options, nil); err != nil {
+		return nil, err
+	}
+	client, err := nbd.Dial(ctx, nbd.SocketURI(server, d.view), contexts...)
+	disk.Export, disk.Intact = client, func() error { return s.intact(d) }
+	return disk, err
+}
+
+// intact fails unless the old bytes of all that the guest has written so far have been kept.
+func (s *session) intact(d *drive) error {
+	var jobs []job
+	if err := s.call("query-jobs", nil, &jobs); err != nil {
+		return err
+	}
+	if err := s.scratchError(); err != nil {
+		return fmt.Errorf("what the guest overwrote could not be kept in %s, so give --scratch a folder with more room: %w", s.Scratch, err)
+	}
+	if !slices.ContainsFunc(jobs, func(j job) bool { return j.ID == d.view && (j.Status == "running" || j.Status == "paused") }) {
+		return errors.New("the job that kept the disk's view frozen was cancelled")
+	}
+	return nil
+}
+
+// confirm ties the new bitmaps to their snapshot, if there is one, and only with that drops the old.
+func (s *session) confirm(saved record.ID) error {
+	if saved.IsZero() {
+		return nil
+	}
+	actions := []object{}
+	for _, d := range s.drives {
+		if d.next != "" {
+			actions = append(actions, d.copyBitmap(d.next, d.confirmed(saved), true)...)
+		}
+		for _, name := range d.superseded {
+			actions = append(actions, action("block-dirty-bitmap-remove", object{"node": d.Name, "name": name}))
+		}
+	}
+	return s.call("transaction", object{"actions": actions}, nil)
+}
