@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
-	"slices"
 
 	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/test/harness"
@@ -48,15 +47,14 @@ func stoppedMachine(h *vmHost) {
 	d.day()
 	night("", 1)
 
-	// No bitmap marks what going back to an internal snapshot changes.
+	// No bitmap marks what going back to an internal snapshot changes, so Meshvault relies on QEMU to refuse that.
 	h.img("snapshot", "-c", "before", d.file)
-	before := slices.Clone(d.want)
 	d.day()
-	night("", 0)
-	h.img("snapshot", "-a", "before", d.file)
-	h.img("snapshot", "-d", "before", d.file)
-	d.want = before
-	night("no bitmap", 1)
+	night("", 1)
+	h.img("bitmap", "--remove", d.file, "of another program")
+	if exec.Command("qemu-img", "snapshot", "-a", "before", d.file).Run() == nil {
+		h.Error("QEMU went back to a snapshot behind the bitmap's back")
+	}
 }
 
 // A guest has written a qcow2 header at the start of its raw disk, which names a file of the host.

@@ -17,14 +17,14 @@ import (
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
-// export serves the disk with some bitmaps, and returns the flags that save it as /vm/disk.
+// export serves the disk with some bitmaps, and returns the flags that name it.
 func (d *vmDisk) export(bitmaps ...string) (flags []string, stop func()) {
 	socket := d.file + ".sock"
 	args := []string{"--read-only", "--persistent", "--shared=2", "-f", "qcow2", "--socket", socket, d.file}
 	for _, name := range bitmaps {
 		args = append(args, "--bitmap", name)
 	}
-	return []string{"--nbd", "nbd+unix:///?socket=" + socket, "--as", "/vm/disk"}, daemon(d.T, socket, exec.Command("qemu-nbd", args...)).Kill
+	return []string{"--nbd", "nbd+unix:///?socket=" + socket}, daemon(d.T, socket, exec.Command("qemu-nbd", args...)).Kill
 }
 
 // night starts the bitmap next, and saves the disk with the bitmap since, if that is not empty.
@@ -33,6 +33,9 @@ func (d *vmDisk) night(why, next string, base nightly, since string, more ...str
 	d.img("bitmap", "--add", d.file, next)
 	flags, stop := d.export(strings.Fields(since)...)
 	defer stop()
+	if !slices.Contains(more, "--as") {
+		flags = append(flags, "--as", "/vm/disk")
+	}
 	return d.backup(why, slices.Concat(flags, []string{"--checkpoint", next, "--base", base.ID, "--changed-since", since}, more)...)
 }
 
@@ -87,7 +90,9 @@ func listThatDoesNotCount(h *vmHost) {
 	h.holds(d.night("has no snapshot", "4", last, "3", "--dataset", "other"), "/vm/disk", d.want)
 	h.holds(d.night("not of this disk", "5", last, "3", "--as", "/vm/other"), "/vm/other", d.want)
 	h.holds(d.night("not of this disk", "6", last, "3", "--as", "/vm2/disk"), "/vm2/disk", d.want)
-	h.holds(d.night("has no bitmap", "7", last, "", "--changed-since", "3"), "/vm/disk", d.want)
+	flags, stop := d.export()
+	h.holds(h.backup("has no bitmap", append(flags, "--as", "/vm/disk", "--base", last.ID, "--changed-since", "3")...), "/vm/disk", d.want)
+	stop()
 	h.holds(d.night("--force", "8", last, "3", "--force"), "/vm/disk", d.want)
 	harness.Exits(h.T, 0, h.home, nil, "forget", last.ID)
 	h.holds(d.night("has no snapshot", "9", last, "3"), "/vm/disk", d.want)

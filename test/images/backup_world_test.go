@@ -110,7 +110,9 @@ func (h *vmHost) fails(message string, args ...string) {
 
 func (h *vmHost) saved(n nightly, path string) []byte {
 	h.Helper()
-	return harness.Exits(h.T, 0, h.away, h.env, "dump", "--json=false", n.ID, path).Stdout
+	result, err := h.away.Place.Succeed(h.Context(), h.away.Command(h.env, "dump", "--site", h.away.Name, n.ID, path))
+	h.must(err)
+	return result.Stdout
 }
 
 func (h *vmHost) holds(n nightly, path string, want []byte) {

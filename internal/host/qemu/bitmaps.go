@@ -55,7 +55,7 @@ func isUnconfirmed(name string) bool {
 }
 
 // track plans for a disk that is saved at path.
-func (j Job) track(path, checkpoint string, info *imageInfo, bitmaps []bitmap) tracking {
+func (j Job) track(path, checkpoint string, bitmaps []bitmap) tracking {
 	ofJob := "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/"
 	ofDisk := ofJob + shortHash(path) + "/"
 	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
@@ -75,11 +75,7 @@ func (j Job) track(path, checkpoint string, info *imageInfo, bitmaps []bitmap) t
 		}
 		t.superseded = append(t.superseded, b.name)
 	}
-	// Going back to a snapshot that is older than a bitmap changes blocks that it has not marked.
-	if len(info.Snapshots) > 0 {
-		j.Notify("%s: the next backup will read the whole disk, because its image has internal snapshots", path)
-	}
-	if len(info.Snapshots) > 0 || j.DryRun {
+	if j.DryRun {
 		t.next = ""
 	}
 	return t

@@ -24,7 +24,7 @@ func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, e
 		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto"})
 	}
 	checkpoint := newCheckpoint()
-	t := job.track(stored, checkpoint, info, bitmaps)
+	t := job.track(stored, checkpoint, bitmaps)
 	edit := func(name string, steps ...string) error {
 		return change(append(append([]string{"bitmap", "-f", "qcow2"}, steps...), "--", path, name)...)
 	}

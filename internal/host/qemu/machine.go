@@ -108,7 +108,7 @@ func (s *session) open(ctx context.Context, view *image.View, stored string) err
 	}
 	for i, name := range slices.Sorted(maps.Keys(nodes)) {
 		d := &drive{node: nodes[name], path: path.Join(stored, name+".raw"), view: s.prefix + strconv.Itoa(i)}
-		d.tracking = s.job.track(d.path, view.Checkpoint, &d.Image, d.bitmaps())
+		d.tracking = s.job.track(d.path, view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 	}
 	if err := s.addOverlays(); err != nil {

@@ -105,10 +105,9 @@ func (s *Served) Close() error {
 
 // imageInfo is what QEMU tells of an image.
 type imageInfo struct {
-	Size          int64      `json:"virtual-size"`
-	Backing       string     `json:"full-backing-filename"`
-	BackingFormat string     `json:"backing-filename-format"`
-	Snapshots     []struct{} `json:"snapshots"`
+	Size          int64  `json:"virtual-size"`
+	Backing       string `json:"full-backing-filename"`
+	BackingFormat string `json:"backing-filename-format"`
 	Specific      struct {
 		Data struct {
 			Compat  string

@@ -3,7 +3,9 @@ package tools
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -20,6 +22,8 @@ type Meshvault struct {
 	watchers []*watcher
 	stop     context.CancelFunc
 	watching sync.WaitGroup
+	// disks has, by snapshot, the os.FileInfo of a raw disk whose qcow2 file was backed up.
+	disks sync.Map
 }
 
 func startMeshvault(ctx context.Context, cfg mesh.Config) (Tool, error) {
@@ -40,7 +44,11 @@ func startMeshvault(ctx context.Context, cfg mesh.Config) (Tool, error) {
 // Backup implements Tool. Each host has a cache of its own.
 func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, error) {
 	cache := "XDG_CACHE_HOME=" + filepath.Join(m.dir, "cache", host.Name)
-	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, "backup", host.Dir, "--host", host.Name)
+	source := []string{host.Dir}
+	if host.Image != "" {
+		source = []string{"--qcow2", host.Image, "--as", filepath.Join(host.Dir, workload.DiskName)}
+	}
+	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, append([]string{"backup", "--host", host.Name}, source...)...)
 	if err != nil {
 		return Snapshot{}, err
 	}
@@ -50,6 +58,13 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 	var saved struct{ ID string }
 	if err := json.Unmarshal(r.LastLine(), &saved); err != nil || saved.ID == "" {
 		return Snapshot{}, fmt.Errorf("the backup of %s printed no id: %q", host.Name, r.LastLine())
+	}
+	if host.Image != "" {
+		info, err := os.Stat(filepath.Join(host.Dir, workload.DiskName))
+		if err != nil {
+			return Snapshot{}, err
+		}
+		m.disks.Store(saved.ID, info)
 	}
 	return Snapshot{host, saved.ID, r.Usage}, nil
 }
@@ -61,7 +76,12 @@ func (m *Meshvault) Await(ctx context.Context, s Snapshot, site int) error {
 
 // Restore implements Tool.
 func (m *Meshvault) Restore(ctx context.Context, s Snapshot, site int, scratch string) (string, error) {
-	return scratch, m.Sites[site].Ask(ctx, nil, "restore", s.ID+":"+s.Host.Dir, "--target", scratch)
+	err := m.Sites[site].Ask(ctx, nil, "restore", s.ID+":"+s.Host.Dir, "--target", scratch)
+	if raw, ok := m.disks.Load(s.ID); ok && err == nil { // A disk has only bytes to compare, and no mode or time of its own.
+		path, info := filepath.Join(scratch, workload.DiskName), raw.(os.FileInfo)
+		err = errors.Join(os.Chmod(path, info.Mode()), os.Chtimes(path, time.Time{}, info.ModTime()))
+	}
+	return scratch, err
 }
 
 // Usage implements Tool.

@@ -26,6 +26,7 @@ func fleets() map[string]fleet {
 		"databases-gzip": {64 * kb, databasesGzip},
 		"estate":         {256 * kb, estate},
 		"images":         {64 * kb, images},
+		"machines":       {64 * kb, machines},
 		"halvard":        {256 * kb, halvard},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},

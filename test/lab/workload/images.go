@@ -5,6 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 const (
@@ -14,17 +18,29 @@ const (
 )
 
 // images is eight virtual machines that were cloned from one template.
-func images(l *layout) {
+func images(l *layout) { imageFleet(l, false) }
+
+// machines has the same disks also as qcow2 files, which QEMU writes to, so that it can list their changed blocks.
+func machines(l *layout) { imageFleet(l, true) }
+
+// DiskName is that of the raw disk in a virtual machine's folder.
+const DiskName = "disk.raw"
+
+func imageFleet(l *layout, mirrored bool) {
 	template := l.rng.Uint64()
-	for _, h := range l.hosts("vm", 8, 0.5) {
+	for i, h := range l.hosts("vm", 8, 0.5) {
+		if mirrored {
+			l.Hosts[i].Image = filepath.Join(l.cfg.Dir, h.Name+".qcow2")
+		}
 		extents := max(4, l.size(2000*mb*h.share)/(extentBlocks*blockSize))
-		l.add(h, &image{path: h.path("disk.raw"), blocks: extents * extentBlocks, written: 0.015, template: template, corpus: l.corpus})
+		l.add(h, &image{path: h.path(DiskName), mirror: l.Hosts[i].Image, blocks: extents * extentBlocks, written: 0.015, template: template, corpus: l.corpus})
 	}
 }
 
 // An image is a raw disk. At first four tenths of it are the template's, three tenths its own and the rest holes.
 type image struct {
 	path     string
+	mirror   string // a qcow2 file, if it is not empty
 	blocks   int
 	written  float64 // the share of blocks that is written each night
 	template uint64  // a seed
@@ -32,7 +48,7 @@ type image struct {
 }
 
 func (im *image) plan(n night) []task {
-	return []task{func(_ context.Context, e *editor) (err error) {
+	return []task{func(ctx context.Context, e *editor) (err error) {
 		old, write := "", im.clone
 		if n > 0 {
 			write = im.run
@@ -45,8 +61,30 @@ func (im *image) plan(n night) []task {
 		if err != nil {
 			return err
 		}
-		return errors.Join(write(f, e.rng), f.Close())
+		if err := errors.Join(write(f, e.rng), f.Close()); err != nil || im.mirror == "" {
+			return err
+		}
+		return im.updateMirror(ctx, n)
 	}}
+}
+
+// updateMirror has QEMU write the blocks that differ. Rebasing an empty overlay leaves just those in it.
+func (im *image) updateMirror(ctx context.Context, n night) error {
+	overlay := im.mirror + ".day"
+	steps := [][]string{
+		{"create", "-f", "qcow2", "-o", "cluster_size=4096", "-F", "raw", "-b", im.path, overlay},
+		{"rebase", "-f", "qcow2", "-F", "qcow2", "-b", im.mirror, overlay},
+		{"commit", "-f", "qcow2", overlay},
+	}
+	if n == 0 {
+		steps = [][]string{{"convert", "-f", "raw", "-O", "qcow2", im.path, im.mirror}}
+	}
+	for _, args := range steps {
+		if _, err := proc.Here().Succeed(ctx, exec.Command("qemu-img", args...)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (im *image) clone(f *os.File, own *rand.Rand) error {

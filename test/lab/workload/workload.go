@@ -60,7 +60,8 @@ type Host struct {
 	Name       string
 	Site       int // where it backs up tonight
 	Dir        string
-	HugeFolder bool // it has a folder with a very great number of files
+	Image      string // of a virtual machine: a qcow2 file outside Dir, with the bytes of its only file, DiskName
+	HugeFolder bool   // it has a folder with a very great number of files
 }
 
 // Change is a file whose content is new tonight. A file that was only renamed is none.

@@ -80,6 +80,9 @@ func TestNightsFollowTheSeedAndReportEveryChange(t *testing.T) {
 			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases" || kind == "halvard" || kind == "estate") {
 				t.Skip(err)
 			}
+			if err := proc.Require("qemu-img"); err != nil && kind == "machines" {
+				t.Skip(err)
+			}
 			first := runNights(t, kind, 1)
 			if !maps.Equal(first, runNights(t, kind, 1)) {
 				t.Error("one seed gave two fleets")
