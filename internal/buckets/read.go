@@ -131,7 +131,7 @@ type held struct {
 
 // Stage implements bucket.Store.
 func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
-	source := content.Source{Owner: id.Owner, Size: size, Data: data, At: at}
+	source := content.Source{Bucket: id, Size: size, Data: data, At: at}
 	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
 	staged, added, err := s.content.Stage(ctx, source)
 	if err != nil {

@@ -162,19 +162,24 @@ func TestALoneSiteStoresAgainWhatHasRotted(t *testing.T) {
 		s, data := startOne(t), sample.Noise(1, 1<<20)
 		ref, _ := s.stage(data)
 		meshtest.Must(t, s.commit(ref))
-		time.Sleep(time.Second) // for the last shard
-		p := s.node.Store.Pack(1)
-		for i, shard := range p.Shards {
-			for _, n := range s.Nodes {
-				if keeper := s.Parts(n).Store.Keeper; n.Group.Self().ID == shard.Node {
-					storetest.Editor(t, keeper.Shards, p, i)(keeper.FS, func(data []byte) { data[200_000] ^= 1 })
-				}
-			}
-		}
+		s.rot(1)
 		s.stage(data)
 		s.Eventually("the commit", func() bool { return s.commit(ref) == nil })
 		s.expect(ref, 0, data)
 	})
+}
+
+// rot flips the same bit in every copy of a pack.
+func (s *site) rot(pack packtable.Number) {
+	time.Sleep(time.Second) // for the last shard
+	p := s.node.Store.Pack(pack)
+	for i, shard := range p.Shards {
+		for _, n := range s.Nodes {
+			if keeper := s.Parts(n).Store.Keeper; n.Group.Self().ID == shard.Node {
+				storetest.Editor(s.t, keeper.Shards, p, i)(keeper.FS, func(data []byte) { data[200_000] ^= 1 })
+			}
+		}
+	}
 }
 
 func TestPinsFollowTheRequestsAtLittleCost(t *testing.T) {

@@ -29,11 +29,17 @@ type repository struct {
 	writes uint64
 }
 
+var backups = bucket.ID{Owner: "h", Name: "backups"}
+
+func (r *repository) source(key string) content.Source {
+	return content.Source{Bucket: backups, At: bucket.Place{Key: key}, Sealed: r.state}
+}
+
 // put writes an object, in parts if it is large.
 func (r *repository) put(key string, data []byte) (ref content.Ref, added uint64) {
 	var spans []content.Span
 	for part := range slices.Chunk(data, partSize) {
-		src := content.Source{At: bucket.Place{Key: key}, Sealed: r.state}
+		src := r.source(key)
 		if len(data) > partSize {
 			src.At.Part = len(spans) + 1
 		}
@@ -58,7 +64,7 @@ func (r *repository) seal(ref content.Ref, keys ...string) {
 	nodes := chunk.Map{}
 	state, err := tree.Apply(r.t.Context(), r.node.Store.Nodes(), r.state, writes, func(n manifest.Node) error { nodes.Add(n.Data); return nil })
 	meshtest.Must(r.t, err)
-	seal := state.Seal(bucket.ID{Owner: "h", Name: "backups"})
+	seal := state.Seal(backups)
 	seal.Key, seal.Time, r.state = record.NewKey(), time.Now(), state
 	proof := r.Prove(r.Upload(&meshtest.Snapshot{Root: state.Root, Chunks: nodes}), r.head.ID)
 	r.head.ID, err = r.Lead().Gate.Commit(r.t.Context(), seal, proof, record.Added{})
@@ -118,5 +124,17 @@ func TestAnObjectCrossesWhileItIsWritten(t *testing.T) {
 		defer client.Close()
 		go a.objects.Stage(t.Context(), content.Source{Size: 1 << 30, Data: io.MultiReader(bytes.NewReader(data), rest)})
 		b.Eventually("the object's start to arrive", func() bool { return b.received() > 4<<20 })
+	})
+}
+
+func TestABaseThatNoOtherSiteListsIsCheckedForRot(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, meshtest.Options{Sites: 2, Idle: []string{"repair"}})
+		a, data := &repository{site: sites[0]}, sample.Noise(1, partSize)
+		sites[1].Intercept(meshtest.Refuse("/v1/replicate/settle"))
+		ref, _ := a.put("dump", data)
+		a.rot(1)
+		a.stageAs(a.source("dump"), data)
+		a.expect(ref, 0, data)
 	})
 }

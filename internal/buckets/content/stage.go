@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
@@ -27,9 +28,9 @@ const (
 
 // Source is a stream to stage.
 type Source struct {
-	Owner string
-	Size  int64
-	Data  io.Reader
+	Bucket bucket.ID
+	Size   int64
+	Data   io.Reader
 	// At is where it is meant to go, and Sealed a recent state of that bucket. They
 	// serve to find the object from which it derives, so wrong or zero ones only cost bytes.
 	At     bucket.Place
@@ -53,7 +54,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 		return st.builder.Finish()
 	})
 	if err == nil && src.Size > 0 {
-		held.Owner = src.Owner
+		held.Owner = src.Bucket.Owner
 		// Only about one window is still in work when a stream ends.
 		windows := (src.Size + windowSize - 1) / windowSize
 		s.times.Pad(ctx, ended, int(src.Size/windows), int(st.lacked.Load()/windows))
@@ -76,14 +77,18 @@ type stream struct {
 // follow finds the stream's base.
 func (st *stream) follow(src *Source) {
 	nodes := st.chunks.Nodes()
+	size := src.Size
+	if src.At.Part > 0 {
+		size = 0
+	}
 	var base tree.Item
 	if src.Size >= leastBased && st.replicator.HasPeers() { // A lone site searches for no deltas.
-		whole := src.Size
-		if src.At.Part > 0 {
-			whole = 0
-		}
-		base = src.Sealed.Similar(st.ctx, nodes, src.At.Key, whole)
+		base = src.Sealed.Similar(st.ctx, nodes, src.At.Key, size)
 	}
+	st.baseIsCopied = sync.OnceValue(func() bool {
+		copied := tree.State{Root: st.gate.Copied(st.ctx, new(src.Sealed.Seal(src.Bucket)))}
+		return copied.Root == src.Sealed.Root || copied.Similar(st.ctx, nodes, src.At.Key, size).Content.Equal(base.Content)
+	})
 	old := &manifest.Entry{Type: manifest.File, Content: base.Content}
 	var outline *manifest.Outline
 	if src.At.Part == 0 && base.Size <= src.Size+baseReach {
@@ -106,7 +111,7 @@ func (st *stream) read(src *Source) error {
 	var rest []byte // the uncut end of the last window
 	for size, left := src.Size, src.Size; left > 0; {
 		count := int(min(left+int64(len(rest)), windowSize))
-		free, err := st.writing.Acquire(st.ctx, src.Owner, int64(count))
+		free, err := st.writing.Acquire(st.ctx, src.Bucket.Owner, int64(count))
 		if err != nil {
 			return err
 		}

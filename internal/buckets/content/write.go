@@ -47,6 +47,8 @@ type writer struct {
 	// backup is the key of its pin, under which its chunks are offered.
 	backup record.Key
 	run    store.RunID
+	// baseIsCopied reports whether another site lists the object's base. It is set if any piece is inBase.
+	baseIsCopied func() bool
 	// work is what may still call put, and writes what waits for the disks.
 	work   errgroup.Group
 	writes sync.WaitGroup
@@ -153,11 +155,10 @@ func (w *writer) lacking(pieces []piece) (lacking []piece, err error) {
 		return nil, err
 	}
 	var reused []chunk.Name
-	baseIsCopied := sync.OnceValue(func() bool { return w.gate.HasCopies(w.ctx) })
 	for i, p := range pieces {
 		if presence[i].State != store.Durable {
 			lacking = append(lacking, p)
-		} else if !p.inBase || !baseIsCopied() {
+		} else if !p.inBase || !w.baseIsCopied() {
 			reused = append(reused, p.Name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -104,5 +105,8 @@ func (u Rules) Accept(tx kv.Tx, c Claim) error {
 	return nil
 }
 
-// HasCopies reports whether another site's copies count, so that rot in what it lists costs only a fetch.
-func (g *Gate) HasCopies(ctx context.Context) bool { return len(g.counted(ctx)) > 0 }
+// Copied returns the tree of the newest snapshot of the same job that another site lists too, or zero. Rot in that costs only a fetch.
+func (g *Gate) Copied(ctx context.Context, s *record.Snapshot) chunk.Name {
+	_, root := g.copiedElsewhere(ctx, Reuse{Snapshot: s})
+	return root
+}
