@@ -122,7 +122,9 @@ func TestAnObjectCrossesWhileItIsWritten(t *testing.T) {
 		a, b, data := sites[0], sites[1], sample.Noise(1, 8<<20)
 		rest, client := io.Pipe()
 		defer client.Close()
-		go a.objects.Stage(t.Context(), content.Source{Size: 1 << 30, Data: io.MultiReader(bytes.NewReader(data), rest)})
+		go func() {
+			_, _, _ = a.objects.Stage(t.Context(), content.Source{Size: 1 << 30, Data: io.MultiReader(bytes.NewReader(data), rest)})
+		}()
 		b.Eventually("the object's start to arrive", func() bool { return b.received() > 4<<20 })
 	})
 }

@@ -115,7 +115,10 @@ var Renew = renewing("pin.extend", leaveTrace)
 var End = ending("pin.abandon", leaveTrace)
 
 // Extend and Finish are Renew and End for work that is never resumed. They leave no trace.
-var Extend, Finish = renewing("pin.renew", traceless), ending("pin.end", traceless)
+var (
+	Extend = renewing("pin.renew", traceless)
+	Finish = ending("pin.end", traceless)
+)
 
 func traceless(kv.Tx, consensus.Position, Pin) {}
 
