@@ -47,7 +47,7 @@ func activityOfCaller() string {
 	for frames, more := runtime.CallersFrames(pcs[:runtime.Callers(0, pcs)]), true; more; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
-		if folder := path.Base(path.Dir(frame.File)); slices.Contains(activities, folder) && strings.Contains(frame.Function, "meshvault/internal/") {
+		if folder := path.Base(path.Dir(frame.File)); (slices.Contains(activities, folder) || slices.Contains(bucketActivities, folder)) && strings.Contains(frame.Function, "meshvault/internal/") {
 			activity = folder
 		}
 	}

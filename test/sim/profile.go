@@ -29,6 +29,7 @@ func profiles() []profile {
 		{"membership", 5, membership},
 		{"transfers", 2, transfers},
 		{"damage", 2, damage},
+		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
 	}
 }
 

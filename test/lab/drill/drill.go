@@ -60,6 +60,8 @@ type Mix struct {
 	Disturbers int
 	// Unaudited leaves out a Simulator's audits.
 	Unaudited bool
+	// Bucket has every site write to one bucket too. It needs a Simulator.
+	Bucket bool
 }
 
 // trash is the trash period of a drill's own mesh: long enough to undelete in,
@@ -93,12 +95,17 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if w.does("policy") && cfg.Seed%2 == 1 { // Even seeds test the floor, and odd ones the policy alone.
 			w.do(ctx, request{Event: checker.Event{Kind: checker.FloorOff, Site: c.sites[0]}, args: []string{"policy", "floor", "--host", "*", "--off", "--kit", m.Kit}})
 		}
-		if err := w.run(ctx, s.lanes()...); err != nil {
+		bucket, err := w.loadBucket(ctx, m)
+		if err != nil {
+			return err
+		}
+		if err := w.run(ctx, append(s.lanes(), bucket.actors()...)...); err != nil {
 			return err
 		}
 		if err := s.finish(ctx); err != nil {
 			return err
 		}
+		bucket.check(ctx)
 		if err := w.verify(ctx, true); err != nil {
 			return err
 		}
@@ -202,6 +209,7 @@ const (
 	disturbanceStreams
 	regretStream
 	courierStream
+	bucketStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

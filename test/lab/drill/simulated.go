@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -32,6 +33,10 @@ type Simulator interface {
 	Twin(site *mesh.Site, without *mesh.Node) (*mesh.Site, error)
 	// CheckVerdicts demands that within some time the sites have judged every snapshot that they show, and agree.
 	CheckVerdicts(ctx context.Context, sites []string, within time.Duration)
+	// Dial connects to a node from its own site.
+	Dial(ctx context.Context, network, address string) (net.Conn, error)
+	// Violate records a violation that the history does not show.
+	Violate(promise checker.Promise, detail string)
 	// Disturbances are the ways in which this run harasses its sites.
 	Disturbances() []Disturbance
 }

@@ -77,6 +77,7 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 	}
 	if len(gone) > 0 && kind != packtable.Declare.Kind {
 		w.judgeLoss(s, gone)
+		w.judgeBucketLoss(s, gone)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -80,6 +81,7 @@ type state struct {
 	nodes     []consensus.Member
 	pins      []pin.Pin
 	packTable packtable.Summary
+	buckets   *buckets
 	*listing
 }
 
@@ -140,7 +142,10 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 
 	// Reading may wait for a disk, and let another node get ahead. So nothing changes until all is read.
 	before, era := s.state, s.era
-	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing}
+	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing, buckets: before.buckets}
+	if before.buckets == nil || strings.HasPrefix(kind, "bucket.") {
+		after.buckets = s.readBuckets(r)
+	}
 	var written []*record.Record
 	if ledger.Now(r) != before.cursor || s.catalog.Counts(r) != before.counts {
 		after.listing, written = s.readCatalog(r), s.readOwnRecords(r, before.vector)
@@ -159,6 +164,9 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 		w.judgeListings(s, before)
 		w.judgeExpiry(s, before, written)
 		s.notePending(position)
+	}
+	if before.buckets != nil && after.buckets != before.buckets {
+		w.judgeBuckets(s, before.buckets)
 	}
 	s.notePins()
 }

@@ -1,0 +1,114 @@
+package buckets_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestCollectionKeepsWhatIsNotSealed(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		release := s.holdSeals()
+		small, large, part, garbage := noise(1, 9000), noise(2, 1<<20), noise(3, 1<<20), noise(4, 9000)
+		s.put("small", small)
+		s.put("large", large)
+		complete := s.upload("parts", part)
+		s.apply(bucket.AbortUpload{Key: "aborted", UploadID: s.upload("aborted", garbage).UploadID})
+		if s.collect(); s.presence(garbage).State != store.Absent {
+			t.Error("an unfinished upload holds up collection")
+		}
+		s.has("small", small)
+		s.has("large", large)
+		s.apply(complete)
+		release()
+		s.awaitSeal()
+		s.collect()
+		s.has("parts", part)
+	})
+}
+
+func TestWriteIsNotConfirmedOnACondemnedPack(t *testing.T) {
+	for name, dropped := range map[string]bool{"condemned": false, "dropped": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			s.holdSeals()
+			data, chunks := noise(1, 9000), s.Lead().Store
+			s.aroundNextRequest(func(decide func() error) error {
+				pack := s.presence(data).Pack
+				at, err := chunks.Condemn(t.Context(), []packtable.Number{pack})
+				if err == nil && dropped {
+					_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
+				}
+				if err != nil {
+					t.Error(err)
+				}
+				return decide()
+			})
+			_, err := s.tryPut("k", data)
+			if state := s.presence(data).State; dropped == (err == nil) || err == nil && state != store.Durable {
+				t.Errorf("the write ended with %v, and its chunk is %v", err, state)
+			}
+			if _, err := s.get(s.Lead(), "k"); dropped != errors.Is(err, s3err.NoSuchKey) {
+				t.Errorf("a read ends with %v", err)
+			}
+		})
+	}
+}
+
+func TestEndlessWriterDoesNotHoldUpCollection(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		done, stopped := make(chan struct{}), make(chan struct{})
+		go func() {
+			defer close(stopped)
+			for i := byte(0); ; i++ {
+				select {
+				case <-done:
+					return
+				case <-time.After(200 * time.Millisecond):
+					_, _ = s.tryPut("log", []byte{i})
+				}
+			}
+		}()
+		time.Sleep(time.Second)
+		s.apply(bucket.AbortUpload{Key: "k", UploadID: s.upload("k", noise(1, 1<<20)).UploadID})
+		if freed := s.collect(); freed < 1<<20 {
+			t.Errorf("collection freed %d bytes", freed)
+		}
+		close(done)
+		<-stopped
+	})
+}
+
+func TestUploadLastsAWeek(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		oldData, youngData := noise(1, 9000), noise(2, 9000)
+		old := s.upload("old", oldData)
+		s.ahead.Store(int64(time.Hour))
+		young := s.upload("young", youngData)
+		s.ahead.Store(int64(bucket.UploadLifetime))
+		time.Sleep(buckets.ExpireEvery)
+		if _, err := s.try(s.Lead(), old); !errors.Is(err, s3err.NoSuchUpload) {
+			t.Errorf("after a week: %v", err)
+		}
+		if s.collect(); s.presence(oldData).State != store.Absent {
+			t.Error("the expired upload's part is still stored")
+		}
+		s.Kill(s.Leader().Index)
+		s.Settle()
+		s.apply(young)
+		s.has("young", youngData)
+		if rows := s.head().UploadRows; rows != 0 {
+			t.Errorf("%d rows of uploads are left", rows)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+package buckets
+
+import (
+	"context"
+
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+)
+
+// The limits that tests must pass.
+const ManySeals, SealSlowly, ExpireEvery = manySeals, sealSlowly, expireEvery
+
+// HoldSeals keeps this node from sealing a bucket until release is called.
+func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {
+	return s.sealing.hold(ctx, id)
+}

@@ -1,0 +1,84 @@
+package drill
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/checker"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/s3load"
+)
+
+const (
+	// bucketClients is how many clients at each site write the same few keys.
+	bucketClients = 2
+	// bucketPatience is how long one waits for an answer.
+	bucketPatience = 15 * time.Second
+)
+
+// bucketLoad has every site write to one bucket.
+type bucketLoad struct {
+	*workload
+	load *s3load.Load
+}
+
+// loadBucket returns nil unless the drill has a bucket.
+func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, error) {
+	if !w.Bucket {
+		return nil, nil
+	}
+	var key s3load.Key
+	if err := m.Sites[0].Ask(ctx, &key, "bucket", "key", "--host", "bucket-host"); err != nil {
+		return nil, err
+	}
+	load := s3load.NewLoad(s3load.NewClient(key, "shared", bucketPatience, w.Simulator.Dial))
+	load.Forgetful = slices.Contains(w.Faults, "roll-back") || slices.Contains(w.Faults, "destroy-site")
+	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil {
+		return nil, err
+	}
+	// Otherwise the clashes of its sites keep them from being healthy.
+	return &bucketLoad{w, load}, m.Sites[0].Ask(ctx, nil, "bucket", "share", "shared", "--host", "bucket-host")
+}
+
+func (b *bucketLoad) actors() (actors []actor) {
+	if b == nil {
+		return nil
+	}
+	for _, site := range b.sites {
+		var created atomic.Bool
+		add := func(maxGap time.Duration, move func(context.Context, *rand.Rand, string) error) {
+			rng := b.stream(bucketStreams + 1 + len(actors))
+			actors = append(actors, actor{rng, time.Millisecond, maxGap * time.Duration(len(b.sites)), func(ctx context.Context) error {
+				b.writing.RLock()
+				defer b.writing.RUnlock()
+				if created.Load() {
+					_ = move(ctx, rng, site) // The history has it.
+				} else if b.load.Create(ctx, rng, site) == nil {
+					created.Store(true)
+				}
+				return nil
+			}})
+		}
+		for range bucketClients {
+			add(200*time.Millisecond, b.load.Move)
+		}
+		chain := &s3load.Chain{Site: site}
+		add(400*time.Millisecond, func(ctx context.Context, rng *rand.Rand, _ string) error { return b.load.Extend(ctx, rng, chain) })
+		add(400*time.Millisecond, b.load.Follow)
+	}
+	return actors
+}
+
+func (b *bucketLoad) check(ctx context.Context) {
+	if b == nil {
+		return
+	}
+	counts, problems := b.load.Check(ctx, b.stream(bucketStreams), b.sites, b.Settle, b.Progress)
+	b.say("the bucket's history has %d answered operations, and %d writes with no answer", counts.Answered, counts.Unanswered)
+	for _, p := range problems {
+		b.Simulator.Violate(checker.Promise(p.Promise), p.Detail)
+	}
+}

@@ -1,0 +1,84 @@
+package s3load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// Counts say how much a Load has checked.
+type Counts struct{ Answered, Unanswered int }
+
+// Check ends a load that has stopped, on a mesh that has healed. Within some time the sites must show the same objects, and
+// be able to read them. It then checks each folder's history, and writes those that are not linearizable to evidence.
+func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within time.Duration, evidence io.Writer) (counts Counts, problems []Problem) {
+	for deadline := time.Now().Add(within); ctx.Err() == nil; time.Sleep(time.Second / 2) {
+		err := l.settled(ctx, rng, sites)
+		if err == nil {
+			break
+		}
+		if time.Now().After(deadline) {
+			l.complain("converges", "at rest, %v", err)
+			break
+		}
+	}
+	for _, f := range l.folders {
+		counts.Answered, counts.Unanswered = counts.Answered+len(f.history)-f.unanswered, counts.Unanswered+f.unanswered
+		if l.Forgetful || porcupine.CheckOperations(model, f.history) {
+			continue
+		}
+		l.complain("linear", "the history of %s is not linearizable", f.prefix)
+		for _, op := range f.history {
+			fmt.Fprintln(evidence, f.prefix, op.Call, op.Return, model.DescribeOperation(op.Input, op.Output))
+		}
+	}
+	return counts, l.problems
+}
+
+func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) error {
+	var all []Listed
+	for i, site := range sites {
+		listed, err := l.listAll(ctx, l.anyNode(rng, site))
+		if err != nil {
+			return fmt.Errorf("%s can't list the bucket: %w", site, err)
+		}
+		if i > 0 && !slices.Equal(listed, all) {
+			return fmt.Errorf("the %d objects at %s differ from the %d at %s", len(listed), site, len(all), sites[0])
+		}
+		all = listed
+	}
+	for _, site := range sites {
+		for _, item := range all {
+			if reply, err := l.get(ctx, l.anyNode(rng, site), item.Key); err != nil {
+				return fmt.Errorf("%s can't read %s: %w", site, item.Key, err)
+			} else if reply.Status != http.StatusOK || reply.ETag != item.ETag {
+				return fmt.Errorf("%s lists %s as %s, and reads it with status %d as %s", site, item.Key, item.ETag, reply.Status, reply.ETag)
+			}
+		}
+	}
+	for _, f := range l.folders { // A write that was lost shows only if something looks afterwards.
+		if !slices.Contains(sites, f.site) {
+			continue
+		}
+		if err := l.record(ctx, l.anyNode(rng, f.site), f, input{verb: "LIST"}, object{}, false); err != nil {
+			return fmt.Errorf("%s can't list %s: %w", f.site, f.prefix, err)
+		}
+	}
+	return nil
+}
+
+func (l *Load) listAll(ctx context.Context, node string) (all []Listed, err error) {
+	for after := ""; ; after = all[len(all)-1].Key {
+		page, err := l.List(ctx, node, "", after)
+		if err != nil || len(page) == 0 {
+			return all, err
+		}
+		all = append(all, page...)
+	}
+}

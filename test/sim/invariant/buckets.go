@@ -1,0 +1,102 @@
+package invariant
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/test/lab/checker"
+)
+
+// buckets is what a site shows of its buckets.
+type buckets struct {
+	heads map[bucket.ID]journal.Head
+	// unsealed has the numbers of the writes in each bucket's journal.
+	unsealed map[bucket.ID][]record.Dot
+	// needed are the chunks and subtrees of those writes, and of the parts of uploads.
+	needed []manifest.Ref
+}
+
+func (s *site) readBuckets(r kv.Reader) *buckets {
+	b := &buckets{heads: map[bucket.ID]journal.Head{}, unsealed: map[bucket.ID][]record.Dot{}}
+	for id, h := range journal.Heads(r, "") {
+		b.heads[id] = h
+		for w := range journal.Writes(r, id, h.SealedPage, h.LastPage) {
+			b.unsealed[id] = append(b.unsealed[id], w.Number)
+		}
+	}
+	b.needed = slices.Collect(journal.New(nil, s.catalog, nil).Roots(r))
+	return b
+}
+
+func (w *Watcher) below(ref manifest.Ref) []chunk.Name {
+	if ref.Node {
+		return w.tree(ref.Name)
+	}
+	return []chunk.Name{ref.Name}
+}
+
+// judgeBucketLoss demands that a site drops no chunk of a bucket that it shows, sealed or not.
+func (w *Watcher) judgeBucketLoss(s *site, gone map[chunk.Name]consensus.Position) {
+	needed := slices.Clip(s.buckets.needed)
+	for _, h := range s.buckets.heads {
+		needed = append(needed, manifest.Ref{Name: h.State.Root, Node: true})
+	}
+	for _, ref := range needed {
+		for _, name := range w.below(ref) {
+			if _, lost := gone[name]; lost {
+				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of a write to a bucket", s.name(), name)
+			}
+		}
+	}
+}
+
+// judgeBuckets judges a change to a site's buckets.
+func (w *Watcher) judgeBuckets(s *site, before *buckets) {
+	spared := func(n packtable.Number) bool { return w.hasSpare(s, n, time.Time{}) }
+	for _, ref := range s.buckets.needed {
+		if slices.Contains(before.needed, ref) || before.shows(ref.Name) {
+			continue
+		}
+		for _, name := range w.below(ref) {
+			if !slices.ContainsFunc(s.holders[name], spared) {
+				w.Violate(checker.Saved, "%s has no spare of chunk %.16s of a write to a bucket that it has just confirmed", s.name(), name)
+			}
+		}
+	}
+	for id, was := range before.heads {
+		now, had := s.buckets.heads[id].State.Writes, was.State.Writes.Vector()
+		for _, write := range slices.Concat(was.State.Writes.Heads, before.unsealed[id]) {
+			had[write.Log] = write.Seq
+			if !now.Vector().Has(write) && !slices.Contains(s.buckets.unsealed[id], write) && !w.includes(s.buckets.heads[id], write) {
+				w.Violate(checker.Saved, "%s no longer shows write %v to bucket %s", s.name(), write, id.Name)
+			}
+		}
+		if len(s.buckets.unsealed[id]) > 0 && !now.Within(had) {
+			w.Violate(checker.Siblings, "%s has put writes to bucket %s before some of its own that were made apart from them, with no merge", s.name(), id.Name)
+		}
+	}
+}
+
+func (b *buckets) shows(root chunk.Name) bool {
+	for _, h := range b.heads {
+		if h.State.Root == root {
+			return true
+		}
+	}
+	return false
+}
+
+// includes looks for a write in the whole vector of a bucket's tree.
+func (w *Watcher) includes(h journal.Head, write record.Dot) bool {
+	v, err := h.State.Vector(context.Background(), chunk.Map(w.Contents.nodes))
+	return err == nil && v.Has(write)
+}
