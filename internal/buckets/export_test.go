@@ -7,7 +7,10 @@ import (
 )
 
 // The limits that tests must pass.
-const ManySeals, SealSlowly, ExpireEvery = manySeals, sealSlowly, expireEvery
+const ManySeals, SealSlowly, ExpireEvery = 20, sealSlowly, expireEvery
+
+// LowerLimits must be called before Run.
+func (s *Store) LowerLimits() { s.manySeals = ManySeals }
 
 // HoldSeals keeps this node from sealing a bucket until release is called.
 func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {

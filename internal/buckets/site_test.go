@@ -45,6 +45,7 @@ func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest
 			return slices.Concat(collect.Commands(), verify.Commands(c))
 		},
 		Setup: func(at *meshtest.Site, n *meshtest.Node) {
+			n.Buckets.LowerLimits()
 			n.Run(collect.New(n.Store, collect.Config{
 				Group: n.Group, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client,
 				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Unsealed: n.Buckets.Journal.Roots,

@@ -63,6 +63,8 @@ type Store struct {
 	sealing, creating lanes[struct{}]
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]
+	// manySeals is the constant of that name, except in tests.
+	manySeals int
 	// life ends when Run does.
 	life context.Context
 	end  context.CancelFunc
@@ -81,7 +83,7 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()),
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background())

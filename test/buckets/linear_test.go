@@ -61,7 +61,9 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 		goal := answered.Load() + operations
 		harness.Eventually(t, "the site to answer", func() bool { return answered.Load() >= goal })
 	}
-	for _, fault := range []struct{ leader, kill bool }{{true, true}, {true, false}, {false, true}, {false, false}, {true, true}} {
+	harness.Eventually(t, "collection to free garbage while the writers go on", func() bool { return freed.Load() > 0 })
+	// The pauses come first, since the pins of a node that was killed hold collection up for half a minute.
+	for _, fault := range []struct{ leader, kill bool }{{true, false}, {false, false}, {true, true}, {false, true}, {true, true}} {
 		progress(300)
 		victim := harness.Leader(t, site)
 		for leader := victim; !fault.leader && victim == leader; {
@@ -79,7 +81,6 @@ func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
 		harness.Heal(t, site)
 		t.Logf("%+v: answers after %v, healthy after %v, %d bytes collected", fault, answering, time.Since(struck), freed.Load())
 	}
-	harness.Eventually(t, "collection to free garbage while the writers go on", func() bool { return freed.Load() > 0 })
 	stop()
 	clients.Wait()
 
