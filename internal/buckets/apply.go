@@ -66,8 +66,8 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 // attach gives an order its bytes. If it has to put them together, it returns the hold on them.
 func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.Span) (_ *content.Held, err error) {
 	var spans []content.Span
-	if source, ok := data.Content.(held); ok {
-		if o.Content, o.Added = source.Ref, int64(source.added); data.Size == int64(source.Ref.Size) {
+	if source, ok := data.Content.(*content.Held); ok {
+		if o.Content = source.Ref; data.Size == int64(source.Ref.Size) {
 			return nil, nil
 		}
 		spans = []content.Span{{Ref: source.Ref, Offset: data.Offset, Size: data.Size}}
@@ -79,11 +79,11 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	if err != nil || len(spans) == 0 {
 		return nil, err
 	}
-	made, added, err := s.content.Join(ctx, spans...)
+	made, err := s.charge(ctx, id, 0, func() (*content.Held, uint64, error) { return s.content.Join(ctx, spans...) })
 	if err != nil {
 		return nil, err
 	}
-	o.Content, o.Added = made.Ref, o.Added+int64(added)
+	o.Content = made.Ref
 	return made, nil
 }
 

@@ -133,12 +133,10 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if err != nil {
 		return bucket.Edit{}, err
 	}
-	if len(edit.Join) > 0 {
-		if spans, _ := spansOf(draft.View, edit.Join); sumOf(spans) != o.Joined {
-			return bucket.Edit{}, errPartsChanged
-		}
+	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
+		return bucket.Edit{}, errPartsChanged
 	}
-	return edit, draft.Make(edit, o.Content, o.Added)
+	return edit, draft.Make(edit, o.Content)
 }
 
 // create decides an order that makes a bucket whose name is free.

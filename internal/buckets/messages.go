@@ -48,8 +48,6 @@ type order struct {
 	RemoveBucket   *bucket.RemoveBucket   `cbor:",omitzero"`
 
 	Content content.Ref `cbor:",omitzero"`
-	// Added is what Content added to the chunk store.
-	Added int64 `cbor:",omitempty"`
 	// Joined is the sumOf the parts from which Content was made.
 	Joined chunk.Name `cbor:",omitzero"`
 }

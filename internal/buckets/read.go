@@ -2,7 +2,6 @@ package buckets
 
 import (
 	"context"
-	"io"
 	"iter"
 	"time"
 
@@ -84,7 +83,7 @@ func (v *view) Open(version bucket.Version) (_ bucket.Content, err error) {
 	}
 	opened := v.store.content.Open(ref)
 	opened.Owner = v.owner
-	return held{Held: opened}, nil
+	return opened, nil
 }
 
 // look calls read with a bucket as this node has it, which may lag the site.
@@ -120,22 +119,4 @@ func (s *Store) Buckets(ctx context.Context, owner string) (owned []bucket.Info,
 		}
 	})
 	return owned, err
-}
-
-// held is the store's bucket.Content.
-type held struct {
-	*content.Held
-	// added is what its bytes added to the chunk store.
-	added uint64
-}
-
-// Stage implements bucket.Store.
-func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
-	source := content.Source{Bucket: id, Size: size, Data: data, At: at}
-	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
-	staged, added, err := s.content.Stage(ctx, source)
-	if err != nil {
-		return nil, err
-	}
-	return held{staged, added}, nil
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Client     *rpc.Client // for calls inside the site
 	Clock      lockclock.Source
 	Log        *slog.Logger
+	// Charge is usage.Service.ChargeObject.
+	Charge func(ctx context.Context, host string, size int64, store func() (added uint64, err error)) error
 }
 
 // Commands returns what the site's Raft group must know to apply.

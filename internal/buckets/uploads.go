@@ -33,7 +33,7 @@ func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []
 		change.Condition = bucket.WriteCondition{}
 		v.stamp.LockTime = v.stamp.Time
 		if edit, _ := bucket.Decide(v, change); len(edit.Join) > 0 {
-			spans, o.Added = spansOf(v.View, edit.Join)
+			spans = spansOf(v.View, edit.Join)
 			o.Joined = sumOf(spans)
 		}
 		return nil
@@ -41,14 +41,14 @@ func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []
 	return spans, err
 }
 
-// spansOf returns the bytes of some of the parts of an upload, which are in order, and what they added to the chunk store.
-func spansOf(v *journal.View, parts []bucket.Part) (spans []content.Span, added int64) {
+// spansOf returns the bytes of some of the parts of an upload, which are in order.
+func spansOf(v *journal.View, parts []bucket.Part) (spans []content.Span) {
 	for p := range v.StoredParts(parts[0].UploadID, parts[0].Number) {
 		if len(spans) < len(parts) && p.Number == parts[len(spans)].Number {
-			spans, added = append(spans, content.Span{Ref: p.Content, Size: p.Size}), added+p.Added
+			spans = append(spans, content.Span{Ref: p.Content, Size: p.Size})
 		}
 	}
-	return spans, added
+	return spans
 }
 
 func sumOf(spans []content.Span) chunk.Name { return chunk.Sum(kv.Encode(spans)) }

@@ -61,7 +61,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 		}
 		h := was
 		h.dropPages(tx, s.Bucket, s.UpTo)
-		next, err := u.nextSeal(tx, s, record.Added{Stored: uint64(was.Backlog.Added - h.Backlog.Added)})
+		next, err := u.nextSeal(tx, s)
 		if err != nil || next.IsZero() {
 			return err
 		}
@@ -83,7 +83,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 	})
 }
 
-func (u rules) nextSeal(tx kv.Tx, s *step, added record.Added) (record.ID, error) {
+func (u rules) nextSeal(tx kv.Tx, s *step) (record.ID, error) {
 	if s.Draft == nil {
 		return s.Switch, nil
 	}
@@ -94,7 +94,7 @@ func (u rules) nextSeal(tx kv.Tx, s *step, added record.Added) (record.ID, error
 	if err != nil {
 		return record.ID{}, err
 	}
-	return u.catalog.CommitAdding(tx, seal, added)
+	return u.catalog.Commit(tx, seal)
 }
 
 func (h *Head) dropPages(tx kv.Tx, id bucket.ID, upTo uint64) {

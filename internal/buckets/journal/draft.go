@@ -71,8 +71,8 @@ func (d *Draft) write(w tree.Write) {
 	overwrite(&d.versions, w)
 }
 
-// Make makes an edit, whole or not at all. content has the bytes that it adds, which have added so many to the chunk store.
-func (d *Draft) Make(edit bucket.Edit, content manifest.Content, added int64) (err error) {
+// Make makes an edit, whole or not at all. content has the bytes that it adds.
+func (d *Draft) Make(edit bucket.Edit, content manifest.Content) (err error) {
 	w := tree.Write{Settings: edit.Settings, RemoveBucket: edit.RemoveBucket, Add: edit.Add, Relock: edit.Relock, Content: content}
 	if edit.Remove != nil {
 		w.Remove = &bucket.Version{Key: edit.Remove.Key, ID: edit.Remove.ID}
@@ -94,10 +94,7 @@ func (d *Draft) Make(edit bucket.Edit, content manifest.Content, added int64) (e
 	}
 	d.tally.count(edit.Remove, -1)
 	d.tally.count(edit.Add, 1)
-	if edit.Add != nil {
-		d.tally.Added += added
-	}
-	d.editUploads(edit, content, added)
+	d.editUploads(edit, content)
 	if edit.Settings != nil {
 		d.setUp(Setup{Exists: true, Created: d.Created, Settings: *edit.Settings})
 	}
@@ -113,14 +110,14 @@ func (t *Tally) count(v *bucket.Version, sign int64) {
 	}
 }
 
-func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content, added int64) {
+func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content) {
 	var e uploadEdit
 	switch {
 	case edit.Begin != nil:
 		e.Begin = edit.Begin
 		d.uploads.set(uploadPlace(*e.Begin), e.Begin)
 	case edit.AddPart != nil:
-		e.AddPart = &Part{*edit.AddPart, content, added}
+		e.AddPart = &Part{*edit.AddPart, content}
 		d.parts.set(partPlace(*e.AddPart), e.AddPart)
 	case edit.End != nil:
 		e.End = new(uploadPlace(*edit.End))

@@ -53,15 +53,14 @@ type Shown struct {
 
 // Tally counts what some writes take and change.
 type Tally struct {
-	// Size is their bytes in the journal, and Added what their objects added to the chunk store.
-	Size, Added int64
+	// Size is their bytes in the journal.
+	Size int64
 	// Objects and Bytes are what the bucket has gained, and may be negative.
 	Objects, Bytes int64
 }
 
 func (t *Tally) add(other Tally, sign int64) {
 	t.Size += sign * other.Size
-	t.Added += sign * other.Added
 	t.Objects += sign * other.Objects
 	t.Bytes += sign * other.Bytes
 }

@@ -17,8 +17,6 @@ const maxUploadRows = 250_000
 type Part struct {
 	bucket.Part
 	Content manifest.Content
-	// Added is what it added to the chunk store.
-	Added int64
 }
 
 func uploadPlace(u bucket.Upload) bucket.Position { return bucket.Position{Key: u.Key, ID: u.ID} }

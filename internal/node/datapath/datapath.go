@@ -117,7 +117,8 @@ func Open(cfg Config) (*Parts, error) {
 		cfg.BucketClock = lockclock.System
 	}
 	p.Buckets = buckets.New(buckets.Config{
-		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Clock: cfg.BucketClock, Log: log,
+		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
+		Clock: cfg.BucketClock, Charge: p.Meter.ChargeObject,
 	})
 	return p, nil
 }

@@ -44,7 +44,7 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) error {
 	var all []Listed
 	for i, site := range sites {
-		listed, err := l.listAll(ctx, l.anyNode(rng, site))
+		listed, err := l.ListAll(ctx, l.anyNode(rng, site), "")
 		if err != nil {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
 		}
@@ -71,14 +71,4 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 		}
 	}
 	return nil
-}
-
-func (l *Load) listAll(ctx context.Context, node string) (all []Listed, err error) {
-	for after := ""; ; after = all[len(all)-1].Key {
-		page, err := l.List(ctx, node, "", after)
-		if err != nil || len(page) == 0 {
-			return all, err
-		}
-		all = append(all, page...)
-	}
 }

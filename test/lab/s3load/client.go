@@ -49,6 +49,9 @@ func NewClient(key Key, bucket string, patience time.Duration, dial func(ctx con
 	return &Client{key, bucket, &http.Client{Transport: transport, Timeout: patience}, v4.NewSigner()}
 }
 
+// In returns a client of another bucket, which shares c's connections.
+func (c *Client) In(bucket string) *Client { return &Client{c.Key, bucket, c.web, c.signer} }
+
 // Close closes the client's connections.
 func (c *Client) Close() { c.web.CloseIdleConnections() }
 
@@ -111,6 +114,17 @@ func (c *Client) List(ctx context.Context, endpoint, prefix, after string) ([]Li
 	var page struct{ Contents []Listed }
 	err := c.Must(ctx, endpoint, http.MethodGet, "?"+url.Values{"list-type": {"2"}, "prefix": {prefix}, "start-after": {after}}.Encode(), nil, &page)
 	return page.Contents, err
+}
+
+// ListAll returns all the keys that have a prefix.
+func (c *Client) ListAll(ctx context.Context, endpoint, prefix string) (all []Listed, err error) {
+	for after := ""; ; after = all[len(all)-1].Key {
+		page, err := c.List(ctx, endpoint, prefix, after)
+		if err != nil || len(page) == 0 {
+			return all, err
+		}
+		all = append(all, page...)
+	}
 }
 
 // ETagOf returns the ETag of an object that was written in one request.

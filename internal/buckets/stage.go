@@ -1,0 +1,35 @@
+package buckets
+
+import (
+	"context"
+	"io"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Stage implements bucket.Store.
+func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
+	source := content.Source{Bucket: id, Size: size, Data: data, At: at}
+	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
+	staged, err := s.charge(ctx, id, size, func() (*content.Held, uint64, error) { return s.content.Stage(ctx, source) })
+	if err != nil {
+		return nil, err
+	}
+	return staged, nil
+}
+
+// charge calls store, which takes size bytes from a client, if the owner's quota allows. It counts what that adds to the site.
+func (s *Store) charge(ctx context.Context, id bucket.ID, size int64, store func() (*content.Held, uint64, error)) (held *content.Held, err error) {
+	err = s.Charge(ctx, id.Owner, size, func() (added uint64, err error) {
+		held, added, err = store()
+		return added, err
+	})
+	if err != nil && held != nil {
+		held.Release()
+		held = nil
+	}
+	return held, content.Explain(err)
+}
