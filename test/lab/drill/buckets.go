@@ -36,8 +36,8 @@ func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, e
 	}
 	load := s3load.NewLoad(s3load.NewClient(key, "shared", bucketPatience, w.Simulator.Dial))
 	load.Forgetful = slices.Contains(w.Faults, "roll-back") || slices.Contains(w.Faults, "destroy-site")
-	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil {
-		return nil, err
+	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil || len(w.sites) == 1 {
+		return &bucketLoad{w, load}, err
 	}
 	// Otherwise the clashes of its sites keep them from being healthy.
 	return &bucketLoad{w, load}, m.Sites[0].Ask(ctx, nil, "bucket", "share", "shared", "--host", "bucket-host")

@@ -74,3 +74,11 @@ func (p *Point) String() string {
 	}
 	return fmt.Sprintf("%s:%d (%s, before %s)", p.File, p.Line, p.Function, p.Effect)
 }
+
+// Unless returns value, or the zero of its type if a mutation takes it away.
+func Unless[T any](planted bool, value T) (kept T) {
+	if !planted {
+		kept = value
+	}
+	return kept
+}
