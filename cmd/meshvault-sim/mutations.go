@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +52,7 @@ func mutationsCommand() *cobra.Command {
 
 // hunt runs seeds until enough show the mutation's harm, and pass without it.
 func (s seedFlags) hunt(ctx context.Context, program string, m mutation.Mutation, finds int) (found int, err error) {
+	s.options.Profile = cmp.Or(s.options.Profile, m.World)
 	plain := s
 	s.options.Planted, s.Evidence = m.Planted(), filepath.Join(s.Evidence, m.Name)
 	var sum batch.Summary

@@ -27,7 +27,9 @@ type Mutation struct {
 	Covered bool
 	// With names the mutations that are in force along with it.
 	With []string
-	Edit []overlay.Edit
+	// World, if set, is the only kind of world that can find it.
+	World string
+	Edit  []overlay.Edit
 }
 
 // Choose returns the mutations with these names, or with none all of them.
