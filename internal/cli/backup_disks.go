@@ -45,11 +45,13 @@ func (f *diskFlags) register(set *pflag.FlagSet) {
 
 func (f *diskFlags) hasDisks() bool { return f.nbd+f.qcow2+f.machine.Monitor != "" }
 
-// checkDisks refuses flags that don't go together, or with so many other sources.
-func (f *diskFlags) checkDisks(others int) error {
+// checkDisks refuses flags that don't go together, or with the other sources.
+func (f *diskFlags) checkDisks(others []backup.Source) error {
 	switch m := f.machine; {
-	case min(others, 1)+min(len(f.nbd), 1)+min(len(f.qcow2), 1)+min(len(m.Monitor), 1) > 1:
-		return errors.New("give only one of --nbd, --qcow2, --qemu, and paths or a command")
+	case len(others) > 0 && (f.nbd != "" || f.hasDisks() && others[0].Stream != nil):
+		return errors.New("no disk can be saved with a command's output, and only --qcow2 and --qemu go with paths")
+	case min(len(f.nbd), 1)+min(len(f.qcow2), 1)+min(len(m.Monitor), 1) > 1:
+		return errors.New("give only one of --nbd, --qcow2 and --qemu")
 	case f.nbd == "" && f.checkpoint+f.base+f.changedSince != "":
 		return errors.New("--checkpoint, --base and --changed-since go with --nbd")
 	case m.Monitor == "" && (len(m.Disks) > 0 || m.Server+m.Agent != ""):

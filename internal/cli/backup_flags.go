@@ -77,7 +77,7 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
 	}
-	if err = f.checkDisks(len(o.Sources)); err != nil {
+	if err = f.checkDisks(o.Sources); err != nil {
 		return o, err
 	}
 	if o.Exclude, err = f.exclusions(a, o.Sources); err != nil {

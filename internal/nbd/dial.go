@@ -41,13 +41,22 @@ func Dial(ctx context.Context, uri string, contexts ...string) (*Client, error) 
 	if err != nil {
 		return nil, fmt.Errorf("no NBD server answers: %w", err)
 	}
+	c, err := Open(ctx, conn, at.export, contexts...)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", uri, err)
+	}
+	return c, nil
+}
+
+// Open is Dial over a connection, which it takes over.
+func Open(ctx context.Context, conn net.Conn, export string, contexts ...string) (*Client, error) {
 	c := &Client{conn: conn, in: bufio.NewReader(conn), contexts: map[string]uint32{}, calls: map[uint64]*call{}, minBlock: 1, maxBlock: maxPayload}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(handshakeTime))
-	if err := c.handshake(at.export, contexts); err != nil {
+	if err := c.handshake(export, contexts); err != nil {
 		c.fail(err)
-		return nil, fmt.Errorf("open %s: %w", uri, context.Cause(c.ctx))
+		return nil, context.Cause(c.ctx)
 	}
 	_ = conn.SetDeadline(time.Time{})
 	go c.receive()

@@ -74,7 +74,7 @@ func formatsAreNeverGuessed(h *vmHost) {
 	h.must(os.WriteFile(top, bytes.Replace(header, []byte(formatExtension), []byte("none"), 1), 0o600))
 	h.fails("is not recorded", "--qcow2", top)
 	h.fails("not in qcow2 format", "--qcow2", h.path("secret"))
-	h.fails("only one of", "--qcow2", top, h.dir)
+	h.fails("only one of", "--qcow2", top, "--qemu", h.path("none"))
 	h.fails("needs --as", "--nbd", "nbd+unix:///?socket="+h.path("none"))
 	h.fails("no NBD server", "--nbd", "nbd+unix:///?socket="+h.path("none"), "--as", "disk")
 	h.fails("no QEMU answers", "--qemu", h.path("none"))

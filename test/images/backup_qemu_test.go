@@ -49,8 +49,8 @@ func (v *vm) socket(name string) string {
 }
 
 // startDaemon runs qemu-storage-daemon, whose guest is the test.
-func (v *vm) startDaemon() *vm {
-	args := []string{"--nbd-server", "addr.type=unix,addr.path=" + v.path("nbd")}
+func (v *vm) startDaemon(args ...string) *vm {
+	args = append(args, "--nbd-server", "addr.type=unix,addr.path="+v.path("nbd"))
 	for i, d := range v.disks {
 		args = append(args, "--blockdev", fmt.Sprintf("node-name=d%d,driver=%s,discard=unmap,file.driver=file,file.filename=%s", i, d.format, d.file),
 			"--export", fmt.Sprintf("type=nbd,id=e%d,node-name=d%[1]d,writable=on", i))
@@ -202,7 +202,7 @@ func machineWithDrives(h *vmHost) {
 	h.must(os.WriteFile(h.path("cd"), make([]byte, 1<<20), 0o600))
 	start := func() {
 		v.qemu = daemon(h.T, h.path("own"), exec.Command("qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-m", "16",
-			"-drive", "if=none,id=d0,format=qcow2,file="+v.disks[0].file, "-device", "virtio-blk,drive=d0",
+			"-drive", "if=none,id=d0,format=qcow2,file="+v.disks[0].file, "-object", "iothread,id=io", "-device", "virtio-blk,drive=d0,iothread=io",
 			"-drive", "if=ide,id=d1,format=raw,file="+v.disks[1].file, "-drive", "media=cdrom,format=raw,file="+h.path("cd"),
 			"-chardev", v.socket("qmp"), "-mon", "qmp,mode=control", "-chardev", v.socket("own"), "-mon", "own,mode=control"))
 	}
@@ -217,6 +217,10 @@ func machineWithDrives(h *vmHost) {
 	v.night("no bitmap")
 	day()
 	v.night("")
+	h.must(os.WriteFile(h.path("definition"), []byte("two disks"), 0o600))
+	n := h.backup("", append(v.flags, h.path("definition"))...)
+	h.holds(n, h.path("definition"), []byte("two disks"))
+	h.holds(n, "/d0.raw", v.disks[0].want)
 	h.fails(`no disk called "vda"`, append(v.flags, "--qemu-disk", "vda")...)
 
 	// Only qcow2 keeps a bitmap over a restart.
@@ -295,4 +299,15 @@ func fullScratch(h *vmHost) {
 	v.atThaw(func() { v.writeAll(500) })
 	h.fails("more room", v.flags...)
 	v.night("")
+}
+
+func daemonWithThreads(h *vmHost) {
+	v := h.newVM().startDaemon("--object", "iothread,id=io")
+	v.monitor("x-blockdev-set-iothread", `"node-name": "d0", "iothread": "io", "force": true`)
+	if result := harness.Run(h.T, h.home, h.env, append([]string{"backup"}, v.flags...)...); result.Exit != 0 && !bytes.Contains(result.Stderr, []byte("upgrade it")) {
+		h.Errorf("it said %q", result.Stderr)
+	}
+	if v.monitor("query-jobs", ""); !v.qemu.Running() {
+		h.Error("the daemon has crashed")
+	}
 }

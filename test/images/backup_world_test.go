@@ -38,6 +38,7 @@ func TestBackups(t *testing.T) {
 		"a stopped machine":                    stoppedMachine,
 		"formats are never guessed":            formatsAreNeverGuessed,
 		"writes during the backup":             writesDuringTheBackup,
+		"a daemon with threads survives":       daemonWithThreads,
 		"a machine with drives":                machineWithDrives,
 		"killed while the guest is frozen":     killedWhileFrozen,
 		"a view that breaks is not saved":      viewThatBreaks,

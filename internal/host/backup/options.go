@@ -23,7 +23,7 @@ type Options struct {
 	Time time.Time
 	// Started is when a command began that may have frozen the files. If it is zero, the backup starts with its first try.
 	Started time.Time
-	// Checkpoint, unless empty, names the moment that the sources show, which must all be disks.
+	// Checkpoint, unless empty, names the moment that the disks among the sources show.
 	Checkpoint string
 	// Force reads every file, whatever the cache says.
 	Force bool

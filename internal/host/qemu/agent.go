@@ -54,7 +54,7 @@ func askAgent(socket string, limit time.Duration, command string, into any) erro
 	}
 	defer agent.close()
 	_, _ = agent.conn.Write([]byte{0xff}) // This drops any half of a command that another client has left.
-	return agent.callWithin(limit, command, nil, into)
+	return agent.callThrough(agent.conn, limit, command, nil, into)
 }
 
 // whileFrozen calls do with the guest's file systems frozen. If they can't be, it says so, and calls it all the same.

@@ -63,6 +63,7 @@ func (q *qmp) endOurs(query, end string, arguments object) error {
 
 // dropOverlay also stops the NBD server, if the overlay's session has started it.
 func (q *qmp) dropOverlay(view, dir string) error {
+	_ = q.call("closefd", object{"fdname": view}, nil) // See connect. There may be none.
 	if _, err := os.Lstat(filepath.Join(dir, serverSocket)); err == nil {
 		if err := q.call("nbd-server-stop", nil, nil); err != nil { // That removes the socket.
 			return err

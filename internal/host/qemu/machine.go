@@ -175,7 +175,7 @@ func (s *session) export(ctx context.Context, server string, d *drive) (*image.D
 	if err := s.call("block-export-add", options, nil); err != nil {
 		return nil, err
 	}
-	client, err := nbd.Dial(ctx, nbd.SocketURI(server, d.view), contexts...)
+	client, err := s.connect(ctx, server, d.view, contexts)
 	disk.Export, disk.Intact = client, func() error { return s.intact(d) }
 	return disk, err
 }

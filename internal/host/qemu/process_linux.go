@@ -1,6 +1,9 @@
 package qemu
 
 import (
+	"cmp"
+	"io"
+	"net"
 	"os"
 	"syscall"
 )
@@ -17,4 +20,27 @@ func giveTo(path, like string) error {
 		return err
 	}
 	return os.Lchown(path, int(info.Sys().(*syscall.Stat_t).Uid), -1)
+}
+
+// share calls send with a writer to one Unix socket that passes a copy of another along.
+func share(shared, to net.Conn, send func(io.Writer) error) error {
+	raw, err := shared.(*net.UnixConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	failed := raw.Control(func(fd uintptr) {
+		err = send(withRights{to.(*net.UnixConn), syscall.UnixRights(int(fd))})
+		err = cmp.Or(err, syscall.SetNonblock(int(fd), true)) // QEMU makes its copy blocking, and so this one.
+	})
+	return cmp.Or(failed, err)
+}
+
+type withRights struct {
+	conn   *net.UnixConn
+	rights []byte
+}
+
+func (w withRights) Write(p []byte) (int, error) {
+	n, _, err := w.conn.WriteMsgUnix(p, w.rights, nil)
+	return n, err
 }

@@ -2,8 +2,15 @@
 
 package qemu
 
-import "syscall"
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+)
 
 func endingWithParent() *syscall.SysProcAttr { return nil }
 func detached() *syscall.SysProcAttr         { return nil }
 func giveTo(_, _ string) error               { return nil }
+
+func share(_, _ net.Conn, _ func(io.Writer) error) error { return errors.ErrUnsupported }

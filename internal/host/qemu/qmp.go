@@ -71,10 +71,11 @@ func (q *qmp) close() { _ = q.conn.Close() }
 
 // call runs a command, and decodes its result unless into is nil.
 func (q *qmp) call(command string, arguments object, into any) error {
-	return q.callWithin(patience, command, arguments, into)
+	return q.callThrough(q.conn, patience, command, arguments, into)
 }
 
-func (q *qmp) callWithin(limit time.Duration, command string, arguments object, into any) error {
+// callThrough is call with a time limit of its own, and a writer that leads to the connection.
+func (q *qmp) callThrough(w io.Writer, limit time.Duration, command string, arguments object, into any) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	id := rand.Uint32() | 1 // An agent may still owe an earlier connection its answers.
@@ -83,7 +84,7 @@ func (q *qmp) callWithin(limit time.Duration, command string, arguments object, 
 		request["arguments"] = arguments
 	}
 	_ = q.conn.SetDeadline(time.Now().Add(limit))
-	err := json.NewEncoder(q.conn).Encode(request)
+	err := json.NewEncoder(w).Encode(request)
 	if err == nil {
 		err = q.await(id, into)
 	}
