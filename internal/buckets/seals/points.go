@@ -1,0 +1,44 @@
+package seals
+
+import (
+	"iter"
+	"slices"
+	"time"
+)
+
+// UntilPoint returns how long the site should wait before it makes its head a restore point, or false if it needs none.
+// points are the bucket's unexpired restore points, newest first. A wrong clock can only make a point early, or a few periods late.
+func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.Duration) (time.Duration, bool) {
+	if b.Head == nil || !b.Head.isAt(b.Site) || !slices.Contains(b.Members, b.Site) {
+		return 0, false
+	}
+	head := b.Head.State
+	since, needed := head.Info().Created, head.Totals.Objects+head.Totals.Removed > 0
+	for p := range points {
+		if len(p.Sites) > 0 {
+			// A point of a later state serves for this one, unless this one has been emptied since.
+			later := p.State.Covers(head) && !head.Covers(p.State)
+			since, needed = p.Time, p.State.Root != head.Root && !later
+			break
+		}
+	}
+	left := period - now.Sub(since).Abs()
+	if !b.tends(b.Head) { // Its origin has the first turn, but may be cut off.
+		left = max(left, 2*period-now.Sub(b.Head.Time).Abs())
+	}
+	return max(left, 0), needed
+}
+
+// Saved returns the restore point for which this site should call tree.Empty on its head, or nil: the newest that every member lists.
+// A member that lacked it could switch to the emptied tree, and show a removal without having what was removed.
+func (b *Bucket) Saved(points iter.Seq[*Seal]) *Seal {
+	if b.Head == nil || b.Head.State.Totals.Removed == 0 || !b.tends(b.Head) {
+		return nil
+	}
+	for p := range points {
+		if !slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
+			return p
+		}
+	}
+	return nil
+}
