@@ -5,5 +5,9 @@ import "github.com/spf13/cobra"
 func bucketCommand(a *app) *cobra.Command {
 	return groupCommand("bucket", "Let programs that speak S3 back up to the mesh",
 		bucketKeyCommand(a),
+		bucketPointsCommand(a),
+		bucketOpenCommand(a),
+		bucketDismissCommand(a),
+		bucketShareCommand(a),
 	)
 }

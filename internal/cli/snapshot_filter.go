@@ -65,11 +65,14 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	return req, err
 }
 
-// list yields the snapshots at a site that match req.
+// list yields the snapshots at a site that match req. Those of a bucket match only if req names their dataset.
 func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
 		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
+			if info.Snapshot.OfBucket() && req.Dataset == "" {
+				continue
+			}
 			if (err != nil || n.matches(ctx, &lists, site, info)) && !yield(info, err) {
 				return
 			}

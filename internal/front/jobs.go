@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -51,7 +52,7 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 			if host != "" && name.Host != host {
 				break
 			}
-			if !req.Among.Covers(name.Host, name.Dataset) {
+			if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
 			jobs := f.Catalog.JobsAt(r, name, req.Now, req.Among.Before, lists.Matches)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -97,7 +98,7 @@ func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
 		if l.req.Host != "" && name.Host != l.req.Host {
 			break
 		}
-		if !l.req.Covers(name.Host, name.Dataset) {
+		if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !l.req.Covers(name.Host, name.Dataset) {
 			continue
 		}
 		for e := range c.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history

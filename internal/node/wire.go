@@ -124,6 +124,7 @@ func (n *node) wire() error {
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
 		status.Settings(group),
+		status.Clashes(group, cat),
 	}}
 	reporter.Serve(mux)
 	sites := &membership.Service{Group: group, Repair: upkeep, Mesh: cat.Mesh, Credentials: creds, VetAround: reporter.VetAround}

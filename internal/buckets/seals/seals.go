@@ -24,8 +24,6 @@ type Seal struct {
 	State  tree.State
 	// Ancestors are seals that this one was made from, directly or not.
 	Ancestors []record.ID
-	// Merged says that it was made from several.
-	Merged bool
 	// Sites are the members that list it.
 	Sites   []string
 	Expired bool
@@ -103,15 +101,4 @@ func (b *Bucket) beater(tops []*Seal, s *Seal) *Seal {
 // tends reports whether this site does the chores for a seal. Any site may, but one is enough while it is a member.
 func (b *Bucket) tends(s *Seal) bool {
 	return slices.Contains(b.Members, b.Site) && (s.Origin == b.Site || !slices.Contains(b.Members, s.Origin))
-}
-
-// OldestLacking returns the first seal with writes of this site that another site does not list yet, or nil.
-func (b *Bucket) OldestLacking(site string) *Seal {
-	tops := b.best(site)
-	for _, s := range slices.Backward(b.Seals) {
-		if s.Origin == b.Site && !s.Merged && s.isAt(b.Site) && !slices.ContainsFunc(tops, func(top *Seal) bool { return b.coveredBy(top)[s] }) {
-			return s
-		}
-	}
-	return nil
 }

@@ -66,7 +66,7 @@ func markFlaws(series []*candidate) {
 			// Version 1 says of none what it was compared with, and its successors have been judged since.
 			c.flaws, compared, firstVersion = c.flaws|oldFlaws(c.old), c.old.Turnover > 1, c.old.Turnover == 0
 		}
-		small := good != nil && s.FarSmaller(good) && (fallen || !compared)
+		small := good != nil && s.FarSmaller(good) && (fallen || !compared) && !s.OfBucket() // See OwnVerdict.
 		if small {
 			c.flaws |= shrunken
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
@@ -42,6 +43,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		retention.Commands(cat),
 		usage.Commands(cat),
 		buckets.Commands(cat),
+		across.Commands(cat),
 	)
 	return cfg
 }
@@ -77,6 +79,7 @@ type Parts struct {
 	Detector   *detect.Detector
 	Retention  *retention.Retention
 	Buckets    *buckets.Store
+	Across     *across.Service
 
 	mesh       members.Mesh
 	canRefetch func(context.Context) bool
@@ -120,6 +123,7 @@ func Open(cfg Config) (*Parts, error) {
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: cfg.BucketClock, Charge: p.Meter.ChargeObject,
 	})
+	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil
 }
 
@@ -129,6 +133,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 		"store":  func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
 		"repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
-		"retention": p.Retention.Run, "buckets": p.Buckets.Run,
+		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run,
 	}
 }

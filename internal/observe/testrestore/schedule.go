@@ -102,7 +102,7 @@ func (t *Tester) due(r kv.Reader, now time.Time, every time.Duration) (names []c
 	}
 	overdue := map[catalog.DatasetName]time.Duration{}
 	for name := range t.Catalog.Datasets(r, catalog.DatasetName{}) {
-		if e, ok := t.newest(r, name); ok {
+		if e, ok := t.newest(r, name); ok && !e.Snapshot.OfBucket() {
 			if overdue[name] = t.overdue(r, name, &e, now, every); overdue[name] > 0 {
 				names = append(names, name)
 			}

@@ -98,7 +98,7 @@ func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]a
 			if name.Host != req.Host {
 				break
 			}
-			if jobs := t.Catalog.Jobs(r, name); len(jobs) > 0 && (req.Dataset == "" || req.Dataset == name.Dataset) {
+			if jobs := t.Catalog.Jobs(r, name); len(jobs) > 0 && !jobs[0].Snapshot.OfBucket() && (req.Dataset == "" || req.Dataset == name.Dataset) {
 				datasets = append(datasets, jobs)
 			}
 		}

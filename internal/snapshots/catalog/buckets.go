@@ -61,11 +61,20 @@ type bucketRow struct {
 	Seals int64
 }
 
-// bucketIndexes returns the rows that only a bucket's snapshots have.
-func (s *stored) bucketIndexes() []table.Row {
+// bucketIndexes returns the rows that only a bucket's snapshots have at a site.
+func (s *stored) bucketIndexes(site string) []table.Row {
 	switch {
 	case s.isSeal() && !s.expired():
-		return []table.Row{{Key: place(table.SealIndex, &s.snapshot, s.id)}}
+		rows := []table.Row{{Key: place(table.SealIndex, &s.snapshot, s.id)}}
+		if s.snapshot.Origin == site && len(s.snapshot.Parents) < 2 {
+			rows = append(rows, table.Row{Key: place(table.OwnSealIndex, &s.snapshot, s.id)})
+		}
+		for _, c := range s.Claims {
+			if c.Listed {
+				rows = append(rows, table.Row{Key: listingsKey(s.snapshot.Host, s.snapshot.Dataset, c.Site).Number(s.snapshot.Order).ID(s.id)})
+			}
+		}
+		return rows
 	case s.snapshot.IsClash() && s.held():
 		return []table.Row{{Key: place(table.ClashIndex, &s.snapshot, s.id), Value: s.snapshot.Key[:]}}
 	}
@@ -101,6 +110,25 @@ func (c *Catalog) ChangedBuckets(r kv.Reader, since uint64) (names []BucketName,
 func (c *Catalog) Seals(r kv.Reader, host, bucket string) iter.Seq[Entry] {
 	s := selection{host, record.SealsDataset(bucket)}
 	return c.entries(r, s.backwards(r, table.SealIndex), s.pick)
+}
+
+func listingsKey(host, dataset, site string) table.Key {
+	return table.SealListings.Key().Name(host).Name(dataset).Name(site)
+}
+
+func idInKey(k, _ []byte) (record.ID, bool) { return table.LastID(k), true }
+
+// SealsAt yields those of Seals that a site has said that it lists.
+func (c *Catalog) SealsAt(r kv.Reader, host, bucket, site string) iter.Seq[Entry] {
+	prefix := listingsKey(host, record.SealsDataset(bucket), site)
+	return c.entries(r, r.ScanBack(prefix, kv.PrefixEnd(prefix)), idInKey)
+}
+
+// OwnSeals yields those of Seals that this site has made, apart from merges: the ones before an Order and the others, each nearest first.
+func (c *Catalog) OwnSeals(r kv.Reader, host, bucket string, order uint64) (before, from iter.Seq[Entry]) {
+	s := selection{host, record.SealsDataset(bucket)}
+	prefix, middle := s.prefix(table.OwnSealIndex), s.prefix(table.OwnSealIndex).Number(order)
+	return c.entries(r, r.ScanBack(prefix, middle), idInKey), c.entries(r, r.Scan(middle, kv.PrefixEnd(prefix)), idInKey)
 }
 
 // UnfreedSeals counts a bucket's seals in any state, without a scan.
@@ -198,10 +226,10 @@ func (c *Catalog) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID
 	return ids
 }
 
-// Clashes counts the clashes that have not been dismissed, by bucket. An empty host matches all.
-func (c *Catalog) Clashes(r kv.Reader, host string) map[BucketName]int {
+// Clashes counts the clashes that have not been dismissed, by bucket. The zero name matches all.
+func (c *Catalog) Clashes(r kv.Reader, of BucketName) map[BucketName]int {
 	seen, sides := map[record.Key]bool{}, map[BucketName]int{}
-	for k, key := range (selection{host: host}).prefix(table.ClashIndex).All(r) {
+	for k, key := range (selection{of.Host, record.PointsDataset(of.Bucket)}).prefix(table.ClashIndex).All(r) {
 		if name, _ := bucketOf(datasetOf(k)); !seen[record.Key(key)] {
 			seen[record.Key(key)] = true
 			sides[name]++

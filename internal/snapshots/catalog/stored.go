@@ -275,7 +275,7 @@ func (s *stored) indexes(site string) []table.Row {
 			}
 		}
 	}
-	return append(rows, s.bucketIndexes()...)
+	return append(rows, s.bucketIndexes(site)...)
 }
 
 func (s *stored) counts() Counts {

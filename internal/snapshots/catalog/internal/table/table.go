@@ -52,6 +52,8 @@ const (
 	Buckets       Table = 'K' // host bucket -> bucketRow
 	BucketChanges Table = 'N' // number of a bucket's last change -> BucketName
 	SealIndex     Table = 'Q' // host dataset order ID, until the seal expires
+	SealListings  Table = 'J' // host dataset site order ID, while that site also lists it
+	OwnSealIndex  Table = 'O' // host dataset order ID, if this site also sealed it from its journal
 	SpentIndex    Table = 'X' // dot -> ID, in place of TrashIndex for a seal that has given way to another
 	ClashIndex    Table = 'Z' // host dataset order ID -> commit key, while a clash's restore point is held
 )

@@ -1,0 +1,174 @@
+package across
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+const (
+	// sharedTopic has a value for each bucket that is shared.
+	sharedTopic = "bucket-shared"
+	// page is the most restore points in one reply.
+	page = 5000
+	// minPrefix keeps a stray short argument from naming a restore point.
+	minPrefix = 4
+)
+
+func sharedKey(id bucket.ID) string { return id.Owner + "/" + id.Name }
+
+func isShared(r kv.Reader, id bucket.ID) bool {
+	_, shared := settings.Get(r, sharedTopic, sharedKey(id))
+	return shared
+}
+
+func (s *Service) serve() {
+	api.BucketPoints.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.points))
+	api.OpenBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.open))
+	api.MakeBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.makePoint))
+	api.DismissClashes.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.dismiss))
+	api.ShareBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.share))
+}
+
+// known returns a bucket that the caller may name, and of which the site has heard.
+func (s *Service) known(ctx context.Context, b api.NamedBucket) (bucket.ID, error) {
+	id := bucket.ID{Owner: b.Host, Name: b.Name}
+	if !mayKnow(ctx, b.Host) {
+		return id, rpc.Errorf(rpc.Denied, "a host can name only its own buckets")
+	}
+	return id, s.Group.Read(ctx, func(r kv.Reader) error {
+		if bucket.CheckName(b.Name) != nil || s.Catalog.UnfreedSeals(r, b.Host, b.Name) == 0 && !journal.Load(r, id).Exists {
+			return rpc.Errorf(rpc.NotFound, "site %s knows of no bucket %q of host %q", s.Catalog.Site, b.Name, b.Host)
+		}
+		return nil
+	})
+}
+
+func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*api.BucketPointsResponse, error) {
+	id, err := s.known(ctx, req.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.BucketPointsResponse{}
+	return resp, s.Group.Read(ctx, func(r kv.Reader) error {
+		for e := range s.Catalog.Visible(r, id.Owner, record.PointsDataset(id.Name), req.After) {
+			if first, _ := s.Catalog.ByKey(r, e.Snapshot.Key); first.Visible() && first.ID != e.ID && first.Held == e.Held {
+				continue // Two sites have found the same clash.
+			}
+			state, err := tree.StateOf(&e.Snapshot)
+			if err != nil {
+				return err
+			}
+			p := api.BucketPoint{ID: e.ID, Clash: e.Snapshot.IsClash() && e.Held, Objects: state.Totals.Objects, Bytes: state.Totals.Bytes, Removed: state.Totals.Removed}
+			p.Origin, p.Time = e.Snapshot.Sealed()
+			if resp.Points = append(resp.Points, p); len(resp.Points) == page {
+				resp.Next = e.Cursor()
+				break
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*api.OpenedBucketPoint, error) {
+	var found []catalog.Entry
+	err := s.Group.Read(ctx, func(r kv.Reader) error {
+		if len(req.Point) < minPrefix {
+			return rpc.Errorf(rpc.Invalid, "name a restore point by at least %d digits of its ID", minPrefix)
+		}
+		for e := range s.Catalog.ByPrefix(r, req.Point) {
+			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) {
+				found = append(found, e)
+			}
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(found) > 1:
+		return nil, rpc.Errorf(rpc.Invalid, "several restore points start with %q; give more digits", req.Point)
+	case len(found) == 0 || !found[0].Listed:
+		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no restore point %q", s.Catalog.Site, req.Point)
+	case found[0].Expired:
+		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is in the trash: run `meshvault undelete %[1]s` first", found[0].ID.Short())
+	}
+	opened := &api.OpenedBucketPoint{ID: found[0].ID, Host: found[0].Snapshot.Host, Name: req.As, Site: s.Catalog.Site}
+	return opened, forOperator(s.Buckets.Show(ctx, bucket.ID{Owner: opened.Host, Name: req.As}, opened.ID, req.Removed), req.As)
+}
+
+func (s *Service) makePoint(ctx context.Context, req *api.NamedBucket) (*rpc.Empty, error) {
+	id, err := s.known(ctx, *req)
+	if err != nil {
+		return nil, err
+	}
+	for { // The leader may seal the same writes meanwhile.
+		if err = s.Buckets.Seal(ctx, id); rpc.CodeOf(err) != rpc.CodeOf(journal.ErrMoved) {
+			break
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	point := &catalog.Point{Time: clock.Now()}
+	s.Group.Look(func(r kv.Reader) { point.Seal = journal.Load(r, id).Seal })
+	if point.Seal.IsZero() {
+		return nil, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, id.Name)
+	}
+	return s.commands.point.Propose(ctx, s.Group, point)
+}
+
+func (s *Service) dismiss(ctx context.Context, req *api.NamedBucket) (*api.IDs, error) {
+	id, err := s.known(ctx, *req)
+	if err != nil {
+		return nil, err
+	}
+	points := &api.IDs{}
+	s.Group.Look(func(r kv.Reader) { points.IDs = s.Catalog.ClashPoints(r, id.Owner, id.Name) })
+	_, err = s.commands.dismiss.Propose(ctx, s.Group, &points.IDs)
+	return points, err
+}
+
+func (s *Service) share(ctx context.Context, req *api.ShareBucketRequest) (*rpc.Empty, error) {
+	id, err := s.known(ctx, req.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	var value []byte
+	if req.Shared {
+		value = []byte{1}
+	}
+	return &rpc.Empty{}, s.Gossip.Set(ctx, sharedTopic, sharedKey(id), value)
+}
+
+// mayKnow reports whether the caller may learn of a host's buckets.
+func mayKnow(ctx context.Context, host string) bool {
+	caller := rpc.Caller(ctx)
+	return caller.Role != trust.Host || caller.Name == host
+}
+
+// forOperator rewords S3's refusal of a bucket's name.
+func forOperator(err error, name string) error {
+	refusal, ok := errors.AsType[*s3err.Error](err)
+	switch {
+	case !ok:
+		return err
+	case refusal.Status >= http.StatusInternalServerError:
+		return rpc.Errorf(rpc.Unavailable, "%w", err)
+	}
+	return rpc.Errorf(rpc.Invalid, "can't make bucket %q: %s", name, refusal.Message)
+}

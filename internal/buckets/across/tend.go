@@ -1,0 +1,121 @@
+package across
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/buckets/seals"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+)
+
+// tender does one term's work on buckets.
+type tender struct {
+	*Service
+	// emptied has, for each bucket, the ID of the restore point for which its hidden folder was last emptied.
+	emptied sync.Map
+}
+
+// chores are what a bucket needs now.
+type chores struct {
+	adopt bool
+	spent []catalog.Displacement
+	// point is the seal that becomes a restore point after untilPoint, or zero.
+	point      record.ID
+	untilPoint time.Duration
+	saved      *seals.Seal
+}
+
+// tend does what a bucket needs, and returns when it will need more though nothing changes, or zero.
+// Whatever it does changes the catalog, which brings the bucket up again.
+func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, err error) {
+	var c chores
+	t.Group.Look(func(r kv.Reader) { c, err = t.plan(r, id) })
+	if c.adopt {
+		err = errors.Join(err, t.adopt(ctx, id))
+	}
+	if len(c.spent) > 0 {
+		_, failed := t.commands.expire.Propose(ctx, t.Group, &c.spent)
+		err = errors.Join(err, failed)
+	}
+	switch {
+	case c.adopt || err != nil:
+	case c.saved != nil:
+		return pause, t.empty(ctx, id, c.saved)
+	case !c.point.IsZero() && c.untilPoint == 0:
+		_, err = t.commands.point.Propose(ctx, t.Group, &catalog.Point{Seal: c.point, Time: clock.Now()})
+	}
+	return c.untilPoint, err
+}
+
+func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
+	if rebuild.IsReplaying(r) {
+		return c, rebuild.StatusOf(t.Catalog.Mesh, r).Refusal()
+	}
+	if err := t.Catalog.Mesh.MaySpeak(r); err != nil {
+		return c, err
+	}
+	v := look(r, t.Catalog, id)
+	c.adopt = v.ToAdopt() != nil
+	for s, successor := range v.Spent() {
+		c.spent = append(c.spent, catalog.Displacement{ID: s.ID, Successor: successor.ID})
+	}
+	if left, needed := v.UntilPoint(v.points, clock.Now(), t.pointPeriod()); needed {
+		c.point, c.untilPoint = v.Head.ID, left
+	}
+	if p := v.Saved(v.points); p != nil {
+		// A switch can bring back the point's own tree, and then no later point would come.
+		if last, _ := t.emptied.Load(id); last != p.ID || p.State.Root == v.Head.State.Root {
+			c.saved = p
+		}
+	}
+	return c, v.err
+}
+
+func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
+	var clash bool
+	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, _ tree.State, nodes tree.Nodes) (buckets.Next, error) {
+		var v *view
+		var shared bool
+		t.Group.Look(func(r kv.Reader) { v, shared = look(r, t.Catalog, id), isShared(r, id) }) // Replace may have sealed more writes.
+		step, err := v.Adopt(ctx, nodes)
+		switch {
+		case err != nil || step.Other == nil:
+			return buckets.Next{}, err
+		case step.Merged == nil:
+			return buckets.Next{Switch: step.Other.ID}, nil
+		}
+		next := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}
+		if clash = step.Clash && !shared; step.Clash {
+			now := clock.Now()
+			next.Points = []catalog.Point{{Seal: head, Time: now, Clash: clash}, {Seal: step.Other.ID, Time: now, Clash: clash}}
+		}
+		return next, nil
+	})
+	if clash && err == nil {
+		t.Log.Warn("sites changed a bucket while apart, and both of its states are now restore points", "host", id.Owner, "bucket", id.Name)
+	}
+	return err
+}
+
+func (t *tender) empty(ctx context.Context, id bucket.ID, point *seals.Seal) error {
+	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, _ record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
+		emptied, err := tree.Empty(ctx, nodes, state, point.State)
+		if err != nil || emptied.Root == state.Root {
+			return buckets.Next{}, err
+		}
+		return buckets.Next{State: &emptied}, nil
+	})
+	if err == nil {
+		t.emptied.Store(id, point.ID)
+	}
+	return err
+}

@@ -1,0 +1,224 @@
+package seals_test
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+)
+
+// violation is what a history panics with when it breaks a promise.
+type violation string
+
+const (
+	linear     violation = "Linear: a site's own write is not current"
+	causal     violation = "Prefix: a site shows a write without an earlier one"
+	faithful   violation = "Prefix: a state is not that of its writes"
+	forwards   violation = "Prefix: a site went back"
+	same       violation = "Same: the sites differ in the end"
+	surviving  violation = "Same: a write that a surviving site had is lost"
+	apart      violation = "Apart: a clash was missed or made up"
+	rewind     violation = "Rewind: a removed version is gone"
+	locked     violation = "Locked: a locked version is gone"
+	kept       violation = "Saved and Kept: an object lacks its bytes"
+	unusable   violation = "the program's bucket is broken"
+	unreported violation = "the program's bucket is broken without a clash"
+)
+
+func (w *world) require(ok bool, v violation) {
+	if !ok {
+		panic(v)
+	}
+}
+
+// op is the oracle's record of one write. The oracle knows nothing of vectors or trees: it works out a state from the set of its operations.
+type op struct {
+	write tree.Write
+	saw   set[int]
+	began []*life
+	ended []*life
+}
+
+type life struct {
+	bucket.Version
+	born record.Dot
+}
+
+func (w *world) livesOf(ops set[int]) (lives []*life) {
+	ended := set[*life]{}
+	for i := range ops {
+		lives = append(lives, w.ops[i].began...)
+		for _, l := range w.ops[i].ended {
+			ended[l] = true
+		}
+	}
+	lives = slices.DeleteFunc(lives, func(l *life) bool { return ended[l] })
+	slices.SortFunc(lives, func(a, b *life) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.ID, b.ID), cmp.Compare(a.born.Log, b.born.Log))
+	})
+	return lives
+}
+
+// expected returns the versions that some operations leave, and the null ones that a newer one outranks.
+func (w *world) expected(ops set[int]) (shown, outranked []bucket.Version) {
+	var all []bucket.Version
+	for _, l := range w.livesOf(ops) {
+		if len(all) == 0 || all[len(all)-1].ID != l.ID {
+			all = append(all, l.Version)
+		}
+		v := &all[len(all)-1]
+		v.Null, v.Lock.LegalHold = v.Null && l.Null, v.Lock.LegalHold || l.Lock.LegalHold
+		if l.Lock.Until.After(v.Lock.Until) {
+			v.Lock.Retention = l.Lock.Retention
+		}
+	}
+	hasNull := set[string]{}
+	for _, v := range all {
+		if v.Null && hasNull[v.Key] {
+			v.Null = false
+			if outranked = append(outranked, v); v.Lock == (bucket.Lock{}) {
+				continue
+			}
+		}
+		shown, hasNull[v.Key] = append(shown, v), hasNull[v.Key] || v.Null
+	}
+	return shown, outranked
+}
+
+// record tells the oracle of a write.
+func (w *world) record(x *site, write tree.Write) {
+	o := op{write: write, saw: x.ops}
+	replace := func(v *bucket.Version, stays bool) {
+		if v == nil {
+			return
+		}
+		o.ended = append(o.ended, slices.DeleteFunc(w.livesOf(x.ops), func(l *life) bool { return l.ID != v.ID })...)
+		if stays {
+			o.began = append(o.began, &life{*v, write.Number})
+		}
+	}
+	replace(write.Remove, false)
+	replace(write.Add, true)
+	replace(write.Relock, true)
+	if write.Remove != nil && write.Remove.Null {
+		_, outranked := w.expected(x.ops)
+		for _, v := range outranked {
+			if v.Key == write.Remove.Key {
+				w.reached["outranked"]++
+				replace(&v, v.Lock != bucket.Lock{})
+			}
+		}
+	}
+	x.ops = x.ops.with(set[int]{len(w.ops): true})
+	w.ops = append(w.ops, o)
+}
+
+// check tests the promises that hold at every moment.
+func (w *world) check(i int) {
+	x := &w.sites[i]
+	shown, written := w.nodes.Versions(x.state), set[string]{}
+	for n := range x.ops {
+		w.require(w.ops[n].saw.within(x.ops), causal)
+	}
+	for n := range x.ops {
+		for _, l := range w.ops[n].began {
+			if !l.DeleteMarker {
+				written[l.ID] = true
+			}
+			stays := func(v bucket.Version) bool { return v.ID == l.ID && !v.Lock.Until.Before(l.Lock.Until) }
+			w.require(!l.Lock.Until.After(w.now) || slices.ContainsFunc(shown, stays) && x.state.Exists() && x.state.Info().Locking, locked)
+		}
+	}
+	want, _ := w.expected(x.ops)
+	w.require(reflect.DeepEqual(shown, want) && x.state.Totals.Versions == int64(len(want)), faithful)
+	w.require(w.bytesOf(x.state).within(x.bytes), kept)
+
+	readable := w.bytesOf(x.state).with(nil)
+	for z := range x.listed {
+		if z.point {
+			maps.Copy(readable, w.bytesOf(z.State))
+		}
+	}
+	w.require(w.behind[i] || written.within(readable), rewind)
+}
+
+// checkClash compares what Merge has said with the promise.
+func (w *world) checkClash(said bool, ours, theirs *snapshot, merged set[int]) {
+	after, _ := w.expected(merged)
+	lost := false
+	for _, side := range []*snapshot{ours, theirs} {
+		before, _ := w.expected(side.ops)
+		for _, v := range before {
+			dropped := !slices.ContainsFunc(after, func(other bucket.Version) bool { return other.ID == v.ID })
+			replaced := current(before)[v.Key] == v.ID && current(after)[v.Key] != v.ID
+			lost = lost || !v.DeleteMarker && (dropped || replaced)
+		}
+	}
+	madeApart := !ours.ops.within(theirs.ops) && !theirs.ops.within(ours.ops)
+	if !madeApart {
+		w.reached["merged with a seal that was too old to compare"]++
+	}
+	w.require(w.without != "" || said == (madeApart && lost), apart)
+}
+
+// current returns the ID of each key's newest version.
+func current(versions []bucket.Version) map[string]string {
+	ids := map[string]string{}
+	for _, v := range slices.Backward(versions) {
+		ids[v.Key] = v.ID
+	}
+	return ids
+}
+
+// finish heals the links, lets the sites work until they have nothing to do, and tests the promises about the end.
+func (w *world) finish() {
+	w.trace = append(w.trace, "the links heal")
+	var had set[int]
+	for _, i := range w.alive {
+		had = had.with(w.sites[i].ops)
+	}
+	for round := 0; w.settleOnce(); round++ {
+		w.require(round < 30, "the sites never settle")
+	}
+	first := &w.sites[w.alive[0]]
+	for _, i := range w.alive {
+		x := &w.sites[i]
+		w.require(had.within(x.ops), surviving)
+		w.require(x.head == first.head, same)
+		w.require(x.state.Totals.Removed == 0, "a hidden folder is never emptied")
+		for z := range x.listed {
+			w.require(z.point || z == x.head, "a covered seal is never freed")
+		}
+		w.behind[i] = w.behind[i] && w.wiped > 1 // Two sites may have lost the same restore point.
+		w.check(i)
+	}
+}
+
+func (w *world) settleOnce() (busy bool) {
+	w.now = w.now.Add(10 * pointPeriod)
+	for _, i := range w.alive {
+		x := &w.sites[i]
+		busy = busy || len(x.journal) > 0
+		w.sealJournal(x)
+		for _, j := range w.alive {
+			busy = w.gossip(x, j) || busy
+			for y := &w.sites[j]; len(fetchable(x, y)) > 0; busy = true {
+				w.fetch(x, y, fetchable(x, y)[0])
+			}
+		}
+		for steps := 0; w.adopt(x); steps++ {
+			busy = true
+			w.require(steps < 100, "a site never stops merging")
+		}
+		listed := len(x.listed)
+		did := []bool{w.expire(x), w.empty(x), w.point(x)}
+		w.collect(x)
+		busy = busy || slices.Contains(did, true) || len(x.listed) != listed
+		w.check(i)
+	}
+	return busy
+}
