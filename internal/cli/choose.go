@@ -48,6 +48,8 @@ type chosen struct {
 	site   *client.Site
 	// src reads from site, and from the others what that one can't supply.
 	src chunk.Source
+	// sites are site and those others.
+	sites []*client.Site
 }
 
 // parseTime reads a date or a time. A date, or a minute, stands for its first
@@ -161,7 +163,7 @@ func (a *app) ready(info api.SnapshotInfo, folder string, sites []*client.Site) 
 	for i, site := range sites {
 		sources[i] = fetch.Source(site, info.ID)
 	}
-	return &chosen{info, folder, sites[0], fetch.NewSites(sources, a.warn)}
+	return &chosen{info, folder, sites[0], fetch.NewSites(sources, a.warn), sites}
 }
 
 func (a *app) warn(err error) { a.messages.Printf("warning: %v", err) }

@@ -38,6 +38,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			diffCommand(a),
 			dumpCommand(a),
 			mountCommand(a),
+			imageCommand(a),
 			bucketCommand(a),
 		},
 		groupOperate: {

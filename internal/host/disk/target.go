@@ -1,0 +1,151 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
+	"github.com/meshvault/meshvault/internal/host/qemu"
+	"github.com/meshvault/meshvault/internal/nbd"
+)
+
+// target is where a restore writes. It is safe for concurrent use.
+type target interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Zero makes a stretch of at most pieceSize read as zeros.
+	Zero(offset, length int64) error
+	Flush() error
+	// nextData returns the first offset between two that may not read as zero, or else to.
+	nextData(from, to int64) (int64, error)
+}
+
+const qcow2Magic = "QFI\xfb"
+
+// openTarget opens a file, a device or an NBD URI, with room for file. It makes a file that is missing, and gives a file that size.
+func openTarget(ctx context.Context, name, format string, file *browse.File) (target, error) {
+	size := int64(file.Size())
+	isURI := strings.Contains(name, "://")
+	if format == "" && !isURI {
+		var err error
+		if format, err = formatByName(ctx, name, file); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case format == "qcow2" && (isURI || rawfile.IsDevice(name)):
+		return nil, fmt.Errorf("only a file can be qcow2, and %s is none", name)
+	case format == "qcow2":
+		return openQcow2(ctx, name, size)
+	case format != "raw" && format != "":
+		return nil, fmt.Errorf("--format %s: choose raw or qcow2", format)
+	case isURI:
+		return openExport(ctx, name, size)
+	case rawfile.IsDevice(name):
+		f, err := rawfile.OpenDevice(name, file.Size())
+		return raw{f}, err
+	}
+	f, err := rawfile.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	if err = cmp.Or(f.Truncate(size), rawfile.SyncName(name)); err != nil {
+		_ = f.Close()
+	}
+	return raw{f}, err
+}
+
+// formatByName never goes by content, which a guest may have written. It fails if content speaks against the name.
+func formatByName(ctx context.Context, name string, file *browse.File) (string, error) {
+	saved, old := make([]byte, len(qcow2Magic)), make([]byte, len(qcow2Magic))
+	if _, err := file.ReadAt(ctx, saved, 0); err != nil {
+		return "", err
+	}
+	if strings.HasSuffix(name, ".qcow2") {
+		if string(saved) == qcow2Magic {
+			return "", fmt.Errorf("the saved file looks like a qcow2 file itself; give --format raw to copy it to %s as it is, or --format qcow2 to wrap it", name)
+		}
+		return "qcow2", nil
+	}
+	if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
+		f, err := os.Open(name)
+		if err != nil {
+			return "", err
+		}
+		defer f.Close()
+		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
+	}
+	if string(old) == qcow2Magic && string(saved) != qcow2Magic {
+		return "", fmt.Errorf("%s looks like a qcow2 file; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
+	}
+	return "raw", nil
+}
+
+type raw struct{ rawfile.File }
+
+func (r raw) Flush() error { return r.Sync() }
+
+func (r raw) nextData(from, to int64) (int64, error) { return min(r.NextData(from), to), nil }
+
+func (r raw) Zero(offset, length int64) (err error) {
+	if r.Punch(offset, length) != nil {
+		_, err = r.WriteAt(make([]byte, length), offset)
+	}
+	return err
+}
+
+type export struct {
+	*nbd.Client
+	closer io.Closer
+}
+
+func (e export) Close() error { return e.closer.Close() }
+
+func (e export) nextData(from, to int64) (int64, error) {
+	if !e.Has(nbd.Allocation) {
+		return from, nil
+	}
+	for x, err := range e.Status(nbd.Allocation, from, to) {
+		if err != nil || x.Flags&nbd.Zero == 0 {
+			return x.Offset, err
+		}
+	}
+	return to, nil
+}
+
+func openExport(ctx context.Context, uri string, size int64) (target, error) {
+	c, err := nbd.Dial(ctx, uri, nbd.Allocation)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.ReadOnly():
+		err = fmt.Errorf("%s is read-only", uri)
+	case c.Size() < size:
+		err = fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", uri, c.Size(), size)
+	default:
+		return export{c, c}, nil
+	}
+	_ = c.Close()
+	return nil, err
+}
+
+func openQcow2(ctx context.Context, path string, size int64) (target, error) {
+	file := qemu.File{Path: path, Format: "qcow2", Writable: true}
+	if err := file.SetSize(ctx, size); err != nil {
+		return nil, err
+	}
+	if err := rawfile.SyncName(path); err != nil {
+		return nil, err
+	}
+	served, err := qemu.ServeFile(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	return export{served.Client, served}, nil
+}
