@@ -49,6 +49,7 @@ func newBuckets(o *options) *cobra.Command {
 	f.IntVar(&run.Count, "count", 40, "number of segments or objects")
 	f.DurationVar(&run.Every, "every", time.Second, "mean time between segments")
 	f.BoolVar(&run.Cut, "cut", false, "cut the first site off during the second full backup")
+	f.BoolVar(&run.Gzip, "gzip", false, "compress the files of full backups")
 	f.Float64Var(&speed, "link-speed", 1, "multiply the links' rates by this")
 	f.IntVar(&sites, "sites", 4, "number of sites")
 	f.IntVar(&nodes, "nodes", 3, "nodes at each site")

@@ -2,12 +2,14 @@
 package objects
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +31,9 @@ type Options struct {
 	Count int
 	Every time.Duration
 	// Cut has the first site cut off while it takes the second full backup.
-	Cut  bool
+	Cut bool
+	// Gzip compresses each file of a full backup, as pgBackRest does by default.
+	Gzip bool
 	Seed uint64
 }
 
@@ -133,6 +137,14 @@ func (r *run) full(ctx context.Context) error {
 		label := fmt.Sprintf("backup/db/202701%02d-0200%02dF/", 7+night, r.rng.IntN(60))
 		var objects []object
 		for i, data := range files {
+			if r.Gzip {
+				cmd := exec.Command("gzip")
+				cmd.Stdin = bytes.NewReader(data)
+				result, err := proc.Here().Succeed(ctx, cmd)
+				if data = result.Stdout; err != nil {
+					return err
+				}
+			}
 			objects = append(objects, object{fmt.Sprint(label, "pg_data/base/5/", 16384+i), data})
 		}
 		err := r.measure(name, func() error {
