@@ -134,8 +134,21 @@ What is left:
 - An archive whose first chunk does not unpack keeps the snapshot for 100 backups, without a flag. Noise behind an xz signature could be told from a long first block, but an attack could then write a long block. A flag for both would fall on large logs.
 - Two attacks on a nightly dump, which ruin its first 150 kB, were flagged by c806e23a a night late. Their last good snapshot stays, without a flag.
 - Two of the 64 hosts, with `rotate 1` and compression, end flagged as shrunken. They never regain half the size of their first backup.
-- A job that has lost nothing for a week, and then most of its bytes, may have rotated a busy week away, or been robbed. The snapshots are the same in both cases, so on that night no rule can tell.
-  Later rotations could end the flag, but an attack that repeats would then end it too. So it stays until an operator accepts the change.
+
+## Weekly rotation
+
+A job's first weekly rotation has no history to explain it. If it deleted a busy week, the job was flagged, at once or when it stopped being shrunken, and stayed so.
+Now a rotation is known by what it does, and needs no precedent: legible content comes, no file is overwritten by one as large, and nearly all files do not go at once.
+Of 60 seeded folders whose weeks differ up to 33 times, 7 were flagged before, and none is now.
+
+| Weighed, and not built | Why not |
+|---|---|
+| Let later rotations end the flag | An attack that repeats would end it too |
+| Ask that half as much has come as has gone | One very busy day after the rotation brings that much |
+| Count only files where content is legible | A large file that is armoured in place, beside small ones, would lose its flag |
+
+The price: large files that are under four fifths of all files, and give way to legible content under unrelated names, at a smaller size or over several backups, are no longer flagged.
+Nor is a shrunken job that slowly fills up with other legible content. The snapshot before stays for 100 backups.
 
 ## Wrong guesses
 

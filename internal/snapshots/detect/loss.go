@@ -47,8 +47,8 @@ type loss struct {
 	archived float64
 	// replaced means that at least half as much has come, and hollow that under a quarter has, as when files turn into holes or zeros.
 	replaced, hollow bool
-	// legible means that most of what has come is no noise.
-	legible bool
+	// legible means that most of what has come is no noise, and overwritten that most of what is lost was in files that are no smaller now.
+	legible, overwritten bool
 	// noisier means that most of what is lost was legible, and that noise has come.
 	// encrypted adds that little has come that is legible. Both also hold if the lost files have gained an extension.
 	noisier, encrypted bool
@@ -93,6 +93,7 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 	}
 	gained, err := came.estimate(ctx, t.chunks)
 	l.replaced, l.hollow, l.legible = came.total >= most, came.total-gained.zeros < most/2, gained.legible() > gained.noise
+	l.overwritten = lost.overwritten > most
 	l.noisier = lost.legible() > most && gained.noise-lost.noise > most/2
 	l.encrypted = l.noisier && lost.legible()-gained.legible() > most
 	if lost.suffixed > most {

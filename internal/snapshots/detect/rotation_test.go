@@ -55,3 +55,47 @@ func TestAFirstRotationIsToldFromAnAttack(t *testing.T) {
 		}},
 	})
 }
+
+// weeksOfLogs returns the logs of so many programs on some day. Each week has its own size for a day, and name gives a log's ending.
+func weeksOfLogs(programs, kept, day int, sizes []int, name func(week, age int) string) tree {
+	all := tree{}
+	for age := range min(kept, day/7+1) {
+		week := day/7 - age
+		for i := range programs {
+			log := prose(min(7, day+1-7*week)*sizes[week], week, i)
+			all[fmt.Sprintf("/d/%c%s", 'g'+i, name(week, age))] = manifesttest.File(inChunks(log)...)
+		}
+	}
+	return all
+}
+
+func TestWeeklyRotationIsNoRewriteHoweverUnevenTheWeeks(t *testing.T) {
+	names := []func(week, age int) string{
+		func(week, _ int) string { return fmt.Sprint("-", week, ".log") },
+		func(_, age int) string { return strings.TrimSuffix(fmt.Sprint(".log.", age), ".0") },
+	}
+	for seed := range 60 {
+		random, sizes := rand.New(rand.NewPCG(uint64(seed), 0)), make([]int, 6)
+		for week := range sizes {
+			sizes[week] = []int{60, 300, 2000}[random.IntN(3)]
+		}
+		s, kept := newSite(t), 2+seed%3/2
+		for day := random.IntN(7 * kept); day < 7*len(sizes); day++ {
+			s.backup(weeksOfLogs(6, kept, day, sizes, names[seed%2]))
+		}
+		if strings.ContainsAny(s.marks, "rb") {
+			t.Errorf("seed %d: %d weeks of the sizes %v are taken for %s", seed, kept, sizes, s.marks)
+		}
+	}
+}
+
+func TestALegibleAttackIsNoRotation(t *testing.T) {
+	docs := folder(prose, 0, 0, 20)
+	beside := func(name string, version int) tree { return join(docs, tree{name: large(prose, version)}) }
+	tell(t, map[string]story{
+		"one-large-file": {"..rr", from(2, beside("/db", 0), beside("/db", 1))},
+		"in-two-steps":   {"..+rr", func(n int) tree { return join(docs, folder(prose, 1, 0, min(20, max(0, n-1)*10))) }},
+		// A rotation can look just like this, so the snapshot before is only kept.
+		"under-another-name": {"..++++++", from(2, beside("/db", 0), beside("/other", 1))},
+	})
+}

@@ -170,12 +170,15 @@ func (e *earlier) past(unit int, v record.Verdict) history {
 	return history{e.Verdict.Renewed[unit], int(e.Verdict.Backups)}
 }
 
-// rotated reports whether some of e's files have given way to legible ones, at the job's usual pace.
-// Rotation keeps a number of files, so the bytes that it deletes show only how busy a day was.
+// rotated reports whether a rotation could have put legible content in the place of e's. The bytes that a rotation
+// deletes show only how busy a day or week was. But it overwrites no file, and does not suddenly take nearly all of them.
 func (e *earlier) rotated(d difference, v record.Verdict) bool {
-	files := loss{share: d.losses[inFiles].share, legible: true}
-	return d.losses[inBytes].legible && files.share >= notable && files.share < nearlyAll*float64(e.backups) &&
-		e.past(inFiles, v).explains(files, e.backups+e.idle)
+	l, files := d.losses[inBytes], loss{share: d.losses[inFiles].share, legible: true}
+	if e.backups == 1 {
+		return l.legible && files.share < nearlyAll && !l.overwritten
+	}
+	sudden := e.backups <= few && !e.past(inFiles, v).explains(files, e.backups+e.idle)
+	return l.legible && (files.share < nearlyAll || !sudden)
 }
 
 // weigh decides whether what the new snapshot has lost of e is a flaw, and whether e is kept. v has the new snapshot's history.

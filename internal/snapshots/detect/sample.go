@@ -89,6 +89,11 @@ func isRenamed(file *manifest.Versions) bool {
 	return len(file.Old) == 0 || file.Old[0].Name != file.Name
 }
 
+// isOverwritten reports whether the other snapshot has a file of that name that is no smaller.
+func isOverwritten(file *manifest.Versions) bool {
+	return slices.ContainsFunc(file.Old, func(other *manifest.Entry) bool { return other.Name == file.Name && other.Size >= file.Size })
+}
+
 func (s *sample) add(p *piece, weight, luck float64) {
 	s.total += weight
 	at, _ := slices.BinarySearchFunc(s.pieces, weight/luck, func(other *piece, priority float64) int { return cmp.Compare(priority, other.priority) })
@@ -162,8 +167,8 @@ type mix struct {
 	text, formatted, noise float64
 	// archived is text that may be in an archive that was not opened. Neither it nor zeros are part of the total.
 	archived, zeros float64
-	// suffixed is the part of the total whose pieces are so.
-	suffixed float64
+	// suffixed and overwritten are the parts of the total whose files are so.
+	suffixed, overwritten float64
 }
 
 func (m mix) legible() float64 { return m.text + m.formatted }
@@ -205,6 +210,9 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 		}
 		if p.suffixed {
 			m.suffixed += m.total() - before
+		}
+		if isOverwritten(p.File) {
+			m.overwritten += m.total() - before
 		}
 	}
 	return m, nil
