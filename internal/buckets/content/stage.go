@@ -126,7 +126,7 @@ func (st *stream) read(src *Source) error {
 			return err
 		}
 		if left == size {
-			st.compressed = st.compressed && count >= archive.LeastSize && deflate.Sniff(window) != deflate.Plain
+			st.compressed = st.compressed && isCompressed(src.At, window)
 		}
 		left -= int64(n)
 		parts, uncut := chunk.Split(window, left == 0)
@@ -147,6 +147,14 @@ func (st *stream) read(src *Source) error {
 		})
 	}
 	return nil
+}
+
+// isCompressed reports whether a stream with that start is of a kind that sites can open. A later part has no header to tell by.
+func isCompressed(at bucket.Place, start []byte) bool {
+	if at.Part > 1 {
+		return archive.LooksCompressed(at.Key)
+	}
+	return len(start) >= archive.LeastSize && deflate.Sniff(start) != deflate.Plain
 }
 
 func (st *stream) name(parts [][]byte, size int) []piece {

@@ -137,15 +137,16 @@ func (r *run) full(ctx context.Context) error {
 		label := fmt.Sprintf("backup/db/202701%02d-0200%02dF/", 7+night, r.rng.IntN(60))
 		var objects []object
 		for i, data := range files {
+			key := fmt.Sprint(label, "pg_data/base/5/", 16384+i)
 			if r.Gzip {
 				cmd := exec.Command("gzip")
 				cmd.Stdin = bytes.NewReader(data)
 				result, err := proc.Here().Succeed(ctx, cmd)
-				if data = result.Stdout; err != nil {
+				if key, data = key+".gz", result.Stdout; err != nil {
 					return err
 				}
 			}
-			objects = append(objects, object{fmt.Sprint(label, "pg_data/base/5/", 16384+i), data})
+			objects = append(objects, object{key, data})
 		}
 		err := r.measure(name, func() error {
 			began := time.Now()
