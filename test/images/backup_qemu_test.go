@@ -202,7 +202,8 @@ func machineWithDrives(h *vmHost) {
 	h.must(os.WriteFile(h.path("cd"), make([]byte, 1<<20), 0o600))
 	start := func() {
 		v.qemu = daemon(h.T, h.path("own"), exec.Command("qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-m", "16",
-			"-drive", "if=none,id=d0,format=qcow2,file="+v.disks[0].file, "-object", "iothread,id=io", "-device", "virtio-blk,drive=d0,iothread=io",
+			"-drive", "if=none,id=d0,format=qcow2,file="+v.disks[0].file, "-object", "iothread,id=io",
+			"-device", "virtio-scsi,iothread=io", "-device", "scsi-hd,drive=d0",
 			"-drive", "if=ide,id=d1,format=raw,file="+v.disks[1].file, "-drive", "media=cdrom,format=raw,file="+h.path("cd"),
 			"-chardev", v.socket("qmp"), "-mon", "qmp,mode=control", "-chardev", v.socket("own"), "-mon", "own,mode=control"))
 	}

@@ -39,6 +39,8 @@ type session struct {
 	Machine
 	*qmp
 	job Job
+	// fragile says that QEMU may crash if an NBD client leaves.
+	fragile bool
 	// dir is its own folder in Scratch.
 	dir    string
 	drives []*drive
@@ -101,6 +103,9 @@ func (s *session) prepare(guard []string) (dismiss func(clean bool), err error) 
 func (s *session) open(ctx context.Context, view *image.View, stored string) error {
 	if err := s.cleanUp(s.Agent); err != nil {
 		return fmt.Errorf("cleaning up after an earlier backup: %w", err)
+	}
+	if err := s.checkThreads(); err != nil {
+		return err
 	}
 	nodes, err := s.qmp.drives(s.Disks)
 	if err != nil {
