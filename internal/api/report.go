@@ -32,6 +32,8 @@ const (
 	OutOfReach Finding = "out_of_reach"
 	// Unrestorable means that the dataset's last test restore failed.
 	Unrestorable Finding = "test_failed"
+	// Clash means that sites wrote to a bucket while they were apart, and that merging dropped or replaced an object.
+	Clash Finding = "clash"
 	// Rewritten means that one has suddenly lost nearly all of the last good one's content.
 	Rewritten Finding = "rewritten"
 	Shrunken  Finding = "shrunken"
@@ -62,7 +64,7 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Rewritten, Shrunken, WrongBitmap, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, WrongBitmap, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 
@@ -103,6 +105,8 @@ type HostReport struct {
 type DatasetReport struct {
 	Host    string `json:"host"`
 	Dataset string `json:"dataset,omitempty"`
+	// Bucket means that Dataset names a bucket. Files then counts its objects, and there is no Snapshot.
+	Bucket bool `json:"bucket,omitempty"`
 	// Findings are the gravest first.
 	Findings []Finding `json:"findings"`
 	Snapshot record.ID `json:"snapshot,omitzero"`

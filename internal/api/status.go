@@ -60,6 +60,8 @@ type SiteStatus struct {
 	Replication *Replication `json:"replication,omitempty"`
 	// Collection is the last one, if there has been any.
 	Collection *Collection `json:"collection,omitempty"`
+	// Buckets is nil if the site has none.
+	Buckets *BucketTotals `json:"buckets,omitempty"`
 	Damage
 }
 

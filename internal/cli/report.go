@@ -45,6 +45,7 @@ A site that is rebuilding refuses it until it has the catalog of another.`,
 			reportVerdict(&out, r)
 			reportSites(&out, r.Sites)
 			reportLinks(&out, report.Links(r.Sites))
+			reportBuckets(&out, r.Sites)
 			reportLargest(&out, r.Largest)
 			reportDatasets(&out, r.Datasets)
 			_, err = out.WriteTo(a.stdout)
@@ -139,9 +140,12 @@ func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 			words = append(words, f.Words())
 		}
 		findings := cmp.Or(strings.Join(words, ", "), "-")
-		if row.Snapshot.IsZero() {
+		switch {
+		case row.Bucket:
+			table.Row(row.Host, "s3://"+row.Dataset, findings, "-", text.Time(row.Time), text.Bytes(row.Bytes), heldAt(&row), "-")
+		case row.Snapshot.IsZero():
 			table.Row(row.Host, cmp.Or(row.Dataset, "-"), findings, "-", "-", "-", "-", "-")
-		} else {
+		default:
 			table.Row(row.Host, row.Dataset, findings, row.Snapshot.Short(), text.Time(row.Time), text.Bytes(row.Bytes), heldAt(&row), tested(row.TestRestore))
 		}
 	}

@@ -84,6 +84,7 @@ func printStatus(w io.Writer, s *api.SiteStatus) error {
 		statusNodes,
 		statusDisks,
 		statusContents,
+		statusBuckets,
 		statusCollection,
 		statusPeers,
 	} {

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/audit"
 	"github.com/meshvault/meshvault/internal/admin/membership"
+	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/buckets/door"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -112,9 +113,12 @@ func (n *node) wire() error {
 		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
-	if err := door.Serve(door.Config{Node: cfg, Mux: mux, Store: parts.Buckets, CheckKey: guard.CheckBucketKey, Log: log}); err != nil {
+	s3Requests := metrics.NewS3Requests()
+	if err := door.Serve(door.Config{Node: cfg, Mux: mux, Store: parts.Buckets, CheckKey: guard.CheckBucketKey, Observe: s3Requests.Observe, Log: log}); err != nil {
 		return err
 	}
+	buckets := census.Census{Group: group, Catalog: cat, Journal: parts.Buckets.Journal}
+	buckets.Serve(mux, links)
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
 		report.Growth(group),
@@ -125,13 +129,14 @@ func (n *node) wire() error {
 		status.Collection(collector, verifier),
 		status.Settings(group),
 		status.Clashes(group, cat),
+		buckets.Section,
 	}}
 	reporter.Serve(mux)
 	sites := &membership.Service{Group: group, Repair: upkeep, Mesh: cat.Mesh, Credentials: creds, VetAround: reporter.VetAround}
 	sites.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
-		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth,
+		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All,
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{
@@ -141,7 +146,7 @@ func (n *node) wire() error {
 		return err
 	}
 	n.run(recordSignOuts)
-	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts, Traffic: chunks.Traffic})
+	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts, S3: s3Requests, Traffic: chunks.Traffic})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil
 }

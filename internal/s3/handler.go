@@ -45,6 +45,8 @@ type Config struct {
 	Memory int64
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
 	IdleTimeout time.Duration
+	// Observe, if set, is told of each answer. The method is empty unless the request reached an operation, and the code unless it failed.
+	Observe func(method, code string)
 	// Log receives the errors that clients see only as InternalError.
 	Log *slog.Logger
 }
@@ -58,6 +60,9 @@ type handler struct {
 func NewHandler(config Config) http.Handler {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
 	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.Observe == nil {
+		config.Observe = func(string, string) {}
+	}
 	return &handler{config, admission{limit: cmp.Or(config.Memory, 1<<30), byOwner: map[string]int64{}}}
 }
 
@@ -77,6 +82,7 @@ type request struct {
 	bucket    bucket.ID
 	key       string
 	versionID string
+	operation operation
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
@@ -88,6 +94,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	err := h.serve(r, raw)
 	if err == nil {
+		h.Observe(r.operation.method, "")
 		r.conn.start()
 		return
 	}
@@ -98,6 +105,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 			h.Log.Error("S3 request failed", "request", r.id, "method", r.method, "owner", r.bucket.Owner, "bucket", r.bucket.Name, "key", r.key, "error", err)
 		}
 	}
+	h.Observe(r.operation.method, answer.Code)
 	if r.conn.started {
 		panic(http.ErrAbortHandler) // Only a broken connection can still tell the client.
 	}
@@ -133,6 +141,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	r.operation = *op
 	if !h.admission.enter(key.Owner, op.memory) {
 		return s3err.Overloaded
 	}

@@ -120,3 +120,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A site lacks the newest snapshots of {{ $value }} hosts. Is it full or away? Run meshvault report."
+      - alert: MeshvaultBucketClash
+        expr: max(meshvault_bucket_clashes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Sites wrote to a bucket while they were apart, and its backups may not restore. Run meshvault bucket list."
+      - alert: MeshvaultBucketsBehind
+        expr: max by (site, peer) (meshvault_bucket_behind_seconds) > 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.peer }} is over an hour behind the buckets of {{ $labels.site }}. Run meshvault bucket list there."

@@ -251,3 +251,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "A site lacks the newest snapshots of 2 hosts. Is it full or away? Run meshvault report."}
+  - name: Buckets
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_bucket_clashes{site="a"}', values: 0x9 1x9}
+      - {series: 'meshvault_bucket_behind_seconds{site="a",peer="b"}', values: 0+60x100}
+      - {series: 'meshvault_bucket_behind_seconds{site="a",peer="c"}', values: 2x100}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: MeshvaultBucketClash}
+      - eval_time: 12m
+        alertname: MeshvaultBucketClash
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Sites wrote to a bucket while they were apart, and its backups may not restore. Run meshvault bucket list."}
+      - {eval_time: 1h, alertname: MeshvaultBucketsBehind}
+      - eval_time: 90m
+        alertname: MeshvaultBucketsBehind
+        exp_alerts:
+          - exp_labels: {site: a, peer: b, severity: warning}
+            exp_annotations: {summary: "Site b is over an hour behind the buckets of a. Run meshvault bucket list there."}

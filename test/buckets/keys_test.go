@@ -72,7 +72,7 @@ func TestATokenCannotTakeTheNameOfAHostThatHasAKey(t *testing.T) {
 	newKey(t, site, host)
 	token := grant(t, site, "token", "add", newHost(), "--hosts", "*")
 	for name, code := range map[string]int{host: 12, newHost(): 0} {
-		harness.Exits(t, code, site, nil, "enrol", token, "--host", name, "--out", filepath.Join(t.TempDir(), "profile"))
+		harness.Exits(t, code, site, nil, "enrol", name, "--profile", token, "--out", filepath.Join(t.TempDir(), "profile"))
 	}
 }
 

@@ -174,7 +174,7 @@ func wouldFree(c *catalog.Catalog, r kv.Reader, host string) (bytes uint64) {
 		if name.Host != host {
 			break
 		}
-		if oldest, cost := c.Oldest(r, name); !cost.First {
+		if oldest, cost := c.Oldest(r, name); !cost.First && oldest.Kind != record.KindPoint { // A bucket counts once, by its seals.
 			bytes += oldest.Bytes - min(oldest.Bytes, cost.Bytes)
 		}
 	}

@@ -25,7 +25,9 @@ type Config struct {
 	Store bucket.Store
 	// CheckKey returns rpc.Denied for a key that has ended, and another error if the node cannot tell.
 	CheckKey func(ctx context.Context, key trust.AccessKey, host string) error
-	Log      *slog.Logger
+	// Observe is as in s3.Config.
+	Observe func(method, code string)
+	Log     *slog.Logger
 }
 
 // door is an rpc.Guest.
@@ -40,7 +42,7 @@ func Serve(c Config) error {
 	if err != nil {
 		return err
 	}
-	c.Mux.Guest = door{s3.NewHandler(s3.Config{Store: c.Store, Keys: c.key, Authorize: c.authorize, Domains: c.Node.S3.Domains, Log: c.Log}), own}
+	c.Mux.Guest = door{s3.NewHandler(s3.Config{Store: c.Store, Keys: c.key, Authorize: c.authorize, Domains: c.Node.S3.Domains, Observe: c.Observe, Log: c.Log}), own}
 	return nil
 }
 

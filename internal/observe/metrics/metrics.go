@@ -34,8 +34,9 @@ type Config struct {
 	// Status refuses a caller who has been revoked.
 	Status func(context.Context) (*api.SiteStatus, error)
 	Hosts  func(ctx context.Context, maxAge time.Duration) *api.HostReport
-	// Traffic may be nil.
+	// Traffic and S3 may be nil.
 	Traffic Traffic
+	S3      *S3Requests
 }
 
 // Serve adds /metrics to config.Mux, for any operator's credential.
@@ -45,6 +46,9 @@ func Serve(config Config) {
 	node.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	observeCalls(config.Mux, prometheus.WrapRegistererWith(labels, node))
 	prometheus.WrapRegistererWith(labels, node).MustRegister(prometheus.CollectorFunc(config.Traffic.collect))
+	if config.S3 != nil {
+		prometheus.WrapRegistererWith(labels, node).MustRegister(config.S3)
+	}
 
 	scrapes := make(chan struct{}, maxScrapes)
 	config.Mux.HandlePage("GET /metrics", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

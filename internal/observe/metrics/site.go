@@ -59,6 +59,7 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("calls_waiting", "Calls of hosts and operators that wait for their turn at this node.", float64(waiting))
 	g.storage(s)
 	g.replication(s)
+	g.buckets(s.Buckets)
 
 	if hosts.Incomplete != "" {
 		return

@@ -32,6 +32,7 @@ type Conditions struct {
 	Away, Full []string
 	// Unsaved is what each host's unfinished and freed backups have added.
 	Unsaved map[string]usage.Unlisted
+	Buckets []api.Bucket
 }
 
 // judge judges the datasets of one state of the catalog.
@@ -61,8 +62,10 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		expected: loadExpectations(r), enrolled: map[string]bool{},
 	}
 	register := access.Register{Catalog: cat}
-	for c := range register.Credentials(r, trust.Host, "", "") {
-		j.enrolled[c.Name] = j.enrolled[c.Name] || !register.RevokedItself(r, c)
+	for _, role := range []trust.Role{trust.Host, trust.BucketKey} {
+		for c := range register.Credentials(r, role, "", "") {
+			j.enrolled[c.Name] = j.enrolled[c.Name] || !register.RevokedItself(r, c)
+		}
 	}
 
 	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
@@ -78,6 +81,9 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 
 	rows, seen, covered := []api.DatasetReport{}, map[catalog.DatasetName]bool{}, retention.Covered(r)
 	for name, history := range cat.Histories(r) {
+		if name.OfBucket() {
+			continue
+		}
 		row := j.dataset(name, history)
 		row.TestRestore = testrestore.Record(r, name)
 		if row.TestRestore.Failed != nil && !row.Trashed {
@@ -91,6 +97,12 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 		}
 		rows = append(rows, row)
 		seen[name], seen[catalog.DatasetName{Host: name.Host}] = true, true
+	}
+	for _, b := range sites.Buckets {
+		if !b.ReadOnly {
+			rows = append(rows, j.bucket(b))
+			seen[catalog.DatasetName{Host: b.Host, Dataset: b.Name}], seen[catalog.DatasetName{Host: b.Host}] = true, true
+		}
 	}
 	rows = append(rows, j.neverSeen(seen)...)
 	hosts := summarize(rows, now)

@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type Config struct {
 	Credentials *trust.Credentials
 	// Unsaved returns what each host's unfinished and freed backups have added.
 	Unsaved func(context.Context) (map[string]usage.Unlisted, error)
+	// Buckets is census.Census.All, or nil.
+	Buckets func(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket]
 	// AwaitVerdicts waits some seconds for the detector.
 	AwaitVerdicts func(context.Context)
 	// StoredBytes returns the site's compressed data, before coding.
@@ -128,7 +131,12 @@ func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Durat
 	defer s.mu.Unlock()
 	if s.hosts == nil || s.judged.Before(oldest) || !slices.Equal(sites.Away, s.sites.Away) || !slices.Equal(sites.Full, s.sites.Full) {
 		s.judged, s.sites = time.Now(), sites
-		s.Group.Look(func(r kv.Reader) { s.hosts = JudgeHosts(s.Catalog, r, clock.Now().UTC(), sites) })
+		s.Group.Look(func(r kv.Reader) {
+			if s.Buckets != nil {
+				sites.Buckets = slices.Collect(s.Buckets(r, "", clock.Now()))
+			}
+			s.hosts = JudgeHosts(s.Catalog, r, clock.Now().UTC(), sites)
+		})
 	}
 	return s.hosts
 }

@@ -17,6 +17,12 @@ type History struct {
 	Lookup func(record.ID) Entry
 }
 
+// OfBucket reports whether the dataset has a bucket's seals or restore points, and so no backups.
+func (n DatasetName) OfBucket() bool {
+	_, ok := bucketOf(n)
+	return ok
+}
+
 // Histories yields every dataset, in order of name. It costs less than a query for each.
 func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
 	return func(yield func(DatasetName, History) bool) {

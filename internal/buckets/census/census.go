@@ -1,0 +1,103 @@
+// Package census describes a site's buckets to operators: for `bucket list`, the status and the report.
+// It reads a bucket's row, and none of its objects.
+package census
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/across"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// A page ends with the host that takes it past pageSize buckets.
+const pageSize = 2000
+
+// Census is one node's view.
+type Census struct {
+	Group   *consensus.Group
+	Catalog *catalog.Catalog
+	Journal *journal.Journal
+}
+
+// Serve answers api.ListBuckets.
+func (c Census) Serve(mux *rpc.Mux, links *gossip.Gossip) {
+	api.ListBuckets.Handle(mux, gossip.WithCatalog(links, c.list))
+}
+
+// All yields the buckets of a host in order, or those of all hosts if it is empty.
+func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
+	return func(yield func(api.Bucket) bool) {
+		for id, head := range journal.Heads(r, host) {
+			info, exists := c.Journal.Info(r, id, head.Setup)
+			if !exists && len(c.Catalog.ClashPoints(r, id.Owner, id.Name)) == 0 { // A clash needs a look even if it removed the bucket.
+				continue
+			}
+			standing := across.Standing(r, c.Catalog, id, now)
+			b := api.Bucket{Host: id.Owner, Name: id.Name, Changed: head.Unsealed, ReadOnly: info.ReadOnly}
+			b.Objects, b.Bytes = head.Totals()
+			b.Clashes, b.Behind = standing.Clashes, api.Lags{}
+			for site, age := range standing.Behind {
+				b.Behind[site] = age.Seconds()
+			}
+			shown := head.Seal
+			if point := head.Shown; point != nil {
+				shown, b.Objects, b.Bytes = point.ID, point.State.Totals.Objects, point.State.Totals.Bytes
+			}
+			if e, known := c.Catalog.Lookup(r, shown); known && b.Changed.IsZero() {
+				b.Changed = e.Snapshot.Time
+			}
+			if !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.BucketsResponse, error) {
+	if caller := rpc.Caller(ctx); caller.Role == trust.Host && caller.Name != req.Host {
+		return nil, rpc.Errorf(rpc.Denied, "%s may list only its own buckets", caller)
+	}
+	resp := &api.BucketsResponse{}
+	return resp, c.Group.Read(ctx, func(r kv.Reader) error {
+		for b := range c.All(r, req.Host, clock.Now()) {
+			if n := len(resp.Buckets); n >= pageSize && resp.Buckets[n-1].Host != b.Host {
+				resp.Next = resp.Buckets[n-1].Host
+				break
+			}
+			if b.Host > req.After {
+				resp.Buckets = append(resp.Buckets, b)
+			}
+		}
+		return nil
+	})
+}
+
+// Section is the status.Section on buckets.
+func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
+	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
+	c.Group.Look(func(r kv.Reader) {
+		for b := range c.All(r, "", clock.Now()) {
+			if !b.ReadOnly {
+				totals.Count, totals.Objects, totals.Bytes = totals.Count+1, totals.Objects+b.Objects, totals.Bytes+b.Bytes
+			}
+			totals.Clashes += b.Clashes
+			for site, seconds := range b.Behind {
+				totals.Behind[site] = max(totals.Behind[site], seconds)
+			}
+		}
+	})
+	if totals.Count > 0 {
+		s.Buckets = &totals
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+)
+
+// bucketPatience is how far behind a site may be and still count as holding a bucket. A busy one always has a write on its way.
+const bucketPatience = 15 * time.Minute
+
+// bucket judges a bucket like a dataset of the same name, whose last backup is its last change.
+func (j *judge) bucket(b api.Bucket) api.DatasetReport {
+	row := api.DatasetReport{
+		Host: b.Host, Dataset: b.Name, Bucket: true, Time: b.Changed, LastBackup: b.Changed,
+		Files: uint64(b.Objects), Bytes: uint64(b.Bytes), Revoked: j.revoked(b.Host),
+	}
+	stuck := false
+	for _, site := range j.members {
+		away := slices.Contains(j.Away, site)
+		switch lag := b.Behind[site]; {
+		case lag > bucketPatience.Seconds() || lag > 0 && away:
+			stuck = stuck || away || slices.Contains(j.Full, site) || lag > copyPatience.Seconds()
+		case away:
+			row.Away = append(row.Away, site)
+		default:
+			row.Sites = append(row.Sites, site)
+		}
+	}
+	expected := j.expected.of(b.Host, b.Name)
+	holds := map[api.Finding]bool{
+		api.Clash:         b.Clashes > 0,
+		api.Late:          !expected.Never && !row.Revoked && j.now.Sub(b.Changed).Abs() > expected.Within,
+		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,
+		api.MissingCopies: len(row.Sites) > 1 && stuck,
+	}
+	row.Findings = slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
+	return row
+}
