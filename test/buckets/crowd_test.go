@@ -1,0 +1,128 @@
+//go:build linux
+
+package buckets
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/meshvault/meshvault/internal/s3/s3test"
+	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+// sendHead opens a connection, and sends a presigned request without its body.
+func sendHead(t *testing.T, node *mesh.Node, k key, signed *v4.PresignedHTTPRequest, size int) net.Conn {
+	t.Helper()
+	target, err := url.Parse(signed.URL)
+	harness.Check(t, err)
+	c := connect(t, node, k.CA)
+	_, err = fmt.Fprintf(c, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n", signed.Method, target.RequestURI(), target.Host, size)
+	harness.Check(t, err)
+	return c
+}
+
+func signedPut(t *testing.T, c client, name string) *v4.PresignedHTTPRequest {
+	t.Helper()
+	signed, err := sdk.NewPresignClient(c.Client).PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: new("logs"), Key: &name})
+	harness.Check(t, err)
+	return signed
+}
+
+// trickle keeps an upload alive until the test ends.
+func trickle(t *testing.T, c net.Conn) {
+	for t.Context().Err() == nil {
+		if _, err := c.Write([]byte{0}); err != nil {
+			return
+		}
+		time.Sleep(5 * time.Second)
+	}
+}
+
+func TestStrangersCannotEndAnUpload(t *testing.T) {
+	t.Parallel()
+	const size, strangers = 5000, 1200 // more than a node keeps
+	site := start(t, mesh.Config{Sites: 1}).Sites[0]
+	k, node := newKey(t, site, "db"), site.Nodes[0]
+	c := k.at(t, node)
+	c.create("logs")
+	data := noise("upload", size)
+	upload := sendHead(t, node, k, signedPut(t, c, "slow"), size)
+	first := connect(t, node, k.CA)
+	for i := range strangers {
+		connect(t, node, k.CA)
+		_, err := upload.Write(data[i : i+1])
+		harness.Check(t, err)
+	}
+	_, _ = io.Copy(io.Discard, first) // The node has closed it.
+	_, err := upload.Write(data[strangers:])
+	harness.Check(t, err)
+	resp, err := http.ReadResponse(bufio.NewReader(upload), nil)
+	harness.Check(t, err)
+	defer resp.Body.Close()
+	c.has("logs", "slow", data)
+}
+
+func TestAHostThatStallsHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	const size, each = 24 << 20, 400 // requests of each kind, which together are more than a host may run
+	site := start(t, mesh.Config{Sites: 1}).Sites[0]
+	k, node := newKey(t, site, "slow"), site.Nodes[0]
+	c := k.at(t, node)
+	c.create("logs")
+	c.put("logs", "large", noise("large", size))
+	get, err := sdk.NewPresignClient(c.Client).PresignGetObject(t.Context(), &sdk.GetObjectInput{Bucket: new("logs"), Key: new("large")})
+	harness.Check(t, err)
+	for range each {
+		go trickle(t, sendHead(t, node, k, signedPut(t, c, "endless"), size))
+		sendHead(t, node, k, get, 0)
+	}
+
+	other := newKey(t, site, "db").at(t, node)
+	other.create("logs")
+	other.put("logs", "dump", noise("dump", size))
+	other.has("logs", "dump", noise("dump", size))
+	harness.Exits(t, 0, site, nil, "backup", "--host", "web", folderWith(t, noise("file", 1<<20)))
+	peak := node.Usage().PeakMemory
+	t.Logf("the node took %d MiB", peak>>20)
+	if peak > 1<<30 {
+		t.Error("that is more than 1 GiB")
+	}
+}
+
+func TestAFullSiteStopsWritersAndStillDeletes(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 1})
+	site := w.Sites[0]
+	c := newKey(t, site, "db").at(t, site.Nodes[0])
+	c.create("logs")
+	c.put("logs", "old", noise("old", 2<<20))
+	for _, node := range site.Nodes {
+		file := filepath.Join(w.Kit, "nodes", node.Name, "node.toml")
+		text, err := os.ReadFile(file)
+		harness.Check(t, err)
+		harness.Check(t, os.WriteFile(file, append([]byte("capacity = '1MiB'\n"), text...), 0o600))
+		node.Stop()
+		harness.Heal(t, site)
+	}
+	if err := c.tryPut("logs", "new", noise("new", 2<<20)); s3test.Code(err) != "QuotaExceeded" || !strings.Contains(err.Error(), "full") {
+		t.Errorf("a full site answers %v", err)
+	}
+	c.has("logs", "old", noise("old", 2<<20))
+	c.remove("logs", "old")
+	if left := c.names("logs"); len(left) > 0 {
+		t.Errorf("the bucket has %q", left)
+	}
+}
