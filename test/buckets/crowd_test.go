@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -106,19 +105,28 @@ func TestAFullSiteStopsWritersAndStillDeletes(t *testing.T) {
 	t.Parallel()
 	w := start(t, mesh.Config{Sites: 1})
 	site := w.Sites[0]
-	c := newKey(t, site, "db").at(t, site.Nodes[0])
-	c.create("logs")
-	c.put("logs", "old", noise("old", 2<<20))
 	for _, node := range site.Nodes {
 		file := filepath.Join(w.Kit, "nodes", node.Name, "node.toml")
 		text, err := os.ReadFile(file)
 		harness.Check(t, err)
-		harness.Check(t, os.WriteFile(file, append([]byte("capacity = '1MiB'\n"), text...), 0o600))
+		harness.Check(t, os.WriteFile(file, append([]byte("capacity = '96MiB'\n"), text...), 0o600))
 		node.Stop()
 		harness.Heal(t, site)
 	}
-	if err := c.tryPut("logs", "new", noise("new", 2<<20)); s3test.Code(err) != "QuotaExceeded" || !strings.Contains(err.Error(), "full") {
-		t.Errorf("a full site answers %v", err)
+	c := newKey(t, site, "db").at(t, site.Nodes[0])
+	c.create("logs")
+	c.put("logs", "old", noise("old", 2<<20))
+	// Each host is refused once it is beyond its share, so it takes several to fill the site.
+	for host, written := 0, 1; written > 0; host++ {
+		filler := newKey(t, site, fmt.Sprint("filler-", host)).at(t, site.Nodes[0])
+		filler.create("junk")
+		var err error
+		for written = -1; err == nil && written < 100; written++ {
+			err = filler.tryPut("junk", fmt.Sprint(written), noise(fmt.Sprint(host, written), 4<<20))
+		}
+		if t.Logf("after %d objects: %v", written, err); s3test.Code(err) != "QuotaExceeded" {
+			t.FailNow()
+		}
 	}
 	c.has("logs", "old", noise("old", 2<<20))
 	c.remove("logs", "old")

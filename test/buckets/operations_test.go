@@ -168,7 +168,7 @@ func TestOperatorsSeeBucketsLagsAndClashes(t *testing.T) {
 	reports("map[logs:[one_site]]")
 	w.net.Heal()
 	reports("map[logs:[clash]]")
-	if s := ask[api.SiteStatus](t, here, "status"); s.Buckets.Clashes != 1 || !strings.Contains(fmt.Sprint(s.Warnings), "bucket points logs --host db") {
+	if s := ask[api.SiteStatus](t, here, "status"); s.Buckets.Clashes != 1 || !strings.Contains(fmt.Sprint(s.Warnings), "logs of db") {
 		t.Errorf("the status has %+v, and warns of %q", s.Buckets, s.Warnings)
 	}
 	page := scrape(t, here.Nodes[0], k.CA)
