@@ -78,5 +78,8 @@ func TestPaceOfSeals(t *testing.T) {
 		if sealedWithin(time.Minute) || !sealedWithin(buckets.SealSlowly-time.Minute) {
 			t.Error("a bucket with many unfreed seals is to be sealed every five minutes")
 		}
+		s.put("k", nil)
+		m.Heal()
+		s.awaitSeal()
 	})
 }

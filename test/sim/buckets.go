@@ -15,9 +15,9 @@ var bucketActivities = []string{"buckets", "content", "across"}
 // buckets has every site write to one bucket, while packs are collected, leaders change and sites are cut off.
 func buckets(d dice, p *Plan) {
 	small(d, p, pick(d, 1, 1, 2, 2, 2, 3))
-	p.Bucket, p.Trash = true, []time.Duration{pick(d, 0, time.Second)}
+	p.Bucket, p.Hosts, p.Trash = true, 1, []time.Duration{pick(d, 0, time.Second)}
 	p.Focus = pick(d, []string{"buckets"}, []string{"buckets"}, []string{"buckets", "across"}, []string{"collect"})
-	p.Operations, p.Moves = []string{"gc", "check"}, []string{"status"}
+	p.Operations, p.Moves = []string{"gc", "check", "status"}, []string{"status"}
 	p.Faults = d.some(15, "kill", "power-cut", "power-cut-site", "rot", "empty-disk", "old-disk", "cut")
 	p.Faults = append(p.Faults, d.some(10, "roll-back", "destroy-site")...)
 	p.Disturbances = append(d.some(30, "crash", "freeze", "lag", "revoke-pins", "starve", "cut-site", "cut-node", "late-messages", "flaky-network"), "overtake")
