@@ -79,9 +79,10 @@ func TestEndlessWriterDoesNotHoldUpCollection(t *testing.T) {
 			}
 		}()
 		time.Sleep(time.Second)
-		s.apply(bucket.AbortUpload{Key: "k", UploadID: s.upload("k", noise(1, 1<<20)).UploadID})
-		if freed := s.collect(); freed < 1<<20 {
-			t.Errorf("collection freed %d bytes", freed)
+		garbage := noise(1, 9000)
+		s.apply(bucket.AbortUpload{Key: "k", UploadID: s.upload("k", garbage).UploadID})
+		if s.collect(); s.presence(garbage).State != store.Absent { // An automatic collection may be first.
+			t.Error("the garbage is still stored")
 		}
 		close(done)
 		<-stopped

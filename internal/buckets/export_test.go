@@ -2,15 +2,16 @@ package buckets
 
 import (
 	"context"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
 
 // The limits that tests must pass.
-const ManySeals, SealSlowly, ExpireEvery = 20, sealSlowly, expireEvery
+const ManySeals, SealSlowly, ExpireEvery = 20, 40 * time.Second, expireEvery
 
 // LowerLimits must be called before Run.
-func (s *Store) LowerLimits() { s.manySeals = ManySeals }
+func (s *Store) LowerLimits() { s.manySeals, s.sealSlowly = ManySeals, SealSlowly }
 
 // HoldSeals keeps this node from sealing a bucket until release is called.
 func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {

@@ -75,11 +75,11 @@ func TestPaceOfSeals(t *testing.T) {
 			s.must(s.Lead().Buckets.Seal(t.Context(), id))
 		}
 		sealedWithin(2 * time.Second)
-		if sealedWithin(time.Minute) || !sealedWithin(buckets.SealSlowly-time.Minute) {
-			t.Error("a bucket with many unfreed seals is to be sealed every five minutes")
+		if sealedWithin(buckets.SealSlowly/2) || !sealedWithin(buckets.SealSlowly/2) {
+			t.Error("a bucket with many unfreed seals is to be sealed slowly")
 		}
-		s.put("k", nil)
-		m.Heal()
-		s.awaitSeal()
+		if m.Heal(); !sealedWithin(buckets.SealSlowly / 2) {
+			t.Error("the bucket stays slow once its seals can be freed")
+		}
 	})
 }

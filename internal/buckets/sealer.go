@@ -57,7 +57,7 @@ func (s *Store) sealAndRest(ctx context.Context, id bucket.ID, slots chan struct
 			s.Log.Warn("a bucket's last writes can't be sealed yet, so other sites lack them", "host", id.Owner, "bucket", id.Name, "error", err)
 		}
 	}
-	for next := sealEvery; wait.Sleep(ctx, next-time.Since(began)) && next < sealSlowly && s.mayLag(id); {
+	for next := sealEvery; wait.Sleep(ctx, next-time.Since(began)) && next < s.sealSlowly && s.mayLag(id); {
 		next += sealEvery
 	}
 }

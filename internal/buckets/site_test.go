@@ -155,9 +155,9 @@ func (s site) has(key string, want []byte) {
 }
 
 // collect lets the pins end, and collects.
-func (s site) collect() uint64 {
+func (s site) collect() {
 	time.Sleep(5 * time.Second)
-	return meshtest.Ask(s.Site, api.Collect, rpc.Empty{}).FreedBytes
+	s.t.Logf("%+v", meshtest.Ask(s.Site, api.Collect, rpc.Empty{}))
 }
 
 // presence is that of an object which is one chunk.

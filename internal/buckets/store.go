@@ -65,8 +65,9 @@ type Store struct {
 	sealing, creating lanes[struct{}]
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]
-	// manySeals is the constant of that name, except in tests.
-	manySeals int
+	// These are the constants of their names, except in tests.
+	manySeals  int
+	sealSlowly time.Duration
 	// life ends when Run does.
 	life context.Context
 	end  context.CancelFunc
@@ -85,7 +86,7 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals,
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background())

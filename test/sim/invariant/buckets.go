@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/lab/checker"
 )
 
@@ -76,7 +78,7 @@ func (w *Watcher) judgeBuckets(s *site, before *buckets) {
 		now, had := s.buckets.heads[id].State.Writes, was.State.Writes.Vector()
 		for _, write := range slices.Concat(was.State.Writes.Heads, before.unsealed[id]) {
 			had[write.Log] = write.Seq
-			if !now.Vector().Has(write) && !slices.Contains(s.buckets.unsealed[id], write) && !w.includes(s.buckets.heads[id], write) {
+			if !now.Vector().Has(write) && !slices.Contains(s.buckets.unsealed[id], write) && !w.includes(s.buckets.heads[id].State, write) {
 				w.Violate(checker.Saved, "%s no longer shows write %v to bucket %s", s.name(), write, id.Name)
 			}
 		}
@@ -84,6 +86,31 @@ func (w *Watcher) judgeBuckets(s *site, before *buckets) {
 			w.Violate(checker.Siblings, "%s has put writes to bucket %s before some of its own that were made apart from them, with no merge", s.name(), id.Name)
 		}
 	}
+}
+
+// judgeSealRelease demands that a site lets go of a seal only while it offers one that has all its writes.
+func (w *Watcher) judgeSealRelease(s *site, e *catalog.Entry) {
+	if !w.offersCover(s, e) {
+		w.Violate(checker.Kept, "%s has released seal %.16s, and offers none that covers it", s.name(), e.ID)
+	}
+}
+
+// offersCover reports whether e is a seal, and a site offers one with all its writes.
+func (w *Watcher) offersCover(s *site, e *catalog.Entry) bool {
+	if e.Snapshot.Kind != record.KindSeal {
+		return false
+	}
+	state, _ := tree.StateOf(&e.Snapshot) // Every seal has one.
+	for _, other := range s.snapshots {
+		if !other.Visible() || datasetOf(&other.Snapshot) != datasetOf(&e.Snapshot) {
+			continue
+		}
+		cover, _ := tree.StateOf(&other.Snapshot)
+		if !slices.ContainsFunc(state.Writes.Heads, func(write record.Dot) bool { return !w.includes(cover, write) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *buckets) shows(root chunk.Name) bool {
@@ -96,7 +123,7 @@ func (b *buckets) shows(root chunk.Name) bool {
 }
 
 // includes looks for a write in the whole vector of a bucket's tree.
-func (w *Watcher) includes(h journal.Head, write record.Dot) bool {
-	v, err := h.State.Vector(context.Background(), chunk.Map(w.Contents.nodes))
+func (w *Watcher) includes(state tree.State, write record.Dot) bool {
+	v, err := state.Vector(context.Background(), chunk.Map(w.Contents.nodes))
 	return err == nil && v.Has(write)
 }

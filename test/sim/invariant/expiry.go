@@ -186,6 +186,10 @@ func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
 
 // judgeRelease demands that a site lets go of what a policy has expired only while it offers something later.
 func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
+	if e != nil && e.Listed && e.Snapshot.Kind == record.KindSeal {
+		w.judgeSealRelease(s, e)
+		return
+	}
 	if e == nil || !e.Listed || !e.Expired || w.manual[datasetOf(&e.Snapshot)] {
 		return
 	}

@@ -251,11 +251,11 @@ func (s *site) notePins() {
 	s.guards = guards
 }
 
-// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list.
+// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list. A seal's cover does as well.
 func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
 	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
 		for id, e := range pair[0].snapshots {
-			if there := pair[1].snapshots[id]; e.Visible() && (there == nil || !there.Listed) {
+			if there := pair[1].snapshots[id]; e.Visible() && (there == nil || !there.Listed) && !w.offersCover(pair[1], e) {
 				return id, true
 			}
 		}
