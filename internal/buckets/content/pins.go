@@ -13,13 +13,14 @@ import (
 
 const (
 	// joinFor is how long a pin takes new holders. So it outlasts the requests that it began with by no more than that.
-	joinFor = 2 * time.Second
+	// Collection waits two seconds for the pins that precede a condemnation, and otherwise leaves the packs to its next run.
+	joinFor = time.Second
 	// pinStep is how often the pins are looked over.
 	pinStep = joinFor / 4
 )
 
 // pins lets the requests that begin at about the same time share a pin. However busy a node is, its pins cost
-// the site's log an entry a second, and end soon. No request waits for its pin, since safety never rests on one.
+// the site's log two entries a second, and end soon. No request waits for its pin, since safety never rests on one.
 type pins struct {
 	wake chan struct{}
 
