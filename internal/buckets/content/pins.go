@@ -7,20 +7,20 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
 	// joinFor is how long a pin takes new holders. So it outlasts the requests that it began with by no more than that.
-	// Collection waits two seconds for the pins that precede a condemnation, and otherwise leaves the packs to its next run.
-	joinFor = time.Second
+	joinFor = 2 * time.Second
 	// pinStep is how often the pins are looked over.
 	pinStep = joinFor / 4
 )
 
 // pins lets the requests that begin at about the same time share a pin. However busy a node is, its pins cost
-// the site's log two entries a second, and end soon. No request waits for its pin, since safety never rests on one.
+// the site's log an entry a second, and end soon. No request waits for its pin, since safety never rests on one.
 type pins struct {
 	wake chan struct{}
 
@@ -52,6 +52,15 @@ func (p *pins) leave(shared *sharedPin) {
 	shared.holders--
 }
 
+// closeAll lets the open pins take no new holders.
+func (p *pins) closeAll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, shared := range p.open {
+		shared.began = time.Time{}
+	}
+}
+
 // due returns the pins to open or renew, and forgets and returns those to end. idle says that none is left.
 func (p *pins) due() (renew []*sharedPin, end []pin.Pin, idle bool) {
 	p.mu.Lock()
@@ -70,7 +79,12 @@ func (p *pins) due() (renew []*sharedPin, end []pin.Pin, idle bool) {
 
 // Run opens, renews and ends the node's pins until ctx ends.
 func (s *Store) Run(ctx context.Context) {
+	var condemned consensus.Position
 	for pause := time.Duration(0); wait.Nap(ctx, pause, s.pins.wake); {
+		if last := s.chunks.Summary().Disturbed; last != condemned { // Collection waits only briefly for the pins from before.
+			condemned = last
+			s.pins.closeAll()
+		}
 		renew, end, idle := s.pins.due()
 		var proposals sync.WaitGroup
 		for _, shared := range renew {
