@@ -59,9 +59,8 @@ type SiteStatus struct {
 	Holdbacks   []Holdback   `json:"holdbacks,omitempty"`
 	Replication *Replication `json:"replication,omitempty"`
 	// Collection is the last one, if there has been any.
-	Collection *Collection `json:"collection,omitempty"`
-	// Buckets is nil if the site has none.
-	Buckets *BucketTotals `json:"buckets,omitempty"`
+	Collection *Collection  `json:"collection,omitempty"`
+	Buckets    BucketTotals `json:"buckets"`
 	Damage
 }
 

@@ -54,7 +54,7 @@ func printBuckets(a *app, all []api.Bucket) error {
 }
 
 func statusBuckets(out *bytes.Buffer, s *api.SiteStatus) {
-	if b := s.Buckets; b != nil {
+	if b := s.Buckets; b.Count > 0 {
 		statusLine(out, "%s has %s, with %s in %s. Behind it: %s.",
 			s.Site, text.Count(b.Count, "bucket"), text.Bytes(b.Bytes), text.Count(b.Objects, "object"), cmp.Or(b.Behind.String(), "no site"))
 	}

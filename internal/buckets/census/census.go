@@ -86,6 +86,10 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
 	c.Group.Look(func(r kv.Reader) {
+		for _, site := range c.Catalog.Mesh.MemberNames(r) {
+			totals.Behind[site] = 0
+		}
+		delete(totals.Behind, c.Catalog.Site)
 		for b := range c.All(r, "", clock.Now()) {
 			if !b.ReadOnly {
 				totals.Count, totals.Objects, totals.Bytes = totals.Count+1, totals.Objects+b.Objects, totals.Bytes+b.Bytes
@@ -96,8 +100,6 @@ func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 			}
 		}
 	})
-	if totals.Count > 0 {
-		s.Buckets = &totals
-	}
+	s.Buckets = totals
 	return nil
 }

@@ -23,10 +23,7 @@ func (s *S3Requests) Observe(method, code string) {
 }
 
 // buckets labels no series with a bucket's name, since hosts choose those.
-func (g gauges) buckets(b *api.BucketTotals) {
-	if b == nil {
-		return
-	}
+func (g gauges) buckets(b api.BucketTotals) {
 	g.set("buckets", "Buckets that the site shows.", float64(b.Count))
 	g.set("bucket_objects", "Objects in all buckets, with their old versions.", float64(b.Objects))
 	g.set("bucket_bytes", "The size of those objects, before deduplication.", float64(b.Bytes))
