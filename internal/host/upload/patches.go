@@ -18,9 +18,9 @@ const (
 )
 
 // dear reports whether the line is worth more than the work that patches take at both ends.
-func (u *Uploader) dear() bool {
-	return !u.Base.IsZero() && (u.Patch || u.Limit > 0 || u.Site.Distant())
-}
+func (u *Uploader) dear() bool { return !u.Base.IsZero() && (u.Patch || u.slow()) }
+
+func (u *Uploader) slow() bool { return u.Limit > 0 || u.Site.Distant() }
 
 // deliverPatched sends a batch as patches if it can. If the site refuses those, as it must once in
 // a long while when a signature has misled, the batch goes as it is.
@@ -68,7 +68,11 @@ func (u *Uploader) patched(b *batch) *batch {
 			chunks[i].Data, smaller.Patched[i] = patch.Marshal(), len(data)
 		}
 	}
-	smaller.Parts = block.Encodings(block.Build(chunks))
+	build := block.Build
+	if !u.slow() { // The site keeps none of these blocks.
+		build = block.BuildQuick
+	}
+	smaller.Parts = block.Encodings(build(chunks))
 	for _, part := range smaller.Parts {
 		smaller.encoded += len(part)
 	}
