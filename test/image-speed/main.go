@@ -23,7 +23,8 @@ import (
 	"github.com/meshvault/meshvault/test/lab/spindle"
 )
 
-const imageBytes = 1 << 30
+// A node with so small a spindle keeps next to nothing on flash.
+const imageBytes, spindleBytes = 1 << 30, 1 << 30
 
 func must[T any](value T, err error) T {
 	check(err)
@@ -51,7 +52,7 @@ func main() {
 	check(err)
 	defer func() { check(remove()) }()
 	b := bench{ctx: context.Background(), program: must(mesh.FindProgram(*program)), dir: dir}
-	m := must(mesh.Start(b.ctx, mesh.Config{Program: b.program, Dir: dir, Sites: 1, Nodes: 6, Spindles: "shards", SpindleSize: 16 << 30}))
+	m := must(mesh.Start(b.ctx, mesh.Config{Program: b.program, Dir: dir, Sites: 1, Nodes: 6, Spindles: "shards", SpindleSize: spindleBytes}))
 	defer m.Close()
 	b.site = m.Sites[0]
 	check(b.site.Ask(b.ctx, nil, "host", "add", "hypervisor", "--out", b.profile()))
@@ -99,9 +100,8 @@ func (b bench) work() (disks spindle.Work, cpu time.Duration) {
 	return disks, cpu
 }
 
-// chill pushes the shards out of the flash, empties every cache of the site, and slows its spindles down.
+// chill waits until the shards are on the spindles, empties every cache of the site, and slows its spindles down.
 func (b bench) chill() {
-	b.shell("head -c 1G /dev/urandom | $M backup --stdin --dataset filler")
 	for before := int64(-1 << 30); ; time.Sleep(5 * time.Second) {
 		disks, _ := b.work()
 		if disks.Written < before+1<<20 {
