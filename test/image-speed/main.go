@@ -120,14 +120,14 @@ func (b bench) chill() {
 	}
 }
 
-// reader is a server, with how to copy its disk and how fio reads it.
-type reader struct{ name, server, whole, drain, fio string }
+// reader is a server, with how to copy its disk, how fio reads it, and how that stops after 48 reads.
+type reader struct{ name, server, whole, drain, fio, few string }
 
 func readers(id string, mountOnly bool) []reader {
 	file, uri := "mnt/ids/"+id+"/disk", "'nbd+unix:///?socket=nbd'"
 	all := []reader{
-		{"mount", "mount mnt", "cat " + file, "dd status=none bs=1M of=/dev/null if=" + file, "--ioengine=psync --numjobs=16 --filename=" + file},
-		{"serve", "image serve --socket nbd " + id + ":/disk", "nbdcopy " + uri + " -", "nbdcopy --connections=1 " + uri + " null:", "--ioengine=nbd --iodepth=16 --uri=" + uri},
+		{"mount", "mount mnt", "cat " + file, "dd status=none bs=1M of=/dev/null if=" + file, "--ioengine=psync --numjobs=16 --filename=" + file, "--io_size=12k"},
+		{"serve", "image serve --socket nbd " + id + ":/disk", "nbdcopy " + uri + " -", "nbdcopy --connections=1 " + uri + " null:", "--ioengine=nbd --iodepth=16 --uri=" + uri, "--io_size=192k"},
 	}
 	if mountOnly {
 		return all[:1]
@@ -156,28 +156,24 @@ func (b bench) rates(mountOnly bool) {
 	}
 	for range 3 {
 		for _, r := range all {
-			b.random("warm", r)
+			b.random("warm", r, "--runtime=3")
 		}
 	}
-	b.chill()
 	for _, r := range all {
-		b.random("cold", r)
-		for _, n := range b.site.Nodes {
-			check(n.Spindle.Chill())
-		}
+		b.chill()
+		b.random("cold", r, r.few) // More would soon have all of so small an image in the nodes' memory.
 	}
 }
 
-func (b bench) random(state string, r reader) {
-	const seconds = 3
+func (b bench) random(state string, r reader, limit string) {
 	disks, cpu := b.work()
 	own := b.during(r.server, func() {
-		b.shell(fmt.Sprint("fio --name=r --readonly --rw=randread --bs=4k --randrepeat=0 --group_reporting --output-format=terse --output=fio.out --runtime=", seconds, " ", r.fio, " >/dev/null"))
+		b.shell(fmt.Sprint("fio --name=r --readonly --rw=randread --bs=4k --randrepeat=0 --group_reporting --output-format=terse --output=fio.out ", limit, " ", r.fio, " >/dev/null"))
 	})
-	var reads int64
-	must(fmt.Sscan(string(b.shell(`awk -F';' 'NF > 9 {print $6/4}' fio.out`)), &reads))
+	var reads, milliseconds int64
+	must(fmt.Sscan(string(b.shell(`awk -F';' 'NF > 9 {print $6/4, $9}' fio.out`)), &reads, &milliseconds))
 	disksAfter, cpuAfter := b.work()
 	disks = disksAfter.Plus(-1, disks)
-	fmt.Printf("random, %s: %s %d a second; each takes %v of CPU at the host and %v at the site, %.2f seeks and %d KiB\n", state, r.name, reads/seconds,
+	fmt.Printf("random, %s: %s %d a second; each takes %v of CPU at the host and %v at the site, %.2f seeks and %d KiB\n", state, r.name, 1000*reads/milliseconds,
 		own/time.Duration(reads), (cpuAfter-cpu)/time.Duration(reads), float64(disks.Reads)/float64(reads), disks.Read/reads>>10)
 }
