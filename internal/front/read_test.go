@@ -24,7 +24,9 @@ func TestAPlaceGivesOnlyWhatIsThereAndOpensOnlyItsWay(t *testing.T) {
 	foreign := mt.Tree{"/vm/disk": mt.File("foreign")}.Build(stored)
 	const i = extents / 2
 	asked := []chunk.Name{name(i - 1), name(i), name(i + 1), chunk.Sum([]byte("beside")), chunk.Sum([]byte("foreign")), foreign, {}}
-	place := func(path string) *api.Place { return &api.Place{Path: []byte(path), From: i * size, To: (i + 1) * size} }
+	place := func(path string) *api.Place {
+		return &api.Place{Path: []byte(path), From: i * size, To: (i + 1) * size}
+	}
 
 	src := &mt.Counter{Source: stored}
 	nodes, data, err := atPlace(t.Context(), src, root, place("/vm/disk"), asked)
