@@ -2,6 +2,9 @@ package s3
 
 import "github.com/meshvault/meshvault/internal/s3/bucket"
 
+// cheapBody is the size up to which staging a body that is on its way costs no more than a read of the bucket.
+const cheapBody = 64 << 10
+
 func putObject(r *request) error {
 	put, err := r.newPut()
 	if err != nil {
@@ -12,8 +15,10 @@ func putObject(r *request) error {
 		return err
 	}
 	// This trial only saves staging a body that would be refused. The decision that counts is made with the edit.
-	if _, err := read(r, func(s bucket.State) (bucket.Edit, error) { return bucket.Decide(s, put) }); err != nil {
-		return err
+	if body.size > cheapBody || put.Condition != (bucket.WriteCondition{}) || r.headerIs("Expect", "100-continue") {
+		if _, err := read(r, func(s bucket.State) (bucket.Edit, error) { return bucket.Decide(s, put) }); err != nil {
+			return err
+		}
 	}
 	if put.Data, err = r.stage(body, 0); err != nil {
 		return err

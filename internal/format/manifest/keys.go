@@ -44,8 +44,29 @@ func AfterPrefix(prefix string) string { return BeforeKey(prefix) + strings.Repe
 // ParseKeyName is the inverse of KeyName. It fails on any other name, and beyond MaxKey and MaxKeyVersion.
 func ParseKeyName(name string) (key, version string, ok bool) {
 	key, version, _ = strings.Cut(name, string(endOfKey))
-	key, version = unescape(key), unescape(version)
-	return key, version, len(key) <= MaxKey && len(version) <= MaxKeyVersion && KeyName(key, version) == name
+	return unescape(key), unescape(version), isKeyName(name)
+}
+
+// isKeyName takes no memory, since a reader checks every name in a leaf to use one.
+func isKeyName(name string) bool {
+	key, version, found := strings.Cut(name, string(endOfKey))
+	return found && isEscaped(key, MaxKey) && isEscaped(version, MaxKeyVersion)
+}
+
+// isEscaped reports whether appendEscaped makes s of at most limit bytes.
+func isEscaped(s string, limit int) bool {
+	for i := 0; i < len(s); i, limit = i+1, limit-1 {
+		switch c := s[i]; {
+		case c > lowEscape && c != '.' && c != '/':
+		case i+1 == len(s):
+			return false
+		case c == '.' && (s[i+1] == '.' || s[i+1] == '_'), c == lowEscape && s[i+1]-'0' <= lowEscape:
+			i++
+		default:
+			return false
+		}
+	}
+	return limit >= 0
 }
 
 func appendEscaped(b []byte, s string) []byte {
@@ -82,6 +103,5 @@ func unescape(s string) string {
 }
 
 func (e *Entry) isObject() bool {
-	_, _, ok := ParseKeyName(e.Name)
-	return ok && e.Type == File
+	return e.Type == File && isKeyName(e.Name)
 }
