@@ -40,6 +40,9 @@ func newConn(w http.ResponseWriter, r *http.Request, idle time.Duration) *conn {
 	}
 	if r.ContentLength == 0 {
 		c.readErr = io.EOF
+		if r.Header.Get("Expect") != "" { // net/http sends none for an empty body, and aws 2.9 then misreads the next response.
+			w.WriteHeader(http.StatusContinue)
+		}
 	}
 	return c
 }

@@ -11,10 +11,13 @@ import (
 	"encoding/pem"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +67,28 @@ func TestBucketsMayHaveTheNamesOfPages(t *testing.T) {
 		if status, body := fetch(t, browser, url); !strings.Contains(body, want) {
 			t.Errorf("%s answers %d, %.200q", url, status, body)
 		}
+	}
+}
+
+// Without that answer, aws 2.9 misreads the connection's next response, and waits for a minute.
+func TestAnEmptyUploadIsToldToContinue(t *testing.T) {
+	t.Parallel()
+	site := shared(t).Sites[0]
+	k, node := newKey(t, site, newHost()), site.Nodes[0]
+	k.at(t, node).create("logs")
+	var told atomic.Bool
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(code int, _ textproto.MIMEHeader) error {
+		told.Store(code == http.StatusContinue)
+		return nil
+	}})
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, signedPut(t, k.at(t, node), "empty").URL, nil)
+	harness.Check(t, err)
+	req.Header.Set("Expect", "100-continue")
+	resp, err := web(t, node, k.CA).Do(req)
+	harness.Check(t, err)
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK || !told.Load() {
+		t.Errorf("the answer is %s, and a 100 came first: %v", resp.Status, told.Load())
 	}
 }
 
