@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -38,7 +39,7 @@ func (p *pins) join() *sharedPin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.open) == 0 || time.Since(p.open[len(p.open)-1].began) > joinFor {
-		p.open = append(p.open, &sharedPin{key: record.NewKey(), began: time.Now()})
+		p.open = append(p.open, &sharedPin{key: replicate.NewObjectsKey(), began: time.Now()})
 		wait.Wake(p.wake)
 	}
 	newest := p.open[len(p.open)-1]

@@ -53,6 +53,9 @@ func (d *director) startCheck(t *schedule.Transfer) {
 	d.checks[t] = interrupt
 	var arriving []*attempt
 	if t.Resume.Skip == 0 && !t.Early {
+		if _, isBucket := record.BucketOf(t.Dataset.Name); isBucket && t.Offered() {
+			d.claims.relyOnObjects(t)
+		}
 		arriving = d.claims.demand(t)
 	}
 	d.wg.Go(func() {

@@ -1,11 +1,14 @@
 package replicate
 
 import (
+	"bytes"
 	"context"
 	"iter"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -78,4 +81,25 @@ func (b *objectBases) follow(file *manifest.Versions) {
 			}
 		}
 	})
+}
+
+// objectsSuffix ends the keys under which objects are offered. No commit has such a key.
+const objectsSuffix = "objects"
+
+// NewObjectsKey returns a key for Offer, for chunks that the next seal of any bucket may need.
+func NewObjectsKey() record.Key {
+	key := record.NewKey()
+	copy(key[len(key)-len(objectsSuffix):], objectsSuffix)
+	return key
+}
+
+// relyOnObjects has a seal's check wait until the objects that have arrived are in the index. It would otherwise ask for them again.
+func (c *claims) relyOnObjects(t *schedule.Transfer) {
+	for _, open := range c.open {
+		for _, a := range open {
+			if bytes.HasSuffix(a.run[:], []byte(objectsSuffix)) {
+				c.rely(t, a)
+			}
+		}
+	}
 }
