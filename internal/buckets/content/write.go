@@ -199,6 +199,10 @@ func (w *writer) encode(pieces []piece, loan *buffer.Loan) (blocks []block.Block
 			whole, size = append(whole, p.Chunk), size+len(p.Data)
 		}
 	}
-	w.chunks.Compute(cpu.Local, size, func() { blocks = append(blocks, block.BuildLent(whole, loan)...) })
+	build := block.BuildLent
+	if !slices.ContainsFunc(pieces, func(p piece) bool { return !p.guessed }) { // It shares nothing with its base, like a log.
+		build = block.BuildLong
+	}
+	w.chunks.Compute(cpu.Local, size, func() { blocks = append(blocks, build(whole, loan)...) })
 	return blocks, like, later
 }
