@@ -79,7 +79,12 @@ func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 			if i == 0 {
 				_, err = s.node().CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucket)})
 			}
-			return errors.Join(err, s.await(ctx, "", 0))
+			for range s.nodes {
+				if unlisted := s.await(ctx, "", 0); unlisted != nil {
+					return errors.Join(err, unlisted)
+				}
+			}
+			return nil
 		})
 		if r.sites = append(r.sites, s); err != nil {
 			return nil, err
