@@ -15,13 +15,19 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/wait"
 )
+
+// A merge holds back the bucket's writes. So the next waits restFactor times as long as it took, and longestRest at most.
+const restFactor, longestRest = 4, 5 * time.Second
 
 // tender does one term's work on buckets.
 type tender struct {
 	*Service
 	// emptied has, for each bucket, the ID of the restore point for which its hidden folder was last emptied.
 	emptied sync.Map
+	// rested has the time from which each may take in another seal.
+	rested sync.Map
 }
 
 // chores are what a bucket needs now.
@@ -39,7 +45,10 @@ type chores struct {
 func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, err error) {
 	var c chores
 	t.Group.Look(func(r kv.Reader) { c, err = t.plan(r, id) })
-	if c.adopt {
+	again = c.untilPoint
+	if rested, merged := t.rested.Load(id); c.adopt && merged && time.Now().Before(rested.(time.Time)) {
+		again = max(time.Until(rested.(time.Time)), pause)
+	} else if c.adopt {
 		err = errors.Join(err, t.adopt(ctx, id))
 	}
 	if len(c.spent) > 0 {
@@ -53,7 +62,7 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	case !c.point.IsZero() && c.untilPoint == 0:
 		_, err = t.commands.point.Propose(ctx, t.Group, &catalog.Point{Seal: c.point, Time: clock.Now()})
 	}
-	return c.untilPoint, err
+	return again, err
 }
 
 func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
@@ -81,7 +90,8 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 }
 
 func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
-	var clash bool
+	var merged, clash bool
+	began := time.Now()
 	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, _ tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		var v *view
 		var shared bool
@@ -93,6 +103,7 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		case step.Merged == nil:
 			return buckets.Next{Switch: step.Other.ID}, nil
 		}
+		merged = true
 		next := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}
 		if clash = step.Clash && !shared; step.Clash {
 			now := clock.Now()
@@ -100,6 +111,9 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		}
 		return next, nil
 	})
+	if merged {
+		t.rested.Store(id, time.Now().Add(wait.Times(restFactor, began, longestRest)))
+	}
 	if clash && err == nil {
 		t.Log.Warn("sites changed a bucket while apart, and both of its states are now restore points", "host", id.Owner, "bucket", id.Name)
 	}

@@ -2,6 +2,7 @@ package seals
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 )
@@ -29,8 +30,10 @@ func (b *Bucket) ToAdopt() *Seal {
 			return s
 		}
 	}
-	// No site fetches a head that an operator took for lost, and forgot. Merging it with itself seals it anew.
-	if b.Head != nil && b.Head.Expired && b.Head.isAt(b.Site) && b.beater(b.best(), b.Head) == nil {
+	// No site fetches an expired head, though its successors may be lost by now, or an operator may have taken it for lost.
+	// Merging it with itself seals it anew.
+	hasSuccessor := func(site string) bool { return b.beater(b.best(site), b.Head) != nil }
+	if b.Head != nil && b.Head.Expired && b.Head.isAt(b.Site) && !slices.ContainsFunc(b.Members, hasSuccessor) {
 		return b.Head
 	}
 	return nil

@@ -32,12 +32,13 @@ type scenario struct {
 }
 
 var (
-	chores   = weights{"seal": 80, "adopt": 20, "point": 30, "empty": 30, "gossip": 30, "fetch": 160, "expire": 30, "collect": 20, "cut": 10}
-	faults   = chores.and(weights{"elect": 10, "copy": 10, "rollback": 5, "rebuild": 2, "retire": 3})
-	requests = faults.and(weights{"put": 50, "delete": 40, "lock": 40})
-	backups  = chores.and(weights{"program": 140, "log": 20})
-	failover = chores.and(weights{"program": 140, "move": 15})
-	locking  = bucket.Settings{Versioning: bucket.Enabled, Locking: true}
+	chores    = weights{"seal": 80, "adopt": 20, "point": 30, "empty": 30, "gossip": 30, "fetch": 160, "expire": 30, "collect": 20, "cut": 10}
+	faults    = chores.and(weights{"elect": 10, "copy": 10, "rollback": 5, "rebuild": 2, "retire": 3})
+	requests  = faults.and(weights{"put": 50, "delete": 40, "lock": 40})
+	backups   = chores.and(weights{"program": 140, "log": 20})
+	failover  = chores.and(weights{"program": 140, "move": 15})
+	locking   = bucket.Settings{Versioning: bucket.Enabled, Locking: true}
+	manyWipes = scenario{weights: requests.and(weights{"copy": 20, "rollback": 10}), length: 300, mostWiped: 10, settings: locking}
 	// relaying seldom lets a seal reach both other sites before its origin is lost.
 	relaying = scenario{weights: weights{"log": 80, "seal": 100, "fetch": 100, "gossip": 100, "expire": 100, "retire": 10}, length: 100, mostWiped: 1, oneWriter: true}
 )
@@ -98,7 +99,7 @@ func TestSeededHistoriesKeepThePromises(t *testing.T) {
 		"plain":       {scenario{weights: requests, length: 120, mostWiped: 1}, []string{"clash", "outranked", "emptied", "bucket removed", "rollback", "rebuild", "retire"}, ""},
 		"locking":     {scenario{weights: requests, length: 120, mostWiped: 1, settings: locking}, []string{"clash", "emptied"}, ""},
 		"configured":  {scenario{weights: requests.and(weights{"configure": 40}), length: 160, mostWiped: 1}, []string{"outranked"}, ""},
-		"many wipes":  {scenario{weights: requests.and(weights{"copy": 20, "rollback": 10}), length: 300, mostWiped: 10, settings: locking}, []string{"rollback"}, ""},
+		"many wipes":  {manyWipes, []string{"rollback"}, ""},
 		"many logs":   {scenario{weights: requests.and(weights{"years": 10}), length: 120, mostWiped: 1}, []string{"merged with a seal that was too old to compare"}, ""},
 		"one writer":  {scenario{weights: requests, length: 200, oneWriter: true}, []string{"emptied"}, "clash"},
 		"only adding": {scenario{weights: faults.and(weights{"log": 80}), length: 120, mostWiped: 1}, nil, "clash"},
@@ -126,6 +127,13 @@ func TestSeededHistoriesKeepThePromises(t *testing.T) {
 				t.Errorf("the histories must reach %q, and not %q", test.reaches, test.avoids)
 			}
 		})
+	}
+}
+
+// In this history both remaining sites are rolled back, which takes away the successor of one's expired head.
+func TestAHeadWhoseSuccessorIsLostIsSealedAnew(t *testing.T) {
+	if w, broken := manyWipes.play(manyWipes.history(1346)); broken != "" || w.reached["sealed anew"] == 0 {
+		t.Errorf("%q after %v", broken, w.reached)
 	}
 }
 

@@ -159,7 +159,9 @@ func (w *world) checkClash(said bool, ours, theirs *snapshot, merged set[int]) {
 		}
 	}
 	madeApart := !ours.ops.within(theirs.ops) && !theirs.ops.within(ours.ops)
-	if !madeApart {
+	if ours == theirs {
+		w.reached["sealed anew"]++
+	} else if !madeApart {
 		w.reached["merged with a seal that was too old to compare"]++
 	}
 	w.require(w.without != "" || said == (madeApart && lost), apart)
@@ -180,6 +182,11 @@ func (w *world) finish() {
 	var had set[int]
 	for _, i := range w.alive {
 		had = had.with(w.sites[i].ops)
+		for z := range w.sites[i].listed {
+			if !z.point && w.wiped <= 1 { // The model lacks the catalog's rescue of a seal whose successors are all lost.
+				had = had.with(z.ops)
+			}
+		}
 	}
 	for round := 0; w.settleOnce(); round++ {
 		w.require(round < 30, "the sites never settle")

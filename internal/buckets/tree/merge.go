@@ -120,8 +120,7 @@ func (m *merger) removed(ctx context.Context, ours, theirs manifest.Entry) (mani
 
 func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry) (manifest.Entry, error) {
 	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.count}
-	around := &cursor{src: m.nodes, dir: ours}
-	defer around.close()
+	around := manifest.NewCursor(m.nodes, &ours)
 	var differing []pair // of one key
 	settle := func() error {
 		if len(differing) == 0 {
@@ -151,25 +150,35 @@ func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry) (man
 
 // withCommon adds to the differing versions of a key those common ones that matter: the newest, which may be
 // the current one, and the null ones if a null version differs. The result is in order, the newest first.
-func withCommon(ctx context.Context, ours *cursor, pairs []pair) ([]pair, error) {
+func withCommon(ctx context.Context, ours *manifest.Cursor, pairs []pair) ([]pair, error) {
 	differs, nulls := map[string]bool{}, false
 	for _, p := range pairs {
-		differs[p.either().id] = true
+		differs[p.either().name()] = true
 		nulls = nulls || slices.ContainsFunc(slices.Concat(p[0].lives(), p[1].lives()), func(l life) bool { return l.Null })
 	}
-	newest := true
-	err := ours.key(ctx, pairs[0].either().key, func(v *version) bool {
-		if differs[v.id] {
-			return true
+	key, newest := pairs[0].either().key, true
+	for from, to := manifest.BeforeKey(key), manifest.AfterKey(key); newest || nulls; {
+		e, err := ours.From(ctx, from)
+		if err != nil {
+			return nil, err
+		}
+		if e == nil || e.Name >= to {
+			break
+		}
+		if from = e.Name + "\x00"; differs[e.Name] {
+			continue
+		}
+		v, err := decodeVersion(e)
+		if err != nil {
+			return nil, err
 		}
 		if newest || v.bornNull() {
 			pairs = append(pairs, pair{v, v})
 		}
 		newest = false
-		return nulls
-	})
+	}
 	slices.SortFunc(pairs, func(a, b pair) int { return cmp.Compare(a.either().id, b.either().id) })
-	return pairs, err
+	return pairs, nil
 }
 
 // key merges the versions of one key, which come newest first.

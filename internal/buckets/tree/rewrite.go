@@ -2,7 +2,6 @@ package tree
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -57,45 +56,6 @@ func (e *editor) finish(ctx context.Context) (manifest.Entry, error) {
 	err := editKeys(ctx, e.nodes, &e.dir, e.edits, e.nodes.Emit)
 	e.edits, e.bytes = nil, 0
 	return e.dir, err
-}
-
-// cursorSteps is how many entries a cursor passes before it seeks instead: about one leaf's.
-const cursorSteps = 64
-
-// cursor reads the versions of ever later keys of a key list.
-type cursor struct {
-	src  chunk.Source
-	dir  manifest.Entry
-	next func() (*manifest.Entry, error, bool)
-	stop func()
-	// at is the first entry that has not been passed. It is nil at the end.
-	at *manifest.Entry
-}
-
-// key visits a key's versions until visit returns false.
-func (c *cursor) key(ctx context.Context, key string, visit func(*version) bool) (err error) {
-	from, to := manifest.BeforeKey(key), manifest.AfterKey(key)
-	early := func() bool { return c.at != nil && c.at.Name < from }
-	for steps := 0; early() && steps < cursorSteps; steps++ {
-		c.at, err, _ = c.next()
-	}
-	if c.next == nil || early() {
-		c.close()
-		c.next, c.stop = iter.Pull2(manifest.Seek(ctx, c.src, &c.dir, from))
-		c.at, err, _ = c.next()
-	}
-	for ; c.at != nil && c.at.Name < to; c.at, err, _ = c.next() {
-		if v, err := decodeVersion(c.at); err != nil || !visit(v) {
-			return err
-		}
-	}
-	return err
-}
-
-func (c *cursor) close() {
-	if c.stop != nil {
-		c.stop()
-	}
 }
 
 // Empty returns s without the versions in its hidden folder whose removal a restore point includes.

@@ -1,0 +1,83 @@
+# A bucket is one tree, and sites merge whole states
+
+Backup programs write data, then an index that names it, and later delete old data. A copy that gets objects in any order can list a backup that does not restore.
+So a site must show only states that include all that came before, and sites that were cut off must come together without losing a lock. The [format](../docs/formats/bucket.md) has the rules.
+
+All times here are from a machine whose load was 40 to 50 on 32 cores, so trust the counts first.
+
+## Trees or runs
+
+A seal can hold the whole bucket as a tree that shares its nodes with the last, or only its changes as a sorted run. A run was measured as the same key list with only that seal's writes, and so before any compaction.
+Runs were not built beyond that. The command is `go test ./internal/buckets/tree -run none -bench Bucket -objects N`, and the keys are like restic's.
+
+Plain manifest bytes for each PUT:
+
+| Keys | PUTs in a seal | Run | Tree of 10,000 | Of 1 million | Of 10 million |
+|---|---|---|---|---|---|
+| Random | 1 | 450 | 34,700 | 49,600 | 57,800 |
+| Random | 100 | 260 | 13,300 | 33,000 | 41,900 |
+| Random | 3,000 | 260 | 1,100 | 18,400 | 28,900 |
+| Ascending | 1 | 450 | 20,400 | 23,600 | 15,400 |
+| Ascending | 100 | 260 | 460 | 490 | 410 |
+
+We had guessed that runs write a tenth as much. For random keys in a large bucket it is under a hundredth before compaction, and a tenth to a twentieth if compaction rewrites each entry ten times.
+
+But little of a tree's cost crosses a link, because a node travels as a delta against the one that it replaces. Three sites of real processes had a bucket of 100,000 empty objects, and one took 1,000 more under random keys, one at a time.
+Each PUT cost 411 bytes on each link, all headers and catalog records included, and 8.3 KB on each site's disks until the next collection. A run could save only a part of the 411.
+
+At 3 million PUTs, as many deletes and 10 million lock extensions a day, 42 KB each is 0.7 TB to hash. At the 0.2 ms a PUT that the benchmark took, that is an hour of one core. The links limit this load first, so we kept trees.
+They need no compaction, no tombstones and no gate with several bases, and a read needs no filter:
+
+| Objects | Nodes for one lookup | Time | Nodes for 1,000 versions | Time |
+|---|---|---|---|---|
+| 10,000 | 4 | 90 µs | 36 | 4.4 ms |
+| 1 million | 6 | 101 µs | 39 | 4.3 ms |
+| 10 million | 7 | 79 µs | 41 | 3.0 ms |
+
+These nodes were in memory. Spinning disks were not measured.
+
+## A vector that does not grow
+
+Write numbers belong to the catalog's log, and each election starts one. With one a day, a vector has 3,650 entries after ten years, about 55 KB, and a record's annotations may have 4 KiB.
+
+| Option | Why not |
+|---|---|
+| Go on with an old log once all members have acknowledged the new one | A retired site or an old disk can bring back a write under a number that has been used again, and a merge then drops the other silently |
+| Drop the logs that every member has seen | A site that returns from before that brings deleted versions back, and nothing tells it from a site with new writes |
+| Compare seals by their parents alone | Two sites that merge the same pair get siblings, and checkpoints cut lineage |
+| **The whole vector in the tree, and its heads and 16 recent entries in the record** | Chosen |
+
+The record stays under 600 bytes after 3,650 logs. The tree gains one small entry for each log that wrote the bucket, which seals share. A comparison by records can only err by saying "not covered", and then a merge settles it exactly.
+
+## What building it added to the rules
+
+- **Emptying the hidden folder is no write.** In the first model it was. A site that only emptied the folder while another deleted an object would then clash, in a bucket with one writer. So seals with the same writes can differ, and the later wins, where the ID alone had decided.
+- **Two null versions of a key both stay in the tree.** Dropping the older in a merge makes the state depend on the order of merges: a third site may first learn that the newer was deleted. The older is hidden instead, and shown if it is locked.
+- **Two sites keep the last seal that they share.** "Every member lists a cover" would let it go while each lists only its own later one. The next transfer would then have no base, and go through the whole tree.
+- **A restore point follows any change,** and not only removals. Otherwise the last point keeps the deleted objects for ever, since no policy expires a dataset's last snapshot, and a bucket that is only added to has no state from before an attack.
+- **A restore point is never shrunken.** The first test of freeing space failed: the policy kept the last point from before a prune, as it would for a host that lost half its files. Programs prune as a matter of course. The floor still holds.
+- **A site seals its head anew if that has expired and no member lists a cover.** The ported model found this at seed 1,346, with two sites rolled back and the third retired.
+
+## The model
+
+The tests of `internal/buckets/seals` drive the real rules, trees and S3 decisions through seeded histories of three sites. An oracle that knows nothing of vectors works out each state from the set of its writes.
+Twelve scenarios have cuts, relaying, jumps, elections, rollbacks, rebuilds, retirement and a program that fails over. They kept every promise in 30,000 histories (`-histories 2500`).
+`TestEachRuleIsNeeded` breaks each of ten rules from outside the code, and demands a history that then breaks the expected promise. The catalog, transfers and collection are modelled, and a site is one machine.
+
+## Merges hold back writes
+
+A site changes trees with its journal empty, so that no write escapes the test for a clash. The bucket's writes wait for as long as a merge takes.
+
+| Objects | Random PUTs on each side | Nodes read | Time |
+|---|---|---|---|
+| 1 million | 100 | 1,670 | 0.07 s |
+| 1 million | 10,000 | 57,600 | 3.0 s |
+| 1 million | 100,000 | 114,400 | 9.2 s |
+
+The first version sought each key from the top, and read 2,800, 100,400 and 116,200 nodes. With it, 100,000 PUTs on each side of 10 million objects took 49 s.
+
+With real processes and 20,000 PUTs on each side of 100,000 objects, the slowest PUT during the merge took 8.4 s with the first version, and 3.8 s after.
+Three sites that wrote one bucket without a pause merged without a pause, and the median PUT took 120 ms. A bucket now rests four times as long as its last merge took. The median fell to 6 ms, and the 99th percentile from 340–420 ms to 220–250 ms.
+The slowest rose from 0.46 s to 0.79 s, and a write took 2.1 to 3.5 s to show everywhere, where it had taken 1.3 to 1.4 s, under eight times as many writes.
+
+A large merge need not hold writes back: it could run beside them, and then be repeated for only the keys that they changed. That is not built. It matters only for a large bucket that was written on both sides of a long cut.
