@@ -3,7 +3,7 @@
 Backup programs write data, then an index that names it, and later delete old data. A copy that gets objects in any order can list a backup that does not restore.
 So a site must show only states that include all that came before, and sites that were cut off must come together without losing a lock. The [format](../docs/formats/bucket.md) has the rules.
 
-All times here are from a machine whose load was 40 to 50 on 32 cores, so trust the counts first.
+All times here are from a machine that was busy with other work, at a load of about 45, so trust the counts first.
 
 ## Trees or runs
 
@@ -62,7 +62,8 @@ The record stays under 600 bytes after 3,650 logs. The tree gains one small entr
 
 The tests of `internal/buckets/seals` drive the real rules, trees and S3 decisions through seeded histories of three sites. An oracle that knows nothing of vectors works out each state from the set of its writes.
 Twelve scenarios have cuts, relaying, jumps, elections, rollbacks, rebuilds, retirement and a program that fails over. They kept every promise in 30,000 histories (`-histories 2500`).
-`TestEachRuleIsNeeded` breaks each of ten rules from outside the code, and demands a history that then breaks the expected promise. The catalog, transfers and collection are modelled, and a site is one machine.
+Other tests break each of ten rules from outside the code, and demand a history that then breaks the expected promise. Nine histories are random. That for the expiry of seals is written out, since sealing a head anew now hides that fault in nearly all random ones.
+The catalog, transfers and collection are modelled, and a site is one machine.
 
 ## Merges hold back writes
 

@@ -145,7 +145,6 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	}{
 		sealHoldsAll:             {scenario{weights: weights{"log": 1, "seal": 1, "fetch": 2}, length: 40}, causal},
 		newLogAfterRestart:       {scenario{weights: requests.and(weights{"elect": 0, "copy": 30, "rollback": 20}), length: 120, mostWiped: 1}, faithful},
-		everyMemberListsACover:   {relaying, surviving},
 		lockBeginsALife:          {locks, locked},
 		writeRanksHighest:        {locks, linear},
 		hiddenFolder:             {plain, rewind},
@@ -169,5 +168,21 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			}
 			t.Errorf("no history ends in %q", test.breaks)
 		})
+	}
+}
+
+// Random histories seldom need this rule, since a site that has switched to the first seal makes it anew.
+func TestASealMustStayUntilEveryMemberListsACover(t *testing.T) {
+	const a, c = 0, 2
+	history := []action{
+		{name: "log", site: a}, {name: "seal", site: a}, {name: "fetch", site: c, b: a},
+		{name: "log", site: a}, {name: "seal", site: a}, {name: "expire", site: a}, {name: "gossip", site: c, b: a}, {name: "retire", site: a},
+	}
+	for without, want := range map[rule]violation{"": "", everyMemberListsACover: surviving} {
+		s := relaying
+		s.without = without
+		if _, broken := s.play(history); broken != want {
+			t.Errorf("without %q, the history ends in %q", without, broken)
+		}
 	}
 }

@@ -262,11 +262,12 @@ func (s *stored) indexes(site string) []table.Row {
 	}
 	for _, l := range s.Lives {
 		rows = append(rows, table.Row{Key: table.LifeIndex.Key().Dot(l.Born), Value: id})
-		if l.releasedBy(site) {
+		switch {
+		case l.releasedBy(site):
 			rows = append(rows, table.Row{Key: table.ReleasedIndex.Key().Dot(l.Born), Value: id})
-		} else if s.spent(&l) {
+		case s.spent(&l):
 			rows = append(rows, table.Row{Key: table.SpentIndex.Key().Dot(l.Born), Value: id})
-		} else if l.expired() {
+		case l.expired():
 			rows = append(rows, table.Row{Key: table.TrashIndex.Key().Number(l.Since).Dot(l.Born), Value: id})
 		}
 		for _, successor := range l.Successors {
