@@ -130,13 +130,14 @@ func (c *Client) Zero(offset, length int64) error {
 	for length > 0 {
 		var err error
 		n := min(length/c.minBlock*c.minBlock, maxSpan/2) // QEMU counts these in a signed integer.
-		if c.flags&flagSendWriteZeroes == 0 {
+		switch {
+		case c.flags&flagSendWriteZeroes == 0:
 			n = min(length, 1<<20)
 			err = c.write(make([]byte, n), offset)
-		} else if n == 0 || offset%c.minBlock != 0 {
+		case n == 0 || offset%c.minBlock != 0:
 			n = min(length, c.minBlock-offset%c.minBlock)
 			err = c.write(make([]byte, n), offset)
-		} else {
+		default:
 			err = c.do(&call{command: cmdWriteZeroes, offset: offset, length: n})
 		}
 		if err != nil {

@@ -66,11 +66,12 @@ func (u *Update) probe(ctx context.Context, places []uint64, wide ranges) (after
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(workers)
 	for span, err := range at.extentsOf(ctx, u.Nodes, u.Old) {
-		if err != nil {
+		switch {
+		case err != nil:
 			probes.Go(func() error { return err })
-		} else if !span.Hole() {
+		case !span.Hole():
 			probes.Go(func() error { return u.compare(rangeOf(span), span.Extent) })
-		} else {
+		default:
 			hole := rangeOf(span)
 			first, _ := at.touching(hole)
 			afterHoles = append(afterHoles, hole.To%u.Old.Size)

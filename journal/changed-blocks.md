@@ -1,0 +1,53 @@
+# Backing up a disk from its list of changed blocks
+
+## The problem
+
+A disk was a large file. For 13 MiB of changed blocks, a backup read 1.4 GB and sent 244 MiB to its site.
+
+## What to read
+
+| Option | Read for one dirty 64 KiB, computed | |
+|---|---|---|
+| Fixed chunks for disks | 64 KiB | They share nothing with the same disk saved as a file. |
+| Cut exactly as a full read would | About 640 KiB | A cut depends on the next 288 KiB. |
+| Widen to the old chunks, and cut only between their outer ends | About 130 KiB | Chosen. |
+
+In `test/images`, four nights read 1.5 to 1.75 times the dirty bytes, the sample included, and sent 0.43 to 0.95 of the bytes written, of which some were zeros or text.
+The price is that cuts drift from those of a full read. Those nights each marked about 7% of the disk, and a clone's full read then found 4.6% of its bytes in new chunks. Drift over months was not measured.
+
+## What to send
+
+The bitmap alone would give a patch with no round trip, but a 4 KiB write would then cost 64 KiB. So disks use the signatures that distant hosts have.
+The site used to prove that a host owns those chunks by searching its whole manifest. Now the host says where they are. The site stores the result as a patch, as it does any edit from a LAN.
+
+## Which snapshot a bitmap belongs to
+
+A bitmap starts before its snapshot has an ID. A file on the host could link the two, but would not follow an image that is moved or put back. So once a snapshot is confirmed, its bitmap is copied to a name that ends with the ID.
+
+On a thin disk nearly all random offsets fall in holes. So in the sample, a place in a hole also stands for the next chunk.
+
+## Doing the guest no harm
+
+- **A full scratch disk.** QEMU 7.2's backup job fails the guest's write if it can't copy the old bytes. Its filter can fail the view instead, but is inserted device by device, outside a transaction, and was not tried.
+  Reserving room for the whole disk is too dear. So the overlay lies on a quorum of its file and a null node, and the backup fails on the quorum's event. With a threshold of two, the test's guest loses a write.
+- **A crash of QEMU.** Every test passed, and then the first real guest was aborted by its backup. It had an I/O thread, and Debian's QEMU 7.2.22 fails an assertion when a client leaves such an export.
+  Removing the export first would not cover a backup that is killed. So QEMU gets a copy of the client's socket. A Linux guest with the real agent then ran through 60 backups that were given SIGKILL after 10 to 410 ms.
+  Its ext4 needed no recovery in five snapshots with the freeze, and did in the one without.
+- **A wrong guess.** Going back to an internal snapshot marks nothing, so images with such snapshots at first got no bitmap. But QEMU refuses to go back while a bitmap exists. That rule is gone, and a test pins the refusal.
+- **Holes are asked for twice.** The race behind that was reasoned out and is tested with a mock. It was never seen in QEMU.
+
+## The night
+
+Measured at "Describe backups of virtual machines, and compress a LAN's patches quickly", on 32 cores: `meshvault-lab night --seed 77 --earlier 1 --nights 2`, three alternating runs. The peers ran one night, once.
+
+| | Until the last snapshot is everywhere, s | Last commit, s | Nodes' CPU, s | Hosts' CPU, s |
+|---|---|---|---|---|
+| `machines`, by bitmaps | 1.35, 1.27, 1.05, 1.03, 1.09, 1.21 | 0.62 to 0.85 | 10.8 to 13.3 | 3.0 to 3.6 |
+| `images`, read in full, one commit earlier | 1.28, 1.46, 1.08, 1.35, 1.30, 1.22 | 0.71 to 1.02 | 9.2 to 11.6 | 3.0 to 3.4 |
+| borg; restic | 7.86; 17.5 | | | |
+
+That is 6.8 times borg at the median, and the aim was 18. The gain over a full read is within the noise. These disks hold only 2 GB and lie in the page cache, so reading was never the limit, and signatures cost the nodes more.
+18 times would be 0.44 s, where the links' bound and the longest one-way delay add up to 0.31 s.
+
+The profile is flat. On the hosts, making and compressing patches took 8% of all CPU, so a LAN now gets the quick compressor. That change was not timed by itself.
+What remains is latency: a batch of up to 16 MiB is signed, patched, applied and offered, one step after another. Smaller batches would overlap those steps, but leave smaller packs, and were not tried.
