@@ -110,10 +110,16 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 			return 0, err
 		}
 		if len(notes) < len(m.Addresses) {
-			_, err := m.takeReading(ctx)
-			return night, err
+			break
 		}
 	}
+	for _, h := range m.crowd.hosts { // The first night would otherwise be timed with this.
+		if err := h.replay(night); err != nil {
+			return 0, err
+		}
+	}
+	_, err = m.takeReading(ctx)
+	return night, err
 }
 
 // playNight plays a night and the day after it. o is nil on all machines but the first.
