@@ -59,6 +59,8 @@ type assessment struct {
 	groups []packtable.Group
 	// load is the bytes of good shards on each node.
 	load map[uint64]uint64
+	// emptiestFirst is the same picture with its nodes in that order.
+	emptiestFirst roster.View
 	// blip is the constant of that name, unless someone is waiting.
 	blip time.Duration
 	// halt says why no pack may be given up, unless it is empty. accepted says that an operator has lifted that.
@@ -73,6 +75,8 @@ func newAssessment(v *roster.View, groups []packtable.Group) *assessment {
 			s.load[id] += g.Bytes / uint64(g.Shape.Data)
 		}
 	}
+	s.emptiestFirst = *v
+	s.emptiestFirst.Nodes = slices.SortedStableFunc(slices.Values(v.Nodes), func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
 	return s
 }
 
@@ -100,13 +104,12 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	// A node that is merely restarting keeps its shard, unless the pack can't wait.
 	p.kept = s.holders(shape, func(n *roster.Node) bool { return n.Stays() && (s.present(n) || p.urgency != exposed) })
 	p.allowance = s.allowanceFor(shape, p)
-	room := stripe.RoomFor(s.View, size, p.allowance == reserveRoom)
+	room := stripe.RoomFor(&s.emptiestFirst, size, p.allowance == reserveRoom)
 	cramped := func(n *roster.Node) bool { return !n.Report.Space.FitsBesideKept(room.Shard) }
 	roomy := !slices.ContainsFunc(room.Now, cramped)
 	if p.allowance == standInRoom {
 		room.Now = slices.DeleteFunc(room.Now, cramped)
 	}
-	slices.SortStableFunc(room.Now, func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
 	free := slices.DeleteFunc(slices.Clone(room.Now), func(n *roster.Node) bool { return slices.Contains(p.kept, n.ID) })
 
 	gaps := shape.Data + pack.Spares - len(p.kept)

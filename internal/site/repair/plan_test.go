@@ -2,6 +2,7 @@ package repair
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -105,5 +106,21 @@ func TestAnEmptyNodeIsRebuiltOnFirst(t *testing.T) {
 	p.nodes = p.nodes[1:]
 	if targets := p.rebuild(); len(targets) != 1 || !targets[empty.ID] {
 		t.Errorf("the targets are %v", targets)
+	}
+}
+
+// BenchmarkBacklogs is the look that each node takes four times a second, at a healthy site of 64 nodes with 2,000 shapes.
+func BenchmarkBacklogs(b *testing.B) {
+	p, random := &paper{groups: map[string]packtable.Group{}}, rand.New(rand.NewPCG(1, 1))
+	var ids []uint64
+	for range 64 {
+		ids = append(ids, p.addNode().ID)
+	}
+	for range 2000 {
+		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		p.count(ids[:pack.MaxData+pack.Spares], 100)
+	}
+	for b.Loop() {
+		p.assess().backlogs()
 	}
 }

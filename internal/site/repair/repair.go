@@ -27,11 +27,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
-	lookEvery  = 250 * time.Millisecond
-	retryAfter = 2 * time.Second
+	// A node looks for work every lookEvery. A look takes longer with more nodes and shapes,
+	// so the rest is also lookRatio times as long as the look, up to longestRest.
+	lookEvery, longestRest, lookRatio = 250 * time.Millisecond, 5 * time.Second, 100
+	retryAfter                        = 2 * time.Second
 	// haltedRetry is retryAfter for packs that wait for what is away.
 	haltedRetry = 30 * time.Second
 	// A node assesses the site again after passPacks packs, or after passTime.
@@ -52,6 +55,8 @@ type Repair struct {
 	// Only Run's loop uses the rest. progress is where the work on each shape stands.
 	progress map[string]*progress
 	flight   flight
+	// rest is the wait that the last look has earned.
+	rest time.Duration
 	// Packs added after settled may still get a late shard from their writer.
 	settled, settling consensus.Position
 	sampled           time.Time
@@ -76,7 +81,7 @@ func (r *Repair) Run(ctx context.Context) {
 	defer r.flight.drain()
 	scrub.Go(func() { r.scrubForever(ctx) })
 	scrub.Go(func() { r.recoverForever(ctx) })
-	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, lookEvery)) {
+	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, max(lookEvery, r.rest))) {
 		if time.Since(r.sampled) > time.Second {
 			r.settled, r.settling, r.sampled = r.settling, r.store.Group.Applied(), time.Now()
 			r.forgetRemoved(ctx)
@@ -121,6 +126,7 @@ func (s *assessment) backlogs() (backlogs []*backlog) {
 
 // pass does some of the most pressing work, and reports whether there is more.
 func (r *Repair) pass(ctx context.Context) (more bool) {
+	began := time.Now()
 	s := r.assess(r.store.Roster.View())
 	workers := s.Agreeing(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))
 	self := slices.Index(workers, s.Node(s.Self))
@@ -128,7 +134,7 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 		return false
 	}
 	backlogs, before := s.backlogs(), r.progress
-	r.progress = map[string]*progress{}
+	r.progress, r.rest = map[string]*progress{}, wait.Times(lookRatio, began, longestRest)
 	for _, c := range backlogs {
 		key := c.shape.String()
 		if s.halts(c.plan) {
