@@ -23,6 +23,8 @@ const (
 	pollTimeout = 3 * time.Second
 	// settleFor is how long after a node's arrival it is worth waiting for.
 	settleFor = 2 * time.Second
+	// inventoryPerPack is about ten times what an inventory takes for each pack of the site.
+	inventoryPerPack = 50 * time.Microsecond
 )
 
 var reportMethod = rpc.Method[rpc.Empty, Report]{Path: "/store/report", Allow: rpc.SiteNodes, Prompt: true}
@@ -193,19 +195,23 @@ func (r *Roster) Refresh(ctx context.Context) *View {
 // Settled returns a View once the nodes that have only just come up, this one
 // included, have made their inventory, or have had a moment to.
 func (r *Roster) Settled(ctx context.Context) *View {
-	return r.await(ctx, func(n *Node) bool { return r.group.Up(n.ID) })
+	return r.await(ctx, func(n *Node) bool { return time.Since(n.Since) < settleFor && r.group.Up(n.ID) })
 }
 
 // Steady is Settled, and also gives a moment to the nodes that have only just
-// dropped out of sight, as a busy node does now and then.
-func (r *Roster) Steady(ctx context.Context) *View {
-	return r.await(ctx, func(*Node) bool { return true })
+// dropped out of sight, as a busy node does now and then. It is for a caller who can't
+// do without their shards, so it gives an inventory the time that it takes among so many packs.
+func (r *Roster) Steady(ctx context.Context, packs uint64) *View {
+	return r.await(ctx, func(n *Node) bool {
+		late := time.Since(n.Since) - settleFor
+		return late < 0 || n.Up && late < time.Duration(packs)*inventoryPerPack
+	})
 }
 
 func (r *Roster) await(ctx context.Context, expected func(*Node) bool) *View {
 	for {
 		v := r.View()
-		awaited := v.Where(func(n *Node) bool { return !n.Counts(0) && time.Since(n.Since) < settleFor && expected(n) })
+		awaited := v.Where(func(n *Node) bool { return !n.Counts(0) && expected(n) })
 		if len(v.Nodes) > 0 && len(awaited) == 0 || !wait.Sleep(ctx, tick/10) {
 			return v
 		}

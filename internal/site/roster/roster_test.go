@@ -35,3 +35,25 @@ func testANodeCountsOnlyOnceTheTableHasWhatItsInventoryFound(t *testing.T) {
 	countedAt.Store(s.Nodes[0].Group.Applied())
 	s.Eventually("old shards to count", func() bool { return rosters[0].View().Node(peer.ID).Counts(0) })
 }
+
+func TestAnInventoryIsAwaitedForAsLongAsTheTableCallsFor(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		began, rosters := time.Now(), map[int]*roster.Roster{}
+		consensustest.Start(t, consensustest.Options{Setup: func(n *consensustest.Node) {
+			rosters[n.Index] = roster.New(n.Group, n.Client, n.Mux, time.Hour, func() roster.Report {
+				return roster.Report{Booted: 1, Counted: time.Since(began) > time.Minute}
+			})
+			n.Go(rosters[n.Index].Run)
+		}})
+		counting := func(v *roster.View) int { return len(v.Where(func(n *roster.Node) bool { return n.Counts(0) })) }
+		if counting(rosters[0].Settled(t.Context())) > 0 {
+			t.Error("a writer, who needs no old shard, waited for an inventory")
+		}
+		if counting(rosters[0].Steady(t.Context(), 1000)) > 0 {
+			t.Error("an inventory of 1,000 packs was awaited for a minute")
+		}
+		if v := rosters[0].Steady(t.Context(), 12e6); counting(v) < len(v.Nodes) {
+			t.Errorf("an inventory of 12 million packs was given up after %v", time.Since(began))
+		}
+	})
+}

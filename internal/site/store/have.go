@@ -51,13 +51,18 @@ func (s *Store) Have(ctx context.Context, names []chunk.Name, after consensus.Po
 	return found.judge(s.steadyView(ctx, found)), nil
 }
 
+// Steady returns a picture of the nodes once those that are about to count have done so.
+func (s *Store) Steady(ctx context.Context) *roster.View {
+	return s.Roster.Steady(ctx, s.Summary().Packs)
+}
+
 // steadyView returns the nodes by which to judge packs. Weak has the caller
 // store a chunk again, so it is worth being sure of.
 func (s *Store) steadyView(ctx context.Context, found located) *roster.View {
 	v := s.Roster.View()
 	for _, p := range found.packs {
 		if p != nil && v.Spares(p) < 1 {
-			return s.Roster.Steady(ctx)
+			return s.Steady(ctx)
 		}
 	}
 	return v

@@ -49,7 +49,7 @@ func (s *Store) ReadableFor(ctx context.Context, host string) (readable bool) {
 		})
 		return readable
 	}
-	return judge(s.Roster.View()) || judge(s.Roster.Steady(ctx))
+	return judge(s.Roster.View()) || judge(s.Steady(ctx))
 }
 
 // Readable reports whether enough nodes and disks are there to read every pack, and no

@@ -81,6 +81,9 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	if err := g.catchUp(ctx, c.After); err != nil {
 		return nil, err
 	}
+	if !g.store.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
+		g.store.Steady(ctx)
+	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
 	var base catalog.Entry
 	var shortcut chunk.Name
