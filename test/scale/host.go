@@ -100,8 +100,12 @@ func (h *host) live() int64 {
 		return 0
 	}
 	first := max(h.saved-h.plan.Keep, 0)
-	roots := int64(h.saved - first)
-	chunks := roots + h.folders[0].live(first, h.saved-1)
+	chunks := h.folders[0].live(first, h.saved-1)
+	for step := first; step < h.saved; step++ {
+		if step == first || h.folders[0].history[step].added+h.folders[1].history[step].added > 0 {
+			chunks++ // It has a root of its own.
+		}
+	}
 	if h.plan.headsFamily(h.number) {
 		chunks += h.folders[1].live(first, h.saved-1)
 	}
