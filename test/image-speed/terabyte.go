@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -37,7 +38,7 @@ func (b bench) firstReads(mountOnly bool) {
 	b.chill()
 	for _, r := range readers(id, mountOnly) {
 		for range 5 {
-			began, i := time.Now(), random.Uint64()%extents
+			began := time.Now()
 			b.during(r.server, func() {
 				var disk interface {
 					io.ReaderAt
@@ -49,11 +50,22 @@ func (b bench) firstReads(mountOnly bool) {
 					disk = must(nbd.Dial(b.ctx, nbd.SocketURI(filepath.Join(b.dir, "nbd"), "")))
 				}
 				defer disk.Close()
-				got, ready := make([]byte, 4096), time.Now()
-				if must(disk.ReadAt(got, int64(i*chunkSize))); !bytes.HasPrefix(chunks[order[i]].Data, got) {
-					panic("wrong bytes")
+				read := func(n int) time.Duration {
+					var readers sync.WaitGroup
+					began := time.Now()
+					for range n {
+						i := random.Uint64() % extents
+						readers.Go(func() {
+							got := make([]byte, 4096)
+							if must(disk.ReadAt(got, int64(i*chunkSize))); !bytes.HasPrefix(chunks[order[i]].Data, got) {
+								panic("wrong bytes")
+							}
+						})
+					}
+					readers.Wait()
+					return time.Since(began)
 				}
-				fmt.Printf("%s is ready in %v, and its first read, at %d GiB, takes %v\n", r.name, ready.Sub(began), i*chunkSize>>30, time.Since(ready))
+				fmt.Printf("%s is ready in %v; its first read takes %v, and then 16 at once %v\n", r.name, time.Since(began), read(1), read(16))
 			})
 		}
 	}
