@@ -38,7 +38,7 @@ With 1 GiB of random bytes:
 |---|---|---|---|---|
 | Warm 4 KiB reads a second, 16 at once: median and range | 5,000 | 4,280; 1,720 to 6,040 | 4,200; 1,830 to 4,650 | 1,310 to 5,600 |
 | The first 48 cold ones, a second | 375 | 135 | 146 | |
-| In sequence, as a share of `dump` to `/dev/null`: median and range of 15 | 85% | 68%; 48 to 93% | 59%; 22 to 77% | 24 to 64% |
+| In sequence, as a share of `dump` to `/dev/null`: median and range of 15 | 85% | 65%; 48 to 93% | 59%; 22 to 77% | 24 to 64% |
 | As a share of `dump` into a pipe: median of 10 | | 88% | 79% | |
 
 **Warm.** A read costs about 0.35 ms of CPU at the host and 1.0 ms at the site, so eight cores allow about 5,900 a second. The place changes nothing in so small an image.
