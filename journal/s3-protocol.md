@@ -1,7 +1,7 @@
 # The S3 protocol
 
 Databases and most backup programs write to S3, and could not use Meshvault. `internal/s3` is the protocol alone: an `http.Handler` in front of `bucket.Store`.
-No node serves it yet. **Every result here is against a store in memory**, so it says nothing of durability, replication or speed.
+**Every result here is against a store in memory.** [S3 on every node](s3-door.md) has those against real nodes.
 
 ## Libraries
 
@@ -46,7 +46,7 @@ Finding the null version scans its key's versions, which only `versionId=null` a
 Each operation lists its query parameters, `x-amz-` and conditional headers, and XML elements. All others are refused, so `DELETE /bucket/key?tagging` cannot delete the object.
 
 That has a price, which the first run showed. aws cli 2.36 sends `x-amz-object-annotation-directive` with every small copy, and all of them failed. No object has annotations, so the header is now accepted.
-A later client may do the same again, so `test/s3-clients/run` should be run with new releases of the clients.
+A later client may do the same again, so `test/s3-clients` should be run with new releases of the clients.
 
 ## Memory
 
@@ -65,7 +65,7 @@ Only the first row's difference comes from the change. A list in a request is ch
 
 ## Clients
 
-`test/s3-clients/run` runs these in a network namespace. It is not part of CI yet. All passed.
+These ran in a network namespace, and all passed.
 
 | Client | Over | What it did |
 |---|---|---|

@@ -49,6 +49,9 @@ type BucketFigures struct {
 // BucketTotals sums up a site's buckets. Behind has the worst for each site.
 type BucketTotals struct {
 	Count int `json:"count"`
+	// Listed counts their seals and restore points, and Expired those that have yet to be freed.
+	Listed  int64 `json:"listed_snapshots"`
+	Expired int64 `json:"expired_snapshots"`
 	BucketFigures
 }
 
@@ -60,7 +63,7 @@ func (l Lags) String() string {
 	var behind []string
 	for _, site := range slices.Sorted(maps.Keys(l)) {
 		if l[site] > 0 {
-			behind = append(behind, fmt.Sprint(site, " ", max(time.Duration(l[site]), 1)*time.Second))
+			behind = append(behind, fmt.Sprint(site, " ", time.Duration(max(l[site], 1))*time.Second))
 		}
 	}
 	return strings.Join(behind, ", ")

@@ -36,6 +36,8 @@ type SnapshotsRequest struct {
 	After []byte
 	// Complete has a site that is rebuilding refuse, which spares the caller a call to Completeness.
 	Complete bool
+	// Buckets includes the seals and restore points of buckets, as naming their dataset does.
+	Buckets bool `cbor:",omitzero"`
 }
 
 // SnapshotsResponse is one page. Next is empty on the last.

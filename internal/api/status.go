@@ -147,7 +147,7 @@ type StorageStatus struct {
 	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 }
 
-// SnapshotCounts are the totals of the site's catalog.
+// SnapshotCounts are the totals of the site's catalog. Listed and Trashed leave out buckets.
 type SnapshotCounts struct {
 	// Listed snapshots can be restored here. Pending ones are on their way. No member has the whole of Lost ones.
 	Listed  int64 `json:"listed"`

@@ -70,9 +70,6 @@ func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.La
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
 		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
-			if info.Snapshot.OfBucket() && req.Dataset == "" {
-				continue
-			}
 			if (err != nil || n.matches(ctx, &lists, site, info)) && !yield(info, err) {
 				return
 			}

@@ -58,6 +58,9 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
 			}
+			if e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" {
+				continue
+			}
 			if full := page.add(f.describe(r, e)); full {
 				page.Next = e.Cursor()
 				break

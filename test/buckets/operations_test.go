@@ -168,8 +168,8 @@ func TestOperatorsSeeBucketsLagsAndClashes(t *testing.T) {
 	reports("map[logs:[one_site]]")
 	w.net.Heal()
 	reports("map[logs:[clash]]")
-	if s := ask[api.SiteStatus](t, here, "status"); s.Buckets.Clashes != 1 || !strings.Contains(fmt.Sprint(s.Warnings), "logs of db") {
-		t.Errorf("the status has %+v, and warns of %q", s.Buckets, s.Warnings)
+	if s := ask[api.SiteStatus](t, here, "status"); s.Buckets.Clashes != 1 || s.Snapshots.Listed+s.Snapshots.Trashed != 0 || !strings.Contains(fmt.Sprint(s.Warnings), "logs of db") {
+		t.Errorf("the status has %+v and %+v, and warns of %q", s.Buckets, s.Snapshots, s.Warnings)
 	}
 	page := scrape(t, here.Nodes[0], k.CA)
 	for _, series := range []string{

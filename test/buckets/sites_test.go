@@ -253,7 +253,7 @@ func TestTheSpaceOfDeletedObjectsIsFreedInTheEnd(t *testing.T) {
 			harness.Exits(t, 0, site, nil, "policy", "apply")
 			harness.Run(t, site, nil, "gc")
 			status := siteStatus(t, site)
-			return status.Storage.Bytes < size && status.Snapshots == api.SnapshotCounts{Listed: 2} // a seal and a restore point
+			return status.Storage.Bytes < size && status.Snapshots == api.SnapshotCounts{} && status.Buckets.Expired == 0 && status.Buckets.Listed == 2 // a seal and a restore point
 		})
 		harness.Exits(t, 0, site, nil, "check", "--read-data")
 	}

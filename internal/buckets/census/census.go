@@ -86,6 +86,8 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
 	c.Group.Look(func(r kv.Reader) {
+		counts := c.Catalog.BucketCounts(r)
+		totals.Listed, totals.Expired = counts.Visible, counts.Trashed
 		for _, site := range c.Catalog.Mesh.MemberNames(r) {
 			totals.Behind[site] = 0
 		}

@@ -199,7 +199,7 @@ func (e *Export) produce(ctx context.Context, packs chan<- sealedPack) error {
 func (e *Export) plan(ctx context.Context, start func(read)) error {
 	e.bases = map[datasetName]chunk.Name{}
 	var dataset []api.SnapshotInfo
-	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{}) {
+	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{Buckets: true}) {
 		if err != nil {
 			return err
 		}

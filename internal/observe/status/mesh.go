@@ -44,7 +44,9 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		group.Look(func(r kv.Reader) {
 			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Counts(r), trash.Shortfall(r)
-			s.Snapshots = api.SnapshotCounts{Listed: counts.Visible, Pending: counts.Pending - short.Lost, Lost: short.Lost, Trashed: counts.Trashed, TrashLost: short.TrashLost}
+			s.Snapshots = api.SnapshotCounts{Pending: counts.Pending - short.Lost, Lost: short.Lost, TrashLost: short.TrashLost}
+			ofBuckets := cat.BucketCounts(r)
+			s.Snapshots.Listed, s.Snapshots.Trashed = counts.Visible-ofBuckets.Visible, counts.Trashed-ofBuckets.Trashed
 			if short.Lost > 0 {
 				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", short.Lost)
 			}

@@ -91,11 +91,16 @@ func (u *update) noteBucketChange(s *stored, counted Counts) {
 	if total := func(c Counts) int64 { return c.Visible + c.Pending + c.Trashed }; s.isSeal() {
 		row.Seals += total(counted) - total(s.counted)
 	}
+	u.OfBuckets.Visible += counted.Visible - s.counted.Visible
+	u.OfBuckets.Trashed += counted.Trashed - s.counted.Trashed
 	u.BucketChange++
 	row.Change = u.BucketChange
 	kv.Store(u.tx, name.key(table.Buckets), &row)
 	kv.Store(u.tx, table.BucketChanges.Key().Number(row.Change), &name)
 }
+
+// BucketCounts returns how many of the Visible and the Trashed are seals or restore points.
+func (c *Catalog) BucketCounts(r kv.Reader) Counts { return table.LoadState(r).OfBuckets }
 
 // ChangedBuckets returns the buckets of whose seals or restore points anything has changed since a call
 // that returned the given number, or all of them for zero. It also returns the number for the next call.

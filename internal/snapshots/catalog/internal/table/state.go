@@ -27,8 +27,10 @@ type State struct {
 	// Reap, if not nil, is where a pass over the released lives resumes.
 	Reap []byte
 
-	Counts  Counts
-	History History
+	Counts Counts
+	// OfBuckets has the seals and restore points among the Visible and the Trashed.
+	OfBuckets Counts `cbor:",omitzero"`
+	History   History
 }
 
 // LoadState returns zero for an empty site.
