@@ -35,6 +35,8 @@ Two guesses failed on real layouts. Trying only the previous date missed files t
 The receiver searches only for objects of which it lacks a chunk. Putting the search into `Diff` would have charged every check, and every key of a bucket of random names.
 The price is that a multipart object's list of extents travels whole, which is 0.06% of its size.
 
+A restore point is in a dataset of its own, and at first took its base from there. After a cut it raced its seal for the same chunks, and in 13 of 24 runs fetched them whole. So both build on the newest seal that the two sites list.
+
 Sites open gzip objects as they do gzip files. At first only a part with a gzip header was held back for that, so later parts go by the key's ending. A second full backup of 96 MiB, with `--gzip`, then sent 1.2 MB where the first sent 37.
 
 ## Beside MinIO

@@ -58,6 +58,9 @@ func (d *director) look(id record.ID, failures int) (v view) {
 // sites take the same and so cut the same segments. Failing that, a newer one holds all that was only added.
 func (d *director) chooseBases(v *view) {
 	d.Group.Look(func(r kv.Reader) {
+		if v.base, v.beside = d.sharedSeal(r, v), (catalog.Entry{}); v.base.Listed {
+			return
+		}
 		older, newer := d.Catalog.Neighbours(r, &v.Entry)
 		v.base, v.beside = v.nearest(newer), catalog.Entry{}
 		for _, id := range v.Snapshot.Parents {
@@ -73,6 +76,23 @@ func (d *director) chooseBases(v *view) {
 			v.base, v.beside = v.beside, v.base
 		}
 	})
+}
+
+// sharedSeal returns the newest seal of the snapshot's bucket that this site and the first holder list, if any.
+// A restore point's own neighbours are hours old, and a seal's may be thousands that the site has passed by.
+func (d *director) sharedSeal(r kv.Reader, v *view) catalog.Entry {
+	if bucket, ok := record.BucketOf(v.Snapshot.Dataset); ok {
+		seen := 0
+		for e := range d.Catalog.SealsAt(r, v.Snapshot.Host, bucket, d.site) {
+			if v.shares(&e) {
+				return e
+			}
+			if seen++; seen == baseSearch {
+				break
+			}
+		}
+	}
+	return catalog.Entry{}
 }
 
 // suits reports whether this site and the first holder both list e, and it is of the same files.
