@@ -113,3 +113,23 @@ func TestUploadLastsAWeek(t *testing.T) {
 		}
 	})
 }
+
+func TestLostWriteHoldsSealsUpUntilItsBytesReturn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		release, data, chunks := s.holdSeals(), noise(1, 9000), s.Lead().Store
+		s.put("data", data)
+		s.put("index", nil)
+		pack := s.presence(data).Pack
+		at, err := chunks.Condemn(t.Context(), []packtable.Number{pack})
+		s.must(err)
+		_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
+		s.must(err)
+		release()
+		if time.Sleep(5 * time.Second); s.head().State.Totals.Objects > 0 {
+			t.Error("a seal has an object that the site lacks, or one that came after it")
+		}
+		s.put("data", data)
+		s.awaitSeal()
+	})
+}

@@ -196,7 +196,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome 
 		return err
 	})
 	if err == nil {
-		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) })
+		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) && !t.hasUnsealed(r) })
 	}
 	if asked { // An operator who asks expects the space now.
 		t.Store.Purge(ctx)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -14,6 +15,16 @@ import (
 const unsealedBatch = 1024
 
 var errUnsealedLost = errors.New("part of an upload to a bucket, or of an object that is not sealed yet, can't be read, so nothing was freed")
+
+// hasUnsealed reports whether Config.Unsealed yields anything. No audit covers that, so it may need the remains of a lost pack.
+func (c *Collector) hasUnsealed(r kv.Reader) bool {
+	if c.Unsealed != nil {
+		for range c.Unsealed(r) {
+			return true
+		}
+	}
+	return false
+}
 
 // markUnsealed marks what Config.Unsealed has yielded.
 func (m *marker) markUnsealed(ctx context.Context, refs []manifest.Ref) error {
