@@ -2,6 +2,7 @@ package buckets
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/cpu"
@@ -60,7 +61,11 @@ func (n *nodes) Flush(ctx context.Context) error {
 	}
 	chunks := n.store.Chunks
 	var blocks []block.Block
-	chunks.Compute(cpu.Local, n.size, func() { blocks = block.Build(n.waiting) })
+	chunks.Compute(cpu.Local, n.size, func() {
+		for one := range slices.Chunk(n.waiting, 1) { // A read of one key must expand the whole block of its leaf.
+			blocks = append(blocks, block.Build(one)...)
+		}
+	})
 	blocks = n.store.Replicator.Offer(ctx, n.key, blocks, n.like)
 	n.waiting, n.like, n.size = nil, map[chunk.Name][]chunk.Name{}, 0
 	err := chunks.Write(ctx, blocks)

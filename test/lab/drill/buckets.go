@@ -2,9 +2,9 @@ package drill
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/test/lab/checker"
@@ -14,9 +14,9 @@ import (
 
 const (
 	// bucketClients is how many clients at each site write the same few keys.
-	bucketClients = 2
+	bucketClients = 3
 	// bucketPatience is how long one waits for an answer.
-	bucketPatience = 15 * time.Second
+	bucketPatience = 2 * time.Second
 )
 
 // bucketLoad has every site write to one bucket.
@@ -39,6 +39,11 @@ func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, e
 	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil || len(w.sites) == 1 {
 		return &bucketLoad{w, load}, err
 	}
+	for _, site := range w.sites { // From here on, no fault may take the bucket itself away.
+		if !w.eventually(ctx, func() bool { return load.Follow(ctx, w.stream(bucketStreams), site) == nil }) {
+			return nil, fmt.Errorf("the new bucket has not reached %s", site)
+		}
+	}
 	// Otherwise the clashes of its sites keep them from being healthy.
 	return &bucketLoad{w, load}, m.Sites[0].Ask(ctx, nil, "bucket", "share", "shared", "--host", "bucket-host")
 }
@@ -48,17 +53,12 @@ func (b *bucketLoad) actors() (actors []actor) {
 		return nil
 	}
 	for _, site := range b.sites {
-		var created atomic.Bool
 		add := func(maxGap time.Duration, move func(context.Context, *rand.Rand, string) error) {
 			rng := b.stream(bucketStreams + 1 + len(actors))
 			actors = append(actors, actor{rng, time.Millisecond, maxGap * time.Duration(len(b.sites)), func(ctx context.Context) error {
 				b.writing.RLock()
 				defer b.writing.RUnlock()
-				if created.Load() {
-					_ = move(ctx, rng, site) // The history has it.
-				} else if b.load.Create(ctx, rng, site) == nil {
-					created.Store(true)
-				}
+				_ = move(ctx, rng, site) // The history has it.
 				return nil
 			}})
 		}
