@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -45,7 +46,8 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 	var all []Listed
 	for i, site := range sites {
 		listed, err := l.ListAll(ctx, l.anyNode(rng, site), "")
-		if err != nil {
+		// All sites may be destroyed before any has been rebuilt.
+		if err != nil && (!l.Forgetful || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
 		}
 		if i > 0 && !slices.Equal(listed, all) {
