@@ -89,7 +89,7 @@ func New(cfg Config) *Store {
 		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
-	s.life, s.end = context.WithCancel(context.Background())
+	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.
 	askLeader.Handle(cfg.Mux, s.serve)
 	return s
 }

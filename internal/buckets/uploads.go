@@ -43,7 +43,7 @@ func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []
 
 // spansOf returns the bytes of some of the parts of an upload, which are in order.
 func spansOf(v *journal.View, parts []bucket.Part) (spans []content.Span) {
-	for p := range v.StoredParts(parts[0].UploadID, parts[0].Number) {
+	for p := range v.StoredParts(parts[0].UploadID, parts[0].Number) { //nolint:errcheck // Rows of the state give no errors.
 		if len(spans) < len(parts) && p.Number == parts[len(spans)].Number {
 			spans = append(spans, content.Span{Ref: p.Content, Size: p.Size})
 		}

@@ -124,7 +124,7 @@ func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content) {
 		d.uploads.remove(*e.End)
 	case edit.RemoveBucket:
 		e.EndAll = true
-		for u := range d.Uploads("", "") {
+		for u := range d.Uploads("", "") { //nolint:errcheck // Rows of the state give no errors.
 			d.uploads.remove(uploadPlace(u))
 		}
 	default:

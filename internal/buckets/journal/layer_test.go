@@ -44,9 +44,12 @@ func TestLayerShowsTheChangedList(t *testing.T) {
 			values[i], used[i] = changed.value, 1
 		}
 		var got []item
-		for shown := range l.over(func(yield func(item, error) bool) {
+		for shown, err := range l.over(func(yield func(item, error) bool) {
 			_ = slices.ContainsFunc(below, func(i item) bool { return !yield(i, nil) })
 		}, at(from), at) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			got = append(got, shown)
 		}
 		if want := items(values); !slices.Equal(got, want) {

@@ -21,7 +21,7 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq[manifest.Ref] {
 				}
 			}
 		}
-		for p := range rows[Part](r, []byte(parts), []byte(parts)) {
+		for p := range rows[Part](r, []byte(parts), []byte(parts)) { //nolint:errcheck // Rows of the state give no errors.
 			if !yieldRefs(p.Content, yield) {
 				return
 			}

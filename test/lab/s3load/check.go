@@ -65,7 +65,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 		}
 	}
 	for _, f := range l.folders { // A write that was lost shows only if something looks afterwards.
-		if !slices.Contains(sites, f.site) {
+		if l.Forgetful || !slices.Contains(sites, f.site) {
 			continue
 		}
 		if err := l.record(ctx, l.anyNode(rng, f.site), f, input{verb: "LIST"}, object{}, false); err != nil {

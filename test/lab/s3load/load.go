@@ -14,8 +14,8 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// A folder is left once it has so many writes with no answer, or operations. Each of the former can double the checker's work.
-const mostUnanswered, mostOperations = 5, 2000
+// A folder is left once it has so many operations that run or got no answer, or so many in all. Each of the former can double the checker's work.
+const mostOpen, mostOperations = 8, 1000
 
 // Load is the clients of one bucket, at any number of sites. Each site writes only under its own name. So the history
 // of its keys is linearizable by itself, however the sites' writes are merged. A Load is safe for concurrent use.
@@ -39,9 +39,9 @@ type Problem struct{ Promise, Detail string }
 
 // folder is a few keys of one site, and all that was done to them.
 type folder struct {
-	site, prefix string
-	history      []porcupine.Operation
-	unanswered   int
+	site, prefix        string
+	history             []porcupine.Operation
+	running, unanswered int
 	// lately has ETags that the keys have had.
 	lately contents
 }
@@ -89,10 +89,11 @@ func (l *Load) Move(ctx context.Context, rng *rand.Rand, site string) error {
 	}
 	l.mu.Lock()
 	f := l.current[site]
-	if f == nil || f.unanswered >= mostUnanswered || len(f.history) >= mostOperations {
+	if f == nil || f.running+f.unanswered >= mostOpen || len(f.history) >= mostOperations {
 		f = &folder{site: site, prefix: fmt.Sprintf("folders/%s/%d/", site, len(l.folders))}
 		l.current[site], l.folders = f, append(l.folders, f)
 	}
+	f.running++
 	if in.verb == http.MethodPut {
 		in.ifMatch = []string{"", "none", f.lately[in.key]}[rng.IntN(3)]
 		if recent := min(len(l.refused), 16); recent > 0 && rng.IntN(2) == 0 { // Collection may be about to free those bytes.
@@ -110,6 +111,7 @@ func (l *Load) record(ctx context.Context, node string, f *folder, in input, o o
 	op.Input, op.Output, op.Return = in, out, l.ticks.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	f.running--
 	switch {
 	case err == nil && in.verb == http.MethodPut && out.status == http.StatusOK:
 		f.lately[in.key] = in.etag
