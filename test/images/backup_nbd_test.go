@@ -50,6 +50,9 @@ func nightsOverNBD(h *vmHost) {
 		if n == 2 {
 			h.must(os.RemoveAll(h.path("cache")))
 		}
+		if n == 3 {
+			last.ID = last.ID[:8] // as backup prints it
+		}
 		last = d.night("", fmt.Sprint(n+1), last, fmt.Sprint(n))
 		h.holds(last, "/vm/disk", d.want)
 		h.Logf("written %d, dirty %d, read %d, sent %d", written, dirty, last.Read, last.Sent)
@@ -83,7 +86,7 @@ func listThatDoesNotCount(h *vmHost) {
 	restart("1")
 	h.holds(d.night("has no snapshot", "2", nightly{ID: strings.Repeat("ab", 32)}, "1"), "/vm/disk", d.want)
 	restart("2")
-	last := d.night("not the whole ID", "3", nightly{ID: "latest"}, "2")
+	last := d.night("at least 8 digits", "3", nightly{ID: "latest"}, "2")
 	h.holds(last, "/vm/disk", d.want)
 
 	restart("3")
@@ -129,6 +132,7 @@ func bitmapThatLies(h *vmHost) {
 	if !slices.Equal(accused, []string{h.name}) || first.WrongBitmap || !second.WrongBitmap {
 		h.Errorf("the report has %+v", report)
 	}
+	shrunkAndGrownAgain(h) // on this host, since no other may have that finding
 }
 
 func fourTerabytes(h *vmHost) {

@@ -144,9 +144,13 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths),
 	}
 	commit.Key = cmp.Or(b.committing, commit.Key)
+	diskBase, err := b.findDiskBase(ctx, site)
+	if err != nil {
+		return nil, nil, err
+	}
 	lastOrder, unconfirmed := b.Cache.LastOrder()
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
-		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: cmp.Or(b.diskBase(), last.Snapshot), Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
+		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: cmp.Or(diskBase, last.Snapshot), Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 		Afresh: !b.resumes(), LastOrder: lastOrder, Unconfirmed: unconfirmed || !b.committing.IsZero(),
 		Elapsed: began.Sub(b.Started),
 	})
@@ -236,7 +240,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 	}
 	p.uploads = upload.New(p.ctx, p.fail, upload.Config{
 		Site: site, Host: b.Host, Key: commit.Key, Base: commit.Base, Sources: (&record.Snapshot{Paths: commit.Paths}).SourcesHash(),
-		Limit: b.Limit, TakesRaw: begun.TakesRaw, Patch: !b.diskBase().IsZero(), DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
+		Limit: b.Limit, TakesRaw: begun.TakesRaw, Patch: b.diskBase() != "", DryRun: b.DryRun, Counters: &p.counts.Counters, OnReceipt: onReceipt,
 	})
 	if !b.DryRun {
 		p.draft = b.Cache.Draft()

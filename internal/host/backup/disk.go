@@ -2,27 +2,52 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/image"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // diskCache gives the manifest nodes of an old disk 8 MiB, which is their share of a fetch.Cache.
 const diskCache = 64 << 20
 
-// diskBase returns the snapshot that the disks' lists of changes start from, or zero.
-func (b *Backup) diskBase() (id record.ID) {
+// diskBase returns the image.Changes.Base that spares the most reading, or nothing. A backup has only one base.
+func (b *Backup) diskBase() (best string) {
+	spared := map[string]int64{}
 	for _, s := range b.Sources {
-		if s.Disk != nil {
-			id = cmp.Or(id, s.Disk.Changes.Base)
+		if s.Disk == nil || s.Disk.Changes.Base == "" {
+			continue
+		}
+		base := s.Disk.Changes.Base
+		if spared[base] += s.Disk.Size(); spared[base] >= spared[best] {
+			best = base
 		}
 	}
-	return id
+	return best
+}
+
+// findDiskBase returns the ID of diskBase, or zero.
+func (b *Backup) findDiskBase(ctx context.Context, site *client.Site) (id record.ID, _ error) {
+	base := b.diskBase()
+	if base == "" || id.UnmarshalText([]byte(base)) == nil {
+		return id, nil
+	}
+	found, err := client.Call(ctx, site, api.Resolve, &api.ResolveRequest{Spec: base, Host: b.Host, Dataset: b.Dataset})
+	switch code := rpc.CodeOf(err); {
+	case code == rpc.NotFound || code == rpc.Invalid || code == rpc.Denied:
+		return record.ID{}, nil
+	case err != nil:
+		return record.ID{}, err
+	}
+	return found.Snapshot.ID, nil
 }
 
 func (b *Backup) annotations() map[string]string {
@@ -70,6 +95,8 @@ func (t *task) updateDisk(at *target, disk *image.Disk, old *manifest.Entry) (wh
 		return "the site lacks some of its chunks", nil
 	case t.unlisted.Load():
 		return "a bitmap has proved wrong", nil
+	case disk.Changes.Base != "" && disk.Changes.Base != t.diskBase():
+		return "its bitmap is of another snapshot than those of the other disks", nil
 	case doubt != "":
 		return doubt, nil
 	}

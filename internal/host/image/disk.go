@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -35,11 +36,15 @@ type Disk struct {
 
 // Changes says that an export's Bitmap marks all that was written since the snapshot Base recorded Checkpoint.
 type Changes struct {
-	Base               record.ID
+	// Base is its ID, or at least minBase digits of that.
+	Base               string
 	Checkpoint, Bitmap string
 	// Unknown, unless empty, says why there is no such list.
 	Unknown string
 }
+
+// minBase is as many digits as commands print. Fewer might fit another snapshot, once the one that is meant has gone.
+const minBase = 8
 
 // Doubt says why the list of changes doesn't count against a snapshot, which has old at the disk's path.
 // Either may be nil. It returns nothing if the list counts.
@@ -47,12 +52,12 @@ func (d *Disk) Doubt(base *api.SnapshotInfo, old *manifest.Entry) string {
 	switch c := d.Changes; {
 	case c.Unknown != "":
 		return c.Unknown
-	case base == nil || base.ID != c.Base:
-		return fmt.Sprintf("the site has no snapshot %s of this dataset to build on", c.Base.Short())
+	case base == nil || !strings.HasPrefix(base.ID.String(), c.Base):
+		return fmt.Sprintf("the site has no snapshot %s of this dataset to build on", c.Base[:minBase])
 	case c.Checkpoint == "" || base.Snapshot.Annotations[record.NoteCheckpoint] != c.Checkpoint:
-		return fmt.Sprintf("snapshot %s did not record the checkpoint %q", c.Base.Short(), c.Checkpoint)
+		return fmt.Sprintf("snapshot %s did not record the checkpoint %q", c.Base[:minBase], c.Checkpoint)
 	case old == nil || old.Type != manifest.File:
-		return fmt.Sprintf("snapshot %s is not of this disk", c.Base.Short())
+		return fmt.Sprintf("snapshot %s is not of this disk", c.Base[:minBase])
 	case old.Size != uint64(d.Size()):
 		return fmt.Sprintf("its size has changed from %d to %d bytes", old.Size, d.Size())
 	case !d.Has(nbd.DirtyBitmap(c.Bitmap)):

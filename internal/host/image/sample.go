@@ -31,12 +31,47 @@ func (e UnlistedError) Error() string {
 // sample compares the disk with its old version at random places outside the ranges that will be read anyway.
 func (u *Update) sample(ctx context.Context, dirtyBytes uint64, wide ranges) error {
 	places := drawPlaces(min(maxProbes, max(minProbes, dirtyBytes/bytesPerProbe)), u.Old.Size, wide)
+	end, err := u.lastData(ctx, wide)
+	if err != nil {
+		return err
+	}
 	// A place in a hole also stands for the chunk after that, or a thin disk's data would never be tried.
-	afterHoles, err := u.probe(ctx, places, wide)
+	afterHoles, err := u.probe(ctx, append(places, end...), wide)
 	if err == nil {
 		_, err = u.probe(ctx, afterHoles, wide)
 	}
 	return err
+}
+
+// lastData returns a place in the last old chunk that lies outside the ranges, if there is one. Shrinking a disk and
+// growing it again marks nothing, and turns its end into a hole. So if that chunk is intact, none before it was cut off.
+func (u *Update) lastData(ctx context.Context, wide ranges) ([]uint64, error) {
+	const step = 4 << 20
+	for to := u.Old.Size; to > 0; {
+		var spans []manifest.Span
+		from := to - min(to, step)
+		for span, err := range manifest.Extents(ctx, u.Nodes, u.Old, from, to) {
+			if err != nil {
+				return nil, err
+			}
+			spans, from = append(spans, span), min(from, span.Offset)
+		}
+		for _, span := range slices.Backward(spans) {
+			if i, j := wide.touching(rangeOf(span)); i == j && !span.Hole() && !u.provesNothing(span) {
+				return []uint64{span.Offset}, nil
+			}
+		}
+		to = from
+	}
+	return nil, nil
+}
+
+// provesNothing reports whether an old chunk was all zeros, and now ends in a hole.
+func (u *Update) provesNothing(old manifest.Span) bool {
+	for range u.holes(Range{rangeOf(old).To - 1, rangeOf(old).To}) {
+		return chunk.Sum(make([]byte, old.Size)) == old.Name
+	}
+	return false
 }
 
 // drawPlaces returns n random offsets below size that are in none of the ranges.

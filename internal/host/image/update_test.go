@@ -186,6 +186,25 @@ func TestTheSampleFindsUnlistedChangesOfAThinDisk(t *testing.T) {
 	}
 }
 
+func TestTheSampleFindsThatTheEndWasCutOff(t *testing.T) {
+	for name, after := range map[string]func(*memory){
+		"a hole": func(*memory) {},
+		"zeros":  func(m *memory) { m.write(6000, 2000, 0, true); clear(m.zero[6000:]) },
+		"data":   func(m *memory) { m.write(7000, 100, 1, false) },
+	} {
+		m, s := newMemory(8000*block), &store{chunks: chunk.Map{}}
+		m.write(0, 6000, 1, false)
+		after(m)
+		old := s.save(t, m, manifest.Content{})
+		m.write(5999, 8000, 0, true)
+		clear(m.dirty)
+		m.write(7000, 100, 2, false)
+		if _, err := s.update(t.Context(), m, old); !errors.As(err, new(UnlistedError)) {
+			t.Errorf("before %s: %v", name, err)
+		}
+	}
+}
+
 // racing first says that all is zeros.
 type racing struct {
 	*memory

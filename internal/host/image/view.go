@@ -3,6 +3,7 @@ package image
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/nbd"
@@ -26,12 +27,12 @@ type NBD struct {
 
 // OpenNBD connects to an export.
 func OpenNBD(ctx context.Context, n NBD) (*View, error) {
-	changes, contexts := Changes{Checkpoint: n.ChangedSince, Bitmap: n.ChangedSince}, []string{nbd.Allocation}
+	changes, contexts := Changes{Base: strings.ToLower(n.Base), Checkpoint: n.ChangedSince, Bitmap: n.ChangedSince}, []string{nbd.Allocation}
 	switch {
 	case n.Base == "" || n.ChangedSince == "":
-		changes.Unknown = "--base and --changed-since are not both given"
-	case changes.Base.UnmarshalText([]byte(n.Base)) != nil:
-		changes = Changes{Unknown: fmt.Sprintf("--base %.80q is not the whole ID of a snapshot", n.Base)}
+		changes = Changes{Unknown: "--base and --changed-since are not both given"}
+	case len(n.Base) < minBase || strings.Trim(changes.Base, "0123456789abcdef") != "":
+		changes = Changes{Unknown: fmt.Sprintf("--base %.80q is not at least %d digits of a snapshot's ID", n.Base, minBase)}
 	default:
 		contexts = append(contexts, nbd.DirtyBitmap(n.ChangedSince))
 	}

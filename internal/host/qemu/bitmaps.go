@@ -19,6 +19,7 @@ const granularity = 64 << 10
 //	meshvault/JOB/DISK/CHECKPOINT           is being saved, or its backup has failed
 //	meshvault/JOB/DISK/CHECKPOINT/SNAPSHOT  marks all that was written since that snapshot
 //
+// DISK is a hash of the disk's path, and then one of its backing files if it has any.
 // The second kind records until a later snapshot is confirmed, so a failed backup costs nothing.
 type Job struct {
 	Host, Dataset string
@@ -54,10 +55,11 @@ func isUnconfirmed(name string) bool {
 	return strings.HasPrefix(name, "meshvault/") && strings.Count(name, "/") == 3
 }
 
-// track plans for a disk that is saved at path.
-func (j Job) track(path, checkpoint string, bitmaps []bitmap) tracking {
+// track plans for a disk that is saved at path. backing is from imageInfo.backingState.
+func (j Job) track(path, backing, checkpoint string, bitmaps []bitmap) tracking {
 	ofJob := "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/"
-	ofDisk := ofJob + shortHash(path) + "/"
+	ofPath := ofJob + shortHash(path)
+	ofDisk := ofPath + backing + "/"
 	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
 	for _, b := range bitmaps {
 		var base record.ID
@@ -67,10 +69,12 @@ func (j Job) track(path, checkpoint string, bitmaps []bitmap) tracking {
 		case len(parts) != 5 || base.UnmarshalText([]byte(parts[4])) != nil:
 			t.failed = append(t.failed, b.name)
 			continue
-		case !strings.HasPrefix(b.name, ofDisk):
-		case b.sound && b.name > t.changes.Bitmap:
-			t.changes = image.Changes{Base: base, Checkpoint: parts[3], Bitmap: b.name}
-		case t.changes.Bitmap == "":
+		case b.sound && strings.HasPrefix(b.name, ofDisk) && b.name > t.changes.Bitmap:
+			t.changes = image.Changes{Base: base.String(), Checkpoint: parts[3], Bitmap: b.name}
+		case t.changes.Bitmap != "" || !strings.HasPrefix(b.name, ofPath):
+		case b.sound:
+			t.changes.Unknown = "a backing file has changed"
+		default:
 			t.changes.Unknown = "its bitmap is inconsistent or disabled, as after a crash of QEMU"
 		}
 		t.superseded = append(t.superseded, b.name)

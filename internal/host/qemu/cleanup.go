@@ -22,7 +22,7 @@ type job struct{ ID, Status string }
 // cleanUp undoes what any backup has done to QEMU, but for the confirmed bitmaps. It goes by
 // what QEMU says that it has, so the same steps follow a success, a failure and a crash.
 func (q *qmp) cleanUp(agent string) (err error) {
-	nodes, err := q.nodes()
+	nodes, err := q.nodes(true)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 // node is one of QEMU's block nodes.
 type node struct {
 	Name     string `json:"node-name"`
-	Driver   string `json:"drv"`
 	ReadOnly bool   `json:"ro"`
 	File     string
 	Image    imageInfo
@@ -21,11 +20,6 @@ type node struct {
 	} `json:"dirty-bitmaps"`
 }
 
-// storesBitmaps reports whether a bitmap can outlive QEMU.
-func (n *node) storesBitmaps() bool {
-	return n.Driver == "qcow2" && n.Image.Specific.Data.Compat != "0.10" && !n.ReadOnly
-}
-
 func (n *node) bitmaps() (all []bitmap) {
 	for _, b := range n.Bitmaps {
 		all = append(all, bitmap{b.Name, b.Recording && !b.Inconsistent})
@@ -33,10 +27,10 @@ func (n *node) bitmaps() (all []bitmap) {
 	return all
 }
 
-// nodes returns them by name.
-func (q *qmp) nodes() (map[string]*node, error) {
+// nodes returns them by name. Unless flat is set, each has its whole chain of backing files.
+func (q *qmp) nodes(flat bool) (map[string]*node, error) {
 	var list []*node
-	err := q.call("query-named-block-nodes", object{"flat": true}, &list)
+	err := q.call("query-named-block-nodes", object{"flat": flat}, &list)
 	nodes := map[string]*node{}
 	for _, n := range list {
 		nodes[n.Name] = n
@@ -57,7 +51,7 @@ func (q *qmp) drives(chosen []string) (map[string]*node, error) {
 		Inserted *node
 	}
 	var exports []export
-	nodes, err := q.nodes()
+	nodes, err := q.nodes(false)
 	if err = cmp.Or(err, q.call("query-block", nil, &devices), q.call("query-block-exports", nil, &exports)); err != nil {
 		return nil, err
 	}

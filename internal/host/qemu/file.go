@@ -24,7 +24,10 @@ func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, e
 		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto"})
 	}
 	checkpoint := newCheckpoint()
-	t := job.track(stored, checkpoint, bitmaps)
+	t := job.track(stored, info.backingState("."), checkpoint, bitmaps)
+	if !info.storesBitmaps() {
+		t = tracking{changes: image.Changes{Unknown: "no bitmap lasts in an image that is empty, has compat=0.10 or has a raw data file"}}
+	}
 	edit := func(name string, steps ...string) error {
 		return change(append(append([]string{"bitmap", "-f", "qcow2"}, steps...), "--", path, name)...)
 	}

@@ -113,7 +113,7 @@ func (s *session) open(ctx context.Context, view *image.View, stored string) err
 	}
 	for i, name := range slices.Sorted(maps.Keys(nodes)) {
 		d := &drive{node: nodes[name], path: path.Join(stored, name+".raw"), view: s.prefix + strconv.Itoa(i)}
-		d.tracking = s.job.track(d.path, view.Checkpoint, d.bitmaps())
+		d.tracking = s.job.track(d.path, d.Image.backingState(workingDir(s.conn)), view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 	}
 	if err := s.addOverlays(); err != nil {
@@ -143,7 +143,7 @@ func (d *drive) copyOfChanges() string { return d.view }
 
 func (d *drive) addBitmap(name string, lasting bool) object {
 	return action("block-dirty-bitmap-add", object{
-		"node": d.Name, "name": name, "granularity": granularity, "persistent": lasting && d.storesBitmaps(), "disabled": !lasting,
+		"node": d.Name, "name": name, "granularity": granularity, "persistent": lasting && d.Image.storesBitmaps() && !d.ReadOnly, "disabled": !lasting,
 	})
 }
 

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -20,6 +21,18 @@ func giveTo(path, like string) error {
 		return err
 	}
 	return os.Lchown(path, int(info.Sys().(*syscall.Stat_t).Uid), -1)
+}
+
+// workingDir returns a path to the working folder of the process that listens at the other end of a Unix socket.
+func workingDir(conn net.Conn) (dir string) {
+	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if peer, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+				dir = fmt.Sprintf("/proc/%d/cwd", peer.Pid)
+			}
+		})
+	}
+	return dir
 }
 
 // share calls send with a writer to one Unix socket that passes a copy of another along.

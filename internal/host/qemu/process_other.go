@@ -11,6 +11,7 @@ import (
 
 func endingWithParent() *syscall.SysProcAttr { return nil }
 func detached() *syscall.SysProcAttr         { return nil }
+func workingDir(net.Conn) string             { return "" }
 func giveTo(_, _ string) error               { return nil }
 
 func share(_, _ net.Conn, _ func(io.Writer) error) error { return errors.ErrUnsupported }

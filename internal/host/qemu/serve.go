@@ -6,7 +6,6 @@ package qemu
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -19,12 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/nbd"
 )
 
-const (
-	// maxChain bounds a chain of backing files, which may be a loop.
-	maxChain = 256
-	// poll is the wait between two looks at something that QEMU is about to do.
-	poll = 5 * time.Millisecond
-)
+// poll is the wait between two looks at something that QEMU is about to do.
+const poll = 5 * time.Millisecond
 
 // File is an image that no machine is using.
 type File struct {
@@ -101,44 +96,6 @@ func (s *Served) Close() error {
 	err := s.Client.Close()
 	<-s.ended
 	return errors.Join(err, s.err)
-}
-
-// imageInfo is what QEMU tells of an image.
-type imageInfo struct {
-	Size          int64  `json:"virtual-size"`
-	Backing       string `json:"full-backing-filename"`
-	BackingFormat string `json:"backing-filename-format"`
-	Specific      struct {
-		Data struct {
-			Compat  string
-			Bitmaps []struct {
-				Name  string
-				Flags []string
-			}
-		}
-	} `json:"format-specific"`
-}
-
-// inspect describes an image, and fails unless the format of each file behind it is stated too.
-func inspect(ctx context.Context, path, format string) (top *imageInfo, err error) {
-	for range maxChain {
-		if format == "" {
-			return nil, fmt.Errorf("the format of %q is not recorded, and a guess is not safe; state that of a backing file with qemu-img rebase -u -F", path)
-		}
-		info := &imageInfo{}
-		out, err := output(exec.CommandContext(ctx, "qemu-img", "info", "--output=json", "-f", format, "--", path))
-		if err == nil {
-			err = json.Unmarshal(out, info)
-		}
-		if top == nil {
-			top = info
-		}
-		if err != nil || info.Backing == "" {
-			return top, err
-		}
-		path, format = info.Backing, info.BackingFormat
-	}
-	return nil, fmt.Errorf("the image has more than %d backing files", maxChain)
 }
 
 // change runs qemu-img to its end, since killing it would spoil all of an image's bitmaps.
