@@ -52,7 +52,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddDepending, Relay, MarkBad, Fence, Swept, Condemn, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse, BeginSurvey, Surveyed}
+	return []consensus.AnyCommand{Add, AddDepending, Relay, MarkBad, Fence, Swept, Condemn, Judge, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse, BeginSurvey, Surveyed}
 }
 
 // edit is one command's change to the table.
@@ -233,6 +233,7 @@ func (e *edit) pardon(req *Sentence) (*rpc.Empty, error) {
 		p.Condemned = 0
 		e.store(p)
 		e.tx.Delete(key(kindCondemned, p.Number))
+		e.tx.Delete(key(kindVerdict, p.Number))
 	}
 	return &rpc.Empty{}, nil
 }
@@ -247,6 +248,8 @@ type Dropping struct {
 	// Proven is a position at which the packs' live chunks were durable elsewhere.
 	// It is zero in entries of the first release.
 	Proven consensus.Position
+	// Marked, if set, is that of the oldest Verdict on which the proof rests.
+	Marked consensus.Position `cbor:",omitempty"`
 	// Replacements has, for each pack, those that hold its live chunks.
 	Replacements map[Number][]Number `cbor:"Heirs"`
 }
@@ -255,6 +258,9 @@ type Dropping struct {
 func (e *edit) drop(req *Dropping) (*uint64, error) {
 	if req.Proven != 0 && e.Disturbed > req.Proven {
 		return nil, ErrDisturbed
+	}
+	if req.Marked != 0 && req.Marked < lastLoss(e.tx) {
+		return nil, ErrVoid
 	}
 	var freed uint64
 	for _, p := range slices.Backward(e.sentenced(&Sentence{req.Packs, req.Condemned})) { // A pack depends only on older ones.
@@ -275,6 +281,7 @@ func (e *edit) remove(p *Pack) {
 	e.leave(p)
 	e.tx.Delete(append(key(kindID), p.ID[:]...))
 	e.tx.Delete(key(kindCondemned, p.Number))
+	e.tx.Delete(key(kindVerdict, p.Number))
 	e.Packs, e.Bytes, e.Chunks = e.Packs-1, e.Bytes-uint64(p.Size), e.Chunks-uint64(p.Chunks)
 	e.DroppedChunks += uint64(p.Chunks)
 }
@@ -312,6 +319,7 @@ func (e *edit) declare(req *Loss) (*rpc.Empty, error) {
 		e.discardAll(p)
 	}
 	e.Disturbed = e.at
+	e.voidVerdicts()
 	tracked := e.disinherit(req)
 	if req.Lost > 0 {
 		e.Unaudited++

@@ -47,6 +47,7 @@ func Misses(r kv.Reader) map[chunk.Name]bool {
 }
 
 func (e *edit) miss(root *chunk.Name) (*rpc.Empty, error) {
+	e.voidVerdicts()
 	if !HasMiss(e.tx, *root) {
 		e.Unaudited++
 	}

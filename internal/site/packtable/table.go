@@ -30,6 +30,8 @@ const (
 	kindGroup     = 'g' // shape → Group
 	kindMember    = 'm' // shape, number
 	kindCondemned = 'c' // number
+	kindVerdict   = 'v' // number → Verdict
+	kindLoss      = 'o' // → the position before which verdicts are void
 	kindDamage    = 'd' // number → Damage
 	kindMiss      = 'r' // root of a tree → Damage, with only its position
 	kindUser      = 'u' // number, Host

@@ -23,6 +23,8 @@ type Emptied struct {
 	_            struct{} `cbor:",toarray"`
 	Pack         packtable.Number
 	Replacements []packtable.Number
+	// Marked is that of the verdict which said what is live, if one did.
+	Marked consensus.Position
 }
 
 // ProveEmptied returns the proofs for condemned packs, or else ErrNeeded. It takes
@@ -105,6 +107,7 @@ func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned conse
 	var replacements []packtable.Number
 	for _, p := range proofs {
 		req.Packs = append(req.Packs, p.Pack)
+		req.Marked = min(cmp.Or(req.Marked, p.Marked), p.Marked)
 		req.Replacements[p.Pack] = p.Replacements
 		replacements = append(replacements, p.Replacements...)
 	}

@@ -3,19 +3,21 @@ package collect
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
 const (
-	// wastePercent is the garbage that may stay, as a share of the live data.
-	// Removing the last few percent would mean copying nearly everything.
-	wastePercent = 4
-	// cheapCopy is how much is copied to remove even that, so a small store ends up with none. A busy
+	// wastePercent is the garbage that may stay, as a share of the live data. Each point
+	// less costs more copying than the last (journal/steady-collection.md). A site that needs room pays that.
+	wastePercent, tightPercent = 20, 4
+	// cheapCopy is how much is copied to leave no garbage at all, as a small store can. A busy
 	// site leaves that for later: its backups would have to store again what they need of those packs.
-	cheapCopy = 256 << 20
+	cheapCopy = 64 << 20
 	// Packs under smallPack are merged, unless they have manyChunks. Each of those would
 	// cost a lookup to move, and together they outweigh the pack's row many times.
 	smallPack, manyChunks = 1 << 20, 1024
@@ -24,6 +26,8 @@ const (
 
 	// An order names packs that reach at most these totals, or else one pack.
 	orderPacks, orderChunks, orderBytes = 256, 1 << 17, 64 << 20
+	// anyBytes is for an order that copies nothing.
+	anyBytes = math.MaxUint64
 )
 
 // chooser gathers the weights of a site's packs, and chooses which to empty.
@@ -41,6 +45,10 @@ type chooser struct {
 	cramped bool
 	// busy says that hosts or other sites are at work.
 	busy bool
+	// tight says that the site needs room.
+	tight bool
+	// beside is the live data in the packs that have garbage.
+	beside uint64
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
@@ -68,6 +76,9 @@ func (l *chooser) discount(w weight) weight {
 
 func (l *chooser) add(w weight) {
 	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
+	if w.Dead > 0 {
+		l.beside += w.live()
+	}
 	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
 		l.candidates = append(l.candidates, w)
 		if len(l.candidates) == 2*mostCandidates {
@@ -78,7 +89,7 @@ func (l *chooser) add(w weight) {
 
 // mergeable leaves out packs of patches, which are small by nature, and the packs that they depend on.
 func (w weight) mergeable() bool {
-	return w.Size < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
+	return miniature.Enlarge(uint64(w.Size)) < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
 }
 
 // trim puts the emptiest packs first, and forgets those that are too many.
@@ -91,13 +102,25 @@ func (l *chooser) trim() {
 	}
 }
 
+// allowed returns how much garbage may stay.
+func (l *chooser) allowed() uint64 {
+	switch {
+	case !l.busy && miniature.Enlarge(l.beside) <= cheapCopy:
+		return 0
+	case l.tight:
+		return l.live * tightPercent / 100
+	}
+	return l.live * wastePercent / 100
+}
+
 // choose returns the packs to empty, and the condemned ones that are not worth it.
 func (l *chooser) choose() (chosen, pardoned []weight) {
 	l.trim()
 	var small, passedOver []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
+	allowed := l.allowed()
 	for _, w := range l.candidates {
-		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || 100*waste > wastePercent*l.live || !l.busy && copied+w.live() <= cheapCopy)
+		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed)
 		switch {
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
 			passedOver = append(passedOver, w)
@@ -118,8 +141,7 @@ func (l *chooser) choose() (chosen, pardoned []weight) {
 	return chosen, slices.DeleteFunc(passedOver, func(w weight) bool { return w.Condemned == 0 })
 }
 
-// withDependents adds to chosen the packs that depend on them, which must go first. It
-// puts each pack after those, and otherwise in the order in which they were written.
+// withDependents adds to chosen the packs that depend on them, which must go first.
 func withDependents(r kv.Reader, chosen []weight) []weight {
 	taken := map[packtable.Number]bool{}
 	for _, w := range chosen {
@@ -127,17 +149,12 @@ func withDependents(r kv.Reader, chosen []weight) []weight {
 	}
 	for i := range chosen {
 		for n := range packtable.Dependents(r, chosen[i].Pack) {
-			chosen[i].lastDependent = n
 			if !taken[n] {
-				p := packtable.Get(r, n)
 				taken[n] = true
-				chosen = append(chosen, weight{Pack: n, Size: p.Size, Chunks: p.Chunks, Condemned: p.Condemned})
+				chosen = append(chosen, weightOf(packtable.Get(r, n)))
 			}
 		}
 	}
-	slices.SortFunc(chosen, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
-	})
 	return chosen
 }
 

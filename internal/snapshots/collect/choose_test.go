@@ -53,7 +53,7 @@ func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
 	if len(l.candidates) >= 2*mostCandidates {
 		t.Errorf("the chooser holds %d packs", len(l.candidates))
 	}
-	if chosen, _ := l.choose(); chosen[0].Pack != 1<<40 || len(chosen) > 1+cheapCopy/(store.PackSize*99/100) {
+	if chosen, _ := l.choose(); chosen[0].Pack != 1<<40 || len(chosen) > 1 {
 		t.Errorf("chose %d packs, first %+v", len(chosen), chosen[0])
 	}
 }
@@ -94,30 +94,34 @@ func TestSchedule(t *testing.T) {
 		return s
 	}
 	grown, freed := with(func(s *observation) { s.version++ }), with(func(s *observation) { s.snapshots-- })
+	large := with(func(s *observation) { s.freed, s.bytes = 1, 1000*largeStore })
 	pinned := with(func(s *observation) { s.pins = []pin.Pin{{Since: 50}} })
 	for name, c := range map[string]struct {
-		took             time.Duration
-		more, nearlyFull bool
-		site             observation
-		want             time.Duration // zero is never
+		took       time.Duration
+		left       leftover
+		nearlyFull bool
+		site       observation
+		want       time.Duration // zero is never
 	}{
 		"nothing changes":           {site: quiet},
 		"data arrives":              {site: grown, want: timing.Period},
 		"a snapshot is freed":       {site: freed, want: timing.AfterFree},
 		"one comes as one is freed": {site: with(func(s *observation) { s.freed++ }), want: timing.AfterFree},
-		"the last run was long":     {site: freed, took: time.Hour, want: 10 * time.Hour},
-		"work was left":             {site: quiet, more: true, want: timing.Retry},
-		"its pin is still open":     {site: pinned, more: true},
+		"the last run was long":     {site: freed, took: time.Hour, want: timing.AfterFree},
+		"the store is large":        {site: large, took: 5 * time.Hour, left: someGarbage, want: 19 * time.Hour},
+		"large, and still marking":  {site: large, left: unfinishedMark, want: timing.Retry},
+		"large and full":            {site: large, nearlyFull: true, want: timing.Retry},
+		"work was left":             {site: quiet, left: someGarbage, want: timing.Retry},
+		"its pin is still open":     {site: pinned, left: someGarbage},
 		"the site is full":          {site: grown, nearlyFull: true, want: timing.Retry},
 		"full, and nothing changes": {site: quiet, nearlyFull: true},
-		"no room to catch up":       {site: with(func(s *observation) { s.snapshots, s.behind, s.starved = s.snapshots-1, true, true }), want: timing.Retry},
-		"no room, and a change":     {site: with(func(s *observation) { s.version, s.behind, s.starved = 1, true, true }), took: time.Minute, want: 10 * time.Minute},
-		"no room, and no change":    {site: with(func(s *observation) { s.behind, s.starved = true, true })},
-		"catching up":               {site: with(func(s *observation) { s.version, s.behind = 1, true })},
+		"no room to catch up":       {site: with(func(s *observation) { s.snapshots, s.bytes, s.starved = s.snapshots-1, largeStore, true }), want: timing.Retry},
+		"no room, and a change":     {site: with(func(s *observation) { s.version, s.bytes, s.starved = 1, largeStore/8, true }), want: 3 * time.Hour},
+		"no room, and no change":    {site: with(func(s *observation) { s.starved = true })},
 	} {
 		s := newSchedule(timing, begin)
 		s.begin(quiet, false)
-		s.end(begin, c.took, c.more)
+		s.end(begin.Add(-c.took), begin, c.left)
 		s.observe(begin, c.site)
 		var got time.Duration
 		for wait := 24 * time.Hour; wait > 0; wait -= 10 * time.Second {
@@ -131,7 +135,7 @@ func TestSchedule(t *testing.T) {
 	}
 
 	s := newSchedule(timing, begin)
-	s.resume(begin, &api.Collection{Time: begin.Add(-48 * time.Hour)}, false)
+	s.resume(begin, &api.Collection{Time: begin.Add(-48 * time.Hour)}, false, false)
 	s.observe(begin, grown)
 	if !s.due(begin.Add(timing.AfterFree), false) {
 		t.Error("a change of leader put off an overdue collection")

@@ -1,13 +1,17 @@
 // Package collect reclaims a site's space. The site's leader spreads the work over
 // the nodes that are up (workers.go), and it goes on if any one of them stops.
 //
-// A collection has five steps, and may be killed at any of them:
+// A collection has six steps, and may be killed at any of them:
 //
 //  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go).
 //  2. Weigh each pack (weigh.go), and choose those worth emptying (choose.go).
 //  3. Condemn them. From here on the gate lists nothing that needs them.
 //  4. Mark what has been listed, or heard of, since step 1.
-//  5. Copy their live chunks to other packs, and drop them (sweep.go).
+//  5. Store for each pack a verdict, which says which of its chunks are marked (queue.go).
+//  6. Copy those chunks to other packs, and drop the packs (sweep.go).
+//
+// The marks are in the nodes' memory, and end with step 5. The verdicts are in the
+// site's log, so step 6 can wait for pins, and go on after any restart, without them.
 //
 // Steps 1 and 2 only decide what is worth doing. Safety comes from the order of
 // the rest: a snapshot listed before the condemnation is marked by step 4, and
@@ -33,6 +37,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -68,8 +73,9 @@ type Collector struct {
 	sweeping atomic.Bool
 	// backlog is the constant of that name, except in tests.
 	backlog int
-	lagging verdict
-	// reached is told of each step that a collection is about to take.
+	// sweepPacer is for this node's part in all sweeps.
+	sweepPacer *treewalk.Pacer
+	// reached, if set, is told of each step that a collection is about to take.
 	reached func(context.Context, step)
 }
 
@@ -78,7 +84,7 @@ var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", All
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, reached: func(context.Context, step) {}}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: treewalk.NewPacer(chunks)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
 	})
@@ -90,6 +96,8 @@ func New(chunks *store.Store, cfg Config) *Collector {
 	})
 	api.NoteSeeding.Handle(c.Mux, c.noteSeeding)
 	c.serveSessions()
+	doCopy.Handle(c.Mux, c.copyLive)
+	doProve.Handle(c.Mux, c.proveEmptied)
 	return c
 }
 

@@ -82,8 +82,10 @@ func testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		at, err := u.Store.Condemn(t.Context(), []packtable.Number{1, 2, 3})
 		meshtest.Must(t, err)
 		meshtest.Must(t, u.markCohort(t.Context(), &cohort{mark: kept, roots: []treewalk.Root{{ID: snap.ID, Tree: snap.Root, Listed: true}}}))
+		meshtest.Must(t, u.judge(t.Context(), []weight{{Pack: 1}, {Pack: 2}, {Pack: 3}}, at))
+		sweep := &sweeper{Collector: k.Collector, stopwatch: u.stopwatch, workers: k.Group.Live()}
 		for _, wave := range waves {
-			meshtest.Must(t, u.wave(t.Context(), wave, at))
+			meshtest.Must(t, sweep.wave(t.Context(), wave, at))
 			if s.presence(file...)[0].State != store.Durable {
 				t.Errorf("%s: a pack was dropped while its chunks were only in condemned ones", name)
 			}
@@ -226,7 +228,7 @@ func testALostManifestNodeStopsTheMark(t *testing.T) {
 	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	u := &run{marker: newMarker(k, new(stopwatch)), horizon: chunks.Group.Applied()}
-	if err := u.collect(t.Context()); err == nil || s.stored(file) != len(file) {
+	if err := u.fillQueue(t.Context()); err == nil || s.presence(file...)[0].State != store.Durable {
 		t.Errorf("the collection returned %v, and left %d chunks", err, s.stored(file))
 	}
 }
@@ -241,7 +243,7 @@ func testMarksThatANodeHasForgottenFailTheRun(t *testing.T) {
 	s.Upload(treeOf(file, fresh(5)))
 	snap := s.backup(file)
 	// As when a repeated or late call opens the session anew.
-	got, err := s.gcAround(stepCopy, func() {
+	got, err := s.gcAround(stepJudge, func() {
 		_, err := s.node(s.Follower().Node).openSession(t.Context(), new(shapeFor(0, 1, 1)))
 		meshtest.Must(t, err)
 	})

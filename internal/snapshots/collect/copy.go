@@ -2,8 +2,13 @@ package collect
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
@@ -16,8 +21,8 @@ type contents struct {
 }
 
 // inspect returns the contents of those of the packs that can be read.
-func (t *task) inspect(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
-	read, err := t.Store.Contents(ctx, numbers)
+func (c *Collector) inspect(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
+	read, err := c.Store.Contents(ctx, numbers)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +34,11 @@ func (t *task) inspect(ctx context.Context, numbers []packtable.Number) ([]conte
 			homes = append(homes, p.Number)
 		}
 	}
-	fates, err := t.fatesOf(ctx, names, homes)
+	isLive, _, err := c.liveIn(slices.Compact(slices.Clone(homes)), len(names))
+	if err != nil {
+		return nil, err
+	}
+	fates, err := c.fatesOf(ctx, names, homes, isLive)
 	if err != nil {
 		return nil, err
 	}
@@ -42,23 +51,42 @@ func (t *task) inspect(ctx context.Context, numbers []packtable.Number) ([]conte
 	return packs, nil
 }
 
-// fatesOf decides the fate of each name's copy in its home.
-func (t *task) fatesOf(ctx context.Context, names []chunk.Name, homes []packtable.Number) ([]fate, error) {
-	isLive, err := t.areLive(ctx, names)
-	if err != nil {
-		return nil, err
+// liveIn reads from the verdicts on packs whether each of their entries is live. It also returns where the oldest was marked.
+func (c *Collector) liveIn(packs []packtable.Number, entries int) (live []bool, marked consensus.Position, err error) {
+	c.Group.View(func(r kv.Reader, at consensus.Position) {
+		marked = at
+		for _, n := range packs {
+			v := packtable.VerdictOn(r, n)
+			if v == nil {
+				return
+			}
+			marked = min(marked, v.Marked)
+			for i := range int(packtable.Get(r, n).Chunks) {
+				live = append(live, v.IsLive(i))
+			}
+		}
+	})
+	if len(live) != entries {
+		return nil, 0, errLeftQueue
 	}
+	return live, marked, nil
+}
+
+var errLeftQueue = rpc.Errorf(rpc.NotFound, "a pack is no longer in the queue of those to empty")
+
+// fatesOf decides the fate of each name's copy in its home.
+func (c *Collector) fatesOf(ctx context.Context, names []chunk.Name, homes []packtable.Number, isLive []bool) ([]fate, error) {
 	var live []chunk.Name
 	for i, name := range names {
 		if isLive[i] {
 			live = append(live, name)
 		}
 	}
-	copies, err := t.Store.Index.Lookup(ctx, live, t.Store.Summary().Last)
+	copies, err := c.Store.Index.Lookup(ctx, live, c.Store.Summary().Last)
 	if err != nil {
 		return nil, err
 	}
-	fates, isDuplicate := make([]fate, len(names)), t.ranking()
+	fates, isDuplicate := make([]fate, len(names)), c.ranking()
 	for i := range names {
 		if !isLive[i] {
 			continue
@@ -116,16 +144,16 @@ type copyResult struct {
 	Unfinished bool
 }
 
-var doCopy = orderMethod[copyOrder, copyResult]("copy")
+var doCopy = rpc.Method[copyOrder, copyResult]{Path: "/collect/copy", Allow: rpc.SiteNodes}
 
-// copyLive makes the live chunks of condemned packs durable in other packs.
-func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
-	if o.Duplicates { // Another node may have just copied them, into a pack that this one has yet to apply.
-		if _, err := t.Group.Barrier(ctx); err != nil {
-			return nil, err
-		}
+// copyLive makes the live chunks of queued packs durable in other packs.
+func (c *Collector) copyLive(ctx context.Context, o *copyOrder) (*copyResult, error) {
+	ctx = keeper.InBackground(ctx)
+	// This node may have yet to apply the verdicts, or a pack into which another has just copied duplicates.
+	if _, err := c.Group.Barrier(ctx); err != nil {
+		return nil, err
 	}
-	packs, err := t.inspect(ctx, o.Packs)
+	packs, err := c.inspect(ctx, o.Packs)
 	if err != nil {
 		return nil, err
 	}
@@ -146,19 +174,27 @@ func (t *task) copyLive(ctx context.Context, o copyOrder) (*copyResult, error) {
 			sources = append(sources, p.Contents)
 		}
 	}
-	pace := func(bytes int) { t.session.pacer.Spend(ctx, bytes, treewalk.PerByteCopied) }
-	result.Copied, err = t.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] }, pace)
+	pace := func(bytes int) { c.sweepPacer.Spend(ctx, bytes, treewalk.PerByteCopied) }
+	result.Copied, err = c.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] }, pace)
 	return &result, err
 }
 
-var doProve = orderMethod[[]packtable.Number, []store.Emptied]("prove")
+var doProve = rpc.Method[[]packtable.Number, []store.Emptied]{Path: "/collect/prove", Allow: rpc.SiteNodes}
 
-// proveEmptied shows that condemned packs may be dropped, or fails.
-func (t *task) proveEmptied(ctx context.Context, packs []packtable.Number) (*[]store.Emptied, error) {
+// proveEmptied shows that queued packs may be dropped, or fails.
+func (c *Collector) proveEmptied(ctx context.Context, packs *[]packtable.Number) (*[]store.Emptied, error) {
 	// The copies may be in packs that the leader had yet to apply when it gave the order.
-	if _, err := t.Group.Barrier(ctx); err != nil {
+	if _, err := c.Group.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	proofs, err := t.Store.ProveEmptied(ctx, packs, func(names []chunk.Name) ([]bool, error) { return t.areLive(ctx, names) })
+	var marked consensus.Position
+	proofs, err := c.Store.ProveEmptied(keeper.InBackground(ctx), *packs, func(names []chunk.Name) (live []bool, err error) {
+		c.sweepPacer.Spend(ctx, len(names), treewalk.PerName)
+		live, marked, err = c.liveIn(*packs, len(names))
+		return live, err
+	})
+	for i := range proofs {
+		proofs[i].Marked = marked
+	}
 	return &proofs, err
 }

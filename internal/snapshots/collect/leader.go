@@ -2,26 +2,16 @@ package collect
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/clock"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
-	"github.com/meshvault/meshvault/internal/snapshots/verify"
 	"github.com/meshvault/meshvault/internal/wait"
 )
-
-// mostShown bounds the snapshots that a report names.
-const mostShown = 100
 
 // term is the leader's part, for as long as this node leads.
 type term struct {
@@ -29,6 +19,8 @@ type term struct {
 	ctx context.Context
 	// requests carries, from each operator who waits, where to send the outcome.
 	requests chan chan<- outcome
+	// marked is the report of this term's last collection, as it was before the sweep.
+	marked api.Collection
 }
 
 type outcome struct {
@@ -41,7 +33,7 @@ func (c *Collector) lead(ctx context.Context) {
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	plan := newSchedule(c.Timing, time.Now())
-	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r) || c.sessions.isOpen()) })
+	c.Group.Look(func(r kv.Reader) { plan.resume(time.Now(), lastRun(r), unfinished(r), c.sessions.isOpen()) })
 
 	var loops sync.WaitGroup
 	defer loops.Wait()
@@ -60,21 +52,24 @@ func (c *Collector) lead(ctx context.Context) {
 		case first := <-t.requests:
 			t.answer(ctx, plan, append(t.waiting(), first), 0)
 		case <-look:
+			if plan.sweepDue(time.Now()) {
+				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.sweepAgain(ctx, plan) })
+			}
 			if plan.due(time.Now(), c.nearlyFull()) {
-				t.collectUnasked(ctx, plan)
+				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, false) })
 			}
 		}
 	}
 }
 
-// collectUnasked runs an automatic collection. Until that has chosen packs it gives
+// workUnasked runs an automatic collection, or sweep. Until that has chosen packs it gives
 // way to an operator's, which would have to do the same again afterwards.
-func (t *term) collectUnasked(ctx context.Context, plan *schedule) {
+func (t *term) workUnasked(ctx context.Context, plan *schedule, work func(context.Context) outcome) {
 	running, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	t.sweeping.Store(false)
 	ended := make(chan outcome, 1)
-	go func() { ended <- t.collect(running, plan, false) }()
+	go func() { ended <- work(running) }()
 	var waiting []chan<- outcome
 	for {
 		select {
@@ -153,99 +148,10 @@ func (c *Collector) refusesData(ctx context.Context) bool {
 	return c.nearlyFull() && rpc.CodeOf(c.Store.Room(ctx)) == rpc.Full
 }
 
-// collect runs a collection and records its outcome. It protects what interrupted work has
-// stored, unless an operator has asked, the site is full, or it waits for the room of a freed snapshot.
-func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome {
-	began, more := time.Now(), true
-	report := api.Collection{WaitingFor: []string{}}
-	var watch stopwatch
-	var held []api.Holdback
-	released := false // That and the wait for pins can take seconds, so a further attempt does without.
-	exact := asked || t.needsRoom()
-	err := treewalk.Retry(ctx, func() (err error) {
-		watch.turnTo(stepRelease)
-		if !released {
-			if held, err = t.Release(ctx); err != nil {
-				return err
-			}
-			watch.turnTo(stepAwait)
-			t.reached(ctx, stepAwait)
-			t.awaitPins(ctx, t.Group.Applied()+1)
-			released = true
-		}
-		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
-		if why := t.Store.Halted(); why != "" {
-			return rpc.Errorf(rpc.DisksAway, "nothing is freed while %s", why)
-		}
-		m, err := t.resumeMarks(ctx, &watch, exact)
-		if err != nil {
-			return err
-		}
-		exact = false // These marks are as new as the request.
-		u := &run{marker: m, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
-		err = u.collect(ctx)
-		u.describe(&report, held)
-		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.
-			report.Problem = "there is no room to copy live data, so some garbage has to wait: " + err.Error()
-			u.more, err = true, nil
-		}
-		if err == nil {
-			u.closeSessions(ctx)
-		}
-		more = err != nil || u.more || u.stale || len(u.blocked) > 0
-		return err
-	})
-	if err == nil {
-		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) && !t.hasUnsealed(r) })
+// mayFree fails while disks are away that may hold what a collection has to read.
+func (c *Collector) mayFree() error {
+	if why := c.Store.Halted(); why != "" {
+		return rpc.Errorf(rpc.DisksAway, "nothing is freed while %s", why)
 	}
-	if asked { // An operator who asks expects the space now.
-		t.Store.Purge(ctx)
-	}
-	if ctx.Err() != nil {
-		return outcome{err: consensus.ErrNotLeading}
-	}
-	plan.end(time.Now(), time.Since(began), more)
-	report.Time, report.Seconds = clock.Now(), time.Since(began).Seconds()
-	if err != nil {
-		report.Problem = err.Error()
-	}
-	if report.Problem != "" {
-		t.Log.Warn("collection did not finish", "problem", report.Problem)
-	}
-	t.Log.Info("collected", "freed_bytes", report.FreedBytes, "deferred_bytes", report.DeferredBytes,
-		"copied_bytes", report.CopiedBytes, "seconds", report.Seconds, "steps", watch.stop())
-	if _, err := recordRun.Propose(ctx, t.Group, &report); err != nil {
-		t.Log.Warn("the collection's outcome was not recorded", "error", err)
-	}
-	return outcome{report, err}
-}
-
-// describe adds an attempt to the report of those before it.
-func (u *run) describe(report *api.Collection, held []api.Holdback) {
-	*report = api.Collection{
-		FreedBytes: report.FreedBytes + u.freed, CopiedBytes: report.CopiedBytes + u.copied, DeferredBytes: u.deferred,
-		Blocked: u.blocked[:min(len(u.blocked), mostShown)],
-	}
-	sites := maps.Clone(u.holders)
-	for _, h := range held {
-		sites[h.Site] = true
-		share := float64(u.Held[h.Site]) / float64(max(u.Trash, 1))
-		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
-	}
-	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
-	slices.Sort(report.WaitingFor)
-	remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
-	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
-		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), remedy)
-	}
-	if len(u.blocked) > 0 {
-		if len(u.holders) > 0 {
-			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
-		}
-		if u.behind {
-			remedy = "let the site catch up, or " + remedy
-		}
-		report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
-			u.blocked[0].Short(), len(u.blocked), remedy)
-	}
+	return nil
 }

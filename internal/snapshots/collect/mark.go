@@ -57,13 +57,16 @@ func newMarker(k *coordinator, w *stopwatch) *marker {
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
-// With exact it also begins anew if those marks would keep garbage.
+// With exact it takes every step again, and begins anew if those marks would keep garbage.
 func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (*marker, error) {
 	if k := c.takeOver(ctx); k != nil {
 		m := newMarker(k, w)
 		earlier, err := send(ctx, k, k.active()[0], doRecall, rpc.Empty{})
 		if err != nil {
 			return nil, err
+		}
+		if exact {
+			earlier.Halt = halt{}
 		}
 		m.add(earlier)
 		c.Group.Look(func(r kv.Reader) {
@@ -98,6 +101,10 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 	var unsealed []manifest.Ref
 	m.Group.View(func(r kv.Reader, at consensus.Position) {
 		cohorts = m.cohorts(r)
+		if m.Halt.Began == 0 {
+			m.Halt.Began, m.Halt.Through = at, m.Catalog.LastPending(r)
+		}
+		m.leaveNewcomers(r, cohorts[0])
 		if m.Unsealed != nil {
 			unsealed = slices.Collect(m.Unsealed(r))
 		}
@@ -107,11 +114,24 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 		return err
 	}
 	for _, c := range cohorts {
-		if err := m.markCohort(ctx, c); err != nil || len(m.blocked) > 0 {
+		if err := m.markCohort(ctx, c); err != nil {
 			return err
+		}
+		if len(m.blocked) > 0 {
+			return m.tellAll(ctx, progress{Halt: m.Halt})
 		}
 	}
 	return nil
+}
+
+// leaveNewcomers takes out of a cohort the snapshots that have become pending since this mark began, and that
+// another site can supply. They are like those that come after it: their transfers fetch what is missing.
+func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
+	newcomers := map[record.ID]bool{}
+	for e := range m.Catalog.Pending(r, m.Halt.Through) {
+		newcomers[e.ID] = !e.Lost() && !verify.WasDamaged(r, e.ID)
+	}
+	c.roots = slices.DeleteFunc(c.roots, func(root treewalk.Root) bool { return newcomers[root.ID] && !root.Listed })
 }
 
 // cohorts returns the unmarked roots outside the trash, and then the trash, beginning

@@ -13,7 +13,7 @@ import (
 )
 
 func steps() []step {
-	return []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepCopy, stepProve, stepDrop}
+	return []step{stepMark, stepWeigh, stepCondemn, stepRemark, stepJudge, stepCopy, stepProve, stepDrop}
 }
 
 // scene is a pack that is half live, so a collection must take every step.
@@ -250,7 +250,8 @@ func testASecondCollectionRunsAtEveryStep(t *testing.T) {
 		}
 		k, err := s.node(s.Follower().Node).openSessions(t.Context())
 		meshtest.Must(t, err)
-		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).collect(t.Context()))
+		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).fillQueue(t.Context()))
+		meshtest.Must(t, (&sweeper{Collector: k.Collector, stopwatch: new(stopwatch)}).drain(t.Context()))
 		for i, n := range s.Nodes {
 			swap(n, firsts[i])
 		}

@@ -13,8 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
@@ -22,6 +20,8 @@ const (
 	mostDoublings = 6
 	// backlog is the number of pending snapshots from which a site catches up first, if it has the room.
 	backlog = 1000
+	// A mark costs the same however little garbage it finds, so a store of this size lets a night's gather.
+	largeStore = 256 << 30
 )
 
 // Timing says when a site collects by itself. None of it bears on safety.
@@ -37,14 +37,15 @@ type Timing struct {
 	// Resume is how long what an interrupted backup or transfer has stored is protected,
 	// unless the site needs the room or an operator collects.
 	Resume time.Duration
-	// Rest is how many times as long a site rests as its last collection took.
-	Rest int
+	// Spacing is the least time from the start of one collection to that of the next, at a site
+	// that has room and stores largeStore or more. It is less in proportion at a smaller one.
+	Spacing time.Duration
 }
 
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
 	return Timing{
-		Patience: 2 * time.Second, Retry: 20 * time.Second, Rest: 10,
+		Patience: 2 * time.Second, Retry: miniature.Shorten(20 * time.Second), Spacing: miniature.Shorten(24 * time.Hour),
 		AfterFree: miniature.Shorten(5 * time.Minute), Period: miniature.Shorten(6 * time.Hour), Resume: miniature.Shorten(24 * time.Hour),
 	}
 }
@@ -54,8 +55,10 @@ type observation struct {
 	// snapshots falls when one is freed, unless another comes in the same moment. freed grows even then, but may run ahead of the state.
 	snapshots int64
 	freed     uint64
-	// behind says that the site has a backlog to catch up on, and starved that there is no room for what is pending.
-	behind, starved bool
+	// starved says that there is no room for what is pending.
+	starved bool
+	// bytes is the size of all packs.
+	bytes uint64
 	// version grows with the catalog and with the pack table.
 	version uint64
 	at      consensus.Position
@@ -63,40 +66,11 @@ type observation struct {
 }
 
 func (c *Collector) look(r kv.Reader) observation {
-	n := c.Catalog.Counts(r)
+	n, packs := c.Catalog.Counts(r), packtable.Summarize(r)
 	return observation{
-		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Freed(), version: ledger.Version(r) + packtable.Summarize(r).Last,
-		at: c.Group.Applied(), pins: pin.All(r), behind: c.behind(r), starved: c.starved(r),
+		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Freed(), version: ledger.Version(r) + packs.Last,
+		at: c.Group.Applied(), pins: pin.All(r), starved: c.starved(r), bytes: miniature.Enlarge(packs.Bytes),
 	}
-}
-
-// verdict is an answer that stands for a while, since it takes a scan.
-type verdict struct {
-	mu    sync.Mutex
-	yes   bool
-	until time.Time
-}
-
-// behind reports whether a backlog of snapshots is on its way. Those that are lost are pending too, but never arrive.
-func (c *Collector) behind(r kv.Reader) bool {
-	if c.Catalog.Counts(r).Pending < int64(c.backlog) {
-		return false
-	}
-	v := &c.lagging
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if began := time.Now(); began.After(v.until) {
-		coming := 0
-		for e := range c.Catalog.Pending(r, 0) {
-			if needsManifest(r, e) {
-				if coming++; coming == c.backlog {
-					break
-				}
-			}
-		}
-		v.yes, v.until = coming == c.backlog || rebuild.IsReplaying(r), time.Now().Add(wait.Times(100, began, time.Minute))
-	}
-	return v.yes
 }
 
 // unfinished reports whether a collection has left packs condemned.
@@ -104,13 +78,24 @@ func unfinished(r kv.Reader) bool {
 	return len(packtable.Page(packtable.Condemned(r, 0), 1)) > 0
 }
 
-// schedule decides, without I/O, when the next collection is due.
+// leftover is the work that a collection has left for another.
+type leftover int
+
+const (
+	nothingLeft    leftover = iota
+	someGarbage             // which can wait for the next collection's turn
+	unfinishedMark          // which is taken up again soon
+)
+
+// schedule decides, without I/O, when the next collection is due, and when the next sweep of the queue.
 type schedule struct {
 	Timing
 	mu sync.Mutex
-	// since is when the last collection ended, and took how long it lasted.
-	since time.Time
-	took  time.Duration
+	// since is when the last collection ended. began is when it began, or zero if its mark is unfinished.
+	since, began time.Time
+	// nextSweep is zero while the queue is empty. sweeps counts those since the last collection.
+	nextSweep time.Time
+	sweeps    int
 	// start is the site as the last collection began, and last as of the latest tick.
 	start, last observation
 	// changed is when anything first changed since, and freed when a snapshot
@@ -127,15 +112,17 @@ type schedule struct {
 }
 
 func newSchedule(timing Timing, now time.Time) *schedule {
-	return &schedule{Timing: timing, since: now}
+	return &schedule{Timing: timing, since: now, nextSweep: now}
 }
 
 // resume takes over from an earlier leader, so that changes of leader put nothing off.
-func (s *schedule) resume(now time.Time, last *api.Collection, unfinished bool) {
-	s.more = unfinished
+func (s *schedule) resume(now time.Time, last *api.Collection, condemned, marking bool) {
+	s.more = condemned || marking
 	if last != nil {
-		s.more = s.more || last.DeferredBytes > 0 || last.Problem != ""
-		s.took = time.Duration(last.Seconds * float64(time.Second))
+		s.more = s.more || last.DeferredBytes > 0 || last.Problem != "" || last.Blocked != nil
+		if !marking && last.Problem == "" && last.Blocked == nil {
+			s.began = now.Add(-max(clock.Now().Sub(last.Time), 0) - time.Duration(last.Seconds*float64(time.Second)))
+		}
 		if !s.more {
 			s.since = now.Add(-min(max(clock.Now().Sub(last.Time), 0), s.Period-s.AfterFree))
 		}
@@ -162,17 +149,17 @@ func (s *schedule) due(now time.Time, nearlyFull bool) bool {
 	defer s.mu.Unlock()
 	rested, changed := now.Sub(s.since), !s.changed.IsZero()
 	if nearlyFull {
-		return (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= max(s.Retry, s.took)
+		return (s.more || changed && now.Sub(s.changed) >= s.Retry) && rested >= s.Retry
 	}
-	rest, afterFree := time.Duration(s.Rest)*s.took, s.AfterFree
+	afterFree := s.AfterFree
+	spaced := now.Sub(s.began) >= time.Duration(float64(s.Spacing)*min(float64(s.last.bytes)/largeStore, 1))
 	if s.last.starved {
-		// Any change may have left duplicates. But each run reads the manifests that it lacks at other sites, so it rests as usual.
-		if changed && now.Sub(s.changed) >= s.Retry && rested >= max(s.Retry, rest) {
+		// Any change may have left duplicates. But each run reads the manifests that it lacks at other sites, so it waits its turn.
+		if changed && now.Sub(s.changed) >= s.Retry && rested >= s.Retry && spaced {
 			return true
 		}
-		rest, afterFree = s.took, s.Retry
-	}
-	if rested < rest || s.last.behind && !s.last.starved {
+		afterFree = s.Retry
+	} else if !spaced {
 		return false
 	}
 	// What an earlier run left is worth a new one once the pins of that time have ended.
@@ -196,14 +183,34 @@ func (s *schedule) begin(site observation, asked bool) {
 	}
 }
 
-func (s *schedule) end(now time.Time, took time.Duration, more bool) {
+func (s *schedule) end(began, now time.Time, left leftover) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.began = began; left == unfinishedMark {
+		s.began = time.Time{}
+	}
+	more := left != nothingLeft
 	s.repeats++
 	if !more || !s.more {
 		s.repeats = 0
 	}
-	s.since, s.took, s.more, s.afterFree = now, took, more, s.afterFree && more
+	s.since, s.sweeps, s.more, s.afterFree = now, 0, more, s.afterFree && more
+}
+
+// swept notes that a sweep has ended, and whether packs still wait in the queue.
+func (s *schedule) swept(now time.Time, waiting bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.nextSweep = (time.Time{}); waiting {
+		s.nextSweep, s.sweeps = now.Add(s.Retry<<min(s.sweeps, mostDoublings/2)), s.sweeps+1
+	}
+}
+
+// sweepDue reports whether to sweep the queue now. A new leader does so at once.
+func (s *schedule) sweepDue(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.nextSweep.IsZero() && !now.Before(s.nextSweep)
 }
 
 // makesRoom reports whether the collection that has begun is to let the site catch up in the room of freed snapshots.

@@ -1,8 +1,8 @@
 package collect
 
 import (
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
@@ -14,19 +14,6 @@ func (s *site) observe() (o observation) {
 	n := s.leader()
 	n.Group.Look(func(r kv.Reader) { o = n.look(r) })
 	return o
-}
-
-// isBehind looks as the leader will a minute from now. Its last verdict may stand that long, if the machine stalled during the scan.
-func (s *site) isBehind() bool {
-	v := &s.leader().lagging
-	v.mu.Lock()
-	stands := time.Until(v.until)
-	v.until = v.until.Add(-time.Minute)
-	v.mu.Unlock()
-	if stands > time.Minute {
-		s.tb.Fatalf("the verdict stands for %v", stands)
-	}
-	return s.observe().behind
 }
 
 func TestLostSnapshotsAreNoBacklog(t *testing.T) {
@@ -41,10 +28,10 @@ func testLostSnapshotsAreNoBacklog(t *testing.T) {
 	for range 2 {
 		a.awaitPending(b.backup(fresh(2)))
 	}
-	a.Eventually("the site to be behind", a.isBehind)
+	a.gcUntil("the site to be behind", func(c *api.Collection) bool { return strings.Contains(c.Problem, "catch up") })
 	m.Cut(a.Site.Site, b.Site.Site)
 	meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{"b"}})
-	a.Eventually("the site to wait for nothing", func() bool { return !a.isBehind() })
+	a.gcUntil("the site to wait for nothing", func(c *api.Collection) bool { return c.Problem == "" && c.Blocked == nil })
 }
 
 func TestAFreedSnapshotIsNoticedAlthoughAnotherTookItsPlace(t *testing.T) {

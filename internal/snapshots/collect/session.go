@@ -44,6 +44,17 @@ type progress struct {
 	// for it refer to. Trash is the same for all of the trash.
 	Held  map[string]uint64
 	Trash uint64
+	Halt  halt
+}
+
+// halt is where a mark waits for manifests. When it goes on, it does not wait for the snapshots
+// of which the site has heard since it began, so it ends although more keep coming.
+type halt struct {
+	// Condemned is zero for the first mark. For the second it is the position of the condemnation.
+	Condemned consensus.Position
+	// Began is where that mark first read the catalog, and Through the last catalog.Entry's Seq at that time.
+	Began   consensus.Position
+	Through uint64
 }
 
 func newProgress() progress {
@@ -58,6 +69,9 @@ func (p *progress) add(more *progress) {
 		p.Held[site] += bytes
 	}
 	p.Trash += more.Trash
+	if more.Halt.Began > p.Halt.Began {
+		p.Halt = more.Halt
+	}
 }
 
 // sessions holds a node's one session, if it has any.
@@ -93,8 +107,7 @@ func (c *Collector) serveSessions() {
 	serveOrders(c, doRecall, (*task).recall)
 	serveOrders(c, doWalk, (*task).walk)
 	serveOrders(c, doWeigh, (*task).weigh)
-	serveOrders(c, doCopy, (*task).copyLive)
-	serveOrders(c, doProve, (*task).proveEmptied)
+	serveOrders(c, doJudge, (*task).findLive)
 }
 
 // task is one order under way.
@@ -142,7 +155,7 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 	t.sessions.mu.Lock()
 	defer t.sessions.mu.Unlock()
 	p := t.session.progress
-	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash}, nil
+	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash, p.Halt}, nil
 }
 
 func newToken() uint64 { return rand.Uint64() | 1 }

@@ -14,6 +14,8 @@ type stopwatch struct {
 	current step
 	since   time.Time
 	spent   map[step]time.Duration
+	// reached is that of the Collector.
+	reached func(context.Context, step)
 }
 
 // turnTo ends the current step, and returns it.
@@ -38,7 +40,9 @@ func (w *stopwatch) stop() string {
 }
 
 // enter begins a step.
-func (u *run) enter(ctx context.Context, s step) {
-	u.turnTo(s)
-	u.reached(ctx, s)
+func (w *stopwatch) enter(ctx context.Context, s step) {
+	w.turnTo(s)
+	if w.reached != nil {
+		w.reached(ctx, s)
+	}
 }

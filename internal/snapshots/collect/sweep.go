@@ -4,24 +4,79 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // mostFailures is how many packs in a row may fail before a sweep gives up.
 const mostFailures = 8
 
+// sweeper empties the packs in the queue. It needs no marks, so any leader can begin one at any time.
+type sweeper struct {
+	*Collector
+	*stopwatch
+	workers []consensus.Member
+	// growth is, for a pack that patches depend on, what those take on all disks once they are stored whole.
+	growth map[packtable.Number]uint64
+
+	freed, deferred, copied uint64
+}
+
+// drain empties all packs of the queue that are ready.
+func (u *sweeper) drain(ctx context.Context) error {
+	var packs []weight
+	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs = queued(r) })
+	ready, waiting, sentence := u.partReady(ctx, packs)
+	u.deferred = 0
+	for _, w := range waiting {
+		u.deferred += w.garbage()
+	}
+	if len(ready) == 0 {
+		return nil
+	}
+	if err := u.mayFree(); err != nil {
+		return err
+	}
+	outside := u.outsiders(ctx, u.Group.Live())
+	u.workers = slices.DeleteFunc(slices.Clone(u.Group.Live()), func(m consensus.Member) bool { return outside[m.ID] })
+	if len(u.workers) == 0 {
+		return rpc.Errorf(rpc.Unavailable, "the nodes can't reach each other")
+	}
+	return u.sweep(ctx, ready, sentence)
+}
+
+// spread gives each order to whichever node is free, and passes the results,
+// one at a time, to done. It stops at the first error.
+func spread[Order, Result any](ctx context.Context, u *sweeper, m rpc.Method[Order, Result], orders iter.Seq[Order], done func(Order, *Result)) error {
+	var mu sync.Mutex
+	return treewalk.Spread(ctx, u.workers, orders, func(ctx context.Context, w consensus.Member, order Order) error {
+		result, err := consensus.CallMember(ctx, u.Group, u.Client, w, m, &order)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			done(order, result)
+		}
+		return err
+	})
+}
+
 // sweep empties packs that were condemned at or before sentence. It drops each
 // wave before it copies the next, so it needs little room, and it begins with
-// the packs that need none. The others go in the order that withDependents
-// gave them, which keeps a file's chunks together.
-func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
+// the packs that need none. The others go after those that depend on them, and
+// otherwise in the order in which they were written, which keeps a file's chunks together.
+func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
+	slices.SortFunc(packs, func(a, b weight) int {
+		return cmp.Or(cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
+	})
 	u.growth = map[packtable.Number]uint64{}
 	for _, w := range packs {
 		if w.growth > 0 {
@@ -35,7 +90,7 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 			empty = u.dropUnused
 		}
 		for left := slices.Collect(orders(slices.Values(kind), orderBytes)); len(left) > 0; {
-			wave := left[:min(len(left), len(u.active()))]
+			wave := left[:min(len(left), len(u.workers))]
 			left = left[len(wave):]
 			if err := empty(ctx, wave, sentence); err != nil && !u.intact(err) {
 				return err
@@ -53,7 +108,7 @@ func (u *run) sweep(ctx context.Context, packs []weight, sentence consensus.Posi
 
 // dropCopied drops the packs that a wave had emptied when it ran out of room. Their copies
 // have taken the reserve, so no other pack could be copied until they go.
-func (u *run) dropCopied(ctx context.Context, batches [][]packtable.Number, packs []weight, sentence consensus.Position) {
+func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, packs []weight, sentence consensus.Position) {
 	garbage := map[packtable.Number]uint64{}
 	for _, w := range packs {
 		garbage[w.Pack] = w.garbage()
@@ -67,15 +122,15 @@ func (u *run) dropCopied(ctx context.Context, batches [][]packtable.Number, pack
 	}
 }
 
-// intact reports whether the coordinator can go on after an error. Otherwise the next attempt takes it over.
-func (u *run) intact(err error) bool {
-	stopped := slices.ContainsFunc(u.active(), func(w worker) bool { return !u.Group.Up(w.Member.ID) })
+// intact reports whether the sweep can go on after an error. Otherwise the next attempt reads the queue again.
+func (u *sweeper) intact(err error) bool {
+	stopped := slices.ContainsFunc(u.workers, func(m consensus.Member) bool { return !u.Group.Up(m.ID) })
 	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
 }
 
 // sweepSingly is for a site that has no room for a wave, or has a pack that
 // can't be read. Each pack that it drops makes room for a larger one.
-func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensus.Position) (first error) {
+func (u *sweeper) sweepSingly(ctx context.Context, packs []weight, sentence consensus.Position) (first error) {
 	packs = slices.DeleteFunc(packs, func(w weight) bool { return u.Store.Pack(w.Pack) == nil })
 	slices.SortFunc(packs, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(min(b.Dead, 1), min(a.Dead, 1)), cmp.Compare(a.live(), b.live()), cmp.Compare(b.Pack, a.Pack))
@@ -102,7 +157,7 @@ func (u *run) sweepSingly(ctx context.Context, packs []weight, sentence consensu
 }
 
 // wave has each batch of packs emptied by another node, and then drops them.
-func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
+func (u *sweeper) wave(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
 	u.enter(ctx, stepCopy)
 	var todo []copyOrder
 	for _, packs := range batches {
@@ -112,7 +167,7 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 	garbage := map[packtable.Number]uint64{}
 	for len(todo) > 0 {
 		var again []copyOrder
-		err := spread(ctx, u.coordinator, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
+		err := spread(ctx, u, doCopy, slices.Values(todo), func(o copyOrder, r *copyResult) {
 			for n, bytes := range r.Garbage {
 				if _, weighed := garbage[n]; !weighed {
 					garbage[n] = bytes
@@ -131,8 +186,8 @@ func (u *run) wave(ctx context.Context, batches [][]packtable.Number, sentence c
 	return u.drop(ctx, garbage, sentence)
 }
 
-// dropUnused is wave for packs that had nothing to copy when they were weighed.
-func (u *run) dropUnused(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
+// dropUnused is wave for packs that have nothing to copy.
+func (u *sweeper) dropUnused(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
 	u.enter(ctx, stepCopy)
 	garbage := map[packtable.Number]uint64{}
 	for _, n := range slices.Concat(batches...) {
@@ -140,14 +195,11 @@ func (u *run) dropUnused(ctx context.Context, batches [][]packtable.Number, sent
 			garbage[n] = p.Stored()
 		}
 	}
-	if err := u.drop(ctx, garbage, sentence); rpc.CodeOf(err) != rpc.Conflict {
-		return err
-	}
-	return u.wave(ctx, batches, sentence) // A snapshot has come to need some of them since.
+	return u.drop(ctx, garbage, sentence)
 }
 
 // drop has it proven that packs hold nothing that is needed, and drops them. It is given what each gives back.
-func (u *run) drop(ctx context.Context, garbage map[packtable.Number]uint64, sentence consensus.Position) error {
+func (u *sweeper) drop(ctx context.Context, garbage map[packtable.Number]uint64, sentence consensus.Position) error {
 	u.enter(ctx, stepProve)
 	var proofs []store.Emptied
 	var packs []weight
@@ -156,7 +208,7 @@ func (u *run) drop(ctx context.Context, garbage map[packtable.Number]uint64, sen
 			packs = append(packs, weight{Pack: n, Chunks: p.Chunks})
 		}
 	}
-	err := spread(ctx, u.coordinator, doProve, orders(slices.Values(packs), orderBytes), func(_ []packtable.Number, p *[]store.Emptied) {
+	err := spread(ctx, u, doProve, orders(slices.Values(packs), orderBytes), func(_ []packtable.Number, p *[]store.Emptied) {
 		proofs = append(proofs, *p...)
 	})
 	if err != nil {

@@ -55,6 +55,11 @@ type weight struct {
 	growth uint64
 }
 
+// weightOf returns what its row says of a pack.
+func weightOf(p *packtable.Pack) weight {
+	return weight{Pack: p.Number, Size: p.Size, Stored: uint32(p.Stored()), Chunks: p.Chunks, Added: p.Added, Condemned: p.Condemned, Dependencies: p.Dependencies}
+}
+
 func (w weight) live() uint64 { return uint64(w.Size - w.Dead) }
 
 // onDisks returns what so many of the pack's bytes take on all disks.
@@ -178,11 +183,8 @@ func (t *tally) weigh(p *packtable.Pack) weight {
 	bytesOf := func(ofAlone, ofShared uint64) float64 {
 		return (float64(ofAlone) + shared*float64(ofShared)/float64(max(t.Shared.All, 1))) / blocks * float64(p.Size)
 	}
-	w := weight{
-		Pack: p.Number, Size: p.Size, Stored: uint32(p.Stored()), Chunks: p.Chunks, Added: p.Added, Condemned: p.Condemned,
-		Plain: max(t.Plain, 1), Dependencies: p.Dependencies, Unused: t.Highest == unmarked, onlyTrash: t.Highest != kept,
-		referenced: !t.Unmarked,
-	}
+	w := weightOf(p)
+	w.Plain, w.Unused, w.onlyTrash, w.referenced = max(t.Plain, 1), t.Highest == unmarked, t.Highest != kept, !t.Unmarked
 	gone := bytesOf(t.Alone.Dead, t.Shared.Dead)
 	if distinct < 1 {
 		gone += max(blocks-alone-shared, 1) / blocks * float64(p.Size)

@@ -3,7 +3,6 @@ package collect
 import (
 	"cmp"
 	"context"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/roster"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -193,19 +191,4 @@ func (k *coordinator) closeSessions(ctx context.Context) {
 // send gives one worker an order.
 func send[Order, Result any](ctx context.Context, k *coordinator, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
 	return consensus.CallMember(ctx, k.Group, k.Client, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order})
-}
-
-// spread gives each order to whichever node is free, and passes the results,
-// one at a time, to done. It stops at the first error.
-func spread[Order, Result any](ctx context.Context, k *coordinator, m rpc.Method[envelope[Order], Result], orders iter.Seq[Order], done func(Order, *Result)) error {
-	var mu sync.Mutex
-	return treewalk.Spread(ctx, k.active(), orders, func(ctx context.Context, w worker, order Order) error {
-		result, err := send(ctx, k, w, m, order)
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			done(order, result)
-		}
-		return err
-	})
 }

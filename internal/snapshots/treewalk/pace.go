@@ -26,6 +26,8 @@ const (
 	// every ageing, up to one part in lastShare. So a burst of backups hardly notices, and a site
 	// that is never quiet still gets done. The seeks have a budget of their own: see keeper.InBackground.
 	firstShare, lastShare, ageing = 16, 2, 4 * time.Second
+	// After a pause this long, work starts with the first share again.
+	pause = time.Minute
 	// saved bounds how much of an unused share is made up for.
 	saved = 250 * time.Millisecond
 	// lookEvery is how often a wait looks whether the site has become quiet.
@@ -34,17 +36,17 @@ const (
 
 // Pacer holds a node's part in one collection or check to a share of the processors while hosts or other sites need them.
 type Pacer struct {
-	busy  func() bool
-	began time.Time
+	busy func() bool
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	began time.Time
 	// paid is when the share will have covered all work so far.
 	paid time.Time
 }
 
-// NewPacer returns the Pacer for work that begins now.
+// NewPacer returns a Pacer.
 func NewPacer(s *store.Store) *Pacer {
-	return &Pacer{busy: func() bool { return Busy(s) }, began: time.Now()}
+	return &Pacer{busy: func() bool { return Busy(s) }}
 }
 
 // Busy reports whether a site serves a backup, a restore or a transfer. A full site
@@ -69,6 +71,9 @@ func (p *Pacer) Spend(ctx context.Context, n int, cost time.Duration) {
 func (p *Pacer) reserve(work time.Duration) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.paid.IsZero() && time.Since(p.paid) > pause || p.began.IsZero() {
+		p.began = time.Now()
+	}
 	if earliest := time.Now().Add(-saved); p.paid.Before(earliest) {
 		p.paid = earliest
 	}

@@ -47,7 +47,7 @@ func (w *Watcher) below(ref manifest.Ref) []chunk.Name {
 }
 
 // judgeBucketLoss demands that a site drops no chunk of a bucket that it shows, sealed or not.
-func (w *Watcher) judgeBucketLoss(s *site, gone map[chunk.Name]consensus.Position) {
+func (w *Watcher) judgeBucketLoss(s *site, gone map[chunk.Name]consensus.Position, deed string) {
 	needed := slices.Clip(s.buckets.needed)
 	for _, h := range s.buckets.heads {
 		needed = append(needed, manifest.Ref{Name: h.State.Root, Node: true})
@@ -55,7 +55,7 @@ func (w *Watcher) judgeBucketLoss(s *site, gone map[chunk.Name]consensus.Positio
 	for _, ref := range needed {
 		for _, name := range w.below(ref) {
 			if _, lost := gone[name]; lost {
-				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of a write to a bucket", s.name(), name)
+				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of a write to a bucket", s.name(), deed, name)
 			}
 		}
 	}

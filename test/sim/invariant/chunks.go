@@ -76,21 +76,21 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 		}
 	}
 	if len(gone) > 0 && kind != packtable.Declare.Kind {
-		w.judgeLoss(s, gone)
-		w.judgeBucketLoss(s, gone)
+		w.judgeLoss(s, gone, "has dropped")
+		w.judgeBucketLoss(s, gone, "has dropped")
 	}
 }
 
-func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position) {
+func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position, deed string) {
 	for id, e := range s.snapshots {
 		since, awaited := s.pending[id]
 		for _, name := range w.tree(e.Snapshot.Root) {
 			switch condemned, lost := gone[name]; {
 			case lost && e.Listed:
-				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of snapshot %.16s, which it lists", s.name(), name, id)
+				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which it lists", s.name(), deed, name, id)
 			case lost && awaited && since < condemned:
 				// One that came later may well need the very bytes that were being freed.
-				w.Violate(checker.Kept, "%s has dropped its last copy of chunk %.16s of snapshot %.16s, which is pending", s.name(), name, id)
+				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which is pending", s.name(), deed, name, id)
 			}
 		}
 	}

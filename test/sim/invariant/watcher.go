@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/crc64"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -154,6 +155,10 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	if after.packTable != before.packTable || after.listing != before.listing {
 		packs = readPacks(r)
 	}
+	var verdicts []*packtable.Verdict
+	if kind == packtable.Judge.Kind || after.packTable != before.packTable || after.listing != before.listing {
+		verdicts = slices.Collect(packtable.Verdicts(r))
+	}
 	if s.era != era || s.state != before {
 		return
 	}
@@ -168,6 +173,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	if before.buckets != nil && after.buckets != before.buckets {
 		w.judgeBuckets(s, before.buckets)
 	}
+	w.judgeMarks(s, verdicts)
 	s.notePins()
 }
 

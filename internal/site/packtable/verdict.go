@@ -1,0 +1,77 @@
+package packtable
+
+import (
+	"iter"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Verdict says which chunks of a condemned pack must be durable elsewhere before it is dropped.
+//
+// It comes from marks that cover all that was listed before the condemnation. Whatever
+// is listed later has its chunks in other packs, so a verdict stays true however long
+// it waits, with two exceptions. A pardon deletes it. And the loss of any pack voids
+// it, because the condemned pack may then have the last copy of a chunk.
+type Verdict struct {
+	_    struct{} `cbor:",toarray"`
+	Pack Number
+	// Marked is the position whose snapshots the marks cover.
+	Marked consensus.Position
+	// Live has a bit for each entry of the pack's trailer, the lowest bit first. Missing bytes are zero.
+	Live []byte
+	// Dead is about how many of the pack's bytes are garbage. Growth is what patches gain once they lose their bases in it.
+	Dead   uint32
+	Growth uint64
+}
+
+// IsLive reports whether entry i of the pack's trailer is live.
+func (v *Verdict) IsLive(i int) bool { return i/8 < len(v.Live) && v.Live[i/8]&(1<<(i%8)) != 0 }
+
+// SetLive makes entry i live.
+func (v *Verdict) SetLive(i int) {
+	v.Live = append(v.Live, make([]byte, max(i/8+1-len(v.Live), 0))...)
+	v.Live[i/8] |= 1 << (i % 8)
+}
+
+// ErrVoid refuses a drop on a verdict that is older than a loss.
+var ErrVoid = rpc.Errorf(rpc.Conflict, "data has been lost since the chunks were marked, so they have to be marked again")
+
+// Judge stores the verdicts on those packs that were condemned before they were marked.
+var Judge = command("pack.judge", func(e *edit, verdicts *[]Verdict) (*rpc.Empty, error) {
+	for _, v := range *verdicts {
+		if p := Get(e.tx, v.Pack); p != nil && p.Condemned != 0 && p.Condemned <= v.Marked {
+			kv.Store(e.tx, key(kindVerdict, v.Pack), v)
+		}
+	}
+	return &rpc.Empty{}, nil
+})
+
+func (e *edit) voidVerdicts() { kv.Store(e.tx, key(kindLoss), e.at) }
+
+// lastLoss returns where a pack was last given up, or a read last missed a chunk.
+func lastLoss(r kv.Reader) consensus.Position {
+	at, _ := kv.Load[consensus.Position](r, key(kindLoss))
+	return at
+}
+
+// VerdictOn returns the verdict on pack n, or nil if it has none or that is void.
+func VerdictOn(r kv.Reader, n Number) *Verdict {
+	if v, ok := kv.Load[*Verdict](r, key(kindVerdict, n)); ok && v.Marked >= lastLoss(r) {
+		return v
+	}
+	return nil
+}
+
+// Verdicts yields those that are not void, in the order of their packs.
+func Verdicts(r kv.Reader) iter.Seq[*Verdict] {
+	return func(yield func(*Verdict) bool) {
+		loss := lastLoss(r)
+		for _, value := range kv.Prefix(r, key(kindVerdict)) {
+			if v := kv.Decode[*Verdict](value); v.Marked >= loss && !yield(v) {
+				return
+			}
+		}
+	}
+}

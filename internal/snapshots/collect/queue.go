@@ -1,0 +1,146 @@
+package collect
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// The queue is the condemned packs that have a verdict. It is part of the pack table, and is all that a sweep needs.
+
+// judge turns the marks into verdicts on packs, and so puts those in the queue.
+func (u *run) judge(ctx context.Context, packs []weight, marked consensus.Position) error {
+	weights := make(map[packtable.Number]*weight, len(packs))
+	for i, w := range packs {
+		weights[w.Pack] = &packs[i]
+	}
+	return treewalk.Spread(ctx, u.active(), orders(slices.Values(packs), anyBytes), func(ctx context.Context, w worker, batch []packtable.Number) error {
+		verdicts, err := send(ctx, u.coordinator, w, doJudge, batch)
+		if err != nil {
+			return err
+		}
+		for i := range *verdicts {
+			v := &(*verdicts)[i]
+			v.Marked, v.Dead, v.Growth = marked, weights[v.Pack].Dead, weights[v.Pack].growth
+		}
+		_, err = packtable.Judge.Propose(ctx, u.Group, verdicts)
+		return err
+	})
+}
+
+var doJudge = orderMethod[[]packtable.Number, []packtable.Verdict]("judge")
+
+// findLive says which chunks are marked in those of the packs that can be read.
+func (t *task) findLive(ctx context.Context, numbers []packtable.Number) (*[]packtable.Verdict, error) {
+	packs, err := t.Store.Contents(ctx, numbers)
+	if err != nil {
+		return nil, err
+	}
+	var names []chunk.Name
+	for _, p := range packs {
+		for _, e := range p.Entries {
+			names = append(names, e.Name)
+		}
+	}
+	live, err := t.areLive(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	verdicts := make([]packtable.Verdict, len(packs))
+	for i, p := range packs {
+		verdicts[i].Pack = p.Number
+		for j := range p.Entries {
+			if live[j] {
+				verdicts[i].SetLive(j)
+			}
+		}
+		live = live[len(p.Entries):]
+	}
+	return &verdicts, nil
+}
+
+// queued returns the queue, in the order of the packs' numbers.
+func queued(r kv.Reader) (packs []weight) {
+	for v := range packtable.Verdicts(r) {
+		w := weightOf(packtable.Get(r, v.Pack))
+		w.Dead, w.growth, w.lastDependent = v.Dead, v.Growth, packtable.LastDependent(r, v.Pack)
+		w.Unused = len(v.Live) == 0 && w.lastDependent == 0
+		packs = append(packs, w)
+	}
+	return packs
+}
+
+func isQueued(r kv.Reader) bool {
+	for range packtable.Verdicts(r) {
+		return true
+	}
+	return false
+}
+
+// partReady separates the queued packs that can go now from those that must wait for a pin, or for a
+// pack of patches that is not ready. The ready ones were condemned at or before sentence.
+func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiting []weight, sentence consensus.Position) {
+	for _, w := range packs {
+		sentence = max(sentence, w.Condemned)
+	}
+	pinned, relied := sentence, map[packtable.Number]bool(nil)
+	if !c.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
+		c.Group.Look(func(r kv.Reader) { pinned = oldestPin(r, sentence) })
+		sentence, relied = c.passPins(ctx, sentence)
+	}
+	goes := map[packtable.Number]bool{}
+	c.Group.Look(func(r kv.Reader) {
+		for _, w := range slices.Backward(packs) { // A pack depends only on older ones.
+			// The horizon leaves out most of what a pin's holder wrote, but patches can come until their bases are condemned.
+			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned
+			for n := range packtable.Dependents(r, w.Pack) {
+				free = free && goes[n]
+			}
+			if goes[w.Pack] = free; free {
+				ready = append(ready, w)
+			} else {
+				waiting = append(waiting, w)
+			}
+		}
+	})
+	return ready, waiting, sentence
+}
+
+// oldestPin returns where the oldest open pin began, or limit if that is earlier.
+func oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
+	for _, p := range pin.All(r) {
+		limit = min(limit, p.Since)
+	}
+	return limit
+}
+
+// passPins returns the position up to which the pins let condemned packs go, apart from those that are relied on.
+func (c *Collector) passPins(ctx context.Context, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
+	var pins []pin.Pin
+	c.Group.Look(func(r kv.Reader) { pins = pin.All(r) })
+	relied, pins = c.Store.Reliance(ctx, condemned, slices.DeleteFunc(pins, func(p pin.Pin) bool { return p.Since >= condemned }))
+	sentence = condemned
+	for _, p := range pins {
+		sentence = min(sentence, p.Since)
+	}
+	return sentence, relied
+}
+
+// awaitPins gives the pins that began before a position a moment to end.
+func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) {
+	var oldest consensus.Position
+	for deadline := time.Now().Add(c.Timing.Patience); ; {
+		c.Group.Look(func(r kv.Reader) { oldest = oldestPin(r, before) })
+		if oldest == before || time.Now().After(deadline) || !wait.Sleep(ctx, tick/10) {
+			return
+		}
+	}
+}

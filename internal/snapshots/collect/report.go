@@ -1,0 +1,174 @@
+package collect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/snapshots/verify"
+)
+
+// mostShown bounds the snapshots that a report names.
+const mostShown = 100
+
+// collect runs a collection and records its outcome.
+func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome {
+	began, watch := time.Now(), &stopwatch{reached: t.reached}
+	left, err := t.findGarbage(ctx, plan, watch, asked)
+	report := t.marked
+	if err == nil {
+		err = t.sweepQueue(ctx, watch, &report)
+	}
+	if err == nil {
+		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) && !t.hasUnsealed(r) })
+	}
+	if asked { // An operator who asks expects the space now.
+		t.Store.Purge(ctx)
+	}
+	if ctx.Err() != nil {
+		return outcome{err: consensus.ErrNotLeading}
+	}
+	t.Group.Look(func(r kv.Reader) {
+		if unfinished(r) {
+			left = max(left, someGarbage)
+		}
+		plan.end(began, time.Now(), left)
+		plan.swept(time.Now(), isQueued(r))
+	})
+	report.Time, report.Seconds = clock.Now(), time.Since(began).Seconds()
+	return t.record(ctx, report, watch, err)
+}
+
+// findGarbage fills the queue, and describes that in t.marked. It protects what interrupted work has
+// stored, unless an operator has asked, the site is full, or it waits for the room of a freed snapshot.
+func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch, asked bool) (left leftover, err error) {
+	left, t.marked = unfinishedMark, api.Collection{WaitingFor: []string{}}
+	var held []api.Holdback
+	released := false // That and the wait for pins can take seconds, so a further attempt does without.
+	exact := asked || t.needsRoom()
+	err = treewalk.Retry(ctx, func() (err error) {
+		watch.turnTo(stepRelease)
+		if !released {
+			if held, err = t.Release(ctx); err != nil {
+				return err
+			}
+			watch.enter(ctx, stepAwait)
+			t.awaitPins(ctx, t.Group.Applied()+1)
+			released = true
+		}
+		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })
+		if err := t.mayFree(); err != nil {
+			return err
+		}
+		m, err := t.resumeMarks(ctx, watch, exact)
+		if err != nil {
+			return err
+		}
+		exact = false // These marks are as new as the request.
+		u := &run{marker: m, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
+		err = u.fillQueue(ctx)
+		t.marked = u.describe(held)
+		if u.behind && !asked { // That is any night at a large site.
+			t.marked.Problem = ""
+		}
+		if err == nil && len(u.blocked) == 0 {
+			u.closeSessions(ctx)
+			left = u.leftover()
+		}
+		return err
+	})
+	return left, err
+}
+
+func (u *run) leftover() leftover {
+	switch {
+	case u.cramped:
+		return unfinishedMark
+	case u.stale || u.deferred > 0:
+		return someGarbage
+	}
+	return nothingLeft
+}
+
+// sweepQueue empties what it can of the queue, and adds that to a report.
+func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Collection) error {
+	t.sweeping.Store(true)
+	u := &sweeper{Collector: t.Collector, stopwatch: watch}
+	report.Problem = t.marked.Problem
+	err := treewalk.Retry(ctx, func() error {
+		err := u.drain(ctx)
+		if rpc.CodeOf(err) == rpc.Full { // It has freed what it could, and another attempt would find no more room.
+			report.Problem, err = "there is no room to copy live data, so some garbage has to wait: "+err.Error(), nil
+		}
+		return err
+	})
+	report.FreedBytes, report.CopiedBytes = report.FreedBytes+u.freed, report.CopiedBytes+u.copied
+	report.DeferredBytes = t.marked.DeferredBytes + u.deferred
+	return err
+}
+
+// sweepAgain goes on with the queue that a collection has left, and adds what it frees to that collection's report.
+func (t *term) sweepAgain(ctx context.Context, plan *schedule) outcome {
+	last := cmp.Or(t.Last(), &api.Collection{Time: clock.Now(), WaitingFor: []string{}})
+	report, watch := *last, &stopwatch{reached: t.reached}
+	err := t.sweepQueue(ctx, watch, &report)
+	t.Group.Look(func(r kv.Reader) { plan.swept(time.Now(), isQueued(r)) })
+	if ctx.Err() == nil && watch.current != "" { // Otherwise no pack was ready.
+		t.record(ctx, report, watch, err)
+	}
+	return outcome{report: api.Collection{FreedBytes: report.FreedBytes - last.FreedBytes}}
+}
+
+// record logs a report, and stores it for status.
+func (t *term) record(ctx context.Context, report api.Collection, watch *stopwatch, err error) outcome {
+	if err != nil {
+		report.Problem = err.Error()
+	}
+	if report.Problem != "" {
+		t.Log.Warn("collection did not finish", "problem", report.Problem)
+	}
+	t.Log.Info("collected", "freed_bytes", report.FreedBytes, "deferred_bytes", report.DeferredBytes,
+		"copied_bytes", report.CopiedBytes, "seconds", report.Seconds, "steps", watch.stop())
+	if _, err := recordRun.Propose(ctx, t.Group, &report); err != nil {
+		t.Log.Warn("the collection's outcome was not recorded", "error", err)
+	}
+	return outcome{report, err}
+}
+
+// describe reports what an attempt has found.
+func (u *run) describe(held []api.Holdback) api.Collection {
+	report := api.Collection{DeferredBytes: u.deferred, Blocked: u.blocked[:min(len(u.blocked), mostShown)]}
+	sites := maps.Clone(u.holders)
+	for _, h := range held {
+		sites[h.Site] = true
+		share := float64(u.Held[h.Site]) / float64(max(u.Trash, 1))
+		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
+	}
+	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
+	slices.Sort(report.WaitingFor)
+	remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
+	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
+		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), remedy)
+	}
+	if len(u.blocked) > 0 {
+		if len(u.holders) > 0 {
+			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
+		}
+		if u.behind {
+			remedy = "let the site catch up, or " + remedy
+		}
+		report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
+			u.blocked[0].Short(), len(u.blocked), remedy)
+	}
+	return report
+}
