@@ -139,7 +139,8 @@ func testAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
 	if _, err := chunks.Get(store.Conclusive(t.Context()), names); rpc.CodeOf(err) != rpc.DisksAway {
 		t.Errorf("a read that needs proof: %v", err)
 	}
-	if _, err := s.leader().Collector.Store.nodes(nil).Get(t.Context(), names); rpc.CodeOf(err) != rpc.DisksAway {
+	nodes, _ := s.leader().Collector.Store.nodes(nil)
+	if _, err := nodes.Get(t.Context(), names); rpc.CodeOf(err) != rpc.DisksAway {
 		t.Errorf("collection's read: %v", err)
 	}
 	if found, err := chunks.Get(store.Expecting(t.Context(), snap.Root), names); err != nil || found[0] != nil {

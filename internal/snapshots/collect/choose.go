@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/miniature"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
@@ -45,8 +46,11 @@ type chooser struct {
 	cramped bool
 	// busy says that hosts or other sites are at work.
 	busy bool
-	// tight says that the site needs room.
-	tight bool
+	// percent is the garbage that may stay, as a share of the live data.
+	percent uint64
+	// agePower weighs a pack's age, in positions before now, against its garbage.
+	agePower float64
+	now      consensus.Position
 	// beside is the live data in the packs that have garbage.
 	beside uint64
 }
@@ -92,10 +96,15 @@ func (w weight) mergeable() bool {
 	return miniature.Enlarge(uint64(w.Size)) < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
 }
 
-// trim puts the emptiest packs first, and forgets those that are too many.
+// benefit is what emptying a pack frees for each byte that it copies.
+func (l *chooser) benefit(w *weight) float64 {
+	return float64(w.Dead) / float64(w.live()+1) * math.Pow(float64(l.now-min(w.Added, l.now)+1), l.agePower)
+}
+
+// trim puts the packs with the most benefit first, and forgets those that are too many.
 func (l *chooser) trim() {
 	slices.SortFunc(l.candidates, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), cmp.Compare(a.Pack, b.Pack))
+		return cmp.Or(cmp.Compare(l.benefit(&b), l.benefit(&a)), cmp.Compare(a.Pack, b.Pack))
 	})
 	if len(l.candidates) > mostCandidates {
 		l.candidates, l.overflowed = l.candidates[:mostCandidates], true
@@ -104,13 +113,10 @@ func (l *chooser) trim() {
 
 // allowed returns how much garbage may stay.
 func (l *chooser) allowed() uint64 {
-	switch {
-	case !l.busy && miniature.Enlarge(l.beside) <= cheapCopy:
+	if !l.busy && miniature.Enlarge(l.beside) <= cheapCopy {
 		return 0
-	case l.tight:
-		return l.live * tightPercent / 100
 	}
-	return l.live * wastePercent / 100
+	return l.live * l.percent / 100
 }
 
 // choose returns the packs to empty, and the condemned ones that are not worth it.

@@ -20,7 +20,7 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		skew := rapid.Float64Range(0.5, 40).Draw(t, "skew")
-		var l chooser
+		l := chooser{percent: wastePercent}
 		packs := make([]weight, rapid.IntRange(1, 2000).Draw(t, "packs"))
 		for i := range packs {
 			size := 1 + rng.Uint32N(store.PackSize)
@@ -45,7 +45,7 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 }
 
 func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
-	var l chooser
+	l := chooser{percent: wastePercent}
 	for i := range uint64(3 * mostCandidates) {
 		l.add(weight{Pack: i, Size: store.PackSize, Dead: store.PackSize / 100})
 	}

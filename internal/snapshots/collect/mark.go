@@ -89,6 +89,24 @@ type cohort struct {
 	mark       mark
 	waitingFor []string
 	roots      []treewalk.Root
+	// bases has, for some of the roots, the tree of a snapshot of their dataset that is marked already.
+	bases map[record.ID]chunk.Name
+}
+
+// orderFor returns the order to mark some of the roots.
+func (c *cohort) orderFor(batch []treewalk.Root, pass treewalk.Pass, sites []string) walkOrder {
+	o := walkOrder{Mark: c.mark, Pass: pass, Sites: sites}
+	for _, root := range batch {
+		switch base, known := c.bases[root.ID]; {
+		case known:
+			o.Changes = append(o.Changes, change{Base: base, Tree: root.Tree})
+		case root.Listed:
+			o.Listed = append(o.Listed, root.Tree)
+		default:
+			o.Trees = append(o.Trees, root.Tree)
+		}
+	}
+	return o
 }
 
 // mark marks each snapshot that the catalog holds, as of one position that is
@@ -138,7 +156,7 @@ func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
 // with what waits for the most sites. In that order, the chunks that a cohort is
 // the first to mark are those that its sites hold back.
 func (m *marker) cohorts(r kv.Reader) []*cohort {
-	unexpired, bySites, waiting := &cohort{mark: kept}, map[string]*cohort{}, map[record.ID]*cohort{}
+	unexpired, bySites, waiting := &cohort{mark: kept, bases: map[record.ID]chunk.Name{}}, map[string]*cohort{}, map[record.ID]*cohort{}
 	for t := range m.Catalog.Trash(r, 0, nil) {
 		key := strings.Join(t.WaitingFor, "\x00")
 		if bySites[key] == nil {
@@ -146,9 +164,21 @@ func (m *marker) cohorts(r kv.Reader) []*cohort {
 		}
 		waiting[t.ID] = bySites[key]
 	}
+	var newer []treewalk.Root // than any root of their dataset that is marked, listed and unexpired
 	for _, root := range treewalk.RootsOf(m.Catalog.Dataset(r, "", "")) {
-		if c := cmp.Or(waiting[root.ID], unexpired); !m.Snapshots[root.ID] {
+		c := cmp.Or(waiting[root.ID], unexpired)
+		if !m.Snapshots[root.ID] {
 			c.roots = append(c.roots, root)
+			if c == unexpired && len(m.Snapshots) > 0 {
+				newer = append(newer, root)
+			}
+		} else if c == unexpired && root.Listed {
+			for _, n := range newer {
+				if n.SharesDataset(root) {
+					c.bases[n.ID] = root.Tree
+				}
+			}
+			newer = newer[:0]
 		}
 	}
 	trash := slices.SortedFunc(maps.Values(bySites), func(a, b *cohort) int {
@@ -273,7 +303,7 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	if err := m.tellAll(ctx, p); err != nil {
 		return p, err
 	}
-	result, err := send(ctx, m.coordinator, w, doWalk, walkOrder{Trees: treewalk.Trees(batch), Mark: c.mark, Pass: pass, Sites: sites})
+	result, err := send(ctx, m.coordinator, w, doWalk, c.orderFor(batch, pass, sites))
 	if err != nil {
 		return p, err
 	}
@@ -298,47 +328,6 @@ func (m *marker) tellAll(ctx context.Context, p progress) error {
 		})
 	}
 	return g.Wait()
-}
-
-type walkOrder struct {
-	Trees []chunk.Name
-	Mark  mark
-	Pass  treewalk.Pass
-	// Sites are asked for the nodes that this one lacks.
-	Sites []string
-	// Chunks are marked too.
-	Chunks []chunk.Name `cbor:",omitempty"`
-}
-
-type walkResult struct {
-	// Broken has the trees that lack part of their manifest.
-	Broken map[chunk.Name]bool
-	// Fresh is the plain bytes that the walk was the first to mark.
-	Fresh uint64
-}
-
-var doWalk = orderMethod[walkOrder, walkResult]("walk")
-
-// walk reads past the cache of nodes, so that it notices one that is lost.
-func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
-	if len(o.Chunks) > 0 {
-		if _, err := t.raise(ctx, o.Chunks, o.Mark); err != nil {
-			return nil, err
-		}
-	}
-	result = &walkResult{}
-	w := &treewalk.Walker{Source: t.Store.nodes(o.Sites), Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
-	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
-		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
-		for i, m := range was {
-			if m == unmarked {
-				result.Fresh += refs[i].Size
-			}
-		}
-		return nil, err
-	}
-	result.Broken, err = w.Broken(ctx, o.Trees)
-	return result, err
 }
 
 func (m *marker) fetchManifests(ctx context.Context, ids []record.ID) {

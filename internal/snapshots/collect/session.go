@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -20,9 +21,10 @@ const sessionLife = 6 * time.Hour
 
 // session is what a node remembers of one collection. It outlives the leader that began it.
 type session struct {
-	marks marks
-	memo  *treewalk.Memo
-	pacer *treewalk.Pacer
+	marks   marks
+	memo    *treewalk.Memo
+	pacer   *treewalk.Pacer
+	tallies atomic.Pointer[tallies]
 
 	// The lock of sessions guards the rest.
 
@@ -106,7 +108,8 @@ func (c *Collector) serveSessions() {
 	serveOrders(c, doNote, (*task).note)
 	serveOrders(c, doRecall, (*task).recall)
 	serveOrders(c, doWalk, (*task).walk)
-	serveOrders(c, doWeigh, (*task).weigh)
+	serveOrders(c, doTally, (*task).tally)
+	serveOrders(c, doPage, (*task).page)
 	serveOrders(c, doJudge, (*task).findLive)
 }
 

@@ -23,7 +23,7 @@ type storage struct {
 	Roster *roster.Roster
 	Index  *index.Index
 	// nodes reads manifest nodes with proof of their absence, and then at some other sites.
-	nodes    func(sites []string) chunk.Source
+	nodes    func(sites []string) (chunk.Source, treewalk.Layout)
 	newPacer func() *treewalk.Pacer
 	busy     func() bool
 }
@@ -51,7 +51,10 @@ type packStore interface {
 func storageOf(s *store.Store, log *slog.Logger) storage {
 	return storage{
 		packStore: s, Roster: s.Roster, Index: s.Index,
-		nodes:    func(sites []string) chunk.Source { return elsewhere.ProvenNodesWith(s, sites, log) },
+		nodes: func(sites []string) (chunk.Source, treewalk.Layout) {
+			here := s.ProvenNodes()
+			return elsewhere.ProvenNodesWith(s, here, sites, log), here
+		},
 		newPacer: func() *treewalk.Pacer { return treewalk.NewPacer(s) },
 		busy:     func() bool { return treewalk.Busy(s) },
 	}

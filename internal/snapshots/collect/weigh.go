@@ -1,31 +1,18 @@
 package collect
 
 import (
-	"cmp"
-	"context"
 	"slices"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index"
-	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
-// Packs are weighed from the index, which is on flash and sorted by name. Each node
-// reads its own partitions in order, beside their marks, and finds all copies of a chunk
-// next to each other. So weighing reads no pack, and looks nothing up.
 const (
-	// weighAtOnce bounds the packs that one reading of the index weighs, and so the memory for it.
-	weighAtOnce = 1 << 19
-	// talliesAtOnce is how many nodes read at a time. The leader may hold all their results at once.
-	talliesAtOnce = 6
+	// mostStates bounds the packs whose states a ranking remembers.
+	mostStates = 1 << 19
 	// aloneFrom is the size from which a chunk that opens a block has it to itself.
 	aloneFrom = 32 << 10
 )
@@ -105,7 +92,7 @@ func (c *Collector) ranking() func(home packtable.Number, copies []index.Locatio
 	v, states := c.Store.Roster.View(), map[packtable.Number]store.State{}
 	state := func(n packtable.Number) store.State {
 		if _, judged := states[n]; !judged {
-			if len(states) == weighAtOnce {
+			if len(states) == mostStates {
 				clear(states)
 			}
 			c.Group.Look(func(r kv.Reader) { states[n] = store.StateOf(r, v, n) })
@@ -119,8 +106,7 @@ func (c *Collector) ranking() func(home packtable.Number, copies []index.Locatio
 
 // split is an amount, and how much of it nothing needs or only the trash does.
 type split struct {
-	_                struct{} `cbor:",toarray"`
-	All, Dead, Trash uint64
+	All, Dead, Trash float32
 }
 
 func (s *split) add(more split) {
@@ -128,7 +114,7 @@ func (s *split) add(more split) {
 }
 
 func splitOf(amount uint32, m mark) split {
-	s := split{All: uint64(amount)}
+	s := split{All: float32(amount)}
 	switch m {
 	case unmarked:
 		s.Dead = s.All
@@ -138,12 +124,11 @@ func splitOf(amount uint32, m mark) split {
 	return s
 }
 
-// tally is what some partitions of the index say of one pack.
+// tally is what some partitions of the index say of one pack. A node holds one for every pack, so it is small and only about right.
 type tally struct {
-	_ struct{} `cbor:",toarray"`
 	// Alone is the stored bytes of the chunks that have a block each, and Shared the plain bytes of the others.
 	Alone, Shared split
-	Plain         uint64
+	Plain         float32
 	Chunks        uint32
 	// Highest is the highest mark of any chunk, duplicates included.
 	Highest mark
@@ -159,7 +144,7 @@ func (t *tally) add(more *tally) {
 }
 
 func (t *tally) count(c index.Location, m mark, isDuplicate bool) {
-	t.Plain, t.Chunks, t.Highest = t.Plain+uint64(c.Size), t.Chunks+1, max(t.Highest, m)
+	t.Plain, t.Chunks, t.Highest = t.Plain+float32(c.Size), t.Chunks+1, max(t.Highest, m)
 	t.Unmarked = t.Unmarked || m == unmarked
 	if isDuplicate {
 		m = unmarked
@@ -180,11 +165,11 @@ func (t *tally) weigh(p *packtable.Pack) weight {
 	if t.Shared.All > 0 {
 		shared = max(blocks-alone, 0) * distinct
 	}
-	bytesOf := func(ofAlone, ofShared uint64) float64 {
+	bytesOf := func(ofAlone, ofShared float32) float64 {
 		return (float64(ofAlone) + shared*float64(ofShared)/float64(max(t.Shared.All, 1))) / blocks * float64(p.Size)
 	}
 	w := weightOf(p)
-	w.Plain, w.Unused, w.onlyTrash, w.referenced = max(t.Plain, 1), t.Highest == unmarked, t.Highest != kept, !t.Unmarked
+	w.Plain, w.Unused, w.onlyTrash, w.referenced = uint64(max(t.Plain, 1)), t.Highest == unmarked, t.Highest != kept, !t.Unmarked
 	gone := bytesOf(t.Alone.Dead, t.Shared.Dead)
 	if distinct < 1 {
 		gone += max(blocks-alone-shared, 1) / blocks * float64(p.Size)
@@ -195,103 +180,4 @@ func (t *tally) weigh(p *packtable.Pack) weight {
 	}
 	w.trash = uint32(min(bytesOf(t.Alone.Trash, t.Shared.Trash), float64(p.Size-w.Dead)))
 	return w
-}
-
-// weighOrder asks for the tallies of the packs from First to Last. The index must have reached UpTo.
-type weighOrder struct {
-	Partitions        partition.Set
-	First, Last, UpTo packtable.Number
-}
-
-type tallies = map[packtable.Number]*tally
-
-var doWeigh = orderMethod[weighOrder, tallies]("weigh")
-
-func (t *task) weigh(ctx context.Context, o weighOrder) (*tallies, error) {
-	all, isDuplicate, entries := tallies{}, t.ranking(), 0
-	count := func(name *chunk.Name, copies []index.Location) {
-		entries++
-		for _, c := range copies {
-			if c.Pack < o.First || c.Pack > o.Last {
-				continue
-			}
-			if all[c.Pack] == nil {
-				all[c.Pack] = new(tally)
-			}
-			m := t.session.marks.raise(keyOf(name), unmarked)
-			all[c.Pack].count(c, m, m != unmarked && isDuplicate(c.Pack, copies))
-		}
-	}
-	for p := range partition.Count {
-		if !o.Partitions.Has(p) {
-			continue
-		}
-		if err := t.Store.Index.Scan(ctx, p, o.UpTo, count); err != nil {
-			// It may have handed the partition on. The next attempt then does without this node.
-			if ctx.Err() == nil {
-				t.sessions.drop(func(s *session) bool { return s == t.session })
-			}
-			return nil, err
-		}
-		t.session.pacer.Spend(ctx, entries, treewalk.PerEntry)
-		entries = 0
-	}
-	return &all, nil
-}
-
-// weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it depends on.
-func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
-	shares, _ := k.shares()
-	for o := (weighOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {
-		var numbers []packtable.Number
-		k.Group.Look(func(r kv.Reader) { numbers = packtable.NumbersDown(r, o.Last, weighAtOnce) })
-		if len(numbers) == 0 {
-			break
-		}
-		o.First = numbers[len(numbers)-1]
-		totals, err := k.tally(ctx, shares, o)
-		if err != nil {
-			return err
-		}
-		k.Group.Look(func(r kv.Reader) {
-			for _, n := range numbers {
-				if p := packtable.Get(r, n); p != nil {
-					visit(r, cmp.Or(totals[n], new(tally)).weigh(p))
-				}
-			}
-		})
-	}
-	return nil
-}
-
-// tally has each worker carry out the order for its share of the partitions, and adds up the results.
-func (k *coordinator) tally(ctx context.Context, shares []partition.Set, o weighOrder) (tallies, error) {
-	totals := tallies{}
-	var mu sync.Mutex
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(talliesAtOnce)
-	for i, w := range k.Workers {
-		if shares[i].Empty() {
-			continue
-		}
-		order := o
-		order.Partitions = shares[i]
-		g.Go(func() error {
-			part, err := send(ctx, k, w, doWeigh, order)
-			if err != nil {
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for n, t := range *part {
-				if totals[n] == nil {
-					totals[n] = t
-				} else {
-					totals[n].add(t)
-				}
-			}
-			return nil
-		})
-	}
-	return totals, g.Wait()
 }

@@ -60,9 +60,9 @@ func NodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
 }
 
 // ProvenNodesWith is NodesWith on the store's ProvenNodes.
-func ProvenNodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
+func ProvenNodesWith(st *store.Store, here *store.ProvenNodes, sites []string, log *slog.Logger) *Nodes {
 	nodes := NodesWith(st, sites, log)
-	nodes.here = st.ProvenNodes()
+	nodes.here = here
 	return nodes
 }
 

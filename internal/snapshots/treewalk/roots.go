@@ -20,6 +20,9 @@ type Root struct {
 	dataset int32
 }
 
+// SharesDataset reports whether two roots from one RootsOf are of the same dataset.
+func (r Root) SharesDataset(other Root) bool { return r.dataset == other.dataset }
+
 // RootsOf yields entries, which come dataset by dataset, with their roots.
 func RootsOf(entries iter.Seq[catalog.Entry]) iter.Seq2[*catalog.Entry, Root] {
 	return func(yield func(*catalog.Entry, Root) bool) {

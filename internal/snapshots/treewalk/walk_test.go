@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 type nameSet = map[chunk.Name]bool
@@ -30,6 +31,18 @@ func testWalker(source chunk.Map, memoLimit int) (*Walker, *manifesttest.Counter
 			return missing, nil
 		},
 	}, reads, shown
+}
+
+// anyLayout places nodes by their names.
+type anyLayout struct{}
+
+func (anyLayout) Holds(name chunk.Name) bool { return name[1]%4 == 0 }
+
+func (anyLayout) Blocks(_ context.Context, names []chunk.Name) (blocks []store.BlockPlace, _ error) {
+	for _, name := range names {
+		blocks = append(blocks, store.BlockPlace{Pack: uint64(name[0] % 8)})
+	}
+	return blocks, nil
 }
 
 func TestTheWalkFindsExactlyTheBrokenTrees(t *testing.T) {
@@ -54,6 +67,12 @@ func TestTheWalkFindsExactlyTheBrokenTrees(t *testing.T) {
 		}
 		roots := slices.SortedFunc(maps.Keys(chunksIn), chunk.Name.Compare)
 		w, _, shown := testWalker(source, rapid.SampledFrom([]int{1, 3, 1000}).Draw(t, "memo"))
+		if rapid.Bool().Draw(t, "in disk order first") {
+			whole, err := w.InDiskOrder(context.Background(), anyLayout{}, roots)
+			if err != nil || whole != (len(source) == len(all)) || whole && len(shown) != len(all) {
+				t.Fatalf("it returned %v and %v, and showed %d of %d names", whole, err, len(shown), len(all))
+			}
+		}
 		broken, err := w.Broken(context.Background(), roots)
 		if err != nil {
 			t.Fatal(err)

@@ -1,0 +1,99 @@
+package collect
+
+import (
+	"context"
+	"errors"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+)
+
+// walkOrder has a worker mark trees. It takes the short cuts that the order allows, and walks in full where one fails.
+type walkOrder struct {
+	// Listed are expected to be whole, and Trees may not be.
+	Listed, Trees []chunk.Name
+	Changes       []change
+	Mark          mark
+	Pass          treewalk.Pass
+	// Sites are asked for the nodes that this one lacks.
+	Sites []string
+	// Chunks are marked too.
+	Chunks []chunk.Name `cbor:",omitempty"`
+}
+
+// change is a tree, and a similar one that is marked to the last chunk.
+type change struct {
+	_          struct{} `cbor:",toarray"`
+	Base, Tree chunk.Name
+}
+
+type walkResult struct {
+	// Broken has the trees that lack part of their manifest.
+	Broken map[chunk.Name]bool
+	// Fresh is the plain bytes that the walk was the first to mark.
+	Fresh uint64
+}
+
+var doWalk = orderMethod[walkOrder, walkResult]("walk")
+
+// walk reads past the cache of nodes, so that it notices one that is lost.
+func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err error) {
+	if len(o.Chunks) > 0 {
+		if _, err := t.raise(ctx, o.Chunks, o.Mark); err != nil {
+			return nil, err
+		}
+	}
+	result = &walkResult{}
+	source, layout := t.Store.nodes(o.Sites)
+	w := &treewalk.Walker{Source: source, Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
+	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
+		for i, m := range was {
+			if m == unmarked {
+				result.Fresh += refs[i].Size
+			}
+		}
+		return nil, err
+	}
+	if whole, err := w.InDiskOrder(ctx, layout, o.Listed); err != nil {
+		return nil, err
+	} else if !whole {
+		o.Trees = append(o.Trees, o.Listed...)
+	}
+	for _, c := range o.Changes {
+		if err := visitChange(ctx, w, c); errors.Is(err, errAbsent) || errors.Is(err, manifest.ErrInvalid) {
+			o.Trees = append(o.Trees, c.Tree)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	result.Broken, err = w.Broken(ctx, o.Trees)
+	return result, err
+}
+
+var errAbsent = errors.New("a manifest node is absent")
+
+// visitChange visits what a tree adds to its base.
+func visitChange(ctx context.Context, w *treewalk.Walker, c change) error {
+	var refs []manifest.Ref
+	flush := func() error {
+		w.Pacer.Spend(ctx, len(refs), treewalk.PerName)
+		_, err := w.Visit(ctx, refs)
+		refs = refs[:0]
+		return err
+	}
+	err := manifest.Diff(ctx, w.Source, c.Base, c.Tree, func(item manifest.Item) error {
+		if item.Absent {
+			return errAbsent
+		}
+		if refs = append(refs, item.Ref); len(refs) < markBatch {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
