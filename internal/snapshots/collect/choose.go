@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/miniature"
-	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
@@ -15,7 +14,7 @@ import (
 const (
 	// wastePercent is the garbage that may stay, as a share of the live data. Each point
 	// less costs more copying than the last (journal/steady-collection.md). A site that needs room pays that.
-	wastePercent, tightPercent = 20, 4
+	wastePercent, tightPercent = 15, 4
 	// cheapCopy is how much is copied to leave no garbage at all, as a small store can. A busy
 	// site leaves that for later: its backups would have to store again what they need of those packs.
 	cheapCopy = 64 << 20
@@ -48,9 +47,6 @@ type chooser struct {
 	busy bool
 	// percent is the garbage that may stay, as a share of the live data.
 	percent uint64
-	// agePower weighs a pack's age, in positions before now, against its garbage.
-	agePower float64
-	now      consensus.Position
 	// beside is the live data in the packs that have garbage.
 	beside uint64
 }
@@ -96,15 +92,10 @@ func (w weight) mergeable() bool {
 	return miniature.Enlarge(uint64(w.Size)) < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
 }
 
-// benefit is what emptying a pack frees for each byte that it copies.
-func (l *chooser) benefit(w *weight) float64 {
-	return float64(w.Dead) / float64(w.live()+1) * math.Pow(float64(l.now-min(w.Added, l.now)+1), l.agePower)
-}
-
-// trim puts the packs with the most benefit first, and forgets those that are too many.
+// trim puts the emptiest packs first, and forgets those that are too many.
 func (l *chooser) trim() {
 	slices.SortFunc(l.candidates, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(l.benefit(&b), l.benefit(&a)), cmp.Compare(a.Pack, b.Pack))
+		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), cmp.Compare(a.Pack, b.Pack))
 	})
 	if len(l.candidates) > mostCandidates {
 		l.candidates, l.overflowed = l.candidates[:mostCandidates], true

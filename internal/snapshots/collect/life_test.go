@@ -80,12 +80,12 @@ func (l *life) collect(c chooser, night int) (n lifeCounts) {
 	alive := func(p lifePack) []int {
 		return slices.DeleteFunc(slices.Clone(p.runs), func(run int) bool { return l.dies[run] <= night })
 	}
-	c.busy, c.now = true, uint64(night)
+	c.busy = true
 	size := uint32(store.PackSize / l.perPack)
 	for i, p := range l.packs {
 		live := len(alive(p))
 		n.stored, n.live = n.stored+len(p.runs), n.live+live
-		c.add(weight{Pack: uint64(i), Size: uint32(len(p.runs)) * size, Dead: uint32(len(p.runs)-live) * size, Chunks: manyChunks, Added: uint64(p.night)})
+		c.add(weight{Pack: uint64(i), Size: uint32(len(p.runs)) * size, Dead: uint32(len(p.runs)-live) * size, Chunks: manyChunks})
 	}
 	chosen, _ := c.choose()
 	slices.SortFunc(chosen, func(a, b weight) int { return cmp.Compare(a.Pack, b.Pack) })
@@ -129,17 +129,15 @@ func BenchmarkGarbageAgainstCopying(b *testing.B) {
 	for name, l := range map[string]life{
 		"files": {perPack: 16, whole: 0.2}, "thinned": {perPack: 16, whole: 0.2, thinned: true}, "scattered": {perPack: 225},
 	} {
-		for _, percent := range []uint64{4, 10, 20, 30} {
-			for _, power := range []float64{0, 0.5, 1} {
-				b.Run(fmt.Sprintf("%s/percent=%d/age=%v", name, percent, power), func(b *testing.B) {
-					for b.Loop() {
-						stored, copied, young := l.play(chooser{percent: percent, agePower: power})
-						b.ReportMetric(stored, "stored/live")
-						b.ReportMetric(copied, "copied/ingest")
-						b.ReportMetric(young, "young/garbage")
-					}
-				})
-			}
+		for _, percent := range []uint64{4, 10, 15, 20} {
+			b.Run(fmt.Sprintf("%s/percent=%d", name, percent), func(b *testing.B) {
+				for b.Loop() {
+					stored, copied, young := l.play(chooser{percent: percent})
+					b.ReportMetric(stored, "stored/live")
+					b.ReportMetric(copied, "copied/ingest")
+					b.ReportMetric(young, "young/garbage")
+				}
+			})
 		}
 	}
 }

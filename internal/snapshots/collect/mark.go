@@ -57,7 +57,7 @@ func newMarker(k *coordinator, w *stopwatch) *marker {
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
-// With exact it takes every step again, and begins anew if those marks would keep garbage.
+// It begins anew too if those marks would have much garbage copied, or with exact any. With exact it takes every step again.
 func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (*marker, error) {
 	if k := c.takeOver(ctx); k != nil {
 		m := newMarker(k, w)
@@ -69,13 +69,15 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 			earlier.Halt = halt{}
 		}
 		m.add(earlier)
+		freed := 0
 		c.Group.Look(func(r kv.Reader) {
 			for id := range m.Snapshots {
-				root, _ := c.Catalog.Tree(r, id)
-				m.stale = m.stale || root.IsZero()
+				if root, _ := c.Catalog.Tree(r, id); root.IsZero() {
+					freed++
+				}
 			}
 		})
-		if !m.stale || !exact {
+		if m.stale = freed > 0; !m.stale || !exact && 100*freed <= wastePercent*len(m.Snapshots) {
 			c.Log.Info("collection goes on with the marks that it has", "snapshots", len(m.Snapshots), "nodes", len(k.active()))
 			return m, nil
 		}

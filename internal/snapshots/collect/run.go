@@ -111,12 +111,12 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := chooser{room: u.room() / 2, busy: u.Store.busy(), percent: wastePercent, now: u.Group.Applied()} // The growth is only an estimate.
+	l := chooser{room: u.room() / 2, busy: u.Store.busy(), percent: wastePercent} // The growth is only an estimate.
 	if u.needsRoom() {
 		l.percent = tightPercent
 	}
 	// later is the chooser of a collection after the trash has been freed.
-	later := chooser{room: math.MaxUint64, percent: l.percent, now: l.now}
+	later := chooser{room: math.MaxUint64, percent: l.percent}
 	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
 		w.lastDependent = packtable.LastDependent(r, w.Pack)
 		u.account(r, &l, w)

@@ -45,7 +45,7 @@ type Timing struct {
 // DefaultTiming returns the timing of a node.
 func DefaultTiming() Timing {
 	return Timing{
-		Patience: 2 * time.Second, Retry: miniature.Shorten(20 * time.Second), Spacing: miniature.Shorten(24 * time.Hour),
+		Patience: miniature.Shorten(2 * time.Second), Retry: miniature.Shorten(20 * time.Second), Spacing: miniature.Shorten(24 * time.Hour),
 		AfterFree: miniature.Shorten(5 * time.Minute), Period: miniature.Shorten(6 * time.Hour), Resume: miniature.Shorten(24 * time.Hour),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -79,7 +80,7 @@ func (p *Pacer) reserve(work time.Duration) time.Time {
 	}
 	const step = 10 * time.Millisecond
 	for ; work > 0; work -= step {
-		share := max(firstShare>>max(p.paid.Sub(p.began)/ageing, 0), lastShare)
+		share := max(firstShare>>max(p.paid.Sub(p.began)/miniature.Shorten(ageing), 0), lastShare)
 		p.paid = p.paid.Add(min(work, step) * time.Duration(share))
 	}
 	return p.paid
