@@ -8,17 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3test"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
-
-func headAt(n *meshtest.Node, id bucket.ID) (h journal.Head) {
-	n.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
-	return h
-}
 
 // spread writes at one node and reads at another. If eager, it seals every other write at once.
 type spread struct {
@@ -61,11 +60,16 @@ func TestConformance(t *testing.T) {
 					Store:   &spread{Store: lead.Buckets, writer: sites[0].Follower(), eager: eager},
 					Advance: func(d time.Duration) { ahead.Add(int64(d)) },
 					OpenReadOnly: func(ctx context.Context, id bucket.ID, as string) error {
-						sites[0].Eventually("a seal", func() bool {
-							_, err := lead.Group.Barrier(ctx)
-							return err == nil && new(headAt(lead, id)).IsSealed()
+						meshtest.Must(t, lead.Buckets.Replace(ctx, id, func(_ context.Context, seal record.ID, _ tree.State, _ tree.Nodes) (buckets.Next, error) {
+							return buckets.Next{Points: []catalog.Point{{Seal: seal, Time: time.Now()}}}, nil
+						}))
+						var point record.ID
+						lead.Group.Look(func(r kv.Reader) {
+							for e := range sites[0].Catalog.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
+								point = e.ID
+							}
 						})
-						return lead.Buckets.Show(ctx, bucket.ID{Owner: id.Owner, Name: as}, headAt(lead, id).Seal, false)
+						return lead.Buckets.Show(ctx, bucket.ID{Owner: id.Owner, Name: as}, point, false)
 					},
 				}
 			})
