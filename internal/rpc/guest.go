@@ -39,7 +39,8 @@ func (m *Mux) isForGuest(r *http.Request) bool {
 		return true
 	}
 	_, pattern := m.pages.Handler(r)
-	return pattern == ""
+	_, isCall := callVersion(r)
+	return pattern == "" && !isCall
 }
 
 type certificateSource = func(*tls.ClientHelloInfo) (*tls.Certificate, error)

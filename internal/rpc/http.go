@@ -26,8 +26,8 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	caller := Caller(r.Context())
-	version, isCall := strings.CutPrefix(r.Header.Get("Content-Type"), mediaPrefix)
-	if r.Method != http.MethodPost || !isCall {
+	version, isCall := callVersion(r)
+	if !isCall {
 		m.servePage(w, r, caller)
 		return
 	}
@@ -36,6 +36,11 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.WriteHeader(http.StatusBadRequest)
 	_, _ = io.WriteString(w, err.Error()) //nolint:gosec // It is labelled as plain text.
+}
+
+func callVersion(r *http.Request) (version string, isCall bool) {
+	version, isCall = strings.CutPrefix(r.Header.Get("Content-Type"), mediaPrefix)
+	return version, isCall && r.Method == http.MethodPost
 }
 
 func (m *Mux) servePage(w http.ResponseWriter, r *http.Request, caller trust.Identity) {
