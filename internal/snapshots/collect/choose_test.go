@@ -59,7 +59,7 @@ func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
 }
 
 func TestAFullFilterKeepsAllThatIsLiveAndOtherGarbageEachRun(t *testing.T) {
-	const count = 100_000
+	const count = 128 * partition.Count // At four bits a name, that fills whole blocks of the filters.
 	names := storetest.Names(storetest.Chunks(1, 2*count, 8))
 	survivors := func(salt uint64) (survived []int) {
 		m := &marks{filterShape: filterShape{Salt: salt, Bits: 4 * count / partition.Count, Hashes: 3}}

@@ -7,7 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/bits-and-blooms/bloom/v3"
+	"github.com/cespare/xxhash/v2"
+	"github.com/greatroar/blobloom"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -20,7 +21,7 @@ import (
 const (
 	// nodeBits is the most that a node spends on marks, however large the store: 512 MiB.
 	nodeBits = 512 << 23
-	// While that allows, a name gets bitsPerName, and one dead chunk in 40,000 is kept.
+	// While that allows, a name gets bitsPerName, and about one dead chunk in 10,000 is kept.
 	bitsPerName, mostHashes = 32, 6
 	// extraNames is room in each partition for names that are marked but not stored.
 	extraNames = 256
@@ -59,7 +60,7 @@ func shapeFor(names uint64, share int, salt uint64) filterShape {
 	return filterShape{Salt: salt, Bits: uint(size), Hashes: uint(min(max(hashes, 1), mostHashes))}
 }
 
-// marks is one node's share of the marks, as a Bloom filter for each partition. It may
+// marks is one node's share of the marks, as a blocked Bloom filter for each partition. It may
 // call a dead chunk live, which keeps garbage for one more run, and never a live chunk dead.
 type marks struct {
 	filterShape
@@ -68,7 +69,7 @@ type marks struct {
 
 type filter struct {
 	mu   sync.Mutex
-	bits *bloom.BloomFilter
+	bits *blobloom.Filter
 	// hasTrash saves the second test where there is none.
 	hasTrash bool
 }
@@ -82,18 +83,18 @@ func (m *marks) raise(k key, to mark) (was mark) {
 		if to == unmarked {
 			return unmarked
 		}
-		f.bits = bloom.New(m.Bits, m.Hashes)
+		f.bits = blobloom.New(uint64(m.Bits), int(m.Hashes)+1) // The first hash only picks the cache line.
 	}
 	var buf [9]byte
 	binary.LittleEndian.PutUint64(buf[1:], k^m.Salt)
-	as := func(level mark) []byte {
+	as := func(level mark) uint64 {
 		buf[0] = level
-		return buf[:]
+		return xxhash.Sum64(buf[:])
 	}
-	if f.bits.Test(as(kept)) {
+	if f.bits.Has(as(kept)) {
 		return kept
 	}
-	if f.hasTrash && f.bits.Test(as(trashed)) {
+	if f.hasTrash && f.bits.Has(as(trashed)) {
 		was = trashed
 	}
 	if to > was {
