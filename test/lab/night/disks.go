@@ -104,7 +104,7 @@ func (r *run) flushFlash(ctx context.Context) error {
 		node.Spindle.Pace(false)
 	}
 	site := r.product.Sites[0]
-	size := fmt.Sprint(r.Disks.SizeMiB << 20 / flashShare * int64(len(site.Nodes)))
+	size := fmt.Sprint(cmp.Or(r.Disks.FlashMiB<<20, r.Disks.SizeMiB<<20/flashShare) * int64(len(site.Nodes)))
 	err := site.Ask(ctx, nil, "backup", "--host", "filler", "--wait-for", "all", "--stdin-filename", "noise",
 		"--stdin-from-command", "--", "head", "-c", size, "/dev/urandom")
 	return cmp.Or(err, sleep(ctx, windowsExpire))

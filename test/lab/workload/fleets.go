@@ -27,6 +27,7 @@ func fleets() map[string]fleet {
 		"estate":         {256 * kb, estate},
 		"images":         {64 * kb, images},
 		"machines":       {64 * kb, machines},
+		"scattered":      {64 * kb, scattered},
 		"halvard":        {256 * kb, halvard},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},

@@ -1,0 +1,44 @@
+package workload
+
+import (
+	"context"
+	"errors"
+)
+
+// scattered is four hosts with one full disk each. Each night 300 blocks of the gigabyte are written, anywhere.
+func scattered(l *layout) {
+	const hosts, bytesPerEdit = 4, 3_333_333
+	for _, h := range l.hosts("disk", hosts, 0) {
+		blocks := max(4, l.size(1000*mb/hosts)/(extentBlocks*blockSize)) * extentBlocks
+		l.add(h, &scatteredDisk{image{path: h.path(DiskName), blocks: blocks, corpus: l.corpus}, 1 + blocks*blockSize/bytesPerEdit})
+	}
+}
+
+// A scatteredDisk has no holes and shares nothing, so each of its edits has a base of its own.
+type scatteredDisk struct {
+	image
+	edits int
+}
+
+func (d *scatteredDisk) plan(n night) []task {
+	return []task{func(_ context.Context, e *editor) (err error) {
+		old := ""
+		if n > 0 {
+			if old, err = e.keepCopy(d.path); err != nil {
+				return err
+			}
+		}
+		e.changed(d.path, old)
+		f, err := create(d.path, 0)
+		if err != nil {
+			return err
+		}
+		for block := 0; n == 0 && block < d.blocks && err == nil; block += extentBlocks {
+			err = d.writeBlocks(f, block, extentBlocks, e.rng)
+		}
+		for i := 0; n > 0 && i < d.edits && err == nil; i++ {
+			err = d.writeBlocks(f, e.rng.IntN(d.blocks), 1, e.rng)
+		}
+		return errors.Join(err, f.Close())
+	}}
+}
