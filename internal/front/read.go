@@ -10,9 +10,13 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/trust"
 )
+
+// leastReadAhead is the least of a file that a host asks for when it reads in sequence.
+const leastReadAhead = 1 << 20
 
 // read hands out chunks. All but administrators get only those of the snapshot
 // that they name, which the audit log records, and to them any other looks absent.
@@ -30,6 +34,9 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	var nodes []chunk.Chunk
 	if req.Place != nil {
 		nodes, names, err = atPlace(ctx, f.Store.Nodes(), root, req.Place, names)
+		if req.Place.To-req.Place.From < leastReadAhead {
+			ctx = keeper.Exactly(ctx)
+		}
 	} else if rpc.Caller(ctx).Role != trust.Admin {
 		names, err = f.inTree(ctx, root, names)
 	}

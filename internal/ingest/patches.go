@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -46,7 +47,7 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 	release = func() { in.expanded.Release(api.MaxBaseBytes) }
 	const batch = 64
 	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
-		chunks, err := in.Store.Get(ctx, own[:min(batch, len(own))])
+		chunks, err := in.Store.Get(keeper.Exactly(ctx), own[:min(batch, len(own))])
 		if err != nil {
 			release()
 			return nil, nil, err

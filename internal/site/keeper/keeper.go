@@ -47,6 +47,8 @@ type ReadRequest struct {
 	Wants []Want
 	// Background says that nobody is waiting.
 	Background bool
+	// Exact says that the reader will not want what lies around the ranges.
+	Exact bool `cbor:",omitempty"`
 }
 
 // Want names ascending ranges of a shard of a known size.
@@ -61,6 +63,14 @@ func InBackground(ctx context.Context) context.Context {
 
 // IsBackground reports whether ctx comes from InBackground.
 func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
+type exactKey struct{}
+
+// Exactly returns a context for scattered reads, for which spindles read nothing ahead.
+func Exactly(ctx context.Context) context.Context { return context.WithValue(ctx, exactKey{}, true) }
+
+// IsExact reports whether ctx comes from Exactly.
+func IsExact(ctx context.Context) bool { return ctx.Value(exactKey{}) != nil }
 
 // ReadReply has an answer for each want. Its bulk is the ranges of every shard
 // that is neither gone nor unreadable, back to back.
@@ -193,7 +203,12 @@ func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error)
 		return nil, err
 	}
 	reply := &ReadReply{Answers: make([]Answer, len(req.Wants))}
-	readings := k.Shards.Read(ctx, req.Wants, req.Background)
+	var readings []shard.Reading
+	if req.Exact && !req.Background {
+		readings = k.Shards.ReadExactly(ctx, req.Wants)
+	} else {
+		readings = k.Shards.Read(ctx, req.Wants, req.Background)
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

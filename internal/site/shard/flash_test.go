@@ -100,8 +100,8 @@ func TestATrailerThatHasLeftFlashIsReadWithoutItsPacksData(t *testing.T) {
 	check(t, n.settle())
 	n.forgetCopies(name, true)
 	n.expectRanges(name, pack.Range{Offset: 850_000, Length: 1000})
-	for _, w := range n.windows.held {
-		expect(t, "the window", w.part, pack.Range{Offset: 810_000, Length: 90_000})
+	for _, section := range n.windows.held {
+		expect(t, "the window", section[0].part, pack.Range{Offset: 810_000, Length: 90_000})
 	}
 	expect(t, "windows", len(n.windows.held), 1)
 }

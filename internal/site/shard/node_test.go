@@ -203,9 +203,7 @@ func (n *node) settle() error {
 func (n *node) forgetWindows() {
 	for n.expireWindows(); len(n.windows.held) > 0; n.expireWindows() {
 		n.windows.mu.Lock()
-		for _, w := range n.windows.held {
-			w.used = time.Time{}
-		}
+		n.windows.used = time.Time{}
 		n.windows.mu.Unlock()
 	}
 	n.cacheWaiting(nil)

@@ -24,7 +24,7 @@ type piece struct {
 }
 
 // pieces plans the reads for some ranges. It takes from flash whatever that has.
-// No piece of the Home spans two windows.
+// No piece of the Home spans two sections.
 func pieces(ranges []pack.Range, found *entry, gap int64) (plan []piece) {
 	rest := source{found.Home.Volume, found.Home.Offset + dataOffset(found.Size), true}
 	if found.Copy != nil {
@@ -32,7 +32,7 @@ func pieces(ranges []pack.Range, found *entry, gap int64) (plan []piece) {
 	}
 	for _, r := range ranges {
 		for at := r.Offset; at < r.End(); {
-			from, near, end := rest, gap, min(r.End(), (at/windowSize+1)*windowSize)
+			from, near, end := rest, gap, min(r.End(), (at/sectionSize+1)*sectionSize)
 			for _, c := range found.Excerpts {
 				if c.Part.Offset <= at && at < c.Part.End() {
 					from, near, end = source{c.At.Volume, c.At.Offset - int64(c.Part.Offset), false}, fastGap, min(r.End(), c.Part.End())
@@ -42,7 +42,7 @@ func pieces(ranges []pack.Range, found *entry, gap int64) (plan []piece) {
 				}
 			}
 			part := pack.Range{Offset: at, Length: end - at}
-			if n := len(plan) - 1; n >= 0 && plan[n].source == from && int64(at)-plan[n].span().to <= near && plan[n].window() == at/windowSize {
+			if n := len(plan) - 1; n >= 0 && plan[n].source == from && int64(at)-plan[n].span().to <= near && plan[n].section() == at/sectionSize {
 				plan[n].ranges = append(plan[n].ranges, part)
 			} else {
 				plan = append(plan, piece{from, []pack.Range{part}})
@@ -58,7 +58,7 @@ func (p piece) span() span {
 	return span{int64(p.ranges[0].Offset), int64(p.ranges[len(p.ranges)-1].End())}
 }
 
-func (p piece) window() uint32 { return p.ranges[0].Offset / windowSize }
+func (p piece) section() uint32 { return p.ranges[0].Offset / sectionSize }
 
 func (s *Store) readParts(ctx context.Context, w Want, found *entry, p priority) (reading Reading) {
 	gap := int64(fastGap)
@@ -87,7 +87,7 @@ func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority
 	need := span{piece.start + piece.span().from, piece.start + piece.span().to}
 	x, ok, err := s.fetchCheaply(d, piece.volume, need)
 	if !ok && !p.background && d.queue.slow() {
-		return s.readAround(ctx, d, h, piece, into)
+		return s.readThroughWindows(ctx, d, h, piece, p.exact, into)
 	} else if !ok {
 		x, err = s.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
 	}

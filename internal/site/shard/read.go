@@ -65,15 +65,25 @@ func (r Reading) Good() bool { return r.Err == nil && !r.Gone && len(r.Rotten) =
 
 // priority says who waits for a read, and what for.
 type priority struct {
-	background bool
+	background, exact bool
 	// checking says that it must come from the shard's Home, and past the kernel's cache.
 	checking bool
 }
 
 // Read reads parts of shards. A background read gives way to others, and is not cached.
+// For any other, a spindle also reads what lies around them.
 func (s *Store) Read(ctx context.Context, wants []Want, background bool) []Reading {
+	return s.readAll(ctx, wants, priority{background: background})
+}
+
+// ReadExactly is Read for one who waits, and will not want what lies around the parts.
+func (s *Store) ReadExactly(ctx context.Context, wants []Want) []Reading {
+	return s.readAll(ctx, wants, priority{exact: true})
+}
+
+func (s *Store) readAll(ctx context.Context, wants []Want, p priority) []Reading {
 	readings := make([]Reading, len(wants))
-	s.readEach(ctx, wants, priority{background: background}, readers, func(i int, r Reading) { readings[i] = r })
+	s.readEach(ctx, wants, p, readers, func(i int, r Reading) { readings[i] = r })
 	return readings
 }
 

@@ -107,7 +107,7 @@ func Open(cfg Config) (*Store, error) {
 		wakeTidy: make(chan struct{}, 1), reclaiming: make(chan struct{}, 1),
 		volumes: map[uint64]*volume{}, altered: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]map[uint64]string{},
 	}
-	s.windows.held, s.staging.held = map[place]*window{}, map[Name]staged{}
+	s.windows.held, s.staging.held = map[place][]*window{}, map[Name]staged{}
 	s.flash = s.newDisk(s.fs.PathJoin(cfg.Dir, flashDir))
 	s.flash.flash = true
 	if err := s.openDisks(); err != nil {

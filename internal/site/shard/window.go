@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	// A spindle reads windowSize of a shard around whatever is wanted. A seek costs as
-	// much as 1.6 MB, and the rest of a pack is likely to be wanted next.
-	windowSize = 4 << 20
+	// Unless a read is exact, a spindle reads the whole section of the shard in which it lies.
+	// A seek costs as much as 1.6 MB, and a restore wants the rest of the pack next.
+	sectionSize = 4 << 20
+	// So does an exact read, once denseFrames of the section have been wanted: a file that is edited
+	// throughout needs the rest next. journal/exact-reads.md compares this with reading always or never exactly.
+	denseFrames = 8
 	// Windows stay in memory for windowLife, as a night needs its bases several times. They go sooner
 	// once windowMemory is taken, or none has been used for windowLull. Those that were only
 	// sampled then go to flash. Those that a restore has used up don't.
@@ -25,8 +28,10 @@ type window struct {
 	name    Name
 	part    pack.Range
 	content content
-	// at is where the part starts.
-	at place
+	// frames is how many ranges it was read for.
+	frames int
+	// at is where the part starts, and section where its section does.
+	at, section place
 	// ready is closed once extent and err are set.
 	ready chan struct{}
 	extent
@@ -39,42 +44,87 @@ type window struct {
 }
 
 type windows struct {
-	mu   sync.Mutex
-	held map[place]*window
+	mu sync.Mutex
+	// held has the windows of each section.
+	held map[place][]*window
 	// size is the memory of those that are ready.
 	size int64
 	used time.Time
 }
 
-// readAround serves a piece from its window. Those who want the same one share one read.
-func (s *Store) readAround(ctx context.Context, d *disk, h header, p piece, into *Reading) error {
-	from, content := p.window()*windowSize, wasRead
-	end := min(from+windowSize, h.size)
-	// Whoever walks manifests or reads a trailer wants none of the data before them.
-	if m := h.metadataPart(); m.Length > 0 && m.Offset <= p.ranges[0].Offset {
-		from, content = max(from, m.Offset), metadata
+func (w *window) has(r pack.Range) bool { return w.part.Offset <= r.Offset && r.End() <= w.part.End() }
+
+// readThroughWindows serves a piece from windows, with at most one read. Those who want the same bytes share it.
+func (s *Store) readThroughWindows(ctx context.Context, d *disk, h header, p piece, exact bool, into *Reading) error {
+	sources := s.openWindows(d, h, p, exact)
+	defer s.release(sources...)
+	for first, last := 0, 0; first < len(sources); first = last {
+		w := sources[first]
+		for last < len(sources) && sources[last] == w {
+			last++
+		}
+		select {
+		case <-w.ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if w.err != nil {
+			return w.err
+		}
+		into.copy(w.extent, piece{p.source, p.ranges[first:last]})
 	}
-	at, ws := place{Volume: p.volume, Offset: p.start + int64(from)}, &s.windows
+	return nil
+}
+
+// openWindows returns a window for each range of a piece, and starts to read one for those that none has.
+func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
+	ws, section := &s.windows, place{Volume: p.volume, Offset: p.start + int64(p.section())*sectionSize}
 	ws.mu.Lock()
-	own := ws.held[at]
-	if own == nil {
-		own = &window{name: h.name, content: content, part: pack.Range{Offset: from, Length: end - from}, at: at, ready: make(chan struct{})}
-		ws.held[at], own.readers = own, 1
-		go s.fill(d, own) //nolint:gosec // Other readers may come to wait for it.
+	defer ws.mu.Unlock()
+	sources, fresh := make([]*window, len(p.ranges)), &window{name: h.name, section: section, readers: 1}
+	var lacking piece
+	for i, r := range p.ranges {
+		if at := slices.IndexFunc(ws.held[section], func(w *window) bool { return w.has(r) }); at >= 0 {
+			sources[i] = ws.held[section][at]
+		} else {
+			sources[i], lacking.ranges = fresh, append(lacking.ranges, r)
+		}
+		sources[i].readers++
+		sources[i].taken += int64(r.Length)
 	}
-	own.readers++
-	own.taken += p.bytes()
-	ws.mu.Unlock()
-	defer s.release(own)
-	select {
-	case <-own.ready:
-	case <-ctx.Done():
-		return ctx.Err()
+	if len(lacking.ranges) > 0 {
+		fresh.frames = len(lacking.ranges)
+		frames := fresh.frames
+		for _, w := range ws.held[section] {
+			frames += w.frames
+		}
+		fresh.part, fresh.content = windowFor(h, lacking, exact && frames < denseFrames)
+		fresh.at, fresh.ready = place{Volume: p.volume, Offset: p.start + int64(fresh.part.Offset)}, make(chan struct{})
+		ws.held[section] = append(ws.held[section], fresh)
+		go s.fill(d, fresh)
 	}
-	if own.err == nil {
-		into.copy(own.extent, p)
+	return sources
+}
+
+// windowFor returns the part of a shard to read for a piece.
+func windowFor(h header, p piece, exact bool) (pack.Range, content) {
+	from, kind := p.section()*sectionSize, wasRead
+	end := min(from+sectionSize, h.size)
+	switch m := h.metadataPart(); {
+	case m.Length > 0 && m.Offset <= p.ranges[0].Offset: // Flash is meant to have all metadata.
+		from, kind = max(from, m.Offset), metadata
+	case exact:
+		from, end = uint32(p.span().from), uint32(p.span().to)
 	}
-	return own.err
+	return pack.Range{Offset: from, Length: end - from}, kind
+}
+
+// forget takes a window out of held. The caller holds ws.mu.
+func (ws *windows) forget(w *window) {
+	ws.held[w.section] = slices.DeleteFunc(ws.held[w.section], func(other *window) bool { return other == w })
+	if len(ws.held[w.section]) == 0 {
+		delete(ws.held, w.section)
+	}
 }
 
 // fill reads a window, whether or not its first reader goes on waiting.
@@ -92,17 +142,20 @@ func (s *Store) fill(d *disk, w *window) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if w.err != nil || len(w.bad) > 0 {
-		delete(ws.held, w.at) // The next read tries the disk again.
+		ws.forget(w) // The next read tries the disk again.
 	} else {
 		ws.size += int64(cap(w.whole))
 	}
 }
 
-func (s *Store) release(w *window) {
+func (s *Store) release(used ...*window) {
 	ws := &s.windows
 	ws.mu.Lock()
-	w.readers--
-	w.used, ws.used = time.Now(), time.Now()
+	ws.used = time.Now()
+	for _, w := range used {
+		w.readers--
+		w.used = ws.used
+	}
 	crowded := ws.size > buffer.Budget[int64](windowMemory)
 	ws.mu.Unlock()
 	if crowded {
@@ -115,16 +168,19 @@ func (s *Store) expireWindows() {
 	ws := &s.windows
 	var idle []*window
 	ws.mu.Lock()
-	for _, w := range ws.held {
-		if w.readers == 0 {
-			idle = append(idle, w)
+	for _, section := range ws.held {
+		for _, w := range section {
+			if w.readers == 0 {
+				idle = append(idle, w)
+			}
 		}
 	}
 	slices.SortFunc(idle, func(a, b *window) int { return a.used.Compare(b.used) })
 	var expired []*window
+	room := buffer.Budget[int64](windowMemory) * 15 / 16 // The next few reads need not sort them all again.
 	for _, w := range idle {
-		if ws.size > buffer.Budget[int64](windowMemory) || time.Since(w.used) >= windowLife || time.Since(ws.used) >= windowLull {
-			delete(ws.held, w.at)
+		if ws.size > room || time.Since(w.used) >= windowLife || time.Since(ws.used) >= windowLull {
+			ws.forget(w)
 			ws.size -= int64(cap(w.whole))
 			expired = append(expired, w)
 		}

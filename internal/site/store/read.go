@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
@@ -54,14 +55,14 @@ func (s *Store) get(ctx context.Context, names []chunk.Name, how reading) ([][]b
 // stored as a patch comes with its own bases. Their bytes are valid until loan ends.
 func (s *Store) GetBases(ctx context.Context, from cpu.Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	s.noteBusy()
-	return s.read(ctx, names, reading{withBases: true, from: from, loan: loan})
+	return s.read(keeper.Exactly(ctx), names, reading{withBases: true, from: from, loan: loan})
 }
 
 // GetBasesUnhashed is GetBases for a delta that another site made from hashed bases, and whose result
 // will be checked against its name. That check covers every byte that is used of them.
 func (s *Store) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
 	s.noteBusy()
-	return s.read(ctx, names, reading{withBases: true, unhashed: true, from: cpu.Remote, loan: loan})
+	return s.read(keeper.Exactly(ctx), names, reading{withBases: true, unhashed: true, from: cpu.Remote, loan: loan})
 }
 
 // reading says how chunks are to be read.

@@ -86,7 +86,7 @@ func (f fetched) good() bool { return f.data != nil && len(f.rotten) == 0 }
 
 // fetch asks one node for pieces in one call. Their bytes are valid until loan ends.
 func (s *Stripes) fetch(ctx context.Context, loan *buffer.Loan, n *roster.Node, pieces ...piece) []fetched {
-	req := &keeper.ReadRequest{Node: n.ID, Wants: make([]keeper.Want, len(pieces)), Background: keeper.IsBackground(ctx)}
+	req := &keeper.ReadRequest{Node: n.ID, Wants: make([]keeper.Want, len(pieces)), Background: keeper.IsBackground(ctx), Exact: keeper.IsExact(ctx)}
 	for i, p := range pieces {
 		req.Wants[i] = keeper.Want{Name: p.pack.Name(p.shard), Size: p.pack.Code().ShardSize(), Ranges: p.ranges}
 	}

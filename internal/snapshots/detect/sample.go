@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 )
 
 // sampleSize is how many chunks stand for any number.
@@ -231,7 +232,7 @@ func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Nam
 	if len(names) == 0 {
 		return data, nil
 	}
-	found, err := src.Get(ctx, names)
+	found, err := src.Get(keeper.Exactly(ctx), names)
 	if err != nil {
 		return nil, err
 	}
