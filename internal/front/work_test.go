@@ -37,17 +37,13 @@ func TestWorkFollowsTheChange(t *testing.T) {
 			got := larger.measure(t)
 			for _, what := range slices.Sorted(maps.Keys(got)) {
 				t.Logf("%s: %d, and %d in the small job", what, got[what], small[what])
-				if limit := 2*small[what] + slack(what); got[what] > limit && !slices.Contains(stillGrowing, what) {
+				if limit := 2*small[what] + slack(what); got[what] > limit {
 					t.Errorf("%s grew from %d to %d, past %d", what, small[what], got[what], limit)
 				}
 			}
 		})
 	}
 }
-
-// stillGrowing are the detector's reads on a cold node. It looks at the start of the unchanged tree, and
-// although it needs no more manifest nodes in a larger or older job, they lie in more blocks there.
-var stillGrowing = []string{"edit, detector: calls", "edit, detector: bytes of calls", "edit, detector: index lookups", "edit, detector: bytes read of shards"}
 
 // slack allows for a manifest that is one level deeper, for a node that shares its block with more
 // others, and for a host that finds its line slow and so sends its edits as patches.

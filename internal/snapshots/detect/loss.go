@@ -9,10 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-var (
-	errUnreadable = errors.New("the site lacks part of a snapshot")
-	errEnough     = errors.New("enough has been counted")
-)
+var errUnreadable = errors.New("the site lacks part of a snapshot")
 
 // trees reads snapshots.
 type trees struct{ nodes, chunks chunk.Source }
@@ -60,10 +57,11 @@ type loss struct {
 // file data only if a notable share has, and then a sample of a fixed size.
 func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d difference, err error) {
 	gone, come := newChange(), newChange()
-	if err := t.diff(ctx, now.Root, was.Root, func(item manifest.Item) error { gone.add(item); return nil }); err != nil {
+	changed := &trail{nodes: t.nodes, read: map[chunk.Name]bool{}}
+	if err := (trees{nodes: changed}).diff(ctx, now.Root, was.Root, func(item manifest.Item) error { gone.add(item); return nil }); err != nil {
 		return d, err
 	}
-	all, err := t.content(ctx, was, gone.by[inBytes].total/much)
+	all, err := t.content(ctx, was, gone.by[inBytes].total/much, changed)
 	if err != nil {
 		return d, err
 	}
@@ -101,30 +99,6 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 	}
 	l.packed = l.share >= nearlyAll && lost.text-gained.text > most && gained.formatted-lost.formatted > most
 	return l, err
-}
-
-// content counts a snapshot as a diff does: holes are nothing, and a repeated subtree counts
-// once. Beyond so many bytes it stops, and returns the totals in the record.
-func (t trees) content(ctx context.Context, s *record.Snapshot, enough float64) (all [units]float64, err error) {
-	err = errEnough
-	if enough > 0 {
-		if enough < notable*float64(s.Bytes) {
-			t.nodes = manifest.Narrowest(t.nodes) // Reading ahead would go far past the end.
-		}
-		err = t.diff(ctx, chunk.Name{}, s.Root, func(item manifest.Item) error {
-			if item.Offset == 0 {
-				all[inFiles]++
-			}
-			if all[inBytes] += float64(item.Size); all[inBytes] > enough {
-				return errEnough
-			}
-			return nil
-		})
-	}
-	if errors.Is(err, errEnough) {
-		return [units]float64{max(all[inBytes], float64(s.Bytes)), float64(s.Files)}, nil
-	}
-	return all, err
 }
 
 // diff visits the chunks of file data that target has and base lacks.
