@@ -101,7 +101,11 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 
 	s := &checker{Check: c, Gate: g, at: proof.At, packs: map[packtable.Number]bool{}}
 	size := lookupBatch
+	if c.FromHost {
+		proof.change = &change{base: shortcut, root: c.Root}
+	}
 	err := manifest.Diff(ctx, s, shortcut, c.Root, func(item manifest.Item) error {
+		proof.change = proof.change.with(item)
 		s.batch = append(s.batch, item)
 		if len(s.batch) < size {
 			return nil

@@ -38,6 +38,8 @@ type Proof struct {
 	Packs []packtable.Number
 	// Trusted is the base's host, if the subtrees that the tree shares with the base were not entered.
 	Trusted string
+	// change is nil unless a host's check found few enough items to keep.
+	change *change
 }
 
 // Claim is the part of a Proof that goes into the log.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -50,7 +49,7 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 		return nil
 	}
 	ctx = store.Expecting(ctx, u.Snapshot.Root)
-	switch err := g.findReused(ctx, in, copiedRoot, u.Snapshot.Root); {
+	switch err := g.findReused(ctx, in, u.Proof, copiedRoot, u.Snapshot.Root); {
 	case errors.Is(err, errTooMuchReused):
 		g.store.ScrubFirst(ctx, u.Snapshot.Host)
 		return nil
@@ -86,7 +85,7 @@ func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse) (id record.ID, root
 }
 
 // findReused adds to an inspection what the tree at root has, and the one at copied lacks.
-func (g *Gate) findReused(ctx context.Context, in *store.Inspection, copied, root chunk.Name) error {
+func (g *Gate) findReused(ctx context.Context, in *store.Inspection, proof *Proof, copied, root chunk.Name) error {
 	var names []chunk.Name
 	replaced := map[chunk.Name]bool{} // These chunks of copied are the usual bases of the patches among names.
 	flush := func() error {
@@ -98,11 +97,11 @@ func (g *Gate) findReused(ctx context.Context, in *store.Inspection, copied, roo
 		}
 		return err
 	}
-	err := manifest.Diff(ctx, g.store.Nodes(), copied, root, func(item manifest.Item) error {
-		for _, name := range item.Like {
+	err := g.eachChanged(ctx, proof, copied, root, func(item changed) error {
+		for _, name := range item.like {
 			replaced[name] = true
 		}
-		if names = append(names, item.Name); len(names) < lookupBatch {
+		if names = append(names, item.name); len(names) < lookupBatch {
 			return nil
 		}
 		return flush()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
@@ -50,7 +51,9 @@ func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base re
 		}
 		return handle()
 	})
-	reuse := gate.Reuse{Snapshot: &record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Root: snap.Root}, Base: base, LastOld: lastOld, Proof: s.Prove(snap, base)}
+	proof, err := s.Lead().Gate.Check(t.Context(), gate.Check{Root: snap.Root, Base: base, FromHost: true, Found: func(manifest.Item, bool) error { return nil }})
+	meshtest.Must(t, err)
+	reuse := gate.Reuse{Snapshot: &record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Root: snap.Root}, Base: base, LastOld: lastOld, Proof: proof}
 	meshtest.Must(t, s.Lead().Gate.CheckReuse(t.Context(), reuse))
 	return s.Admit(snap, base), (bytes.Load() + mib/2) / mib, calls.Load()
 }
