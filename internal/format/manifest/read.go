@@ -103,15 +103,39 @@ func Entries(ctx context.Context, src chunk.Source, dir chunk.Name) iter.Seq2[*E
 	}
 }
 
-// OnlyLeaf returns the entries of a directory, given its top node, if that holds them all. Most do.
-// It overwrites reuse, to save memory.
-func OnlyLeaf(top []byte, reuse []Entry) ([]Entry, bool) {
-	if !isDirLeaf(top) {
+// appendLeaf decodes the entries of a leaf into the room after entries, and reports whether it is valid.
+func appendLeaf(entries []Entry, leaf []byte) ([]Entry, bool) {
+	if !isDirLeaf(leaf) {
 		return nil, false
 	}
-	n, d := node{child: child{kind: kind(top[1])}, entries: reuse[:0]}, decoder{Reader: fields.Reader{Rest: top[headerSize:]}}
+	n, d := node{child: child{kind: kind(leaf[1])}, entries: entries[len(entries):]}, decoder{Reader: fields.Reader{Rest: leaf[headerSize:]}}
 	err := n.decodeEntries(&d)
-	return n.entries, err == nil && !d.Bad && top[0] == d.version(n.kind)
+	return append(entries, n.entries...), err == nil && !d.Bad && leaf[0] == d.version(n.kind)
+}
+
+// SmallDir returns the entries of a directory, given its top node, if it has only a few short leaves. Most have one.
+// It overwrites reuse, to save memory.
+func SmallDir(ctx context.Context, src chunk.Source, top []byte, reuse []Entry) ([]Entry, bool) {
+	const mostLeaves, mostBytes = 4, 2 * maxNodeSize
+	if isDirLeaf(top) {
+		return appendLeaf(reuse[:0], top)
+	}
+	n, err := decodeNode(top)
+	if err != nil || n.kind != kindDir || n.level != 1 || len(n.children) > mostLeaves {
+		return nil, false
+	}
+	names := make([]chunk.Name, len(n.children))
+	for i, c := range n.children {
+		names[i] = c.Name
+	}
+	leaves, err := src.Get(ctx, names)
+	entries, ok := reuse[:0], err == nil && totalSize(leaves) <= mostBytes
+	for i := 0; ok && i < len(leaves); i++ {
+		first := len(entries)
+		entries, ok = appendLeaf(entries, leaves[i])
+		ok = ok && len(entries) > first && entries[first].Name == n.children[i].first && entries[len(entries)-1].Name == n.children[i].last
+	}
+	return entries, ok
 }
 
 func listing(c child) step[*Entry] {

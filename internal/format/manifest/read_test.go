@@ -40,6 +40,30 @@ func TestLookupAndEntriesInATallDirectory(t *testing.T) {
 	}
 }
 
+func TestSmallDirGivesAllEntriesOrNone(t *testing.T) {
+	var reuse []manifest.Entry
+	for _, files := range []int{100, 3, 150, 60, 2000, 120} {
+		tree, store := mt.Tree{}, chunk.Map{}
+		for i := range files {
+			tree[fmt.Sprintf("/%05d", i)] = mt.File(i + 1)
+		}
+		top := store[tree.Build(store)]
+		entries, ok := manifest.SmallDir(background, store, top, reuse)
+		if ok != (files < 2000) || ok && len(entries) != files {
+			t.Fatalf("%d files gave %d entries, and %t", files, len(entries), ok)
+		}
+		for i, e := range entries {
+			if e.Name != fmt.Sprintf("%05d", i) || e.Size != uint64(i+1) {
+				t.Fatalf("entry %d of %d is %+v", i, files, e)
+			}
+		}
+		if _, ok := manifest.SmallDir(background, chunk.Map{}, top, nil); ok && files >= 120 {
+			t.Errorf("%d files were listed without their leaves", files)
+		}
+		reuse = entries
+	}
+}
+
 func lookupFile(t *testing.T, store chunk.Map, parts ...any) *manifest.Entry {
 	e, err := manifest.Lookup(background, store, mt.Tree{"/f": mt.File(parts...)}.Build(store), "/f")
 	if err != nil {

@@ -26,7 +26,7 @@ func TestTaggedFieldsSurviveCopying(t *testing.T) {
 	if got, want := fmt.Sprintf("%x", leaf), "02640001618600000000000000000e010c80a8d6b9070564656e69656401628600000000000000000a010200004002686942000163060000000000000000"; got != want {
 		t.Errorf("encoded as %s", got)
 	}
-	entries, ok := OnlyLeaf(leaf, nil)
+	entries, ok := SmallDir(t.Context(), nil, leaf, nil)
 	if !ok || !reflect.DeepEqual(entries, taggedSamples) {
 		t.Fatalf("got %+v", entries)
 	}

@@ -72,7 +72,7 @@ func (p *pass) openPast(old origin) *past {
 	nodes.top = chunk.Chunk{Name: old.entry.Tree, Data: old.top}
 	h.outline, _ = manifest.ReadOutline(p.ctx, nodes, old.entry)
 	h.leaf = oldLeaves.Get().(*oldLeaf)
-	if entries, ok := manifest.OnlyLeaf(old.top, h.leaf.entries); ok {
+	if entries, ok := manifest.SmallDir(p.ctx, nodes, old.top, h.leaf.entries); ok {
 		h.ahead = h.leaf.pointers[:0]
 		for i := range entries {
 			lighten(&entries[i])
