@@ -76,7 +76,9 @@ func faultNames(optIn bool) (names []string) {
 	return names
 }
 
-func optIn() []string { return append(drill.OptInOperations(), faultNames(true)...) }
+func optIn() []string {
+	return slices.Concat(drill.OptInOperations(), []string{drill.Buckets}, faultNames(true))
+}
 
 func (d *drillOptions) validate() error {
 	if d.Duration <= 0 || d.Settle <= 0 || d.Hosts < 1 || d.sites < 1 || d.sites > links.MaxSites || d.nodes < 3 {

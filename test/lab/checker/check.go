@@ -83,6 +83,7 @@ func Judge(h History) Verdict {
 		}
 	}
 	j.checkUsage()
+	j.checkBuckets()
 	slices.SortFunc(j.verdict.Violations, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Detail, b.Detail))
 	})

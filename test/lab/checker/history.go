@@ -57,6 +57,19 @@ const (
 	Import   Kind = "import"
 )
 
+// Requests that concern a Bucket. All but OpenPoint are made through S3.
+const (
+	Put         Kind = "put"
+	Delete      Kind = "delete"
+	Lock        Kind = "lock" // For longer than any drill lasts.
+	Get         Kind = "get"
+	ListObjects Kind = "list-objects" // Of one state of the bucket.
+	// OpenPoint lists the restore point Target with its removed objects. It may leave out those that the site has shown in another.
+	OpenPoint Kind = "open-point"
+	// OpenClash is the same for one side of a clash, without its removed objects.
+	OpenClash Kind = "open-clash"
+)
+
 // Events that are not requests.
 const (
 	// Fault lasts until the site reports itself healthy again. It has an Error
@@ -64,6 +77,8 @@ const (
 	Fault Kind = "fault"
 	// Quiet is a time without faults or writes, by whose end the sites must agree.
 	Quiet Kind = "quiet"
+	// Rest is the same for a Bucket. Each site's last listing within it counts.
+	Rest Kind = "rest"
 	// Crash is a node's exit that nobody asked for.
 	Crash Kind = "crash"
 	// Audit starts a copy of a site's disks, as a power cut at its Start would leave them and
@@ -143,6 +158,13 @@ type Event struct {
 	// Limit is the most that Usage may find, or a Quota allows.
 	Limit int64 `json:"limit,omitempty"`
 
+	Bucket string `json:"bucket,omitempty"`
+	// Object is what a request to a bucket names, and Objects are what it lists, each key's newest first.
+	Object  Object   `json:"object,omitzero"`
+	Objects []Object `json:"objects,omitempty"`
+	// Replaces marks a Put to a bucket without versions.
+	Replaces bool `json:"replaces,omitempty"`
+
 	Fault  string `json:"fault,omitempty"`
 	Effect Effect `json:"effect,omitempty"`
 	// Target is the node, or the site at the far end of a link.
@@ -167,6 +189,14 @@ type Snapshot struct {
 	Parents []string `json:"parents,omitempty"`
 	// Imported history stands outside the lineage. The drill dates it before all else.
 	Imported bool `json:"imported,omitempty"`
+}
+
+// Object is one version in a bucket. No two Puts have the same ETag.
+type Object struct {
+	Key      string `json:"key"`
+	ETag     string `json:"etag"`
+	Version  string `json:"version,omitempty" xml:"VersionId"`
+	Modified string `json:"modified,omitempty" xml:"LastModified"`
 }
 
 // OK reports whether the request did its work. A backup that ran out of time

@@ -99,7 +99,11 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if err != nil {
 			return err
 		}
-		if err := w.run(ctx, append(s.lanes(), bucket.actors()...)...); err != nil {
+		repositories, err := w.openRepositories(ctx, m)
+		if err != nil {
+			return err
+		}
+		if err := w.run(ctx, slices.Concat(s.lanes(), bucket.actors(), repositories.actors())...); err != nil {
 			return err
 		}
 		if err := s.finish(ctx); err != nil {
@@ -109,7 +113,8 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if err := w.verify(ctx, true); err != nil {
 			return err
 		}
-		return errors.Join(s.reclaim(ctx), s.checkAlive(m.Nodes()...))
+		each(repositories, func(r *repository) { r.verify(ctx) })
+		return errors.Join(s.reclaim(ctx, repositories), s.checkAlive(m.Nodes()...))
 	})
 }
 
@@ -210,6 +215,8 @@ const (
 	regretStream
 	courierStream
 	bucketStreams
+	repositoryStreams
+	objectStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -65,6 +65,11 @@ func (r Result) String() string {
 	for _, p := range checker.Promises() {
 		fmt.Fprintf(&b, "%-10s tested %d times\n", p, r.Tested[p])
 	}
+	if r.Tested[checker.BucketSame] > 0 {
+		for _, p := range checker.BucketPromises() {
+			fmt.Fprintf(&b, "%-13s tested %d times\n", p, r.Tested[p])
+		}
+	}
 	fmt.Fprintf(&b, "slowest backup with a node out: %.1f s\n", r.SlowestDegraded)
 	fmt.Fprintf(&b, "seed %d: %d backups, %d restores, %d faults, %d violations\n", r.Seed, r.Backups, r.Restores, r.Faults, r.Violations)
 	return b.String()

@@ -98,7 +98,7 @@ func inParallel[T any](items []T, f func(T)) {
 }
 
 // reclaim expires everything, also what was lost with a site, and records how much of each site's space stays in use.
-func (s *saboteur) reclaim(ctx context.Context) error {
+func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 	if !s.does("reclaim") || !s.does("forget") || !s.does("gc") {
 		return nil
 	}
@@ -112,6 +112,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 		limits[site] = s.shardBytes(site) / 20
 	}
 	first := s.sites[0]
+	each(buckets, func(r *repository) { r.empty(ctx, first) })
 	inParallel(append(s.list(ctx, first, ""), s.lost(ctx, first)...), func(snapshot checker.Snapshot) {
 		if held[snapshot.ID] {
 			s.mark(ctx, checker.Unhold, first, snapshot.ID)
@@ -123,6 +124,7 @@ func (s *saboteur) reclaim(ctx context.Context) error {
 			usage := checker.Event{Kind: checker.Usage, Site: site.Name, Limit: limits[site]}
 			s.history.Begin(&usage)
 			s.eventually(ctx, func() bool {
+				each(buckets, func(r *repository) { r.forgetPoints(ctx, site.Name) })
 				waiting := s.gc(ctx, site.Name).WaitingFor
 				usage.Bytes = s.shardBytes(site)
 				return len(waiting) == 0 && usage.Bytes <= usage.Limit

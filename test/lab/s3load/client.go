@@ -59,6 +59,7 @@ func (c *Client) Close() { c.web.CloseIdleConnections() }
 type Reply struct {
 	Status int
 	ETag   string
+	Header http.Header
 	Body   []byte
 }
 
@@ -85,7 +86,7 @@ func (c *Client) Do(ctx context.Context, endpoint, method, key string, body []by
 		return Reply{}, err
 	}
 	defer resp.Body.Close()
-	reply := Reply{Status: resp.StatusCode, ETag: resp.Header.Get("ETag")}
+	reply := Reply{Status: resp.StatusCode, ETag: resp.Header.Get("ETag"), Header: resp.Header}
 	if reply.Body, err = io.ReadAll(resp.Body); err == nil && reply.Status >= http.StatusInternalServerError {
 		err = reply.refusal()
 	}
