@@ -9,7 +9,8 @@ const (
 	batchMemory  = 10 << 20  // the longest list of keys or parts in a request
 )
 
-// admission bounds the memory of running requests, and keeps one owner from taking it all.
+// admission bounds the memory of running requests. Beyond its first request, an owner
+// gets a quarter of what the others leave, so that a few which stall cannot take it all.
 type admission struct {
 	limit int64
 
@@ -21,7 +22,7 @@ type admission struct {
 func (a *admission) enter(owner string, memory int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if own := a.byOwner[owner]; a.used+memory > a.limit || own > 0 && own+memory > a.limit/4 {
+	if own := a.byOwner[owner]; a.used+memory > a.limit || own > 0 && own+memory > (a.limit-a.used+own)/4 {
 		return false
 	}
 	a.used += memory

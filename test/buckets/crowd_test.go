@@ -74,20 +74,29 @@ func TestStrangersCannotEndAnUpload(t *testing.T) {
 	c.has("logs", "slow", data)
 }
 
-func TestAHostThatStallsHoldsUpNoOther(t *testing.T) {
-	t.Parallel()
-	const size, each = 24 << 20, 400 // requests of each kind, which together are more than a host may run
-	site := start(t, mesh.Config{Sites: 1}).Sites[0]
-	k, node := newKey(t, site, "slow"), site.Nodes[0]
+// stall has a host begin uploads and downloads at a site's first node, and never end them.
+func stall(t *testing.T, site *mesh.Site, host string, size, uploads, downloads int) {
+	t.Helper()
+	k, node := newKey(t, site, host), site.Nodes[0]
 	c := k.at(t, node)
 	c.create("logs")
 	c.put("logs", "large", noise("large", size))
 	get, err := sdk.NewPresignClient(c.Client).PresignGetObject(t.Context(), &sdk.GetObjectInput{Bucket: new("logs"), Key: new("large")})
 	harness.Check(t, err)
-	for range each {
+	for i := range uploads {
 		go trickle(t, sendHead(t, node, k, signedPut(t, c, "endless"), size))
-		sendHead(t, node, k, get, 0)
+		if i < downloads {
+			sendHead(t, node, k, get, 0)
+		}
 	}
+}
+
+func TestAHostThatStallsHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	const size, each = 24 << 20, 400 // requests of each kind, which together are more than a host may run
+	site := start(t, mesh.Config{Sites: 1}).Sites[0]
+	node := site.Nodes[0]
+	stall(t, site, "slow", size, each, each)
 
 	other := newKey(t, site, "db").at(t, node)
 	other.create("logs")
@@ -99,6 +108,19 @@ func TestAHostThatStallsHoldsUpNoOther(t *testing.T) {
 	if peak > 1<<30 {
 		t.Error("that is more than 1 GiB")
 	}
+}
+
+func TestSeveralHostsThatStallHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	const hosts, size, uploads, downloads = 5, 24 << 20, 480, 40
+	site := start(t, mesh.Config{Sites: 1}).Sites[0]
+	for i := range hosts {
+		stall(t, site, fmt.Sprint("slow-", i), size, uploads, downloads)
+	}
+	other := newKey(t, site, "db").at(t, site.Nodes[0], once)
+	other.create("logs")
+	other.put("logs", "dump", noise("dump", size))
+	other.has("logs", "dump", noise("dump", size))
 }
 
 func TestAFullSiteStopsWritersAndStillDeletes(t *testing.T) {

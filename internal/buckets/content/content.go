@@ -9,8 +9,6 @@ import (
 	"errors"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/ingest/padding"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
@@ -22,14 +20,8 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
-const (
-	// These bound the bytes of objects that a node holds for all its clients. No owner gets more than half of the first two.
-	maxWriting, maxReading, maxAhead = 256 << 20, 128 << 20, 128 << 20
-	// maxWaiting bounds the requests that wait for such memory.
-	maxWaiting = 1 << 14
-	// commitTries is how often bytes are checked afresh when collection overtakes their proof.
-	commitTries = 3
-)
+// commitTries is how often bytes are checked afresh when collection overtakes their proof.
+const commitTries = 3
 
 var errMissing = rpc.Errorf(rpc.Unavailable, "part of the object is out of reach at this site")
 
@@ -51,8 +43,7 @@ type Store struct {
 	gate             *gate.Gate
 	replicator       *replicate.Replicator
 	pins             pins
-	writing, reading *fair.Queue
-	ahead            *semaphore.Weighted
+	writing, reading memory
 	// times are from the end of a stream until it is stored.
 	times padding.Times
 }
@@ -61,7 +52,7 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{
 		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
-		writing: fair.New(maxWriting, maxWaiting), reading: fair.New(maxReading, maxWaiting), ahead: semaphore.NewWeighted(maxAhead),
+		writing: newMemory(), reading: newMemory(),
 	}
 }
 

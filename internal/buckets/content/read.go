@@ -66,14 +66,16 @@ func (r *reader) add(c cut) error {
 // reserve reads ahead only with memory that is free, and waits for memory only while it holds none.
 func (r *reader) reserve(size int64) (free func(), err error) {
 	for len(r.fetching) > 0 {
-		if len(r.fetching) < readsAhead && r.ahead.TryAcquire(size) {
-			return func() { r.ahead.Release(size) }, nil
+		if len(r.fetching) < readsAhead {
+			if free = r.reading.tryTake(size); free != nil {
+				return free, nil
+			}
 		}
 		if err := r.writeFirst(); err != nil {
 			return nil, err
 		}
 	}
-	return r.reading.Acquire(r.ctx, r.owner, size)
+	return r.reading.take(r.ctx, r.owner, size)
 }
 
 func (r *reader) fetchNext() (err error) {

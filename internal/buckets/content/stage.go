@@ -111,7 +111,7 @@ func (st *stream) read(src *Source) error {
 	var rest []byte // the uncut end of the last window
 	for size, left := src.Size, src.Size; left > 0; {
 		count := int(min(left+int64(len(rest)), windowSize))
-		free, err := st.writing.Acquire(st.ctx, src.Bucket.Owner, int64(count))
+		free, err := st.writing.take(st.ctx, src.Bucket.Owner, int64(count))
 		if err != nil {
 			return err
 		}

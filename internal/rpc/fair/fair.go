@@ -13,10 +13,10 @@ import (
 var ErrFull = errors.New("too many requests are waiting")
 
 // Queue admits requests while their costs fit in a budget. No caller holds more
-// than half of it, so one that stalls can't stop the others.
+// than a share of it, so one that stalls can't stop the others.
 type Queue struct {
-	budget     int64
-	maxWaiting int
+	budget, share int64
+	maxWaiting    int
 
 	mu               sync.Mutex
 	used             int64 // at most budget
@@ -27,7 +27,7 @@ type Queue struct {
 
 type caller struct {
 	name    string
-	used    int64 // at most half the budget
+	used    int64 // at most the share
 	waiting []*request
 	hasTurn bool // it is in Queue.turns
 }
@@ -38,15 +38,18 @@ type request struct {
 }
 
 // New returns a queue with room for maxWaiting requests, half of it for any one
-// caller.
-func New(budget int64, maxWaiting int) *Queue {
-	return &Queue{budget: budget, maxWaiting: maxWaiting, callers: map[string]*caller{}}
+// caller. A caller's share is half of the budget.
+func New(budget int64, maxWaiting int) *Queue { return NewWithShare(budget, budget/2, maxWaiting) }
+
+// NewWithShare is New with another share.
+func NewWithShare(budget, share int64, maxWaiting int) *Queue {
+	return &Queue{budget: budget, share: share, maxWaiting: maxWaiting, callers: map[string]*caller{}}
 }
 
 // Acquire waits for the caller's turn and takes cost from the budget, until
 // release is called. A cost above a caller's share counts as that share.
 func (q *Queue) Acquire(ctx context.Context, name string, cost int64) (release func(), err error) {
-	r := &request{cost: min(max(cost, 1), q.budget/2), admitted: make(chan struct{})}
+	r := &request{cost: min(max(cost, 1), q.share), admitted: make(chan struct{})}
 	q.mu.Lock()
 	c := q.callers[name]
 	if c == nil {
@@ -121,7 +124,7 @@ func (q *Queue) advance(changed *caller) {
 }
 
 func (q *Queue) eligible(c *caller) bool {
-	return len(c.waiting) > 0 && c.used+c.waiting[0].cost <= q.budget/2
+	return len(c.waiting) > 0 && c.used+c.waiting[0].cost <= q.share
 }
 
 func (q *Queue) enqueue(c *caller) {
