@@ -45,6 +45,7 @@ type acceptedConn struct {
 	conn
 	peer     trust.Identity
 	protocol string
+	oldTLS   bool // It is only for the Guest.
 	acceptor *acceptor
 
 	mu     sync.Mutex
@@ -130,11 +131,11 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	defer endTurn()
 	config := a.mux.creds.ServerTLS()
 	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
-	config.GetCertificate = a.mux.chooseCertificate(config.GetCertificate)
-	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
 		case a.turns <- struct{}{}:
 			hasTurn = true
+			a.mux.welcomeGuest(config, hello)
 			return config, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -149,7 +150,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	s.onWrite = nil
 
 	state := secure.ConnectionState()
-	c := &acceptedConn{conn: conn{Conn: secure, socket: s}, protocol: state.NegotiatedProtocol, acceptor: a}
+	c := &acceptedConn{conn: conn{Conn: secure, socket: s}, protocol: state.NegotiatedProtocol, oldTLS: state.Version < tls.VersionTLS13, acceptor: a}
 	if len(state.PeerCertificates) > 0 {
 		c.peer, err = a.mux.creds.Verify(state.PeerCertificates)
 	}

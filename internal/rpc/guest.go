@@ -13,7 +13,7 @@ import (
 const maxPerGuestUser = 1 << 11
 
 // Guest is a protocol over HTTP that shares the node's port, and authenticates its own users.
-// It gets the requests that it claims and those that no page matches, with their paths uncleaned and their bodies unbounded.
+// It gets the requests that it claims, that no page matches or that come over TLS 1.2, with their paths uncleaned and their bodies unbounded.
 type Guest interface {
 	http.Handler
 	Claims(*http.Request) bool
@@ -35,7 +35,7 @@ func (m *Mux) isForGuest(r *http.Request) bool {
 	if m.Guest == nil {
 		return false
 	}
-	if m.Guest.Claims(r) {
+	if c, ok := r.Context().Value(connKey{}).(*acceptedConn); ok && c.oldTLS || m.Guest.Claims(r) {
 		return true
 	}
 	_, pattern := m.pages.Handler(r)
@@ -43,17 +43,20 @@ func (m *Mux) isForGuest(r *http.Request) bool {
 	return pattern == "" && !isCall
 }
 
-type certificateSource = func(*tls.ClientHelloInfo) (*tls.Certificate, error)
-
-// chooseCertificate lets the Guest choose, except for the mesh's own programs, which accept only the node's certificate.
-func (m *Mux) chooseCertificate(own certificateSource) certificateSource {
-	return func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		calls := slices.Contains(hello.SupportedProtos, frameProtocol) || slices.Contains(hello.SupportedProtos, multiplexProtocol)
-		if m.Guest != nil && !calls {
-			if certificate := m.Guest.Certificate(hello); certificate != nil {
-				return certificate, nil
-			}
+// welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs
+// get neither its certificate nor TLS 1.2.
+func (m *Mux) welcomeGuest(config *tls.Config, hello *tls.ClientHelloInfo) {
+	if m.Guest == nil || slices.Contains(hello.SupportedProtos, frameProtocol) || slices.Contains(hello.SupportedProtos, multiplexProtocol) {
+		return
+	}
+	if certificate := m.Guest.Certificate(hello); certificate != nil {
+		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate, nil }
+	}
+	if !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		config.MinVersion, config.ClientAuth = tls.VersionTLS12, tls.NoClientCert
+		config.CipherSuites = []uint16{ // those that are as good as TLS 1.3's
+			tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+			tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
 		}
-		return own(hello)
 	}
 }
