@@ -98,6 +98,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		}
 		p.policies = append(p.policies, compiled)
 	}
+	p.policies = append(p.policies, defaultPolicy)
 	return p, nil
 }
 
