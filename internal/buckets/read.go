@@ -21,7 +21,7 @@ type view struct {
 	owner string
 	info  bucket.Info
 	stamp bucket.Stamp
-	// passed, if set, gives the bucket.Stamp.LockTime for a version that was written at some time.
+	// passed, if set, gives the bucket.Stamp.LockTime for a version that was locked at some time.
 	passed func(since time.Time) time.Time
 	// last is the version that was read last.
 	last tree.Item
@@ -53,7 +53,7 @@ func (v *view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
 	return func(yield func(bucket.Version, error) bool) {
 		for item, err := range v.Items(key, id) {
 			if v.last = item; v.passed != nil && item.Lock.Mode != "" {
-				if passed := v.passed(item.Modified); passed.Before(v.stamp.LockTime) {
+				if passed := v.passed(item.LockedSince()); passed.Before(v.stamp.LockTime) {
 					v.stamp.LockTime = passed
 				}
 			}

@@ -65,6 +65,8 @@ type life struct {
 	Seconds   int64       `cbor:"4,keyasint,omitempty"`
 	Nanos     int64       `cbor:"5,keyasint,omitempty"`
 	LegalHold bool        `cbor:"6,keyasint,omitempty"`
+	// Since is in Unix seconds.
+	Since int64 `cbor:"7,keyasint,omitempty"`
 }
 
 func (l life) born() record.Dot { return l.Born }
@@ -73,6 +75,9 @@ func livesOf(born record.Dot, null bool, lock bucket.Lock) []life {
 	l := life{Born: born, Null: null, Mode: lock.Mode, LegalHold: lock.LegalHold}
 	if lock.Mode != "" {
 		l.Seconds, l.Nanos = lock.Until.Unix(), int64(lock.Until.Nanosecond())
+	}
+	if !lock.Since.IsZero() {
+		l.Since = lock.Since.Unix()
 	}
 	return []life{l}
 }
@@ -138,6 +143,9 @@ func (v *version) lock() (lock bucket.Lock) {
 		}
 		if until := time.Unix(l.Seconds, l.Nanos).UTC(); until.After(lock.Until) {
 			lock.Until = until
+		}
+		if since := time.Unix(l.Since, 0).UTC(); l.Since != 0 && (lock.Since.IsZero() || since.Before(lock.Since)) {
+			lock.Since = since
 		}
 		if lock.Mode != bucket.Compliance {
 			lock.Mode = l.Mode

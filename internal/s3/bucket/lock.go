@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -27,7 +28,12 @@ func (m Mode) Valid() bool { return m == Governance || m == Compliance }
 type Retention struct {
 	Mode  Mode
 	Until time.Time
+	// Since is when it was first set, if the clock then showed less than the version's own time, and otherwise zero.
+	Since time.Time
 }
+
+// LockedSince returns a time no later than any at which the version's retention was set, by the clocks that set it.
+func (v *Version) LockedSince() time.Time { return cmp.Or(v.Lock.Since, v.Modified) }
 
 func (r Retention) inForce(stamp Stamp) bool { return r.Until.After(stamp.LockTime) }
 
@@ -47,7 +53,7 @@ func (d DefaultRetention) from(now time.Time) Retention {
 	if d.Mode == "" {
 		return Retention{}
 	}
-	return Retention{d.Mode, now.UTC().AddDate(d.Years, 0, d.Days).Truncate(time.Millisecond)}
+	return Retention{Mode: d.Mode, Until: now.UTC().AddDate(d.Years, 0, d.Days).Truncate(time.Millisecond)}
 }
 
 var errLocked = s3err.AccessDenied.Withf("The version is protected by Object Lock.")
@@ -130,7 +136,12 @@ func (c SetRetention) decide(s State) (Edit, error) {
 			return Edit{}, errLocked
 		}
 	}
-	v.Lock.Retention = c.Retention
+	if now := s.Stamp().Time; now.Before(v.LockedSince()) {
+		v.Lock.Since = now.UTC().Truncate(time.Second)
+	}
+	if v.Lock.Mode, v.Lock.Until = c.Retention.Mode, c.Retention.Until; v.Lock.Mode == "" {
+		v.Lock.Retention = Retention{}
+	}
 	return Edit{Relock: &v}, nil
 }
 
