@@ -58,6 +58,8 @@ type OpenBucketPointRequest struct {
 	As    string `json:"as"`
 	// Removed also shows its overwritten and deleted versions.
 	Removed bool `json:"removed"`
+	// Before, unless it is zero, implies Removed, and leaves out the versions that were written since.
+	Before time.Time `json:"before,omitzero"`
 }
 
 // OpenedBucketPoint says where a restore point is shown.

@@ -69,7 +69,7 @@ func TestConformance(t *testing.T) {
 								point = e.ID
 							}
 						})
-						return lead.Buckets.Show(ctx, bucket.ID{Owner: id.Owner, Name: as}, point, false)
+						return lead.Buckets.Show(ctx, bucket.ID{Owner: id.Owner, Name: as}, point, journal.Rewinding{})
 					},
 				}
 			})

@@ -141,7 +141,8 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 
 // create decides an order that makes a bucket whose name is free.
 func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order) error {
-	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(b bucket.Info) bool { return b.Name == id.Name })
+	// Restore points are counted apart, or a stolen key could leave no room to open one.
+	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(b bucket.Info) bool { return b.Name == id.Name || b.ReadOnly != (o.Show != nil) })
 	switch err := bucket.CheckCreate(others, id.Name); {
 	case err != nil:
 		return err

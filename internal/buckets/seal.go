@@ -122,8 +122,8 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx conte
 
 // Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket
 // or the site no longer lists the point. See journal.Shown.
-func (s *Store) Show(ctx context.Context, id bucket.ID, point record.ID, withRemoved bool) error {
-	shown := &journal.Shown{ID: point, WithRemoved: withRemoved}
+func (s *Store) Show(ctx context.Context, id bucket.ID, point record.ID, how journal.Rewinding) error {
+	shown := &journal.Shown{ID: point, Rewinding: how}
 	err := s.Group.Read(ctx, func(r kv.Reader) (err error) {
 		e, _ := s.Catalog.Lookup(r, point)
 		if !e.Listed || e.Snapshot.Host != id.Owner {

@@ -86,6 +86,7 @@ func printBucketPoints(a *app, points []api.BucketPoint) error {
 
 func bucketOpenCommand(a *app) *cobra.Command {
 	var req api.OpenBucketPointRequest
+	var before instant
 	cmd := &cobra.Command{
 		Use:   "open ID --as BUCKET",
 		Short: "Show a restore point as a read-only bucket",
@@ -93,10 +94,12 @@ func bucketOpenCommand(a *app) *cobra.Command {
 It takes no space. Deleting that bucket with an S3 client closes it, and leaves the point.
 
 With --removed, the bucket also has the objects that were overwritten or deleted since
-the point before. Each key shows the newest object that it had, and the others as versions.`,
+the point before. Each key shows the newest object that it had, and the others as versions.
+--before does the same with only the objects that were written before a time. To undo an
+attack, give it the time at which that began, and open the first point after it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if req.Point = args[0]; req.As == "" {
+			if req.Point, req.Before = args[0], before.time; req.As == "" {
 				return errors.New("name the new bucket with --as")
 			}
 			opened, err := call(cmd.Context(), a, api.OpenBucketPoint, &req)
@@ -107,6 +110,7 @@ the point before. Each key shows the newest object that it had, and the others a
 		},
 	}
 	cmd.Flags().StringVar(&req.As, "as", "", "the `name` of the new bucket")
+	cmd.Flags().Var(&before, "before", "show each key's last object from before this local `time`"+`, as in "2027-01-31 18:00"`)
 	cmd.Flags().BoolVar(&req.Removed, "removed", false, "also show the objects that had been overwritten or deleted")
 	return cmd
 }
@@ -135,7 +139,7 @@ func bucketShareCommand(a *app) *cobra.Command {
 		Use:   "share BUCKET --host NAME",
 		Short: "Mark a bucket as one that several sites write",
 		Long: `Mark a bucket as one that programs change at several sites as a matter of course.
-Its later clashes are not reported, and policies expire their restore points like any others.`,
+Its merges are then no clashes. What they drop stays in its hourly restore points.`,
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "report the bucket's clashes again")
 	return onBucket(a, cmd, func(ctx context.Context, b api.NamedBucket) error {

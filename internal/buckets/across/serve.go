@@ -108,7 +108,8 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is in the trash: run `meshvault undelete %[1]s` first", found[0].ID.Short())
 	}
 	opened := &api.OpenedBucketPoint{ID: found[0].ID, Host: found[0].Snapshot.Host, Name: req.As, Site: s.Catalog.Site}
-	return opened, forOperator(s.Buckets.Show(ctx, bucket.ID{Owner: opened.Host, Name: req.As}, opened.ID, req.Removed), req.As)
+	how := journal.Rewinding{WithRemoved: req.Removed || !req.Before.IsZero(), Before: req.Before}
+	return opened, forOperator(s.Buckets.Show(ctx, bucket.ID{Owner: opened.Host, Name: req.As}, opened.ID, how), req.As)
 }
 
 func (s *Service) makePoint(ctx context.Context, req *api.NamedBucket) (*rpc.Empty, error) {

@@ -21,6 +21,10 @@ import (
 // A merge holds back the bucket's writes. So the next waits restFactor times as long as it took, and longestRest at most.
 const restFactor, longestRest = 4, 5 * time.Second
 
+// A clash leaves two restore points that only an operator can release. So the next merge also waits
+// clashRest for each clash that has not been dismissed, and longestClashRest at most.
+const clashRest, longestClashRest = 100 * time.Millisecond, 5 * time.Minute
+
 // tender does one term's work on buckets.
 type tender struct {
 	*Service
@@ -105,17 +109,22 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		}
 		merged = true
 		next := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}
-		if clash = step.Clash && !shared; step.Clash {
+		if clash = step.Clash && !shared; clash {
 			now := clock.Now()
-			next.Points = []catalog.Point{{Seal: head, Time: now, Clash: clash}, {Seal: step.Other.ID, Time: now, Clash: clash}}
+			next.Points = []catalog.Point{{Seal: head, Time: now, Clash: true}, {Seal: step.Other.ID, Time: now, Clash: true}}
 		}
 		return next, nil
 	})
-	if merged {
-		t.rested.Store(id, time.Now().Add(wait.Times(restFactor, began, longestRest)))
-	}
+	rest := wait.Times(restFactor, began, longestRest)
 	if clash && err == nil {
+		name := catalog.BucketName{Host: id.Owner, Bucket: id.Name}
+		t.Group.Look(func(r kv.Reader) {
+			rest += min(time.Duration(t.Catalog.Clashes(r, name)[name])*clashRest, longestClashRest)
+		})
 		t.Log.Warn("sites changed a bucket while apart, and both of its states are now restore points", "host", id.Owner, "bucket", id.Name)
+	}
+	if merged {
+		t.rested.Store(id, time.Now().Add(rest))
 	}
 	return err
 }

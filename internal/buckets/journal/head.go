@@ -47,8 +47,14 @@ type Setup struct {
 type Shown struct {
 	ID    record.ID
 	State tree.State
-	// WithRemoved shows it as tree.State.WithRemoved does.
+	Rewinding
+}
+
+// Rewinding says how far a restore point is shown behind its own state.
+type Rewinding struct {
+	// WithRemoved shows it as tree.State.WithRemoved does, but with only what was written before Before, unless that is zero.
 	WithRemoved bool
+	Before      time.Time
 }
 
 // Tally counts what some writes take and change.

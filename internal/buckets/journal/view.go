@@ -49,7 +49,13 @@ func (v *View) Describe() (info bucket.Info, exists bool) {
 func (v *View) Items(key, id string) iter.Seq2[tree.Item, error] {
 	switch {
 	case v.Shown != nil && v.Shown.WithRemoved:
-		return v.Shown.State.WithRemoved(v.ctx, v.journal.nodes, key, id)
+		return func(yield func(tree.Item, error) bool) {
+			for item, err := range v.Shown.State.WithRemoved(v.ctx, v.journal.nodes, key, id) {
+				if (err != nil || v.Shown.Before.IsZero() || item.Modified.Before(v.Shown.Before)) && !yield(item, err) {
+					return
+				}
+			}
+		}
 	case v.Shown != nil:
 		return v.Shown.State.Versions(v.ctx, v.journal.nodes, key, id)
 	}

@@ -1,0 +1,109 @@
+package buckets_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// startTwo returns two sites that have the bucket id, and the usual limits.
+func startTwo(t *testing.T) (a, b site, _ *gossiptest.Mesh) {
+	m, all := meshtest.Start(t, meshtest.Options{Sites: 2})
+	a, b = site{Site: all[0], t: t}, site{Site: all[1], t: t}
+	a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+	b.Eventually("its copy", func() bool { return b.head().Exists })
+	return a, b, m
+}
+
+func (s site) await(key, want string) {
+	s.t.Helper()
+	s.Eventually(key, func() bool {
+		got, err := s.get(s.Follower(), key)
+		return err == nil && string(got) == want
+	})
+}
+
+func TestClashesSlowDownWhileNobodyDismissesThem(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, _ := startTwo(t)
+		for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(time.Second / 2) {
+			a.put("k", nil)
+			b.put("k", nil)
+		}
+		a.put("end", []byte("end"))
+		b.await("end", "end")
+		points := meshtest.Ask(a.Site, api.BucketPoints, api.BucketPointsRequest{Bucket: api.NamedBucket{Host: id.Owner, Name: id.Name}}).Points
+		// A site's first n clashes rest for n²/20 seconds together, so each site has time for about 30.
+		held := len(slices.DeleteFunc(points, func(p api.BucketPoint) bool { return !p.Clash }))
+		if t.Logf("%d restore points of clashes", held); held == 0 || held > 2*2*31 {
+			t.Fail()
+		}
+	})
+}
+
+func TestABucketIsMadeAgainDuringACut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		a.put("old", []byte("old"))
+		b.await("old", "old")
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.apply(bucket.Delete{Key: "old"})
+		a.apply(bucket.RemoveBucket{})
+		a.must(a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{Versioning: bucket.Enabled, Locking: true}))
+		locked := a.put("k", []byte("a"))
+		a.apply(bucket.SetLegalHold{Key: "k", On: true})
+		a.put("from-a", []byte("a"))
+		b.put("k", []byte("b"))
+		m.Heal()
+		for _, s := range []site{a, b} {
+			s.await("k", "b")
+			s.await("from-a", "a")
+			if _, err := s.get(s.Follower(), "old"); !errors.Is(err, s3err.NoSuchKey) {
+				t.Errorf("reading what was deleted: %v", err)
+			}
+			if _, err := s.try(s.Follower(), bucket.Delete{Key: "k", VersionID: locked.ID}); !errors.Is(err, s3err.AccessDenied) {
+				t.Errorf("deleting what is locked: %v", err)
+			}
+		}
+	})
+}
+
+func TestALockHoldsOnAnObjectFromTheFuture(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{Versioning: bucket.Enabled, Locking: true})
+		s.ahead.Store(int64(1000 * time.Hour))
+		time.Sleep(61 * time.Second) // The leader records that clock.
+		remove := bucket.Delete{Key: "k", VersionID: s.put("k", nil).ID}
+		s.ahead.Store(0)
+		s.apply(bucket.SetRetention{Key: "k", Retention: bucket.Retention{Mode: bucket.Compliance, Until: time.Now().Add(20 * time.Second)}})
+		s.awaitSeal()
+		s.ahead.Store(int64(1000 * time.Hour))
+		if _, err := s.try(s.Follower(), remove); !errors.Is(err, s3err.AccessDenied) {
+			t.Fatalf("deleting it at once: %v", err)
+		}
+		time.Sleep(30 * time.Second)
+		s.apply(remove)
+	})
+}
+
+func TestAKeyCannotKeepARestorePointShut(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		for i := range bucket.MaxBuckets - 1 {
+			junk := bucket.ID{Owner: id.Owner, Name: fmt.Sprint("junk-", i)}
+			_, err := s.Lead().Buckets.HoldSeals(t.Context(), junk) // They would only take time.
+			s.must(errors.Join(err, s.Lead().Buckets.Create(t.Context(), junk, bucket.Settings{})))
+		}
+		s.must(s.Lead().Buckets.Show(t.Context(), bucket.ID{Owner: id.Owner, Name: "good"}, s.head().Seal, journal.Rewinding{}))
+	})
+}
