@@ -27,7 +27,7 @@ func TestShortDrill(t *testing.T) {
 	}
 	cfg := Config{
 		Seed: 1, Duration: 10 * time.Second, Settle: time.Minute, Hosts: 2,
-		Operations: Operations(), Faults: []string{"kill", "pause", "kill-site"},
+		Operations: append(Operations(), Buckets), Faults: []string{"kill", "pause", "kill-site"},
 		Evidence: evidence, Progress: t.Output(),
 	}
 	switch lab.Network, err = links.New(links.Config{Topology: links.Standard(lab.Sites), Seed: cfg.Seed}); {
@@ -42,7 +42,7 @@ func TestShortDrill(t *testing.T) {
 	if err != nil || result.Violations > 0 {
 		t.Fatalf("%v\n%vthe history and the nodes' logs are in %s", err, result, evidence)
 	}
-	if result.Backups == 0 || result.Restores == 0 || result.Faults == 0 || result.Tested[checker.Converges] == 0 {
+	if result.Backups == 0 || result.Restores == 0 || result.Faults == 0 || result.Tested[checker.Converges] == 0 || result.Tested[checker.BucketRewind] == 0 {
 		t.Errorf("the drill did too little to show anything:\n%v", result)
 	}
 	if err := os.RemoveAll(evidence); err != nil {
