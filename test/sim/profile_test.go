@@ -23,7 +23,7 @@ func TestProfilesNameOnlyWhatExistsAndLeaveNothingOut(t *testing.T) {
 				used[name] = true
 			}
 			for _, name := range p.Focus {
-				if name != housekeeping && !slices.Contains(activities, name) {
+				if name != housekeeping && !slices.Contains(slices.Concat(activities, bucketActivities), name) {
 					t.Fatalf("%s focuses on %q", profile.name, name)
 				}
 			}
