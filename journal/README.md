@@ -24,6 +24,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [small-files](small-files.md) | The host's share of a night of small files |
 | [ingest](ingest.md) | From a host's start to its commit |
 | [distant-hosts](distant-hosts.md) | Hosts across a WAN |
+| [changed-blocks](changed-blocks.md) | Backing up a disk from its dirty bitmaps |
+| [random-reads](random-reads.md) | Serving a saved disk, and checking a read with no state |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
@@ -77,7 +79,12 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
 | [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
 | [seeding](seeding.md) | Shipping disks |
+| **Buckets** | |
 | [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
+| [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
+| [objects](objects.md) | Objects in the pipeline of snapshots, their delta bases, and buckets beside MinIO |
+| [bucket-journal](bucket-journal.md) | Who decides a write, when a lock ends, and what small PUTs cost |
+| [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
@@ -85,6 +92,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
+| [store-life](store-life.md) | A store's life with tiny chunks, and what the full counts would cost |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
 | [simulation](simulation.md) | A simulation that runs the real program |
