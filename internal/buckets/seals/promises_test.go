@@ -73,7 +73,10 @@ func (w *world) expected(ops set[int]) (shown, outranked []bucket.Version) {
 		v := &all[len(all)-1]
 		v.Null, v.Lock.LegalHold = v.Null && l.Null, v.Lock.LegalHold || l.Lock.LegalHold
 		if l.Lock.Until.After(v.Lock.Until) {
-			v.Lock.Retention = l.Lock.Retention
+			v.Lock.Mode, v.Lock.Until = l.Lock.Mode, l.Lock.Until
+		}
+		if l.LockedSince().Before(v.LockedSince()) {
+			v.Lock.Since = l.Lock.Since
 		}
 	}
 	hasNull := set[string]{}
