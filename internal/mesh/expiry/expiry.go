@@ -38,11 +38,8 @@ type Config struct {
 
 // Expiry is one node's part.
 type Expiry struct {
-	config    Config
-	commands  commands
-	holdbacks recount[[]api.Holdback]
-	shortfall recount[Shortfall]
-	refetched recount[int]
+	config   Config
+	commands commands
 	// examined is the time.Duration from which expiries have yet to be searched for orphans.
 	examined atomic.Int64
 }
@@ -63,6 +60,7 @@ type commands struct {
 	release consensus.Command[releaseRequest, rpc.Empty]
 	restate consensus.Command[[]record.Expiry, rpc.Empty]
 	tidy    consensus.Command[rpc.Empty, rpc.Empty]
+	tally   consensus.Command[rpc.Empty, rpc.Empty]
 	fresh   consensus.Command[rpc.Empty, rpc.Empty]
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
@@ -82,7 +80,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
-		all.intend, all.dropIntent, all.retireIntended,
+		all.intend, all.dropIntent, all.retireIntended, all.tally,
 		unlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
 		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
 		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
@@ -139,6 +137,10 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		tidy: consensus.Change("catalog.tidy.4", func(tx kv.Tx, _ *rpc.Empty) error {
 			c.Tidy(tx)
+			return nil
+		}),
+		tally: consensus.Change("catalog.tally", func(tx kv.Tx, _ *rpc.Empty) error {
+			c.ExtendTallies(tx)
 			return nil
 		}),
 		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return rebuild.DeclareNew(c.Mesh, c, tx) }),

@@ -60,9 +60,10 @@ func (e *Expiry) lead(ctx context.Context) {
 func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, error) {
 	c, trash := e.config.Catalog, e.config.Trash
 	var nextTick time.Duration
+	var tallied bool
 	e.config.Group.Look(func(r kv.Reader) {
 		last := c.Elapsed(r)
-		nextTick = last + maxTick
+		nextTick, tallied = last+maxTick, c.Tallied(r)
 		if due, waiting := c.NextTick(r, trash); waiting {
 			nextTick = min(nextTick, due, last+trash/8)
 		}
@@ -72,7 +73,12 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 			return 0, err
 		}
 	}
-	if busy, err := e.releaseDue(ctx); busy || err != nil {
+	if !tallied {
+		if _, err := e.commands.tally.Propose(ctx, e.config.Group, &rpc.Empty{}); err != nil {
+			return 0, err
+		}
+	}
+	if busy, err := e.releaseDue(ctx); busy || !tallied || err != nil {
 		return 0, err
 	}
 	return nextTick - now, nil
@@ -138,7 +144,7 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 		case busy:
 		case time.Now().After(deadline) || !e.expects(reachable):
 			var held []api.Holdback
-			e.config.Group.Look(func(r kv.Reader) { held = e.countHoldbacks(r) })
+			e.config.Group.Look(func(r kv.Reader) { held = e.Holdbacks(r) })
 			return held, nil
 		case !wait.Sleep(ctx, breather) || !wait.Nap(ctx, time.Until(deadline), changed):
 			return nil, ctx.Err()

@@ -54,8 +54,8 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Warn("site %s has the last copy of %s, but not whole; if its disks are away, a rebuild waits until you bring them back or forget the snapshots",
 					site, text.Count(short.Damaged[site], "snapshot"))
 			}
-			if lost := trash.Refetched(r); lost > 0 {
-				s.Problem("%s in the trash must be fetched again from other sites", text.Count(lost, "snapshot"))
+			if short.Refetched > 0 {
+				s.Problem("%s in the trash must be fetched again from other sites", text.Count(short.Refetched, "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat.Mesh, r, contacts)

@@ -42,6 +42,18 @@ func (c *Catalog) waitingFor(a *members.Agreement, l *life) []string {
 	return sites
 }
 
+// waitingForAll returns the sites that keep a snapshot from being freed, in order.
+func (c *Catalog) waitingForAll(a *members.Agreement, now *table.State, s *stored) (sites []string) {
+	for i := range s.Lives {
+		sites = append(sites, c.waitingFor(a, &s.Lives[i])...)
+	}
+	if !now.Synced {
+		sites = append(sites, a.Unaware(c.Site, now.Log, nil)...)
+	}
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
 // released reports whether a site has released a life and still knows it. A
 // release in a closed log may have been on its way while the site was rolled
 // back, so it counts only once the site's current log has seen it.

@@ -107,5 +107,12 @@ func (c *Catalog) Audit(r kv.Reader) error {
 	return nil
 }
 
+// ExactTallies reports whether the tallies answer without a scan.
+func (c *Catalog) ExactTallies(r kv.Reader) bool {
+	_, pending := c.tallies(r, false)
+	_, trashed := c.tallies(r, true)
+	return pending && trashed
+}
+
 // Checkpointed reports whether the site has a complete checkpoint.
 func Checkpointed(r kv.Reader) bool { return len(table.LoadState(r).History.Spanned) > 0 }

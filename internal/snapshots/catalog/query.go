@@ -100,12 +100,25 @@ func (v *viewer) undeletable(s *stored) bool {
 	})
 }
 
-// damaged returns the other members whose last word is that a snapshot is damaged there.
-func (v *viewer) damaged(s *stored) (sites []string) {
-	v.readMembers()
+// keepingRemains returns the sites whose last word is that a snapshot is damaged there.
+func keepingRemains(r kv.Reader, s *stored) (sites []string) {
 	for _, c := range s.Claims {
-		if _, said := v.r.Get(damageKey(s.id, c.Site)); said && c.Site != v.Site && !v.retired[c.Site] && !v.forgotten(c) {
+		if !c.withdrawn() {
+			continue
+		}
+		if _, said := r.Get(damageKey(s.id, c.Site)); said {
 			sites = append(sites, c.Site)
+		}
+	}
+	return sites
+}
+
+// damaged returns those of keepingRemains that are other members, and still know of it.
+func (v *viewer) damaged(s *stored, keeping []string) (sites []string) {
+	v.readMembers()
+	for _, site := range keeping {
+		if site != v.Site && !v.retired[site] && !v.forgotten(s.claim(site)) {
+			sites = append(sites, site)
 		}
 	}
 	return sites
@@ -169,7 +182,7 @@ func (v *viewer) entry(s *stored) Entry {
 		e.Refetched = e.Salvaged
 	}
 	if e.Lost() {
-		e.Damaged = v.damaged(s)
+		e.Damaged = v.damaged(s, keepingRemains(v.r, s))
 	}
 	return e
 }

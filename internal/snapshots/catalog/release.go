@@ -326,20 +326,14 @@ func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.
 				if !s.trashed() || s.Lives[0].Born != table.LastDot(k) {
 					continue
 				}
-				t := Trashed{Entry: view.entry(s), Position: k}
+				t := Trashed{Entry: view.entry(s), WaitingFor: c.waitingForAll(agreed, &now, s), Position: k}
 				for i := range s.Lives {
 					l := &s.Lives[i]
-					t.WaitingFor = append(t.WaitingFor, c.waitingFor(agreed, l)...)
 					if !l.releasedBy(c.Site) {
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
 						t.Obstacle = cmp.Or(t.Obstacle, c.holdback(r, &now, s, l, trash))
 					}
 				}
-				if !now.Synced {
-					t.WaitingFor = append(t.WaitingFor, agreed.Unaware(c.Site, now.Log, nil)...)
-				}
-				slices.Sort(t.WaitingFor)
-				t.WaitingFor = slices.Compact(t.WaitingFor)
 				if !yield(t) {
 					return
 				}

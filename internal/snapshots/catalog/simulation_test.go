@@ -35,8 +35,9 @@ func simulate(seed uint64, without catalog.Rule) (*world, error) {
 		actions = append(actions, fault)
 	}
 	return w, w.try(func() {
-		for range steps {
+		for i := range steps {
 			w.step(actions)
+			w.judgeTallies(i)
 		}
 		owed := w.owed()
 		w.heal()
@@ -137,7 +138,8 @@ func TestSimulation(t *testing.T) {
 		}
 	})
 	t.Logf("%d steps: %v", *runs*steps, reached)
-	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull", "rebuilt", "verdict", "held against an expiry"} {
+	for _, what := range []string{"free", "undelete", "hold", "refused revival", "displace", "roll back", "join", "retire", "trim", "pull", "rebuilt", "verdict", "held against an expiry",
+		"tallies half made", "tallies of damage", "tallies of trash", "tallies that a rollback divides"} {
 		if reached[what] == 0 && *runs >= 24 {
 			t.Errorf("no run reached %q", what)
 		}

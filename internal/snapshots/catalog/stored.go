@@ -36,9 +36,10 @@ type stored struct {
 
 	id       record.ID
 	snapshot record.Snapshot
-	// indexed and counted are what the tables reflect, so that save writes only the difference.
+	// indexed, counted and tallied are what the tables reflect, so that save writes only the difference.
 	indexed []table.Row
 	counted Counts
+	tallied table.Key
 	// lastSuccessors are the successors of the last life to go.
 	lastSuccessors []record.ID
 }
@@ -147,7 +148,7 @@ func loadLife(r kv.Reader, born record.Dot) *stored {
 // edit prepares a snapshot, which may be nil, for a change that save will store.
 func (u *update) edit(s *stored) *stored {
 	if s != nil {
-		s.indexed, s.counted = s.indexes(u.Site), s.counts()
+		s.indexed, s.counted, s.tallied = s.indexes(u.Site), s.counts(), u.tallyKey(s)
 	}
 	return s
 }
@@ -217,6 +218,7 @@ func (u *update) write(s *stored) {
 		u.noteBucketChange(s, counted)
 	}
 	s.indexed, s.counted = indexed, counted
+	u.tally(s)
 
 	if len(s.Lives) == 0 {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))

@@ -9,10 +9,10 @@ import (
 )
 
 // Stranded returns a batch of the snapshots that a policy has expired for successors which are now lost,
-// and that this site has whole, or can undelete while another member has. It looks at every pending snapshot.
+// and that this site has whole, or can undelete while another member has. If one is lost, it looks at every pending snapshot.
 func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 	u, fit := c.rescuer(r)
-	if !fit {
+	if !fit || !c.mayHave(r, false, func(t Tally) bool { return len(t.Sites) == 0 }) {
 		return nil
 	}
 	view, seen := c.viewer(r), map[record.ID]bool{}

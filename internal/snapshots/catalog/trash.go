@@ -12,25 +12,25 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// LostFromTrash yields the snapshots that are Refetched. It reads all of the trash.
+// LostFromTrash yields the snapshots that are Refetched. If there are any, it reads all of the trash.
 func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
-	return c.trashWhere(r, func(e *Entry) bool { return e.Refetched })
+	return c.trashWhere(r, func(t Tally) bool { return t.Refetched })
 }
 
-// TrashElsewhere yields the snapshots that are Undeletable, and not Listed. It reads all of the trash.
+// TrashElsewhere yields the snapshots that are Undeletable, and not Listed. If there are any, it reads all of the trash.
 func (c *Catalog) TrashElsewhere(r kv.Reader) iter.Seq[Entry] {
-	return c.trashWhere(r, func(e *Entry) bool { return e.Undeletable && !e.Listed })
+	return c.trashWhere(r, func(t Tally) bool { return t.Undeletable && !t.Listed })
 }
 
-func (c *Catalog) trashWhere(r kv.Reader, match func(*Entry) bool) iter.Seq[Entry] {
+func (c *Catalog) trashWhere(r kv.Reader, match func(Tally) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if rebuild.Halfway(r) {
+		if rebuild.Halfway(r) || !c.mayHave(r, true, match) {
 			return
 		}
 		seen := map[record.ID]bool{}
 		for _, index := range []table.Table{table.TrashIndex, table.ReleasedIndex} {
 			for e := range c.entries(r, index.Key().All(r), idInValue) {
-				if match(&e) && !seen[e.ID] {
+				if match(tallyOf(&e, nil, total{})) && !seen[e.ID] {
 					if seen[e.ID] = true; !yield(e) {
 						return
 					}

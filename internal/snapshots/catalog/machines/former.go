@@ -75,6 +75,17 @@ func Offers(r kv.Reader, f Former, id record.ID) bool {
 	return offered && s.Site == f.Site
 }
 
+// Offered yields every snapshot for which Offers may hold.
+func Offered(r kv.Reader, f Former) iter.Seq[record.ID] {
+	return func(yield func(record.ID) bool) {
+		for s := range settings.Under(r, leftoverTopic, f.Name()+"/", "") {
+			if id, _ := hex.DecodeString(s.Key[len(f.Name())+1:]); len(id) == len(record.ID{}) && !yield(record.ID(id)) {
+				return
+			}
+		}
+	}
+}
+
 // Routes returns the addresses at which to call superseded machines: those that their site does not use now.
 func Routes(r kv.Reader, f Former) []string {
 	announced, _ := settings.Get(r, members.NodesTopic, f.Site)

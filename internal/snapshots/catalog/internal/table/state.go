@@ -26,6 +26,8 @@ type State struct {
 	Elapsed uint64
 	// Reap, if not nil, is where a pass over the released lives resumes.
 	Reap []byte
+	// TalliedBelow is the key below which the table Tallies counts the rows of Snapshots.
+	TalliedBelow []byte `cbor:",omitempty"`
 
 	Counts Counts
 	// OfBuckets has the seals and restore points among the Visible and the Trashed.

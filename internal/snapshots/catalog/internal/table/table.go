@@ -69,6 +69,7 @@ const (
 	TrashIndex     Table = 'w' // time of expiry, dot -> ID, until this site releases the life
 	ReleasedIndex  Table = 'r' // dot -> ID, from then until it is gone
 	DisplaceIndex  Table = 'u' // successor, ID
+	Tallies        Table = 'T' // shape -> total of the pending or trashed snapshots that have it
 	Costs          Table = 'b' // host date ID -> Cost
 	FreedCosts     Table = 'F' // date ID -> FreedCost
 	FreedCostIndex Table = 'B' // host date ID

@@ -1,0 +1,259 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+)
+
+// Who has a snapshot, and who keeps it from being freed, can change for all snapshots with one retirement or acknowledgement.
+// So the catalog does not count the answers. It counts the pending and trashed snapshots by their shape, of which
+// there are few, and a reader puts its question to one snapshot of each shape.
+
+// shape is what those answers depend on. Each of its dots is the first of its log.
+type shape struct {
+	_               struct{} `cbor:",toarray"`
+	Trashed, Listed bool
+	// Claims and Damaged, the sites that keep what is left, are empty if the snapshot is Listed.
+	Claims  []claim
+	Damaged []string
+	// Lives is empty unless it is Trashed. They have only their Releases and Abandoned.
+	Lives []life
+}
+
+// total is a row of table.Tallies.
+type total struct {
+	_         struct{} `cbor:",toarray"`
+	Snapshots int64
+	Bytes     uint64
+}
+
+func firstOf(d record.Dot) record.Dot { return record.Dot{Log: d.Log, Seq: 1} }
+
+// shapeKey returns the row of table.Tallies that counts a snapshot, or nil if it is neither pending nor in the trash.
+func shapeKey(r kv.Reader, s *stored) table.Key {
+	if len(s.Lives) == 0 || s.PendingSeq == 0 && !s.trashed() {
+		return nil
+	}
+	sh := shape{Trashed: s.trashed(), Listed: s.Listed}
+	if !sh.Listed {
+		for _, c := range s.Claims {
+			sh.Claims = append(sh.Claims, claim{Site: c.Site, Listed: c.Listed, Stamp: ledger.Stamp{At: firstOf(c.Stamp.At)}})
+		}
+		sh.Damaged = keepingRemains(r, s)
+	}
+	if sh.Trashed {
+		for _, l := range s.Lives {
+			var releases []release
+			for _, made := range l.Releases {
+				releases = append(releases, release{Site: made.Site, At: firstOf(made.At)})
+			}
+			slices.SortStableFunc(releases, func(a, b release) int { return cmp.Compare(a.Site, b.Site) })
+			sh.Lives = append(sh.Lives, life{Releases: releases, Abandoned: l.Abandoned})
+		}
+	}
+	return append(table.Tallies.Key(), kv.Encode(&sh)...)
+}
+
+// example returns a snapshot of this shape.
+func (sh shape) example() *stored {
+	s := &stored{Listed: sh.Listed, Claims: sh.Claims, Lives: slices.Clone(sh.Lives)}
+	for i := range s.Lives {
+		s.Lives[i].Successors = []record.ID{{}}
+	}
+	if !sh.Trashed {
+		s.Lives = []life{{}}
+	}
+	return s
+}
+
+// tallyKey is shapeKey for the snapshots that ExtendTallies has reached, and nil for the others.
+func (u *update) tallyKey(s *stored) table.Key {
+	if bytes.Compare(table.Snapshots.Key().ID(s.id), u.TalliedBelow) >= 0 {
+		return nil
+	}
+	return shapeKey(u.tx, s)
+}
+
+// tally moves an edited snapshot to the row of its present shape.
+func (u *update) tally(s *stored) {
+	if now := u.tallyKey(s); !bytes.Equal(now, s.tallied) {
+		u.addToTally(s.tallied, -1, s)
+		u.addToTally(now, 1, s)
+		s.tallied = now
+	}
+}
+
+func (t *total) add(n int64, s *stored) {
+	t.Snapshots, t.Bytes = t.Snapshots+n, t.Bytes+uint64(n)*s.snapshot.Bytes
+}
+
+func (u *update) addToTally(k table.Key, n int64, s *stored) {
+	if k == nil {
+		return
+	}
+	t, _ := kv.Load[total](u.tx, k)
+	if t.add(n, s); t.Snapshots == 0 {
+		u.tx.Delete(k)
+	} else {
+		kv.Store(u.tx, k, &t)
+	}
+}
+
+// Tallied reports whether the tallies count every snapshot. Until then readers go through the snapshots themselves.
+func (c *Catalog) Tallied(r kv.Reader) bool {
+	return bytes.Equal(table.LoadState(r).TalliedBelow, kv.PrefixEnd(table.Snapshots.Key()))
+}
+
+// ExtendTallies counts a batch of the snapshots that an earlier release stored. Before its first
+// call nothing is counted, so the commands which that release logged have the same effect when they are replayed.
+func (c *Catalog) ExtendTallies(tx kv.Tx) {
+	u, end := c.begin(tx), kv.PrefixEnd(table.Snapshots.Key())
+	if u.TalliedBelow == nil {
+		u.TalliedBelow = table.Snapshots.Key()
+	}
+	rows := table.Take(tx.Scan(u.TalliedBelow, end), c.limits.batch)
+	if u.TalliedBelow = end; len(rows) == c.limits.batch {
+		u.TalliedBelow = table.After(rows[len(rows)-1].Key)
+	}
+	for _, row := range rows {
+		u.tally(decodeStored(table.LastID(row.Key), row.Value))
+	}
+	u.State.Store(tx)
+}
+
+// Tally counts snapshots that are alike. Its other fields are those of Entry and Trashed.
+type Tally struct {
+	Snapshots int64
+	Bytes     uint64
+	// Expired ones are in the trash, and the others are pending.
+	Expired, Listed                  bool
+	Undeletable, Refetched, Salvaged bool
+	// Sites, Holders and Damaged are empty if they are Listed.
+	Sites, Holders, Damaged []string
+	WaitingFor              []string
+}
+
+func tallyOf(e *Entry, waitingFor []string, sum total) Tally {
+	t := Tally{
+		Snapshots: sum.Snapshots, Bytes: sum.Bytes, Expired: e.Expired, Listed: e.Listed,
+		Undeletable: e.Undeletable, Refetched: e.Refetched, Salvaged: e.Salvaged, WaitingFor: waitingFor,
+	}
+	if !e.Listed {
+		t.Sites, t.Holders, t.Damaged = e.Sites, e.Holders, e.Damaged
+	}
+	return t
+}
+
+// TrashTallies counts what Trash yields.
+func (c *Catalog) TrashTallies(r kv.Reader) iter.Seq[Tally] {
+	if tallies, exact := c.tallies(r, true); exact {
+		return slices.Values(tallies)
+	}
+	return func(yield func(Tally) bool) {
+		for t := range c.Trash(r, 0, nil) {
+			if !yield(tallyOf(&t.Entry, t.WaitingFor, total{Snapshots: 1, Bytes: t.Snapshot.Bytes})) {
+				return
+			}
+		}
+	}
+}
+
+// PendingTallies counts what Pending yields.
+func (c *Catalog) PendingTallies(r kv.Reader) iter.Seq[Tally] {
+	if tallies, exact := c.tallies(r, false); exact && !rebuild.Halfway(r) {
+		return slices.Values(tallies)
+	}
+	return func(yield func(Tally) bool) {
+		for e := range c.Pending(r, 0) {
+			if !yield(tallyOf(&e, nil, total{Snapshots: 1, Bytes: e.Snapshot.Bytes})) {
+				return
+			}
+		}
+	}
+}
+
+// mayHave reports false if the tallies show that none of the trashed snapshots, or none of the pending ones, matches.
+func (c *Catalog) mayHave(r kv.Reader, trashed bool, match func(Tally) bool) bool {
+	tallies, exact := c.tallies(r, trashed)
+	return !exact || slices.ContainsFunc(tallies, match)
+}
+
+// tallies counts the trashed snapshots, or the pending ones, unless their shapes don't tell enough.
+func (c *Catalog) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bool) {
+	if !c.Tallied(r) {
+		return nil, false
+	}
+	rows := table.Take(table.Tallies.Key().All(r), -1)
+	if len(rows) == 0 {
+		return nil, true
+	}
+	view, agreed, have, offered := c.viewer(r), c.Mesh.Agreement(r), ledger.Vector(r), offeredByShape(r)
+	add := func(s *stored, keeping []string, sum total) {
+		e := view.entry(s)
+		if e.Lost() {
+			e.Damaged = view.damaged(s, keeping)
+		}
+		var waiting []string
+		if trashed {
+			waiting = c.waitingForAll(agreed, new(table.LoadState(r)), s)
+		}
+		tallies = append(tallies, tallyOf(&e, waiting, sum))
+	}
+	for _, row := range rows {
+		sh, sum := kv.Decode[shape](row.Key[len(table.Tallies.Key()):]), kv.Decode[total](row.Value)
+		if sh.Trashed != trashed {
+			continue
+		}
+		if c.divides(agreed, have, sh) {
+			return nil, false
+		}
+		for _, s := range offered[string(row.Key)] {
+			add(s, sh.Damaged, total{Snapshots: 1, Bytes: s.snapshot.Bytes})
+			sum.add(-1, s)
+		}
+		if sum.Snapshots > 0 {
+			add(sh.example(), sh.Damaged, sum)
+		}
+	}
+	return tallies, true
+}
+
+// offeredByShape returns the snapshots that superseded machines offer, and which so differ from others of their shape.
+func offeredByShape(r kv.Reader) map[string][]*stored {
+	var ids []record.ID
+	for _, f := range machines.Formers(r) {
+		ids = slices.AppendSeq(ids, machines.Offered(r, f))
+	}
+	offered := map[string][]*stored{}
+	for _, id := range with(ids) {
+		if s := load(r, id); s != nil {
+			k := string(shapeKey(r, s))
+			offered[k] = append(offered[k], s)
+		}
+	}
+	return offered
+}
+
+// divides reports whether a site has acknowledged only part of one of its own logs that a shape names. It then stands by its word
+// on only some snapshots of that shape. That lasts from a rollback or a rebuild until the site has got the log back.
+func (c *Catalog) divides(agreed *members.Agreement, have record.Vector, sh shape) bool {
+	partly := func(site string, first record.Dot, synced bool) bool {
+		return slices.ContainsFunc(agreed.Acks, func(a members.Ack) bool {
+			return a.Site == site && (a.Seen.Synced == synced || !c.obeys(ruleSyncFirst)) && a.Has(first) && !a.Has(record.Dot{Log: first.Log, Seq: have[first.Log]})
+		})
+	}
+	return slices.ContainsFunc(sh.Claims, func(said claim) bool { return said.Site != c.Site && partly(said.Site, said.Stamp.At, false) }) ||
+		slices.ContainsFunc(sh.Lives, func(l life) bool {
+			return slices.ContainsFunc(l.Releases, func(made release) bool { return partly(made.Site, made.At, true) })
+		})
+}
