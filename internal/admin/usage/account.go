@@ -158,7 +158,7 @@ func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *atte
 	for cost := range c.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night)) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}
-	total := addedSince(c, r, host, now, api.Night)
+	total := addedSince(c.Costs(r, host), now, api.Night)
 	for key, bytes := range byBackup {
 		if _, listed := c.ByKey(r, key); !listed && key != own.ID.Key {
 			total += bytes

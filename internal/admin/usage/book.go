@@ -3,9 +3,7 @@ package usage
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -32,6 +29,7 @@ const (
 type book struct {
 	Config
 	panel *gossip.Panel
+	fleet *Fleet
 
 	// telling keeps what is told in order. It is held across a call, where a mutex would stop the virtual time of tests.
 	telling chan struct{}
@@ -42,6 +40,7 @@ type book struct {
 
 	mu       sync.Mutex
 	attempts map[string]account
+	open     openAccounts
 	fairness fairness
 	// changes counts the calls of keep, and unkept has each host's last that the log lacks.
 	changes uint64
@@ -52,10 +51,11 @@ type book struct {
 }
 
 // newBook returns the book of the leader whose mandate is given.
-func newBook(mandate context.Context, config Config, panel *gossip.Panel) *book {
+func newBook(mandate context.Context, config Config, panel *gossip.Panel, fleet *Fleet) *book {
 	return &book{
-		Config: config, panel: panel, attempts: map[string]account{}, unkept: map[string]uint64{},
+		Config: config, panel: panel, fleet: fleet, attempts: map[string]account{}, unkept: map[string]uint64{},
 		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
+		open:       openAccounts{hosts: map[string]bool{}, touched: map[string]bool{}},
 		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1),
 		propose: func(hosts []keptHost) error {
 			_, err := keepCommand.Propose(mandate, config.Group, &hosts)
@@ -69,8 +69,8 @@ func (l *book) run(ctx context.Context) {
 	defer watching.Wait()
 	watching.Go(func() { l.watchFrees(ctx) })
 	watching.Go(func() { l.watchObjects(ctx) })
+	watching.Go(func() { l.followAccounts(ctx) })
 	for wait.Sleep(ctx, sweepEvery) {
-		_, _ = l.unsaved(ctx, nil) // It can't fail, and drops what is over.
 		l.retract(ctx)
 		l.dropKept(ctx)
 	}
@@ -84,8 +84,9 @@ func (l *book) look(read func(kv.Reader) error) (err error) {
 	return err
 }
 
-// own returns a host's attempts at this site, after dropping those that no longer count.
+// own returns a host's attempts at this site, after dropping those that no longer count. The caller may change them.
 func (l *book) own(r kv.Reader, host string) account {
+	l.open.touched[host] = true
 	attempts, known := l.attempts[host]
 	if !known {
 		attempts, known = loadKept(r, host)
@@ -209,12 +210,7 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
 			}
 		}
-		hosts := slices.AppendSeq(keptHosts(r), maps.Keys(l.attempts))
-		for setting := range settings.All(r, attemptsTopic) {
-			hosts = append(hosts, setting.Key[:max(0, strings.LastIndex(setting.Key, "/"))])
-		}
-		slices.Sort(hosts)
-		for _, host := range slices.Compact(hosts) {
+		for _, host := range l.openHosts(r) {
 			all := l.account(r, host)
 			for _, a := range all {
 				sum := byHost[host]

@@ -66,24 +66,23 @@ func (s *Service) usage(ctx context.Context, req *api.UsageRequest) (*[]api.Host
 		return nil, err
 	}
 	var all []api.HostUsage
-	s.Group.Look(func(r kv.Reader) {
-		all = slices.DeleteFunc(Measure(s.Catalog, r, clock.Now(), unsaved), func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) })
-		for i := range all {
-			all[i].WouldFreeBytes = wouldFree(s.Catalog, r, all[i].Host)
-		}
-	})
+	s.Group.Look(func(r kv.Reader) { all = s.Fleet.Measure(s.Catalog, r, clock.Now(), unsaved) })
+	all = slices.DeleteFunc(all, func(u api.HostUsage) bool { return !glob.Match(pattern, u.Host) })
 	return &all, nil
 }
 
-// Measure returns every host's usage, the largest first, but for what it would
-// free. It reads only the last week, so its cost does not grow with the history.
-func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted) []api.HostUsage {
-	names := slices.AppendSeq(slices.Collect(hosts(c, r)), maps.Keys(unsaved))
+// Measure returns every host's usage, the largest first.
+func (f *Fleet) Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]Unlisted) []api.HostUsage {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.update(c, r, now, 0)
+	wouldFree := f.wouldFree()
+	names := slices.AppendSeq(slices.Collect(maps.Keys(wouldFree)), maps.Keys(unsaved))
 	slices.Sort(names)
 	all, limits, copies, total := []api.HostUsage{}, loadQuotas(r), max(len(c.Mesh.Members(r)), 1)-1, uint64(0)
 	for _, host := range slices.Compact(names) {
-		u, _ := measureHost(c.Costs(r, host), now, unsaved[host])
-		u.Host, u.WANBytes = host, u.WANBytes*uint64(copies)
+		u, _ := measureHost(f.costs.Values[host].recent, now, unsaved[host])
+		u.Host, u.WANBytes, u.WouldFreeBytes = host, u.WANBytes*uint64(copies), wouldFree[host]
 		if quota := limits.of(host); quota != nil {
 			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes
 		}
@@ -99,10 +98,12 @@ func Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved map[string]
 	return all
 }
 
-// GrownIn returns a test for the datasets in which a grown host has grown. If
+// GrownIn returns a test for the datasets in which a host has grown, after Measure has found that. If
 // an unfinished backup is the cause, that may be any of them.
-func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsaved Unlisted) func(dataset string) bool {
-	_, snapshots := measureHost(c.Costs(r, host), now, unsaved)
+func (f *Fleet) GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsaved Unlisted) func(dataset string) bool {
+	f.mu.Lock()
+	_, snapshots := measureHost(f.costs.Values[host].recent, now, unsaved)
+	f.mu.Unlock()
 	datasets := map[string]bool{}
 	for _, id := range snapshots {
 		e, _ := c.Lookup(r, id)
@@ -112,13 +113,13 @@ func GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.Time, unsave
 }
 
 // measureHost also returns the last night's snapshots that added far more than usual.
-func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved Unlisted) (u api.HostUsage, grown []record.ID) {
+func measureHost(costs []catalog.Cost, now time.Time, unsaved Unlisted) (u api.HostUsage, grown []record.ID) {
 	u = api.HostUsage{AddedBytes: unsaved.Stored + unsaved.Freed, UnsavedBytes: unsaved.Stored, WANBytes: unsaved.Wire}
 	// The last night ends with the newest backup, if that is not late.
 	var recent []catalog.Cost
 	end, tonight := now, 0
 	var earliest time.Time
-	for cost := range costs {
+	for i, cost := range costs {
 		if len(recent) == 0 && unsaved.Stored == 0 && now.Sub(cost.Time) < api.DefaultLateAfter {
 			end = cost.Time
 		}
@@ -126,7 +127,7 @@ func measureHost(costs iter.Seq[catalog.Cost], now time.Time, unsaved Unlisted) 
 		if age > api.Night+week && len(recent) >= tonight+leastCompared {
 			break
 		}
-		recent = append(recent, cost)
+		recent = costs[:i+1]
 		switch {
 		case age <= api.Night:
 			u.AddedBytes, u.WANBytes = u.AddedBytes+cost.Bytes, u.WANBytes+cost.WireBytes
@@ -162,21 +163,4 @@ func dwarfs(added uint64, earlier []catalog.Cost) bool {
 		compared++
 	}
 	return compared >= leastCompared
-}
-
-// wouldFree is what the host's snapshots have added. The oldest of a dataset may
-// also hold what freed ones added, or was made before that was counted, so it counts in full.
-func wouldFree(c *catalog.Catalog, r kv.Reader, host string) (bytes uint64) {
-	for cost := range c.Costs(r, host) {
-		bytes += cost.Bytes
-	}
-	for name := range c.Datasets(r, catalog.DatasetName{Host: host}) {
-		if name.Host != host {
-			break
-		}
-		if oldest, cost := c.Oldest(r, name); !cost.First && oldest.Kind != record.KindPoint { // A bucket counts once, by its seals.
-			bytes += oldest.Bytes - min(oldest.Bytes, cost.Bytes)
-		}
-	}
-	return bytes
 }

@@ -111,10 +111,13 @@ func (l *book) keep(ctx context.Context, hosts ...string) error {
 	return nil
 }
 
-// dropKept takes the hosts out of the log whose attempts are all a night old.
+// dropKept takes the hosts out of the book and the log whose attempts are all a night old.
 func (l *book) dropKept(ctx context.Context) {
 	var over []string
 	_ = l.look(func(r kv.Reader) error {
+		for host := range l.attempts {
+			l.own(r, host)
+		}
 		over = slices.DeleteFunc(keptHosts(r), func(host string) bool { return len(l.own(r, host)) > 0 })
 		return nil
 	})

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"iter"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
@@ -48,10 +49,10 @@ func (l *book) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved uin
 	// A site with no room at all has its own refusal, which says what to do.
 	if free := f.free(space); space.Free >= store.PackSize && free < space.Low()+u.Sent {
 		if began := time.Now(); began.After(f.recount) {
-			f.count(l.Catalog, r)
+			f.count(l.fleet.addedThisWeek(l.Catalog, r, clock.Now()))
 			f.recount = time.Now().Add(wait.Times(30, began, 5*time.Minute))
 		}
-		taken := addedSince(l.Catalog, r, u.Host, clock.Now(), week) + unsaved
+		taken := addedSince(l.Catalog.Costs(r, u.Host), clock.Now(), week) + unsaved
 		others := len(f.fleet)
 		if _, known := f.fleet[u.Host]; known {
 			others--
@@ -89,18 +90,17 @@ func beyondShare(taken, free, byOthers uint64, others int) bool {
 	return taken > free && (taken*uint64(max(others, 1)) > 2*byOthers || 4*taken > taken+byOthers+free)
 }
 
-func (f *fairness) count(c *catalog.Catalog, r kv.Reader) {
-	f.fleet, f.total = map[string]uint64{}, 0
-	for host := range hosts(c, r) {
-		f.fleet[host] = addedSince(c, r, host, clock.Now(), week)
-		f.total += f.fleet[host]
+func (f *fairness) count(added map[string]uint64) {
+	f.fleet, f.total = added, 0
+	for _, bytes := range added {
+		f.total += bytes
 	}
 }
 
 // addedSince returns what a host's saved backups have added lately, at any site.
 // A date that is further ahead than that comes from a wrong clock, and doesn't count.
-func addedSince(c *catalog.Catalog, r kv.Reader, host string, now time.Time, span time.Duration) (bytes uint64) {
-	for cost := range c.Costs(r, host) {
+func addedSince(costs iter.Seq[catalog.Cost], now time.Time, span time.Duration) (bytes uint64) {
+	for cost := range costs {
 		age := now.Sub(cost.Time)
 		if age > span {
 			break

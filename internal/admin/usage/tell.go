@@ -2,7 +2,6 @@ package usage
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -78,9 +77,11 @@ func (l *book) tellFreed(ctx context.Context) error {
 	if err := l.Group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
 		return err
 	}
-	l.mu.Lock()
-	hosts := slices.Sorted(maps.Keys(l.attempts))
-	l.mu.Unlock()
+	var hosts []string
+	_ = l.look(func(r kv.Reader) error {
+		hosts = l.openHosts(r)
+		return nil
+	})
 	for _, host := range hosts {
 		var freed account
 		_ = l.look(func(r kv.Reader) error {

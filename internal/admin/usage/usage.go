@@ -44,6 +44,7 @@ type Config struct {
 // Service is one node's part.
 type Service struct {
 	Config
+	Fleet Fleet
 	panel *gossip.Panel
 	// book is nil unless this node leads.
 	book atomic.Pointer[book]
@@ -135,7 +136,7 @@ func atLeader[Req, Resp any](s *Service, m rpc.Method[Req, Resp], do func(*book,
 func (s *Service) Run(ctx context.Context) {
 	defer s.panel.Close()
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		l := newBook(ctx, s.Config, s.panel)
+		l := newBook(ctx, s.Config, s.panel, &s.Fleet)
 		s.book.Store(l)
 		defer s.book.Store(nil)
 		l.run(ctx)

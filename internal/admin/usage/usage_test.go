@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -83,7 +82,7 @@ func TestNightsAreMeasured(t *testing.T) {
 		"stopped":         {nights(1, 1, 1, 7, 7, 900)[3:], 0, api.HostUsage{UsualBytes: 2}},
 		"never finishing": {nights(10, 10, 900), 500, api.HostUsage{AddedBytes: 500, UnsavedBytes: 500, UsualBytes: 10, Grown: true}},
 	} {
-		if got, _ := measureHost(slices.Values(c.costs), now, Unlisted{Stored: c.unsaved}); got != c.want {
+		if got, _ := measureHost(c.costs, now, Unlisted{Stored: c.unsaved}); got != c.want {
 			t.Errorf("%s: %+v, want %+v", name, got, c.want)
 		}
 	}

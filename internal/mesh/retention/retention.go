@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -27,7 +26,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Config is what a node's retention is built from.
@@ -80,68 +78,8 @@ func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, rpc.Emp
 	return consensus.Change("catalog.displace.2", func(tx kv.Tx, t *catalog.Thinning) error { return c.Thin(tx, *t) })
 }
 
-const (
-	// Passes over the catalog are at least minPause apart, and take at most a
-	// hundredth of the time.
-	minPause   = 15 * time.Second
-	pauseRatio = 100
-	// page is about how many snapshots are judged under one view of the state.
-	page = 2000
-)
-
-// Run applies the policies whenever this node leads the first site by name,
-// until ctx ends. One site is enough: a snapshot counts only once all have it.
-// Every site's leader judges again the expiries that its catalog doubts.
-func (t *Retention) Run(ctx context.Context) { t.config.Group.WhileLeader(ctx, t.lead) }
-
-func (t *Retention) lead(ctx context.Context) {
-	var doubts sync.WaitGroup
-	defer doubts.Wait()
-	doubts.Go(func() { t.resolveDoubts(ctx) })
-
-	c := t.config.Catalog
-	for pause, done := minPause, uint64(0); ; {
-		if !wait.Sleep(ctx, pause) {
-			return
-		}
-		var version uint64
-		var due bool
-		t.config.Group.Look(func(r kv.Reader) {
-			members := c.Mesh.Members(r)
-			version, due = ledger.Version(r), len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil
-		})
-		if !due || version == done {
-			continue
-		}
-		began := time.Now()
-		if err := t.pass(ctx); err == nil {
-			done = version
-		} else if ctx.Err() == nil {
-			t.config.Log.Warn("retention policies were not applied", "error", err)
-		}
-		pause = min(max(minPause, pauseRatio*time.Since(began)), time.Hour)
-	}
-}
-
-func (t *Retention) pass(ctx context.Context) error {
-	for req, expired := (&api.PlanRequest{}), 0; ; {
-		resp, err := t.apply(ctx, req)
-		if err != nil {
-			return err
-		}
-		for _, v := range resp.Verdicts {
-			if !v.Keep {
-				expired++
-			}
-		}
-		if req.After = resp.Next; req.After == [2]string{} {
-			if expired > 0 {
-				t.config.Log.Info("retention policies expired snapshots", "snapshots", expired)
-			}
-			return nil
-		}
-	}
-}
+// page is about how many snapshots are judged under one view of the state.
+const page = 2000
 
 type planHandler = func(context.Context, *api.PlanRequest) (*api.PlanResponse, error)
 
@@ -156,7 +94,7 @@ func (t *Retention) afterVerdicts(handle planHandler) planHandler {
 }
 
 func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, _, err := t.plan(ctx, req, true)
+	resp, _, err := t.plan(ctx, req, t.config.Catalog.Datasets, true)
 	return resp, err
 }
 
@@ -164,13 +102,17 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 	if req.With != nil || req.Without != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "only the policies that have been set can be applied")
 	}
+	return t.applyTo(ctx, req, t.config.Catalog.Datasets)
+}
+
+func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
 	var resp *api.PlanResponse
 	err := t.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		if err := t.config.Group.Read(ctx, t.mayApply); err != nil {
 			return err
 		}
 		for {
-			if resp, err = t.thin(ctx, req); rpc.CodeOf(err) != rpc.Overtaken {
+			if resp, err = t.thin(ctx, req, over); rpc.CodeOf(err) != rpc.Overtaken {
 				return err
 			}
 		}
@@ -179,8 +121,8 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 }
 
 // thin plans the next page of datasets, and expires what does not stay.
-func (t *Retention) thin(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, batches, err := t.plan(ctx, req, false)
+func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
+	resp, batches, err := t.plan(ctx, req, over, false)
 	for i := 0; i < len(batches) && err == nil; i++ {
 		_, err = thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batches[i])
 	}
@@ -202,7 +144,7 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost bool) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over datasets, withCost bool) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
 	c := t.config.Catalog
 	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
 		resp, batches = &api.PlanResponse{}, nil
@@ -212,7 +154,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, withCost boo
 		var going []*candidate
 		added := map[string]map[record.ID]uint64{}
 		after := catalog.DatasetName{Host: cmp.Or(req.After[0], req.Host), Dataset: req.After[1]}
-		for name := range c.Datasets(r, after) {
+		for name := range over(r, after) {
 			if req.Host != "" && name.Host != req.Host {
 				break
 			}

@@ -86,6 +86,9 @@ func BenchmarkFleet(b *testing.B) {
 			}
 		})
 	})
+	began := time.Now()
+	morning.Hosts(b.Context(), 0)
+	b.Logf("a node that has just started takes %v to read the figures", time.Since(began))
 	run("judge the hosts", func() { morning.Hosts(b.Context(), 0) })
 	run("usage", func() {
 		_, err := api.Usage.Call(b.Context(), admin, node.Addr, nil)

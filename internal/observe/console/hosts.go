@@ -16,7 +16,7 @@ import (
 
 const (
 	pageRows = 100
-	// maxAge is how old the findings may be, so that paging and searching don't each cost a pass.
+	// maxAge is how old the news of the other sites may be, so that paging and searching don't each ask them.
 	maxAge = 10 * time.Second
 )
 

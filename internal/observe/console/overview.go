@@ -37,7 +37,7 @@ func (c *console) overview(v *visit) error {
 	if v.stale {
 		return c.outline(v)
 	}
-	p := overviewPage{ReportResponse: c.Report.Report(v.Context(), maxAge)}
+	p := overviewPage{ReportResponse: c.Report.Report(v.Context())}
 	p.Worst = report.Gravest(&p.HostReport, overviewRows)
 	p.More = len(report.Troubled(&p.HostReport)) - len(p.Worst)
 	p.Links = report.Links(p.Sites)

@@ -48,7 +48,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 			reporter.Serve(n.Mux)
 			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
-			morning := report.New(report.Config{Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
+			morning := report.New(report.Config{Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
 			if s.Catalog.Site == sites[0] {
 				m.morning = morning
 			}
@@ -112,7 +112,7 @@ func TestACopyIsMissingOnceItIsTwelveHoursLate(t *testing.T) {
 		_, err := runFor(a.Catalog).Propose(t.Context(), a.Nodes[0].Group, &d)
 		m.check(err)
 		a.Eventually("the site to know of the copies, and hear all sites", func() bool {
-			r := m.morning.Report(t.Context(), 0) // The pages show what was last judged.
+			r := m.morning.Report(t.Context()) // The pages show what was last judged.
 			return len(r.Datasets) == 1 && len(r.Datasets[0].Sites) == copies &&
 				!slices.ContainsFunc(r.Sites, func(s api.SiteReport) bool { return s.Status == nil || s.Status.Leader == "" })
 		})

@@ -23,8 +23,8 @@ const (
 	// scrapePatience is within Prometheus's default timeout of 10 s.
 	scrapePatience = 8 * time.Second
 	maxScrapes     = 4
-	// maxAge is how old the hosts' figures may be.
-	maxAge = time.Minute
+	// maxAge is how old the news of the other sites may be.
+	maxAge = 10 * time.Second
 )
 
 // Config is where a node's figures come from.

@@ -29,7 +29,7 @@ const (
 type sample struct {
 	Time  time.Time
 	Bytes uint64
-	// Floor is how much more the floor is expected to hold in a year.
+	// Floor is how much more the floor is expected to hold in a year. It is estimated once a day.
 	Floor uint64 `cbor:",omitempty"`
 }
 
@@ -50,18 +50,22 @@ var sampleCommand = consensus.Change("report.sample", func(tx kv.Tx, next *sampl
 	return nil
 })
 
-// Run notes the site's size whenever this node leads, until ctx ends.
-func (s *Service) Run(ctx context.Context) {
+// noteSizes notes the site's size whenever this node leads, until ctx ends.
+func (s *Service) noteSizes(ctx context.Context) {
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
 		for ctx.Err() == nil {
 			var samples []sample
 			s.Group.Look(func(r kv.Reader) { samples = loadSamples(r) })
 			if now := clock.Now(); due(samples, now) && s.Group.Ready() {
 				next := sample{Time: now, Bytes: s.StoredBytes()}
-				if floor, err := s.FloorGrowth(ctx); err == nil {
-					next.Floor = floor
-				} else if len(samples) > 0 {
-					next.Floor = samples[len(samples)-1].Floor
+				var last sample
+				if len(samples) > 0 {
+					last = samples[len(samples)-1]
+				}
+				if next.Floor = last.Floor; !now.Truncate(day).Equal(last.Time.Truncate(day)) { // It takes a plan of every dataset.
+					if floor, err := s.FloorGrowth(ctx); err == nil {
+						next.Floor = floor
+					}
 				}
 				_, _ = sampleCommand.Propose(ctx, s.Group, &next) // It is still due in a minute.
 			}

@@ -8,16 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
-	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -38,61 +35,55 @@ type Conditions struct {
 // judge judges the datasets of one state of the catalog.
 type judge struct {
 	Conditions
-	cat      *catalog.Catalog
-	r        kv.Reader
-	now      time.Time
-	elapsed  time.Duration
-	members  []string
-	expected expectations
+	histories catalog.Histories
+	now       time.Time
+	elapsed   time.Duration
+	members   []string
+	expected  expectations
 	// enrolled holds the hosts that have had a credential: false if each of those
 	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
 	enrolled map[string]bool
 }
 
-// JudgeHosts judges every host. It reads only the newest snapshots of each
-// dataset, so its cost does not grow with the history.
-func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditions) *api.HostReport {
+// judge judges every host. Of the catalog it reads only what has changed.
+func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostReport {
+	cat := f.cat
 	if progress := rebuild.StatusOf(cat.Mesh, r); progress.Stage == rebuild.Replaying { // Half a history would accuse hosts of what is long past.
 		hosts := summarize([]api.DatasetReport{}, now)
 		hosts.Incomplete = progress.String()
 		return hosts
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	enrolled := f.update(r, now, 0)
 	j := judge{
-		Conditions: sites, cat: cat, r: r, now: now, elapsed: cat.Elapsed(r), members: cat.Mesh.MemberNames(r),
-		expected: loadExpectations(r), enrolled: map[string]bool{},
-	}
-	register := access.Register{Catalog: cat}
-	for _, role := range []trust.Role{trust.Host, trust.BucketKey} {
-		for c := range register.Credentials(r, role, "", "") {
-			j.enrolled[c.Name] = j.enrolled[c.Name] || !register.RevokedItself(r, c)
-		}
+		Conditions: sites, histories: cat.Histories(r), now: now, elapsed: cat.Elapsed(r), members: cat.Mesh.MemberNames(r),
+		expected: f.expected, enrolled: enrolled,
 	}
 
-	usages, grown := usage.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
+	usages, grown := f.fleet.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
 	largest := []api.HostUsage{}
 	for i, u := range usages {
 		if u.Grown {
-			grown[u.Host] = usage.GrownIn(cat, r, u.Host, now, sites.Unsaved[u.Host])
+			grown[u.Host] = f.fleet.GrownIn(cat, r, u.Host, now, sites.Unsaved[u.Host])
 		}
 		if u.AddedBytes > 0 && (i < largestHosts || u.Grown && len(largest) < 2*largestHosts) {
+			u.WouldFreeBytes = 0 // The report is about last night.
 			largest = append(largest, u)
 		}
 	}
 
-	rows, seen, covered := []api.DatasetReport{}, map[catalog.DatasetName]bool{}, retention.Covered(r)
-	for name, history := range cat.Histories(r) {
-		if name.OfBucket() {
-			continue
-		}
-		row := j.dataset(name, history)
-		row.TestRestore = testrestore.Record(r, name)
+	rows, seen, covered := make([]api.DatasetReport, 0, len(f.datasets.Values)), map[catalog.DatasetName]bool{}, retention.Covered(r)
+	for name, d := range f.datasets.Values {
+		row := j.dataset(name, d)
+		row.TestRestore = f.tests.Values[name]
 		if row.TestRestore.Failed != nil && !row.Trashed {
 			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
 		}
 		if in := grown[name.Host]; in != nil && in(name.Dataset) {
 			row.Findings = gravestFirst(append(row.Findings, api.Grown))
 		}
-		if covered(name) && pilesUp(history, now) {
+		if d.pilesUp != nil && now.After(*d.pilesUp) && covered(name) {
 			row.Findings = gravestFirst(append(row.Findings, api.PilingUp))
 		}
 		rows = append(rows, row)
@@ -110,14 +101,13 @@ func JudgeHosts(cat *catalog.Catalog, r kv.Reader, now time.Time, sites Conditio
 	return hosts
 }
 
-func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.DatasetReport {
-	expected := j.expected.of(name.Host, name.Dataset)
+func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport {
+	expected := now.expected
 	if j.revoked(name.Host) {
 		expected.Never = true
 	}
-	now := currentOf(history, cmp.Or(expected.Within, api.DefaultLateAfter), j.now)
 	if len(now.snapshots) == 0 {
-		row := j.describe(&now.trashed)
+		row := j.describe(j.withSites(now.trashed, now.claims[0]))
 		if !expected.Never {
 			row.Findings = []api.Finding{api.InTrash}
 		}
@@ -127,13 +117,14 @@ func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.D
 	var shown api.DatasetReport
 	var all []api.Finding
 	last := now.snapshots[0].Snapshot.Time
-	for i, e := range now.snapshots {
+	for i, kept := range now.snapshots {
+		e := j.withSites(*kept, now.claims[i])
 		if made := e.Snapshot.Time; made.After(last) && !made.After(j.now) {
 			last = made
 		}
 		row := j.describe(e)
 		row.Findings = j.findings(e, &row)
-		if !expected.Never && slices.Contains(now.due, e) && j.age(e) > expected.Within {
+		if !expected.Never && slices.Contains(now.due, kept) && j.age(e) > expected.Within {
 			row.Findings = gravestFirst(append(row.Findings, api.Late))
 		}
 		if i == 0 || rank(&row) < rank(&shown) {
@@ -146,6 +137,11 @@ func (j *judge) dataset(name catalog.DatasetName, history catalog.History) api.D
 	}
 	shown.Findings, shown.LastBackup = gravestFirst(all), last
 	return shown
+}
+
+func (j *judge) withSites(e catalog.Entry, claims catalog.Claims) *catalog.Entry {
+	e.Sites = j.histories.Sites(claims)
+	return &e
 }
 
 func (j *judge) revoked(host string) bool {

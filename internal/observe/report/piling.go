@@ -1,6 +1,7 @@
 package report
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"time"
@@ -21,21 +22,28 @@ var datedPath = regexp.MustCompile(`[0-9]{4}|[0-9]{2}[-_.][0-9]{2}`)
 // lookBack bounds the snapshots of a dataset that are searched.
 const lookBack = 256
 
-// pilesUp reports whether a dataset's latest backups each name other paths, so that no policy can thin them.
-func pilesUp(history catalog.History, now time.Time) bool {
-	lone, seen, repeats := map[record.Job]bool{}, map[record.Job]bool{}, 0
+// pilesUp returns the time after which a dataset's latest backups are taken to each name other paths, so that no policy can thin them, or nil.
+func pilesUp(history catalog.History) *time.Time {
+	lone, seen, repeats := map[record.Job]time.Time{}, map[record.Job]bool{}, 0
 	for e := range history.Snapshots {
 		s, job := &e.Snapshot, e.Snapshot.Job()
-		if seen[job] {
+		switch {
+		case seen[job]:
 			delete(lone, job)
 			repeats++
-		} else if !e.Expired && (s.Abridged() || slices.ContainsFunc(s.Paths, datedPath.Match) || now.Sub(s.Time) > overdue) {
-			lone[job] = true
+		case e.Expired:
+		case s.Abridged() || slices.ContainsFunc(s.Paths, datedPath.Match):
+			lone[job] = time.Time{}
+		default:
+			lone[job] = s.Time.Add(overdue)
 		}
 		seen[job] = true
 		if repeats > 2*len(seen) || repeats+len(seen) == lookBack { // The usual dataset ends the search at once.
 			break
 		}
 	}
-	return len(lone) >= pile
+	if len(lone) < pile {
+		return nil
+	}
+	return new(slices.SortedFunc(maps.Values(lone), time.Time.Compare)[pile-1])
 }

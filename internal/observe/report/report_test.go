@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/record/recordtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/follow/followtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -24,8 +26,9 @@ var morning = time.Date(2027, 1, 5, 8, 0, 0, 0, time.UTC)
 type site struct {
 	*catalog.Catalog
 	t     *testing.T
-	tx    kv.Tx
+	tx    *followtest.State
 	sites Conditions
+	kept  *figures
 }
 
 func newSite(t *testing.T, names ...string) *site {
@@ -34,11 +37,14 @@ func newSite(t *testing.T, names ...string) *site {
 	for _, name := range names {
 		founders = append(founders, record.Site{Name: name, Nodes: []string{name + ":1"}, Key: []byte(key[32:])})
 	}
-	s := &site{catalog.New(members.Mesh{Site: names[0], Founders: founders}, key, pin.Holds), t, kv.NewMemory(), Conditions{}}
+	s := &site{catalog.New(members.Mesh{Site: names[0], Founders: founders}, key, pin.Holds), t, followtest.New(), Conditions{}, nil}
+	s.kept = s.newFigures()
 	s.OpenLog(s.tx, [16]byte{names[0][0]})
 	members.Introduce(s, s.tx, founders)
 	return s
 }
+
+func (s *site) newFigures() *figures { return &figures{cat: s.Catalog, fleet: new(usage.Fleet)} }
 
 func (s *site) commit(host string, age time.Duration, snapshot record.Snapshot) record.ID {
 	return s.commitAs(host, age, snapshot, record.Verdict{Judged: true})
@@ -70,7 +76,7 @@ func (s *site) expect(e api.Expectation) error {
 
 func (s *site) shows(want string) *api.HostReport {
 	s.t.Helper()
-	hosts, got := JudgeHosts(s.Catalog, s.tx, morning, s.sites), ""
+	hosts, got := s.kept.judge(s.tx, morning, s.sites), ""
 	for _, row := range hosts.Datasets {
 		got += fmt.Sprintf("%s%v ", row.Host, row.Findings)
 	}
@@ -220,7 +226,7 @@ func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
 	s.commit("partial", 0, record.Snapshot{Omitted: 1})
 	s.commit("late", 2*day, record.Snapshot{})
 	got := ""
-	for _, row := range Gravest(JudgeHosts(s.Catalog, s.tx, morning, Conditions{}), 4) {
+	for _, row := range Gravest(s.kept.judge(s.tx, morning, Conditions{}), 4) {
 		got += row.Host + " "
 	}
 	if got != "shrunken-0 shrunken-1 late partial " {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -15,10 +16,12 @@ import (
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Config is what a node's report is made from.
@@ -30,6 +33,8 @@ type Config struct {
 	Status      *status.Reporter
 	Mux         *rpc.Mux
 	Credentials *trust.Credentials
+	// Fleet is the one that the node's usage.Service has, or nil for one of the report's own.
+	Fleet *usage.Fleet
 	// Unsaved returns what each host's unfinished and freed backups have added.
 	Unsaved func(context.Context) (map[string]usage.Unlisted, error)
 	// Buckets is census.Census.All, or nil.
@@ -46,13 +51,7 @@ type Config struct {
 type Service struct {
 	Config
 
-	// mu is held while the hosts are judged, so that many readers cost one pass.
-	mu    sync.Mutex
-	hosts *api.HostReport
-	// judged is when hosts' state was read, and sites is what was known of the sites then.
-	judged time.Time
-	sites  Conditions
-
+	figures figures
 	// survey is the last that was finished.
 	survey atomic.Pointer[survey]
 }
@@ -73,7 +72,7 @@ func Commands(w ledger.Appender) []consensus.AnyCommand {
 
 // New serves the report on config.Mux.
 func New(config Config) *Service {
-	s := &Service{Config: config}
+	s := &Service{Config: config, figures: figures{cat: config.Catalog, fleet: cmp.Or(config.Fleet, new(usage.Fleet))}}
 	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
 	api.Expect.Handle(s.Mux, gossip.Changing(s.Gossip, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
 		return expectCommand(s.Catalog).Propose(ctx, s.Group, &expecting{*e, gossip.TryOf(ctx)})
@@ -88,10 +87,9 @@ func New(config Config) *Service {
 	return s
 }
 
-// Hosts judges the hosts as Report does, by this node's state as it was at most
-// maxAge before the call. Callers share the result, and must not change it.
+// Hosts judges the hosts as Report does, by what the sites said of themselves at most maxAge before the call.
 func (s *Service) Hosts(ctx context.Context, maxAge time.Duration) *api.HostReport {
-	return s.judge(ctx, s.Conditions(ctx, maxAge), maxAge)
+	return s.judge(ctx, s.Conditions(ctx, maxAge))
 }
 
 // Conditions returns which sites are away or full. It asks them, unless they have just been asked.
@@ -122,28 +120,32 @@ func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions
 	return reports, found.Conditions
 }
 
-func (s *Service) judge(ctx context.Context, sites Conditions, maxAge time.Duration) *api.HostReport {
+func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostReport) {
 	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
 	defer cancel()
 	sites.Unsaved, _ = s.Unsaved(ctx) // Without a leader no backup is running.
-	oldest := time.Now().Add(-maxAge)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.hosts == nil || s.judged.Before(oldest) || !slices.Equal(sites.Away, s.sites.Away) || !slices.Equal(sites.Full, s.sites.Full) {
-		s.judged, s.sites = time.Now(), sites
-		s.Group.Look(func(r kv.Reader) {
-			if s.Buckets != nil {
-				sites.Buckets = slices.Collect(s.Buckets(r, "", clock.Now()))
-			}
-			s.hosts = JudgeHosts(s.Catalog, r, clock.Now().UTC(), sites)
-		})
+	s.Group.Look(func(r kv.Reader) {
+		if s.Buckets != nil {
+			sites.Buckets = slices.Collect(s.Buckets(r, "", clock.Now()))
+		}
+		hosts = s.figures.judge(r, clock.Now().UTC(), sites)
+	})
+	return hosts
+}
+
+// Run keeps the figures nearly up to date, and notes the site's size whenever this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	sampling.Go(func() { s.noteSizes(ctx) })
+	for wait.Sleep(ctx, follow.Pause) {
+		s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC()) })
 	}
-	return s.hosts
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
 	s.AwaitVerdicts(ctx)
-	resp, retired := s.Report(ctx, 0), false
+	resp, retired := s.Report(ctx), false
 	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.Mesh.LeftBehind(r) })
 	if retired { // It counts its own copies, and the members do not.
 		return nil, rpc.Errorf(rpc.Retired, "site %s is retired, so it can't report on the mesh: ask a member", s.Catalog.Site)
@@ -155,7 +157,7 @@ func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.Repo
 }
 
 // Report asks the sites how they are, and then judges the hosts.
-func (s *Service) Report(ctx context.Context, maxAge time.Duration) *api.ReportResponse {
+func (s *Service) Report(ctx context.Context) *api.ReportResponse {
 	reports, sites := s.surveySites(ctx)
 	resp := &api.ReportResponse{Site: s.Catalog.Site, Sites: reports}
 	for i := range resp.Sites {
@@ -164,7 +166,7 @@ func (s *Service) Report(ctx context.Context, maxAge time.Duration) *api.ReportR
 			resp.TroubledSites++
 		}
 	}
-	resp.HostReport = *s.judge(ctx, sites, maxAge)
+	resp.HostReport = *s.judge(ctx, sites)
 	return resp
 }
 

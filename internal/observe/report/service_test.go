@@ -63,13 +63,13 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 		full.Store(c.full)
 		leaderless.Store(c.leaderless)
 		hosts := morning.Hosts(t.Context(), 0).Datasets[0].Findings
-		report := morning.Report(t.Context(), 0).Datasets[0].Findings
+		report := morning.Report(t.Context()).Datasets[0].Findings
 		if fmt.Sprint(hosts) != c.want || !slices.Equal(hosts, report) {
 			t.Errorf("%+v: the hosts have %v, and the report %v", c, hosts, report)
 		}
 	}
 	unreadable.Store(true)
 	a.Eventually("the copy that b can't read not to count", func() bool {
-		return fmt.Sprint(morning.Report(t.Context(), 0).Datasets[0].Findings) == "[one_site]"
+		return fmt.Sprint(morning.Report(t.Context()).Datasets[0].Findings) == "[one_site]"
 	})
 }

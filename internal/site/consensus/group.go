@@ -181,7 +181,7 @@ func (g *Group) View(read func(r kv.Reader, at Position)) {
 	defer g.stopOnDiskError()
 	v := g.state.openView()
 	defer v.release()
-	read(stateAt{reader{v.snapshot}, &g.disk.hot, v.at}, v.at)
+	read(stateAt{reader{v.snapshot}, &g.disk.hot, v.at, v.feed}, v.at)
 }
 
 // Look is View for a reader that needs no position.

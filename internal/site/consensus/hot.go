@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/recent"
+	"github.com/meshvault/meshvault/internal/site/follow"
 )
 
 const (
@@ -62,9 +63,13 @@ func (h *hotRows) clear() {
 // stateAt reads a snapshot of the state at a known position.
 type stateAt struct {
 	reader
-	hot *hotRows
-	at  Position
+	hot  *hotRows
+	at   Position
+	feed *follow.Feed
 }
+
+// Feed implements follow.Reader.
+func (s stateAt) Feed() (*follow.Feed, uint64) { return s.feed, s.at }
 
 func (s stateAt) Get(key []byte) ([]byte, bool) {
 	if row, ok := s.hot.get(key, s.at); ok {

@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"fmt"
+	"maps"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -41,6 +43,7 @@ type machine struct {
 	head    atomic.Pointer[head]
 	changed signal
 	views   views
+	feed    atomic.Pointer[follow.Feed]
 	// broken says that an entry could not be applied, and so no later one may be.
 	broken bool
 }
@@ -80,7 +83,9 @@ func (h *head) succeededBy(first *pb.Entry) bool {
 }
 
 func (m *machine) load() {
-	m.head.Store(headOf(reader{m.disk.db}))
+	h := headOf(reader{m.disk.db})
+	m.feed.Store(follow.NewFeed(h.applied.Index))
+	m.head.Store(h)
 	m.changed.fire()
 }
 
@@ -147,6 +152,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 		}
 	}
 	kv.Store(t, []byte(appliedKey), after.applied)
+	m.feed.Load().Note(t, maps.Keys(t.written), o.index)
 	t.commit(o.index)
 	m.head.Store(after)
 	if e.kind == requestChecksum.Kind {

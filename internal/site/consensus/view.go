@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/meshvault/meshvault/internal/site/follow"
 )
 
 // view is a snapshot of the state that its readers share. Most read a few rows that
@@ -12,6 +14,7 @@ import (
 type view struct {
 	snapshot *pebble.Snapshot
 	at       Position
+	feed     *follow.Feed
 	users    atomic.Int32
 }
 
@@ -31,7 +34,7 @@ type views struct {
 func (m *machine) openView() *view {
 	m.views.mu.Lock()
 	defer m.views.mu.Unlock()
-	if v := m.views.latest; v != nil && v.at >= m.head.Load().applied.Index {
+	if v := m.views.latest; v != nil && v.at >= m.head.Load().applied.Index && v.feed == m.feed.Load() {
 		v.users.Add(1)
 		return v
 	}
@@ -39,7 +42,8 @@ func (m *machine) openView() *view {
 		old.release()
 	}
 	steady := m.mu.TryLock()
-	v := &view{snapshot: m.disk.db.NewSnapshot(), at: m.head.Load().applied.Index}
+	// The feed comes first, so that it is never that of a state which has replaced the snapshot's.
+	v := &view{feed: m.feed.Load(), snapshot: m.disk.db.NewSnapshot(), at: m.head.Load().applied.Index}
 	if steady { // No entry is being applied, so the position needs no read.
 		m.mu.Unlock()
 	} else {

@@ -6,6 +6,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 
 // History is one dataset's snapshots, of which none has been loaded yet.
@@ -23,34 +24,71 @@ func (n DatasetName) OfBucket() bool {
 	return ok
 }
 
-// Histories yields every dataset, in order of name. It costs less than a query for each.
-func (c *Catalog) Histories(r kv.Reader) iter.Seq2[DatasetName, History] {
-	return func(yield func(DatasetName, History) bool) {
-		heads := map[DatasetName][]record.ID{}
-		for k := range (selection{}).backwards(r, table.HeadIndex) {
-			name := datasetOf(k)
-			heads[name] = append(heads[name], table.LastID(k))
-		}
-		view := c.viewer(r)
-		lookup := func(id record.ID) Entry {
+// Histories reads the datasets of one state. It is safe for concurrent use.
+type Histories struct{ view *viewer }
+
+// Histories reads the members and their acknowledgements, once for all datasets.
+func (c *Catalog) Histories(r kv.Reader) Histories {
+	view := c.viewer(r)
+	view.readMembers()
+	view.former = machines.Formers(r)
+	return Histories{view}
+}
+
+// Of returns a dataset's history, for one goroutine. It loads each snapshot at most once.
+func (all Histories) Of(name DatasetName) (h History) {
+	r, dataset, loaded := all.view.r, selection{name.Host, name.Dataset}, map[record.ID]*Entry{}
+	for k := range dataset.backwards(r, table.HeadIndex) {
+		h.Heads = append(h.Heads, table.LastID(k))
+	}
+	h.Lookup = func(id record.ID) Entry {
+		if loaded[id] == nil {
+			loaded[id] = new(Entry)
 			if s := load(r, id); s != nil {
-				return view.entry(s)
+				*loaded[id] = all.view.entry(s)
 			}
-			return Entry{}
 		}
-		for name := range c.Datasets(r, DatasetName{}) {
-			snapshots := func(yield func(Entry) bool) {
-				for k := range (selection{name.Host, name.Dataset}).backwards(r, table.DatasetIndex) {
-					if !yield(lookup(table.LastID(k))) {
-						return
-					}
-				}
-			}
-			if !yield(name, History{Snapshots: snapshots, Heads: heads[name], Lookup: lookup}) {
+		return *loaded[id]
+	}
+	h.Snapshots = func(yield func(Entry) bool) {
+		for k := range dataset.backwards(r, table.DatasetIndex) {
+			if !yield(h.Lookup(table.LastID(k))) {
 				return
 			}
 		}
 	}
+	return h
+}
+
+// Watched returns a history that shows each snapshot to see as it hands it out.
+func (h History) Watched(see func(*Entry)) History {
+	return History{
+		Heads: h.Heads,
+		Snapshots: func(yield func(Entry) bool) {
+			for e := range h.Snapshots {
+				if see(&e); !yield(e) {
+					return
+				}
+			}
+		},
+		Lookup: func(id record.ID) Entry {
+			e := h.Lookup(id)
+			see(&e)
+			return e
+		},
+	}
+}
+
+// Claims is what the sites have said of a snapshot. Unlike its Sites, that changes only with DatasetChanges.
+type Claims struct{ said []claim }
+
+// Claims returns those of a snapshot that is known.
+func (all Histories) Claims(id record.ID) Claims { return Claims{load(all.view.r, id).Claims} }
+
+// Sites returns the Sites of a snapshot with these claims, which may have been read from another state.
+func (all Histories) Sites(claims Claims) []string {
+	sites, _ := all.view.holders(&stored{Claims: claims.said, Listed: true})
+	return sites
 }
 
 // newestOf returns nil for a dataset that is wholly in the trash.

@@ -49,6 +49,7 @@ func TestTalliesTellApartWhatOldMachinesOffer(t *testing.T) {
 	commit()
 	catalogtest.Talk(a, b, c)
 	a.Succeed(old.Disk, &machines.Succession{StandDown: &machines.Former{Site: a.Site, Nodes: []string{"old"}}}, 1)
+	a.OpenLog(old.Disk, [16]byte{1, 2, 3})
 	for next := a.Leftovers(old.Disk, catalog.Counted{"b": true}); next != nil; next = a.Leftovers(old.Disk, catalog.Counted{"b": true}) {
 		a.Succeed(old.Disk, next, 2)
 	}

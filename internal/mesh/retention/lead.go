@@ -1,0 +1,124 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/follow"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// The leader's turns are at least minPause apart, and take at most a hundredth of the time.
+	minPause   = 15 * time.Second
+	pauseRatio = 100
+	// rotation is how many datasets a turn judges although they have not changed, since snapshots also give way as time passes.
+	rotation = 10
+)
+
+var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic)
+
+// datasets yields the datasets that a plan is for, in order, after one that is zero at first.
+type datasets func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName]
+
+func compareNames(a, b catalog.DatasetName) int {
+	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
+}
+
+// progress is how far the leader has applied the policies.
+type progress struct {
+	version                     uint64
+	datasets, policies, members follow.Mark
+	// rotated is the last dataset that had its turn in the rotation.
+	rotated catalog.DatasetName
+}
+
+// advance moves on to r, and returns the datasets to judge, or nil. A new leader, policy or member makes that all of them.
+func (p *progress) advance(c *catalog.Catalog, r kv.Reader) datasets {
+	if ledger.Version(r) == p.version {
+		return nil
+	}
+	names, all, mark := catalog.DatasetChanges.Since(r, p.datasets)
+	p.version, p.datasets = ledger.Version(r), mark
+	if policies, members := policyChanges.Moved(r, &p.policies), catalog.MemberChanges.Moved(r, &p.members); all || policies || members {
+		return c.Datasets
+	}
+	from, full := p.rotated, len(names)+rotation
+	p.rotated = catalog.DatasetName{}
+	for name := range c.Datasets(r, from) {
+		if names = append(names, name); len(names) == full {
+			p.rotated = name
+			break
+		}
+	}
+	slices.SortFunc(names, compareNames)
+	names = slices.Compact(names)
+	return func(_ kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName] {
+		i, found := slices.BinarySearchFunc(names, after, compareNames)
+		if found {
+			i++
+		}
+		return slices.Values(names[i:])
+	}
+}
+
+// Run applies the policies whenever this node leads the first site by name,
+// until ctx ends. One site is enough: a snapshot counts only once all have it.
+// Every site's leader judges again the expiries that its catalog doubts.
+func (t *Retention) Run(ctx context.Context) { t.config.Group.WhileLeader(ctx, t.lead) }
+
+func (t *Retention) lead(ctx context.Context) {
+	var doubts sync.WaitGroup
+	defer doubts.Wait()
+	doubts.Go(func() { t.resolveDoubts(ctx) })
+
+	c := t.config.Catalog
+	for pause, done := minPause, (progress{}); wait.Sleep(ctx, pause); {
+		var due datasets
+		next := done
+		t.config.Group.Look(func(r kv.Reader) {
+			if members := c.Mesh.Members(r); len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil {
+				due = next.advance(c, r)
+			}
+		})
+		if due == nil {
+			continue
+		}
+		began := time.Now()
+		if err := t.pass(ctx, due); err == nil {
+			done = next
+		} else if ctx.Err() == nil {
+			t.config.Log.Warn("retention policies were not applied", "error", err)
+		}
+		pause = max(minPause, wait.Times(pauseRatio, began, time.Hour))
+	}
+}
+
+func (t *Retention) pass(ctx context.Context, over datasets) error {
+	for req, expired := (&api.PlanRequest{}), 0; ; {
+		resp, err := t.applyTo(ctx, req, over)
+		if err != nil {
+			return err
+		}
+		for _, v := range resp.Verdicts {
+			if !v.Keep {
+				expired++
+			}
+		}
+		if req.After = resp.Next; req.After == [2]string{} {
+			if expired > 0 {
+				t.config.Log.Info("retention policies expired snapshots", "snapshots", expired)
+			}
+			return nil
+		}
+	}
+}
