@@ -35,7 +35,7 @@ func TestWhoIsBeyondItsShare(t *testing.T) {
 func TestALoneHostLeavesOnlyEnoughForANewcomer(t *testing.T) {
 	const size = 10 << 30
 	for free, refused := range map[uint64]bool{size / 6: false, size / 15: false, size / 25: true} {
-		l := &book{Config: Config{Catalog: catalog.New(members.Mesh{Site: "a"}, nil, pin.Holds)}}
+		l := &book{fleet: new(Fleet), Config: Config{Catalog: catalog.New(members.Mesh{Site: "a"}, nil, pin.Holds)}}
 		upload := &Upload{Backup: Backup{Host: "lone"}}
 		if err := l.checkShare(kv.NewMemory(), store.Space{Free: free, Size: size}, upload, size-free); (err != nil) != refused {
 			t.Errorf("with %d MiB free: %v", free>>20, err)
