@@ -66,6 +66,9 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 	check(enrolling.Wait())
+	began := time.Now()
+	morning.Hosts(b.Context(), 0)
+	b.Logf("a node that has just started takes %v to read the figures", time.Since(began))
 	get := mesh.signIn()
 
 	run := func(name string, f func()) {
@@ -86,9 +89,6 @@ func BenchmarkFleet(b *testing.B) {
 			}
 		})
 	})
-	began := time.Now()
-	morning.Hosts(b.Context(), 0)
-	b.Logf("a node that has just started takes %v to read the figures", time.Since(began))
 	run("judge the hosts", func() { morning.Hosts(b.Context(), 0) })
 	run("usage", func() {
 		_, err := api.Usage.Call(b.Context(), admin, node.Addr, nil)

@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,39 +21,47 @@ type current struct {
 	// due are those whose age makes the dataset late: of each job that still runs, the one with the last date.
 	due []*catalog.Entry
 	// trashed is the newest snapshot, if all have expired.
-	trashed catalog.Entry
+	trashed *catalog.Entry
 }
 
 // currentOf reads only the snapshots of the last days. A job that ran just once counts for twice the time
 // within which backups are expected, and one that ran regularly for record.JobSpan beyond that.
 func currentOf(history catalog.History, within time.Duration, now time.Time) (c current) {
 	var newest time.Time
-	recent, covered := []*catalog.Entry{}, map[record.ID]bool{}
+	var trashed record.ID
+	// Of recent, only the heads and the newest of each job are loaded. The others have what their outlines tell.
+	recent, covered, loaded := []*catalog.Entry{}, map[record.ID]bool{}, map[record.Job]bool{}
 	oldest := map[record.Job]debut{}
 	var turns []record.Job // the job of each snapshot, the newest first
-	for e := range history.Snapshots {
+	for o := range history.Snapshots {
 		if len(recent) == 0 {
-			newest = slices.MinFunc([]time.Time{e.Snapshot.Time, now}, time.Time.Compare)
-		} else if newest.Sub(e.Snapshot.Time) > record.JobSpan+2*within {
+			newest = slices.MinFunc([]time.Time{o.Time, now}, time.Time.Compare)
+		} else if newest.Sub(o.Time) > record.JobSpan+2*within {
 			break
 		}
-		oldest[e.Snapshot.Job()] = debut{&e, len(recent)}
-		turns = append(turns, e.Snapshot.Job())
-		if !e.Expired || covered[e.ID] {
-			for _, id := range e.Ancestors {
+		oldest[o.Job] = debut{o.ID, len(recent)}
+		turns = append(turns, o.Job)
+		if !o.Expired || covered[o.ID] {
+			for _, id := range o.Ancestors {
 				covered[id] = true
 			}
 		}
-		if !e.Expired {
-			recent = append(recent, &e)
-		} else if c.trashed.ID.IsZero() {
-			c.trashed = e
+		switch {
+		case o.Expired:
+			trashed = cmp.Or(trashed, o.ID)
+		case !loaded[o.Job] || !covered[o.ID]:
+			loaded[o.Job], recent = true, append(recent, new(history.Lookup(o.ID)))
+		default:
+			recent = append(recent, &catalog.Entry{ID: o.ID, Snapshot: record.Snapshot{MadeBy: o.Job, Time: o.Time}})
 		}
 	}
 	for _, id := range history.Heads {
 		if !slices.ContainsFunc(recent, func(e *catalog.Entry) bool { return e.ID == id }) {
 			recent = append(recent, new(history.Lookup(id)))
 		}
+	}
+	if len(recent) == 0 && !trashed.IsZero() {
+		c.trashed = new(history.Lookup(trashed))
 	}
 
 	var heads []*catalog.Entry
@@ -81,7 +90,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
 		counts := runs[job] > 1 || ranBefore(e) || newest.Sub(e.Snapshot.Time) <= 2*within
-		if job == first || counts && oldest[first].mayPrecede(recent, e) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
+		if job == first || counts && oldest[first].mayPrecede(history, recent, e) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
 			c.due = append(c.due, e)
 		}
 	}
@@ -104,15 +113,15 @@ func namesAllOf(s, other *record.Snapshot) bool {
 
 // debut is the oldest snapshot of a job that is still known, even if it has expired.
 type debut struct {
-	// entry is nil if the job has none in the last days.
-	entry *catalog.Entry
+	// id is zero if the job has none in the last days.
+	id record.ID
 	// newer counts the unexpired snapshots after it.
 	newer int
 }
 
 // mayPrecede reports whether the job, which made the first of recent, may have run before e.
-func (d debut) mayPrecede(recent []*catalog.Entry, e *catalog.Entry) bool {
-	return d.newer > slices.Index(recent, e) || d.entry != nil && ranBefore(d.entry) && !takesIn(&recent[0].Snapshot, &e.Snapshot)
+func (d debut) mayPrecede(history catalog.History, recent []*catalog.Entry, e *catalog.Entry) bool {
+	return d.newer > slices.Index(recent, e) || !d.id.IsZero() && ranBefore(new(history.Lookup(d.id))) && !takesIn(&recent[0].Snapshot, &e.Snapshot)
 }
 
 // ranBefore reports whether the job of e is known to have made an earlier backup, which may be gone by now.

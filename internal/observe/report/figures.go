@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -33,7 +34,9 @@ type figures struct {
 type digest struct {
 	current
 	// claims tell which sites list each of snapshots now, or else the trashed one.
-	claims   []catalog.Claims
+	claims []catalog.Claims
+	// outlines are those of the last days, so that the next digest loads only the snapshots that have changed.
+	outlines []catalog.Outline
 	expected api.Expectation
 	// pilesUp is the time after which its jobs pile up, or nil.
 	pilesUp *time.Time
@@ -41,29 +44,72 @@ type digest struct {
 	from, until time.Time
 }
 
-func digestOf(all catalog.Histories, name catalog.DatasetName, expected api.Expectation, now time.Time) (*digest, bool) {
-	d, history, unexpired := &digest{expected: expected}, all.Of(name), false
-	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.
-	note := func(e *catalog.Entry) {
-		switch date := e.Snapshot.Time; {
-		case !date.After(now):
-			d.from = slices.MaxFunc([]time.Time{d.from, date}, time.Time.Compare)
-		case !unexpired:
-			d.from, d.until = now, now
-		case d.until.IsZero() || date.Before(d.until):
-			d.until = date
+func digestOf(all catalog.Histories, history catalog.History, expected api.Expectation, now time.Time) (*digest, bool) {
+	d, watched := &digest{expected: expected}, history
+	watched.Snapshots = func(yield func(catalog.Outline) bool) {
+		for o := range history.Snapshots {
+			if d.outlines = append(d.outlines, o); !yield(o) {
+				return
+			}
 		}
-		unexpired = unexpired || !e.Expired
 	}
-	d.current = currentOf(history.Watched(note), lateAfter(expected), now)
+	d.current = currentOf(watched, lateAfter(expected), now)
+	d.outlines = slices.Clone(d.outlines)
+	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.
+	for _, o := range d.outlines {
+		d.bound(o.Time, now)
+	}
+	for _, id := range history.Heads {
+		d.bound(history.Lookup(id).Snapshot.Time, now)
+	}
+	if len(d.snapshots) > 0 && d.snapshots[0].Snapshot.Time.After(now) {
+		d.from, d.until = now, now
+	}
 	d.pilesUp = pilesUp(history)
 	for _, e := range d.snapshots {
 		d.claims = append(d.claims, all.Claims(e.ID))
 	}
-	if len(d.snapshots) == 0 && !d.trashed.ID.IsZero() {
+	if d.trashed != nil {
 		d.claims = append(d.claims, all.Claims(d.trashed.ID))
 	}
 	return d, len(d.claims) > 0
+}
+
+// bound makes the digest hold only on now's side of a date.
+func (d *digest) bound(date, now time.Time) {
+	switch {
+	case !date.After(now):
+		d.from = slices.MaxFunc([]time.Time{d.from, date}, time.Time.Compare)
+	case d.until.IsZero() || date.Before(d.until):
+		d.until = date
+	}
+}
+
+// unchanged returns a function that gives the outlines which a dataset's digest has, and which still hold in r.
+func (f *figures) unchanged(r kv.Reader) func(catalog.DatasetName) map[record.ID]*catalog.Outline {
+	mark := f.datasets.Mark()
+	changes := sync.OnceValues(func() (map[record.ID]bool, bool) {
+		ids, all, _ := catalog.SnapshotChanges.Since(r, mark)
+		changed := make(map[record.ID]bool, len(ids))
+		for _, id := range ids {
+			changed[id] = true
+		}
+		return changed, all
+	})
+	return func(name catalog.DatasetName) map[record.ID]*catalog.Outline {
+		d := f.datasets.Values[name]
+		changed, all := changes()
+		if d == nil || all {
+			return nil
+		}
+		known := make(map[record.ID]*catalog.Outline, len(d.outlines))
+		for i, o := range d.outlines {
+			if !changed[o.ID] {
+				known[o.ID] = &d.outlines[i]
+			}
+		}
+		return known
+	}
 }
 
 func lateAfter(e api.Expectation) time.Duration { return cmp.Or(e.Within, api.DefaultLateAfter) }
@@ -81,7 +127,7 @@ func (f *figures) follow(r kv.Reader, now time.Time) {
 
 // update returns the hosts that are enrolled.
 func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool {
-	histories, expected := f.cat.Histories(r), loadExpectations(r)
+	histories, unchanged, expected := f.cat.Histories(r), f.unchanged(r), loadExpectations(r)
 	revised := !slices.Equal(expected, f.expected)
 	if revised {
 		leeway = 0
@@ -92,7 +138,7 @@ func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool
 			if name.OfBucket() {
 				return nil, false
 			}
-			return digestOf(histories, name, expected.of(name.Host, name.Dataset), now)
+			return digestOf(histories, histories.Of(name, unchanged(name)), expected.of(name.Host, name.Dataset), now)
 		},
 		Stale: func(name catalog.DatasetName, d *digest) bool {
 			return now.Before(d.from) || !d.until.IsZero() && !now.Before(d.until) || revised && expected.of(name.Host, name.Dataset) != d.expected

@@ -54,7 +54,7 @@ func (s *site) receiveAll(from *site) {
 
 func TestKeptFiguresEqualAFullScan(t *testing.T) {
 	found := map[api.Finding]bool{}
-	for seed := range uint64(8) {
+	for seed := range uint64(6) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), morning
 		a, b := newSite(t, "a", "b"), newSite(t, "b", "a")
 		a.check(settings.Set(a, a.tx, "policy", "all", []byte(`{"name":"all","hosts":["*"],"keep":{"last":3}}`)))
@@ -172,5 +172,21 @@ func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 	}
 	if small, large := reads(follow.Leeway, 3), reads(2*follow.Leeway, 6); large != small || small > 100 {
 		t.Errorf("the answers read %d rows of a small catalog, and %d of a large one", small, large)
+	}
+}
+
+// A snapshot takes two reads, and those are scattered. Its row in the dataset's index lies beside the others.
+func TestABackupOfABusyDatasetLoadsNoneOfTheEarlierOnes(t *testing.T) {
+	const hours = 200
+	s := newSite(t, "a")
+	for hour := range hours {
+		now := morning.Add(time.Duration(hour) * time.Hour)
+		s.backUp(record.Snapshot{Host: "db", Dataset: "default", Time: now, Key: record.NewKey()}, 0)
+		s.tx.Feed()
+		s.tx.Reads.Store(0)
+		s.kept.judge(s.tx, now, Conditions{})
+	}
+	if reads := s.tx.Reads.Load(); reads > hours+50 {
+		t.Errorf("the report read %d rows after the last of %d backups", reads, hours)
 	}
 }

@@ -107,7 +107,7 @@ func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport
 		expected.Never = true
 	}
 	if len(now.snapshots) == 0 {
-		row := j.describe(j.withSites(now.trashed, now.claims[0]))
+		row := j.describe(j.withSites(*now.trashed, now.claims[0]))
 		if !expected.Never {
 			row.Findings = []api.Finding{api.InTrash}
 		}

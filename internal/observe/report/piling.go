@@ -19,6 +19,10 @@ const (
 
 var datedPath = regexp.MustCompile(`[0-9]{4}|[0-9]{2}[-_.][0-9]{2}`)
 
+func ofOneNight(s record.Snapshot) bool {
+	return s.Abridged() || slices.ContainsFunc(s.Paths, datedPath.Match)
+}
+
 // lookBack bounds the snapshots of a dataset that are searched.
 const lookBack = 256
 
@@ -26,16 +30,16 @@ const lookBack = 256
 func pilesUp(history catalog.History) *time.Time {
 	lone, seen, repeats := map[record.Job]time.Time{}, map[record.Job]bool{}, 0
 	for e := range history.Snapshots {
-		s, job := &e.Snapshot, e.Snapshot.Job()
+		job := e.Job
 		switch {
 		case seen[job]:
 			delete(lone, job)
 			repeats++
 		case e.Expired:
-		case s.Abridged() || slices.ContainsFunc(s.Paths, datedPath.Match):
+		case ofOneNight(history.Lookup(e.ID).Snapshot):
 			lone[job] = time.Time{}
 		default:
-			lone[job] = s.Time.Add(overdue)
+			lone[job] = e.Time.Add(overdue)
 		}
 		seen[job] = true
 		if repeats > 2*len(seen) || repeats+len(seen) == lookBack { // The usual dataset ends the search at once.

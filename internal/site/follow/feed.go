@@ -6,6 +6,7 @@ package follow
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -13,8 +14,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// maxSubjects bounds what a feed remembers of one topic. Past that its readers start afresh.
-const maxSubjects = 1 << 20
+// maxSubjects bounds what a feed remembers of one topic. It then forgets the older half, and a reader that is so far behind starts afresh.
+const maxSubjects = 1 << 16
 
 // Topic sorts some of the state's rows by their subject.
 type Topic[K comparable] struct {
@@ -65,7 +66,8 @@ func (c *changes[K]) note(r kv.Reader, keys iter.Seq[string], at uint64) {
 		}
 	}
 	if len(c.bySubject) > maxSubjects {
-		c.bySubject, c.from = map[K]uint64{}, at
+		c.from = slices.Sorted(maps.Values(c.bySubject))[len(c.bySubject)-maxSubjects/2]
+		maps.DeleteFunc(c.bySubject, func(_ K, changed uint64) bool { return changed <= c.from })
 	}
 }
 

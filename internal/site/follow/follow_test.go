@@ -97,3 +97,21 @@ func TestAFailedReadReachesTheCallerAndLeavesNoGap(t *testing.T) {
 	}()
 	m.Update(state, 0, follow.Source[string, string]{Topic: rows, Read: func(string) (string, bool) { panic("disk") }})
 }
+
+func TestOnlyAReaderThatIsFarBehindStartsAfresh(t *testing.T) {
+	state := followtest.New()
+	_, _, behind := rows.Since(state, follow.Mark{})
+	mark := behind
+	for entry := range 10 {
+		for i := range 10_000 {
+			state.Delete(fmt.Append(nil, "t", entry, "/", i))
+		}
+		changed, all, next := rows.Since(state, mark)
+		if mark = next; all || len(changed) != 10_000 {
+			t.Fatalf("entry %d changed %d rows, or all: %v", entry, len(changed), all)
+		}
+	}
+	if _, all, _ := rows.Since(state, behind); !all {
+		t.Error("the feed has no bound, or hides that it has forgotten")
+	}
+}

@@ -24,7 +24,7 @@ type Source[K comparable, V any] struct {
 	// Topic must cover every row that Read depends on.
 	Topic *Topic[K]
 	All   iter.Seq[K]
-	// Read returns false if the subject has no value. It is called concurrently.
+	// Read returns false if the subject has no value. It is called concurrently, and may look at the earlier Values.
 	Read func(K) (V, bool)
 	// Stale, if set, reports whether a value must be read again for another reason, such as the time.
 	Stale func(K, V) bool
@@ -46,38 +46,49 @@ func (t *Table[K, V]) Update(r kv.Reader, leeway int, from Source[K, V]) {
 	if all {
 		t.Values, subjects = map[K]V{}, slices.Collect(from.All)
 	}
-	for _, subject := range subjects {
-		delete(t.Values, subject)
-	}
 	if from.Stale != nil {
+		changed := make(map[K]bool, len(subjects))
+		for _, subject := range subjects {
+			changed[subject] = true
+		}
 		for subject, value := range t.Values {
-			if from.Stale(subject, value) {
-				delete(t.Values, subject)
+			if from.Stale(subject, value) && !changed[subject] {
 				subjects = append(subjects, subject)
 			}
 		}
 	}
-	t.read(subjects, from.Read)
+	share := len(subjects)
+	if all || leeway == 0 { // Somebody may be waiting.
+		share = len(subjects)/readers + 1
+	}
+	for i, found := range readAll(subjects, max(leastShare, share), from.Read) {
+		if found == nil {
+			delete(t.Values, subjects[i])
+		} else {
+			t.Values[subjects[i]] = *found
+		}
+	}
 	t.mark = next
 }
 
-// read passes a reader's panic on to its caller, since that is how a kv.Reader reports a failed disk.
-func (t *Table[K, V]) read(subjects []K, read func(K) (V, bool)) {
-	var mu sync.Mutex
+// Mark returns that of the state whose values the table has.
+func (t *Table[K, V]) Mark() Mark { return t.mark }
+
+// readAll passes a reader's panic on to its caller, since that is how a kv.Reader reports a failed disk.
+func readAll[K, V any](subjects []K, share int, read func(K) (V, bool)) []*V {
+	found := make([]*V, len(subjects))
 	var reading sync.WaitGroup
 	panics := make(chan any, readers)
-	for share := range slices.Chunk(subjects, max(leastShare, len(subjects)/readers+1)) {
+	for first := 0; first < len(subjects); first += share {
 		reading.Go(func() {
 			defer func() {
 				if p := recover(); p != nil {
 					panics <- p
 				}
 			}()
-			for _, subject := range share {
-				if value, ok := read(subject); ok {
-					mu.Lock()
-					t.Values[subject] = value
-					mu.Unlock()
+			for i := first; i < min(first+share, len(subjects)); i++ {
+				if value, ok := read(subjects[i]); ok {
+					found[i] = &value
 				}
 			}
 		})
@@ -85,4 +96,5 @@ func (t *Table[K, V]) read(subjects []K, read func(K) (V, bool)) {
 	if reading.Wait(); len(panics) > 0 {
 		panic(<-panics)
 	}
+	return found
 }

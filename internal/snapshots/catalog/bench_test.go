@@ -41,8 +41,24 @@ func BenchmarkCatalog(b *testing.B) {
 		}
 		return nil
 	})
+	// lapse puts some hosts' seven oldest snapshots in the trash, and makes their others pending.
+	lapse := consensus.Change("lapse", func(tx kv.Tx, span *[2]int) error {
+		for i := span[0]; i < span[1]; i++ {
+			ids := idsOf(slices.Collect(c.Visible(tx, hostName(i), "", nil)))
+			old := min(7, len(ids))
+			c.Unlist(tx, ids[old:]...)
+			if err := c.Forget(tx, ids[:old]...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	extend := consensus.Change("extend", func(tx kv.Tx, _ *int) error {
+		c.ExtendTallies(tx)
+		return nil
+	})
 	group := consensustest.Start(b, consensustest.Options{
-		Nodes: 1, Commands: []consensus.AnyCommand{night},
+		Nodes: 1, Commands: []consensus.AnyCommand{night, lapse, extend},
 		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) },
 	}).Leader().Group
 	next := 0
@@ -76,4 +92,20 @@ func BenchmarkCatalog(b *testing.B) {
 			commit(100)
 		}
 	})
+
+	for i := 0; i < hosts; i += 10 {
+		if _, err := lapse.Propose(b.Context(), group, &[2]int{i, i + 10}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	count := func(r kv.Reader, _ int) { _ = slices.AppendSeq(slices.Collect(c.PendingTallies(r)), c.TrashTallies(r)) }
+	read("count by a scan", count)
+	began := time.Now()
+	for tallied := false; !tallied; group.Look(func(r kv.Reader) { tallied = c.Tallied(r) }) {
+		if _, err := extend.Propose(b.Context(), group, new(0)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.Logf("making the tallies took %v", time.Since(began))
+	read("count by the tallies", count)
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
@@ -28,6 +29,12 @@ var DatasetChanges = &follow.Topic[DatasetName]{
 		}
 		return DatasetName{}, false
 	},
+}
+
+// SnapshotChanges follows each snapshot's Outline.
+var SnapshotChanges = &follow.Topic[record.ID]{
+	Prefixes: prefixes(table.Snapshots),
+	Subject:  func(_ kv.Reader, key string) (record.ID, bool) { return table.LastID([]byte(key)), true },
 }
 
 // CostChanges follows each host's Costs.

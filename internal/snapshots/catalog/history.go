@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -9,10 +10,19 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 
+// Outline has the few fields of an Entry that say what part the snapshot plays in its dataset.
+type Outline struct {
+	ID        record.ID
+	Job       record.Job
+	Time      time.Time
+	Ancestors []record.ID
+	Expired   bool
+}
+
 // History is one dataset's snapshots, of which none has been loaded yet.
 type History struct {
 	// Snapshots yields them in any state, newest first.
-	Snapshots iter.Seq[Entry]
+	Snapshots iter.Seq[Outline]
 	Heads     []record.ID
 	// Lookup loads a snapshot, and gives the zero Entry for one that is unknown.
 	Lookup func(record.ID) Entry
@@ -35,8 +45,8 @@ func (c *Catalog) Histories(r kv.Reader) Histories {
 	return Histories{view}
 }
 
-// Of returns a dataset's history, for one goroutine. It loads each snapshot at most once.
-func (all Histories) Of(name DatasetName) (h History) {
+// Of returns a dataset's history, for one goroutine. It loads each snapshot at most once, and Snapshots none that is known.
+func (all Histories) Of(name DatasetName, known map[record.ID]*Outline) (h History) {
 	r, dataset, loaded := all.view.r, selection{name.Host, name.Dataset}, map[record.ID]*Entry{}
 	for k := range dataset.backwards(r, table.HeadIndex) {
 		h.Heads = append(h.Heads, table.LastID(k))
@@ -50,33 +60,21 @@ func (all Histories) Of(name DatasetName) (h History) {
 		}
 		return *loaded[id]
 	}
-	h.Snapshots = func(yield func(Entry) bool) {
+	outline := func(id record.ID) Outline {
+		if o := known[id]; o != nil {
+			return *o
+		}
+		e := h.Lookup(id)
+		return Outline{id, e.Snapshot.Job(), e.Snapshot.Time, e.Ancestors, e.Expired}
+	}
+	h.Snapshots = func(yield func(Outline) bool) {
 		for k := range dataset.backwards(r, table.DatasetIndex) {
-			if !yield(h.Lookup(table.LastID(k))) {
+			if !yield(outline(table.LastID(k))) {
 				return
 			}
 		}
 	}
 	return h
-}
-
-// Watched returns a history that shows each snapshot to see as it hands it out.
-func (h History) Watched(see func(*Entry)) History {
-	return History{
-		Heads: h.Heads,
-		Snapshots: func(yield func(Entry) bool) {
-			for e := range h.Snapshots {
-				if see(&e); !yield(e) {
-					return
-				}
-			}
-		},
-		Lookup: func(id record.ID) Entry {
-			e := h.Lookup(id)
-			see(&e)
-			return e
-		},
-	}
 }
 
 // Claims is what the sites have said of a snapshot. Unlike its Sites, that changes only with DatasetChanges.
