@@ -55,11 +55,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 			recent = append(recent, &catalog.Entry{ID: o.ID, Snapshot: record.Snapshot{MadeBy: o.Job, Time: o.Time}})
 		}
 	}
-	for _, id := range history.Heads {
-		if !slices.ContainsFunc(recent, func(e *catalog.Entry) bool { return e.ID == id }) {
-			recent = append(recent, new(history.Lookup(id)))
-		}
-	}
+	recent = withOlderHeads(history, recent)
 	if len(recent) == 0 && !trashed.IsZero() {
 		c.trashed = new(history.Lookup(trashed))
 	}
@@ -95,6 +91,15 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 		}
 	}
 	return c
+}
+
+func withOlderHeads(history catalog.History, recent []*catalog.Entry) []*catalog.Entry {
+	for _, id := range history.Heads {
+		if !slices.ContainsFunc(recent, func(e *catalog.Entry) bool { return e.ID == id }) {
+			recent = append(recent, new(history.Lookup(id)))
+		}
+	}
+	return recent
 }
 
 // stoodIn reports whether a job only took the place of the present one for a while, with

@@ -52,6 +52,23 @@ func (s *site) receiveAll(from *site) {
 	}
 }
 
+func (s *site) compareWithScan(when string, now time.Time, sites Conditions) []api.DatasetReport {
+	fresh := s.newFigures()
+	kept, scanned := s.kept.judge(s.tx, now, sites), fresh.judge(s.tx.Plain, now, sites)
+	if !reflect.DeepEqual(kept, scanned) {
+		t.Fatalf("%s: the report is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
+	}
+	if kept, scanned := s.kept.fleet.Measure(s.Catalog, s.tx, now, nil), fresh.fleet.Measure(s.Catalog, s.tx.Plain, now, nil); !slices.Equal(kept, scanned) {
+		t.Fatalf("%s: the usage is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
+	}
+	for _, row := range kept.Datasets {
+		if e, _ := s.Lookup(s.tx, row.Snapshot); !slices.Equal(row.Sites, e.Sites) {
+			t.Fatalf("%s: %+v is at %v", when, row, e.Sites)
+		}
+	}
+	return kept.Datasets
+}
+
 func TestKeptFiguresEqualAFullScan(t *testing.T) {
 	found := map[api.Finding]bool{}
 	for seed := range uint64(6) {
@@ -111,18 +128,7 @@ func TestKeptFiguresEqualAFullScan(t *testing.T) {
 			}
 
 			sites := Conditions{Unsaved: map[string]usage.Unlisted{host: {Stored: uint64(random.IntN(2)) << 15}}}
-			fresh := a.newFigures()
-			kept, scanned := a.kept.judge(a.tx, now, sites), fresh.judge(a.tx.Plain, now, sites)
-			if !reflect.DeepEqual(kept, scanned) {
-				t.Fatalf("seed %d, step %d: the report is\n%+v\nand a scan finds\n%+v", seed, step, kept, scanned)
-			}
-			if kept, scanned := a.kept.fleet.Measure(a.Catalog, a.tx, now, nil), fresh.fleet.Measure(a.Catalog, a.tx.Plain, now, nil); !slices.Equal(kept, scanned) {
-				t.Fatalf("seed %d, step %d: the usage is\n%+v\nand a scan finds\n%+v", seed, step, kept, scanned)
-			}
-			for _, row := range kept.Datasets {
-				if e, _ := a.Lookup(a.tx, row.Snapshot); !slices.Equal(row.Sites, e.Sites) {
-					t.Fatalf("seed %d, step %d: %+v is at %v", seed, step, row, e.Sites)
-				}
+			for _, row := range a.compareWithScan(fmt.Sprintf("seed %d, step %d", seed, step), now, sites) {
 				for _, finding := range row.Findings {
 					found[finding] = true
 				}
