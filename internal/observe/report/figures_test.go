@@ -56,14 +56,14 @@ func (s *site) compareWithScan(when string, now time.Time, sites Conditions) []a
 	fresh := s.newFigures()
 	kept, scanned := s.kept.judge(s.tx, now, sites), fresh.judge(s.tx.Plain, now, sites)
 	if !reflect.DeepEqual(kept, scanned) {
-		t.Fatalf("%s: the report is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
+		s.t.Fatalf("%s: the report is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
 	}
 	if kept, scanned := s.kept.fleet.Measure(s.Catalog, s.tx, now, nil), fresh.fleet.Measure(s.Catalog, s.tx.Plain, now, nil); !slices.Equal(kept, scanned) {
-		t.Fatalf("%s: the usage is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
+		s.t.Fatalf("%s: the usage is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
 	}
 	for _, row := range kept.Datasets {
 		if e, _ := s.Lookup(s.tx, row.Snapshot); !slices.Equal(row.Sites, e.Sites) {
-			t.Fatalf("%s: %+v is at %v", when, row, e.Sites)
+			s.t.Fatalf("%s: %+v is at %v", when, row, e.Sites)
 		}
 	}
 	return kept.Datasets
