@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -75,7 +76,7 @@ var periodicCalls = regexp.MustCompile(`^/(ping|consensus/.*|gossip/.*|store/rep
 
 // watch counts what a node serves, which includes its calls to itself.
 func (c *counter) watch(s *meshtest.Site, n *meshtest.Node) {
-	n.Detector.Nodes = countedSource{n.Detector.Nodes, c, "detector: manifest nodes"}
+	n.Detector.Nodes = countedSource{&coldNodes{counter: c, store: n.Store}, c, "detector: manifest nodes"}
 	n.Detector.Chunks = countedSource{n.Detector.Chunks, c, "detector: chunks"}
 	n.Mux.Observe(func(o rpc.Outcome) {
 		if periodicCalls.MatchString(o.Path) {
@@ -94,6 +95,24 @@ func (c *counter) watch(s *meshtest.Site, n *meshtest.Node) {
 			c.add(who+": bytes read of shards", int(o.Sent))
 		}
 	})
+}
+
+// coldNodes has an empty cache for each backup. The node's own would be warm whenever it happened to take the commit too.
+type coldNodes struct {
+	*counter
+	store  *store.Store
+	backup chan struct{}
+	nodes  chunk.Source
+}
+
+func (c *coldNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	c.mu.Lock()
+	if c.backup != c.judging {
+		c.backup, c.nodes = c.judging, c.store.FreshNodes()
+	}
+	nodes := c.nodes
+	c.mu.Unlock()
+	return nodes.Get(ctx, names)
 }
 
 type countedSource struct {

@@ -48,14 +48,18 @@ func TestWorkFollowsTheChange(t *testing.T) {
 // slack allows for a manifest that is one level deeper, for a node that shares its block with more
 // others, and for a host that finds its line slow and so sends its edits as patches.
 func slack(what string) int {
+	if strings.HasPrefix(what, "move, detector: bytes") { // No files lie around a moved folder, so it takes one more path to count some.
+		return 2 * slack("bytes")
+	}
 	if strings.Contains(what, "bytes") {
 		return 256 << 10
 	}
 	return 16
 }
 
-// measure builds the job's history at two sites. It then counts the work of a backup with no change, and of one with
-// an edit of a small and of a large file. Each count is the least of three, since a busy machine makes nodes repeat calls.
+// measure builds the job's history at two sites. It then counts the work of a backup with no change, of one with
+// an edit of a small and of a large file, and of one with a deep folder moved to the top.
+// Each count is the least of three, since a busy machine makes nodes repeat calls.
 func (j job) measure(t *testing.T) counts {
 	w := startCounted(t)
 	for i := range j.files {
@@ -78,6 +82,10 @@ func (j job) measure(t *testing.T) counts {
 		time.Sleep(clockTick)
 		w.countBackup(all, "edit")
 		all["edit, "+hostReads] -= j.largeFile // Only reading a file tells where it was edited.
+		meshtest.Must(t, os.Rename(filepath.Join(w.dir, fmt.Sprintf("%d/9/%d", (j.files-1)/1000, 7+round)), filepath.Join(w.dir, fmt.Sprint("moved", round))))
+		w.emptyCaches()
+		time.Sleep(clockTick)
+		w.countBackup(all, "move")
 		if round == 0 {
 			least = all
 		}

@@ -78,15 +78,11 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	}
 	inBase := nameset.NewTree(in.Store.Nodes(), baseRoot, in.Scratch)
 	defer inBase.Close()
+	own := &ownNames{nodes: in.Store.Nodes(), sent: sent, inBase: inBase, base: baseRoot, root: req.Root}
 	var changed uint64
 	proof, err := in.Gate.Check(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, FromHost: true, After: in.Group.Applied(), // Read has just caught up
-		Admit: func(ctx context.Context, name chunk.Name) (bool, error) {
-			if has, err := sent.Has(name); has || err != nil {
-				return has, err
-			}
-			return inBase.Has(ctx, name)
-		},
+		Admit: own.has,
 		Found: func(item manifest.Item, held bool) error {
 			if !item.Node {
 				changed += item.Size

@@ -31,6 +31,9 @@ func Narrow(src chunk.Source) chunk.Source { return narrow{src, 8} }
 // Narrowest is Narrow for any number of traversals, each of which holds only a few nodes.
 func Narrowest(src chunk.Source) chunk.Source { return narrow{src, 128} }
 
+// OneByOne returns src for a traversal that will stop early. It reads no node before that is due.
+func OneByOne(src chunk.Source) chunk.Source { return narrow{src, batchNodes} }
+
 type narrow struct {
 	chunk.Source
 	share int

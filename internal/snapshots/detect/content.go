@@ -3,7 +3,6 @@ package detect
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -35,8 +34,8 @@ func (t trees) content(ctx context.Context, s *record.Snapshot, enough float64, 
 	if enough == 0 {
 		err = errEnough
 	} else if enough < notable*float64(s.Bytes) {
-		t.nodes = manifest.Narrowest(t.nodes) // Reading ahead would go far past the end.
-		err = manifest.Diff(ctx, manifest.Narrowest(retraced{changed}), chunk.Name{}, s.Root, count)
+		t.nodes = manifest.OneByOne(t.nodes) // Reading ahead would go far past the end.
+		err = manifest.Diff(ctx, manifest.Narrowest(chunk.Only(changed.nodes, changed.has)), chunk.Name{}, s.Root, count)
 	}
 	if err == nil {
 		all = [units]float64{}
@@ -64,20 +63,8 @@ func (t *trail) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	return t.nodes.Get(ctx, names)
 }
 
-// retraced is a source that lacks every node which is not on the trail.
-type retraced struct{ trail *trail }
-
-func (r retraced) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	r.trail.mu.Lock()
-	known := slices.DeleteFunc(slices.Clone(names), func(name chunk.Name) bool { return !r.trail.read[name] })
-	r.trail.mu.Unlock()
-	nodes, err := r.trail.nodes.Get(ctx, known)
-	if err != nil {
-		return nil, err
-	}
-	found := chunk.Map{}
-	for i, name := range known {
-		found[name] = nodes[i]
-	}
-	return found.Get(ctx, names)
+func (t *trail) has(_ context.Context, name chunk.Name) (bool, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.read[name], nil
 }

@@ -81,6 +81,15 @@ func (r *Tree) add(ref manifest.Ref) {
 
 // Has reports whether the tree holds a chunk or node of that name.
 func (r *Tree) Has(ctx context.Context, name chunk.Name) (bool, error) {
+	return r.search(ctx, name, true)
+}
+
+// HasNear is Has that looks only below the nodes that it has been asked about, and so may miss a name.
+func (r *Tree) HasNear(ctx context.Context, name chunk.Name) (bool, error) {
+	return r.search(ctx, name, false)
+}
+
+func (r *Tree) search(ctx context.Context, name chunk.Name, everywhere bool) (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.marks[r.key(name)] == unknown {
@@ -93,7 +102,7 @@ func (r *Tree) Has(ctx context.Context, name chunk.Name) (bool, error) {
 	for r.marks[r.key(name)] == unknown {
 		r.file()
 		from := &r.asked
-		if len(r.asked) == 0 {
+		if len(r.asked) == 0 && everywhere {
 			from = &r.waiting
 		}
 		if len(*from) == 0 {
