@@ -125,6 +125,11 @@ func (s *Scheduler) leave(t *Transfer) {
 	if t.of != nil {
 		t.of.leads = slices.DeleteFunc(t.of.leads, func(lead *Transfer) bool { return lead == t })
 	}
+	s.openSides(t)
+}
+
+// openSides lets the history on both sides of a snapshot start.
+func (s *Scheduler) openSides(t *Transfer) {
 	if t.sides != nil {
 		s.gaps = append(s.gaps, t.sides...)
 		t.sides = nil
@@ -132,7 +137,7 @@ func (s *Scheduler) leave(t *Transfer) {
 	}
 }
 
-// passStuck starts what waits for snapshots that get nowhere, as when their only holder hangs. They go on beside it.
+// passStuck starts what waits for snapshots that get nowhere, although their links work. They go on beside it.
 func (s *Scheduler) passStuck(now time.Time) {
 	for _, t := range s.byID {
 		wasStuck := t.stuck
@@ -163,10 +168,15 @@ func (s *Scheduler) openGap(d *dataset, arrived *Transfer) {
 	}
 }
 
-// fillGaps starts the middle snapshots of gaps, as far as there is room.
+// fillGaps starts the middle snapshots of gaps, as far as there is room. It shelves those that are stranded.
 func (s *Scheduler) fillGaps() {
 	for len(s.gaps) > 0 && s.filling < maxFilling {
-		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool { return t.stage != queued || t.of.newest == t })
+		gap := slices.DeleteFunc(s.gaps[0], func(t *Transfer) bool {
+			if t.stage == queued && t.of.newest != t && s.stranded(s.swept, t) {
+				t.stage, s.shelved[t] = resting, struct{}{}
+			}
+			return t.stage != queued || t.of.newest == t
+		})
 		s.gaps[0], s.gaps = nil, s.gaps[1:]
 		if len(gap) == 0 {
 			continue

@@ -108,7 +108,8 @@ func (s *Scheduler) steer(now time.Time, j *job) {
 	} else {
 		j.newestSince = time.Time{}
 	}
-	if len(j.leads) > 0 || j.newest != nil && j.newest.stage == queued {
+	comes := func(t *Transfer) bool { return !s.stranded(now, t) }
+	if slices.ContainsFunc(j.leads, comes) || j.newest != nil && j.newest.stage == queued && comes(j.newest) {
 		j.in.leading[j] = struct{}{}
 		return
 	}

@@ -44,7 +44,9 @@ type mesh struct {
 	service time.Duration
 	luck    *rand.Rand
 	// hung is a snapshot whose plan never comes.
-	hung      record.ID
+	hung record.ID
+	// silent is a site that stays in reach, and answers no request.
+	silent    string
 	snapshots []*snapshot
 	// parts are all segments by ID.
 	parts map[segment.ID]part
@@ -332,6 +334,15 @@ func (m *mesh) fetch(s *site, f Fetch) {
 	if _, held := s.held[id]; held {
 		s.Fetched(m.now, f.Segment, 0, 0)
 		s.Stored(f.Segment)
+		return
+	}
+	if f.From.Site == m.silent {
+		s.flying[f.Segment] = r
+		m.after(StallTime(f.Failures), func() {
+			if !r.cancelled {
+				s.Retry(m.now, f.Segment)
+			}
+		})
 		return
 	}
 	began := m.now

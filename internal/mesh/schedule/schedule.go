@@ -70,8 +70,10 @@ type Scheduler struct {
 	datasets    map[Dataset]*dataset
 	// busy are the transfers that have segments, and parked those that no site in reach has.
 	busy, parked set[*Transfer]
-	errands      set[*Transfer]
-	admitted     *Transfer
+	// shelved is the history that rests while it is stranded. Some may have left.
+	shelved  set[*Transfer]
+	errands  set[*Transfer]
+	admitted *Transfer
 	// gaps are the stretches of history that wait for a start. filling counts those that have one.
 	gaps    [][]*Transfer
 	filling int
@@ -106,7 +108,7 @@ func New(seed uint64) *Scheduler {
 	s := &Scheduler{
 		random: rand.New(rand.NewPCG(seed, 0)), byID: map[record.ID]*Transfer{}, byBackup: map[record.Key]*Transfer{},
 		datasets: map[Dataset]*dataset{}, busy: set[*Transfer]{}, parked: set[*Transfer]{}, round: round{served: set[Dataset]{}},
-		uncommitted: set[*Transfer]{}, errands: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
+		uncommitted: set[*Transfer]{}, shelved: set[*Transfer]{}, errands: set[*Transfer]{}, segments: map[segment.ID][]*Segment{}, checks: newCheckQueues(),
 	}
 	s.timers.less = func(a, b timer) bool { return a.at.Before(b.at) }
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
@@ -125,6 +127,7 @@ func (s *Scheduler) Tick(now time.Time) {
 	if now.Sub(s.swept) >= sweepEvery {
 		s.swept = now
 		s.sweep(now)
+		s.passStranded(now)
 	}
 	if now.Sub(s.passed) >= stuckTime {
 		s.passed = now
@@ -133,7 +136,9 @@ func (s *Scheduler) Tick(now time.Time) {
 }
 
 // Idle reports whether the passing of a second or so would change nothing.
-func (s *Scheduler) Idle() bool { return len(s.busy) == 0 && len(s.timers.items) == 0 }
+func (s *Scheduler) Idle() bool {
+	return len(s.busy) == 0 && len(s.shelved) == 0 && len(s.timers.items) == 0
+}
 
 // Status describes what a site lacks.
 type Status struct {

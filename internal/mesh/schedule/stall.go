@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -31,4 +32,37 @@ func (l *Link) flows(now time.Time) bool { return l.usable(now) && !l.Stalled(no
 
 func (seg *Segment) flowsElsewhere(now time.Time) bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool { return !from.Coming && from.link.flows(now) })
+}
+
+// stranded reports whether a holder of the snapshot has stalled, and no other is in reach. Nothing waits for such a snapshot.
+func (s *Scheduler) stranded(now time.Time, t *Transfer) (stalled bool) {
+	for _, l := range s.links {
+		if l.reachable && t.isAt(l.Site) {
+			if stalled = l.Stalled(now); !stalled {
+				break
+			}
+		}
+	}
+	return stalled
+}
+
+// passStranded starts what waits for stranded snapshots. Those that are under way go on trying,
+// and so show when their links work again. The history that was shelved then takes its turn.
+func (s *Scheduler) passStranded(now time.Time) {
+	for _, t := range slices.Collect(maps.Keys(s.busy)) {
+		if t.stage == active && t.errand == nil && !t.asleep && s.stranded(now, t) {
+			s.openSides(t)
+			s.steer(now, t.of)
+		}
+	}
+	var freed []*Transfer
+	for t := range s.shelved {
+		if t.stage == resting && t.of.newest != t && s.stranded(now, t) {
+			continue
+		}
+		if delete(s.shelved, t); t.stage == resting {
+			freed = append(freed, t)
+		}
+	}
+	s.enqueue(now, freed...)
 }

@@ -48,7 +48,7 @@ const (
 	offered stage = iota // its backup has not committed
 	queued               // it waits for others of its dataset
 	active               // it is being checked or fetched
-	resting              // it has failed, and waits for a timer
+	resting              // it has failed and waits for a timer, or is shelved
 	parked               // no site in reach has it
 	gone
 )
@@ -281,11 +281,16 @@ func (s *Scheduler) Holders(t *Transfer, sites []string) {
 	t.holders, t.lost = sites, len(sites) == 0
 }
 
-// Fetching yields the snapshots that have segments to fetch, and so would gain by further holders.
+// Fetching yields the snapshots that have segments to fetch or are shelved, and so would gain by further holders.
 func (s *Scheduler) Fetching() iter.Seq[*Transfer] {
 	return func(yield func(*Transfer) bool) {
 		for t := range s.busy {
 			if t.stage != offered && t.stage != gone && t.errand == nil && !yield(t) {
+				return
+			}
+		}
+		for t := range s.shelved {
+			if t.stage == resting && !yield(t) {
 				return
 			}
 		}
