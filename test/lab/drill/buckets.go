@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -35,7 +36,10 @@ func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, e
 		return nil, err
 	}
 	load := s3load.NewLoad(s3load.NewClient(key, "shared", bucketPatience, w.Simulator.Dial))
-	load.Forgetful = slices.Contains(w.Faults, "roll-back") || slices.Contains(w.Faults, "destroy-site")
+	load.Wiped = func(site string, since time.Time) bool {
+		at := w.history.Now() - time.Since(since)
+		return slices.ContainsFunc(w.wipes(), func(e checker.Event) bool { return e.Site == site && cmp.Or(e.Undone, e.End) >= at })
+	}
 	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil || len(w.sites) == 1 {
 		return &bucketLoad{w, load}, err
 	}
@@ -46,6 +50,25 @@ func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, e
 	}
 	// Otherwise the clashes of its sites keep them from being healthy.
 	return &bucketLoad{w, load}, m.Sites[0].Ask(ctx, nil, "bucket", "share", "shared", "--host", "bucket-host")
+}
+
+// wipes returns the times at which sites were rolled back or emptied, so far.
+func (w *workload) wipes() []checker.Event {
+	return slices.DeleteFunc(w.history.History().Events, func(e checker.Event) bool { return e.Effect != checker.SiteWiped })
+}
+
+// allDestroyed reports whether at some moment every site was empty or being rebuilt.
+func (w *workload) allDestroyed() bool {
+	wipes := w.wipes()
+	return slices.ContainsFunc(wipes, func(last checker.Event) bool {
+		empty := map[string]bool{}
+		for _, e := range wipes {
+			if e.Rebuilt && e.Start <= last.Start && last.Start <= e.End {
+				empty[e.Site] = true
+			}
+		}
+		return len(empty) == len(w.sites)
+	})
 }
 
 func (b *bucketLoad) actors() (actors []actor) {
@@ -76,6 +99,7 @@ func (b *bucketLoad) check(ctx context.Context) {
 	if b == nil {
 		return
 	}
+	b.load.Destroyed = b.allDestroyed()
 	counts, problems := b.load.Check(ctx, b.stream(bucketStreams), b.sites, b.Settle, b.Progress)
 	b.say("the bucket's history has %d answered operations, and %d writes with no answer", counts.Answered, counts.Unanswered)
 	for _, p := range problems {

@@ -31,7 +31,7 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 	}
 	for _, f := range l.folders {
 		counts.Answered, counts.Unanswered = counts.Answered+len(f.history)-f.unanswered, counts.Unanswered+f.unanswered
-		if l.Forgetful || porcupine.CheckOperations(model, f.history) {
+		if l.forgot(f.writer) || porcupine.CheckOperations(model, f.history) {
 			continue
 		}
 		l.complain("linear", "the history of %s is not linearizable", f.prefix)
@@ -46,8 +46,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 	var all []Listed
 	for i, site := range sites {
 		listed, err := l.ListAll(ctx, l.anyNode(rng, site), "")
-		// All sites may be destroyed before any has been rebuilt.
-		if err != nil && (!l.Forgetful || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
+		if err != nil && (!l.Destroyed || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
 		}
 		if i > 0 && !slices.Equal(listed, all) {
@@ -65,7 +64,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 		}
 	}
 	for _, f := range l.folders { // A write that was lost shows only if something looks afterwards.
-		if l.Forgetful || !slices.Contains(sites, f.site) {
+		if l.forgot(f.writer) || !slices.Contains(sites, f.site) {
 			continue
 		}
 		if err := l.record(ctx, l.anyNode(rng, f.site), f, input{verb: "LIST"}, object{}, false); err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -21,25 +22,38 @@ const mostOpen, mostOperations = 8, 1000
 // of its keys is linearizable by itself, however the sites' writes are merged. A Load is safe for concurrent use.
 type Load struct {
 	*Client
-	// Forgetful says that sites may be rolled back or rebuilt. They must then only agree in the end, on objects that can be read.
-	Forgetful bool
+	// Wiped reports whether a site has been rolled back or emptied since a time. That excuses only what the site had written or shown by then.
+	Wiped func(site string, since time.Time) bool
+	// Destroyed says that every site was emptied before any was rebuilt, so that the bucket itself may be gone.
+	Destroyed bool
 
 	ticks atomic.Int64
 
-	mu       sync.Mutex
-	folders  []*folder
-	current  map[string]*folder
-	refused  []object // whose bytes are garbage at their site
-	reached  map[[2]string]int
+	mu      sync.Mutex
+	folders []*folder
+	current map[string]*folder
+	refused []object // whose bytes are garbage at their site
+	// chains has the writer of each chain, and reached what each site has shown of them.
+	chains   map[string]writer
+	reached  map[string]*progress
 	problems []Problem
 }
 
 // Problem is a broken promise.
 type Problem struct{ Promise, Detail string }
 
+// writer is a site from some time on.
+type writer struct {
+	site  string
+	since time.Time
+}
+
+func (l *Load) forgot(w writer) bool { return l.Wiped != nil && l.Wiped(w.site, w.since) }
+
 // folder is a few keys of one site, and all that was done to them.
 type folder struct {
-	site, prefix        string
+	writer
+	prefix              string
 	history             []porcupine.Operation
 	running, unanswered int
 	// lately has ETags that the keys have had.
@@ -62,7 +76,7 @@ func (o object) bytes() []byte {
 
 // NewLoad returns the load of a bucket that is empty.
 func NewLoad(c *Client) *Load {
-	return &Load{Client: c, current: map[string]*folder{}, reached: map[[2]string]int{}}
+	return &Load{Client: c, current: map[string]*folder{}, chains: map[string]writer{}, reached: map[string]*progress{}}
 }
 
 func (l *Load) complain(promise, format string, args ...any) {
@@ -89,8 +103,8 @@ func (l *Load) Move(ctx context.Context, rng *rand.Rand, site string) error {
 	}
 	l.mu.Lock()
 	f := l.current[site]
-	if f == nil || f.running+f.unanswered >= mostOpen || len(f.history) >= mostOperations {
-		f = &folder{site: site, prefix: fmt.Sprintf("folders/%s/%d/", site, len(l.folders))}
+	if f == nil || f.running+f.unanswered >= mostOpen || len(f.history) >= mostOperations || l.forgot(f.writer) {
+		f = &folder{writer: writer{site, time.Now()}, prefix: fmt.Sprintf("folders/%s/%d/", site, len(l.folders))}
 		l.current[site], l.folders = f, append(l.folders, f)
 	}
 	f.running++

@@ -90,27 +90,25 @@ func (w *Watcher) judgeBuckets(s *site, before *buckets) {
 
 // judgeSealRelease demands that a site lets go of a seal only while it offers one that has all its writes.
 func (w *Watcher) judgeSealRelease(s *site, e *catalog.Entry) {
-	if !w.offersCover(s, e) {
-		w.Violate(checker.Kept, "%s has released seal %.16s, and offers none that covers it", s.name(), e.ID)
+	for _, other := range s.snapshots {
+		if other.ID != e.ID && other.Visible() && datasetOf(&other.Snapshot) == datasetOf(&e.Snapshot) && w.covers(other.Snapshot.Root, e.Snapshot.Root) {
+			return
+		}
 	}
+	w.Violate(checker.Kept, "%s has released seal %.16s, and offers none that covers it", s.name(), e.ID)
 }
 
-// offersCover reports whether e is a seal, and a site offers one with all its writes.
-func (w *Watcher) offersCover(s *site, e *catalog.Entry) bool {
-	if e.Snapshot.Kind != record.KindSeal {
-		return false
-	}
-	state, _ := tree.StateOf(&e.Snapshot) // Every seal has one.
-	for _, other := range s.snapshots {
-		if !other.Visible() || datasetOf(&other.Snapshot) != datasetOf(&e.Snapshot) {
-			continue
-		}
-		cover, _ := tree.StateOf(&other.Snapshot)
-		if !slices.ContainsFunc(state.Writes.Heads, func(write record.Dot) bool { return !w.includes(cover, write) }) {
-			return true
-		}
-	}
-	return false
+// showsWritesOf reports whether a site shows all the writes of a seal to its clients.
+func (w *Watcher) showsWritesOf(s *site, e *catalog.Entry) bool {
+	name, _ := record.BucketOf(e.Snapshot.Dataset)
+	return s.buckets != nil && w.covers(s.buckets.heads[bucket.ID{Owner: e.Snapshot.Host, Name: name}].State.Root, e.Snapshot.Root)
+}
+
+// covers reports whether one tree of a bucket has all the writes of another. It reads their whole vectors, where the sites go by the records.
+func (w *Watcher) covers(top, root chunk.Name) bool {
+	has, err := tree.State{Root: top}.Vector(context.Background(), chunk.Map(w.Contents.nodes))
+	needs, otherErr := tree.State{Root: root}.Vector(context.Background(), chunk.Map(w.Contents.nodes))
+	return err == nil && otherErr == nil && has.Covers(needs)
 }
 
 func (b *buckets) shows(root chunk.Name) bool {

@@ -257,11 +257,12 @@ func (s *site) notePins() {
 	s.guards = guards
 }
 
-// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list. A seal's cover does as well.
+// Lacking returns a snapshot that one of two sites offers, and that the other has yet to list. Of a seal, it must show the writes instead.
 func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
 	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
 		for id, e := range pair[0].snapshots {
-			if there := pair[1].snapshots[id]; e.Visible() && (there == nil || !there.Listed) && !w.offersCover(pair[1], e) {
+			there, isSeal := pair[1].snapshots[id], e.Snapshot.Kind == record.KindSeal
+			if e.Visible() && (isSeal && !w.showsWritesOf(pair[1], e) || !isSeal && (there == nil || !there.Listed)) {
 				return id, true
 			}
 		}
