@@ -53,9 +53,9 @@ Four of those megabytes are bodies. The guess was that the deeper tree cost the 
 
 - Collection waits two seconds for the pins from before a condemnation, and the pins of requests lasted a little longer. So under steady writes each run left its packs to the next. Shorter pins doubled their entries in the log. Now a condemnation closes them.
 - Taking the catch-up out of reads did no harm in 83 simulated runs, because the check of the access key catches up too. With both out, a run found it at once. So did runs without the journal's marks, its proofs, or its emptiness at a switch.
+- Seed 11 showed that [a site whose transfers hang held up the others' history](bugs/hung-site-holds-up-history.md).
 - Porcupine did not finish one history in two minutes. Requests pile up at a paused node, so the load now moves to new keys once eight operations are open.
 
 ## What is left
 
-- `meshvault-sim --world buckets --seeds 11` fails. While one site's transfers hang, the other two do not get all of each other's restore points within four minutes. The scheduler fills a dataset's history by halving, and probably waits at each level for a point that only the hung site has. Choosing a middle whose holder's link works did not help.
-- A bucket can't be sealed, nor take other sites' writes, while one of its objects is lost at every site. Nothing lets an operator give that object up.
+- A bucket whose list of keys is lost at every site can't go on. [Lost objects](lost-objects.md) no longer stop it for good.

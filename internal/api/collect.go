@@ -69,7 +69,7 @@ type Damage struct {
 	Damaged []Damaged `json:"damaged,omitempty"`
 }
 
-// Damaged is one such snapshot.
+// Damaged is one such snapshot. One without an ID is a bucket that can't be sealed, and its Files are versions of objects.
 type Damaged struct {
 	Brief
 	// Files are the first few paths that lack data. A folder stands for entries

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -17,24 +18,26 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
-// Seal seals the writes to a bucket that this node has applied.
+// Seal seals the writes to a bucket that this node has applied, and those of its last seal if no site has that whole.
 func (s *Store) Seal(ctx context.Context, id bucket.ID) error {
 	release, err := s.sealing.hold(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return s.seal(ctx, id)
+	return s.seal(ctx, id, true)
 }
 
-func (s *Store) seal(ctx context.Context, id bucket.ID) error {
+func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error {
 	var h journal.Head
 	var writes []tree.Write
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
 		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
+		last, known := s.Catalog.Lookup(r, h.Seal)
+		replaceLost = replaceLost && known && !last.Listed && last.Lost()
 	})
-	if len(writes) == 0 {
+	if len(writes) == 0 && !replaceLost {
 		return nil
 	}
 	nodes := s.newNodes(ctx)
@@ -48,20 +51,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID) error {
 
 // commit takes a step to a new seal of a state, which was made from the bucket's seal and some others.
 func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, others []record.ID) error {
-	if err := nodes.Flush(ctx); err != nil {
-		return err
-	}
-	check := gate.Check{Root: state.Root, Base: step.From, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
-		if !held {
-			return rpc.Errorf(rpc.Unavailable, "the site lacks chunk %s of the bucket", item.Name)
-		}
-		return nil
-	}}
-	proof, err := s.Gate.Check(ctx, check)
-	if errors.Is(err, gate.ErrBaseGone) {
-		check.Base = record.ID{}
-		proof, err = s.Gate.Check(ctx, check)
-	}
+	state, proof, err := s.prove(ctx, nodes, step, state)
 	if err != nil {
 		return err
 	}
@@ -74,6 +64,36 @@ func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, sta
 		step.Commit, step.Claim = &seal, claim
 		return s.Journal.Advance(ctx, step)
 	})
+}
+
+// prove has the gate prove a state, or what mend leaves of it.
+func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, state tree.State) (tree.State, *gate.Proof, error) {
+	for {
+		if err := nodes.Flush(ctx); err != nil {
+			return state, nil, err
+		}
+		var missing []chunk.Name
+		check := gate.Check{Root: state.Root, Base: step.From, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
+			if !held {
+				missing = append(missing, item.Name)
+			}
+			if len(missing) == mostMissing {
+				return errMuchMissing
+			}
+			return nil
+		}}
+		proof, err := s.Gate.Check(ctx, check)
+		if errors.Is(err, gate.ErrBaseGone) {
+			check.Base = record.ID{}
+			proof, err = s.Gate.Check(ctx, check)
+		}
+		if len(missing) == 0 {
+			return state, proof, err
+		}
+		if state, err = s.mend(ctx, nodes, step, state, missing); err != nil {
+			return state, nil, err
+		}
+	}
 }
 
 // Next says what takes the place of a bucket's seal. The zero value leaves it.
@@ -95,12 +115,15 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx conte
 		return err
 	}
 	defer endSealing()
+	if s.waitsForDeletes(id) { // A try would only hold those back.
+		return errLostObjects
+	}
 	resumeWrites, err := s.deciding.hold(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer resumeWrites()
-	if err := s.seal(ctx, id); err != nil {
+	if err := s.seal(ctx, id, false); err != nil {
 		return err
 	}
 	var h journal.Head

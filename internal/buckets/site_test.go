@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
@@ -27,12 +28,19 @@ import (
 
 var id = bucket.ID{Owner: "db", Name: "backups"}
 
-// site has collection, and the bucket id.
+// site has collection, checks, and the bucket id.
 type site struct {
 	*meshtest.Site
 	t *testing.T
 	// ahead is how wrong its clocks are.
 	ahead *atomic.Int64
+	all   []*meshtest.Site
+}
+
+// other returns another site of its mesh.
+func (s site) other(i int) site {
+	s.Site = s.all[i]
+	return s
 }
 
 // start returns the first site of a mesh.
@@ -49,10 +57,12 @@ func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest
 			n.Run(collect.New(n.Store, collect.Config{
 				Group: n.Group, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client,
 				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Unsealed: n.Buckets.Journal.Roots,
+			}).Run, verify.New(verify.Config{
+				Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Unsealable,
 			}).Run)
 		},
 	})
-	s.Site = all[0]
+	s.Site, s.all = all[0], all
 	s.Eventually("the bucket", func() bool { return s.Lead().Buckets.Create(t.Context(), id, settings) == nil })
 	s.awaitSeal()
 	return s, m

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -80,15 +81,7 @@ func printCheck(a *app, site string, found *api.CheckResponse) error {
 
 func describeDamage(out *bytes.Buffer, damage api.Damage) {
 	for _, d := range damage.Damaged {
-		remedy := "no site has it whole; a new backup of the same data repairs it"
-		if len(d.Sites) > 0 {
-			remedy = "it was last known to be whole at " + strings.Join(d.Sites, ", ")
-		}
-		where := ""
-		if d.InTrash {
-			where = ", in the trash,"
-		}
-		statusLine(out, "Snapshot %s of %s/%s%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, where, remedy)
+		introduceDamage(out, &d)
 		for _, path := range d.Files {
 			statusLine(out, "  %s", path)
 		}
@@ -101,4 +94,20 @@ func describeDamage(out *bytes.Buffer, damage api.Damage) {
 	if rest := damage.DamagedSnapshots - len(damage.Damaged); rest > 0 {
 		statusLine(out, "So are %d more.", rest)
 	}
+}
+
+func introduceDamage(out *bytes.Buffer, d *api.Damaged) {
+	if name, isBucket := record.BucketOf(d.Dataset); isBucket && d.ID.IsZero() {
+		statusLine(out, "Bucket %s of %s exchanges no writes with other sites until these objects, which no site has, are deleted here:", name, d.Host)
+		return
+	}
+	remedy := "no site has it whole; a new backup of the same data repairs it"
+	if len(d.Sites) > 0 {
+		remedy = "it was last known to be whole at " + strings.Join(d.Sites, ", ")
+	}
+	where := ""
+	if d.InTrash {
+		where = ", in the trash,"
+	}
+	statusLine(out, "Snapshot %s of %s/%s%s is damaged (%s):", d.ID.Short(), d.Host, d.Dataset, where, remedy)
 }

@@ -94,6 +94,7 @@ func (n *node) wire() error {
 	n.run(collector.Run)
 	verifier := verify.New(verify.Config{
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
+		Unsealable: census.Unsealable,
 	})
 	n.run(verifier.Run)
 

@@ -37,7 +37,9 @@ type tender struct {
 // chores are what a bucket needs now.
 type chores struct {
 	adopt bool
-	spent []catalog.Displacement
+	// reseal says that no site lists the bucket's seal.
+	reseal bool
+	spent  []catalog.Displacement
 	// point is the seal that becomes a restore point after untilPoint, or zero.
 	point      record.ID
 	untilPoint time.Duration
@@ -54,6 +56,9 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 		again = max(time.Until(rested.(time.Time)), pause)
 	} else if c.adopt {
 		err = errors.Join(err, t.adopt(ctx, id))
+	}
+	if c.reseal {
+		err = errors.Join(err, t.Buckets.Seal(ctx, id))
 	}
 	if len(c.spent) > 0 {
 		_, failed := t.commands.expire.Propose(ctx, t.Group, &c.spent)
@@ -77,7 +82,7 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 		return c, err
 	}
 	v := look(r, t.Catalog, id)
-	c.adopt = v.ToAdopt() != nil
+	c.adopt, c.reseal = v.ToAdopt() != nil, v.Head != nil && len(v.Head.Sites) == 0
 	for s, successor := range v.Spent() {
 		c.spent = append(c.spent, catalog.Displacement{ID: s.ID, Successor: successor.ID})
 	}

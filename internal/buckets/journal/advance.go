@@ -77,6 +77,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 			h.Revision++
 			h.takeSetup(tx, s.Bucket)
 		}
+		tx.Delete(bucketKey(losses, s.Bucket))
 		pin.Move(tx, was.Seal, h.Seal)
 		h.save(tx, s.Bucket, &was)
 		return nil

@@ -79,7 +79,7 @@ func (d *Draft) Make(edit bucket.Edit, content manifest.Content) (err error) {
 	}
 	isWrite := w.Settings != nil || w.RemoveBucket || w.Remove != nil || w.Add != nil || w.Relock != nil
 	switch {
-	case isWrite && d.full:
+	case isWrite && d.full && !d.removesLost(w):
 		return errFull
 	case (edit.Begin != nil || edit.AddPart != nil) && d.UploadRows >= maxUploadRows:
 		return errTooManyUploads

@@ -30,6 +30,7 @@ const (
 	uploads  = "bu" // bucket, manifest.KeyName -> bucket.Upload
 	parts    = "bp" // bucket, upload, zero byte, number -> Part
 	unsealed = "bd" // bucket -> nothing, if it has pages
+	losses   = "bl" // bucket -> Loss
 	siteSize = "bs" // -> the bytes of all pages
 
 	tickets     = "bt" // nonce -> nothing, for the last keptTickets
@@ -68,5 +69,5 @@ type rules struct{ catalog *catalog.Catalog }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance()}
+	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss()}
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -30,10 +31,5 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq[manifest.Ref] {
 }
 
 func yieldRefs(c manifest.Content, yield func(manifest.Ref) bool) bool {
-	for _, x := range c.Extents {
-		if !x.Hole() && !yield(manifest.Ref{Name: x.Name, Size: x.Size}) {
-			return false
-		}
-	}
-	return c.Tree.IsZero() || yield(manifest.Ref{Name: c.Tree, Node: true})
+	return !slices.ContainsFunc(c.Refs(), func(ref manifest.Ref) bool { return !yield(ref) })
 }

@@ -67,13 +67,24 @@ func Empty(ctx context.Context, nodes Nodes, s, point State) (State, error) {
 	if err != nil {
 		return State{}, err
 	}
+	return dropRemoved(ctx, nodes, s, func(v *version) (bool, error) {
+		return !slices.ContainsFunc(v.Lives, func(l life) bool { return !saved.Has(l.Born) }), nil
+	})
+}
+
+// dropRemoved returns s without some of the versions in its hidden folder.
+func dropRemoved(ctx context.Context, nodes Nodes, s State, goes func(*version) (bool, error)) (State, error) {
 	f, err := readFolders(ctx, nodes, s.Root)
 	if err != nil {
 		return State{}, err
 	}
 	out := &editor{nodes: nodes, dir: f.removed, count: s.Totals.countRemoved}
 	for v, err := range versionsFrom(ctx, nodes, &f.removed, "") {
-		if err == nil && !slices.ContainsFunc(v.Lives, func(l life) bool { return !saved.Has(l.Born) }) {
+		var drop bool
+		if err == nil {
+			drop, err = goes(v)
+		}
+		if drop {
 			err = out.replace(ctx, v, nil)
 		}
 		if err != nil {

@@ -336,3 +336,16 @@ func (e *Entry) Fingerprint() Fingerprint {
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }
+
+// Refs returns the chunks that the content names itself, and the top of its tree.
+func (c Content) Refs() (refs []Ref) {
+	if !c.Tree.IsZero() {
+		refs = append(refs, Ref{Name: c.Tree, Node: true})
+	}
+	for _, x := range c.Extents {
+		if !x.Hole() {
+			refs = append(refs, Ref{Name: x.Name, Size: x.Size})
+		}
+	}
+	return refs
+}

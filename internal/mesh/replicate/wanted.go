@@ -6,6 +6,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
@@ -33,9 +35,43 @@ func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 		}
 	}
 	slices.Sort(sites)
-	came, err := elsewhere.NodesWith(r.Store, sites, r.Log).Fetch(ctx, names)
+	came, err := r.copyFrom(ctx, elsewhere.NodesWith(r.Store, sites, r.Log), names)
+	if len(came) > 0 {
+		r.Log.Warn("chunks have rotted while a node or disk is away, so they were fetched from another site", "chunks", len(came))
+	}
+	return err
+}
+
+// Recover stores those of the chunks that another member has, and returns the rest once every member has said that it lacks them.
+func (r *Replicator) Recover(ctx context.Context, names []chunk.Name) (lost map[chunk.Name]bool, _ error) {
+	var others []string
+	r.Group.Look(func(state kv.Reader) { others = r.Catalog.Mesh.MemberNames(state) })
+	others = slices.DeleteFunc(slices.Clone(others), func(site string) bool { return site == r.Catalog.Site })
+	from, lost := elsewhere.NodesWith(r.Store, others, r.Log), map[chunk.Name]bool{}
+	for batch := range slices.Chunk(names, elsewhere.NamesAtOnce) {
+		came, err := r.copyFrom(ctx, from, batch)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range batch {
+			if came[name] == nil {
+				lost[name] = true
+			}
+		}
+	}
+	for _, site := range others {
+		if len(lost) > 0 && !slices.Contains(from.Answering(), site) {
+			return nil, rpc.Errorf(rpc.Unavailable, "this site has lost data, and site %s can't be asked for it", site)
+		}
+	}
+	return lost, nil
+}
+
+// copyFrom stores and returns those of the chunks that some sites have.
+func (r *Replicator) copyFrom(ctx context.Context, from *elsewhere.Nodes, names []chunk.Name) (chunk.Map, error) {
+	came, err := from.Fetch(ctx, names)
 	if err != nil || len(came) == 0 {
-		return err
+		return nil, err
 	}
 	var chunks []chunk.Chunk
 	for _, name := range names {
@@ -43,6 +79,5 @@ func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 			chunks = append(chunks, chunk.Chunk{Name: name, Data: data})
 		}
 	}
-	r.Log.Warn("chunks have rotted while a node or disk is away, so they were fetched from another site", "chunks", len(chunks))
-	return r.Store.Write(ctx, block.Build(chunks))
+	return came, r.Store.Write(ctx, block.Build(chunks))
 }

@@ -73,6 +73,13 @@ func (m *Nodes) Moved() uint64 {
 	return m.moved
 }
 
+// Answering returns the sites that have not failed.
+func (m *Nodes) Answering() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.sites)
+}
+
 // Get implements chunk.Source.
 func (m *Nodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	nodes, err := m.here.Get(ctx, names)

@@ -24,14 +24,7 @@ func (g *Gate) CheckFiles(ctx context.Context, files []manifest.Content) (*Proof
 	c.Check = Check{FromHost: true, Found: func(manifest.Item, bool) error { return nil }}
 	var refs []manifest.Ref
 	for _, f := range files {
-		if !f.Tree.IsZero() {
-			refs = append(refs, manifest.Ref{Name: f.Tree, Node: true})
-		}
-		for _, x := range f.Extents {
-			if !x.Hole() {
-				refs = append(refs, manifest.Ref{Name: x.Name, Size: x.Size})
-			}
-		}
+		refs = append(refs, f.Refs()...)
 	}
 	err := c.descend(ctx, refs)
 	if err == nil {

@@ -99,6 +99,10 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, c
 		all = append(all, loss{id, files})
 	}
 	slices.SortFunc(all, func(a, b loss) int { return a.ID.Compare(b.ID) })
+	if v.Unsealable != nil {
+		damage.Damaged = v.Unsealable(r)
+		damage.DamagedSnapshots, damage.Damaged = len(damage.Damaged), damage.Damaged[:min(len(damage.Damaged), mostShown)]
+	}
 	for _, l := range all {
 		e, known := v.Catalog.Lookup(r, l.ID)
 		if !known || !counts(&e) {

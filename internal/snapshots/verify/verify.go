@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -29,6 +30,8 @@ type Config struct {
 	Client  *rpc.Client // for calls inside the site
 	Sealer  trust.Sealer
 	Log     *slog.Logger
+	// Unsealable, if set, returns the damage that keeps buckets from being sealed.
+	Unsealable func(kv.Reader) []api.Damaged
 }
 
 // Verifier is one node's part in checks and audits.

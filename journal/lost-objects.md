@@ -1,0 +1,22 @@
+# An object that is lost at every site
+
+A seal holds a bucket's whole state, and a site lists only what it can restore. So one lost object stopped every later seal, and with it all merges. Deleting the object did not help: it moved to the hidden folder, which is in the seal too. Once the journal was full, the delete was refused as well.
+
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| List a seal with a hole | Breaks the promise that a listed snapshot restores. |
+| Seal the version as "lost", without its bytes, unasked | The bucket would never stop. But that seal covers the old ones, so what is left of the object is freed, and a disk that comes back can't mend it. |
+| Delete the object unasked | The same, and a backup program would take the gap for its own doing. |
+| A seal does without the removed versions that no site can supply | Chosen. Only a client removes a version, and locks hold. The price is that the bucket waits for somebody to act. |
+
+"No site" is asked, not inferred. The catalog can't tell: a seal that only this site had is lost there, while an older one elsewhere may have the object. So the sealer asks every member for the chunks by name, and stores what comes. A member that does not answer, or a node or disk that is away here, keeps the version.
+A member whose own disks are away may answer that it lacks the chunks. That can cost the rewind of a version which a client has removed.
+
+The versions that clients can still see go into a row of the site's state. `status` and `check` read it, also for an object that was lost before its first seal, and a full journal takes the writes that remove them.
+A seal that no site lists is made again without a new write. Otherwise the loss would be named only at the next write, and the writes in that seal would wait for it.
+
+Each try checks the whole tree, since the base is damaged, and a stuck bucket is tried at least every 30 s. That was not measured on a large bucket.
+
+A lost node of the list of keys is [still open](../docs/known-issues.md). Nobody knows which keys it had, or whether they were locked, so only an operator could give them up.
