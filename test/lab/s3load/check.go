@@ -31,7 +31,7 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 	}
 	for _, f := range l.folders {
 		counts.Answered, counts.Unanswered = counts.Answered+len(f.history)-f.unanswered, counts.Unanswered+f.unanswered
-		if l.forgot(f.writer) || porcupine.CheckOperations(model, f.history) {
+		if l.forgot(f.writer) || l.gone && f.lately == (contents{}) || !l.gone && porcupine.CheckOperations(model, f.history) {
 			continue
 		}
 		l.complain("linear", "the history of %s is not linearizable", f.prefix)
@@ -49,6 +49,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 		if err != nil && (!l.Destroyed || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
 		}
+		l.gone = err != nil
 		if i > 0 && !slices.Equal(listed, all) {
 			return fmt.Errorf("the %d objects at %s differ from the %d at %s", len(listed), site, len(all), sites[0])
 		}
@@ -64,7 +65,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 		}
 	}
 	for _, f := range l.folders { // A write that was lost shows only if something looks afterwards.
-		if l.forgot(f.writer) || !slices.Contains(sites, f.site) {
+		if l.gone || l.forgot(f.writer) || !slices.Contains(sites, f.site) {
 			continue
 		}
 		if err := l.record(ctx, l.anyNode(rng, f.site), f, input{verb: "LIST"}, object{}, false); err != nil {

@@ -28,6 +28,8 @@ type Load struct {
 	Destroyed bool
 
 	ticks atomic.Int64
+	// gone says that the bucket has vanished. No PUT may then have been confirmed since its site was last wiped.
+	gone bool
 
 	mu      sync.Mutex
 	folders []*folder
