@@ -40,6 +40,11 @@ func (b *body) opened() bool {
 	return err == nil && parsed.HasOpened()
 }
 
+func (b *body) recoded() bool {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	return err == nil && parsed.Effort.Has(segment.Strong)
+}
+
 // suits reports whether the body answers a request that spells out its segment. One
 // without spans may not have the old versions, and one with them wants its files opened.
 func (b *body) suits(req *segmentRequest) bool {

@@ -77,6 +77,9 @@ func (d *director) startCheck(t *schedule.Transfer) {
 		defer d.mu.Unlock()
 		delete(d.checks, t)
 		t.Node = c.node.ID
+		if result.Plan == nil && result.Outcome != schedule.Again {
+			d.effort.dropDeferred(c.Backup)
+		}
 		if result.Outcome == schedule.NoHolder { // The others may have been checked again meanwhile, for chunks that this has not seen.
 			d.rechecks.packs = min(d.rechecks.packs, gains)
 		}
@@ -97,9 +100,6 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	}
 	if !wanted(&c.view.Entry) {
 		return schedule.Result{Outcome: schedule.Unwanted}, nil
-	}
-	if taken := c.awaitEffort(); taken {
-		return schedule.Result{Outcome: schedule.Again}, nil
 	}
 	c.chooseBases(&c.view)
 	c.keepBases()

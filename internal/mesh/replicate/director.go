@@ -157,10 +157,6 @@ func (d *director) dispatch() (idle bool) {
 		}
 	}
 	d.startFlushes()
-	links := noLinkNews
-	if len(d.fetches)+d.unpacking > 0 {
-		links = d.effort.tell(time.Now())
-	}
 	idle = d.queue.Idle() && d.claims.idle()
 	d.mu.Unlock()
 	if !idle {
@@ -168,9 +164,6 @@ func (d *director) dispatch() (idle bool) {
 	}
 	for origin, ids := range coming {
 		d.announce(origin, announcements{Coming: ids})
-	}
-	if links != noLinkNews {
-		d.announce("", announcements{Links: links})
 	}
 	return idle
 }
@@ -216,7 +209,6 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 			d.takeOffer(now, taken)
 		}
 	}
-	d.effort.hear(now, n.News.Links)
 	for _, backup := range n.News.Running {
 		d.queue.StillRunning(now, backup)
 	}

@@ -1,8 +1,6 @@
 package replicate
 
 import (
-	"cmp"
-	"runtime"
 	"slices"
 	"time"
 
@@ -10,61 +8,51 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
-	"github.com/meshvault/meshvault/internal/site/domain"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// A byte is worth saving if the free processors take less time over that than the links would to carry it.
-// savingCost is the processor seconds that opening files and the strong coder take at a site for each
-// byte that they save it. journal/coders.md has the measurements.
-const savingCost = 0.55e-6
+// savings are the ways to make a body smaller, the cheapest first. Each costs about so much
+// processor time at a site for a megabyte that it saves. journal/coders.md has the measurements.
+var savings = []struct {
+	way  segment.Effort
+	cost time.Duration
+}{{segment.Open, 100 * time.Millisecond}, {segment.Strong, 400 * time.Millisecond}}
 
 const (
-	// After a workPause the links must show their rate afresh, and are given as long as trial for that. Meanwhile
-	// compressed files wait, and each link gets trialBytes of other compressible data at first and for each second, which might have been made smaller.
-	workPause, trial, trialBytes = time.Second, 3 * time.Second, 3 << 19
-	// peakLife is how long one quick segment shows that its link is fast, and tellEvery how often other sites hear the rate.
-	peakLife, tellEvery = 3 * time.Second, time.Second
+	// leastSpare is the share of the processors that counts as spare when none is idle.
+	leastSpare = 1.0 / 8
+	// After a workPause the links are measured afresh.
+	workPause = time.Second
 
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter. It then has up to
-	// quietBytes of compressed files opened whatever its links' rate, since that delays nothing else.
+	// quietBytes of compressed files opened even without a queue, since that delays nothing else.
 	quietTransfers, quietAfter, quietBytes = 3, 5 * time.Second, 256 << 20
-	// maxDeferred bounds the offers that are kept in case the links turn out to be fast.
-	maxDeferred = 1024
+	// maxDeferred bounds the offers that wait for their commits. Those that will not be opened are taken keptBusy ahead of the links.
+	maxDeferred, keptBusy = 1024, 500 * time.Millisecond
 )
 
-// effortFor is the rule. free is in processors, and rate in bytes a second.
-func effortFor(free, rate float64) segment.Effort {
-	if free/rate > savingCost {
-		return segment.Open | segment.Strong
+// effortFor is the rule: a saving is made if the spare processors can pay for it before
+// the links' queue runs out. idle is a share of the processors.
+func effortFor(queue time.Duration, idle float64) (effort segment.Effort) {
+	for _, s := range savings {
+		if queue.Seconds()*max(idle, leastSpare) > s.cost.Seconds() {
+			effort |= s.way
+		}
 	}
-	return segment.Quick
+	return effort
 }
 
 // effortState is what the director remembers to apply the rule. Its mutex guards it.
 type effortState struct {
 	level segment.Effort
+	quiet bool
 	idle  cpu.IdleMeter
-	peaks map[string]peak
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
-	// shown is the rate that the links have shown in that stretch, and heard the lowest that another site's lately have, or zero.
-	shown, heard  float64
-	heardAt, told time.Time
-	// unsure says that there is neither yet.
-	unsure bool
-
-	// deferred are offers of compressed files, which can be opened only after their commit. paced are those beyond trialBytes.
-	deferred, paced []deferredOffer
-	deferredBytes   int
-	// tried is the compressible bytes that have been taken from each site in this stretch.
-	tried map[string]int
-}
-
-// A peak is the highest rate at which one segment has lately crossed a link.
-type peak struct {
-	rate float64
-	at   time.Time
+	// links are those that have carried a body in that stretch. slowed says that they have turned out far slower than before it.
+	links  map[string]*linkUse
+	slowed bool
+	// deferred are offers of compressed files, which can be opened only after their commit.
+	deferred []deferredOffer
 }
 
 type deferredOffer struct {
@@ -81,163 +69,102 @@ func (d *director) chooseEffort(now time.Time) {
 		e.noteWork(now)
 	}
 	if now.Sub(e.busy) > workPause {
-		e.deferred, e.unsure = nil, false
-		d.takePaced(now)
+		e.deferred = nil
 		return
 	}
 	if d.queue.Transfers() > quietTransfers {
 		e.crowded = now
 	}
-	// Busy processors count for half: the night that they would delay may be waiting for the links anyway.
-	free := d.processors() * (1 + e.idle.Share(now)) / 2
-	d.measureLinks(now, free/savingCost)
-	// A site that needs little never fills its links, and goes by those of the others.
-	rate := cmp.Or(e.shown, e.heard)
-	quiet := now.Sub(e.crowded) > quietAfter && e.deferredBytes <= quietBytes
-	e.unsure = rate == 0 && !quiet && now.Sub(e.began) < trial
-	level := effortFor(free, cmp.Or(rate, d.queue.Capacity()))
-	if e.unsure || quiet {
+	owed, rate := d.queue.Owed(), 0.0
+	for _, o := range e.deferred {
+		owed += int64(o.want.Size)
+	}
+	for _, site := range d.holders.listening {
+		if use := e.links[site]; use != nil {
+			rate += schedule.Tighter(use.rate(), d.queue.Link(site).Stats().Cap)
+		}
+	}
+	if !e.slowed { // Or all that waits would be asked of the first link that has it.
+		e.slowed = d.queue.Slowed(max(rate, d.queue.Observed(now)))
+	}
+	var queue time.Duration
+	if rate > 0 {
+		queue = schedule.TimeFor(owed, schedule.Tighter(rate, siteCap(*d.limits.Load(), d.site)))
+	}
+	idle := e.idle.Share(now)
+	level := effortFor(queue, idle)
+	e.quiet = now.Sub(e.crowded) > quietAfter && owed <= quietBytes
+	if e.quiet {
 		level |= segment.Open
 	}
 	if level != e.level {
-		d.Log.Debug("changed the effort", "to", level, "spare", int(free), "shown", int(e.shown), "heard", int(e.heard), "since", now.Sub(e.began))
+		d.Log.Debug("changed the effort", "to", level, "queue", queue, "idle", idle, "rate", int(rate), "since", now.Sub(e.began))
 	}
 	e.level = level
-	d.takePaced(now)
-	if !level.Has(segment.Open) {
-		for _, o := range e.deferred {
-			d.takeOffer(now, o)
-		}
-		e.deferred = nil
+	// Only enough is taken to keep the links busy, since the queue may yet grow.
+	for len(e.deferred) > 0 && !level.Has(segment.Open) && d.queue.Owed() < segmentSize+int64(rate*keptBusy.Seconds()) {
+		d.takeOffer(now, e.deferred[0])
+		e.deferred = e.deferred[1:]
 	}
 }
 
-// processors estimates the site's, taking its other machines to be like this one.
-func (d *director) processors() float64 {
-	live, machines := d.Group.Live(), map[domain.Place]bool{}
-	for _, m := range live {
-		machines[domain.Of("", m.Addr)] = true
+// on returns the effort to ask of a site.
+func (e *effortState) on(site string) segment.Effort {
+	if use := e.links[site]; use != nil && use.starved() && !e.quiet {
+		return segment.Quick
 	}
-	return float64(min(runtime.GOMAXPROCS(0)*len(live), runtime.NumCPU()*len(machines)))
-}
-
-// measureLinks sets shown once it is clear on which side of limit the links are.
-// Busy nodes can only make links seem slower, so what has arrived quickly outweighs a queue that moves slowly.
-func (d *director) measureLinks(now time.Time, limit float64) {
-	e, least := &d.effort, 0.0
-	for site, m := range d.meters {
-		rate := float64(m.rate())
-		if p := e.peaks[site]; now.Sub(p.at) < peakLife {
-			rate = max(rate, p.rate)
-		}
-		least += min(rate, cmp.Or(d.queue.Link(site).Stats().Cap, rate))
-	}
-	least = min(least, cmp.Or(siteCap(*d.limits.Load(), d.site), least)) // Under a cap segments still cross at full speed.
-	observed := d.queue.Observed(now)
-	if least > limit || observed < limit {
-		first := e.shown == 0
-		e.shown = max(least, observed)
-		if first && e.shown < limit {
-			d.queue.Slowed(e.shown) // Or all that has waited would be asked of the first link that has it.
-		}
-	}
+	return e.level
 }
 
 func (e *effortState) noteWork(now time.Time) {
 	if now.Sub(e.busy) > workPause {
-		e.began, e.shown, e.deferredBytes, e.tried = now, 0, 0, map[string]int{}
-		e.level |= segment.Open
-		if now.Sub(e.heardAt) > 2*tellEvery {
-			e.heard = 0
-		}
+		e.began, e.links, e.slowed, e.level = now, map[string]*linkUse{}, false, segment.Open
 	}
 	e.busy = now
 }
 
-// noteFetch takes the time that so many bytes spent on a link.
-func (e *effortState) noteFetch(site string, link schedule.Stats, moved int, took time.Duration) {
-	const tripError = 3 * time.Millisecond // in the estimate of the round trip
-	rate := float64(moved) / (max(took-link.Trip, 0) + tripError).Seconds()
-	if e.peaks == nil {
-		e.peaks = map[string]peak{}
+// noteFetch takes a body that has just come over a link, after took in all.
+func (d *director) noteFetch(now time.Time, f schedule.Fetch, r *fetchResult, took time.Duration) {
+	e, link := &d.effort, d.queue.Link(f.From.Site).Stats()
+	use := e.links[f.From.Site]
+	if use == nil && r.Moved >= leastTelling {
+		use = &linkUse{credit: mostCredit}
+		e.links[f.From.Site] = use
 	}
-	if p := e.peaks[site]; rate > p.rate || time.Since(p.at) > peakLife/2 {
-		e.peaks[site] = peak{rate, time.Now()}
+	if use == nil || r.Moved == 0 {
+		return
 	}
-}
-
-// linkNews is the bytes a second that the links into a site have just shown.
-type linkNews float64
-
-const noLinkNews linkNews = 0
-
-// tell returns what the other sites should hear now.
-func (e *effortState) tell(now time.Time) linkNews {
-	if e.shown == 0 || now.Sub(e.told) < tellEvery || now.Sub(e.crowded) > quietAfter {
-		return noLinkNews
-	}
-	e.told = now
-	return linkNews(e.shown)
-}
-
-func (e *effortState) hear(now time.Time, news linkNews) {
-	if rate := float64(news); rate > 0 && (rate < e.heard || now.Sub(e.heardAt) > 2*tellEvery) {
-		e.heard, e.heardAt = rate, now
+	waited := min(use.arrived(now, r.Moved, max(r.OnLink-link.Trip, 0)), took-r.OnLink)
+	d.queue.Link(f.From.Site).Carried(use.rate(), time.Duration(use.busy*float64(time.Second)))
+	rate := schedule.Tighter(use.rate(), schedule.Tighter(link.Cap, siteCap(*d.limits.Load(), d.site)))
+	switch {
+	case r.Opened:
+		use.settle(schedule.TimeFor(int64(max(f.Size-r.Moved, 0)), rate) - waited)
+	case r.Recoded:
+		use.settle(schedule.TimeFor(int64(r.Moved/recodedPerSaved), rate) - waited)
 	}
 }
 
-// defers reports whether to pass over an offer of chunks that may travel
-// as far fewer bytes once their snapshot's manifest is known.
+// defers reports whether to pass over an offer of chunks that may travel as far fewer bytes once their
+// snapshot's manifest is known. chooseEffort takes it after all if that is not worth the wait.
 func (e *effortState) defers(o deferredOffer) bool {
-	e.deferredBytes += o.want.Size
-	if e.level.Has(segment.Open) && len(e.deferred) < maxDeferred {
-		e.deferred = append(e.deferred, o)
+	if len(e.deferred) >= maxDeferred {
+		return e.level.Has(segment.Open)
 	}
-	return e.level.Has(segment.Open)
+	e.deferred = append(e.deferred, o)
+	return true
+}
+
+// dropDeferred forgets a backup's offers, once a check has asked for what it lacks.
+func (e *effortState) dropDeferred(backup record.Key) {
+	e.deferred = slices.DeleteFunc(e.deferred, func(o deferredOffer) bool { return o.backup == backup })
 }
 
 // compressible guesses, from the size of its body, whether a segment's chunks have been compressed or patched.
 func compressible(s segment.Segment, size int) bool { return size < len(s.Names)*usualChunk*3/4 }
 
 func (d *director) takeOffer(now time.Time, o deferredOffer) {
-	e := &d.effort
-	if e.unsure && compressible(o.want.Segment, o.want.Size) && o.want.Body == nil {
-		allowed := trialBytes * (1 + int(now.Sub(e.began)/time.Second))
-		if e.tried[o.from.Site] > allowed && o.want.Ticket == 0 && len(e.paced) < maxDeferred {
-			e.paced = append(e.paced, o)
-			d.queue.StillRunning(now, o.backup)
-			return
-		}
-		e.tried[o.from.Site] += o.want.Size
-	}
 	if t := d.queue.Offer(now, o.backup, o.since, o.want, o.from); t != nil {
 		d.checks[t]()
-	}
-}
-
-// takePaced takes those of the paced offers that need wait no longer.
-func (d *director) takePaced(now time.Time) {
-	paced := d.effort.paced
-	d.effort.paced = nil
-	for _, o := range paced {
-		d.takeOffer(now, o)
-	}
-}
-
-// awaitEffort holds a check back while it is not known how its deferred chunks should travel.
-// It reports whether their offers have been taken after all.
-func (c *check) awaitEffort() (taken bool) {
-	own := func(o deferredOffer) bool { return o.backup == c.Backup }
-	for waited := false; ; waited = true {
-		c.mu.Lock()
-		e := &c.effort
-		deferred, unsure := slices.ContainsFunc(e.deferred, own) || slices.ContainsFunc(e.paced, own), e.unsure
-		if !unsure {
-			e.deferred = slices.DeleteFunc(e.deferred, own)
-		}
-		c.mu.Unlock()
-		if !deferred || !unsure || !wait.Sleep(c.ctx, busyTick) {
-			return waited && !deferred
-		}
 	}
 }

@@ -136,7 +136,8 @@ func (r *Replicator) recode(ctx context.Context, b *body) *body {
 		if err != nil {
 			return nil, err
 		}
-		data, err := parsed.Recode()
+		var data []byte
+		r.Store.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
 		return &body{segment: b.segment, data: data}, err
 	})
 	if err != nil || better.opened() != b.opened() {

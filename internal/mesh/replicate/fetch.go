@@ -69,7 +69,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 		b.memory = buffer.Share(reply.Lent[0])
 	}
-	result.Opened, result.Needed = b.opened(), nearlyAll(needed, len(s.Names))
+	result.Opened, result.Recoded, result.Needed = b.opened(), b.recoded(), nearlyAll(needed, len(s.Names))
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
 	// What takes only a moment spares the leader a second call. If it fails, that call says why.
 	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.HasRoom(len(b.data)) {

@@ -63,7 +63,6 @@ type news struct {
 type announcements struct {
 	Coming []segment.ID `cbor:"4,keyasint,omitempty"`
 	Held   []holding    `cbor:"5,keyasint,omitempty"`
-	Links  linkNews     `cbor:"6,keyasint,omitempty"`
 }
 
 type newsReply struct {
@@ -219,8 +218,9 @@ type fetchResult struct {
 	Relayable bool
 	// Needed says that the site lacked nearly all that came.
 	Needed bool
-	// Opened says that they were of compressed files.
-	Opened bool
+	// Opened says that they were of compressed files, and Recoded that they have been through the strong coder.
+	Opened  bool
+	Recoded bool
 	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.
 	Unpack   *unpackOrder
 	Unpacked bool

@@ -49,7 +49,6 @@ func (r *Replicator) announce(origin string, a announcements) {
 				o.Coming = append(o.Coming, a.Coming...)
 				o.Held = append(o.Held, a.Held...)
 			}
-			o.Links = max(o.Links, a.Links)
 			o.mu.Unlock()
 			wait.Wake(o.wake)
 		}
@@ -104,7 +103,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 		if time.Since(beat) >= heartbeat {
 			b.Running, beat = r.offers.backups(), time.Now()
 		}
-		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 && b.Links == noLinkNews {
+		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 {
 			continue
 		}
 		if len(b.Offers) > 0 {

@@ -56,17 +56,14 @@ type pushPoll struct {
 	_      struct{} `cbor:",toarray"`
 	Lane   uint8
 	Ticket ticket
-	// Rate and Effort are those of the site's latest segmentRequest.
-	Rate   int64
-	Effort segment.Effort
+	// Rate is that of the site's latest segmentRequest.
+	Rate int64
 }
 
 type pushOrder struct {
 	Site    string
 	Request segmentRequest
 	Size    int
-	// Compressible says that more effort might make the body smaller.
-	Compressible bool
 }
 
 // pushResult has a Ticket, or else says for how long there will be none. It is empty if the node has no polls.
@@ -82,12 +79,6 @@ type pushSender struct {
 	// rate is what the other site last allowed, and refused is when it last allowed none.
 	rate    int64
 	refused time.Time
-	// effort is what it last asked for, and heard is when.
-	effort segment.Effort
-	heard  time.Time
-	// triedBytes counts the compressible bytes that have been pushed since tried without its word that the links are fast.
-	tried      time.Time
-	triedBytes int
 	// free is when the link should have sent all that it was given.
 	free time.Time
 }
@@ -106,14 +97,13 @@ func (s *pushSender) served(now time.Time, req *segmentRequest, reply *segmentRe
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.allow(now, req.PushRate, req.Effort)
+	s.allow(now, req.PushRate)
 	for _, part := range reply.Parts {
 		s.queue(now, len(part))
 	}
 }
 
-func (s *pushSender) allow(now time.Time, rate int64, effort segment.Effort) {
-	s.effort, s.heard = effort, now
+func (s *pushSender) allow(now time.Time, rate int64) {
 	if rate > 0 {
 		s.rate = rate
 	} else {
@@ -144,17 +134,6 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
 	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
 		return pushResult{Wait: max(queued-trip, time.Millisecond)}
-	case s.effort.Has(segment.Strong):
-		return pushResult{Wait: pushPause}
-	case o.Compressible && (s.effort != segment.Quick || now.Sub(s.heard) > workPause):
-		// The site may yet find that bytes are dear.
-		if now.Sub(s.tried) > trial {
-			s.tried, s.triedBytes = now, 0
-		}
-		if s.triedBytes > trialBytes/2 {
-			return pushResult{Wait: time.Millisecond}
-		}
-		s.triedBytes += o.Size
 	}
 	s.queue(now, o.Size)
 	open.orders <- &o.Request
@@ -170,7 +149,7 @@ func (s *pushSender) await(ctx context.Context, poll *pushPoll) *segmentRequest 
 		close(lane.orders)
 	}
 	*lane = pushLane{ticket: poll.Ticket, orders: orders}
-	s.allow(time.Now(), poll.Rate, poll.Effort)
+	s.allow(time.Now(), poll.Rate)
 	s.mu.Unlock()
 	select {
 	case req := <-orders:
@@ -231,7 +210,7 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	tickets = map[string]ticket{}
 	for _, p := range peers {
-		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Compressible: compressible(o.Segment, o.Size)})
+		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size})
 		if t == 0 {
 			continue
 		}
@@ -270,9 +249,8 @@ func (r *Replicator) pushTo(ctx context.Context, p *peer, o *pushOrder) ticket {
 
 // pushReceiver is the receiving gateway's side of a link.
 type pushReceiver struct {
-	// rate and effort are the latest importOrder's, and wanted says that the rate is not zero.
+	// rate is the latest importOrder's, and wanted says that the rate is not zero.
 	rate   atomic.Int64
-	effort atomic.Uint32
 	wanted chan struct{}
 	// polls has an openPoll for each ticket.
 	polls sync.Map
@@ -293,7 +271,6 @@ type pushedBody struct {
 // take returns the body that has been pushed for an order, or nil if it must be asked for.
 func (in *pushReceiver) take(ctx context.Context, o *importOrder) *segmentReply {
 	in.rate.Store(o.From.PushRate)
-	in.effort.Store(uint32(o.Request.Effort))
 	if o.From.PushRate > 0 {
 		wait.Wake(in.wanted)
 	}
@@ -345,7 +322,7 @@ func (p *peer) poll(ctx context.Context, lane uint8) (taken bool) {
 	in.polls.Store(t, openPoll{arrival, cancel})
 	defer in.polls.Delete(t)
 	defer close(arrival)
-	reply, err := wan.Await(ctx, p.Link, pollPush, &pushPoll{Lane: lane, Ticket: t, Rate: in.rate.Load(), Effort: segment.Effort(in.effort.Load())})
+	reply, err := wan.Await(ctx, p.Link, pollPush, &pushPoll{Lane: lane, Ticket: t, Rate: in.rate.Load()})
 	if err != nil {
 		return false
 	}

@@ -43,7 +43,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 		order.Snapshot = new(t.ID)
 	}
 	d.effort.noteWork(time.Now()) // The work may have come since the last tick.
-	order.Effort = d.effort.level
+	order.Effort = d.effort.on(f.From.Site)
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp, alone := d.joinLookup(f, order), d.full
 	d.carry(f, func(ctx context.Context) {
@@ -106,7 +106,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		}
 		d.queue.Link(f.From.Site).Crossed(result.Moved, result.OnLink)
 		d.meter(f.From.Site).total += int64(result.Moved)
-		d.effort.noteFetch(f.From.Site, d.queue.Link(f.From.Site).Stats(), result.Moved, result.OnLink)
+		d.noteFetch(time.Now(), f, result, took)
 	}
 	d.mu.Unlock()
 

@@ -56,12 +56,17 @@ func (s *Scheduler) Capacity() float64 {
 // Drain returns how long the queue would take if nothing were added.
 func (s *Scheduler) Drain() time.Duration { return s.drain(history) }
 
-func (s *Scheduler) drain(c class) time.Duration {
+func (s *Scheduler) drain(c class) time.Duration { return TimeFor(s.owed(c), s.Capacity()) }
+
+// Owed returns the bytes that wait for a link or are on one.
+func (s *Scheduler) Owed() int64 { return s.owed(history) }
+
+func (s *Scheduler) owed(c class) int64 {
 	bytes := s.waiting.upTo(c)
 	for _, l := range s.links {
 		bytes += l.load
 	}
-	return TimeFor(bytes, s.Capacity())
+	return bytes
 }
 
 // NextFetch starts one segment. It returns false when no link has both room and work.

@@ -35,11 +35,21 @@ func (s *Scheduler) Observed(now time.Time) float64 {
 
 // Slowed takes the word of Observed that the links together carry only so much, if that is far below their rates.
 // One that is faster shows it with its next segment.
-func (s *Scheduler) Slowed(capacity float64) {
+func (s *Scheduler) Slowed(capacity float64) (taken bool) {
 	if share := capacity / s.Capacity(); share > 0 && share < 1.0/3 {
 		for _, l := range s.links {
 			l.rate *= share
 		}
+		return true
+	}
+	return false
+}
+
+// Carried takes the link's rate while it was busy, which it was for so long. That shows a fall even while
+// senders are slow, when the window grows to cover their time and would take in the whole queue at the old rate.
+func (l *Link) Carried(rate float64, busy time.Duration) {
+	if busy > queuedFor+lossTrips*l.trip && rate < l.speed()/2 {
+		l.rate = rate
 	}
 }
 
