@@ -12,7 +12,7 @@ import (
 )
 
 // maxStretchBytes bounds the chunks that are read for one stretch of an old file.
-const maxStretchBytes = baseContent + baseContent/64 + 4*chunk.MaxSize
+const maxStretchBytes = baseContent + baseContent/64 + 4*chunk.MaxSize + deflate.MaxMargin
 
 type decoder struct {
 	*workspace
@@ -28,7 +28,7 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source) (chunks []chunk.Ch
 	d.head.Rest, d.steps.Rest, d.literals.Rest = o.Head, o.Steps, o.Literals
 	var run []byte
 	for plain := 0; d.head.More(); {
-		if size := d.head.AtMost(pieceBytes + deflate.Margin); size > 0 {
+		if size := d.head.AtMost(pieceBytes + deflate.MaxMargin); size > 0 {
 			if run, err = d.addPiece(ctx, run, size); err != nil {
 				return nil, err
 			}
@@ -100,7 +100,7 @@ func (d *decoder) addStretch(ctx context.Context, count int) (err error) {
 		names[i] = r.Name()
 	}
 	skip := r.AtMost(chunk.MaxSize)
-	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(deflate.Framed)))}
+	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(deflate.LZ4)))}
 	if inside := r.AtMost(8); inside > 0 {
 		from.Inside, from.Bit = true, inside-1
 	}

@@ -75,12 +75,12 @@ func (e *encoder) run(ctx context.Context, span Span, run []manifest.Span) (done
 	for err == nil && covered < stop {
 		until := int(min(pieceBytes, stop-from.Offset))
 		var data []byte
-		if data, err = r.read(ctx, from.Offset, until+deflate.Margin); err != nil {
+		if data, err = r.read(ctx, from.Offset, until+from.Layout.Margin()); err != nil {
 			break
 		}
 		e.piece.Open(data, from, deflate.Limits{Until: until, Content: pieceContent, Recipe: true})
 		last := e.out
-		if err = e.addPiece(ctx, from, old, int(min(covered-from.Offset, int64(e.piece.Size)))); err != nil {
+		if err = e.addPiece(ctx, from, old, int(min(covered-from.Offset, int64(e.piece.Size))), int(stop-covered)); err != nil {
 			e.out = last
 			break
 		}
@@ -128,7 +128,7 @@ func (e *encoder) chooseOld(ctx context.Context, x *index, candidates []File) Fi
 		}
 	}
 	r := reader{Source: e.src, file: x.file}
-	head, err := r.read(ctx, 0, stepBytes+deflate.Margin)
+	head, err := r.read(ctx, 0, stepBytes+x.points[0].Layout.Margin())
 	if err != nil {
 		return best
 	}
@@ -148,8 +148,8 @@ func (e *encoder) chooseOld(ctx context.Context, x *index, candidates []File) Fi
 	return best
 }
 
-// addPiece adds e.piece, which was opened from a point, but for its first skip bytes.
-func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, skip int) error {
+// addPiece adds e.piece, which was opened from a point, but for its first skip bytes. Of the rest, at most wanted are needed.
+func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, skip, wanted int) error {
 	content := e.piece.Content
 	e.number(e.piece.Size, skip, len(content))
 	e.base = e.base[:0]
@@ -166,6 +166,10 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	e.delta.Add(content, func(_, _, _ int) {})
 	patch := e.delta.Patch()
 	if !e.unlike && len(patch.Literals) > len(content)/2 && e.piece.Size > smallFile {
+		return errUnlike
+	}
+	// An LZ4 block spans several segments, each of which carries all of its new content.
+	if from.Layout == deflate.LZ4 && len(patch.Literals) > min(wanted, e.piece.Size-skip) {
 		return errUnlike
 	}
 	e.guide.Copies, _ = patch.Apply(content, &base) // It changes no byte, and finds the copies that the receiver will.
@@ -226,7 +230,7 @@ func (e *encoder) addBase(ctx context.Context, old *index, offset int64) error {
 			continue
 		}
 		limits := deflate.Limits{Until: old.bytesFor(ctx, s.from, size), Content: size, Recipe: true}
-		data, err := r.read(ctx, s.from.Offset, limits.Until+deflate.Margin)
+		data, err := r.read(ctx, s.from.Offset, limits.Until+s.from.Layout.Margin())
 		if err != nil {
 			return err
 		}

@@ -105,8 +105,8 @@ func (x *index) seek(ctx context.Context, src Source, t target, scratch *deflate
 		case ctx.Err() != nil:
 			return from, ctx.Err()
 		}
-		if len(data) < stepBytes+deflate.Margin {
-			size := stepBytes + deflate.Margin
+		if len(data) < stepBytes+from.Layout.Margin() {
+			size := stepBytes + from.Layout.Margin()
 			if data != nil {
 				size += readAhead
 			}

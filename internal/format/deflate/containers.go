@@ -16,6 +16,8 @@ const (
 	Scattered
 	// Framed streams are those of pg_dump's custom format.
 	Framed
+	// LZ4 files have blocks of that format in place of streams.
+	LZ4
 )
 
 // probeSize is how much content Sniff looks at.
@@ -27,6 +29,8 @@ func Sniff(head []byte) Layout {
 	begins := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }
 	const tarMagic, pgVersion, pgMethod = 257, 6, 11
 	switch {
+	case isFastLZ4(head):
+		return LZ4
 	case begins("PGDMP") && len(head) > pgMethod+1:
 		// From version 1.15 a byte names the method, and before that a signed number gives zlib's level.
 		if head[pgVersion] >= 15 && head[pgMethod] == 1 || head[pgVersion] < 15 && head[pgMethod+1] != 0 {
@@ -46,10 +50,10 @@ func Sniff(head []byte) Layout {
 // one that hides all likeness between two versions and that this package can't see through.
 func Defeats(head []byte) string {
 	for _, kind := range []struct{ magic, name string }{
-		{"\x28\xb5\x2f\xfd", "zstd"}, {"\xfd7zXZ\x00", "xz"}, {"BZh", "bzip2"}, {"\x04\x22\x4d\x18", "lz4"}, {"7z\xbc\xaf\x27\x1c", "7-Zip"},
+		{"\x28\xb5\x2f\xfd", "zstd"}, {"\xfd7zXZ\x00", "xz"}, {"BZh", "bzip2"}, {lz4Magic, "lz4"}, {"7z\xbc\xaf\x27\x1c", "7-Zip"},
 		{"Rar!\x1a\x07", "RAR"}, {"age-encryption.org/", "age"}, {"Salted__", "openssl"}, {"-----BEGIN PGP MESSAGE", "OpenPGP"},
 	} {
-		if bytes.HasPrefix(head, []byte(kind.magic)) {
+		if bytes.HasPrefix(head, []byte(kind.magic)) && !isFastLZ4(head) {
 			return kind.name
 		}
 	}

@@ -30,6 +30,7 @@ const (
 	streamEnd
 	streamStart
 	outside
+	lz4Block
 	pieceEnd
 )
 

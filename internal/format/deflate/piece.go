@@ -4,6 +4,7 @@
 // Two versions of a compressed file share no bytes, while their contents differ little. The content
 // is what the streams hold, in order, with the bytes between them. The recipe is small because it
 // repeats the choices of the usual encoders, and records only where the real one chose otherwise.
+// The blocks of an LZ4 file are opened likewise, if package lz4 makes them again.
 // Any bytes at all make the round trip: what is not a valid stream counts as content.
 //
 // Recipes exist only between two sites, and whoever uses one checks the result against its hashes.
@@ -12,7 +13,7 @@ package deflate
 
 import "sort"
 
-// Margin is how many bytes beyond Limits.Until let a Piece finish its last block.
+// Margin is how many bytes beyond Limits.Until let a Piece finish its last deflate block.
 const Margin = 256 << 10
 
 // MaxExcess is how far a Piece's content may go beyond Limits.Content, with its window and last block.
@@ -57,13 +58,13 @@ type Piece struct {
 	inflater
 }
 
-// A mark is a Point within a Piece. Its bit counts in the payload, and history is -1 between streams.
-type mark struct{ bit, content, history int }
+// A mark is a Point within a Piece. Its bit counts in the payload, and history is -1 between streams. frame is that of an LZ4 file.
+type mark struct{ bit, content, history, frame int }
 
 // Open fills p with the content of data, which are a file's bytes from a Point on.
 func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	p.from, p.parts, p.marks, p.frames, p.cutShort = from, p.parts[:0], p.marks[:0], nil, false
-	data = data[:min(len(data), limits.Until+Margin)]
+	data = data[:min(len(data), limits.Until+from.Layout.Margin())]
 	until := min(limits.Until, len(data))
 	if from.Layout == Framed {
 		p.payload, p.frames = unframe(p.payload[:0], data, from.Frame-1)
@@ -79,7 +80,9 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	full := func() bool { return p.at >= 8*until || len(p.content)-p.window >= limits.Content }
 
 	open := false
-	if from.Inside && len(data) > 0 {
+	if from.Layout == LZ4 {
+		p.openLZ4(until, p.window+limits.Content)
+	} else if from.Inside && len(data) > 0 {
 		open = p.stream(0, from.Bit, full)
 	}
 	// A false start costs up to a block. There is a limit to those, after which the rest counts as content.
@@ -115,7 +118,7 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 
 func (p *Piece) fileOffset(at int) int { return at + frameHeader*framesBefore(p.frames, at) }
 
-func (p *Piece) mark(history int) { p.marks = append(p.marks, mark{p.at, len(p.content), history}) }
+func (p *Piece) mark(history int) { p.marks = append(p.marks, mark{p.at, len(p.content), history, 0}) }
 
 // between takes the bytes before end as they are.
 func (p *Piece) between(end int) {
@@ -172,7 +175,7 @@ func (p *Piece) Before(offset int64) Point {
 
 func (p *Piece) point(m mark) Point {
 	at := m.bit >> 3
-	point := Point{Layout: p.from.Layout, Offset: p.from.Offset + int64(p.fileOffset(at)), Content: p.from.Content + int64(m.content-p.window)}
+	point := Point{Layout: p.from.Layout, Offset: p.from.Offset + int64(p.fileOffset(at)), Content: p.from.Content + int64(m.content-p.window), Frame: m.frame}
 	if m.history >= 0 {
 		point.Inside, point.Bit = true, m.bit&7
 		point.Window = append([]byte(nil), p.Content[max(m.history, m.content-WindowSize):m.content]...)

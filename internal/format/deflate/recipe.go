@@ -117,6 +117,9 @@ func (c *Codec) Bytes(instructions, content []byte, guide *Guide, limit int) ([]
 		case outside:
 			w.data = append(w.data, content[at:][:p.size]...)
 			at += p.size
+		case lz4Block:
+			w.data = appendLZ4(w.data, content[at:][:p.size])
+			at += p.size
 		case pieceEnd:
 			frames, ok := r.frames(nil, len(w.data))
 			if !ok || len(w.data)+frameHeader*len(frames) > limit {
@@ -169,7 +172,7 @@ func (r *recipe) part(p *part) {
 	if p.kind == storedBlock || p.kind == streamStart || p.kind == streamEnd {
 		p.padding = r.repeated(&r.paddings[p.kind], p.padding) & 0xff
 	}
-	if p.kind == storedBlock || p.kind == streamStart || p.kind == outside {
+	if p.kind == storedBlock || p.kind == streamStart || p.kind == outside || p.kind == lz4Block {
 		p.size = r.repeated(&r.sizes[p.kind], p.size)
 	}
 }
