@@ -19,3 +19,17 @@ func TestLinksThatHaveSlowedKeepTheirProportions(t *testing.T) {
 		t.Errorf("the links have %g and %g", near.rate, far.rate)
 	}
 }
+
+func TestALinkThatIsSlowWhileBusyLosesItsOldRate(t *testing.T) {
+	l := New(1).Link("far")
+	l.Tune(true, 250*time.Millisecond, 0)
+	l.rate = 25e6
+	l.Carried(2e6, lossTrips*l.trip)
+	l.Carried(20e6, time.Minute)
+	if l.rate != 25e6 {
+		t.Errorf("a lost packet and a small fall left %g", l.rate)
+	}
+	if l.Carried(2e6, time.Second); l.rate != 2e6 {
+		t.Errorf("a tenfold fall left %g", l.rate)
+	}
+}

@@ -1,0 +1,123 @@
+package replicate
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+)
+
+const allSavings = segment.Open | segment.Strong
+
+func TestTheCheapestSavingComesFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		queue time.Duration
+		idle  float64
+		want  segment.Effort
+	}{
+		"no queue":                          {0, 1, segment.Quick},
+		"a short queue and busy processors": {time.Second / 2, 0, segment.Quick},
+		"a short queue and some idle":       {time.Second / 2, 0.5, segment.Open},
+		"a short queue and all idle":        {time.Second / 2, 1, allSavings},
+		"a long queue and busy processors":  {time.Hour, 0, allSavings},
+	} {
+		if got := effortFor(c.queue, c.idle); got != c.want {
+			t.Errorf("%s: effort %02b, want %02b", name, got, c.want)
+		}
+	}
+}
+
+// effortSite is a director with one link, many transfers and no idle processors.
+type effortSite struct {
+	*director
+	now    time.Time
+	offers byte
+}
+
+func newEffortSite(t *testing.T) *effortSite {
+	t.Helper()
+	t.Setenv("GOMAXPROCS", "2") // The machine's load must not count.
+	r := &Replicator{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	r.limits.Store(new([]api.Limit))
+	s := &effortSite{director: &director{Replicator: r, queue: schedule.New(1)}, now: time.Now()}
+	s.holders.listening = []string{"far"}
+	s.queue.Link("far").Tune(true, 0, 0)
+	s.effort.noteWork(s.now)
+	return s
+}
+
+// offer returns one of a segment.
+func (s *effortSite) offer() deferredOffer {
+	s.offers++
+	return deferredOffer{backup: record.Key{1}, want: schedule.Want{ID: segment.ID{s.offers}, Size: segmentSize}, from: schedule.Source{Site: "far"}}
+}
+
+// arrive has the link wait for the sender, and then carry a body. It returns the effort that follows.
+func (s *effortSite) arrive(wait time.Duration, r fetchResult) segment.Effort {
+	s.now = s.now.Add(wait + r.OnLink)
+	s.effort.busy, s.effort.crowded = s.now, s.now
+	f := schedule.Fetch{Segment: &schedule.Segment{Want: schedule.Want{Size: segmentSize}}, From: schedule.Source{Site: "far"}}
+	s.noteFetch(s.now, f, &r, wait+r.OnLink)
+	s.chooseEffort(s.now)
+	return s.effort.on("far")
+}
+
+func TestOnlyAQueueForTheLinksCallsForSavings(t *testing.T) {
+	for name, c := range map[string]struct {
+		wait, onLink time.Duration
+		want         segment.Effort
+	}{
+		"a slow link":  {0, time.Second, allSavings},
+		"slow senders": {time.Second, time.Millisecond, segment.Quick},
+	} {
+		s := newEffortSite(t)
+		for range 100 {
+			s.takeOffer(s.now, s.offer())
+		}
+		s.arrive(c.wait, fetchResult{Moved: segmentSize, OnLink: c.onLink})
+		if got := s.arrive(c.wait, fetchResult{Moved: segmentSize, OnLink: c.onLink}); got != c.want {
+			t.Errorf("%s: effort %02b, want %02b", name, got, c.want)
+		}
+	}
+}
+
+func TestCodersThatStarveALinkLoseItLittle(t *testing.T) {
+	const onLink, bodies = 50 * time.Millisecond, 10_000
+	for wait, leastRecoded := range map[time.Duration]int{0: bodies - 1, time.Second: 10} {
+		s := newEffortSite(t)
+		for range 200 {
+			s.takeOffer(s.now, s.offer())
+		}
+		began, effort, recoded := s.now, segment.Quick, 0
+		for range bodies {
+			if effort.Has(segment.Strong) {
+				effort = s.arrive(wait, fetchResult{Moved: segmentSize * 3 / 4, OnLink: onLink * 3 / 4, Recoded: true})
+				recoded++
+			} else {
+				effort = s.arrive(0, fetchResult{Moved: segmentSize, OnLink: onLink})
+			}
+		}
+		if took := s.now.Sub(began); took > bodies*onLink*21/20 || recoded < leastRecoded {
+			t.Errorf("with a wait of %v, %d bodies were recoded and all took %v", wait, recoded, took)
+		}
+	}
+}
+
+func TestCompressedFilesWaitForTheirCommitUnlessTheLinksNeedThem(t *testing.T) {
+	for onLink, left := range map[time.Duration]int{time.Second: 19, time.Millisecond: 0} {
+		s := newEffortSite(t)
+		for range 20 {
+			s.effort.defers(s.offer())
+		}
+		if s.arrive(0, fetchResult{}); s.queue.Owed() != segmentSize {
+			t.Errorf("a link of unknown rate got %d bytes", s.queue.Owed())
+		}
+		if s.arrive(0, fetchResult{Moved: segmentSize, OnLink: onLink}); len(s.effort.deferred) != left {
+			t.Errorf("at a segment in %v, %d offers wait, want %d", onLink, len(s.effort.deferred), left)
+		}
+	}
+}
