@@ -135,7 +135,9 @@ func (d *director) noteFetch(now time.Time, f schedule.Fetch, r *fetchResult, to
 		return
 	}
 	waited := min(use.arrived(now, r.Moved, max(r.OnLink-link.Trip, 0)), took-r.OnLink)
-	d.queue.Link(f.From.Site).Carried(use.rate(), time.Duration(use.busy*float64(time.Second)))
+	if !use.slowed {
+		use.slowed = d.queue.Link(f.From.Site).Carried(use.rate(), time.Duration(use.busy*float64(time.Second)))
+	}
 	rate := schedule.Tighter(use.rate(), schedule.Tighter(link.Cap, siteCap(*d.limits.Load(), d.site)))
 	switch {
 	case r.Opened:

@@ -24,6 +24,8 @@ type linkUse struct {
 	// bytes have arrived in busy seconds. Both fade.
 	bytes, busy float64
 	credit      time.Duration
+	// slowed says that the scheduler has taken the rate for its own, from which it learns on by itself.
+	slowed bool
 }
 
 // arrived takes a body that spent onLink in the link's queue and on the wire. It returns how long the link was idle before that.
@@ -33,8 +35,11 @@ func (u *linkUse) arrived(now time.Time, bytes int, onLink time.Duration) (idle 
 		busy = min(onLink, now.Sub(u.last))
 		idle = now.Sub(u.last) - busy
 	}
-	keep := math.Exp(-busy.Seconds() / useMemory.Seconds())
-	u.last, u.bytes, u.busy = now, u.bytes*keep+float64(bytes), u.busy*keep+busy.Seconds()
+	u.last = now
+	if bytes >= leastTelling {
+		keep := math.Exp(-busy.Seconds() / useMemory.Seconds())
+		u.bytes, u.busy = u.bytes*keep+float64(bytes), u.busy*keep+busy.Seconds()
+	}
 	u.settle(busy / busyPerCredit)
 	return idle
 }

@@ -47,10 +47,11 @@ func (s *Scheduler) Slowed(capacity float64) (taken bool) {
 
 // Carried takes the link's rate while it was busy, which it was for so long. That shows a fall even while
 // senders are slow, when the window grows to cover their time and would take in the whole queue at the old rate.
-func (l *Link) Carried(rate float64, busy time.Duration) {
-	if busy > queuedFor+lossTrips*l.trip && rate < l.speed()/2 {
+func (l *Link) Carried(rate float64, busy time.Duration) (taken bool) {
+	if taken = busy > queuedFor+lossTrips*l.trip && rate < l.rate/2; taken {
 		l.rate = rate
 	}
+	return taken
 }
 
 // FetchedOpened is Fetched for a segment of compressed files that were opened. Its few bytes took
