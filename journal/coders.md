@@ -24,6 +24,8 @@ whenever processors were idle. Those nights ended at 4.7 and 5.2 s, against 4.4 
 
 ## When
 
+This rule, and the evidence that it needed, have since been [replaced](spare-processors.md).
+
 The same work that halves a night on slow links would double one on fast links, where the processors are the limit. The rule is that a byte is saved if the site's
 spare processors take less time over that than its links would to carry it.
 

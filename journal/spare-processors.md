@@ -1,0 +1,73 @@
+# Savings follow the links' queue
+
+## The problem
+
+The [first rule](coders.md#when) compared a site's processors with its links' rate, and turned all savings on or off. It charged every byte on the links for a coder, though most are media that need none.
+So 48 cores behind 100 MB/s saved nothing, with 43 of them idle. The lab hid that: each of its four sites counts all of the machine's cores as its own.
+
+The rule also needed the rate within a second, for which it had peaks, a trial, paced offers, a budget for pushes, held checks, and news of other sites' links. All of those are gone.
+
+## The rule
+
+A saving is made if the links' queue, in seconds, times the spare share of the processors, exceeds its cost. Opening a changed file costs 0.1 and the strong coder 0.4.
+An eighth always counts as spare, which is the share of turns that a node gives to other sites' work. The strong coder now waits for such a turn, behind the site's own backups.
+
+The queue is the bytes owed, over what the links carry **while they are busy**. Each body tells how long it was on its link, so slow nodes leave gaps and do not make a link seem slow.
+The same gaps guard the link. Coders may keep it waiting for as long as they have saved it, and for a thirty-second of its busy time. Beyond that it is asked for plain bodies.
+
+| Option | Why not |
+|---|---|
+| Only idle processors | Not built. A short night's first seconds are busy, and that is when its compressible hosts cross |
+| Senders recode offered bodies while they wait | Not built. In a long night those have left memory before they are asked for |
+| Coders on threads of low priority | Not built. The library starts goroutines of its own, and a starved thread holds up Go's collector |
+
+One exception remains: a quiet site opens changed files without a queue, so that a lone compressed dump costs what a plain one does.
+
+## Measured
+
+Each mesh had 16 quiet cores and three nodes a site, at seed 21. A rate of 0.083 gives as many cores for each byte as 48 a site on the standard mesh. These are second nights, with a sample of restores checked.
+The first rule counted four times the cores that it had, so it was on. On the real machines it would give the row without savings.
+
+| Night | Savings | WAN, MB | Night, s | Nodes' CPU, s |
+|---|---|---|---|---|
+| `mixed --scale 0.3 --rate 0.083` | All, forced | 381 | 14.5 | 58 |
+| | **The rule** | 385 | 14.2 | 57 |
+| `mixed-gzip`, the same | None | 417 | 16.0 | 43 |
+| | Opening alone | 341 | 13.2 | 63 |
+| | All, forced | 309 | 11.9 | 85 |
+| | The first rule | 340, 309, 310 | 12.8, 12.6, 12.4 | 85 to 90 |
+| | **The rule** | 321, 333, 325 | 12.2, 16.8, 12.9 | 80 to 91 |
+| `databases-gzip --scale 0.5 --rate 0.083` | All, forced | 34 | 3.0 | 35 |
+| | The first rule | 52, 36, 36 | 3.6, 3.4, 3.5 | 36 to 39 |
+| | **The rule** | 60, 61, 55 | 3.5, 3.7, 3.4 | 29 to 32 |
+| `mixed-gzip --scale 0.5` at full rate | None | 676 | 3.2 | 33 |
+| | The first rule | 675 to 679 | 5.0, 3.6, 3.8 | 38 to 45 |
+| | **The rule** | 674 to 676 | 3.6, 3.6, 3.5 | 37 to 39 |
+
+The last seconds of a queue go without savings, which shows in nights this short. The databases' links need under two seconds, so their extra bytes cost no time.
+
+## What went wrong
+
+I deleted the lowering of all links' rates along with the first rule. The first night after a twelvefold fall then took 27 s for 16. With it restored, `mixed-gzip` still took 25.4, 17.7 and 14.4 s for 12.5 to 13.2.
+It took 25.3 with all savings forced and 15.9 with none: a window grows to cover the coders' time, at yesterday's rate, and so the slowest link was asked for 20 s of work. The paced offers had hidden that.
+So a link whose busy rate is under half of what is remembered now takes that rate. The table above is from before this change.
+
+Doing that at every body was wrong too. On an overloaded machine one link carried a fifth of what another did, probably since small bodies' delays kept its rate low. It is now done once, and by large bodies alone.
+
+RESULTS
+
+## What is left in a night
+
+Megabytes of segments into all sites for `mixed --scale 0.3` at seed 5, one run each:
+
+| Hosts | No savings | Opening | And the strong coder |
+|---|---|---|---|
+| Media | 320.1 | 320.1 | 320.1 |
+| Web servers | 34.2 | 18.9 | 12.2 |
+| Databases | 10.8 | 10.8 | 8.2 |
+| Developers | 10.9 | 10.6 | 6.6 |
+| Office files | 10.8 | 6.8 | 5.0 |
+| Mail | 0.8 | 0.8 | 0.7 |
+| What else the links counted: headers, names, offers and repeats | 32 | 29 | 29 |
+
+The lab's media are noise, so no coder can take more than a further 9%. Real JPEG files could be recoded, which the lab cannot show.
