@@ -3,6 +3,7 @@ package replicate_test
 import (
 	"bytes"
 	"compress/gzip"
+	"os/exec"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -50,4 +51,36 @@ func testACompressedFileTravelsAsTheChangeInItsContent(t *testing.T) {
 	if moved, size := received(t, b)-before, int64(len(dump)+len(rotated)); moved > size/20 {
 		t.Errorf("files of %d bytes took %d", size, moved)
 	}
+}
+
+func TestAFileFromLZ4TravelsAsTheChangeInItsContent(t *testing.T) {
+	if _, err := exec.LookPath("lz4"); err != nil {
+		t.Skip("this needs lz4")
+	}
+	rows := sample.Text(1, 5<<20)
+	var dumps [2][]byte
+	for night := range dumps {
+		for at := 0; at < len(rows); at += 5000 {
+			rows[at] = byte('0' + night)
+		}
+		cmd := exec.CommandContext(t.Context(), "lz4", "-c")
+		cmd.Stdin = bytes.NewReader(rows)
+		var err error
+		if dumps[night], err = cmd.Output(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	virtual.Test(t, func(t *testing.T) {
+		t.Helper()
+		_, sites := start(t, 2)
+		a, b := sites[0], sites[1]
+		arrives(b, a.Save(meshtest.Build(manifesttest.Tree{"/dump.lz4": fileOf(dumps[0])})))
+		before := received(t, b)
+		tonight := a.Save(meshtest.Build(manifesttest.Tree{"/dump.lz4": fileOf(dumps[1])}))
+		arrives(b, tonight)
+		b.Restore(tonight)
+		if moved := received(t, b) - before; moved > int64(len(dumps[1])/100) {
+			t.Errorf("a file of %d bytes took %d", len(dumps[1]), moved)
+		}
+	})
 }
