@@ -54,7 +54,16 @@ So a link whose busy rate is under half of what is remembered now takes that rat
 
 Doing that at every body was wrong too. On an overloaded machine one link carried a fifth of what another did, probably since small bodies' delays kept its rate low. It is now done once, and by large bodies alone.
 
-RESULTS
+The mended rule has run only on a machine with a load of six to fourteen times its cores, once for each row. So these show no more than that the long stall is gone:
+
+| Night | The first rule, s | Now, s |
+|---|---|---|
+| `mixed --scale 0.2 --rate 0.04 --earlier-rate 0.5` | 23.3 | 23.3 |
+| `mixed-gzip --scale 0.1 --rate 0.017 --earlier-rate 0.25` | 21.7 | 24.8 |
+| `exports --scale 0.1 --rate 0.02` with one link at a fortieth; dead | | 31.7; 28.5 |
+
+A long night there, `mixed --scale 0.5 --rate 0.003 --earlier-rate 0.5 --spread 1m`, took 734 s, or 1.084 times the bound for its bytes. That misses 1.05, and still corrected the rate at every body.
+Each link into the far site stood idle for 16 to 25 s, all within the first 210 s, and twelve fetches failed or were recalled. I did not find the rest, nor run the first rule beside it.
 
 ## What is left in a night
 
@@ -71,3 +80,4 @@ Megabytes of segments into all sites for `mixed --scale 0.3` at seed 5, one run 
 | What else the links counted: headers, names, offers and repeats | 32 | 29 | 29 |
 
 The lab's media are noise, so no coder can take more than a further 9%. Real JPEG files could be recoded, which the lab cannot show.
+In `estate --scale 0.08`, scans and photos are 4.0 of 4.9 MB of segments, and the links counted 7.5 MB. I did not trace the difference.
