@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -73,7 +74,8 @@ type backup struct {
 	saved bool
 }
 
-func beginBackup(ctx context.Context, site *client.Site, host, dataset string) (*backup, error) {
+// beginBackup counts in uploaded the chunks that the site confirms.
+func beginBackup(ctx context.Context, site *client.Site, host, dataset string, uploaded *atomic.Int64) (*backup, error) {
 	request := &api.CommitRequest{Host: host, Dataset: dataset, Key: record.NewKey(), Paths: [][]byte{[]byte("/")}}
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{Host: host, Dataset: dataset, Key: request.Key, Job: record.JobOf(request.Paths), Afresh: true})
 	if err != nil {
@@ -87,7 +89,8 @@ func beginBackup(ctx context.Context, site *client.Site, host, dataset string) (
 	stopRenewing := site.KeepAlive(ctx, api.RenewRequest{Key: request.Key, Snapshot: request.Base}, begun.Lease)
 	uploads, fail := context.WithCancelCause(ctx)
 	b := &backup{request: request, base: begun.Base, Uploader: upload.New(uploads, fail, upload.Config{
-		Site: site, Host: host, Key: request.Key, Base: request.Base, Counters: &upload.Counters{}, OnReceipt: func(api.Receipt) {},
+		Site: site, Host: host, Key: request.Key, Base: request.Base, Counters: &upload.Counters{},
+		OnReceipt: func(r api.Receipt) { uploaded.Add(int64(len(r.Names))) },
 	})}
 	b.end = func() {
 		fail(nil)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,7 +31,7 @@ type tally struct {
 	// Resent backups were asked for chunks again, and Failed ones ended in an error. All were tried until they succeeded.
 	Resent, Failed int
 	LastError      string
-	Live           int64
+	Live, Uploaded int64
 	// NodeCPU and HostCPU are in seconds.
 	NodeCPU, HostCPU float64
 	// Recovery is the seconds from restarting a killed node to the next commit of this machine.
@@ -94,6 +95,9 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 		})
 	}
 	err = group.Wait()
+	for _, h := range slices.Concat(m.crowd.hosts, m.crowd.slow) {
+		t.Uploaded += h.uploaded.Swap(0)
+	}
 	t.NodeCPU = m.node.cpu() - nodeCPU
 	if m.index == max(m.only, 0) { // One machine speaks for the process.
 		t.HostCPU = cpuOf(os.Getpid()) - hostCPU

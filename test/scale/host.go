@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -29,6 +30,8 @@ type host struct {
 	folders     [2]*folder
 	// saved is how many steps the site has confirmed.
 	saved int
+	// uploaded counts the chunks that the site has confirmed since the last tally.
+	uploaded atomic.Int64
 }
 
 func hostName(number int) string { return fmt.Sprintf("host-%06d", number) }
@@ -62,7 +65,7 @@ func (h *host) replay(steps int) error {
 func (h *host) backUp(ctx context.Context, step int, linger func()) (time.Duration, error) {
 	site, disconnect := h.plan.connect(h.credentials, 0)
 	defer disconnect()
-	b, err := beginBackup(ctx, site, hostName(h.number), dataset)
+	b, err := beginBackup(ctx, site, hostName(h.number), dataset, &h.uploaded)
 	if err != nil {
 		return 0, err
 	}
@@ -124,6 +127,25 @@ func list(ctx context.Context, site *client.Site, host, dataset string) (map[int
 		}
 	}
 	return found, nil
+}
+
+// countExpired fails unless a site lists each step that the policy keeps, none twice, and none that was not saved.
+// It returns how many older ones the site lists.
+func (h *host) countExpired(ctx context.Context, site *client.Site) (int, error) {
+	var steps []int
+	for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: hostName(h.number), Dataset: dataset}) {
+		if err != nil {
+			return 0, err
+		}
+		steps = append(steps, numberOf(&info))
+	}
+	slices.Sort(steps)
+	first := max(h.saved-h.plan.Keep, 0)
+	expired, _ := slices.BinarySearch(steps, first)
+	if len(steps)-expired != h.saved-first || steps[0] < 0 || steps[len(steps)-1] != h.saved-1 || len(slices.Compact(slices.Clone(steps))) < len(steps) {
+		return 0, fmt.Errorf("%s lists the steps %v of %s, which has saved %d", site.Name, steps, hostName(h.number), h.saved)
+	}
+	return expired, nil
 }
 
 // check fails unless a site lists every snapshot that the policy keeps, and restores the oldest and the newest. It returns the chunks that it read.

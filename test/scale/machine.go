@@ -161,7 +161,7 @@ func (m *machine) playNight(ctx context.Context, night int, o *operator) error {
 	}
 	if err == nil && o != nil {
 		return o.closeNight(ctx)
-	} else if err == nil && night == m.until { // The next phase must find this night finished.
+	} else if err == nil { // No node may stop before the others of its site have been read.
 		_, err = m.await(ctx, 0, topicOf(night, "end"), len(m.Addresses))
 	}
 	return err

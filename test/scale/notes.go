@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -34,7 +35,7 @@ func (m *machine) post(ctx context.Context, t topic, note any) error {
 	file := &manifest.Entry{Name: "note", Type: manifest.File, Mode: 0o644}
 	file.Size, file.Extents = uint64(len(encoded)), []manifest.Extent{{Name: c.Name, Size: uint64(len(encoded))}}
 	return persist(ctx, func() error {
-		b, err := beginBackup(ctx, m.sites[0], notesHost, string(t))
+		b, err := beginBackup(ctx, m.sites[0], notesHost, string(t), new(atomic.Int64))
 		if err != nil {
 			return err
 		}

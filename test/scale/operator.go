@@ -21,8 +21,8 @@ import (
 	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
-// sampleSize hosts are checked at each site on a day of inspection.
-const sampleSize = 2
+// On a day of inspection, listedHosts are listed at each site, and the first restoredHosts of those are restored.
+const listedHosts, restoredHosts = 24, 2
 
 // operator says when each night begins, does what an administrator does by day, and reports.
 type operator struct {
@@ -123,7 +123,7 @@ func (o *operator) spendDay(ctx context.Context) error {
 	}
 	if err == nil && (night >= o.Keep || night%10 == 0 || night == o.until) {
 		o.askForFigures(ctx)
-		err = o.timed("restores", func() error { return o.checkSample(ctx, sites) })
+		err = errors.Join(o.checkListings(ctx, sites), o.timed("restores", func() error { return o.checkSample(ctx, sites) }))
 	}
 	if err != nil {
 		return err
@@ -177,10 +177,36 @@ func (o *operator) openConsole(ctx context.Context) error {
 	})
 }
 
-func (o *operator) checkSample(ctx context.Context, sites int) error {
+func (o *operator) sample(size int) (hosts []*host) {
 	const stride = 7919 // A prime, so that the sample moves over all hosts.
-	for i := range sampleSize {
-		h := &host{plan: o.plan, number: (o.report.Night*sampleSize + i) * stride % o.Hosts, credentials: o.admin.Credentials, saved: o.report.Night + 1}
+	for i := range size {
+		number := (o.report.Night*restoredHosts + i) * stride % o.Hosts
+		hosts = append(hosts, &host{plan: o.plan, number: number, credentials: o.admin.Credentials, saved: o.report.Night + 1})
+	}
+	return hosts
+}
+
+// checkListings demands that the sites list what the policy keeps, and if all are up, soon nothing else.
+func (o *operator) checkListings(ctx context.Context, sites int) (wrong error) {
+	err := persist(ctx, func() error {
+		for _, h := range o.sample(listedHosts) {
+			for _, site := range o.sites[:sites] {
+				var expired int
+				if expired, wrong = h.countExpired(ctx, site); wrong != nil {
+					return nil //nolint:nilerr // That is not tried again.
+				}
+				if expired > 0 && sites == len(o.sites) { // The first site may not have heard of the copies when it applied the policy.
+					return errors.Join(fmt.Errorf("%s lists %d old snapshots of %s", site.Name, expired, hostName(h.number)), o.run(ctx, "policy", "apply"))
+				}
+			}
+		}
+		return nil
+	})
+	return errors.Join(wrong, err)
+}
+
+func (o *operator) checkSample(ctx context.Context, sites int) error {
+	for _, h := range o.sample(restoredHosts) {
 		for site := range sites {
 			chunks, err := h.check(ctx, site)
 			if err != nil {

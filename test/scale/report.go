@@ -49,7 +49,9 @@ type report struct {
 	Packs     uint64 `json:"packs"`
 	Stored    uint64 `json:"stored_chunks"`
 	// Live is what the policy keeps, by the hosts' own count.
-	Live         int64   `json:"live_chunks"`
+	Live int64 `json:"live_chunks"`
+	// Uploaded is what the site has confirmed to hosts. The next figures come from the nodes, and lack the last seconds of one that is killed.
+	Uploaded     int64   `json:"uploaded_chunks"`
 	Ingested     float64 `json:"ingested_chunks"`
 	Copied       float64 `json:"copied_chunks"`
 	Freed        float64 `json:"freed_chunks"`
@@ -77,6 +79,7 @@ func (r *report) addTallies(tallies []tally, mayFail bool) {
 			commits[class] += count
 		}
 		r.Resent, r.Failed, r.Live = r.Resent+t.Resent, r.Failed+t.Failed, r.Live+t.Live
+		r.Uploaded += t.Uploaded
 		r.NightCPU, r.HostCPU = r.NightCPU+t.NodeCPU, r.HostCPU+t.HostCPU
 		if t.Recovery > 0 {
 			r.Seconds["restart to commit"] = max(r.Seconds["restart to commit"], t.Recovery)

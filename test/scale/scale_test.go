@@ -22,7 +22,7 @@ func TestMain(m *testing.M) {
 }
 
 // TestLife plays a tiny store's life in two phases, with every fault. The program itself fails if a node
-// crashes or outgrows its memory, a backup fails while the site is up, or a site lacks a snapshot or restores it wrongly.
+// crashes or outgrows its memory, a backup fails while the site is up, or a site lists other snapshots than the policy keeps, or restores one wrongly.
 func TestLife(t *testing.T) {
 	kit := t.TempDir()
 	var out bytes.Buffer
@@ -35,19 +35,23 @@ func TestLife(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", line, err, &out)
 		}
 	}
-	nights := 0
+	nights, uncollected := 0, int64(0)
 	for line := range bytes.Lines(out.Bytes()) {
 		var r report
 		harness.Check(t, json.Unmarshal(line, &r))
 		t.Log(&r)
+		if uncollected += r.Uploaded; r.Night == 0 { // Many hosts then send the same chunks.
+			uncollected = int64(r.Stored)
+		}
 		for claim, holds := range map[string]bool{
-			"each night is played once":        r.Night == nights,
-			"each night has new chunks":        r.Ingested > 24*200,
-			"no live chunk is gone":            int64(r.Stored) >= r.Live,
-			"no pack has too many chunks":      r.Stored <= r.Packs*miniature.PackChunks,
-			"expiry is followed by restores":   r.Night < 3 || r.Restored > 0,
-			"nodes die in nights 4 and 5 only": (r.Seconds["restart to commit"] > 0) == (r.Night == 4 || r.Night == 5),
-			"a site that is up gets copies":    (r.Seconds["until copied"] == 0) == (r.Night == 1 || r.Night == 2),
+			"each night is played once":            r.Night == nights,
+			"each night has new chunks":            r.Uploaded > 24*200,
+			"no live chunk is gone":                int64(r.Stored) >= r.Live,
+			"half the garbage is freed by the end": r.Night < 6 || int64(r.Stored) <= (uncollected+r.Live)/2,
+			"no pack has too many chunks":          r.Stored <= r.Packs*miniature.PackChunks,
+			"expiry is followed by restores":       r.Night < 3 || r.Restored > 0,
+			"nodes die in nights 4 and 5 only":     (r.Seconds["restart to commit"] > 0) == (r.Night == 4 || r.Night == 5),
+			"a site that is up gets copies":        (r.Seconds["until copied"] == 0) == (r.Night == 1 || r.Night == 2),
 		} {
 			if !holds {
 				t.Errorf("night %d: it is not true that %s", r.Night, claim)
