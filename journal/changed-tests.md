@@ -69,3 +69,19 @@ Another model that wrote none of the code read the removed and altered lines of 
 | `storage/edits-on-rot-wait-for-lost-node`, `host/import-restic-misplaces-top-folder` | Replaced by tests of real processes | As strict. The lost node stays down, and a refusal no longer passes. |
 | `--delete` on look-alike disks, wiped sites, old machines, `site lost`, rotation in the sweep, the checker's `NodesDown` | Exact exit codes, more sites asked, a sleep and an excuse gone | Stricter. |
 | `.ci/` | Steps run side by side | No step, package, seed or planted bug is gone, and `may-skip` is the same. Known issues can now fail it. **Narrower in one way**: packages on virtual time have one thread under the race detector, so it sees fewer orders of events. |
+
+## The simulation and `test/scale`, after release 0.4
+
+A model that wrote none of these changes read them from d8103728 on, and tightened them. Nobody else has read what it changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The invariant on releases | A site may release a seal if it offers a cover | Right, since seals have no trash and no policy. **A little wide**: it took a seal's writes from its record, as the sites do, and a record that did not decode had none. It now compares the whole vectors in the two trees. |
+| `Lacking`, while a site's transfers hang | A listed cover stands for a seal | Right, since covered seals are never fetched. **Was weaker** in that a site could list the cover and never show it. The tree that clients see must now have the writes. |
+| The bucket's checker, for seed 24 | In a world that could roll back or destroy a site, the bucket might be missing everywhere, and no history or order was checked | **Was far too wide**: the fault did not even have to strike. A wipe now excuses only the keys and chains that its own site had begun, and that site's going back. The bucket may vanish only if all sites were destroyed before any was healthy again, and no PUT was confirmed afterwards. Still excused are a wiped site's earlier writes that had reached another; only the invariants judge those. |
+| `TestLife`, for `TestScale` | It listed 2 hosts in place of 24, and passed extra snapshots | **Was weaker.** Every site must now list exactly what the policy keeps of 24 hosts. A policy that keeps one more fails it. The site's total is still not compared, since the machines' notes count in it. |
+| The same | Neither test demanded that anything is freed | Half of the garbage must now be gone by the end; about three quarters is. A run that expires nothing fails it. |
+| The same | Its comparison of restores had never failed | Sound: one flipped bit fails it. |
+| The same | "Each night has new chunks" read the nodes' counters | **The test was wrong**: a killed node loses its last seconds of them. The hosts now count what the site confirms, against the same limit. A node could also stop for the next night before its neighbour had been read, and the run then hung. |
+| `.ci/steps` | The world `buckets` ran with one and two sites only | **Was weaker**, and hid [a bug](bugs/hung-site-holds-up-history.md). It runs seeds 1 to 16 at all sizes again. |
+| `TestProfilesNameOnlyWhatExistsAndLeaveNothingOut` | It knows the activities of buckets | Right: they exist. |
