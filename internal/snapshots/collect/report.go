@@ -82,7 +82,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 			t.marked.Problem = ""
 		}
 		if err == nil && len(u.blocked) == 0 {
-			u.closeSessions(ctx)
+			err = u.tellAll(ctx, progress{Generation: u.Generation + 1})
 			left = u.leftover()
 		}
 		return err
