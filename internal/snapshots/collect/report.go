@@ -82,7 +82,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 			t.marked.Problem = ""
 		}
 		if err == nil && len(u.blocked) == 0 {
-			err = u.tellAll(ctx, progress{Generation: u.Generation + 1})
+			u.closeSessions(ctx)
 			left = u.leftover()
 		}
 		return err

@@ -17,7 +17,7 @@ import (
 )
 
 // sessionLife is how long a node keeps marks that nobody uses.
-const sessionLife = 48 * time.Hour
+const sessionLife = 6 * time.Hour
 
 // session is what a node remembers of one collection. It outlives the leader that began it.
 type session struct {
@@ -47,8 +47,6 @@ type progress struct {
 	Held  map[string]uint64
 	Trash uint64
 	Halt  halt
-	// Generation counts the collections that these marks have served. The next adds only what has come since.
-	Generation int
 }
 
 // halt is where a mark waits for manifests. When it goes on, it does not wait for the snapshots
@@ -75,9 +73,6 @@ func (p *progress) add(more *progress) {
 	p.Trash += more.Trash
 	if more.Halt.Began > p.Halt.Began {
 		p.Halt = more.Halt
-	}
-	if more.Generation > p.Generation {
-		p.Generation, p.Halt = more.Generation, more.Halt
 	}
 }
 
@@ -163,7 +158,7 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 	t.sessions.mu.Lock()
 	defer t.sessions.mu.Unlock()
 	p := t.session.progress
-	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash, p.Halt, p.Generation}, nil
+	return &progress{maps.Clone(p.Snapshots), maps.Clone(p.Held), p.Trash, p.Halt}, nil
 }
 
 func newToken() uint64 { return rand.Uint64() | 1 }
