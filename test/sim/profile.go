@@ -30,6 +30,7 @@ func profiles() []profile {
 		{"transfers", 2, transfers},
 		{"damage", 2, damage},
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
+		{"queue", 0, queue},
 	}
 }
 
@@ -100,6 +101,13 @@ func collection(d dice, p *Plan) {
 	p.Moves = []string{"restore", "forget", "status"}
 	p.Faults = d.some(8, "kill", "power-cut", "rot", "fill-site", "empty-disk")
 	p.Disturbances = append(d.some(25, "overtake", "lag", "revoke-pins", "revoke-pins", "pause-host", "starve", "cut-site", "late-messages"), "overtake")
+}
+
+// queue has condemned packs wait for paused backups, while their garbage is stored again and packs are lost.
+func queue(d dice, p *Plan) {
+	damage(d, p)
+	p.Trash, p.Slowness = []time.Duration{0}, 1
+	p.Operations, p.Disturbances = []string{"revive", "forget", "gc"}, []string{"pause-host"}
 }
 
 // leadership has voters crash, lose touch and go back in time, several at once.

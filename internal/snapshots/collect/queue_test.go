@@ -74,6 +74,30 @@ func testALossVoidsTheVerdictsSinceGarbageMayNowBeTheLastCopy(t *testing.T) {
 	s.expectOnly(revived)
 }
 
+func TestAVerdictEndsWithItsCondemnation(t *testing.T) {
+	virtual.Test(t, testAVerdictEndsWithItsCondemnation)
+}
+
+func testAVerdictEndsWithItsCondemnation(t *testing.T) {
+	s := startSite(t, options{})
+	file, leader := fresh(8), s.leader()
+	s.forget(s.backup(file))
+	packs, end := []packtable.Number{s.packOf(file[0].Name).Number}, s.pin(record.ID{})
+	s.gc()
+	end()
+	var verdict packtable.Verdict
+	s.View(func(r kv.Reader) { verdict = *packtable.VerdictOn(r, packs[0]) })
+
+	meshtest.Must(t, leader.Store.Pardon(t.Context(), packs, leader.Group.Applied()))
+	revived := s.backup(file)
+	_, err := leader.Store.Condemn(t.Context(), packs)
+	meshtest.Must(t, err)
+	_, err = packtable.Judge.Propose(t.Context(), leader.Group, &[]packtable.Verdict{verdict}) // as if it came twice, and late
+	meshtest.Must(t, err)
+	meshtest.Must(t, (&sweeper{Collector: leader.Collector, stopwatch: new(stopwatch)}).drain(t.Context()))
+	s.Restore(revived)
+}
+
 // Each mark meets a snapshot whose manifest it can't get. By the time that has come, so has the next.
 func TestACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
 	virtual.Test(t, testACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay)

@@ -55,7 +55,7 @@ func storageOf(s *store.Store, log *slog.Logger) storage {
 			here := s.ProvenNodes()
 			return elsewhere.ProvenNodesWith(s, here, sites, log), here
 		},
-		newPacer: func() *treewalk.Pacer { return treewalk.NewPacer(s) },
+		newPacer: func() *treewalk.Pacer { return treewalk.NewComputePacer(s) },
 		busy:     func() bool { return treewalk.Busy(s) },
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
@@ -48,6 +49,18 @@ type Pacer struct {
 // NewPacer returns a Pacer.
 func NewPacer(s *store.Store) *Pacer {
 	return &Pacer{busy: func() bool { return Busy(s) }}
+}
+
+// NewComputePacer is NewPacer for work that needs little but processors. It has as many as leave half of the node's idle.
+func NewComputePacer(s *store.Store) *Pacer {
+	var mu sync.Mutex
+	var idle cpu.IdleMeter
+	return &Pacer{busy: func() bool {
+		mu.Lock()
+		share := idle.Share(time.Now())
+		mu.Unlock()
+		return share <= 0.5 && Busy(s)
+	}}
 }
 
 // Busy reports whether a site serves a backup, a restore or a transfer. A full site
