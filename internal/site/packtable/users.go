@@ -101,6 +101,14 @@ func UsersOf(r kv.Reader, packs iter.Seq[Number]) func(Host) bool {
 	return func(host Host) bool { return users[everyHost] || users[host] || UsesAny(r, host) }
 }
 
+// FirstUser returns the lowest of the hosts that use pack n, or zero.
+func FirstUser(r kv.Reader, n Number) Host {
+	for k := range kv.Prefix(r, key(kindUser, n)) {
+		return lastNumber(k)
+	}
+	return 0
+}
+
 // NeededBy reports whether one of the hosts is a user of pack n, or of a pack whose patches have bases in it. It leaves UsesAny to the caller.
 func NeededBy(r kv.Reader, hosts map[Host]bool, n Number) bool {
 	for k := range kv.Prefix(r, key(kindUser, n)) {

@@ -65,11 +65,16 @@ func VerdictOn(r kv.Reader, n Number) *Verdict {
 }
 
 // Verdicts yields those that are not void, in the order of their packs.
-func Verdicts(r kv.Reader) iter.Seq[*Verdict] {
+func Verdicts(r kv.Reader) iter.Seq[*Verdict] { return verdicts(r, false) }
+
+// VoidVerdicts yields the others.
+func VoidVerdicts(r kv.Reader) iter.Seq[*Verdict] { return verdicts(r, true) }
+
+func verdicts(r kv.Reader, void bool) iter.Seq[*Verdict] {
 	return func(yield func(*Verdict) bool) {
 		loss := lastLoss(r)
 		for _, value := range kv.Prefix(r, key(kindVerdict)) {
-			if v := kv.Decode[*Verdict](value); v.Marked >= loss && !yield(v) {
+			if v := kv.Decode[*Verdict](value); (v.Marked < loss) == void && !yield(v) {
 				return
 			}
 		}

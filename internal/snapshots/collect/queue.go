@@ -73,9 +73,20 @@ func queued(r kv.Reader) (packs []weight) {
 		w := weightOf(packtable.Get(r, v.Pack))
 		w.Dead, w.growth, w.lastDependent = v.Dead, v.Growth, packtable.LastDependent(r, v.Pack)
 		w.Unused = len(v.Live) == 0 && w.lastDependent == 0
+		if w.Dependencies == nil && w.lastDependent == 0 { // Patches must go before their bases, whoever uses them.
+			w.user = packtable.FirstUser(r, v.Pack)
+		}
 		packs = append(packs, w)
 	}
 	return packs
+}
+
+// voided returns the garbage that must wait for the next mark, because its verdicts are void.
+func voided(r kv.Reader) (bytes uint64) {
+	for v := range packtable.VoidVerdicts(r) {
+		bytes += weightOf(packtable.Get(r, v.Pack)).onDisks(v.Dead)
+	}
+	return bytes
 }
 
 func isQueued(r kv.Reader) bool {
@@ -97,7 +108,7 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 		sentence, relied = c.passPins(ctx, sentence)
 	}
 	goes := map[packtable.Number]bool{}
-	c.Group.Look(func(r kv.Reader) {
+	c.Group.View(func(r kv.Reader, _ consensus.Position) {
 		for _, w := range slices.Backward(packs) { // A pack depends only on older ones.
 			// The horizon leaves out most of what a pin's holder wrote, but patches can come until their bases are condemned.
 			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned

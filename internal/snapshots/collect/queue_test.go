@@ -2,14 +2,18 @@ package collect
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -96,6 +100,35 @@ func testAVerdictEndsWithItsCondemnation(t *testing.T) {
 	meshtest.Must(t, err)
 	meshtest.Must(t, (&sweeper{Collector: leader.Collector, stopwatch: new(stopwatch)}).drain(t.Context()))
 	s.Restore(revived)
+}
+
+func TestWhatASweepCopiesStaysTogetherByHost(t *testing.T) {
+	virtual.Test(t, testWhatASweepCopiesStaysTogetherByHost)
+}
+
+func testWhatASweepCopiesStaysTogetherByHost(t *testing.T) {
+	s := startSite(t, options{})
+	var kept [2][]chunk.Chunk
+	for i := range 6 {
+		live := fresh(2)
+		snap := treeOf(live)
+		snap.Host, kept[i%2] = fmt.Sprint("host-", i%2), append(kept[i%2], live...)
+		meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(live, fresh(2), nodesOf(snap)))))
+		s.Admit(snap, record.ID{})
+	}
+	s.gc()
+	entries, err := s.leader().Store.Entries(t.Context(), s.packOf(kept[0][0].Name).Number)
+	meshtest.Must(t, err)
+	var got []chunk.Name
+	for _, e := range entries {
+		if e.Size == chunkSize {
+			got = append(got, e.Name)
+		}
+	}
+	a, b := storetest.Names(kept[0]), storetest.Names(kept[1])
+	if !slices.Equal(got, slices.Concat(a, b)) && !slices.Equal(got, slices.Concat(b, a)) {
+		t.Error("the hosts' chunks are mixed, or out of order")
+	}
 }
 
 // Each mark meets a snapshot whose manifest it can't get. By the time that has come, so has the next.

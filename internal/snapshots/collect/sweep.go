@@ -17,7 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
-// mostFailures is how many packs in a row may fail before a sweep gives up.
+// mostFailures is how many packs in a row, or how many waves, may fail before a sweep gives up.
 const mostFailures = 8
 
 // sweeper empties the packs in the queue. It needs no marks, so any leader can begin one at any time.
@@ -34,9 +34,8 @@ type sweeper struct {
 // drain empties all packs of the queue that are ready.
 func (u *sweeper) drain(ctx context.Context) error {
 	var packs []weight
-	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs = queued(r) })
+	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs, u.deferred = queued(r), voided(r) })
 	ready, waiting, sentence := u.partReady(ctx, packs)
-	u.deferred = 0
 	for _, w := range waiting {
 		u.deferred += w.garbage()
 	}
@@ -72,10 +71,10 @@ func spread[Order, Result any](ctx context.Context, u *sweeper, m rpc.Method[Ord
 // sweep empties packs that were condemned at or before sentence. It drops each
 // wave before it copies the next, so it needs little room, and it begins with
 // the packs that need none. The others go after those that depend on them, and
-// otherwise in the order in which they were written, which keeps a file's chunks together.
+// otherwise host by host in the order in which they were written, which keeps a restore's chunks together.
 func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
 	slices.SortFunc(packs, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
+		return cmp.Or(cmp.Compare(a.user, b.user), cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
 	})
 	u.growth = map[packtable.Number]uint64{}
 	for _, w := range packs {
@@ -83,6 +82,7 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.
 			u.growth[w.Pack] = w.growth * uint64(w.Stored) / uint64(w.Size)
 		}
 	}
+	var failures []error
 	for _, unused := range []bool{true, false} {
 		kind := slices.DeleteFunc(slices.Clone(packs), func(w weight) bool { return w.Unused != unused })
 		empty := u.wave
@@ -92,18 +92,27 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.
 		for left := slices.Collect(orders(slices.Values(kind), orderBytes)); len(left) > 0; {
 			wave := left[:min(len(left), len(u.workers))]
 			left = left[len(wave):]
-			if err := empty(ctx, wave, sentence); err != nil && !u.intact(err) {
-				return err
-			} else if err != nil {
+			count := len(slices.Concat(wave...))
+			own := slices.Clone(kind[:count])
+			kind = kind[count:]
+			err := empty(ctx, wave, sentence)
+			if err != nil && u.intact(err) {
 				u.Log.Info("collection goes on one pack at a time", "reason", err)
 				if rpc.CodeOf(err) == rpc.Full {
-					u.dropCopied(ctx, wave, kind, sentence)
+					u.dropCopied(ctx, wave, own, sentence)
+					return u.sweepSingly(ctx, packs, sentence)
 				}
-				return u.sweepSingly(ctx, packs, sentence)
+				err = u.sweepSingly(ctx, own, sentence)
+			}
+			if err == nil {
+				continue
+			}
+			if failures = append(failures, err); len(failures) == mostFailures || !u.intact(err) {
+				return err
 			}
 		}
 	}
-	return nil
+	return cmp.Or(failures...)
 }
 
 // dropCopied drops the packs that a wave had emptied when it ran out of room. Their copies

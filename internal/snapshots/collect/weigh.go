@@ -38,6 +38,8 @@ type weight struct {
 	referenced bool
 	// lastDependent is the newest pack that depends on it.
 	lastDependent packtable.Number
+	// user is a host that uses it, or zero.
+	user packtable.Host
 	// growth is what emptying it would add to the patches that depend on it.
 	growth uint64
 }

@@ -6,13 +6,20 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/test/lab/checker"
 )
 
 // judgeMarks compares the stored verdicts with a full mark. A sweep may carry them all out at any
 // time, so they may leave no chunk that is needed without a copy, whether or not that sweep comes.
-func (w *Watcher) judgeMarks(s *site, verdicts []*packtable.Verdict) {
+func (w *Watcher) judgeMarks(s *site, verdicts []*packtable.Verdict, afterLoss bool) {
 	deadIn := map[chunk.Name][]packtable.Number{}
 	for _, v := range verdicts {
+		if afterLoss {
+			w.Violate(checker.Kept, "at %s the verdict on pack %d has outlasted a loss", s.name(), v.Pack)
+		}
+		if s.packs[v.Pack].Condemned == 0 {
+			w.Violate(checker.Kept, "at %s the verdict on pack %d has outlasted a pardon", s.name(), v.Pack)
+		}
 		for i, name := range w.Contents.packs[s.packs[v.Pack].ID] {
 			if !v.IsLive(i) {
 				deadIn[name] = append(deadIn[name], v.Pack)

@@ -173,7 +173,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	if before.buckets != nil && after.buckets != before.buckets {
 		w.judgeBuckets(s, before.buckets)
 	}
-	w.judgeMarks(s, verdicts)
+	w.judgeMarks(s, verdicts, kind == packtable.Declare.Kind && after.packTable.Disturbed == position)
 	s.notePins()
 }
 
