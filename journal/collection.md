@@ -1,5 +1,7 @@
 # Collection: marks that fit, and a walk that can stop anywhere
 
+[Steady collection](steady-collection.md) has since changed the walk, the schedule and how much is copied.
+
 ## The problem
 
 A site must find which of 2.7 billion chunks a million snapshots refer to, on nodes with 2 GB of memory, while

@@ -18,7 +18,8 @@ func gcCommand(a *app) *cobra.Command {
 		Long: `Gc runs a collection at one site and waits for it. Choose the site with --site.
 
 It frees the data of expired snapshots that every site has released, removes
-duplicates and merges small packs. Backups and restores carry on meanwhile, and
+duplicates and merges small packs. Garbage of up to 15% of the live data may stay,
+where freeing it takes much copying. Backups and restores carry on meanwhile, and
 sites also collect by themselves. The exit code is 0 also when space has to wait
 for other sites. If you interrupt the command, the collection goes on.
 
