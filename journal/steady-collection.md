@@ -94,18 +94,28 @@ The sweep goes host by host, and within a host in the order of writing. A test s
 
 The commit "Keep the marks from one collection to the next" adds only new snapshots to the old marks, until 15% of the marked ones have been freed.
 
-| Nights 56–63 of `test/scale` | A mark | The day's CPU | Freed |
-|---|---|---|---|
-| **Full** | 6 s | 42 s | Two thirds of the ingest |
-| By generation | 0.6 s | 19 s | Nothing |
+| Nights 55–74 of `test/scale` | Most marks | The day's CPU | Most stored, over live | Copied, over ingest |
+|---|---|---|---|---|
+| **Full** | 6 s | 42 s | 1.07 | 0.33 |
+| By generation | 0.6 s | 20 s | 1.16 | 0.10 |
 
-A backup's chunks die old, when their last snapshot expires, so a cheap mark of what is young finds only abandoned uploads. It is the same as marking in full every ninth day, while holding the filters all the time.
+A backup's chunks die old, when their last snapshot expires, so the cheap marks freed next to nothing. The effect is that of marking in full every tenth day, while holding the filters all the time.
+That saves CPU and copying. But the nine points of garbage that it adds would take a store that thins its snapshots past 1.25, so it lost.
 In the model above, 14 to 27% of the garbage lay in packs under two weeks old, the sweep's own included. Buckets whose objects live for minutes could change that, and were not tried.
 
 ## What the simulation checks
 
 After every verdict, listing and change of packs, it compares the verdicts with a full mark of its own. So a missing mark fails a seed even if no sweep follows.
-SIMRESULTS
+
+| Mutation | Found after | With |
+|---|---|---|
+| `single-mark` | 28 seeds | `--world collection` |
+| `all-newcomers` | 3 | The same, and `--sites 2` |
+| `pardoned-verdict` | 79 | `--world collection` |
+| `lasting-verdict` | 7 | `--world queue --faults rot-site` |
+
+The last two are found only by a check of the rule itself, that no verdict outlasts a pardon or a loss. Before I added it, 212 seeds lost no chunk to `lasting-verdict`.
+The harm needs a rare order of events, which two tests in `queue_test.go` arrange.
 
 ## Not shown
 
