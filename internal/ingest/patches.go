@@ -103,17 +103,31 @@ func (in *Service) applyPatches(ctx context.Context, req *api.UploadRequest) (*a
 		return nil, err
 	}
 	defer release()
-	whole, takesRaw := *req, len(req.Edits) > 0 && in.takesRaw(req.Host)
-	in.Store.Compute(cpu.Local, plain, func() {
-		var chunks []chunk.Chunk
-		if chunks, err = patchedChunks(req, found); err == nil {
-			blocks := rebuild(chunks, func(i int) bool { return takesRaw && req.Patched[i] > 0 })
-			whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(block.Encodings(blocks)...)}}
+	var blocks [][]byte
+	firsts := []int{0} // the index of each block's first chunk
+	for rest := req.Bytes(); len(rest) > 0; {
+		encoded, after, _ := block.Next(rest) // They have been measured.
+		count, _, _ := block.Measure(encoded)
+		blocks, firsts, rest = append(blocks, encoded), append(firsts, firsts[len(blocks)]+count), after
+	}
+	if firsts[len(blocks)] != len(req.Names) {
+		return nil, invalid
+	}
+	rebuilt, takesRaw := make([][][]byte, len(blocks)), len(req.Edits) > 0 && in.takesRaw(req.Host)
+	err = in.Store.InParallel(cpu.Local, len(blocks), plain, func(i int) error {
+		sizes, like := req.Patched[firsts[i]:firsts[i+1]], req.Like[firsts[i]:]
+		if rebuilt[i] = blocks[i : i+1]; !slices.ContainsFunc(sizes, func(size int) bool { return size > 0 }) {
+			return nil
 		}
+		chunks, err := patchedChunks(blocks[i], sizes, like, found)
+		rebuilt[i] = block.Encodings(rebuild(chunks, func(j int) bool { return takesRaw && sizes[j] > 0 }))
+		return err
 	})
 	if err != nil {
 		return nil, invalid
 	}
+	whole := *req
+	whole.Patched, whole.Bulk = nil, rpc.Bulk{Parts: [][]byte{slices.Concat(slices.Concat(rebuilt...)...)}}
 	return &whole, nil
 }
 
@@ -129,20 +143,19 @@ func rebuild(chunks []chunk.Chunk, raw func(i int) bool) (blocks []block.Block) 
 	return append(blocks, block.BuildQuick(chunks[from:])...)
 }
 
-func patchedChunks(req *api.UploadRequest, found chunk.Map) (chunks []chunk.Chunk, err error) {
-	blocks, err := block.DecodeAll(req.Bytes())
-	for _, b := range blocks {
-		chunks = append(chunks, b.Chunks...)
+// patchedChunks returns the chunks that one block makes, without their names.
+func patchedChunks(encoded []byte, sizes []int, like [][]chunk.Name, found chunk.Map) ([]chunk.Chunk, error) {
+	parts, err := block.Expand(encoded, nil)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || len(chunks) != len(req.Names) {
-		return nil, block.ErrCorrupt
-	}
-	for i, size := range req.Patched {
-		if size == 0 {
+	chunks := make([]chunk.Chunk, len(parts))
+	for i, size := range sizes {
+		if chunks[i].Data = parts[i]; size == 0 {
 			continue
 		}
 		var bases delta.Bases
-		for _, name := range req.Like[i] {
+		for _, name := range like[i] {
 			bases.Add(found[name])
 		}
 		patch, err := delta.Unmarshal(chunks[i].Data)

@@ -18,7 +18,15 @@ const (
 
 var errSignature = errors.New("the signature is damaged")
 
+// polynomial takes eight bytes in a step, so that only one multiplication in eight waits for the last.
 func polynomial(b []byte) (h uint64) {
+	const m1 = multiplier
+	const m2, m3, m4 = m1 * m1 % (1 << 64), m1 * m1 * m1 % (1 << 64), m1 * m1 * m1 * m1 % (1 << 64)
+	const m5, m6, m7, m8 = m4 * m1 % (1 << 64), m4 * m2 % (1 << 64), m4 * m3 % (1 << 64), m4 * m4 % (1 << 64)
+	for ; len(b) >= 8; b = b[8:] {
+		rest := uint64(b[1])*m7 + uint64(b[2])*m6 + uint64(b[3])*m5 + uint64(b[4])*m4 + uint64(b[5])*m3 + uint64(b[6])*m2 + uint64(b[7])*m1
+		h = (h+uint64(b[0]))*m8 + rest
+	}
 	for _, c := range b {
 		h = (h + uint64(c)) * multiplier
 	}

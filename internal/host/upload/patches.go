@@ -3,6 +3,8 @@ package upload
 import (
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/block"
@@ -13,8 +15,9 @@ import (
 const (
 	// leastPatched is the encoded bytes that must be likely to shrink, to be worth a round trip for signatures.
 	leastPatched = 32 << 10
-	// maxPatching batches are expanded again at once.
-	maxPatching = 2
+	// maxPatching batches are expanded again at once. Each has so many patchers, which take runSize plain bytes at a time.
+	maxPatching, patchers = 2, 4
+	runSize               = 2 << 20
 )
 
 // dear reports whether the line is worth more than the work that patches take at both ends.
@@ -48,31 +51,26 @@ func (u *Uploader) patched(b *batch) *batch {
 	}
 	u.patching <- struct{}{}
 	defer func() { <-u.patching }()
-	blocks, err := block.DecodeAll(slices.Concat(b.Parts...))
-	if err != nil {
-		return nil
-	}
 	smaller := &batch{UploadRequest: b.UploadRequest}
 	smaller.Patched = make([]int, len(b.Names))
-	var chunks []chunk.Chunk
-	for _, whole := range blocks {
-		chunks = append(chunks, whole.Chunks...)
-	}
-	for _, i := range b.alike {
-		var known [][]byte
-		for _, name := range b.Like[i] {
-			known = append(known, signatures[name])
+	runs := b.runs()
+	parts := make([][][]byte, len(runs))
+	var work errgroup.Group
+	work.SetLimit(patchers)
+	for i, r := range runs {
+		if len(r.alike) > 0 {
+			work.Go(func() (err error) {
+				parts[i], err = u.patchRun(r, smaller, signatures)
+				return err
+			})
+		} else {
+			parts[i] = [][]byte{slices.Clone(r.encoded)} // or it would keep all runs in memory
 		}
-		data := chunks[i].Data
-		if patch, err := delta.Against(data, known); err == nil && len(patch.Steps)+len(patch.Literals) < len(data)*7/8 {
-			chunks[i].Data, smaller.Patched[i] = patch.Marshal(), len(data)
-		}
 	}
-	build := block.Build
-	if !u.slow() { // The site keeps none of these blocks.
-		build = block.BuildQuick
+	if work.Wait() != nil {
+		return nil
 	}
-	smaller.Parts = block.Encodings(build(chunks))
+	smaller.Parts = slices.Concat(parts...)
 	for _, part := range smaller.Parts {
 		smaller.encoded += len(part)
 	}
@@ -80,6 +78,61 @@ func (u *Uploader) patched(b *batch) *batch {
 		return nil
 	}
 	return smaller
+}
+
+// run is neighbouring blocks of a batch, of which either each or none has a chunk that resembles its bases.
+type run struct {
+	encoded []byte
+	// first and alike are indexes of the batch's chunks.
+	first int
+	alike []int
+	plain int
+}
+
+func (b *batch) runs() (runs []*run) {
+	next, alike := 0, b.alike
+	for rest := slices.Concat(b.Parts...); len(rest) > 0; {
+		encoded, after, _ := block.Next(rest) // These blocks were made here.
+		count, plain, _ := block.Measure(encoded)
+		n, _ := slices.BinarySearch(alike, next+count)
+		if last := len(runs) - 1; last < 0 || runs[last].plain >= runSize || (n > 0) != (len(runs[last].alike) > 0) {
+			runs = append(runs, &run{encoded: rest[:0], first: next})
+		}
+		r := runs[len(runs)-1]
+		r.encoded, r.alike, r.plain = r.encoded[:len(r.encoded)+len(encoded)], append(r.alike, alike[:n]...), r.plain+plain
+		rest, next, alike = after, next+count, alike[n:]
+	}
+	return runs
+}
+
+// patchRun returns the blocks that replace a run in smaller, and marks its patches there.
+func (u *Uploader) patchRun(r *run, smaller *batch, signatures map[chunk.Name][]byte) ([][]byte, error) {
+	var chunks []chunk.Chunk
+	for rest := r.encoded; len(rest) > 0; {
+		encoded, after, _ := block.Next(rest)
+		parts, err := block.Expand(encoded, nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, data := range parts {
+			chunks = append(chunks, chunk.Chunk{Data: data})
+		}
+		rest = after
+	}
+	for _, i := range r.alike {
+		var known [][]byte
+		for _, name := range smaller.Like[i] {
+			known = append(known, signatures[name])
+		}
+		c := &chunks[i-r.first]
+		if patch, err := delta.Against(c.Data, known); err == nil && len(patch.Steps)+len(patch.Literals) < len(c.Data)*7/8 {
+			c.Data, smaller.Patched[i] = patch.Marshal(), len(c.Data)
+		}
+	}
+	if u.slow() {
+		return block.Encodings(block.Build(chunks)), nil
+	}
+	return block.Encodings(block.BuildQuick(chunks)), nil
 }
 
 // signatures asks for those of the chunks that the batch resembles. A failure only costs bytes.
