@@ -10,8 +10,14 @@ import (
 	"github.com/meshvault/meshvault/internal/nbd"
 )
 
-// maxRewrite is about the longest range that one worker reads. It holds the extents of all of it.
-const maxRewrite = 64 << 20
+const (
+	// maxRewrite is about the longest range that one worker reads. It holds the extents of all of it.
+	maxRewrite = 64 << 20
+	// readBudget is how many times the dirty bytes a backup plans to read. The promise is three.
+	readBudget = 2.8
+	// usualChunk is the size of the chunk at a random offset.
+	usualChunk = 3 * chunk.MinCut / 2
+)
 
 // ranges are in order, and don't overlap.
 type ranges []Range
@@ -47,7 +53,32 @@ func (d *Disk) dirty() (all ranges, _ error) {
 	return all, nil
 }
 
-// widen returns the ranges to read: the dirty ones, and the rest of each old chunk that they touch.
+// padded returns them with a margin on both sides.
+func (all ranges) padded(margin uint64) (wider ranges) {
+	for _, r := range all {
+		r = Range{r.From - min(r.From, margin), r.To + margin}
+		if last := len(wider) - 1; last >= 0 && wider[last].To >= r.From {
+			wider[last].To = r.To
+		} else {
+			wider = append(wider, r)
+		}
+	}
+	return wider
+}
+
+// withMargins returns the dirty ranges with as much of chunk.MinCut around them as readBudget allows.
+// A write can displace a cut that near, and a cut that stays in place makes chunks that a full read would not.
+func withMargins(dirty ranges) ranges {
+	sampled := (probeCount(dirty.size()) + 1) * usualChunk
+	for margin := uint64(chunk.MinCut); margin > 0; margin -= chunk.MinCut / 6 {
+		if float64(dirty.padded(margin+usualChunk/2).size()+sampled) <= readBudget*float64(dirty.size()) {
+			return dirty.padded(margin)
+		}
+	}
+	return dirty
+}
+
+// widen returns the ranges to read: the dirty ones, and each old chunk that they or their margins touch.
 func widen(ctx context.Context, nodes chunk.Source, old *manifest.Entry, dirty ranges) (wide ranges, _ error) {
 	add := func(r Range) {
 		if last := len(wide) - 1; last >= 0 && wide[last].To == r.From && wide[last].Size() < maxRewrite {
@@ -56,7 +87,7 @@ func widen(ctx context.Context, nodes chunk.Source, old *manifest.Entry, dirty r
 			wide = append(wide, r)
 		}
 	}
-	for span, err := range dirty.extentsOf(ctx, nodes, old) {
+	for span, err := range withMargins(dirty).extentsOf(ctx, nodes, old) {
 		if err != nil {
 			return nil, err
 		}

@@ -28,9 +28,13 @@ func (e UnlistedError) Error() string {
 	return fmt.Sprintf("its bitmap misses a change between bytes %d and %d, so the snapshots since its last full read may be wrong", e.From, e.To)
 }
 
+func probeCount(dirtyBytes uint64) uint64 {
+	return min(maxProbes, max(minProbes, dirtyBytes/bytesPerProbe))
+}
+
 // sample compares the disk with its old version at random places outside the ranges that will be read anyway.
 func (u *Update) sample(ctx context.Context, dirtyBytes uint64, wide ranges) error {
-	places := drawPlaces(min(maxProbes, max(minProbes, dirtyBytes/bytesPerProbe)), u.Old.Size, wide)
+	places := drawPlaces(probeCount(dirtyBytes), u.Old.Size, wide)
 	end, err := u.lastData(ctx, wide)
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ type memory struct {
 	zero, dirty []bool
 	// broken, if not zero, is an offset that can't be read.
 	broken int64
+	read   atomic.Int64
 }
 
 func newMemory(size int) *memory {
@@ -41,6 +42,7 @@ func (m *memory) ReadAt(p []byte, at int64) (int, error) {
 	if at < m.broken && m.broken < at+int64(len(p)) {
 		return 0, nbd.Errno(5)
 	}
+	m.read.Add(int64(len(p)))
 	return copy(p, m.data[at:]), nil
 }
 
