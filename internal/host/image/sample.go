@@ -72,8 +72,8 @@ func (u *Update) lastData(ctx context.Context, wide ranges) ([]uint64, error) {
 
 // provesNothing reports whether an old chunk was all zeros, and now ends in a hole.
 func (u *Update) provesNothing(old manifest.Span) bool {
-	for range u.holes(Range{rangeOf(old).To - 1, rangeOf(old).To}) {
-		return chunk.Sum(make([]byte, old.Size)) == old.Name
+	for _, err := range u.holes(Range{rangeOf(old).To - 1, rangeOf(old).To}) {
+		return err == nil && chunk.Sum(make([]byte, old.Size)) == old.Name
 	}
 	return false
 }
