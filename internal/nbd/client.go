@@ -11,8 +11,14 @@ import (
 	"time"
 )
 
-// maxSpan is the longest stretch that a request without a payload names.
-const maxSpan = 1 << 31
+const (
+	// maxSpan is the longest stretch that a request without a payload names.
+	maxSpan = 1 << 31
+	// patience is how long a server may take over one request, which may be a flush of gigabytes.
+	patience = 15 * time.Minute
+)
+
+var errSilent = fmt.Errorf("the server has not answered for %v", patience)
 
 // Client is a connection to one export. It is safe for concurrent use, and calls overlap on the wire.
 type Client struct {
@@ -198,6 +204,7 @@ func (c *Client) do(k *call) error {
 	cookie := c.cookie
 	c.calls[cookie] = k
 	c.mu.Unlock()
+	defer time.AfterFunc(patience, func() { c.fail(errSilent) }).Stop()
 	var payload []byte
 	if k.command == cmdWrite {
 		payload = k.data
