@@ -10,10 +10,26 @@ A disk was a large file. For 13 MiB of changed blocks, a backup read 1.4 GB and 
 |---|---|---|
 | Fixed chunks for disks | 64 KiB | They share nothing with the same disk saved as a file. |
 | Cut exactly as a full read would | About 640 KiB | A cut depends on the next 288 KiB. |
-| Widen to the old chunks, and cut only between their outer ends | About 130 KiB | Chosen. |
+| Widen to the old chunks, and cut only between their outer ends | About 130 KiB | The first design. |
+| The same, with a margin that fits three times the dirty bytes | Up to 180 KiB | Chosen. |
 
-In `test/images`, four nights read 1.5 to 1.75 times the dirty bytes, the sample included, and sent 0.43 to 0.95 of the bytes written, of which some were zeros or text.
-The price is that cuts drift from those of a full read. Those nights each marked about 7% of the disk, and a clone's full read then found 4.6% of its bytes in new chunks. Drift over months was not measured.
+A cut is the strongest mark within 48 KiB, so a write can displace a cut that the backup leaves in place. After four nights that looked harmless: a full read found 4.6% of its bytes in new chunks.
+After 60 nights on real processes it found 35%. A model of a 32 MiB disk, with 1.5% written on each of 60 nights and a bitmap of 64 KiB, compared margins around the dirty ranges:
+
+| Margin | New to a full read: dense; thin; 16 growing logs | Read of the dense disk over its dirty bytes, without the sample |
+|---|---|---|
+| None | 30%; 43%; 58% | 1.67 |
+| 16 KiB | 18%; 18%; 21% | 1.98 |
+| 32 KiB | 3%; 8%; 17% | 2.28 |
+| 48 KiB | 1%; 5%; 14% | 2.56 |
+| 128 KiB | 0%; 0%; 0% | 3.88 |
+| Up to 48 KiB, as the budget allows | 4%; 8%; 16% | 2.29 |
+
+A fixed 32 KiB would read over three times an isolated block, so the margin follows an estimate of the whole read. A disk with only isolated changes gets about 16 KiB.
+On real processes the 35% became 4.5%. That costs half as much reading again and a fifth more bytes in changed chunks, and nothing in bytes sent.
+The disks did not splinter with any margin: they had at most 2% more extents than a full read, or 14% without a margin for logs that grow by 4 KiB blocks.
+
+In `test/images`, four nights read 2.2 to 2.3 times the dirty bytes, the sample included, and sent 0.43 to 0.94 of the bytes written, of which some were zeros or text.
 
 ## What to send
 
