@@ -14,9 +14,9 @@ const (
 	// Unless a read is exact, a spindle reads the whole section of the shard in which it lies.
 	// A seek costs as much as 1.6 MB, and a restore wants the rest of the pack next.
 	sectionSize = 4 << 20
-	// So does an exact read, once denseFrames of the section have been wanted: a file that is edited
-	// throughout needs the rest next. journal/exact-reads.md compares this with reading always or never exactly.
-	denseFrames = 8
+	// So does an exact read, once a frame has been wanted for every denseStride of the section: a file that is edited
+	// throughout needs the rest next. With 1 it never does, which nearly doubles a database's night. See journal/exact-reads.md.
+	denseStride = 512 << 10
 	// Windows stay in memory for windowLife, as a night needs its bases several times. They go sooner
 	// once windowMemory is taken, or none has been used for windowLull. Those that were only
 	// sampled then go to flash. Those that a restore has used up don't.
@@ -98,7 +98,7 @@ func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
 		for _, w := range ws.held[section] {
 			frames += w.frames
 		}
-		fresh.part, fresh.content = windowFor(h, lacking, exact && frames < denseFrames)
+		fresh.part, fresh.content = windowFor(h, lacking, exact, frames)
 		fresh.at, fresh.ready = place{Volume: p.volume, Offset: p.start + int64(fresh.part.Offset)}, make(chan struct{})
 		ws.held[section] = append(ws.held[section], fresh)
 		go s.fill(d, fresh)
@@ -106,14 +106,14 @@ func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
 	return sources
 }
 
-// windowFor returns the part of a shard to read for a piece.
-func windowFor(h header, p piece, exact bool) (pack.Range, content) {
+// windowFor returns the part of a shard to read for a piece. frames counts those wanted of its section lately.
+func windowFor(h header, p piece, exact bool, frames int) (pack.Range, content) {
 	from, kind := p.section()*sectionSize, wasRead
 	end := min(from+sectionSize, h.size)
 	switch m := h.metadataPart(); {
 	case m.Length > 0 && m.Offset <= p.ranges[0].Offset: // Flash is meant to have all metadata.
 		from, kind = max(from, m.Offset), metadata
-	case exact:
+	case exact && int64(frames)*denseStride < int64(end-from):
 		from, end = uint32(p.span().from), uint32(p.span().to)
 	}
 	return pack.Range{Offset: from, Length: end - from}, kind

@@ -36,7 +36,7 @@ func (n *node) windowBytes() (total uint32) {
 
 func TestAnExactReadCostsOneSeekAndItsOwnBytesOnce(t *testing.T) {
 	n := startTiered(t)
-	name := n.put(900_000)
+	name := n.put(4 * denseStride)
 	n.flood()
 	base, near, far := pack.Range{Offset: 100_000, Length: 5000}, pack.Range{Offset: 115_000, Length: 5000}, pack.Range{Offset: 700_000, Length: 3000}
 	expect(t, "the bytes are right", n.readsExactly(name, base, near) && n.readsExactly(name, near), true)
@@ -54,12 +54,12 @@ func TestAnExactReadCostsOneSeekAndItsOwnBytesOnce(t *testing.T) {
 
 func TestDenseExactReadsBringTheRestOfTheSection(t *testing.T) {
 	n := startTiered(t)
-	name := n.put(900_000)
+	name := n.put(4 * denseStride)
 	n.flood()
 	for i := range uint32(80) {
 		expect(t, "the bytes are right", n.readsExactly(name, pack.Range{Offset: i * 10_000, Length: 10_000}), true)
 	}
-	expect(t, "reads", n.did(errorfs.OpFileReadAt), denseFrames)
+	expect(t, "reads", n.did(errorfs.OpFileReadAt), 4)
 }
 
 func TestOverlappingWindowsAndExcerptsGiveTheShardsBytes(t *testing.T) {
