@@ -58,7 +58,7 @@ Short runs with six nodes a site and the hosts on a disk agree. These are means 
 
 `TestWorkFollowsTheChange` edits a small and a large file, on nodes with empty caches. With thirty times the files, bytes or snapshots, no count of the host, the commit or the receiving site more than doubled.
 The detector asks for 44 to 50 manifest nodes in all cases. But it reads 780 to 960 KB for them with thirty times the files, up from 45, and makes 10 calls with thirty times the snapshots, up from 2.
-`trees.content` walks the start of the unchanged tree, and those nodes lie in more blocks. The test logs these counts and asserts the rest.
+`trees.content` walks the start of the unchanged tree, and those nodes lie in more blocks. That was [mended later](exact-reads.md), and the test now asserts every count.
 It fails if the host rereads, or if the commit, the detector or the receiver walks the whole tree: the commit's 16 lookups then become 25,120. It cannot see a node's reads of its own catalog, or the host's `stat` calls.
 
 ## Choices and wrong guesses
