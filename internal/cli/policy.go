@@ -23,7 +23,7 @@ func policyCommand(a *app) *cobra.Command {
 		Use:   "policy",
 		Short: "Expire old snapshots by retention policies",
 		Long: `Retention policies hold at every site, and the sites apply them by themselves.
-Nothing expires from a dataset that no policy covers. Where several policies
+No backup expires from a dataset that no policy covers. Where several policies
 cover a dataset, a snapshot stays if any of them keeps it. No policy thins a dataset below
 the floor: see "meshvault policy floor --help".`,
 	}
@@ -109,7 +109,7 @@ func policyListCommand(a *app) *cobra.Command {
 					"what any of them would keep stays until you set it again", all.Zone, strings.Join(all.OtherZones, " and to "))
 			}
 			if a.json || len(all.Policies) == 0 {
-				return a.result(all, "There is no policy, so nothing expires by itself. The floor is %s.", all.Floor)
+				return a.result(all, "There is no policy, so no backup expires by itself. The floor is %s.", all.Floor)
 			}
 			table := ui.NewTable(a.stdout, "POLICY", "HOSTS", "DATASETS", "KEEPS (in "+all.Zone+")")
 			for _, p := range all.Policies {
