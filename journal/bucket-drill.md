@@ -15,6 +15,8 @@ Seed 2 lost a locked version. A site whose clock was three years ahead wrote it,
 Timing every lock from a year before its end would have needed no new field, but would lengthen short locks by all of that year's stops. Timing it from its last change would let a jump of the clock, and then an extension, end it.
 So a lock counts from the earliest of its object's time and the times at which it was set. The new field is stored only when the clocks disagree.
 
+After that fix, eight seeds with 169 faults on two to four sites had no violation.
+
 ## What an administrator met
 
 | Before | Now |
@@ -24,6 +26,7 @@ So a lock counts from the earliest of its object's time and the times at which i
 | After ransomware, `--removed` showed the encrypted objects. The last hour's good ones had to be read by version ID. | `bucket open --before` shows them. |
 | A stolen key could make 1,000 buckets, after which no restore point would open. | Open points are counted apart. |
 | Two sites that kept overwriting one key made 358 held restore points in 90 simulated seconds. | They make 122, since each undismissed clash delays merges a little. Apart forbids dropping any. A shared bucket makes none, since its hidden folder has all that a merge drops. |
+| A bucket with a merge always due never emptied its hidden folder. Three writing sites left 46 to 49 of 90 objects there. | It is emptied between merges, which left at most 16 in twelve runs. |
 | TLS 1.2 was refused. | S3 takes it, with forward secrecy and authenticated ciphers. The console and the mesh's protocol do not. |
 
 ## What was left alone

@@ -107,3 +107,22 @@ func TestAKeyCannotKeepARestorePointShut(t *testing.T) {
 		s.must(s.Lead().Buckets.Show(t.Context(), bucket.ID{Owner: id.Owner, Name: "good"}, s.head().Seal, journal.Rewinding{}))
 	})
 }
+
+func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, all := meshtest.Start(t, meshtest.Options{Sites: 3}) // With no trash period, a point is due every second.
+		for _, s := range all {
+			s.Eventually("the bucket", func() bool {
+				return errors.Is(s.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}), s3err.BucketAlreadyOwnedByYou)
+			})
+		}
+		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Second / 2) {
+			for _, s := range all {
+				site{Site: s, t: t}.put("k", nil)
+			}
+		}
+		if removed := (site{Site: all[0], t: t}).head().State.Totals.Removed; removed > 35 {
+			t.Errorf("its tree still has %d of the 90 objects", removed)
+		}
+	})
+}

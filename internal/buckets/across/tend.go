@@ -53,7 +53,7 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	t.Group.Look(func(r kv.Reader) { c, err = t.plan(r, id) })
 	again = c.untilPoint
 	if rested, merged := t.rested.Load(id); c.adopt && merged && time.Now().Before(rested.(time.Time)) {
-		again = max(time.Until(rested.(time.Time)), pause)
+		c.adopt, again = false, max(time.Until(rested.(time.Time)), pause) // The other chores can't wait for merges that may never end.
 	} else if c.adopt {
 		err = errors.Join(err, t.adopt(ctx, id))
 	}
