@@ -15,7 +15,7 @@ Seed 2 lost a locked version. A site whose clock was three years ahead wrote it,
 Timing every lock from a year before its end would have needed no new field, but would lengthen short locks by all of that year's stops. Timing it from its last change would let a jump of the clock, and then an extension, end it.
 So a lock counts from the earliest of its object's time and the times at which it was set. The new field is stored only when the clocks disagree.
 
-After that fix, eight seeds with 169 faults on two to four sites had no violation.
+After that fix, ten seeds with 188 faults on two to four sites had no violation.
 
 ## What an administrator met
 
