@@ -42,27 +42,27 @@ func (l *book) touchChanged(r kv.Reader) {
 	}
 }
 
-// sortOut finds which of some touched hosts are open.
-func (l *book) sortOut(r kv.Reader, hosts []string) {
-	for _, host := range hosts {
-		delete(l.open.hosts, host)
-		for _, a := range l.account(r, host) {
-			if _, listed := l.Catalog.ByKey(r, a.ID.Key); !listed || l.isUnsavedHere(a) {
-				l.open.hosts[host] = true
-			}
+// sortOut finds whether a touched host's account is open.
+func (l *book) sortOut(r kv.Reader, host string) {
+	delete(l.open.hosts, host)
+	for _, a := range l.account(r, host) {
+		if _, listed := l.Catalog.ByKey(r, a.ID.Key); !listed || l.isUnsavedHere(a) {
+			l.open.hosts[host] = true
 		}
-		delete(l.open.touched, host)
 	}
+	delete(l.open.touched, host)
 }
 
 // openHosts returns the hosts with open accounts, in order.
 func (l *book) openHosts(r kv.Reader) []string {
 	l.touchChanged(r)
-	l.sortOut(r, slices.Sorted(maps.Keys(l.open.touched)))
+	for host := range l.open.touched {
+		l.sortOut(r, host)
+	}
 	return slices.Sorted(maps.Keys(l.open.hosts))
 }
 
-// followAccounts leaves little for openHosts to do. It lets go of the book now and then, since uploads wait for that.
+// followAccounts leaves little for openHosts to do. It lets go of the book after each host, since uploads wait for that.
 func (l *book) followAccounts(ctx context.Context) {
 	for wait.Sleep(ctx, follow.Pause) {
 		var touched []string
@@ -72,9 +72,9 @@ func (l *book) followAccounts(ctx context.Context) {
 			}
 			return nil
 		})
-		for some := range slices.Chunk(touched, follow.Leeway) {
+		for _, host := range touched {
 			_ = l.look(func(r kv.Reader) error {
-				l.sortOut(r, some)
+				l.sortOut(r, host)
 				return nil
 			})
 		}
