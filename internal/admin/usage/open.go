@@ -62,8 +62,9 @@ func (l *book) openHosts(r kv.Reader) []string {
 	return slices.Sorted(maps.Keys(l.open.hosts))
 }
 
-// followAccounts leaves little for openHosts to do. It lets go of the book after each host, since uploads wait for that.
+// followAccounts leaves little for openHosts to do. It lets go of the book after a few hosts, since uploads wait for that.
 func (l *book) followAccounts(ctx context.Context) {
+	const few = 16
 	for wait.Sleep(ctx, follow.Pause) {
 		var touched []string
 		_ = l.look(func(r kv.Reader) error {
@@ -72,9 +73,11 @@ func (l *book) followAccounts(ctx context.Context) {
 			}
 			return nil
 		})
-		for _, host := range touched {
+		for some := range slices.Chunk(touched, few) {
 			_ = l.look(func(r kv.Reader) error {
-				l.sortOut(r, host)
+				for _, host := range some {
+					l.sortOut(r, host)
+				}
 				return nil
 			})
 		}
