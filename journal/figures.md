@@ -57,7 +57,7 @@ The nodes shared eight cores with other work, on a machine whose load was 130 to
 ## Misses
 
 - A node that starts must read its tables. Just after a restart of the whole site at 660,000 snapshots, the first `usage` took 20 s, and the first `report` 21 s more.
-- In the night that followed, at a load of 800, `report` took 1.5 to 4 s and `usage` 2 to 8 s. I did not separate the load from the work.
+- In the night that followed, at a load of 800, `report` took 1.5 to 4 s and `usage` 2 to 8 s. That night was also far slower than the others, and was the first with expiry. I did not separate the load from the work.
 - The site had 59,000 packs. The figures on packs come from the pack table's totals, and were not timed at 12 million.
 - `status` still reads each bucket and each damaged snapshot. `report` still waits for verdicts that are pending.
 
