@@ -68,29 +68,31 @@ type diskMeter struct {
 	cpu      time.Duration
 }
 
-// limitFlash puts a sparse file into each data folder, which the node counts against its flash.
-// Otherwise the flash that goes with a large spindle would hold all of the lab's data.
-// The file shrinks as the node's log and index grow, since those would soon fill so small a flash.
-func (r *run) limitFlash() error {
+func (r *run) limitFlash() (err error) {
 	if r.product == nil || r.Disks.FlashMiB == 0 {
 		return nil
 	}
 	for _, node := range r.product.Nodes() {
-		capacity, err := node.Spindle.Capacity()
-		if err != nil {
-			return err
-		}
-		allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
-		metadata := folderSize(node.DataDir) - folderSize(ballastOf(node)) - folderSize(filepath.Join(node.DataDir, "flash"))
-		ballast, err := os.OpenFile(ballastOf(node), os.O_WRONLY|os.O_CREATE, 0o600)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(ballast.Truncate(max(0, allowed-metadata-r.Disks.FlashMiB<<20)), ballast.Close()); err != nil {
-			return err
-		}
+		err = errors.Join(err, LimitFlash(node, r.Disks.FlashMiB))
 	}
-	return nil
+	return err
+}
+
+// LimitFlash puts a sparse file into a node's data folder, which the node counts against its flash.
+// Otherwise the flash that goes with a large spindle would hold all of the lab's data.
+// The file shrinks as the node's log and index grow, since those would soon fill so small a flash.
+func LimitFlash(node *mesh.Node, mib int64) error {
+	capacity, err := node.Spindle.Capacity()
+	if err != nil {
+		return err
+	}
+	allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
+	metadata := folderSize(node.DataDir) - folderSize(ballastOf(node)) - folderSize(filepath.Join(node.DataDir, "flash"))
+	ballast, err := os.OpenFile(ballastOf(node), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(ballast.Truncate(max(0, allowed-metadata-mib<<20)), ballast.Close())
 }
 
 func ballastOf(node *mesh.Node) string { return filepath.Join(node.DataDir, "ballast") }
