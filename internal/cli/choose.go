@@ -187,6 +187,11 @@ func (s *chosen) ahead(ctx context.Context, path string, depth manifest.Depth) c
 	return fetch.Chain{fetch.Ahead(ctx, s.site, s.ID, path, depth), s.src}
 }
 
+// prepare tells the first site of chunks that are about to be read.
+func (s *chosen) prepare(ctx context.Context, names []chunk.Name) fetch.Holders {
+	return fetch.Prepare(ctx, s.site, s.ID, names)
+}
+
 func sourcePaths(s *record.Snapshot) (paths []string) {
 	for _, p := range s.Paths {
 		paths = append(paths, string(p))

@@ -166,6 +166,7 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 	if s.Snapshot.KnowsMounts() {
 		r.opts.Root = s.Snapshot.Root
 	}
+	r.opts.Prepare = s.prepare
 	r.opts.Sources, _ = s.sources(ctx) // An error leaves some out, and the restore then names what is damaged.
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
 	if err != nil {

@@ -66,6 +66,7 @@ func Serve(c Config) {
 	handle(f, api.FindLatest, withVerdicts(f, f.findLatest))
 	handle(f, api.Completeness, f.completeness)
 	handle(f, api.Read, explainNodesDown(f, explainOutage(f, f.read)))
+	handle(f, api.Prepare, f.prepare)
 	handle(f, api.Ahead, explainNodesDown(f, explainOutage(f, f.ahead)))
 	handle(f, api.SeedKey, f.seedKey)
 	handle(f, api.SeedTrash, f.seedTrash)
@@ -90,7 +91,7 @@ func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(conte
 // themselves, and those that read a snapshot by its ID, to which there is only one answer.
 var ofAnyMachines = []string{
 	rpc.Ping.Path, api.Ping.Path, api.Status.Path, api.RecoverSite.Path, rpc.EndRun.Path,
-	api.Resolve.Path, api.Renew.Path, api.End.Path, api.Read.Path, api.Ahead.Path,
+	api.Resolve.Path, api.Renew.Path, api.End.Path, api.Read.Path, api.Prepare.Path, api.Ahead.Path,
 }
 
 // screen sends every other call on from a site's old machines, since a caller may have the addresses of both sets.

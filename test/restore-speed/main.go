@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/night"
+	"github.com/meshvault/meshvault/test/lab/proc"
 	"github.com/meshvault/meshvault/test/lab/spindle"
 )
 
@@ -191,7 +193,7 @@ func (b *bench) measure(ctx context.Context, args func(host string) []string) (s
 	var hostMemory, nodeMemory int64
 	began := time.Now()
 	err := b.eachHost(func(host string) error {
-		result, err := b.site.Run(ctx, nil, args(host)...)
+		result, err := b.runHost(ctx, args(host))
 		mu.Lock()
 		defer mu.Unlock()
 		hostCPU, hostMemory = hostCPU+result.Usage.CPU, max(hostMemory, result.Usage.PeakMemory)
@@ -211,6 +213,19 @@ func (b *bench) measure(ctx context.Context, args func(host string) []string) (s
 	}
 	return fmt.Sprintf("%.2f s, %.0f MB/s; CPU s/GB: nodes %.2f, hosts %.2f; MB: node %d, host %d; %d reads of %d MB, busiest spindle %.2f s",
 		took, 1000*gigabytes/took, nodeCPU.Seconds()/gigabytes, hostCPU.Seconds()/gigabytes, nodeMemory/1e6, hostMemory/1e6, all.Reads, all.Read/1e6, busiest.Seconds()), err
+}
+
+// runHost runs a command under GNU time, since the peak memory of a direct child includes its parent's.
+func (b *bench) runHost(ctx context.Context, args []string) (proc.Result, error) {
+	plain := b.site.Command(nil, append([]string{"--json"}, args...)...)
+	cmd := exec.CommandContext(ctx, "time", append([]string{"--format", "%M", "--output", "/dev/stdout", plain.Path}, plain.Args[1:]...)...)
+	cmd.Env = plain.Env
+	result, err := b.site.Place.Run(ctx, cmd)
+	if err == nil {
+		result.Usage.PeakMemory, err = strconv.ParseInt(string(result.LastLine()), 10, 64)
+		result.Usage.PeakMemory <<= 10
+	}
+	return result, err
 }
 
 // timeRestic includes a sync, since restic leaves its files in the page cache.

@@ -45,6 +45,13 @@ func Send[Req, Resp any](ctx context.Context, s *Site, m rpc.Method[Req, Resp], 
 	return invoke(ctx, c, m, req)
 }
 
+type preferredKey struct{}
+
+// Preferring returns a context whose calls go to the node at addr first, if the site has one there that seems well.
+func Preferring(ctx context.Context, addr string) context.Context {
+	return context.WithValue(ctx, preferredKey{}, addr)
+}
+
 func newCall(s *Site, lineFree func(time.Duration)) *call {
 	return &call{
 		site: s, lineFree: lineFree, events: make(chan event), lastErr: errStalled, pause: firstPause,
@@ -183,7 +190,8 @@ func (c *call) hopeful() bool {
 
 // start makes an attempt at one more node, if any is left.
 func (c *call) start(ctx context.Context) bool {
-	n := c.site.pick(func(n *node) bool { return c.running[n] != nil || slices.Contains(c.passed, n) })
+	preferred, _ := ctx.Value(preferredKey{}).(string)
+	n := c.site.pick(preferred, func(n *node) bool { return c.running[n] != nil || slices.Contains(c.passed, n) })
 	if n == nil {
 		return false
 	}

@@ -77,7 +77,7 @@ func (s *Site) Widen(ctx context.Context, calls int) {
 			return
 		}
 		for range calls {
-			n := s.pick(nil)
+			n := s.pick("", nil)
 			go func() {
 				defer s.release(n)
 				s.rpc.Preconnect(ctx, n.addr)

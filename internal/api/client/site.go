@@ -190,8 +190,8 @@ func (s *Site) SetLive(addrs []string) {
 }
 
 // pick returns the best node that is not busy, or nil, and counts a call on
-// it. The least loaded healthy node is best, then the one that failed longest ago.
-func (s *Site) pick(busy func(*node) bool) *node {
+// it. Of the healthy nodes the preferred is best, and then the least loaded. After them comes the one that failed longest ago.
+func (s *Site) pick(preferred string, busy func(*node) bool) *node {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var best *node
@@ -203,7 +203,7 @@ func (s *Site) pick(busy func(*node) bool) *node {
 		if busy != nil && busy(n) {
 			continue
 		}
-		if best == nil || n.isBetter(best) {
+		if best == nil || n.isBetter(best, preferred) {
 			best = n
 		}
 	}
@@ -213,11 +213,14 @@ func (s *Site) pick(busy func(*node) bool) *node {
 	return best
 }
 
-func (n *node) isBetter(other *node) bool {
+func (n *node) isBetter(other *node, preferred string) bool {
 	if n.retired != other.retired {
 		return other.retired
 	}
-	return n.failed.Before(other.failed) || n.failed.Equal(other.failed) && n.calls < other.calls
+	if !n.failed.Equal(other.failed) {
+		return n.failed.Before(other.failed)
+	}
+	return n.addr == preferred || other.addr != preferred && n.calls < other.calls
 }
 
 // noteRetired makes n the last choice.

@@ -19,19 +19,44 @@ func Source(site *client.Site, snapshot record.ID) chunk.Source {
 	return spread(site.Source(snapshot), site.Distant)
 }
 
+// part is some of a request's names, their places in it, and the node to ask first, if any.
+type part struct {
+	node   string
+	names  []chunk.Name
+	places []int
+}
+
+func (p *part) add(place int, name chunk.Name) {
+	p.names, p.places = append(p.names, name), append(p.places, place)
+}
+
+func evenly(names []chunk.Name) (parts []*part) {
+	n := max(1, min(shares, len(names)/minShare))
+	for range n {
+		parts = append(parts, &part{})
+	}
+	for i, name := range names {
+		parts[i*n/len(names)].add(i, name)
+	}
+	return parts
+}
+
 func spread(src chunk.Source, distant func() bool) chunk.Source {
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-		parts := min(shares, len(names)/minShare)
-		if parts < 2 || !distant() {
+		parts := byHolder(ctx, names)
+		if parts == nil && distant() {
+			parts = evenly(names)
+		} else if parts == nil {
 			return src.Get(ctx, names)
 		}
 		data := make([][]byte, len(names))
 		var group errgroup.Group
-		for i := range parts {
+		for _, p := range parts {
 			group.Go(func() error {
-				from, to := len(names)*i/parts, len(names)*(i+1)/parts
-				got, err := src.Get(ctx, names[from:to])
-				copy(data[from:to], got)
+				got, err := src.Get(client.Preferring(ctx, p.node), p.names)
+				for i, bytes := range got {
+					data[p.places[i]] = bytes
+				}
 				return err
 			})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/links"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
@@ -28,7 +29,10 @@ const folderWriters = 6
 // batch is consecutive work whose chunks come in one request.
 type batch struct {
 	pieces []piece
-	bytes  uint64
+	// bytes counts attributes as well as content.
+	bytes, content uint64
+	// lead.mu guards holders.
+	holders fetch.Holders
 	// folders counts those opened for this batch, which stay open until it is done.
 	folders int
 }
@@ -56,7 +60,7 @@ type piece struct {
 // workers depend on each other only for hard links.
 type planner struct {
 	*restorer
-	out chan<- *batch
+	out *lead
 	// open is sent on only to make room, so it has the last piece of current.
 	open *batch
 	// stack holds the folders that the walk is in, and one reference to each.
@@ -70,7 +74,7 @@ type planner struct {
 	filled *folder
 }
 
-func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) error {
+func (r *restorer) plan(ctx context.Context, top *folder, out *lead) error {
 	p := planner{
 		restorer: r, out: out, open: &batch{}, stack: []*folder{top},
 		// The batches may use half of the descriptors between them.
@@ -87,7 +91,7 @@ func (r *restorer) plan(ctx context.Context, top *folder, out chan<- *batch) err
 	if p.current != nil {
 		p.current.pending.Add(-1)
 	}
-	out <- p.open
+	out.put(p.open)
 	for _, f := range p.stack[1:] {
 		r.release(f)
 	}
@@ -244,7 +248,7 @@ func (p *planner) fill(f *folder) {
 }
 
 func (p *planner) send() {
-	p.out <- p.open
+	p.out.put(p.open)
 	p.open = &batch{}
 }
 
@@ -269,6 +273,7 @@ func (p *planner) addExtents(offset uint64, extents []manifest.Extent) {
 		last.end = offset
 		if !x.Hole() {
 			p.open.bytes += x.Size
+			p.open.content += x.Size
 		}
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 	"github.com/meshvault/meshvault/internal/host/scan"
@@ -81,6 +82,8 @@ type Options struct {
 	OwnersByName bool
 	// DryRun reports what would happen, and changes nothing.
 	DryRun bool
+	// Prepare, if set, hears of chunks shortly before they are read, from several goroutines.
+	Prepare func(context.Context, []chunk.Name) fetch.Holders
 	// Report, if set, hears of every outcome, one at a time.
 	Report func(Outcome)
 }
@@ -172,20 +175,21 @@ func (r *restorer) run(ctx context.Context) error {
 		defer r.markUnfinished(ctx)()
 	}
 
-	batches, fetching := make(chan *batch), make(semaphore, fetchers)
+	batches, fetching := newLead(r.Prepare), make(semaphore, fetchers)
+	working, done := context.WithCancel(ctx)
+	defer batches.calls.Wait()
+	defer done()
 	var wg sync.WaitGroup
 	for range workers {
 		wg.Go(func() {
-			w := worker{restorer: r, fetching: fetching}
-			for b := range batches {
-				w.do(ctx, b)
-			}
+			w := worker{restorer: r, batches: batches, fetching: fetching}
+			w.run(working)
 		})
 	}
 	if err := r.plan(ctx, top, batches); err != nil {
 		r.abort(err)
 	}
-	close(batches)
+	batches.close()
 	wg.Wait()
 	r.lockLinkedFiles()
 	r.relockReplaced()

@@ -7,12 +7,14 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // worker does one batch at a time.
 type worker struct {
 	*restorer
+	batches *lead
 	// fetching is held along with file data.
 	fetching semaphore
 	// buf holds one chunk's worth of an existing file.
@@ -42,8 +44,22 @@ type openItem struct {
 	file *os.File
 }
 
-func (w *worker) do(ctx context.Context, b *batch) {
-	waiting := w.writeBatch(ctx, b)
+// run takes a batch only once it may fetch, so that the lead counts from the requests on their way.
+func (w *worker) run(ctx context.Context) {
+	for {
+		release := w.fetching.acquire()
+		b := w.batches.take()
+		if b == nil {
+			release()
+			return
+		}
+		waiting := w.writeBatch(ctx, b)
+		release()
+		w.finishBatch(ctx, b, waiting)
+	}
+}
+
+func (w *worker) finishBatch(ctx context.Context, b *batch, waiting []openItem) {
 	flushComplete(waiting)
 	defer b.turns().acquire()()
 	for _, it := range waiting {
@@ -53,8 +69,7 @@ func (w *worker) do(ctx context.Context, b *batch) {
 
 // writeBatch returns the items that it can't finish yet: files wait for a flush, and hard links for their first name.
 func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) {
-	defer w.fetching.acquire()()
-	gathered := w.gather(ctx, b.pieces)
+	gathered := w.gather(fetch.From(ctx, w.batches.holdersOf(b)), b.pieces)
 	defer b.turns().acquire()()
 	for i, patches := range gathered {
 		it := b.pieces[i].item
@@ -82,21 +97,24 @@ func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) 
 func (w *worker) gather(ctx context.Context, pieces []piece) [][]patch {
 	patches := make([][]patch, len(pieces))
 	var names []chunk.Name
+	var bytes uint64
 	for i, p := range pieces {
 		if ctx.Err() == nil && w.examine(p.item) {
 			patches[i] = w.compare(p)
 		}
 		for _, x := range patches[i] {
 			names = append(names, x.Name)
-			w.tally.fetched.Add(x.Size)
+			bytes += x.Size
 		}
 	}
+	w.tally.fetched.Add(bytes)
 	if len(names) > 0 && !w.DryRun {
 		data, err := w.src.Get(ctx, names)
 		if err != nil {
 			w.abort(err)
 			return patches
 		}
+		w.batches.advance(ctx, bytes)
 		for _, ofPiece := range patches {
 			for i := range ofPiece {
 				ofPiece[i].data, data = data[0], data[1:]

@@ -52,15 +52,26 @@ func (s *Store) fetch(ctx context.Context, names []chunk.Name, how reading, use 
 	if how.sampled && len(names) >= leastSampled {
 		pending, err = f.readSample(ctx)
 	} else {
-		pending = make([]int, len(names))
-		for i := range pending {
-			pending[i] = i
-		}
+		pending = upTo(len(names))
 	}
 	for exact := false; len(pending) > 0 && err == nil; exact = true {
 		pending, err = f.round(ctx, pending, exact)
 	}
 	return err
+}
+
+// upTo returns the places of all of n names.
+func upTo(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// compareWants orders wants as they lie in the packs.
+func compareWants(a, b want) int {
+	return cmp.Or(cmp.Compare(a.Pack, b.Pack), cmp.Compare(a.Frame.Offset, b.Frame.Offset), cmp.Compare(a.Ordinal, b.Ordinal))
 }
 
 // round tries once for each pending name, and returns those to try again.
@@ -90,9 +101,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	if err := f.withinLimit(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(wants, func(a, b want) int {
-		return cmp.Or(cmp.Compare(a.Pack, b.Pack), cmp.Compare(a.Frame.Offset, b.Frame.Offset), cmp.Compare(a.Ordinal, b.Ordinal))
-	})
+	slices.SortFunc(wants, compareWants)
 	failures := len(f.failed)
 	for len(wants) > 0 {
 		var reads []*stripe.Read

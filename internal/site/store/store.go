@@ -80,6 +80,8 @@ type Store struct {
 	busy atomic.Int64
 	// copying is the bytes from other sites that are staged here.
 	copying atomic.Int64
+	// warming counts the calls of Prepare for which spindles are still reading.
+	warming atomic.Int64
 
 	// life bounds the writes, which outlive their callers because they are shared.
 	life context.Context
@@ -143,6 +145,7 @@ func Open(cfg Config) (*Store, error) {
 	})
 	s.life, s.end = context.WithCancel(context.Background())
 	askReliance.Handle(cfg.Mux, s.reportReliance)
+	tellPlaces.Handle(cfg.Mux, s.places.noteTold)
 	opened.Store(true)
 	return s, nil
 }

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/stripe"
+)
+
+// A node has spindles read ahead for mostWarming calls of Prepare at once, and waits warmPatience for each.
+const mostWarming, warmPatience = 16, 2 * time.Second
+
+// tellPlaces spares a node the lookups for reads that are about to reach it.
+var tellPlaces = rpc.Method[[]toldPlace, rpc.Empty]{Path: "/store/places", Allow: rpc.SiteNodes, MaxBytes: 1 << 20}
+
+type toldPlace struct {
+	_    struct{} `cbor:",toarray"`
+	Name chunk.Name
+	At   index.Location
+	Pack pack.ID
+}
+
+func (ps *places) noteTold(_ context.Context, told *[]toldPlace) (*rpc.Empty, error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, t := range *told {
+		ps.known.Put(t.Name, place{t.At, t.Pack}, 1)
+	}
+	return nil, nil
+}
+
+// Prepare starts the spindles on chunks that are about to be read in this order, and doesn't wait for them.
+// It returns, by address, the chunks that each node can read from its own disks, and without a lookup.
+// Any node can still read any of them. See journal/restore-speed.md.
+func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]chunk.Name, error) {
+	names, _ = distinct(names)
+	found, err := s.locateAny(ctx, names, false)
+	if err != nil {
+		return nil, err
+	}
+	wants, _, _ := (&fetcher{Store: s}).choose(found, upTo(len(names)))
+	v, holders, told := s.Roster.View(), map[string][]chunk.Name{}, map[uint64][]toldPlace{}
+	var holder *roster.Node
+	for _, w := range wants {
+		p := found.packs[w.Pack]
+		if p.Dependencies == nil { // Most of a patched chunk is in its base, which lies beside the chunk before it.
+			holder = s.Stripes.Holder(v, p, w.Frame)
+		}
+		if holder != nil {
+			holders[holder.Addr] = append(holders[holder.Addr], names[w.name])
+			told[holder.ID] = append(told[holder.ID], toldPlace{Name: names[w.name], At: w.Location, Pack: p.ID})
+		}
+	}
+	slices.SortFunc(wants, compareWants)
+	reads, _, _ := step(found, wants) // One step is all that a caller may occupy the disks with.
+	s.startWarming(reads)
+
+	ctx, cancel := context.WithTimeout(ctx, roster.Patience)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, n := range v.Nodes {
+		if places := told[n.ID]; len(places) > 0 {
+			calls.Go(func() { _, _ = tellPlaces.Call(ctx, s.Client, n.Addr, &places) }) // One that has not heard looks them up.
+		}
+	}
+	calls.Wait()
+	return holders, nil
+}
+
+func (s *Store) startWarming(reads []*stripe.Read) {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	if s.life.Err() != nil || s.warming.Load() >= mostWarming {
+		return
+	}
+	s.warming.Add(1)
+	s.work.Go(func() {
+		defer s.warming.Add(-1)
+		ctx, cancel := context.WithTimeout(s.life, warmPatience)
+		defer cancel()
+		s.Stripes.Warm(ctx, reads)
+	})
+}
