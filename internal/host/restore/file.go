@@ -203,6 +203,9 @@ func (r *restorer) write(it *item, patches []patch) (f *os.File) {
 	return f
 }
 
+// isLarge reports whether an item is more than the workers hold at once.
+func (it *item) isLarge() bool { return it.Size > fetchers*batchBytes }
+
 // isNewFile reports whether an item whose pieces are all done puts a new file in its place.
 func (it *item) isNewFile() bool {
 	return it.Type == manifest.File && it.link == nil && it.differs && !it.kept && it.err == nil
@@ -223,7 +226,7 @@ func (r *restorer) completeTemp(it *item, f *os.File) *os.File {
 		return f
 	}
 	// A file that has its metadata can't be resumed, so a large one does its long wait for the disk first.
-	if it.Size > fetchers*batchBytes {
+	if it.isLarge() {
 		if it.unsynced = notOnDisk(dirfs.SyncFile(f)); it.unsynced != nil {
 			return f
 		}

@@ -228,10 +228,17 @@ func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 	it.pending.Store(1) // the planner's, until the walk leaves the entry
 	p.joinLinks(it)
 	p.current = it
-	if p.open.bytes >= batchBytes || len(p.open.pieces) >= batchItems || p.open.folders+len(p.open.pieces) > p.maxOpen {
+	// A backup begins a block with each folder, and a site hands out a block as it is only if all of it is wanted.
+	if p.isFull(1) || it.in.items == 1 && p.isFull(3) {
 		p.send()
 	}
 	p.addPiece(0)
+}
+
+// isFull reports whether so many times the open batch would fill one.
+func (p *planner) isFull(times int) bool {
+	b := p.open
+	return uint64(times)*b.bytes >= batchBytes || times*len(b.pieces) >= batchItems || times*(b.folders+len(b.pieces)) > p.maxOpen
 }
 
 // fill comes before an item is put into f. A symlink or a bind mount can make two folders of the

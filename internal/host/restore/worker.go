@@ -77,6 +77,9 @@ func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) 
 		if ctx.Err() == nil {
 			f = w.write(it, patches)
 		}
+		if p := b.pieces[i]; f != nil && it.isLarge() {
+			dirfs.StartSync(f, int64(p.start), int64(p.end-p.start))
+		}
 		switch {
 		case it.pending.Add(-1) > 0:
 			if f != nil {

@@ -24,3 +24,10 @@ func (d *Dir) FlushesAll() bool {
 
 // SyncFile makes sure that f reaches the disk before any later change does.
 func SyncFile(f *os.File) error { return fsync(int(f.Fd())) }
+
+// StartSync has the disk begin on a stretch of f, which it would otherwise leave until SyncFile. That reports any failure.
+func StartSync(f *os.File, offset, size int64) {
+	if size > 0 { // Zero would mean the rest of the file.
+		_ = unix.SyncFileRange(int(f.Fd()), offset, size, unix.SYNC_FILE_RANGE_WRITE)
+	}
+}

@@ -24,3 +24,6 @@ func (d *Dir) Announce(Ticket) {}
 
 // HasOtherWriter is false, as none is announced.
 func (d *Dir) HasOtherWriter(Ticket) bool { return false }
+
+// StartSync does nothing: only Linux can begin to write without waiting.
+func StartSync(*os.File, int64, int64) {}
