@@ -25,8 +25,9 @@ const (
 	// wideOverlap stretches may be open in one large folder at a time, and two in any other.
 	wideOverlap = 8
 	// taskLength is how many of them one worker takes in a row. Neighbours
-	// tend to be alike, and compress well together.
-	taskLength = 64
+	// tend to be alike, and compress well together. So many small files mostly
+	// fill a block, which a restore then needs whole.
+	taskLength = 128
 )
 
 // folder is a folder of the snapshot while it is being saved.

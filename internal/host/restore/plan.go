@@ -229,7 +229,7 @@ func (p *planner) enter(ctx context.Context, ev manifest.Event) {
 	p.joinLinks(it)
 	p.current = it
 	// A backup begins a block with each folder, and a site hands out a block as it is only if all of it is wanted.
-	if p.isFull(1) || it.in.items == 1 && p.isFull(3) {
+	if p.isFull(1) || it.in.items == 1 && p.isFull(2) {
 		p.send()
 	}
 	p.addPiece(0)

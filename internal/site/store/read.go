@@ -201,6 +201,9 @@ type frame struct {
 	wants   []want
 	// patched is the chunk that encoded makes, if that is a patch.
 	patched *patch.Chunk
+	// parts are the block's chunks and sums their hashes, if adopt has needed those.
+	parts [][]byte
+	sums  []chunk.Name
 }
 
 // accepts reports whether data is the chunk of that name and size. A manifest node is always hashed, since it will be cached.
@@ -209,17 +212,20 @@ func (how reading) accepts(data []byte, name chunk.Name, size uint32) bool {
 }
 
 // chunks returns the checked chunk for each want.
-func (f *frame) chunks(names []chunk.Name, how reading) ([]chunk.Chunk, error) {
+func (f *frame) chunks(names []chunk.Name, how reading) (_ []chunk.Chunk, err error) {
 	if c := f.patched; c != nil && len(f.wants) == 1 && c.Name == names[f.wants[0].name] {
 		return []chunk.Chunk{c.Chunk}, nil
 	}
-	parts, err := block.Expand(f.encoded, how.loan)
-	if err != nil {
-		return nil, err
+	parts, holds := f.parts, func(w want) bool { return f.sums[w.Ordinal] == names[w.name] }
+	if parts == nil {
+		if parts, err = block.Expand(f.encoded, how.loan); err != nil {
+			return nil, err
+		}
+		holds = func(w want) bool { return how.accepts(parts[w.Ordinal], names[w.name], w.Size) }
 	}
 	chunks := make([]chunk.Chunk, len(f.wants))
 	for i, w := range f.wants {
-		if int(w.Ordinal) >= len(parts) || !how.accepts(parts[w.Ordinal], names[w.name], w.Size) {
+		if int(w.Ordinal) >= len(parts) || !holds(w) {
 			return nil, fmt.Errorf("pack %d doesn't hold chunk %s where the index says", w.Pack, names[w.name])
 		}
 		chunks[i] = chunk.Chunk{Name: names[w.name], Data: parts[w.Ordinal]}

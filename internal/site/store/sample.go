@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
@@ -55,11 +54,11 @@ func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
 	}
 	found := make([][]want, len(shared))
 	err := f.InParallel(f.from, len(shared), work, func(i int) error {
-		var loan buffer.Loan
-		defer loan.End()
-		parts, err := block.Expand(shared[i].encoded, &loan)
+		parts, err := block.Expand(shared[i].encoded, f.loan)
+		shared[i].parts, shared[i].sums = parts, make([]chunk.Name, len(parts))
 		for ordinal, data := range parts {
-			if name, wanted := waiting[chunk.Sum(data)]; wanted {
+			shared[i].sums[ordinal] = chunk.Sum(data)
+			if name, wanted := waiting[shared[i].sums[ordinal]]; wanted {
 				w := want{name, shared[i].wants[0].Location}
 				w.Ordinal, w.Size = uint32(ordinal), uint32(len(data))
 				found[i] = append(found[i], w)
