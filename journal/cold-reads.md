@@ -20,7 +20,7 @@ MB/s on the lab's spindles, at the origin and at another site. All but the first
 | A database of 450 MB after 30 nights, twice | 239, 336; 241, 298 | 233, 326; 238, 291 |
 
 **The guess was wrong.** The trace without announcements has 10 to 12 reads at the six disks nearly all the time. Each request of 2 MiB has a whole shard read around it, and
-a file's chunks lie in several packs, so the workers are already far ahead of themselves. It gained 3% at best, and went out again (b5686c9).
+a file's chunks lie in several packs, so the workers are already far ahead of themselves. It gained 3% at best, and went out again (b5686c9). [On twelve spindles with more cores](restore-speed.md) it came back.
 
 Skipping the first fetch of the manifest on a LAN, so that files start sooner, made a source tree slower: 0.94 s against 0.84. It was not committed.
 

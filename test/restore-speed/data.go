@@ -32,11 +32,12 @@ func loadText() (text []byte, err error) {
 	if root == "" {
 		root = "/usr/local/go"
 	}
-	err = filepath.WalkDir(filepath.Join(root, "src"), func(path string, d fs.DirEntry, err error) error {
+	sources := os.DirFS(filepath.Join(root, "src"))
+	err = fs.WalkDir(sources, ".", func(path string, d fs.DirEntry, err error) error {
 		if err != nil || !d.Type().IsRegular() || !strings.HasSuffix(path, ".go") {
 			return err
 		}
-		content, err := os.ReadFile(path)
+		content, err := fs.ReadFile(sources, path)
 		text = append(text, content...)
 		return err
 	})

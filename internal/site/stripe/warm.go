@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// warmEvery divides the size of the window that a spindle reads around any byte.
+// warmEvery is the section of a shard that a spindle reads around any byte.
 const warmEvery = 4 << 20
 
 // Holder returns the node from which ReadFrames would take the start of a frame, or nil if it would use parity.
@@ -19,7 +19,7 @@ func (s *Stripes) Holder(v *roster.View, p *packtable.Pack, frame pack.Range) *r
 }
 
 // Warm has the nodes that ReadFrames would ask bring the frames from their spindles into
-// memory, by reading one byte of each window. It returns once they have, or have failed to.
+// memory, by reading one byte of each section. It returns once they have, or have failed to.
 func (s *Stripes) Warm(ctx context.Context, reads []*Read) {
 	v, pieces := s.roster.View(), map[uint64][]piece{}
 	for _, r := range reads {

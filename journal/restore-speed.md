@@ -1,0 +1,61 @@
+# Restores from many spindles, and what they cost a site
+
+## The problem
+
+One large file came from twelve cold spindles at 560 MB/s, with the busiest disk 45% busy. A gigabyte cost the site 3.5 s of processor time, where the floor is about 0.8 s.
+All figures here are from [`test/restore-speed`](../docs/dev/lab.md#restores), which compares every restore with its source.
+
+## The roofline
+
+A pack of 16 MiB on twelve nodes has shards of 2 MiB. Reading one takes 8 ms for the seek and 10.5 ms for the bytes, so twelve spindles that never rest give 1,360 MB/s, or 57% of their sequential rate.
+They give more only if neighbouring shards wait in a disk's queue together, and are read at once: up to 1,740 MB/s in the lab's operations of 4 MiB.
+
+A host holds 48 MiB, which is 24 shards on twelve disks, and it also holds them while it hashes and writes. So some disks have nothing to do, and few have two reads to join.
+
+On the site, each byte crossed two connections: from the disk's node to the node that the host had asked, and on to the host. That is four passes of AES and three through the kernel.
+Each request of 2 MiB also asked nearly every node's index.
+
+## What was built
+
+- **The lead.** The host names the chunks of the next batches, and the site reads one byte of each of their shards, which brings the shard into its node's memory.
+  [An earlier version](cold-reads.md) always ran 256 MiB ahead. A hundred such restores would ask for 25 GB where a site has 3 GB.
+  The lead is now what the restore fetched in the last 300 ms, so the sum over all hosts follows the site's own rate. A restore that finds its files in the target has none.
+- **Holders.** The reply says which node has each chunk, and that node is told the chunk's place. A read there needs no lookup and one connection. Any other node can still serve it.
+  A host's own credential gets no holders, since a chunk that lies apart from its neighbours was at the site before. Administrators and restorers get them.
+- **Whole blocks of small files.** A backup's worker took 64 files, too few for a block, so its files were mixed with other folders'. The site then expanded each block about three times.
+  A worker now takes 128, and a restore ends a batch at a folder once it is half full. Older snapshots keep their mixed blocks.
+- A block that was expanded to find small chunks is not expanded and hashed again, and a large file starts to reach the host's disk while it is written. Neither was measured:
+  the first needs a limit of 25,000 descriptors or more to occur, and the large files went to tmpfs.
+
+## Results
+
+Three alternating runs of each build on a separate machine of 32 cores, with an administrator's credential. **Only the second pair had that machine to itself.**
+The others' processors waited for 206 to 849 s, except in the first run before the change, whose cold restore outlasted the limit of 45 s for the whole case. That is not explained.
+
+| | Before | After |
+|---|---|---|
+| 4 GB of noise from twelve cold spindles, MB/s | Cut off; **869**; cut off | 362; **1,196**; 484 |
+| Its reads of the spindles | –; **2,128**; – | 2,181; **1,547**; 2,158 |
+| The nodes' seconds for a gigabyte of it | –; **7.2**; – | 8.2; **6.4**; 15.1 |
+| The same for 3 GB of half text, from six nodes in memory | 3.7; **3.6**; cut off | 3.3; **3.0**; 6.9 |
+| 200,000 files of 2 kB into tmpfs, s | 1.58; **1.62**; 6.31 | 1.66; **1.51**; 4.02 |
+| The nodes' seconds for a gigabyte of those | 24.8; **23.8**; 55.4 | 16.6; **15.5**; 36.0 |
+
+So the large file passed 1,100 MB/s in one run, in which the disks joined over a quarter of their reads. Where processors are the limit the lead gains nothing:
+638 against 644 MB/s on twelve cores at a load of 140. Without holders, the third run gave 486 MB/s for 17.0 s a gigabyte.
+Ending batches at folders gained nothing by itself (23 to 26 s a gigabyte against 22 to 23, with batches a third full), since the blocks were still mixed.
+
+## Wrong guesses
+
+**I expected holders to halve the site's processor time.** They save a tenth to a sixth. A batch is now cut into a request for each holder, and Raft's heartbeats cost the same.
+Between the disk and the socket a byte is still copied up to six times, which was a fifth of a cold restore's profile.
+
+**Small files were not waiting for the site.** A third less work there left their time as it was. Two thirds of the host's time is in the kernel, and giving a file its name is 43%.
+`O_TMPFILE` for every small file took 400,000 files on ext4 from 8.6 to 7.3 s and the host's processor time from 50 to 35 s, in one run.
+That is `openTemp` without its test of `crowded`. It stays off until [its one run of 10 s](restore-pipeline.md) is explained, and XFS is measured.
+
+## What is left
+
+- The site's time for a gigabyte is 3.0 s or more, and the target is 1.8 s. Ingest was only profiled: system calls take 36%, AES 15%, checking the upload 17% and copies 8%.
+- Many hosts at once can get at most 57% of the spindles' rate, less what their scattered edits cost, because neighbouring shards then belong to different hosts. Packs of 32 MiB would allow 72%.
+- Nothing rewrites the newest snapshot to keep it together.
