@@ -45,6 +45,21 @@ So the large file passed 1,100 MB/s in one run, in which the disks joined over a
 638 against 644 MB/s on twelve cores at a load of 140. Without holders, the third run gave 486 MB/s for 17.0 s a gigabyte.
 Ending batches at folders gained nothing by itself (23 to 26 s a gigabyte against 22 to 23, with batches a third full), since the blocks were still mixed.
 
+**Several short restores at once got worse.** Four hosts restored 240 MB each from twelve cold spindles, on twelve cores at a load of 300 to 650:
+
+| | Before | After |
+|---|---|---|
+| After 30 nights, s | 2.5, 2.1, 2.5 | 2.9, 2.1, 3.3 |
+| The nodes' seconds for a gigabyte | 9.3, 10.7, 9.6 | 10.7, 11.5, 12.9 |
+| Reads of the spindles | 545, 542, 558 | 548, 540, 555 |
+| After 60 nights, s | 7.6 | 12.8 |
+| Reads of the spindles | 2,262 | 2,101 |
+
+The further connections to holders may be the cause, but that was not profiled. The reads alone would allow 50 to 52% of the sequential rate after 30 nights, and 20% after 60.
+The second store was filled at the higher load, so smaller packs may explain that as well as age does.
+
+On the same busy cores, 100,000 small files took 3.9 s, and 10.9 s with restic 0.18. That is one run, and far from the target of twelve times.
+
 ## Wrong guesses
 
 **I expected holders to halve the site's processor time.** They save a tenth to a sixth. A batch is now cut into a request for each holder, and Raft's heartbeats cost the same.
