@@ -8,23 +8,24 @@ The floor for an edit that lies alone is a seek and its base: 8.3 ms. A whole se
 
 ## Four rules for a spindle
 
-Each row is one run with two sites of six nodes, `--spindle-size 65536 --flash-size 24 --cold-flash`. The machine was overloaded, so only counts are given.
+Each figure is one run with two sites of six nodes, `--spindle-size 65536 --flash-size 24 --cold-flash`. The machine was overloaded, so only counts are given.
 Seconds are for all twelve spindles, at 8 ms a read and 200 MB/s.
 
 | Reads; MB; seconds | Always the section | Always exactly | The section from its eighth wanted frame | **The section once a frame is wanted for each 512 KiB** |
 |---|---|---|---|---|
 | `scattered`: 300 edits in 1 GB | 470; 1,235; 9.9 | 527; 87; 4.7 | 531; 90; 4.7 | 527; 103; 4.7 |
 | `mixed` at 0.3, third night | 3,796; 1,464; 37.7 | | 6,213; 1,635; 57.9 | 2,920; 1,211; 29.4 |
-| `databases` at 0.5, third night | 2,475; 1,745; 28.5 | 4,914; 2,332; 51.0 | 2,363; 1,783; 27.8 | 3,470; 2,218; 38.9 † |
-| `images` at 0.5 | 255; 493; 4.5 | 472; 135; 4.5 | 443; 205; 4.6 | 633; 256; 6.3 † |
+| `databases` at 0.5, third night | 2,475; 1,745; 28.5 | 4,914; 2,332; 51.0 | 2,363; 1,783; 27.8 | 1,780; 1,622; 22.3, and 38.9 s † |
+| `images` at 0.5 | 255; 493; 4.5 | 472; 135; 4.5 | 443; 205; 4.6 | 444; 244; 4.8, and 6.3 s † |
 | `machines` at 0.5 | 323; 505; 5.1 | | 466; 188; 4.7 | |
-| `estate` at 0.15, fifth night | 445; 78; 4.0 | | 502; 70; 4.4 | |
+| `estate` at 0.15, fifth night | 445; 78; 4.0 | | 502; 70; 4.4 | 668; 78; 5.7 † |
 
 **Even these counts follow the load,** probably because windows expire in a slow night, and slow reads are repeated elsewhere. The mixed nights took 53, 65 and 27 s, which favours the last.
-† These ran at a load of 600, and took 83 and 33 s where the others in their rows took at most 22 and 1.7. I take that for the cause of their counts, but have not shown it. The table needs a run on a quiet machine.
+† These ran at a load of 600, and took 83, 33 and 13 s, where the second runs took 4.8 and 2.0. The table needs a run on a quiet machine.
+Side by side at a lower load, `estate` gave 402; 92; 3.7, in a night of 2.89 s by the first rule, and 386; 64; 3.4, in a night of 2.887 s by the last.
 
 A scattered edit costs a site 7.9 ms, down from 16.6. That is under one seek because neighbours in one request share a read. In a store so small, edits also shared sections, which they would not in a large one.
-For each 64 KiB of changed chunks, `images` costs 1.4 to 2.0 ms and `databases` 1.1 to 1.6, under the last two rules.
+For each 64 KiB of changed chunks, `images` costs 1.4 to 2.0 ms and `databases` 0.9 to 1.6, under the last two rules.
 
 **A wrong guess: that a base should always be read exactly.** A database is edited throughout, and a segment covers only part of a shard. So each shard was read in several pieces, with twice the seeks.
 The rule now counts the frames that have been wanted of a section while its windows are in memory. I began with eight, twice the most bases that one chunk can have (the commit "Read delta bases, samples and random reads exactly, until a section proves dense").
