@@ -168,8 +168,22 @@ func (r *repository) forgetPoints(ctx context.Context, site string) {
 	r.operate(ctx, site, nil, args...)
 }
 
-// empty deletes what it can.
+// empty deletes what it can. It also aborts the uploads that faults have broken off, whose parts a site keeps for a week.
 func (r *repository) empty(ctx context.Context, site string) {
+	for _, at := range r.sites {
+		r.insist(checker.Event{Kind: checker.Advice, Site: at, Target: "abort uploads"}, r.name, func(x *exchange, _ *checker.Event) {
+			var open struct {
+				Upload []struct {
+					Key string
+					ID  string `xml:"UploadId"`
+				}
+			}
+			x.do(ctx, http.MethodGet, "?uploads", nil, &open)
+			for _, u := range open.Upload {
+				x.do(ctx, http.MethodDelete, u.Key+"?uploadId="+u.ID, nil, nil)
+			}
+		})
+	}
 	for _, o := range r.listObjects(ctx, site).Objects {
 		if r.mayDelete(o) {
 			r.remove(ctx, site, o)
