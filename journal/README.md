@@ -17,6 +17,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [manifest-shape](manifest-shape.md) | The shape of a snapshot's tree |
 | [host-cache](host-cache.md) | What a host remembers, and what a backup costs it |
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
+| [restore-speed](restore-speed.md) | Reading ahead at a restore's own rate, and whole blocks of small files |
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
 | [live-source](live-source.md) | Files that move, change or cannot be read |
 | [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
@@ -31,6 +32,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
 | [volumes](volumes.md) | Volumes, flash and a spindle's queue |
 | [cold-reads](cold-reads.md) | Cold restores and cold nights |
+| [exact-reads](exact-reads.md) | When a spindle reads exactly, and the last walks of unchanged trees |
 | [absent-disks](absent-disks.md) | What seems lost may only be away |
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
@@ -43,6 +45,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
+| [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
 | [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
@@ -57,6 +60,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [delta-search](delta-search.md) | The search for deltas |
 | [deflate](deflate.md) | Seeing through gzip |
 | [coders](coders.md) | Spending processors on the wire |
+| [spare-processors](spare-processors.md) | Savings follow the links' queue |
+| [lz4-and-zstd](lz4-and-zstd.md) | Dumps in LZ4 are opened, and those in zstd are not |
 | [at-rest](at-rest.md) | Which versions to store whole |
 | [scheduling](scheduling.md) | Which segment goes over which link |
 | [long-nights](long-nights.md) | Replication for long nights and backlogs |
@@ -77,6 +82,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
+| [figures](figures.md) | Status, the report and usage follow the catalog without scanning it |
 | [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
 | [seeding](seeding.md) | Shipping disks |
 | **Buckets** | |
@@ -85,6 +91,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [objects](objects.md) | Objects in the pipeline of snapshots, their delta bases, and buckets beside MinIO |
 | [bucket-journal](bucket-journal.md) | Who decides a write, when a lock ends, and what small PUTs cost |
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
+| [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
