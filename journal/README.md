@@ -92,6 +92,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [bucket-journal](bucket-journal.md) | Who decides a write, when a lock ends, and what small PUTs cost |
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
+| [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
