@@ -36,6 +36,10 @@ A mark needed the manifest of every pending snapshot, and threw its work away if
 It waits only for those. The second mark does the same from the condemnation on, and then weighs again, which is simpler than storing the choice. A later snapshot is like one that comes after the sweep.
 A site that never catches up on its oldest snapshots still collects only once it is short of room.
 
+A model that wrote none of the code found that this lost data. A snapshot came after a verdict, and its only holder then lost a pack. The same chunks lay here as queued garbage, and the sweep dropped all 8 of the test.
+The mark keeps what a snapshot without a holder needs, but the queue knew of no snapshots. Now a verdict says how far it covers the pending ones, and waits for a new mark if a later one has no holder.
+Waiting for every later snapshot would keep more, but a site that always receives would then never sweep.
+
 ## When to mark
 
 A rule from the garbage owed would need its size, which only a mark tells. The share of snapshots freed is a poor stand-in, since buckets free many that hold nothing.

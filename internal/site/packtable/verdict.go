@@ -19,6 +19,8 @@ type Verdict struct {
 	Pack Number
 	// Marked is the position whose snapshots the marks cover.
 	Marked consensus.Position
+	// Through is the place, in the catalog's order of pending snapshots, up to which the marks cover those too.
+	Through uint64
 	// Live has a bit for each entry of the pack's trailer, the lowest bit first. Missing bytes are zero.
 	Live []byte
 	// Dead is about how many of the pack's bytes are garbage. Growth is what patches gain once they lose their bases in it.

@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,7 +30,8 @@ func (u *run) judge(ctx context.Context, packs []weight, marked consensus.Positi
 		}
 		for i := range *verdicts {
 			v := &(*verdicts)[i]
-			v.Marked, v.Dead, v.Growth = marked, weights[v.Pack].Dead, weights[v.Pack].growth
+			v.Marked, v.Through = marked, u.Halt.Through
+			v.Dead, v.Growth = weights[v.Pack].Dead, weights[v.Pack].growth
 		}
 		_, err = packtable.Judge.Propose(ctx, u.Group, verdicts)
 		return err
@@ -71,7 +73,7 @@ func (t *task) findLive(ctx context.Context, numbers []packtable.Number) (*[]pac
 func queued(r kv.Reader) (packs []weight) {
 	for v := range packtable.Verdicts(r) {
 		w := weightOf(packtable.Get(r, v.Pack))
-		w.Dead, w.growth, w.lastDependent = v.Dead, v.Growth, packtable.LastDependent(r, v.Pack)
+		w.Dead, w.growth, w.through, w.lastDependent = v.Dead, v.Growth, v.Through, packtable.LastDependent(r, v.Pack)
 		w.Unused = len(v.Live) == 0 && w.lastDependent == 0
 		if w.Dependencies == nil && w.lastDependent == 0 { // Patches must go before their bases, whoever uses them.
 			w.user = packtable.FirstUser(r, v.Pack)
@@ -96,7 +98,23 @@ func isQueued(r kv.Reader) bool {
 	return false
 }
 
-// partReady separates the queued packs that can go now from those that must wait for a pin, or for a
+// lastLost returns the Seq of the last pending snapshot that no site has whole, or through if there is none after that.
+// A verdict from before such a snapshot waits for a new mark, since its garbage may be the last copy of what the snapshot needs.
+func (c *Collector) lastLost(r kv.Reader, through uint64) uint64 {
+	for e := range c.Catalog.Pending(r, through) {
+		if e.Lost() {
+			through = max(through, e.Seq)
+		}
+	}
+	return through
+}
+
+// coveredThrough returns the Seq up to which the verdicts on one or more packs all cover the pending snapshots.
+func coveredThrough(packs []weight) uint64 {
+	return slices.MinFunc(packs, func(a, b weight) int { return cmp.Compare(a.through, b.through) }).through
+}
+
+// partReady separates the queued packs that can go now from those that must wait for a pin, a new mark, or a
 // pack of patches that is not ready. The ready ones were condemned at or before sentence.
 func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiting []weight, sentence consensus.Position) {
 	for _, w := range packs {
@@ -109,9 +127,11 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	}
 	goes := map[packtable.Number]bool{}
 	c.Group.View(func(r kv.Reader, _ consensus.Position) {
+		lost := c.lastLost(r, coveredThrough(packs))
 		for _, w := range slices.Backward(packs) { // A pack depends only on older ones.
 			// The horizon leaves out most of what a pin's holder wrote, but patches can come until their bases are condemned.
 			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned
+			free = free && w.through >= lost
 			for n := range packtable.Dependents(r, w.Pack) {
 				free = free && goes[n]
 			}

@@ -27,6 +27,8 @@ type sweeper struct {
 	workers []consensus.Member
 	// growth is, for a pack that patches depend on, what those take on all disks once they are stored whole.
 	growth map[packtable.Number]uint64
+	// through is coveredThrough for the packs that it empties.
+	through uint64
 
 	freed, deferred, copied uint64
 }
@@ -35,6 +37,9 @@ type sweeper struct {
 func (u *sweeper) drain(ctx context.Context) error {
 	var packs []weight
 	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs, u.deferred = queued(r), voided(r) })
+	if len(packs) == 0 {
+		return nil
+	}
 	ready, waiting, sentence := u.partReady(ctx, packs)
 	for _, w := range waiting {
 		u.deferred += w.garbage()
@@ -76,7 +81,7 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.
 	slices.SortFunc(packs, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(a.user, b.user), cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
 	})
-	u.growth = map[packtable.Number]uint64{}
+	u.growth, u.through = map[packtable.Number]uint64{}, coveredThrough(packs)
 	for _, w := range packs {
 		if w.growth > 0 {
 			u.growth[w.Pack] = w.growth * uint64(w.Stored) / uint64(w.Size)
@@ -224,6 +229,11 @@ func (u *sweeper) drop(ctx context.Context, garbage map[packtable.Number]uint64,
 		return err
 	}
 	u.enter(ctx, stepDrop)
+	var lost uint64
+	u.Group.View(func(r kv.Reader, _ consensus.Position) { lost = u.lastLost(r, u.through) })
+	if lost > u.through {
+		return errLeftQueue
+	}
 	_, err = u.Store.Drop(ctx, proofs, sentence)
 	for n, bytes := range garbage {
 		if u.Store.Pack(n) == nil {

@@ -42,6 +42,8 @@ type weight struct {
 	user packtable.Host
 	// growth is what emptying it would add to the patches that depend on it.
 	growth uint64
+	// through is that of its verdict.
+	through uint64
 }
 
 // weightOf returns what its row says of a pack.
