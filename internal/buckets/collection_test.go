@@ -2,12 +2,16 @@ package buckets_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -32,6 +36,29 @@ func TestCollectionKeepsWhatIsNotSealed(t *testing.T) {
 		s.awaitSeal()
 		s.collect()
 		s.has("parts", part)
+	})
+}
+
+func TestCollectionNamesTheLostUploadThatHoldsItUp(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		upload := s.upload("k", noise(1, 4<<20)).UploadID
+		var nodes []chunk.Name
+		s.View(func(r kv.Reader) {
+			for ref := range s.Lead().Buckets.Journal.Roots(r) {
+				nodes = append(nodes, ref.Name)
+			}
+		})
+		found, err := s.Lead().Store.Get(t.Context(), nodes)
+		s.must(err)
+		s.lose(found[0])
+		time.Sleep(time.Minute)
+		_, err = api.Collect.Call(t.Context(), s.Admin, s.Leader().Addr, nil)
+		if want := "upload " + upload + " to bucket backups of host db"; err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v", err)
+		}
+		s.apply(bucket.AbortUpload{Key: "k", UploadID: upload})
+		s.collect()
 	})
 }
 

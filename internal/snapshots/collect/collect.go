@@ -55,8 +55,8 @@ type Config struct {
 	Release func(context.Context) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
 	FetchManifest func(context.Context, record.ID) error
-	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot. They have passed the gate.
-	Unsealed func(kv.Reader) iter.Seq[manifest.Ref]
+	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot, and what needs each. They have passed the gate.
+	Unsealed func(kv.Reader) iter.Seq2[manifest.Ref, string]
 	// Timing is DefaultTiming if zero.
 	Timing Timing
 	Log    *slog.Logger

@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -118,16 +117,14 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 		return err
 	}
 	var cohorts []*cohort
-	var unsealed []manifest.Ref
+	var unsealed []unsealedRef
 	m.Group.View(func(r kv.Reader, at consensus.Position) {
 		cohorts = m.cohorts(r)
 		if m.Halt.Began == 0 {
 			m.Halt.Began, m.Halt.Through = at, m.Catalog.LastPending(r)
 		}
 		m.leaveNewcomers(r, cohorts[0])
-		if m.Unsealed != nil {
-			unsealed = slices.Collect(m.Unsealed(r))
-		}
+		unsealed = m.unsealedIn(r)
 		also(r, at)
 	})
 	if err := m.markUnsealed(ctx, unsealed); err != nil {

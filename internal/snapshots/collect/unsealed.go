@@ -2,7 +2,7 @@ package collect
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -14,7 +14,20 @@ import (
 // unsealedBatch is how many of Config.Unsealed one worker marks at a time.
 const unsealedBatch = 1024
 
-var errUnsealedLost = errors.New("part of an upload to a bucket, or of an object that is not sealed yet, can't be read, so nothing was freed")
+// unsealedRef is one item of Config.Unsealed.
+type unsealedRef struct {
+	manifest.Ref
+	holder string
+}
+
+func (c *Collector) unsealedIn(r kv.Reader) (refs []unsealedRef) {
+	if c.Unsealed != nil {
+		for ref, holder := range c.Unsealed(r) {
+			refs = append(refs, unsealedRef{ref, holder})
+		}
+	}
+	return refs
+}
 
 // hasUnsealed reports whether Config.Unsealed yields anything. No audit covers that, so it may need the remains of a lost pack.
 func (c *Collector) hasUnsealed(r kv.Reader) bool {
@@ -27,9 +40,9 @@ func (c *Collector) hasUnsealed(r kv.Reader) bool {
 }
 
 // markUnsealed marks what Config.Unsealed has yielded.
-func (m *marker) markUnsealed(ctx context.Context, refs []manifest.Ref) error {
+func (m *marker) markUnsealed(ctx context.Context, refs []unsealedRef) error {
 	pass := rand.Uint32() | 1
-	return treewalk.Spread(ctx, m.active(), slices.Chunk(refs, unsealedBatch), func(ctx context.Context, w worker, batch []manifest.Ref) error {
+	return treewalk.Spread(ctx, m.active(), slices.Chunk(refs, unsealedBatch), func(ctx context.Context, w worker, batch []unsealedRef) error {
 		order := walkOrder{Mark: kept, Pass: pass}
 		for _, ref := range batch {
 			if ref.Node {
@@ -39,9 +52,14 @@ func (m *marker) markUnsealed(ctx context.Context, refs []manifest.Ref) error {
 			}
 		}
 		result, err := send(ctx, m.coordinator, w, doWalk, order)
-		if err == nil && slices.ContainsFunc(batch, func(ref manifest.Ref) bool { return result.Broken[ref.Name] }) {
-			return errUnsealedLost
+		if err != nil {
+			return err
 		}
-		return err
+		for _, ref := range batch {
+			if result.Broken[ref.Name] {
+				return fmt.Errorf("nothing can be freed while part of %s is lost; abort such an upload, or delete the objects that `meshvault check` names", ref.holder)
+			}
+		}
+		return nil
 	})
 }

@@ -35,7 +35,9 @@ func (s *site) readBuckets(r kv.Reader) *buckets {
 			b.unsealed[id] = append(b.unsealed[id], w.Number)
 		}
 	}
-	b.needed = slices.Collect(journal.New(nil, s.catalog, nil).Roots(r))
+	for ref := range journal.New(nil, s.catalog, nil).Roots(r) {
+		b.needed = append(b.needed, ref)
+	}
 	return b
 }
 
