@@ -41,13 +41,12 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 			own = append(own, name)
 		}
 	}
-	most := min(api.MaxBaseBytes, int64(len(own))*2*chunk.MinCut)
-	if err := in.expanded.Acquire(ctx, most); err != nil {
+	if err := in.expanded.Acquire(ctx, api.MaxBaseBytes); err != nil {
 		return nil, nil, err
 	}
-	release = func() { in.expanded.Release(most) }
+	release = func() { in.expanded.Release(api.MaxBaseBytes) }
 	const batch = 64
-	for size := 0; len(own) > 0 && size < int(most); own = own[min(batch, len(own)):] {
+	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
 		chunks, err := in.Store.Get(keeper.Exactly(ctx), own[:min(batch, len(own))])
 		if err != nil {
 			release()

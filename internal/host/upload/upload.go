@@ -29,9 +29,6 @@ const (
 	firstBatch  = 1 << 20
 	batchGrowth = 4
 	batchSize   = api.MaxUploadBytes - chunk.MaxSize
-	// A batch of patches is signed, patched and applied, one step after another. So that the steps of
-	// several overlap, it has patchedBatch bytes, or one in patchedShare of the backup's so far.
-	patchedBatch, patchedShare = 2 << 20, 8
 	// A chunk with a hint counts for hintWork more, since the site must find and read its old version.
 	hintWork = 8 << 10
 	// batchChunks keeps the names and hints of tiny chunks within bounds.
@@ -142,9 +139,6 @@ func New(ctx context.Context, fail context.CancelCauseFunc, config Config) *Uplo
 func (u *Uploader) fullSize() int {
 	if u.Limit > 0 { // small batches keep the bursts short
 		return min(batchSize, max(u.Limit/4, chunk.MinCut))
-	}
-	if u.Patch {
-		return int(min(batchSize, max(u.Counters.Added.Load()/patchedShare, patchedBatch)))
 	}
 	return batchSize
 }
