@@ -66,4 +66,19 @@ That is 6.8 times borg at the median, and the aim was 18. The gain over a full r
 18 times would be 0.44 s, where the links' bound and the longest one-way delay add up to 0.31 s.
 
 The profile is flat. On the hosts, making and compressing patches took 8% of all CPU, so a LAN now gets the quick compressor. That change was not timed by itself.
-What remains is latency: a batch of up to 16 MiB is signed, patched, applied and offered, one step after another. Smaller batches would overlap those steps, but leave smaller packs, and were not tried.
+
+### Where the time goes
+
+A trace of each host alone, at `--scale 0.8` on eight shared cores, showed the largest commit after 0.73 s. QEMU's programs took 0.05 s, and the plan and the sample 0.01 s.
+One batch of 14 MiB took 0.46 s: 0.09 to sign, 0.13 to patch and 0.25 to apply and store. Other sites listed the snapshot 0.5 s after its commit.
+But the whole night takes about 15 s of CPU, which is 0.47 s on 32 cores, so no overlap can reach 18 times borg. No step of the nodes has more than an eighth of theirs.
+
+| Change | Gain by itself, on the shared cores |
+|---|---|
+| Patch and apply in parallel, hash eight bytes in a step, and compress blocks without patches once and not three times | In one trace, that batch took 0.23 s, the hosts' CPU fell from 2.6 to 2.2 s, and the largest commit came after 0.58 s. |
+| Batches of 2 MiB, in "Send a small disk backup's patches in small batches" | None that showed on saturated cores. Over six nights at `--scale 0.6` the nodes' median CPU rose from 8.9 to 10.4 s, and WAN bytes by 2%. Not kept. |
+
+## A large dense disk
+
+After 2,000 scattered writes of 4 KiB, and without margins, a disk of 1 GiB cost the host 0.8 to 0.9 s of CPU and one of 32 GiB 1.0 to 1.3 s. Both took about 210 MB, or 85 MB after 200 writes.
+The disks repeated 512 MiB of noise at random offsets.

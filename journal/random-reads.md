@@ -58,7 +58,7 @@ Each of these was tried alone, three times:
 | No copy into the cache | 2.7, 2.8, 2.3 s | 690, 803, 1,000 |
 
 None was kept. The first two are within the noise. With the last, one busy chunk keeps its whole reply alive, so the cache has no bound.
-Keeping decoded leaves, and a larger read-ahead in the kernel for `mount`, were not tried.
+Keeping the decoded extents of a run's next 4 MiB, and a socket buffer of 4 MiB, were each within the noise over four runs. A larger read-ahead in the kernel for `mount` was not tried.
 
 ## Decisions for a reader that runs for days
 
