@@ -85,6 +85,17 @@ func TestOnlyAQueueForTheLinksCallsForSavings(t *testing.T) {
 	}
 }
 
+func TestWhatTheLinksShowedCountsOnlyInTheSameStretchOfWork(t *testing.T) {
+	s := newEffortSite(t)
+	s.arrive(0, fetchResult{Moved: segmentSize, OnLink: time.Second})
+	if s.effort.noteWork(s.now.Add(workPause)); s.effort.links["far"] == nil {
+		t.Error("the link's rate was forgotten during the night")
+	}
+	if s.effort.noteWork(s.now.Add(time.Hour)); len(s.effort.links) > 0 {
+		t.Error("the next night begins with the last one's rate")
+	}
+}
+
 func TestCodersThatStarveALinkLoseItLittle(t *testing.T) {
 	const onLink, bodies = 50 * time.Millisecond, 10_000
 	for wait, leastRecoded := range map[time.Duration]int{0: bodies - 1, time.Second: 10} {

@@ -20,7 +20,11 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		skew := rapid.Float64Range(0.5, 40).Draw(t, "skew")
-		l := chooser{percent: wastePercent}
+		// The limits are those of docs/retention.md, so that a change to the constants fails here.
+		l, limit := chooser{percent: wastePercent}, uint64(15)
+		if rapid.Bool().Draw(t, "short of room") {
+			l.percent, limit = tightPercent, 4
+		}
 		packs := make([]weight, rapid.IntRange(1, 2000).Draw(t, "packs"))
 		for i := range packs {
 			size := 1 + rng.Uint32N(store.PackSize)
@@ -32,7 +36,7 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 		for _, w := range chosen {
 			waste -= uint64(w.Dead)
 		}
-		if 100*waste > wastePercent*l.live {
+		if 100*waste > limit*l.live {
 			t.Fatalf("%d bytes of garbage stay beside %d live ones", waste, l.live)
 		}
 		for _, w := range slices.Concat(chosen, pardoned) {

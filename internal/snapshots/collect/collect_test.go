@@ -228,8 +228,13 @@ func testALostManifestNodeStopsTheMark(t *testing.T) {
 	k, err := s.leader().openSessions(t.Context())
 	meshtest.Must(t, err)
 	u := &run{marker: newMarker(k, new(stopwatch)), horizon: chunks.Group.Applied()}
-	if err := u.fillQueue(t.Context()); err == nil || s.presence(file...)[0].State != store.Durable {
-		t.Errorf("the collection returned %v, and left %d chunks", err, s.stored(file))
+	if err := u.fillQueue(t.Context()); err == nil {
+		t.Error("the collection went on without the manifest")
+	}
+	for i, p := range s.presence(file...) {
+		if p.State != store.Durable {
+			t.Errorf("chunk %d is %v", i, p.State)
+		}
 	}
 }
 

@@ -36,9 +36,14 @@ func (w *workload) loadBucket(ctx context.Context, m *mesh.Mesh) (*bucketLoad, e
 		return nil, err
 	}
 	load := s3load.NewLoad(s3load.NewClient(key, "shared", bucketPatience, w.Simulator.Dial))
-	load.Wiped = func(site string, since time.Time) bool {
+	load.Wiped = func(site string, since time.Time) (time.Time, bool) {
 		at := w.history.Now() - time.Since(since)
-		return slices.ContainsFunc(w.wipes(), func(e checker.Event) bool { return e.Site == site && cmp.Or(e.Undone, e.End) >= at })
+		for _, e := range w.wipes() {
+			if e.Site == site && cmp.Or(e.Undone, e.End) >= at {
+				return since.Add(e.Start - at), true
+			}
+		}
+		return time.Time{}, false
 	}
 	if err := load.Create(ctx, w.stream(bucketStreams), w.sites[0]); err != nil || len(w.sites) == 1 {
 		return &bucketLoad{w, load}, err

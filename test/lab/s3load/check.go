@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -31,7 +32,10 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 	}
 	for _, f := range l.folders {
 		counts.Answered, counts.Unanswered = counts.Answered+len(f.history)-f.unanswered, counts.Unanswered+f.unanswered
-		if l.forgot(f.writer) || l.gone && f.lately == (contents{}) || !l.gone && porcupine.CheckOperations(model, f.history) {
+		if l.gone && !l.forgot(f.writer) && f.lately != (contents{}) {
+			l.complain("linear", "the bucket is gone, with confirmed writes to %s", f.prefix)
+		}
+		if l.gone && !l.forgot(f.writer) || porcupine.CheckOperations(model, l.untilWiped(f)) {
 			continue
 		}
 		l.complain("linear", "the history of %s is not linearizable", f.prefix)
@@ -42,12 +46,30 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 	return counts, l.problems
 }
 
+// untilWiped returns a folder's history as it stood when its site began to be wiped, or else all of it.
+func (l *Load) untilWiped(f *folder) (history []porcupine.Operation) {
+	at, wiped := l.Wiped(f.site, f.since)
+	for _, op := range f.history {
+		if wiped && !op.ended.Before(at) {
+			if in, _ := op.Input.(input); !in.writes() || !op.began.Before(at) {
+				continue
+			}
+			op.Output, op.Return = output{}, math.MaxInt64
+		}
+		history = append(history, op.Operation)
+	}
+	return history
+}
+
 func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) error {
 	var all []Listed
 	for i, site := range sites {
 		listed, err := l.ListAll(ctx, l.anyNode(rng, site), "")
 		if err != nil && (!l.Destroyed || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
+		}
+		if i > 0 && l.gone != (err != nil) {
+			return fmt.Errorf("only one of %s and %s has the bucket", site, sites[0])
 		}
 		l.gone = err != nil
 		if i > 0 && !slices.Equal(listed, all) {

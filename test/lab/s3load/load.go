@@ -22,8 +22,9 @@ const mostOpen, mostOperations = 8, 1000
 // of its keys is linearizable by itself, however the sites' writes are merged. A Load is safe for concurrent use.
 type Load struct {
 	*Client
-	// Wiped reports whether a site has been rolled back or emptied since a time. That excuses only what the site had written or shown by then.
-	Wiped func(site string, since time.Time) bool
+	// Wiped reports whether a site has been rolled back or emptied since a time, and when the first such fault began.
+	// From then on the site may lack what it had written or shown.
+	Wiped func(site string, since time.Time) (began time.Time, wiped bool)
 	// Destroyed says that every site was emptied before any was rebuilt, so that the bucket itself may be gone.
 	Destroyed bool
 
@@ -50,13 +51,24 @@ type writer struct {
 	since time.Time
 }
 
-func (l *Load) forgot(w writer) bool { return l.Wiped != nil && l.Wiped(w.site, w.since) }
+func (l *Load) forgot(w writer) bool {
+	_, wiped := l.Wiped(w.site, w.since)
+	return wiped
+}
+
+func neverWiped(string, time.Time) (time.Time, bool) { return time.Time{}, false }
+
+// operation is a request with the clock's times, by which it can be placed among the faults.
+type operation struct {
+	porcupine.Operation
+	began, ended time.Time
+}
 
 // folder is a few keys of one site, and all that was done to them.
 type folder struct {
 	writer
 	prefix              string
-	history             []porcupine.Operation
+	history             []operation
 	running, unanswered int
 	// lately has ETags that the keys have had.
 	lately contents
@@ -78,7 +90,7 @@ func (o object) bytes() []byte {
 
 // NewLoad returns the load of a bucket that is empty.
 func NewLoad(c *Client) *Load {
-	return &Load{Client: c, current: map[string]*folder{}, chains: map[string]writer{}, reached: map[string]*progress{}}
+	return &Load{Client: c, Wiped: neverWiped, current: map[string]*folder{}, chains: map[string]writer{}, reached: map[string]*progress{}}
 }
 
 func (l *Load) complain(promise, format string, args ...any) {
@@ -120,11 +132,13 @@ func (l *Load) Move(ctx context.Context, rng *rand.Rand, site string) error {
 	return l.record(ctx, l.anyNode(rng, site), f, in, o, rng.IntN(6) == 0)
 }
 
+func (in input) writes() bool { return in.verb == http.MethodPut || in.verb == http.MethodDelete }
+
 // record makes an operation, and adds it to a folder's history if it may have had an effect or has seen anything.
 func (l *Load) record(ctx context.Context, node string, f *folder, in input, o object, inParts bool) error {
-	op := porcupine.Operation{Call: l.ticks.Add(1)}
+	op := operation{Operation: porcupine.Operation{Call: l.ticks.Add(1)}, began: time.Now()}
 	out, err := l.perform(ctx, node, f.prefix, &in, o, inParts)
-	op.Input, op.Output, op.Return = in, out, l.ticks.Add(1)
+	op.Input, op.Output, op.Return, op.ended = in, out, l.ticks.Add(1), time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f.running--
@@ -133,7 +147,7 @@ func (l *Load) record(ctx context.Context, node string, f *folder, in input, o o
 		f.lately[in.key] = in.etag
 	case err == nil && in.verb == http.MethodPut:
 		l.refused = append(l.refused, o)
-	case errors.Is(err, errUnsent) || err != nil && in.verb != http.MethodPut && in.verb != http.MethodDelete:
+	case errors.Is(err, errUnsent) || err != nil && !in.writes():
 		return err
 	case err != nil:
 		op.Output, op.Return = output{}, math.MaxInt64
