@@ -131,7 +131,6 @@ The same attacks and hosts ran again on real processes. The last two rows are se
 
 What is left:
 
-- An archive whose first chunk does not unpack keeps the snapshot for 100 backups, without a flag. Noise behind an xz signature could be told from a long first block, but an attack could then write a long block. A flag for both would fall on large logs.
 - Two attacks on a nightly dump, which ruin its first 150 kB, were flagged by c806e23a a night late. Their last good snapshot stays, without a flag.
 - Two of the 64 hosts, with `rotate 1` and compression, end flagged as shrunken. They never regain half the size of their first backup.
 
@@ -149,6 +148,34 @@ Of 60 seeded folders whose weeks differ up to 33 times, 7 were flagged before, a
 
 The price: large files that are under four fifths of all files, and give way to legible content under unrelated names, at a smaller size or over several backups, are no longer flagged.
 Nor is a shrunken job that slowly fills up with other legible content. The snapshot before stays for 100 backups.
+
+### The snapshot before did not always stay
+
+A review by a model that wrote none of the code found the last sentence false. A flag lasts until the content is back, but a snapshot without one was weighed anew each night.
+After a few nights the job's ordinary churn explained the loss. And where fewer and smaller files had come, it passed for a deletion, which is kept for two backups.
+
+So a rotation now spares only the flag. The verdict notes that it has excused a rewrite, and counts down the backups for which the snapshot stays. Such snapshots have four places of their own.
+The count starts with the excuse and not with the loss, since a job may have been shrunken for over 100 backups by then.
+
+We drew 600 sudden attacks on large files in memory: over one to three backups, leaving text, zip files, noise or nothing, under the same or other names, beside exports, rotation and growth.
+
+| | Before the rule for rotation | With it | Now |
+|---|---|---|---|
+| The last good snapshot is let go within 14 backups | 53 | 99 | 16 |
+| Of those, kept before that rule | | 46 | 0 |
+
+The price: 14 of the 60 seeded folders that rotate weekly end with one or two such snapshots, and 5 of 48 that rotate daily with one.
+
+All 16 are jobs that renew and grow by about a quarter each night. They are flagged as shrunken, and then fill up with other content at a pace that their history explains.
+
+## Archives are read as far as it takes
+
+An archive whose first chunk did not unpack was unknown, so noise behind an xz signature kept a snapshot and raised no flag.
+We weighed calling it unknown only if the decoder runs out of input. But a long first block of zstd, bzip2 or lz4 would still hide noise, and the real tools write such blocks.
+
+Now the decoder is fed chunk after chunk until it has given 4 KiB, and no format is a special case: an archive holds what it unpacks to.
+That reads one block, which is at most 128 KiB for zstd, about 900 kB for bzip2 and 4 MiB for lz4, of each new archive that is named after a sampled file.
+A zstd frame gets a header with a window of 1 MiB, so `--long` files open too.
 
 ## Wrong guesses
 

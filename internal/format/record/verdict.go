@@ -43,6 +43,9 @@ type Kept struct {
 	Flaws Flaws `cbor:"2,keyasint,omitempty"`
 	// Unread means that the site could not read this one, so that the next verdict must make the comparison.
 	Unread bool `cbor:"3,keyasint,omitempty"`
+	// Excused is not zero if the loss would be a rewrite, except that a rotation could have made it.
+	// It counts the backups for which this one is still kept, the judged one included.
+	Excused uint8 `cbor:"4,keyasint,omitempty"`
 }
 
 // Judgement is a verdict and the snapshot that it is about.
@@ -83,7 +86,7 @@ func (v Verdict) Merge(other Verdict) Verdict {
 	v.Keeps = nil
 	for _, k := range both {
 		if last := len(v.Keeps) - 1; last >= 0 && v.Keeps[last].ID == k.ID {
-			v.Keeps[last] = Kept{k.ID, k.Flaws | v.Keeps[last].Flaws, k.Unread || v.Keeps[last].Unread}
+			v.Keeps[last] = Kept{k.ID, k.Flaws | v.Keeps[last].Flaws, k.Unread || v.Keeps[last].Unread, max(k.Excused, v.Keeps[last].Excused)}
 		} else {
 			v.Keeps = append(v.Keeps, k)
 		}

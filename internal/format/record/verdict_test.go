@@ -13,7 +13,7 @@ func TestVerdictsMergeInAnyOrderAndLoseNothing(t *testing.T) {
 		some := func() byte { return byte(random.IntN(4)) }
 		v := Verdict{Judged: true, Flaws: Flaws(some()), Follows: int64(some()), Backups: uint32(some()), Renewed: [2][]byte{{some()}, {some()}}}
 		for range some() {
-			v.Compared, v.Keeps = append(v.Compared, ID{some()}), append(v.Keeps, Kept{ID{some()}, Flaws(some()), some() == 0})
+			v.Compared, v.Keeps = append(v.Compared, ID{some()}), append(v.Keeps, Kept{ID{some()}, Flaws(some()), some() == 0, some()})
 		}
 		return v
 	}
@@ -24,7 +24,9 @@ func TestVerdictsMergeInAnyOrderAndLoseNothing(t *testing.T) {
 			t.Fatalf("one order gives %+v, and another %+v", all, other)
 		}
 		lost := func(k Kept) bool {
-			return !slices.ContainsFunc(all.Keeps, func(kept Kept) bool { return kept.ID == k.ID && k.Flaws&^kept.Flaws == 0 })
+			return !slices.ContainsFunc(all.Keeps, func(kept Kept) bool {
+				return kept.ID == k.ID && k.Flaws&^kept.Flaws == 0 && kept.Excused >= k.Excused
+			})
 		}
 		if b.Flaws&^all.Flaws != 0 || slices.ContainsFunc(b.Keeps, lost) {
 			t.Fatalf("%+v has lost part of %+v", all, b)

@@ -1,15 +1,21 @@
 package detect
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/pierrec/lz4/v4"
 	"github.com/ulikunitz/xz"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
 var encoders = map[string]func(io.Writer) (io.WriteCloser, error){
@@ -51,12 +57,12 @@ func TestUnpackingADamagedArchiveIsBounded(t *testing.T) {
 		archives[extension] = pack(t, extension, text)
 	}
 	for extension, archive := range archives {
-		if got := unpack([]byte(archive)); string(got) != text[:unpackedSize] {
+		if got := unpack(strings.NewReader(archive)); string(got) != text[:unpackedSize] {
 			t.Errorf("%s unpacks to %.20q", extension, got)
 		}
 		random := rand.New(rand.NewPCG(1, 2))
 		for at := range min(len(archive), 48) {
-			if got := unpack([]byte(archive[:at])); len(got) > 0 && string(got) != text[:unpackedSize] {
+			if got := unpack(strings.NewReader(archive[:at])); len(got) > 0 && string(got) != text[:unpackedSize] {
 				t.Errorf("%d bytes of %s unpack to %d bytes", at, extension, len(got))
 			}
 			var before, after runtime.MemStats
@@ -64,7 +70,7 @@ func TestUnpackingADamagedArchiveIsBounded(t *testing.T) {
 			for _, value := range []byte{36, 0x98, byte(random.Uint32())} { // The first two ask xz for 1 GiB and zstd for half of that.
 				damaged := []byte(archive)
 				damaged[at] = value
-				unpack(damaged)
+				unpack(bytes.NewReader(damaged))
 			}
 			if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 100<<20 {
 				t.Errorf("damage at byte %d of %s takes %d bytes of memory", at, extension, after.TotalAlloc-before.TotalAlloc)
@@ -73,10 +79,37 @@ func TestUnpackingADamagedArchiveIsBounded(t *testing.T) {
 	}
 }
 
-func TestAChunkThatEndsWithinABlockTellsNothing(t *testing.T) {
-	for _, extension := range []string{".zst", ".lz4"} {
-		if got := unpack([]byte(pack(t, extension, prose(200_000))[:20_000])); got != nil {
-			t.Errorf("%s unpacks to %.20q", extension, got)
+func TestAnArchiveWhoseFirstBlockSpansChunksIsOpened(t *testing.T) {
+	file := func(extension, data string) tree {
+		var parts []any
+		for part := range slices.Chunk([]byte(data), 20_000) {
+			parts = append(parts, string(part))
 		}
+		return tree{"/d/a.log" + extension: manifesttest.File(parts...)}
+	}
+	log := prose(1_100_000)
+	for _, extension := range []string{".zst", ".lz4"} {
+		becomes := func(data string) func(int) tree { return from(2, file("", log), file(extension, data)) }
+		tell(t, map[string]story{
+			"log" + extension:       {"....", becomes(pack(t, extension, log+prose(200_000, 1)))},
+			"noise" + extension:     {"..rr", becomes(pack(t, extension, noise(900_000)))},
+			"signature" + extension: {"..rr", becomes(compressors[extension] + noise(900_000))},
+		})
+	}
+}
+
+func TestAZstdFileWithALongWindowIsOpened(t *testing.T) {
+	text := prose(200_000)
+	packed := []byte(pack(t, ".zst", text))
+	packed[5] = 21 << 3 // 2 GiB
+	if got := unpack(bytes.NewReader(packed)); string(got) != text[:unpackedSize] {
+		t.Errorf("it unpacks to %.20q", got)
+	}
+}
+
+func TestAnArchiveThatTheSiteLacksIsNotTakenForNoise(t *testing.T) {
+	a := archive{chunks: []chunk.Name{{1}}}
+	if _, err := a.open(t.Context(), chunk.Map{}); !errors.Is(err, errUnreadable) {
+		t.Errorf("the error is %v", err)
 	}
 }

@@ -127,7 +127,7 @@ func TestASuddenAttackDoesNotPassForOrdinaryWork(t *testing.T) {
 		"first-page-of-photos": {"..rr", from(2, photos, locked(".lock", noise, firstPage))},
 		"inside-gzip":          {"..rr", from(2, docs, locked(".gz", noise, func(data string, _ int) string { return gzipped(data) }))},
 		"photos-behind-xz":     {"..rr", from(2, photos, locked(".xz", noise, behind(xz)))},
-		"text-behind-xz":       {"..++++++", from(2, docs, locked(".xz", prose, behind(xz)))},
+		"text-behind-xz":       {"..rrrrrr", from(2, docs, locked(".xz", prose, behind(xz)))},
 		"dumps-into-locked-zips": {".+..rr", func(n int) tree {
 			return from(4, locked("", prose, func(_ string, i int) string { return prose(10_000, n, i) }), locked(".zip", prose, behind(zip)))(n)
 		}},

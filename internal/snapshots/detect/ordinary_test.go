@@ -10,9 +10,10 @@ import (
 
 func TestLogsAndExportsAreNotFlagged(t *testing.T) {
 	docs := folder(prose, 0, 0, 20)
-	logs, zipped := tree{}, tree{}
+	logs, zipped, packed := tree{}, tree{}, tree{}
 	for i := range 20 {
 		logs[fmt.Sprintf("/%d/log", i)], zipped[fmt.Sprintf("/%d/log.1.gz", i)] = manifesttest.File(prose(8000, i)), manifesttest.File(gzipped(prose(9000, i)))
+		packed[fmt.Sprintf("/%d/log-20270101.xz", i)] = manifesttest.File(pack(t, ".xz", prose(9000, i)))
 	}
 	january := exports("/d/2027-01-01-%d.csv", "January", 0)
 	tell(t, map[string]story{
@@ -58,7 +59,7 @@ func TestLogsAndExportsAreNotFlagged(t *testing.T) {
 			return folder(prose, 0, days[n], days[n+2])
 		}},
 		"spring-cleaning":         {"..++..", from(2, docs, folder(prose, 0, 0, 12))},
-		"logs-are-packed-with-xz": {"..++", from(2, logs, dense("/%d/log-20270101.xz", "\xfd7zXZ\x00", 5000, 0, 0, 20))},
+		"logs-are-packed-with-xz": {"....", from(2, logs, packed)},
 		"a-small-job-is-replaced": {"....", from(2, folder(prose, 0, 0, 9), folder(prose, 1, 0, 9))},
 	})
 }

@@ -3,10 +3,12 @@ package detect
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // daysOfLogs returns the logs of so many programs for the days up to n that are kept. Each day has its own size.
@@ -98,4 +100,41 @@ func TestALegibleAttackIsNoRotation(t *testing.T) {
 		// A rotation can look just like this, so the snapshot before is only kept.
 		"under-another-name": {"..++++++", from(2, beside("/db", 0), beside("/other", 1))},
 	})
+}
+
+func TestAnAttackThatPassesForARotationKeepsTheLastGoodSnapshot(t *testing.T) {
+	const attack = 12
+	file := func(name string, size, version int) tree {
+		return tree{name: manifesttest.File(prose(size, version, size))}
+	}
+	// Each story gives the small files, and what takes the place of a file of 100 kB.
+	for name, night := range map[string]func(n int) (small, left tree){
+		"fewer-and-smaller-files": func(n int) (tree, tree) {
+			return folder(prose, 0, min(1, n/attack), 20), file("/other", 48_000, 1)
+		},
+		"beside-a-nightly-export": func(n int) (tree, tree) {
+			return join(folder(prose, 0, 0, 20), file("/export", 20_000, n)), file("/other", 100_000, 1)
+		},
+	} {
+		s := newSite(t)
+		for n := range attack + many {
+			small, left := night(n)
+			s.backup(join(small, from(attack, file("/db", 100_000, 0), left)(n)))
+			if want := n < attack+many-1; n >= attack && slices.Contains(s.kept(), attack-1) != want {
+				t.Errorf("%s: after %s the snapshots %v are kept", name, s.marks, s.kept())
+				break
+			}
+		}
+	}
+}
+
+func TestSmallerLossesDoNotCrowdOutAnExcusedRewrite(t *testing.T) {
+	var keeps []*earlier
+	for i := range byte(2*maxKeeps + 1) {
+		keeps = append(keeps, &earlier{was: record.Kept{ID: record.ID{i}}})
+	}
+	keeps[maxKeeps].was.Excused = 1
+	if v := withKeeps(record.Verdict{}, keeps); !slices.Contains(v.Keeps, keeps[maxKeeps].was) {
+		t.Errorf("the verdict keeps %v", v.Keeps)
+	}
 }

@@ -27,7 +27,7 @@ const (
 	few, many, remembered = 3, 100, 64
 	// distantDays is how long after an import any content may have been replaced in the ordinary way.
 	distantDays = 28
-	// maxKeeps is how many snapshots a verdict keeps for a flaw, and how many for a smaller loss.
+	// maxKeeps is how many snapshots a verdict keeps for a flaw, how many for an excused rewrite, and how many for a smaller loss.
 	maxKeeps = 4
 	// One ordinary edit can replace a job of under fewFiles and fewBytes.
 	fewFiles, fewBytes = 10, 1 << 20
@@ -67,11 +67,11 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 			measure(e)
 		}
 		d, known := diffs[e]
-		attacked := e.was.Flaws&record.Rewritten != 0 && !e.Verdict.Rewritten()
+		attacked := (e.was.Flaws&record.Rewritten != 0 || e.was.Excused > 0) && !e.Verdict.Rewritten()
 		if restored != nil && !attacked && (diffs[restored].share() < much || e.Snapshot.Bytes < c.now.Bytes/2) {
 			continue // It holds what an attack or an unmounted disk left, which is no loss.
 		}
-		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws}, true
+		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws, Excused: e.stillExcused()}, true
 		switch {
 		case c.shrunken(e):
 			kept.Flaws = record.Shrunken | e.was.Flaws
@@ -79,10 +79,10 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		case !known:
 			kept.Unread = true
 		default:
-			kept.Flaws, keep = 0, false
+			kept, keep = record.Kept{ID: e.ID}, false
 			for unit := range units {
-				flaws, needed := c.weigh(e, d, unit, v)
-				kept.Flaws, keep = kept.Flaws|flaws, keep || needed
+				found, needed := c.weigh(e, d, unit, v)
+				kept.Flaws, kept.Excused, keep = kept.Flaws|found.Flaws, max(kept.Excused, found.Excused), keep || needed
 			}
 		}
 		if keep {
@@ -153,6 +153,8 @@ func (c *comparison) distant(e *earlier) bool {
 
 func (e *earlier) recent() bool { return e.backups <= few || e.was.Unread || e.was.Flaws != 0 }
 
+func (e *earlier) stillExcused() uint8 { return max(e.was.Excused, 1) - 1 }
+
 // shrunken reports whether the new snapshot is suddenly far smaller than e. Partial snapshots in between do not make that gradual.
 func (c *comparison) shrunken(e *earlier) bool {
 	return c.now.FarSmaller(&e.Snapshot) && (e.recent() || e.Snapshot.Omitted == 0 && c.previous[0].Snapshot.Omitted > 0)
@@ -182,10 +184,10 @@ func (e *earlier) rotated(d difference, v record.Verdict) bool {
 }
 
 // weigh decides whether what the new snapshot has lost of e is a flaw, and whether e is kept. v has the new snapshot's history.
-func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict) (flaws record.Flaws, keep bool) {
+func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict) (plain record.Kept, keep bool) {
 	was, l, past := &e.Snapshot, d.losses[unit], e.past(unit, v)
 	if d.small && unit == inFiles {
-		return 0, l.encrypted && e.backups < many
+		return plain, l.encrypted && e.backups < many
 	}
 	flagged := e.was.Flaws&record.Rewritten != 0
 	if !e.late && e.Verdict.Backups == 0 {
@@ -199,18 +201,23 @@ func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict)
 		unusual, l.hollow, l.encrypted = false, false, l.noisier && fitsEncrypted(was, c.now)
 	}
 	suspect := unusual || l.encrypted && e.recent()
+	rewrite := l.share >= nearlyAll && e.recent() && unusual && past.backups > 0
 	switch {
-	case flagged && l.share >= half,
-		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && (l.hollow || unusual && past.backups > 0 && !e.rotated(d, v))):
-		return record.Rewritten, true
+	case flagged && l.share >= half, rewrite && !e.rotated(d, v),
+		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && l.hollow):
+		return record.Kept{Flaws: record.Rewritten}, true
+	case e.stillExcused() > 0 && l.share >= half:
+		return record.Kept{Excused: e.stillExcused()}, true
+	case rewrite: // An attack can look like a rotation, so only the flag is left out.
+		return record.Kept{Excused: many - 1}, true
 	case was.Omitted == 0 && c.now.Omitted > 0:
-		return 0, true
+		return plain, true
 	case l.archived >= much && l.share+l.archived >= nearlyAll: // Either logs were rotated, or an attack looks like that.
-		return 0, e.backups < many
+		return plain, e.backups < many
 	case l.share >= much && (l.replaced || c.now.Files >= was.Files), l.encrypted: // It is no mere deletion of files.
-		return 0, suspect && e.backups < many
+		return plain, suspect && e.backups < many
 	default:
-		return 0, suspect && e.backups < few && l.share >= notable
+		return plain, suspect && e.backups < few && l.share >= notable
 	}
 }
 
@@ -242,13 +249,31 @@ func (h history) explains(l loss, backups int) bool {
 	return times >= 2 || times == 1 && known <= max(young, 2*span)
 }
 
+// Reasons to keep a snapshot. Each has its own maxKeeps, so that lesser losses cannot crowd out a greater one.
+const (
+	forFlaw = iota
+	forExcusedRewrite
+	forSmallerLoss
+	reasons
+)
+
+func reasonFor(k record.Kept) int {
+	switch {
+	case k.Flaws != 0 || k.Unread:
+		return forFlaw
+	case k.Excused > 0:
+		return forExcusedRewrite
+	}
+	return forSmallerLoss
+}
+
 // withKeeps adds the kept snapshots, given oldest first. Of too many, the oldest and the newest stay.
 func withKeeps(v record.Verdict, keeps []*earlier) record.Verdict {
 	var found record.Verdict
-	for _, serious := range []bool{true, false} {
+	for reason := range reasons {
 		var some []record.Kept
 		for _, e := range keeps {
-			if serious == (e.was.Flaws != 0 || e.was.Unread) {
+			if reasonFor(e.was) == reason {
 				some, found.Flaws = append(some, e.was), found.Flaws|e.was.Flaws
 			}
 		}

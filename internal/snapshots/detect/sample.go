@@ -40,9 +40,10 @@ type piece struct {
 	weight, priority float64
 
 	// If the piece has gone, moved says that the later snapshot has it elsewhere. successors are the
-	// chunks that may be its edited form, and archives begin the files that may be its compressed form.
-	moved                bool
-	successors, archives []chunk.Name
+	// chunks that may be its edited form, and archives are the files that may be its compressed form.
+	moved      bool
+	successors []chunk.Name
+	archives   []*archive
 	// sameType says that a successor's file has the same extension, and suffixed that a new file, no smaller, has its name plus another.
 	sameType, suffixed bool
 }
@@ -111,10 +112,12 @@ type matcher struct {
 	byName  map[chunk.Name][]*piece
 	byPlace map[place][]*piece
 	byFile  map[string][]*piece
+	// latest is the last archive that has begun.
+	latest *archive
 }
 
 func newMatcher(gone *change) *matcher {
-	m := &matcher{slices.Concat(gone.by[inBytes].pieces, gone.by[inFiles].pieces), map[chunk.Name][]*piece{}, map[place][]*piece{}, map[string][]*piece{}}
+	m := &matcher{slices.Concat(gone.by[inBytes].pieces, gone.by[inFiles].pieces), map[chunk.Name][]*piece{}, map[place][]*piece{}, map[string][]*piece{}, &archive{}}
 	for _, p := range m.gone {
 		m.byName[p.Name], m.byPlace[p.place] = append(m.byName[p.Name], p), append(m.byPlace[p.place], p)
 		m.byFile[p.File.Name] = append(m.byFile[p.File.Name], p)
@@ -145,12 +148,14 @@ func (m *matcher) add(come *piece) {
 		}
 	}
 	if come.Offset == 0 && compressors[path.Ext(come.File.Name)] != "" {
+		m.latest = &archive{file: come.File}
 		for _, p := range m.gone {
 			if len(p.archives) < maxArchives && isRotated(p.File.Name, come.File.Name) {
-				p.archives = append(p.archives, come.Name)
+				p.archives = append(p.archives, m.latest)
 			}
 		}
 	}
+	m.latest.add(come.Item)
 }
 
 // isRotated reports whether an archive is named after a file, as a.log.2.gz and a-20270101.log.xz are after a.log and a.log.1.
@@ -185,12 +190,15 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 	if err != nil {
 		return m, err
 	}
-	drawn, unpacked := 0.0, map[chunk.Name][]byte{}
+	drawn, unpacked := 0.0, map[*archive][]byte{}
 	for _, p := range pieces {
 		drawn += max(p.weight, threshold)
-		for _, name := range p.archives {
-			if _, done := unpacked[name]; !done {
-				unpacked[name] = unpack(data[name])
+		for _, a := range p.archives {
+			if _, done := unpacked[a]; done || p.moved {
+				continue
+			}
+			if unpacked[a], err = a.open(ctx, src); err != nil {
+				return m, err
 			}
 		}
 	}
@@ -200,7 +208,7 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 		case p.moved, p.edited(data), p.archived(data, unpacked):
 		case len(bytes.TrimLeft(data[p.Name], "\x00")) == 0:
 			m.zeros += amount
-		case text && p.mayBeArchived(data, unpacked):
+		case text && len(p.archives) == maxArchives:
 			m.archived += amount
 		case text:
 			m.text += amount
@@ -223,7 +231,7 @@ func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Nam
 	data := map[chunk.Name][]byte{}
 	var names []chunk.Name
 	for _, p := range pieces {
-		for _, name := range slices.Concat([]chunk.Name{p.Name, p.head}, p.successors, p.archives) {
+		for _, name := range slices.Concat([]chunk.Name{p.Name, p.head}, p.successors) {
 			if !p.moved && !name.IsZero() && !slices.Contains(names, name) {
 				names = append(names, name)
 			}
@@ -232,16 +240,23 @@ func read(ctx context.Context, src chunk.Source, pieces []*piece) (map[chunk.Nam
 	if len(names) == 0 {
 		return data, nil
 	}
-	found, err := src.Get(keeper.Exactly(ctx), names)
+	found, err := getAll(ctx, src, names)
 	if err != nil {
 		return nil, err
 	}
 	for i, name := range names {
-		if data[name] = found[i]; found[i] == nil {
-			return nil, errUnreadable
-		}
+		data[name] = found[i]
 	}
 	return data, nil
+}
+
+// getAll fails unless the site has each of the chunks.
+func getAll(ctx context.Context, src chunk.Source, names []chunk.Name) ([][]byte, error) {
+	found, err := src.Get(keeper.Exactly(ctx), names)
+	if err == nil && slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
+		return nil, errUnreadable
+	}
+	return found, err
 }
 
 // edited reports whether half of a piece can be found in its successors. Under another extension all of it must be
@@ -269,17 +284,9 @@ func (p *piece) edited(data map[chunk.Name][]byte) bool {
 }
 
 // archived reports whether one of a piece's archives unpacks to what its file began with.
-func (p *piece) archived(data, unpacked map[chunk.Name][]byte) bool {
+func (p *piece) archived(data map[chunk.Name][]byte, unpacked map[*archive][]byte) bool {
 	head := data[p.head][:min(len(data[p.head]), unpackedSize)]
-	return len(head) > 0 && slices.ContainsFunc(p.archives, func(name chunk.Name) bool { return bytes.HasPrefix(unpacked[name], head) })
-}
-
-// mayBeArchived reports whether a piece has an archive whose content is unknown. A real gzip file always unpacks from its first chunk.
-func (p *piece) mayBeArchived(data, unpacked map[chunk.Name][]byte) bool {
-	return len(p.archives) == maxArchives || slices.ContainsFunc(p.archives, func(name chunk.Name) bool {
-		format := compressorOf(data[name])
-		return unpacked[name] == nil && format != "" && format != ".gz"
-	})
+	return len(head) > 0 && slices.ContainsFunc(p.archives, func(a *archive) bool { return bytes.HasPrefix(unpacked[a], head) })
 }
 
 // compresses also holds for text that is too short to compress.
