@@ -288,7 +288,10 @@ func testFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
 // The writer is so slow that the shards which did arrive are deleted as orphans.
 // Without the fence it would then record a pack that has one shard.
 func TestASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
-	t.Parallel()
+	virtual.Test(t, testASlowWriterCannotRecordShardsThatWereReaped)
+}
+
+func testASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
 	s := start(t, 3, func(cfg *store.Config) { cfg.OrphanAge = 300 * time.Millisecond })
 	s.Disk(1).Hang.Store(true)
 	s.Disk(2).Hang.Store(true)
