@@ -1,6 +1,7 @@
 package buckets_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,11 +9,16 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -123,6 +129,34 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 		}
 		if removed := (site{Site: all[0], t: t}).head().State.Totals.Removed; removed > 35 {
 			t.Errorf("its tree still has %d of the 90 objects", removed)
+		}
+	})
+}
+
+// A policy keeps the newest of each branch, so without a later point, both would stay for ever.
+func TestRestorePointsThatWereMadeApartGetACommonSuccessor(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		heads := func(s site) (heads []catalog.Entry) {
+			s.Lead().Group.Look(func(r kv.Reader) { heads = s.Catalog.Heads(r, id.Owner, record.PointsDataset(id.Name)) })
+			return heads
+		}
+		a.put("k", []byte("data"))
+		b.await("k", "data")
+		m.Cut(m.Sites[0], m.Sites[1])
+		for _, s := range []site{a, b} {
+			s.must(s.Lead().Buckets.Replace(t.Context(), id, func(_ context.Context, seal record.ID, _ tree.State, _ tree.Nodes) (buckets.Next, error) {
+				return buckets.Next{Points: []catalog.Point{{Seal: seal, Time: time.Now()}}}, nil
+			}))
+		}
+		m.Heal()
+		time.Sleep(20 * time.Second)
+		last := heads(a)[0].ID
+		time.Sleep(10 * time.Second)
+		for _, s := range []site{a, b} {
+			if now := heads(s); len(now) != 1 || now[0].ID != last {
+				t.Errorf("%d points have no successor, and the newest went from %s to %s", len(now), last.Short(), now[0].ID.Short())
+			}
 		}
 	})
 }

@@ -253,6 +253,7 @@ func TestTheSpaceOfDeletedObjectsIsFreedInTheEnd(t *testing.T) {
 			harness.Exits(t, 0, site, nil, "policy", "apply")
 			harness.Run(t, site, nil, "gc")
 			status := siteStatus(t, site)
+			t.Logf("%s has %d bytes, %+v and %+v", site.Name, status.Storage.Bytes, status.Snapshots, status.Buckets)
 			return status.Storage.Bytes < size && status.Snapshots == api.SnapshotCounts{} && status.Buckets.Expired == 0 && status.Buckets.Listed == 2 // a seal and a restore point
 		})
 		harness.Exits(t, 0, site, nil, "check", "--read-data")

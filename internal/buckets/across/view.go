@@ -24,6 +24,7 @@ type view struct {
 
 func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.MemberNames(r)}}
+	v.PointsForked = c.Forked(r, id.Owner, record.PointsDataset(id.Name))
 	head := journal.Load(r, id)
 	for e := range c.Seals(r, id.Owner, id.Name) {
 		if s := v.seal(&e); s != nil {

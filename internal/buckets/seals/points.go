@@ -22,6 +22,7 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 			break
 		}
 	}
+	needed = needed || b.PointsForked && b.tends(b.Head) // A point gives way only to a descendant.
 	left := period - now.Sub(since).Abs()
 	if !b.tends(b.Head) { // Its origin has the first turn, but may be cut off.
 		left = max(left, 2*period-now.Sub(b.Head.Time).Abs())

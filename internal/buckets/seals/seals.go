@@ -39,6 +39,8 @@ type Bucket struct {
 	Head *Seal
 	// Seals are those that have not expired, and Head, newest first.
 	Seals []*Seal
+	// PointsForked says that sites have made restore points apart, and that no point follows them all.
+	PointsForked bool
 
 	covered map[*Seal]map[*Seal]bool
 }
