@@ -168,6 +168,26 @@ The price: 14 of the 60 seeded folders that rotate weekly end with one or two su
 
 All 16 are jobs that renew and grow by about a quarter each night. They are flagged as shrunken, and then fill up with other content at a pace that their history explains.
 
+### A job's pace explains any loss in time
+
+Those 16 had one cause: the longer ago a loss was, the more of it the job's history explains. So the countdown now follows every *grave* loss, and only the return of half the content ends it early.
+A loss is grave if it made the job shrunken, passed for a rotation, or suddenly gave half of the job to noise or archives.
+
+`sweep_test.go` draws attacks on lasting files beside a folder that rotates or grows. We ran 600 seeds, and the test runs 67. The logs are the seeded folders of `rotation_test.go`.
+
+| What starts the countdown | Last good snapshot let go within 14 backups, of 600 | Extra snapshots at the end: 60 weekly logs | 48 daily logs |
+|---|---|---|---|
+| Only a rotation, as before | 68 | 55 | 7 |
+| Also the end of a shrunken flag | 22 | 79 | 17 |
+| Also any sudden, unusual loss of half | 4 | 120 | 17 |
+| In its place, only such a loss to noise or archives (chosen) | 13 | 79 | 17 |
+
+The 22 were never flagged. We ran them on c806e23a, with real processes and `--keep-last 1`. It kept four, and the chosen rule keeps those too. c806e23a also loses all 13 that are left.
+No log folder ends with over three extra snapshots, as before, and their flags are as many. The price: a nightly dump that fails once keeps the dump before for 100 backups, and up to four such.
+
+Two tries raised false flags. Treating a refilled job as not restored compared the next dumps with the failed night's error messages, which then seemed encrypted.
+Treating it as wholly restored set its count of backups back, so the old loss seemed sudden on the next night. Now its history is set back, and its count is not.
+
 ## Archives are read as far as it takes
 
 An archive whose first chunk did not unpack was unknown, so noise behind an xz signature kept a snapshot and raised no flag.

@@ -43,7 +43,7 @@ type Kept struct {
 	Flaws Flaws `cbor:"2,keyasint,omitempty"`
 	// Unread means that the site could not read this one, so that the next verdict must make the comparison.
 	Unread bool `cbor:"3,keyasint,omitempty"`
-	// Excused is not zero if the loss would be a rewrite, except that a rotation could have made it.
+	// Excused is not zero after a grave loss that has no flag, such as one that a rotation could have made.
 	// It counts the backups for which this one is still kept, the judged one included.
 	Excused uint8 `cbor:"4,keyasint,omitempty"`
 }

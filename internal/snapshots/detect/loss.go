@@ -49,7 +49,7 @@ type loss struct {
 	// noisier means that most of what is lost was legible, and that noise has come.
 	// encrypted adds that little has come that is legible. Both also hold if the lost files have gained an extension.
 	noisier, encrypted bool
-	// packed means that nearly all is lost, and that text has given way to formatted files, such as archives with a password.
+	// packed means that most of what is lost was text, and has given way to formatted files, such as archives with a password.
 	packed bool
 }
 
@@ -97,7 +97,7 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 	if lost.suffixed > most {
 		l.noisier, l.encrypted = true, true
 	}
-	l.packed = l.share >= nearlyAll && lost.text-gained.text > most && gained.formatted-lost.formatted > most
+	l.packed = lost.text-gained.text > most && gained.formatted-lost.formatted > most
 	return l, err
 }
 

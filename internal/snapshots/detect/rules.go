@@ -27,7 +27,7 @@ const (
 	few, many, remembered = 3, 100, 64
 	// distantDays is how long after an import any content may have been replaced in the ordinary way.
 	distantDays = 28
-	// maxKeeps is how many snapshots a verdict keeps for a flaw, how many for an excused rewrite, and how many for a smaller loss.
+	// maxKeeps is how many snapshots a verdict keeps for a flaw, how many for a grave loss without a flag, and how many for a smaller loss.
 	maxKeeps = 4
 	// One ordinary edit can replace a job of under fewFiles and fewBytes.
 	fewFiles, fewBytes = 10, 1 << 20
@@ -85,10 +85,15 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 				kept.Flaws, kept.Excused, keep = kept.Flaws|found.Flaws, max(kept.Excused, found.Excused), keep || needed
 			}
 		}
+		if !keep && e.was.Flaws != 0 {
+			restored, v = e, c.after(e, d) // An attack and its undoing make no habit.
+		}
+		if refilled := e.was.Flaws&record.Shrunken != 0 && kept.Flaws == 0 && d.share() >= half; refilled { // That loss was grave too.
+			kept, keep = e.afterGraveLoss(), true
+			v.Backups = longest.Verdict.Backups + 1 // Otherwise the loss would seem sudden again.
+		}
 		if keep {
 			e.was, keeps = kept, append(keeps, e)
-		} else if e.was.Flaws != 0 {
-			restored, v = e, c.after(e, d) // An attack and its undoing make no habit.
 		}
 	}
 	return withKeeps(v, keeps), failed
@@ -155,6 +160,12 @@ func (e *earlier) recent() bool { return e.backups <= few || e.was.Unread || e.w
 
 func (e *earlier) stillExcused() uint8 { return max(e.was.Excused, 1) - 1 }
 
+// afterGraveLoss keeps e without a flag for many backups, or until half of it is back.
+// The job's usual changes cannot end that, since in time they explain any loss.
+func (e *earlier) afterGraveLoss() record.Kept {
+	return record.Kept{ID: e.ID, Excused: cmp.Or(e.stillExcused(), many-1)}
+}
+
 // shrunken reports whether the new snapshot is suddenly far smaller than e. Partial snapshots in between do not make that gradual.
 func (c *comparison) shrunken(e *earlier) bool {
 	return c.now.FarSmaller(&e.Snapshot) && (e.recent() || e.Snapshot.Omitted == 0 && c.previous[0].Snapshot.Omitted > 0)
@@ -194,7 +205,7 @@ func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict)
 		flagged = flagged && !history{v.Renewed[unit], 1}.explains(l, 1)
 	}
 	unusual := !past.explains(l, e.backups+e.idle) && !c.distant(e)
-	if l.packed && e.backups == 1 {
+	if l.packed && l.share >= nearlyAll && e.backups == 1 {
 		l.noisier, l.encrypted = true, true
 	}
 	if was.Files < fewFiles && was.Bytes < fewBytes {
@@ -202,14 +213,13 @@ func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict)
 	}
 	suspect := unusual || l.encrypted && e.recent()
 	rewrite := l.share >= nearlyAll && e.recent() && unusual && past.backups > 0
+	grave := rewrite || e.recent() && (suspect && l.noisier || l.packed)
 	switch {
 	case flagged && l.share >= half, rewrite && !e.rotated(d, v),
 		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && l.hollow):
 		return record.Kept{Flaws: record.Rewritten}, true
-	case e.stillExcused() > 0 && l.share >= half:
-		return record.Kept{Excused: e.stillExcused()}, true
-	case rewrite: // An attack can look like a rotation, so only the flag is left out.
-		return record.Kept{Excused: many - 1}, true
+	case l.share >= half && (grave || e.stillExcused() > 0):
+		return e.afterGraveLoss(), true
 	case was.Omitted == 0 && c.now.Omitted > 0:
 		return plain, true
 	case l.archived >= much && l.share+l.archived >= nearlyAll: // Either logs were rotated, or an attack looks like that.
@@ -252,7 +262,7 @@ func (h history) explains(l loss, backups int) bool {
 // Reasons to keep a snapshot. Each has its own maxKeeps, so that lesser losses cannot crowd out a greater one.
 const (
 	forFlaw = iota
-	forExcusedRewrite
+	forGraveLoss
 	forSmallerLoss
 	reasons
 )
@@ -262,7 +272,7 @@ func reasonFor(k record.Kept) int {
 	case k.Flaws != 0 || k.Unread:
 		return forFlaw
 	case k.Excused > 0:
-		return forExcusedRewrite
+		return forGraveLoss
 	}
 	return forSmallerLoss
 }
