@@ -23,6 +23,9 @@ The last was built. The same overlay marks the places where faults strike, count
 - **A fault that loses data would show in the history.** Often it doesn't: the other sites heal the loss, or the
   lost node returns. Hence the audits, which ask at once whether a copy of the site survives a power cut and the loss of a node.
 - **More seeds would find the rest.** Several needed an order of events that the faults could not produce at all.
+- **The first node to apply an entry could judge it.** Judging reads that node's disk, and while it waited, another node passed the entry unjudged. So seed 1008 of `--world buckets` once took a switch of trees
+  and a later write for a switch with a write in the journal. With the first reader of each `bucket.advance` delayed by 50 ms, all 14 seeds with several sites among 1001 to 1016 raised that false alarm. None does now that
+  every node reads an entry until one has judged it.
 - **Whole nights would take minutes.** They take over an hour, and the profile is flat.
 
 ## Which safeguards it notices

@@ -56,6 +56,8 @@ type site struct {
 	entries map[uint64]uint64
 	last    uint64
 	lastAt  time.Time
+	// judged is the last entry that has been judged. It is behind last while nodes read the state that last leaves.
+	judged uint64
 	// released holds the snapshots that the site has let go of, and forgotten those from before a rollback.
 	released, forgotten map[record.ID]bool
 	*era
@@ -134,14 +136,15 @@ var ecma = crc64.MakeTable(crc64.ECMA)
 // Applied is told of each entry at each node, with the state that it leaves.
 func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []byte, kind string) {
 	s, sum := w.sites[index], crc64.Update(term, ecma, data)
-	if before, seen := s.entries[position]; seen && before == sum {
-		return
-	} else if seen {
+	if before, seen := s.entries[position]; seen && before != sum {
 		w.rollBack(s, position)
+	} else if seen && position <= s.judged {
+		return
 	}
 	s.entries[position], s.last, s.lastAt = sum, position, time.Now()
 
-	// Reading may wait for a disk, and let another node get ahead. So nothing changes until all is read.
+	// Reading may wait for a disk, and let another node get ahead. So every node reads an entry that has yet to be judged,
+	// and the first to have read all judges it. No node passes an entry before that, so the states compared are one entry apart.
 	before, era := s.state, s.era
 	after := &state{nodes: consensus.MembersOf(r), pins: pin.All(r), packTable: packtable.Summarize(r), listing: before.listing, buckets: before.buckets}
 	if before.buckets == nil || strings.HasPrefix(kind, "bucket.") {
@@ -162,7 +165,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 	if s.era != era || s.state != before {
 		return
 	}
-	s.state = after
+	s.state, s.judged = after, position
 	w.judgePacks(s, packs, kind)
 	s.noteNodes(before)
 	if after.listing != before.listing {
@@ -183,6 +186,7 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 		w.Violate(checker.Saved, "nodes of %s have applied different entries at position %d", s.name(), position)
 	}
 	maps.DeleteFunc(s.entries, func(at, _ uint64) bool { return at >= position })
+	s.judged = position - 1
 	s.era, s.forgotten, w.forgetful = newEra(), maps.Clone(s.released), w.forgetful || len(w.changes) > 0
 }
 
