@@ -46,6 +46,23 @@ A disk's queue already sorted and joined its requests. The lab's spindle charges
 
 That is 48 reads each, with the third rule. The target of 375 a second is not shown.
 
+## On a quiet machine
+
+d8103728, which always reads the section, ran in turn with a build that has the last rule and that day's other changes. The machine had 32 cores, and a sample of restores was checked.
+These are four sites at seed 1819, with `--spindles shards --spindle-size 65536 --flash-size 24` and without `--cold-flash`. `estate` is at `--scale 0.12 --earlier 3 --nights 2 --keep-last 3`, and `images` at `--scale 0.3`.
+
+| Three runs each | | Night, s | Nodes' CPU, s | Reads | MB read | Writes | MB written | Busiest spindle, s |
+|---|---|---|---|---|---|---|---|---|
+| `estate`, fourth night | Before | 0.63, 0.62, 0.60 | 5.5, 5.5, 5.5 | 94, 83, 86 | 25, 15, 17 | 0, 0, 0 | 0, 0, 0 | 0.11, 0.06, 0.06 |
+| | After | 0.57, 0.57, 0.57 | 5.5, 5.7, 5.8 | 89, 98, 92 | 15, 9, 10 | 0, 20, 0 | 0, 42, 0 | 0.05, 0.16, 0.06 |
+| Its fifth | Before | 0.66, 0.63, 0.65 | 6.3, 6.0, 6.0 | 442, 284, 232 | 180, 78, 43 | 106, 43, 42 | 195, 58, 23 | 0.35, 0.25, 0.17 |
+| | After | 0.63, 0.59, 0.61 | 6.3, 6.4, 6.1 | 257, 292, 238 | 63, 64, 60 | 45, 12, 19 | 25, 9, 10 | 0.18, 0.17, 0.20 |
+| `images` | Before | 0.79, 1.02, 0.91 | 5.9, 6.1, 5.8 | 328, 380, 333 | 436, 485, 465 | 24, 4, 0 | 30, 3, 0 | 0.30, 0.35, 0.33 |
+| | After | 0.80, 0.71, 0.81 | 6.1, 5.8, 5.9 | 518, 469, 508 | 286, 278, 276 | 7, 32, 16 | 5, 28, 25 | 0.33, 0.40, 0.35 |
+
+Both builds sent 7.3, 7.0 and 21 MB across the WAN. `images` makes half again as many reads for 40% fewer bytes, which is 5.1 to 5.6 s of spindle time against 4.8 to 5.5 before.
+`scattered`, where the rule should gain most, was not run here.
+
 ## Three walks that followed the size of the tree
 
 `TestWorkFollowsTheChange` gives these, as KB read of shards for a job of 30,000 files.

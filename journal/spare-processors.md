@@ -54,7 +54,7 @@ So a link whose busy rate is under half of what is remembered now takes that rat
 
 Doing that at every body was wrong too. On an overloaded machine one link carried a fifth of what another did, probably since small bodies' delays kept its rate low. It is now done once, and by large bodies alone.
 
-The mended rule has run only on a machine with a load of six to fourteen times its cores, once for each row. So these show no more than that the long stall is gone:
+The mended rule first ran on a machine with a load of six to fourteen times its cores, once for each row. So these show no more than that the long stall is gone:
 
 | Night | The first rule, s | Now, s |
 |---|---|---|
@@ -64,6 +64,44 @@ The mended rule has run only on a machine with a load of six to fourteen times i
 
 A long night there, `mixed --scale 0.5 --rate 0.003 --earlier-rate 0.5 --spread 1m`, took 734 s, or 1.084 times the bound for its bytes. That misses 1.05, and still corrected the rate at every body.
 Each link into the far site stood idle for 16 to 25 s, all within the first 210 s, and twelve fetches failed or were recalled. I did not find the rest, nor run the first rule beside it.
+
+## On a quiet machine
+
+The first rule (d8103728) and the mended one ran in turn on 32 cores, three times each, with a sample of restores checked. The later build has that day's other changes too. Every run is shown.
+
+### After the links slow twelvefold
+
+This is `--rate 0.083 --nodes 3 --nights 2 --idle 0s` at seed 1803. The two fleets ran side by side, on 16 cores each.
+
+| Fleet | Night | Rule | Seconds | WAN, MB | Nodes' CPU, s |
+|---|---|---|---|---|---|
+| `mixed-gzip --scale 0.3` | 1 | First | 13.4, 14.2, 13.8 | 340, 373, 368 | 87, 66, 72 |
+| | | **Now** | 14.3, 12.9, 13.0 | 333, 349, 352 | 83, 76, 83 |
+| | 2 | First | 12.6, 13.1, 12.9 | 318, 331, 318 | 83, 92, 86 |
+| | | **Now** | 13.5, 12.8, 12.9 | 338, 334, 334 | 82, 80, 81 |
+| `databases-gzip --scale 0.5` | 1 | First | 5.1, 7.8, 6.5 | 42, 124, 112 | 48, 22, 25 |
+| | | **Now** | 4.6, 4.3, 5.1 | 63, 66, 64 | 33, 31, 36 |
+| | 2 | First | 4.1, 3.8, 4.0 | 38, 52, 36 | 45, 41, 42 |
+| | | **Now** | 3.8, 3.6, 4.1 | 64, 63, 66 | 35, 31, 33 |
+
+The stall is gone. On the second night the mixed fleet sends 5% more bytes and the databases two thirds more, in the same time.
+
+### A first backup at full rate got worse
+
+The night that fills an empty mesh takes nearly twice as long. These are seconds until `mixed --scale 0.3` is listed everywhere, at seed 1811:
+
+| | Seconds |
+|---|---|
+| The first rule | 5.1, 4.7, 5.3 |
+| **Now** | **8.9, 9.6, 9.5** |
+| Now, with the strong coder's cost in `savings` set out of reach | 4.5, 4.3, 4.7 |
+
+The first two rows are the first nights of [these runs](steady-collection.md#an-ordinary-night-before-and-after). Each whole run cost the machine 551, 504 and 506 s of CPU before, and 606, 631 and 640 now.
+The third ran on another such machine, with `--earlier 0`. It sent 609 MB, for which the links need 1.85 s, and its nodes took 35 to 37 s of CPU.
+The first night of `estate --scale 0.12` went from 5.5, 3.7 and 3.7 s to 5.1, 4.5 and 5.3. That of `images --scale 0.3` went from 4.2, 4.1 and 4.3 to 4.3, 4.2 and 4.4.
+
+So the strong coder runs in a night that the links do not limit, and the guard on the links' gaps does not stop it in time. **This is not mended.**
+Each of the lab's four sites counts the same idle cores as its own, so separate machines may suffer less. That was not measured.
 
 ## What is left in a night
 

@@ -121,6 +121,24 @@ After every verdict, listing and change of packs, it compares the verdicts with 
 The last two are found only by a check of the rule itself, that no verdict outlasts a pardon or a loss. Before I added it, 212 seeds lost no chunk to `lasting-verdict`.
 The harm needs a rare order of events, which two tests in `queue_test.go` arrange.
 
+## An ordinary night, before and after
+
+This is `mixed --scale 0.3 --earlier 3 --nights 2 --keep-last 3` at seed 1811, with a sample of restores checked. d8103728 ran in turn with a build that has all of that day's changes, on a separate machine of 32 cores.
+It was not quite quiet: its processors waited 37, 91 and 146 s in the runs before, and 78, 194 and 105 s in those after, of about 1,600. Each pair is one run's two nights.
+
+| | Before | After |
+|---|---|---|
+| Until listed everywhere, s | 2.20, 2.42; 2.51, 2.37; 2.55, 2.71 | 2.40, 2.33; 3.02, 2.46; 2.34, 2.56 |
+| The last commit, s | 1.74, 1.70; 1.97, 1.89; 2.24, 2.25 | 2.01, 1.79; 2.10, 1.98; 1.98, 2.08 |
+| Nodes' CPU, s | 36.5, 35.3; 36.8, 37.0; 38.9, 38.1 | 38.7, 37.5; 39.7, 38.7; 37.0, 38.6 |
+| WAN, MB | 416, 415; 407, 410; 415, 415 | 415, 413; 411, 411; 409, 412 |
+| The largest node, MB | 459, 466; 440, 453; 464, 473 | 493, 504; 480, 521; 471, 504 |
+| The day's CPU, s | 6.6, 7.9; 7.7, 8.3; 8.0, 8.8 | 8.6, 7.7; 8.1, 10.5; 8.2, 9.4 |
+| Copied in the day, MB | 99, 126; 98, 99; 76, 109 | 112, 89; 116, 154; 94, 101 |
+| Freed in the day, MB | 45, 30; 44, 29; 43, 34 | 50, 33; 43, 33; 45, 35 |
+
+The night's time and bytes are within the spread. The nodes take 3% more CPU on average, which is within it too, and the largest has 8% more memory. So small a store shows no gain from the new collector.
+
 ## Not shown
 
 - Whether a night beside a collection stays within 1.2 times. The miniature's mark fills half of its day, and nights took 1.8 s beside it against 0.7 without, under several times the load.
