@@ -92,7 +92,7 @@ func (d *director) chooseEffort(now time.Time) {
 		queue = schedule.TimeFor(owed, schedule.Tighter(rate, siteCap(*d.limits.Load(), d.site)))
 	}
 	idle := e.idle.Share(now)
-	level := effortFor(queue, idle)
+	level := effortFor(e.proven(now, queue), idle)
 	e.quiet = now.Sub(e.crowded) > quietAfter && owed <= quietBytes
 	if e.quiet {
 		level |= segment.Open
@@ -106,6 +106,12 @@ func (d *director) chooseEffort(now time.Time) {
 		d.takeOffer(now, e.deferred[0])
 		e.deferred = e.deferred[1:]
 	}
+}
+
+// proven counts a queue for no longer than the work has lasted. The first bodies cross links that
+// are starting up, between nodes that are at their busiest, and can show a hundredth of the rate.
+func (e *effortState) proven(now time.Time, queue time.Duration) time.Duration {
+	return min(queue, now.Sub(e.began))
 }
 
 // on returns the effort to ask of a site.

@@ -75,12 +75,26 @@ func TestOnlyAQueueForTheLinksCallsForSavings(t *testing.T) {
 		"slow senders": {time.Second, time.Millisecond, segment.Quick},
 	} {
 		s := newEffortSite(t)
+		s.effort.began = s.now.Add(-time.Minute)
 		for range 100 {
 			s.takeOffer(s.now, s.offer())
 		}
 		s.arrive(c.wait, fetchResult{Moved: segmentSize, OnLink: c.onLink})
 		if got := s.arrive(c.wait, fetchResult{Moved: segmentSize, OnLink: c.onLink}); got != c.want {
 			t.Errorf("%s: effort %02b, want %02b", name, got, c.want)
+		}
+	}
+}
+
+func TestOneSlowBodyAtTheStartCallsForNoStrongCoder(t *testing.T) {
+	s := newEffortSite(t)
+	for range 100 {
+		s.takeOffer(s.now, s.offer())
+	}
+	slow := fetchResult{Moved: segmentSize, OnLink: time.Second}
+	for second, want := range []bool{false, false, false, true} {
+		if got := s.arrive(0, slow); got.Has(segment.Strong) != want {
+			t.Errorf("after %d s the effort is %02b", second+1, got)
 		}
 	}
 }
@@ -100,6 +114,7 @@ func TestCodersThatStarveALinkLoseItLittle(t *testing.T) {
 	const onLink, bodies = 50 * time.Millisecond, 10_000
 	for wait, leastRecoded := range map[time.Duration]int{0: bodies - 1, time.Second: 10} {
 		s := newEffortSite(t)
+		s.effort.began = s.now.Add(-time.Minute)
 		for range 200 {
 			s.takeOffer(s.now, s.offer())
 		}
