@@ -88,20 +88,31 @@ The stall is gone. On the second night the mixed fleet sends 5% more bytes and t
 
 ### A first backup at full rate got worse
 
-The night that fills an empty mesh takes nearly twice as long. These are seconds until `mixed --scale 0.3` is listed everywhere, at seed 1811:
+The night that fills an empty mesh took nearly twice as long. These are seconds until `mixed --scale 0.3` is listed everywhere, at seed 1811:
 
 | | Seconds |
 |---|---|
 | The first rule | 5.1, 4.7, 5.3 |
-| **Now** | **8.9, 9.6, 9.5** |
-| Now, with the strong coder's cost in `savings` set out of reach | 4.5, 4.3, 4.7 |
+| **The queue as measured** | **8.9, 9.6, 9.5** |
+| That, with the strong coder's cost in `savings` set out of reach | 4.5, 4.3, 4.7 |
 
 The first two rows are the first nights of [these runs](steady-collection.md#an-ordinary-night-before-and-after). Each whole run cost the machine 551, 504 and 506 s of CPU before, and 606, 631 and 640 now.
 The third ran on another such machine, with `--earlier 0`. It sent 609 MB, for which the links need 1.85 s, and its nodes took 35 to 37 s of CPU.
 The first night of `estate --scale 0.12` went from 5.5, 3.7 and 3.7 s to 5.1, 4.5 and 5.3. That of `images --scale 0.3` went from 4.2, 4.1 and 4.3 to 4.3, 4.2 and 4.4.
 
-So the strong coder runs in a night that the links do not limit, and the guard on the links' gaps does not stop it in time. **This is not mended.**
-Each of the lab's four sites counts the same idle cores as its own, so separate machines may suffer less. That was not measured.
+So the strong coder runs in a night that the links do not limit, and the guard on the links' gaps does not stop it in time.
+The first guess was that the lab's four sites each count the same idle cores. A trace showed none idle. The first bodies had crossed at 1 to 2 MB/s, so the queue seemed to be 42 to 161 s long.
+
+**A queue now counts for no longer than the work has lasted.** These are single runs on a machine with other work, at seeds 501 to 503:
+
+| | First backup, s | `mixed-gzip` after the links slow twelvefold: first night; second |
+|---|---|---|
+| The first rule | 4.3 | |
+| The queue as measured | 7.7, 7.3 | 18.9 s and 374 MB; 11.9 s and 300 MB |
+| That, with no busy processor counted as spare | 4.3 | Not run. A node that can't see its idle time would never save anything |
+| **No longer than the work has lasted** | **4.4, 4.4** | 14.0 s and 364 MB; 12.3 s and 313 MB |
+
+It costs a long night at most its first three seconds of the strong coder, and this short one 4% of its bytes. The other figures in this entry are from before that change.
 
 ## What is left in a night
 
