@@ -121,6 +121,8 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 			s.Eventually("the bucket", func() bool {
 				return errors.Is(s.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}), s3err.BucketAlreadyOwnedByYou)
 			})
+			// Until then a site that lists another's seal asks its clients to try again.
+			s.Eventually("its first seal", func() bool { return !(site{Site: s, t: t}).head().Seal.IsZero() })
 		}
 		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Second / 2) {
 			for _, s := range all {
