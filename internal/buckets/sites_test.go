@@ -124,13 +124,19 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 			// Until then a site that lists another's seal asks its clients to try again.
 			s.Eventually("its first seal", func() bool { return !(site{Site: s, t: t}).head().Seal.IsZero() })
 		}
-		for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Second / 2) {
+		// The hidden folder fills and empties by turns, so its size at any one moment shows nothing.
+		for began, was, shed := time.Now(), int64(0), 0; shed < 8; time.Sleep(time.Second / 2) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("its tree has %d removed objects, and has shed some only %d times", was, shed)
+			}
 			for _, s := range all {
 				site{Site: s, t: t}.put("k", nil)
 			}
-		}
-		if removed := (site{Site: all[0], t: t}).head().State.Totals.Removed; removed > 35 {
-			t.Errorf("its tree still has %d of the 90 objects", removed)
+			removed := (site{Site: all[0], t: t}).head().State.Totals.Removed
+			if removed < was {
+				shed++
+			}
+			was = removed
 		}
 	})
 }
