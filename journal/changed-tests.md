@@ -35,3 +35,10 @@ My first guess was that the number of blocks would differ, but it was one either
 Closing that means encoding every block anew for every restore, which costs the nodes' processors or the network's bytes. I did not build or time that. The security page now states the limit.
 
 The keys of objects pass through the Raft log, which is not encrypted. After one PUT, `grep` found the key in `consensus/`, and the object's bytes nowhere. The security page says so too.
+
+## Changes that have had no second reader
+
+- `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` wrote before each site's first seal, and got a 503 in 11 of 66 runs. It also sampled the hidden folder at one moment, which failed 2 of 55.
+  It now waits for the seals, and demands that the folder shrinks eight times. That passed 88 of 88 runs, and failed 6 of 6 with the fix removed. Three times was too few: two of three broken runs passed.
+- `TestASlowWriterCannotRecordShardsThatWereReaped` missed a window of 300 ms on a busy machine, and now runs on virtual time.
+- Two tests of the links' effort start a minute into the work, and a new one covers its first seconds.
