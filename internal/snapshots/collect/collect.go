@@ -35,9 +35,9 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -74,7 +74,7 @@ type Collector struct {
 	// backlog is the constant of that name, except in tests.
 	backlog int
 	// sweepPacer is for this node's part in all sweeps.
-	sweepPacer *treewalk.Pacer
+	sweepPacer *pace.Pacer
 	// reached, if set, is told of each step that a collection is about to take.
 	reached func(context.Context, step)
 }
@@ -84,7 +84,7 @@ var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", All
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: treewalk.NewPacer(chunks)}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: pace.NewPacer(chunks)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
 	})

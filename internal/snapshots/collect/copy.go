@@ -9,9 +9,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // contents is a pack's chunks, and the fate of each.
@@ -174,8 +174,8 @@ func (c *Collector) copyLive(ctx context.Context, o *copyOrder) (*copyResult, er
 			sources = append(sources, p.Contents)
 		}
 	}
-	pace := func(bytes int) { c.sweepPacer.Spend(ctx, bytes, treewalk.PerByteCopied) }
-	result.Copied, err = c.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] }, pace)
+	spend := func(bytes int) { c.sweepPacer.Spend(ctx, bytes, pace.PerByteCopied) }
+	result.Copied, err = c.Store.Rewrite(ctx, sources, func(name chunk.Name) bool { return keep[name] }, spend)
 	return &result, err
 }
 
@@ -189,7 +189,7 @@ func (c *Collector) proveEmptied(ctx context.Context, packs *[]packtable.Number)
 	}
 	var marked consensus.Position
 	proofs, err := c.Store.ProveEmptied(keeper.InBackground(ctx), *packs, func(names []chunk.Name) (live []bool, err error) {
-		c.sweepPacer.Spend(ctx, len(names), treewalk.PerName)
+		c.sweepPacer.Spend(ctx, len(names), pace.PerName)
 		live, marked, err = c.liveIn(*packs, len(names))
 		return live, err
 	})

@@ -15,7 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/site/pace"
 )
 
 const (
@@ -164,7 +164,7 @@ func (t *task) raise(ctx context.Context, names []chunk.Name, to mark) ([]mark, 
 
 // areLive reports for each name whether it is marked.
 func (t *task) areLive(ctx context.Context, names []chunk.Name) ([]bool, error) {
-	t.session.pacer.Spend(ctx, len(names), treewalk.PerName)
+	t.session.pacer.Spend(ctx, len(names), pace.PerName)
 	found, err := t.raise(ctx, names, unmarked)
 	live := make([]bool, len(found))
 	for i, m := range found {

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -23,7 +24,7 @@ const sessionLife = 6 * time.Hour
 type session struct {
 	marks   marks
 	memo    *treewalk.Memo
-	pacer   *treewalk.Pacer
+	pacer   *pace.Pacer
 	tallies atomic.Pointer[tallies]
 
 	// The lock of sessions guards the rest.

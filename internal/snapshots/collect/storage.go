@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -24,7 +25,7 @@ type storage struct {
 	Index  *index.Index
 	// nodes reads manifest nodes with proof of their absence, and then at some other sites.
 	nodes    func(sites []string) (chunk.Source, treewalk.Layout)
-	newPacer func() *treewalk.Pacer
+	newPacer func() *pace.Pacer
 	busy     func() bool
 }
 
@@ -55,7 +56,7 @@ func storageOf(s *store.Store, log *slog.Logger) storage {
 			here := s.ProvenNodes()
 			return elsewhere.ProvenNodesWith(s, here, sites, log), here
 		},
-		newPacer: func() *treewalk.Pacer { return treewalk.NewComputePacer(s) },
-		busy:     func() bool { return treewalk.Busy(s) },
+		newPacer: func() *pace.Pacer { return pace.NewComputePacer(s) },
+		busy:     func() bool { return pace.Busy(s) },
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
 // Packs are weighed from the index, which is on flash and sorted by name. Each node
@@ -88,7 +88,7 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 			}
 			return nil, err
 		}
-		t.session.pacer.Spend(ctx, entries, treewalk.PerEntry)
+		t.session.pacer.Spend(ctx, entries, pace.PerEntry)
 		entries = 0
 	}
 	t.session.tallies.Store(all)

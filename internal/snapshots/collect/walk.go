@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -78,7 +79,7 @@ var errAbsent = errors.New("a manifest node is absent")
 func visitChange(ctx context.Context, w *treewalk.Walker, c change) error {
 	var refs []manifest.Ref
 	flush := func() error {
-		w.Pacer.Spend(ctx, len(refs), treewalk.PerName)
+		w.Pacer.Spend(ctx, len(refs), pace.PerName)
 		_, err := w.Visit(ctx, refs)
 		refs = refs[:0]
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/pace"
 )
 
 // nodeBatch is how many manifest nodes are read at once. A walk holds the names
@@ -26,7 +27,7 @@ type Walker struct {
 	// refer to. It returns those that are missing.
 	Visit func(context.Context, []manifest.Ref) (map[chunk.Name]bool, error)
 	// Pacer is nil for a walk that gives way to nothing.
-	Pacer *Pacer
+	Pacer *pace.Pacer
 	// Read counts the bytes of the nodes.
 	Read uint64
 }
@@ -74,7 +75,7 @@ func (w *Walker) enter(ctx context.Context, batch []chunk.Name, broken map[chunk
 
 // open reads a batch of nodes and visits their data. It returns the nodes below each.
 func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.Name]bool) ([][]chunk.Name, error) {
-	w.Pacer.Spend(ctx, len(batch), PerNode)
+	w.Pacer.Spend(ctx, len(batch), pace.PerNode)
 	nodes, err := w.Source.Get(ctx, batch)
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func (w *Walker) open(ctx context.Context, batch []chunk.Name, broken map[chunk.
 			}
 		}
 	}
-	w.Pacer.Spend(ctx, len(refs), PerName)
+	w.Pacer.Spend(ctx, len(refs), pace.PerName)
 	missing, err := w.Visit(ctx, refs)
 	for j, ref := range refs {
 		if missing[ref.Name] {

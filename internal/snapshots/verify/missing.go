@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -54,7 +55,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 		for ; n < min(len(toRead), lookupBatch) && size < readBatch; n++ {
 			size += toRead[n].Size
 		}
-		t.pacer.Spend(ctx, int(size), treewalk.PerByteRead)
+		t.pacer.Spend(ctx, int(size), pace.PerByteRead)
 		found, err := t.Store.Get(ctx, treewalk.Names(toRead[:n]))
 		if err != nil {
 			return nil, err

@@ -12,10 +12,10 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -68,7 +68,7 @@ func (v *Verifier) survey(ctx context.Context) error {
 	}
 	hosts = slices.Compact(hosts)
 	stands := func(_ *catalog.Catalog, r kv.Reader) bool { return ctx.Err() == nil && packtable.Surveying(r, *name) }
-	pacer := treewalk.NewPacer(v.Store)
+	pacer := pace.NewPacer(v.Store)
 	for rest := lookEvery; ; rest = min(2*rest, longestSurveyRest) {
 		hosts = slices.DeleteFunc(hosts, func(host string) bool {
 			if !v.looks(stands) {
@@ -90,7 +90,7 @@ func (v *Verifier) survey(ctx context.Context) error {
 }
 
 // surveyHost records the packs that hold the chunks of a host's listed snapshots.
-func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *treewalk.Pacer) error {
+func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *pace.Pacer) error {
 	var roots []chunk.Name
 	if err := v.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range v.Catalog.Dataset(r, host, "") {
@@ -105,7 +105,7 @@ func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *treewalk.
 	var batch []chunk.Name
 	packs := map[packtable.Number]bool{}
 	lookUp := func() error {
-		pacer.Spend(ctx, len(batch), treewalk.PerName)
+		pacer.Spend(ctx, len(batch), pace.PerName)
 		presence, err := v.Store.Have(ctx, batch, v.Group.Applied())
 		if slices.ContainsFunc(presence, func(p store.Presence) bool { return p.State == store.Absent }) {
 			return errNotFound

@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
@@ -28,7 +29,7 @@ type session struct {
 	id   uint64
 	memo *treewalk.Memo
 	// pacer is nil for urgent work.
-	pacer *treewalk.Pacer
+	pacer *pace.Pacer
 }
 
 type walkOrder struct {
@@ -111,7 +112,7 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
 		v.sessions[o.Depth] = &session{id: o.Session, memo: treewalk.NewMemo()}
 		if !o.Urgent {
-			v.sessions[o.Depth].pacer = treewalk.NewPacer(v.Store)
+			v.sessions[o.Depth].pacer = pace.NewPacer(v.Store)
 		}
 	}
 	return v.sessions[o.Depth]

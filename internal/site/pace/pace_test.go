@@ -1,4 +1,4 @@
-package treewalk
+package pace
 
 import (
 	"sync"

@@ -1,4 +1,6 @@
-package treewalk
+// Package pace holds upkeep to a share of the processors while a site is busy. Collection, checks
+// and repair all use it. Their share of a disk is up to that disk's queue: see keeper.InBackground.
+package pace
 
 import (
 	"context"
@@ -26,7 +28,7 @@ const (
 const (
 	// While the site is busy, a node's upkeep starts with one part in firstShare of a core. That doubles
 	// every ageing, up to one part in lastShare. So a burst of backups hardly notices, and a site
-	// that is never quiet still gets done. The seeks have a budget of their own: see keeper.InBackground.
+	// that is never quiet still gets done.
 	firstShare, lastShare, ageing = 16, 2, 4 * time.Second
 	// After a pause this long, work starts with the first share again.
 	pause = time.Minute
@@ -36,7 +38,7 @@ const (
 	lookEvery = 250 * time.Millisecond
 )
 
-// Pacer holds a node's part in one collection or check to a share of the processors while hosts or other sites need them.
+// Pacer holds a node's part in one collection, check or repair to a share of the processors while hosts or other sites need them.
 type Pacer struct {
 	busy func() bool
 
