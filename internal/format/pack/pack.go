@@ -264,12 +264,24 @@ func (c *Cipher) Intact(buf []byte) bool {
 // Each byte of a hole costs an AES block, so it is no way to read a pack.
 func (c *Cipher) Salvage(buf []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
+		for _, contents := range c.Frames(buf) {
+			if !yield(contents) {
+				return
+			}
+		}
+	}
+}
+
+// Frames is Salvage, with the place of each frame.
+func (c *Cipher) Frames(buf []byte) iter.Seq2[Range, []byte] {
+	return func(yield func(Range, []byte) bool) {
 		var s scratch
 		for offset := 0; offset < len(buf); {
 			contents, length := c.next(&s, nil, buf, offset)
+			frame := Range{Offset: uint32(offset), Length: uint32(length)}
 			// The last frame is the trailer.
 			offset += max(length, 1)
-			if length > 0 && offset < len(buf) && !yield(contents) {
+			if length > 0 && offset < len(buf) && !yield(frame, contents) {
 				return
 			}
 		}

@@ -11,32 +11,49 @@ import (
 // scanWindow is how much a scan reads for each header. It covers the small records that follow.
 const scanWindow = 256 << 10
 
-// scan enters the records beyond v.Length in the map. Where it finds none, as in a
-// hole, it tries each following page.
+// eachHeader visits the records that begin between two offsets of a volume, and returns where the
+// last one ends, if that is later. Where it finds none, as in a hole, it tries each following page.
+func eachHeader(volume uint64, start, end int64, read func(place, []byte) error, visit func(header, place) error) (int64, error) {
+	window, whole := alignedBuffer(scanWindow)
+	defer buffer.Put(whole)
+	for at := start; at < end; {
+		from, buf := at, window[:min(scanWindow, end-at)]
+		if err := read(place{Volume: volume, Offset: from}, buf); err != nil {
+			return end, err
+		}
+		for at < from+int64(len(buf)) {
+			here := place{Volume: volume, Offset: at}
+			h, ok := decodeHeader(buf[at-from:], here)
+			if at += PageSize; !ok {
+				continue
+			}
+			if err := visit(h, here); err != nil {
+				return end, err
+			}
+			at = here.Offset + FileSize(h.size)
+		}
+		end = max(end, at)
+	}
+	return end, nil
+}
+
+// scan enters the records beyond v.Length in the map.
 func (s *Store) scan(ctx context.Context, v *volume, d *disk) error {
 	s.mu.Lock()
 	start, end := v.Length, roundUp(v.Stamp.Size)
 	s.mu.Unlock()
-	window, whole := alignedBuffer(scanWindow)
-	defer buffer.Put(whole)
 	var found []scanned
 	complete := true
-	for at := start; at < end; {
-		from, buf := at, window[:min(scanWindow, end-at)]
-		bad, err := d.readUnlessHung(&request{at: place{Volume: v.id, Offset: from}, buf: buf})
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
+	end, err := eachHeader(v.id, start, end, func(at place, buf []byte) error {
+		bad, err := d.readUnlessHung(&request{at: at, buf: buf})
 		complete = complete && len(bad) == 0
-		for at < from+int64(len(buf)) {
-			here := place{Volume: v.id, Offset: at}
-			h, ok := decodeHeader(buf[at-from:], here)
-			at += PageSize
-			if ok {
-				found, at = append(found, scanned{&record{header: h}, here}), here.Offset+FileSize(h.size)
-			}
-		}
-		end = max(end, at)
+		return errors.Join(err, ctx.Err())
+	}, func(h header, at place) error {
+		found = append(found, scanned{&record{header: h}, at})
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if !complete && len(found) == 0 && end-start > PageSize {
 		return errors.New("no record could be read")

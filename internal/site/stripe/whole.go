@@ -99,16 +99,9 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	}
 
 	cipher := s.Cipher(p.ID)
-	whole, ambiguities := restorePages(code, remains)
-	if cipher.Settle(whole, ambiguities); cipher.Intact(whole) {
+	whole, intact := assemble(cipher, code, remains, func(right []byte) { s.reportWrong(ctx, p, remains, right) })
+	if intact {
 		return whole, nil
-	}
-	// A shard that was wrong before its node summed it passes its own checks.
-	for without := range leavingOut(remains) {
-		if other, _ := restorePages(code, without); cipher.Intact(other) {
-			s.reportWrong(ctx, p, remains, other)
-			return other, nil
-		}
 	}
 	// The holders will report these too, but a backup could be confirmed on them first.
 	s.markBad(ctx, p, func(i int) bool { return slices.Contains(order, i) && remains[i].err == nil && !remains[i].good() })
