@@ -11,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // MaxCommandBytes bounds an encoded request.
@@ -29,6 +30,8 @@ type Command[Req, Resp any] struct {
 	Apply func(tx kv.Tx, at Position, req *Req) (*Resp, error)
 	// Revokes says that it may end an operator's access. A node that has yet to apply it can't judge who may recover the site.
 	Revokes bool
+	// Format is the one that brought it, if it is later than version.Base. Propose refuses it until that is on.
+	Format version.Format
 }
 
 // AnyCommand is a Command of any type.
@@ -57,6 +60,9 @@ func (c Command[Req, Resp]) run(tx kv.Tx, at Position, body []byte) (any, error)
 func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*Resp, error) {
 	if g.state.commands[c.Kind] == nil {
 		return nil, rpc.Errorf(rpc.Internal, "command %q is not registered", c.Kind)
+	}
+	if err := g.mayPropose(c.Format, req); err != nil {
+		return nil, err
 	}
 	body := kv.Encode(req)
 	if len(body) > MaxCommandBytes {

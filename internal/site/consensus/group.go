@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // Position is an index in the site's log. Each command has its own.
@@ -57,8 +58,10 @@ type Config struct {
 	Client     *rpc.Client
 	// Damaged, if set, is told of rot or a bad sector in Dir, in place of a panic. It must not return.
 	Damaged func(error)
-	// Commands must be the same on every member.
+	// Commands must be the same on every member, but for those of a format that is not on.
 	Commands []AnyCommand
+	// Latest is the highest format that this member reads. Zero means version.Latest.
+	Latest version.Format
 	// OnColdStart is applied as an entry, before the site answers anything, when
 	// it forms and whenever it comes back with no leader to vouch for it.
 	OnColdStart func(tx kv.Tx, at Position, nonce [16]byte)
@@ -117,11 +120,12 @@ func Open(cfg Config) (*Group, error) {
 		cfg.LogEntries = 10_000
 	}
 	cfg.ColdPatience = cmp.Or(cfg.ColdPatience, coldPatience)
+	cfg.Latest = cmp.Or(cfg.Latest, version.Latest)
 	if cfg.Stalled == nil {
 		cfg.Stalled = func() error { return nil }
 	}
 	commands := map[string]AnyCommand{}
-	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum, endRun}) {
+	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum, endRun, raiseFormat}) {
 		if kind := c.kind(); commands[kind] != nil || kind == "" || len(kind) > maxKindBytes {
 			return nil, fmt.Errorf("command kind %q is taken, empty or too long", kind)
 		}
@@ -136,9 +140,12 @@ func Open(cfg Config) (*Group, error) {
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
 		disk: d, commands: commands, onColdStart: cfg.OnColdStart, onNewLeader: cfg.OnNewLeader,
-		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity,
+		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity, latest: cfg.Latest,
 	}
 	g.state.load()
+	if err := g.state.refuse(g.formatOnDisk()); err != nil {
+		return nil, errors.Join(err, d.db.Close())
+	}
 	g.loadPledges()
 	g.peers = newPeers(&g.cfg, g.hello, g.disowns, &g.activity)
 	g.current.Store(g.newRun())

@@ -116,7 +116,7 @@ func (g *Group) welcome(r *replica, h *hello) *joinReply {
 }
 
 func (h *hello) member() Member {
-	return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr, Rack: h.Rack}
+	return Member{ID: h.Disk, Run: h.Run, Name: h.Name, Addr: h.Addr, Rack: h.Rack, Latest: h.Latest}
 }
 
 // change commits a change of the membership. Raft drops one that is proposed while

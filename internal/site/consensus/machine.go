@@ -9,8 +9,10 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // This package's own part of the replicated state.
@@ -38,6 +40,7 @@ type machine struct {
 	// halt stops the member.
 	halt     func(error)
 	activity *activity
+	latest   version.Format
 
 	mu      sync.Mutex // held to apply, truncate or replace
 	head    atomic.Pointer[head]
@@ -52,9 +55,10 @@ type machine struct {
 type head struct {
 	applied    entryID
 	membership membership
+	format     version.Format
 }
 
-func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r)} }
+func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r), FormatOf(r)} }
 
 func appliedOf(r kv.Reader) entryID {
 	id, _ := kv.Load[entryID](r, []byte(appliedKey))
@@ -85,7 +89,7 @@ func (h *head) succeededBy(first *pb.Entry) bool {
 func (m *machine) load() {
 	h := headOf(reader{m.disk.db})
 	m.feed.Store(follow.NewFeed(h.applied.Index))
-	m.head.Store(h)
+	m.setHead(h)
 	m.changed.fire()
 }
 
@@ -126,7 +130,7 @@ func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry)
 }
 
 func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
-	after := &head{idOf(entry), before.membership}
+	after := &head{idOf(entry), before.membership, before.format}
 	o := outcome{index: entry.GetIndex()}
 	t := m.disk.begin(before.applied.Index)
 	e, fresh := freshEnvelope(t, before.membership, entry)
@@ -151,10 +155,13 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 			m.onNewLeader(t, entry.GetTerm())
 		}
 	}
+	if e.kind == raiseFormat.Kind {
+		after.format = FormatOf(t)
+	}
 	kv.Store(t, []byte(appliedKey), after.applied)
 	m.feed.Load().Note(t, maps.Keys(t.written), o.index)
 	t.commit(o.index)
-	m.head.Store(after)
+	m.setHead(after)
 	if e.kind == requestChecksum.Kind {
 		m.onChecksum(o.index)
 	}
@@ -179,6 +186,9 @@ func freshEnvelope(r kv.Reader, members membership, entry *pb.Entry) (envelope, 
 }
 
 func (m *machine) changeMembership(t tx, before membership, c change, at Position) (membership, error) {
+	if c.Op == opJoin && c.Member.Reads() < FormatOf(t) {
+		return before, rpc.Errorf(rpc.Conflict, "%w", ErrTooOld)
+	}
 	after, err := before.apply(c, at)
 	if err != nil {
 		return before, err

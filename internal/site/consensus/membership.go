@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // MaxMembers is the largest site.
@@ -32,6 +33,8 @@ type Member struct {
 	Rack string `cbor:",omitempty"`
 	// ToBeReplaced says that an operator has announced another machine for its name.
 	ToBeReplaced bool `cbor:",omitempty"`
+	// Latest is for Reads.
+	Latest version.Format `cbor:",omitempty"`
 }
 
 // succeeding returns m with what it keeps of the earlier member of its name. A drain outlasts

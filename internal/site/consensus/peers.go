@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -64,6 +65,8 @@ type hello struct {
 	Installation int64 `cbor:"Rebuilt,omitempty"`
 	// Disowns, in an answer, says that the caller is one of the site's old machines.
 	Disowns bool `cbor:",omitempty"`
+	// Latest is the highest format that it reads, and Format the one that its site has on.
+	Latest, Format version.Format
 }
 
 // stage is how far a run has come.

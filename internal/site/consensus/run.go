@@ -103,7 +103,7 @@ func (g *Group) hello() hello {
 	head := g.state.head.Load()
 	h := hello{
 		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
-		Last: g.entries.lastID(), Applied: head.applied,
+		Last: g.entries.lastID(), Applied: head.applied, Latest: g.cfg.Latest, Format: head.format,
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
 	h.Excused, h.Kitless = g.excused.Load().current()
@@ -291,6 +291,9 @@ func (g *Group) startOver() {
 func (g *Group) seekEpoch(r *run) {
 	heard := g.peers.heard()
 	shunned := dropShunned(g.cfg.Self.Name, heard)
+	if g.stopIfTooOld(heard) {
+		return
+	}
 	if leader, ok := leaderAmong(heard); ok {
 		reply, err := g.askToJoin(leader)
 		if err != nil {

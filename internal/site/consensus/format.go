@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/version"
+)
+
+// The site's format is one that every member reads, and it never falls.
+//
+//   - It rises by an entry, which is refused unless each member's last run could read it. So a node that is down holds it back.
+//   - From that entry on, no run joins that can't read it.
+//   - No command that needs a format is proposed before that entry.
+//   - A program that finds a later format than its own, on its disk or at another node, stops.
+const formatKey = "mf"
+
+// ErrTooOld means that the site has turned on a format that this program can't read.
+var ErrTooOld = errors.New("install the later release of meshvault on this node")
+
+// FormatOf returns the site's format as of r. Apply may go by it.
+func FormatOf(r kv.Reader) version.Format {
+	format, _ := kv.Load[version.Format](r, []byte(formatKey))
+	return max(format, version.Base)
+}
+
+// Reads returns the latest format that the member's last run could read.
+func (m Member) Reads() version.Format { return max(m.Latest, version.Base) }
+
+var raiseFormat = Change("consensus.format", func(tx kv.Tx, format *version.Format) error {
+	for _, m := range MembersOf(tx) {
+		if m.Reads() < *format {
+			return rpc.Errorf(rpc.Conflict, "node %s cannot read format %d", m.Name, *format)
+		}
+	}
+	kv.Store(tx, []byte(formatKey), max(*format, FormatOf(tx)))
+	return nil
+})
+
+// RaiseFormat turns a format on for good, unless a member can't read it.
+func (g *Group) RaiseFormat(ctx context.Context, format version.Format) error {
+	_, err := raiseFormat.Propose(ctx, g, &format)
+	return err
+}
+
+// Format returns the site's format, as far as this node has applied the log.
+func (g *Group) Format() version.Format { return g.state.head.Load().format }
+
+// mayPropose refuses a command that some member might not understand in full.
+func (g *Group) mayPropose(since version.Format, req any) error {
+	on := g.Format()
+	if on >= g.cfg.Latest {
+		return nil
+	}
+	if needed := max(since, version.Needs(req)); needed > on {
+		return rpc.Errorf(rpc.Unsupported, "this needs format %d, which is not on yet; meshvault status says what it waits for", needed)
+	}
+	return nil
+}
+
+// refuse returns ErrTooOld for a format that this program can't read.
+func (m *machine) refuse(format version.Format) error {
+	if format <= m.latest {
+		return nil
+	}
+	return fmt.Errorf("the site has turned on format %d, and this program reads up to format %d; %w", format, m.latest, ErrTooOld)
+}
+
+// setHead stops the member if the state has come to a format that it can't read.
+func (m *machine) setHead(h *head) {
+	if err := m.refuse(h.format); err != nil {
+		m.broken = true
+		m.halt(err)
+	}
+	m.head.Store(h)
+}
+
+// formatOnDisk counts the log too, since a crash can undo the applying of an entry, but not what the node then stored elsewhere.
+func (g *Group) formatOnDisk() version.Format {
+	format := g.Format()
+	for _, entry := range g.unapplied() {
+		if e, err := openEnvelope(entry); err == nil && e.kind == raiseFormat.Kind {
+			format = max(format, kv.Decode[version.Format](e.body))
+		}
+	}
+	return format
+}
+
+// stopIfTooOld reports whether it has stopped the member, because another node has a format on that this one can't read.
+func (g *Group) stopIfTooOld(heard map[string]hello) bool {
+	for _, h := range heard {
+		if err := g.state.refuse(h.Format); err != nil {
+			g.stop(err)
+			return true
+		}
+	}
+	return false
+}
