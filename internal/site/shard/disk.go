@@ -273,6 +273,9 @@ func (s *Store) Disks() (status []DiskStatus) {
 		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
 			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
 		}
+		if last := s.lastStateWrite.Load(); problem == "" && last != nil && last.disk == d && last.err != nil {
+			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
+		}
 		earlier := s.earlierOn(d)
 		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+

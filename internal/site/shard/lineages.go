@@ -18,7 +18,7 @@ func otherLineages(files vfs.FS, parent, own string) map[uint64]string {
 		if dir == own || err != nil {
 			continue
 		}
-		if volumes, _ := files.List(dir); len(volumes) > 0 {
+		if volumes, _ := files.List(dir); slices.ContainsFunc(volumes, func(name string) bool { return name != stateDir }) {
 			found[lineage] = dir
 		}
 	}

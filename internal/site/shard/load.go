@@ -98,8 +98,10 @@ func (s *Store) place(d *disk) {
 	if d.flash {
 		parent = d.path
 	}
-	d.dir = s.fs.PathJoin(parent, fmt.Sprintf("%016x", s.lineage))
+	d.dir = s.fs.PathJoin(parent, lineageDir(s.lineage))
 }
+
+func lineageDir(lineage uint64) string { return fmt.Sprintf("%016x", lineage) }
 
 // probe examines a disk, and reports whether it is there.
 func (s *Store) probe(d *disk) bool {

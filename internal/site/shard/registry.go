@@ -280,8 +280,9 @@ func (s *Store) forgetSpentDisks() error {
 			continue
 		}
 		if d.present() {
+			_ = d.pruneState(func(string) bool { return false })
 			// Only empty folders go, so anything else stays.
-			_, _ = d.fs.Remove(d.dir), d.fs.Remove(d.label())
+			_, _, _ = d.fs.Remove(d.stateDir()), d.fs.Remove(d.dir), d.fs.Remove(d.label())
 			if d.path == s.defaultDisk() {
 				_ = d.fs.Remove(d.path)
 			}

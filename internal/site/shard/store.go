@@ -57,7 +57,8 @@ type Store struct {
 	resting atomic.Int64
 	traffic trafficMeter
 	// lastPut is in Unix nanoseconds.
-	lastPut atomic.Int64
+	lastPut        atomic.Int64
+	lastStateWrite atomic.Pointer[stateWrite]
 
 	// loaded is closed once locations and lineage are set.
 	loaded    chan struct{}

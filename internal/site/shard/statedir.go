@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// stateDir is the folder, beside a disk's volumes, for the node's copy of the site's state.
+const stateDir = "state"
+
+// StateDirs returns the folders on some disks that are for copies of a site's state, of any node and lineage.
+func StateDirs(files vfs.FS, disks []string) (dirs []string) {
+	within := func(dir string) []string {
+		names, _ := files.List(dir) // What can't be listed shows none.
+		slices.Sort(names)
+		return names
+	}
+	for _, path := range disks {
+		for _, label := range within(path) {
+			if !strings.HasPrefix(label, labelPrefix) {
+				continue
+			}
+			for _, lineage := range within(files.PathJoin(path, label)) {
+				if dir := files.PathJoin(path, label, lineage, stateDir); len(within(dir)) > 0 {
+					dirs = append(dirs, dir)
+				}
+			}
+		}
+	}
+	return dirs
+}
+
+func (d *disk) stateDir() string {
+	return d.s.fs.PathJoin(d.label(), lineageDir(d.s.lineage), stateDir)
+}
+
+// outlastsData reports whether the disk is one that the node was given, and not the default one in its data folder.
+func (d *disk) outlastsData() bool {
+	return d.path != d.s.defaultDisk() || slices.Contains(d.s.cfg.Disks, d.path)
+}
+
+// HasOwnDisk reports whether a disk that would outlast the data folder takes shards.
+func (s *Store) HasOwnDisk() bool { return len(s.ownDisks()) > 0 }
+
+// ownDisks returns those disks. The ones on the command line come first, and are all that a node with an empty data folder knows of.
+func (s *Store) ownDisks() []*disk {
+	return slices.DeleteFunc(slices.Clone(s.diskList()), func(d *disk) bool {
+		state, _ := d.state()
+		return state != Working || !d.outlastsData()
+	})
+}
+
+// StateHomes returns the folders in which the node can keep its copy of the site's state now, the best first.
+func (s *Store) StateHomes(ctx context.Context) (dirs []string) {
+	if s.awaitLoad(ctx) != nil {
+		return nil
+	}
+	for _, d := range s.ownDisks() {
+		dirs = append(dirs, d.stateDir())
+	}
+	return dirs
+}
+
+// stateWrite is the outcome of a WriteState.
+type stateWrite struct {
+	disk *disk
+	err  error
+}
+
+// WriteState does some writing in one of the StateHomes, in its disk's turn. It gives up,
+// but can't call that off, if the disk's writes hang. The disk's status shows a failure.
+func (s *Store) WriteState(ctx context.Context, dir string, background bool, work func() error) error {
+	for _, d := range s.diskList() {
+		if d.present() && strings.HasPrefix(dir, d.label()) {
+			err := d.change(ctx, background, work)
+			s.lastStateWrite.Store(&stateWrite{d, err})
+			return err
+		}
+	}
+	return fmt.Errorf("the disk of %s is out of use", dir)
+}
+
+// PruneState deletes this lineage's files of the site's state, on all disks, but for those to keep.
+func (s *Store) PruneState(keep func(path string) bool) (err error) {
+	for _, d := range s.diskList() {
+		if state, _ := d.state(); state == Working || state == Draining {
+			err = errors.Join(err, d.pruneState(keep))
+		}
+	}
+	return err
+}
+
+func (d *disk) pruneState(keep func(path string) bool) error {
+	names, err := d.fs.List(d.stateDir())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if path := d.fs.PathJoin(d.stateDir(), name); !keep(path) {
+			err = errors.Join(err, d.fs.Remove(path))
+		}
+	}
+	return err
+}

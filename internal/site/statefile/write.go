@@ -1,0 +1,133 @@
+package statefile
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
+)
+
+const (
+	// baseRun is how much of a base one write and one sync carry.
+	baseRun = 16 << 20
+	// A file is kept longer than its frames, by an eighth within these bounds. A write that
+	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
+	leastAhead, mostAhead = 64 << 10, 1 << 20
+	// A file is worn once its changes outweigh half of its base, and leastWorn.
+	leastWorn = 1 << 20
+)
+
+// Writer writes one file. It is of no use after an error, and no other process adds to its file, so no nonce is used twice.
+// It keeps no file open, so that a disk can be unmounted.
+type Writer struct {
+	fs     vfs.FS
+	path   string
+	sealer sealer
+	turn   Turn
+
+	// pending is the frames that go at end. From there to size, the file has zeros.
+	pending   []byte
+	end, size int64
+	// base is the length of the base, and changes the disk or memory that the rest takes, whichever is more.
+	base, changes int64
+	published     bool
+}
+
+// Turn runs some writing when the disk has time for it. It may give up on work that goes on.
+type Turn func(background bool, work func() error) error
+
+// Create writes a base to a new file in dir, whose parent must exist. Readers pass the file over until the first Append.
+func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
+	var id fileID
+	_, _ = rand.Read(id[:]) // It never fails.
+	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn}
+	f, size := frame{Base: true}, 0
+	for key, value := range rows {
+		row := Row{Key: key, Value: value}
+		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
+			w.add(f)
+			f.Rows, size = f.Rows[:0], 0
+		}
+		if len(w.pending) >= baseRun {
+			if err := turn(true, func() error { return w.flush(0) }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	w.add(f) // The first Append writes the rest.
+	w.base = w.end + int64(len(w.pending))
+	return w, nil
+}
+
+// Path returns the file's name from the first Append on.
+func (w *Writer) Path() string { return w.path }
+
+// Worn reports whether a new file should take this one's place.
+func (w *Writer) Worn() bool { return w.changes > max(leastWorn, w.base/2) }
+
+// Append adds the changes that lead to the state of a stamp, and returns once they would survive a power cut.
+func (w *Writer) Append(changes []Row, stamp Stamp) error {
+	before, first, size, total := len(w.pending), 0, 0, 0
+	for i, row := range changes {
+		if size, total = size+row.Size(), total+row.Size(); size >= frameRows {
+			w.add(frame{Rows: changes[first : i+1]})
+			first, size = i+1, 0
+		}
+	}
+	w.add(frame{Rows: changes[first:], Stamp: &stamp})
+	w.changes += int64(max(total, len(w.pending)-before))
+	return w.turn(false, func() error {
+		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), mostAhead)); err != nil || w.published {
+			return err
+		}
+		w.published = true
+		return errors.Join(w.fs.Rename(w.path+draftSuffix, w.path), vfsutil.SyncDir(w.fs, w.fs.PathDir(w.path)))
+	})
+}
+
+func (w *Writer) add(f frame) {
+	w.pending = append(w.pending, w.sealer.seal(f, w.end+int64(len(w.pending)))...)
+}
+
+// flush writes the pending frames with one write and one sync. If they lengthen the file, so many zeros follow.
+func (w *Writer) flush(ahead int64) error {
+	f, err := w.open()
+	if err != nil {
+		return err
+	}
+	data, at := w.pending, w.end
+	if w.pending, w.end = nil, w.end+int64(len(data)); w.end > w.size {
+		data, w.size = append(data, make([]byte, ahead)...), w.end+ahead
+	}
+	_, err = f.WriteAt(data, at)
+	return errors.Join(err, f.SyncData(), f.Close())
+}
+
+func (w *Writer) open() (vfs.File, error) {
+	path, dir := w.path, w.fs.PathDir(w.path)
+	if !w.published {
+		path += draftSuffix
+	}
+	if w.size == 0 {
+		if _, err := w.fs.Stat(w.fs.PathDir(dir)); err != nil { // This may be the empty mount point of a disk.
+			return nil, err
+		}
+		if err := vfsutil.MakeDir(w.fs, dir); err != nil {
+			return nil, err
+		}
+	} else if info, err := w.fs.Stat(path); err != nil {
+		return nil, err
+	} else if info.Size() != w.size {
+		return nil, fmt.Errorf("something else has changed %s", path)
+	}
+	return w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+}
+
+// IsDraft reports whether a file is one that has had no Append.
+func IsDraft(path string) bool { return strings.HasSuffix(path, draftSuffix) }

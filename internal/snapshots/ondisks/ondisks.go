@@ -1,0 +1,51 @@
+// Package ondisks reads a site's catalog from its disks alone, with no node running. It changes nothing there.
+package ondisks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statefile"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+)
+
+// catalogRows begins the keys of the catalog in a site's state.
+const catalogRows = "c"
+
+// ErrNoCatalog says that none of the folders has a copy of a catalog.
+var ErrNoCatalog = errors.New("no copy of a site's catalog is there; name the folders that its nodes were given with --disk")
+
+// Catalog is the newest copy of a site's catalog that some disks hold whole. Its Lineage names the
+// folders that have its volumes. If its Later is set, damage hides what the site did last.
+type Catalog struct {
+	*statefile.Copy
+	rows kv.Memory
+}
+
+// Read reads the catalog in some --disk folders of one site. secret is the one that seals the mesh's packs.
+func Read(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) (*Catalog, error) {
+	newest, err := statefile.Newest(ctx, fs, shard.StateDirs(fs, disks), secret)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog on the disks: %w", err)
+	} else if newest == nil {
+		return nil, ErrNoCatalog
+	}
+	c := &Catalog{Copy: newest}
+	return c, newest.Rows(ctx, catalogRows, func(key, value []byte) error {
+		c.rows.Set(key, value)
+		return nil
+	})
+}
+
+// Snapshots yields every snapshot that the site had not freed, by ID. One that is Expired was in the trash. One that is
+// not Listed was on its way from another site. It is whole if the site listed it in its last seconds, which only its chunks can show.
+func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
+	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Roots(&c.rows)
+}
