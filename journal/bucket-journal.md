@@ -20,11 +20,6 @@ The log keeps the tickets of its last 65,536 requests, but not their answers. So
 
 A request's writes are one opaque row. A node that reads the bucket builds a copy-on-write B-tree of them. A row for each key would cost every node two writes more, and each read would step over the rows that seals had deleted.
 
-## When a lock ends
-
-One "certain time" for the site, which advances only with running time, would fall further behind with every stop, for ever, and a first wrong clock would spoil it for good.
-So the leader records its clock beside the running time, and each lock is timed from the last reading before its object was written. The price is in [the manual](../docs/buckets.md#what-is-promised).
-
 ## Small PUTs
 
 `BenchmarkSmallPuts` in `test/buckets` offers 3,000 PUTs of 4 KiB a second, and times each from when it was due. Six nodes and the client had eight cores, which other work shared. The target is a p99 of 250 ms, and no run has met it.

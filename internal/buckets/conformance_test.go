@@ -47,7 +47,7 @@ func TestConformance(t *testing.T) {
 			t.Parallel()
 			s3test.Run(t, func(t *testing.T) s3test.Subject {
 				var ahead atomic.Int64
-				_, sites := meshtest.Start(t, meshtest.Options{BucketClock: func() (wall, steady time.Time) {
+				_, sites := meshtest.Start(t, meshtest.Options{LockClock: func() (wall, steady time.Time) {
 					now := time.Now().Add(time.Duration(ahead.Load()))
 					return now.Round(0), now
 				}})

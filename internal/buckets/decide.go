@@ -42,7 +42,7 @@ func (s *Store) decideAll(waiting []*decision) {
 		defer cancel()
 		for err = nil; len(waiting) > 0 && (err == nil || errors.Is(err, journal.ErrMoved)); {
 			var settled int
-			settled, err = s.confirm(ctx, t, waiting)
+			settled, err = s.confirm(ctx, waiting)
 			waiting = waiting[settled:]
 		}
 		wait.Wake(t.written)
@@ -53,7 +53,7 @@ func (s *Store) decideAll(waiting []*decision) {
 }
 
 // confirm proposes one entry for the requests, and returns how many of them that has settled.
-func (s *Store) confirm(ctx context.Context, t *term, waiting []*decision) (settled int, err error) {
+func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, err error) {
 	id, places, creates := waiting[0].Bucket, map[bucket.Position]bool{}, false
 	for _, d := range waiting {
 		for i := range d.Orders {
@@ -71,10 +71,13 @@ func (s *Store) confirm(ctx context.Context, t *term, waiting []*decision) (sett
 		defer release()
 	}
 	s.awaitRoom(ctx, id)
+	now, err := s.Clock.Now()
+	if err != nil {
+		return 0, err
+	}
 	var draft *journal.Draft
 	s.Group.Look(func(r kv.Reader) {
-		now := t.clock.Now()
-		draft = s.Journal.View(ctx, r, id).Draft(now.Clock)
+		draft = s.Journal.View(ctx, r, id).Draft(now)
 		draft.Prefetch(places)
 		for _, d := range waiting {
 			d.reply.Answers = make([]answer, len(d.Orders))
@@ -127,8 +130,8 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 		draft.Show(nil)
 		return bucket.Edit{RemoveBucket: true}, nil
 	}
-	v.stamp = bucket.Stamp{Time: now.Clock, LockTime: now.Clock, Write: draft.NextWrite()}
-	v.passed = func(since time.Time) time.Time { return now.Passed(r, since) }
+	v.stamp = bucket.Stamp{Time: now.Clock, Write: draft.NextWrite()}
+	v.running = now.Running
 	edit, err := bucket.Decide(v, change)
 	if err != nil {
 		return bucket.Edit{}, err

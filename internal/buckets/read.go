@@ -21,8 +21,8 @@ type view struct {
 	owner string
 	info  bucket.Info
 	stamp bucket.Stamp
-	// passed, if set, gives the bucket.Stamp.LockTime for a version that was locked at some time.
-	passed func(since time.Time) time.Time
+	// running is the site's running time, in a view that decides a change.
+	running time.Duration
 	// last is the version that was read last.
 	last tree.Item
 }
@@ -46,16 +46,13 @@ func (s *Store) awaits(r kv.Reader, id bucket.ID, seal record.ID) bool {
 
 func (v *view) Info() bucket.Info { return v.info }
 
-// Stamp has a LockTime that holds for each locked version which has been read. A decision can judge no others.
 func (v *view) Stamp() bucket.Stamp { return v.stamp }
 
 func (v *view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
 	return func(yield func(bucket.Version, error) bool) {
 		for item, err := range v.Items(key, id) {
-			if v.last = item; v.passed != nil && item.Lock.Mode != "" {
-				if passed := v.passed(item.LockedSince()); passed.Before(v.stamp.LockTime) {
-					v.stamp.LockTime = passed
-				}
+			if v.last = item; v.stamp.Write != "" {
+				v.stamp.LockLeft = v.LockLeft(&item, v.running)
 			}
 			if !yield(item.Version, err) {
 				return

@@ -132,6 +132,9 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx conte
 	defer nodes.close()
 	next, err := choose(ctx, h.Seal, h.State, nodes)
 	step := journal.Step{Bucket: id, From: h.Seal, UpTo: h.SealedPage, Replaces: true, Switch: next.Switch, Points: next.Points}
+	if err == nil {
+		step.Arrivals, err = s.arrivals(ctx, nodes, id, next)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -141,6 +144,34 @@ func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx conte
 		return nil
 	}
 	return s.Journal.Advance(ctx, step)
+}
+
+// arrivals returns the writes whose locks begin to count at this site if the bucket becomes next.
+func (s *Store) arrivals(ctx context.Context, nodes *nodes, id bucket.ID, next Next) (a journal.Arrivals, err error) {
+	var state tree.State
+	if next.State != nil {
+		state = *next.State
+	} else {
+		s.Group.Look(func(r kv.Reader) {
+			if e, known := s.Catalog.Lookup(r, next.Switch); known {
+				state, err = tree.StateOf(&e.Snapshot)
+			}
+		})
+	}
+	if err != nil || !state.Info().Locking {
+		return a, err
+	}
+	if err := nodes.Flush(ctx); err != nil {
+		return a, err
+	}
+	vector, err := state.Vector(ctx, nodes)
+	if err != nil {
+		return a, err
+	}
+	s.Group.Look(func(r kv.Reader) { a.Writes = journal.Unnoted(r, id, vector) })
+	now, err := s.Clock.Now()
+	a.Running = now.Running
+	return a, err
 }
 
 // Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket

@@ -32,9 +32,9 @@ var id = bucket.ID{Owner: "db", Name: "backups"}
 type site struct {
 	*meshtest.Site
 	t *testing.T
-	// ahead is how wrong its clocks are.
-	ahead *atomic.Int64
-	all   []*meshtest.Site
+	// ahead is how wrong its clocks are, and skipped a time for which it seems to have run.
+	ahead, skipped *atomic.Int64
+	all            []*meshtest.Site
 }
 
 // other returns another site of its mesh.
@@ -45,10 +45,13 @@ func (s site) other(i int) site {
 
 // start returns the first site of a mesh.
 func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest.Mesh) {
-	s := site{t: t, ahead: new(atomic.Int64)}
+	s := site{t: t, ahead: new(atomic.Int64), skipped: new(atomic.Int64)}
 	m, all := meshtest.Start(t, meshtest.Options{
-		Sites:       sites,
-		BucketClock: func() (wall, steady time.Time) { return time.Now().Add(time.Duration(s.ahead.Load())), time.Now() },
+		Sites: sites,
+		LockClock: func() (wall, steady time.Time) {
+			steady = time.Now().Add(time.Duration(s.skipped.Load()))
+			return steady.Add(time.Duration(s.ahead.Load())), steady
+		},
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(collect.Commands(), verify.Commands(c))
 		},

@@ -24,7 +24,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -41,16 +40,14 @@ type Config struct {
 	Replicator *replicate.Replicator
 	Mux        *rpc.Mux
 	Client     *rpc.Client // for calls inside the site
-	Clock      lockclock.Source
+	Clock      *lockclock.Clock
 	Log        *slog.Logger
 	// Charge is usage.Service.ChargeObject.
 	Charge func(ctx context.Context, host string, size int64, store func() (added uint64, err error)) error
 }
 
 // Commands returns what the site's Raft group must know to apply.
-func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return append(journal.Commands(cat), lockclock.Command)
-}
+func Commands(cat *catalog.Catalog) []consensus.AnyCommand { return journal.Commands(cat) }
 
 // Store is one node's handle on the site's buckets.
 type Store struct {
@@ -77,8 +74,7 @@ var _ bucket.Store = (*Store)(nil)
 
 // term is a time for which this node leads.
 type term struct {
-	ctx   context.Context
-	clock *lockclock.Clock
+	ctx context.Context
 	// written wakes the sealer.
 	written chan struct{}
 }
@@ -105,16 +101,14 @@ func (s *Store) Run(ctx context.Context) {
 
 func (s *Store) lead(ctx context.Context) {
 	t := &term{ctx: ctx, written: make(chan struct{}, 1)}
-	s.Group.Look(func(r kv.Reader) { t.clock = lockclock.Start(s.Clock, s.Catalog.Elapsed(r)) })
 	s.term.Store(t)
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { t.clock.Record(ctx, s.Group) })
 	loops.Go(func() { s.expireUploads(ctx) })
 	s.sealAll(t)
 }
 
 func (s *Store) now() time.Time {
-	wall, _ := s.Clock()
+	wall, _ := s.Clock.Source()
 	return wall
 }

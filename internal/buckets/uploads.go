@@ -31,7 +31,6 @@ func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []
 	err = s.look(ctx, id, func(v *view) error {
 		change := *o.CompleteUpload
 		change.Condition = bucket.WriteCondition{}
-		v.stamp.LockTime = v.stamp.Time
 		if edit, _ := bucket.Decide(v, change); len(edit.Join) > 0 {
 			spans = spansOf(v.View, edit.Join)
 			o.Joined = sumOf(spans)

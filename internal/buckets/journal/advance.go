@@ -29,6 +29,8 @@ type Step struct {
 	Switch record.ID
 	// Points are made in the same entry.
 	Points []catalog.Point
+	// Arrivals has the writes that the next seal brings, if the bucket has Object Lock.
+	Arrivals Arrivals
 }
 
 // step is a Step as the log has it.
@@ -59,6 +61,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 				return err
 			}
 		}
+		s.Arrivals.note(tx, s.Bucket)
 		h := was
 		h.dropPages(tx, s.Bucket, s.UpTo)
 		next, err := u.nextSeal(tx, s)

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
@@ -33,8 +34,9 @@ type Draft struct {
 }
 
 // Draft begins an entry on a view, which it takes over.
-func (v *View) Draft(now time.Time) *Draft {
-	return &Draft{View: v, now: now, full: v.Fullness(v.reader) >= 1, entry: entry{Bucket: v.id, Revision: v.Revision, Log: ledger.Now(v.reader).Log}}
+func (v *View) Draft(now lockclock.Reading) *Draft {
+	e := entry{Bucket: v.id, Revision: v.Revision, Log: ledger.Now(v.reader).Log, Running: now.Running}
+	return &Draft{View: v, now: now.Clock, full: v.Fullness(v.reader) >= 1, entry: e}
 }
 
 // NextWrite returns the bucket.Stamp.Write of the next edit.

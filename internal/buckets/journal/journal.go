@@ -31,6 +31,7 @@ const (
 	parts    = "bp" // bucket, upload, zero byte, number -> Part
 	unsealed = "bd" // bucket -> nothing, if it has pages
 	losses   = "bl" // bucket -> Loss
+	arrivals = "ba" // bucket, log, number -> the running time by which the site had that write
 	siteSize = "bs" // -> the bytes of all pages
 
 	tickets     = "bt" // nonce -> nothing, for the last keptTickets

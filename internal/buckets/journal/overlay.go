@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/recent"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -73,9 +74,9 @@ func overwrite(versions *layer[tree.Item], w tree.Write) {
 		versions.remove(placeOf(w.Remove))
 	}
 	if w.Add != nil {
-		versions.add(placeOf(w.Add), &tree.Item{Version: *w.Add, Content: w.Content})
+		versions.add(placeOf(w.Add), &tree.Item{Version: *w.Add, Content: w.Content, Lives: []record.Dot{w.Number}})
 	}
 	if w.Relock != nil {
-		versions.set(placeOf(w.Relock), &tree.Item{Version: *w.Relock, Content: w.Content})
+		versions.set(placeOf(w.Relock), &tree.Item{Version: *w.Relock, Content: w.Content, Lives: []record.Dot{w.Number}})
 	}
 }

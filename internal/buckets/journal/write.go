@@ -52,6 +52,8 @@ type entry struct {
 	// Log is the catalog's log to which the numbers of the writes belong.
 	Log      record.Log
 	Outcomes []outcome
+	// Running is the site's running time.
+	Running time.Duration
 }
 
 // outcome is what one request does. A request that was refused has one too, so that the log vouches for the refusal.
@@ -83,6 +85,9 @@ func (u rules) write() consensus.Command[entry, Progress] {
 			}
 			h.apply(tx, e.Bucket, &o)
 			progress.Applied++
+		}
+		if h.LastPage != was.LastPage && (h.Settings.Locking || was.Settings.Locking) {
+			Arrivals{[]record.Dot{{Log: e.Log, Seq: h.Numbered}}, e.Running}.note(tx, e.Bucket)
 		}
 		if h.Revision != was.Revision {
 			h.save(tx, e.Bucket, &was)

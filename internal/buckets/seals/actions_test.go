@@ -149,7 +149,7 @@ func (w *world) put(x *site, key, body string) {
 }
 
 func (w *world) change(x *site, c bucket.Change) tree.Write {
-	stamp := bucket.Stamp{Time: w.clockAt(x), LockTime: w.now, Write: fmt.Sprint(w.tick())}
+	stamp := bucket.Stamp{Time: w.clockAt(x), Write: fmt.Sprint(w.tick())}
 	write, err := w.nodes.Decide(x.state, x.number(), stamp, c)
 	if err != nil {
 		return tree.Write{}

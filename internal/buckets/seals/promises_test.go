@@ -75,9 +75,7 @@ func (w *world) expected(ops set[int]) (shown, outranked []bucket.Version) {
 		if l.Lock.Until.After(v.Lock.Until) {
 			v.Lock.Mode, v.Lock.Until = l.Lock.Mode, l.Lock.Until
 		}
-		if l.LockedSince().Before(v.LockedSince()) {
-			v.Lock.Since = l.Lock.Since
-		}
+		v.Lock.Length = max(v.Lock.Length, l.Lock.Length)
 	}
 	hasNull := set[string]{}
 	for _, v := range all {

@@ -33,6 +33,8 @@ func must[T any](v T, err error) T {
 type Item struct {
 	bucket.Version
 	Content manifest.Content
+	// Lives names the writes that set its lock, if that has a length.
+	Lives []record.Dot
 }
 
 // version is an entry of a key list. Its exported fields are the entry's Object.
@@ -59,25 +61,21 @@ type version struct {
 
 // life is one reason to keep a version: the write that made it, that last changed its lock, or that moved it to the hidden folder.
 type life struct {
-	Born      record.Dot  `cbor:"1,keyasint"`
-	Null      bool        `cbor:"2,keyasint,omitempty"`
-	Mode      bucket.Mode `cbor:"3,keyasint,omitempty"`
-	Seconds   int64       `cbor:"4,keyasint,omitempty"`
-	Nanos     int64       `cbor:"5,keyasint,omitempty"`
-	LegalHold bool        `cbor:"6,keyasint,omitempty"`
-	// Since is in Unix seconds.
-	Since int64 `cbor:"7,keyasint,omitempty"`
+	Born      record.Dot    `cbor:"1,keyasint"`
+	Null      bool          `cbor:"2,keyasint,omitempty"`
+	Mode      bucket.Mode   `cbor:"3,keyasint,omitempty"`
+	Seconds   int64         `cbor:"4,keyasint,omitempty"`
+	Nanos     int64         `cbor:"5,keyasint,omitempty"`
+	LegalHold bool          `cbor:"6,keyasint,omitempty"`
+	Length    time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 func (l life) born() record.Dot { return l.Born }
 
 func livesOf(born record.Dot, null bool, lock bucket.Lock) []life {
-	l := life{Born: born, Null: null, Mode: lock.Mode, LegalHold: lock.LegalHold}
+	l := life{Born: born, Null: null, Mode: lock.Mode, LegalHold: lock.LegalHold, Length: lock.Length}
 	if lock.Mode != "" {
 		l.Seconds, l.Nanos = lock.Until.Unix(), int64(lock.Until.Nanosecond())
-	}
-	if !lock.Since.IsZero() {
-		l.Since = lock.Since.Unix()
 	}
 	return []life{l}
 }
@@ -144,9 +142,7 @@ func (v *version) lock() (lock bucket.Lock) {
 		if until := time.Unix(l.Seconds, l.Nanos).UTC(); until.After(lock.Until) {
 			lock.Until = until
 		}
-		if since := time.Unix(l.Since, 0).UTC(); l.Since != 0 && (lock.Since.IsZero() || since.Before(lock.Since)) {
-			lock.Since = since
-		}
+		lock.Length = max(lock.Length, l.Length)
 		if lock.Mode != bucket.Compliance {
 			lock.Mode = l.Mode
 		}
@@ -170,7 +166,13 @@ func (v *version) item() Item {
 	for _, run := range v.Runs {
 		object.Layout.Runs = append(object.Layout.Runs, bucket.Run{Count: int(run[0]), Size: run[1]})
 	}
-	return Item{Content: v.content, Version: bucket.Version{
+	var lives []record.Dot
+	for _, l := range v.Lives {
+		if l.Length > 0 {
+			lives = append(lives, l.Born)
+		}
+	}
+	return Item{Content: v.content, Lives: lives, Version: bucket.Version{
 		Key: v.key, ID: v.id, Null: v.null(), DeleteMarker: v.DeleteMarker, Modified: v.modified, Lock: v.lock(), UploadID: v.UploadID, Object: object,
 	}}
 }

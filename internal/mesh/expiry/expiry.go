@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -29,6 +30,8 @@ type Config struct {
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
 	Mux    *rpc.Mux
+	// Clock runs while this node leads. The default has lockclock.System.
+	Clock *lockclock.Clock
 	// Trash is how long this site lets an expired snapshot be undeleted.
 	Trash time.Duration
 	// Unexplained, if set, says which shards hold backups that no catalog knows, or returns "".
@@ -47,6 +50,7 @@ type Expiry struct {
 // New serves operators on config.Mux. Run does the leader's work.
 func New(config Config) *Expiry {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.Clock = cmp.Or(config.Clock, &lockclock.Clock{Source: lockclock.System})
 	e := &Expiry{config: config, commands: newCommands(config.Catalog)}
 	e.serveSnapshots()
 	e.serveSites()

@@ -39,11 +39,14 @@ func (e *Expiry) lead(ctx context.Context) {
 	defer rescue.Wait()
 	rescue.Go(func() { e.rescueStranded(ctx) })
 
-	var base time.Duration
-	e.config.Group.Look(func(r kv.Reader) { base = e.config.Catalog.Elapsed(r) })
-	for began := time.Now(); ; {
+	e.config.Group.Look(func(r kv.Reader) { e.config.Clock.Lead(ctx, e.config.Catalog.Elapsed(r)) })
+	for {
 		changed, step := e.config.Group.Changed(), time.Now()
-		idle, err := e.step(ctx, base+time.Since(began))
+		now, err := e.config.Clock.Now()
+		if err != nil {
+			return
+		}
+		idle, err := e.step(ctx, now.Running)
 		if err != nil && ctx.Err() == nil {
 			e.config.Log.Warn("expiry will try again", "error", err)
 			idle = time.Second

@@ -41,8 +41,8 @@ type Options struct {
 	Commands     func(*catalog.Catalog) []consensus.AnyCommand
 	// Replacements is as in datapath.Config.
 	Replacements func(context.Context) ([]catalog.Replacement, error)
-	// BucketClock is too.
-	BucketClock lockclock.Source
+	// LockClock is too.
+	LockClock lockclock.Source
 	// Idle names the loops that are not to run, such as "repair".
 	Idle []string
 	// Setup adds parts to each node as it starts.
@@ -106,7 +106,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, BucketClock: o.BucketClock, Log: slog.New(slog.DiscardHandler),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Log: slog.New(slog.DiscardHandler),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

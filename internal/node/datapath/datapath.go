@@ -59,8 +59,8 @@ type Config struct {
 	CanRefetch func(context.Context, *consensus.Group, *catalog.Catalog, catalog.Confirm) bool
 	// Replacements, in tests, takes the place of Retention.Replacements.
 	Replacements func(context.Context) ([]catalog.Replacement, error)
-	// BucketClock, in tests, takes the place of lockclock.System.
-	BucketClock lockclock.Source
+	// LockClock, in tests, takes the place of lockclock.System.
+	LockClock lockclock.Source
 	// AlonePatience and HadPeers are as in gossip.Config.
 	AlonePatience time.Duration
 	HadPeers      bool
@@ -115,13 +115,14 @@ func Open(cfg Config) (*Parts, error) {
 		Group: group, Store: chunks, Catalog: cat, Gate: p.Gate, Gossip: p.Gossip, Peers: peers, Offered: p.Meter.Offered, Replacements: cfg.Replacements,
 		Mux: mux, Client: client, Credentials: cfg.Credentials, Log: log,
 	})
-	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
-	if cfg.BucketClock == nil {
-		cfg.BucketClock = lockclock.System
+	if cfg.LockClock == nil {
+		cfg.LockClock = lockclock.System
 	}
+	clock := &lockclock.Clock{Source: cfg.LockClock}
+	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
-		Clock: cfg.BucketClock, Charge: p.Meter.ChargeObject,
+		Clock: clock, Charge: p.Meter.ChargeObject,
 	})
 	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil

@@ -134,10 +134,10 @@ func TestSlowClockCannotHideAWrite(t *testing.T) {
 func TestFastClockCannotEndALock(t *testing.T) {
 	end := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 	s := &sliceState{versions: []Version{{Key: "k", ID: "1", Lock: Lock{Retention: Retention{Mode: Compliance, Until: end}}}}}
-	for lockTime, want := range map[time.Time]error{{}: s3err.AccessDenied, end.Add(-1): s3err.AccessDenied, end: nil} {
-		s.stamp = Stamp{Time: end.AddDate(1, 0, 0), LockTime: lockTime}
+	for stamp, want := range map[Stamp]error{{Time: end.AddDate(1, 0, 0), LockLeft: 1}: s3err.AccessDenied, {Time: end.Add(-1)}: s3err.AccessDenied, {Time: end}: nil} {
+		s.stamp = stamp
 		if _, err := Decide(s, Delete{Key: "k", VersionID: "1"}); !errors.Is(err, want) {
-			t.Errorf("at %v: got %v, want %v", lockTime, err, want)
+			t.Errorf("at %v: got %v, want %v", stamp, err, want)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -28,14 +27,20 @@ func (m Mode) Valid() bool { return m == Governance || m == Compliance }
 type Retention struct {
 	Mode  Mode
 	Until time.Time
-	// Since is when it was first set, if the clock then showed less than the version's own time, and otherwise zero.
-	Since time.Time
+	// Length is how long each site must run, from when it gets this retention, before that can end. Clients leave it zero.
+	Length time.Duration
 }
 
-// LockedSince returns a time no later than any at which the version's retention was set, by the clocks that set it.
-func (v *Version) LockedSince() time.Time { return cmp.Or(v.Lock.Since, v.Modified) }
+func (r Retention) inForce(stamp Stamp) bool { return r.Until.After(stamp.Time) || stamp.LockLeft > 0 }
 
-func (r Retention) inForce(stamp Stamp) bool { return r.Until.After(stamp.LockTime) }
+// counted returns r with a Length that reaches its end, and is at least what is left of the retention that it replaces.
+func (r Retention) counted(now time.Time, left time.Duration) Retention {
+	if r.Mode == "" {
+		return Retention{}
+	}
+	r.Length = max(r.Until.Sub(now), left)
+	return r
+}
 
 // Lock is all that protects a version from being deleted.
 type Lock struct {
@@ -136,12 +141,7 @@ func (c SetRetention) decide(s State) (Edit, error) {
 			return Edit{}, errLocked
 		}
 	}
-	if now := s.Stamp().Time; now.Before(v.LockedSince()) {
-		v.Lock.Since = now.UTC().Truncate(time.Second)
-	}
-	if v.Lock.Mode, v.Lock.Until = c.Retention.Mode, c.Retention.Until; v.Lock.Mode == "" {
-		v.Lock.Retention = Retention{}
-	}
+	v.Lock.Retention = c.Retention.counted(s.Stamp().Time, s.Stamp().LockLeft)
 	return Edit{Relock: &v}, nil
 }
 
@@ -156,7 +156,7 @@ func (c SetLegalHold) decide(s State) (Edit, error) {
 	if err != nil {
 		return Edit{}, err
 	}
-	v.Lock.LegalHold = c.On
+	v.Lock.LegalHold, v.Lock.Length = c.On, s.Stamp().LockLeft
 	return Edit{Relock: &v}, nil
 }
 

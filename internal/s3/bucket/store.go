@@ -74,8 +74,8 @@ type View interface {
 // Stamp says when a state is read or changed. Replicas that decide a change on equal states with equal stamps make equal edits.
 type Stamp struct {
 	Time time.Time
-	// LockTime is the latest time that has certainly passed. A lock is in force if it ends after this.
-	LockTime time.Time
+	// LockLeft is what this site has yet to run of the Retention.Length of the version that was read last.
+	LockLeft time.Duration
 	// Write names the change uniquely among all sites and for all time, in at most 48 letters and digits. A View may leave it empty.
 	Write string
 }

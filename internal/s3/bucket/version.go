@@ -149,6 +149,7 @@ func push(s State, v Version, condition WriteCondition) (Edit, error) {
 		return Edit{}, err
 	}
 	v.Modified = s.Stamp().Time.UTC().Truncate(time.Second)
+	v.Lock.Retention = v.Lock.counted(s.Stamp().Time, 0)
 	if v.ID, err = newVersionID(s.Stamp(), newest); err != nil {
 		return Edit{}, err
 	}

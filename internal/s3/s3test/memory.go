@@ -170,7 +170,7 @@ func (m *Memory) view(id bucket.ID) (view, error) {
 	if b == nil {
 		return view{}, s3err.NoSuchBucket
 	}
-	return view{b, bucket.Stamp{Time: now, LockTime: now, Write: strconv.Itoa(m.writes)}}, nil
+	return view{b, bucket.Stamp{Time: now, Write: strconv.Itoa(m.writes)}}, nil
 }
 
 func (v view) Info() bucket.Info   { return v.info }

@@ -1,0 +1,48 @@
+package buckets_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestASlowClockShortensNoLock(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 2, bucket.Settings{Versioning: bucket.Enabled, Locking: true, Default: bucket.DefaultRetention{Mode: bucket.Compliance, Days: 2}})
+		b := a.other(1)
+		run := func(d time.Duration) { a.skipped.Add(int64(d)) }
+		run(100 * time.Hour)
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.ahead.Store(int64(-72 * time.Hour))
+		remove := bucket.Delete{Key: "k", VersionID: a.put("k", []byte("k")).ID}
+		a.awaitSeal()
+		a.ahead.Store(0)
+		m.Heal()
+		b.await("k", "k")
+		refused := func(when string) {
+			t.Helper()
+			for _, s := range []site{b, a} {
+				for _, change := range []bucket.Change{remove, bucket.SetRetention{Key: "k"}} {
+					if _, err := s.try(s.Follower(), change); !errors.Is(err, s3err.AccessDenied) {
+						t.Fatalf("%s, %T at %s: %v", when, change, s.Catalog.Site, err)
+					}
+				}
+			}
+		}
+		refused("at once")
+		run(24 * time.Hour)
+		// Each of these replaces the lock, and must pass on what is left of it: no less, and no more.
+		b.apply(bucket.SetRetention{Key: "k", Retention: bucket.Retention{Mode: bucket.Compliance, Until: time.Now().Add(125 * time.Hour)}})
+		b.apply(bucket.SetLegalHold{Key: "k"})
+		b.put("end", []byte("end"))
+		a.await("end", "end")
+		run(23 * time.Hour)
+		refused("an hour before its end")
+		run(time.Hour + time.Minute)
+		a.apply(remove)
+	})
+}
