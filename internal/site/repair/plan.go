@@ -134,7 +134,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 		return p, len(free) > 0
 	case spares < pack.Spares:
 		return p, false
-	case worthWidening(shape.Data, ideal) && recodable:
+	case worthWidening(shape.Data, ideal) && recodable && s.leavesRoom(p.recode(ideal, room), size):
 		p.urgency = narrow
 		return p.recode(ideal, room), true
 	case worthWidening(shape.Data, ideal) && len(s.Where((*roster.Node).Expected)) > 0:

@@ -150,13 +150,12 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 		for n < len(backlogs) && backlogs[n].urgency == backlogs[0].urgency && backlogs[0].urgency != lopsided {
 			n++
 		}
-		var tasks []*task
-		r.store.Group.Look(func(table kv.Reader) {
-			tasks = assignment{backlogs: backlogs[:n], workers: uint64(len(workers)), self: uint64(self), list: func(c *backlog, after packtable.Number) iter.Seq[packtable.Number] {
-				return packtable.WithShape(table, c.shape, after)
-			}}.tasks()
-		})
-		more = r.work(ctx, s, tasks)
+		switch {
+		case !s.tight(backlogs[:n]):
+			more = r.work(ctx, s, r.tasksOf(backlogs[:n], self, len(workers)))
+		case self == 0:
+			more = r.workTightly(ctx, s, r.tasksOf(backlogs[:n], 0, 1))
+		}
 		backlogs = backlogs[n:]
 	}
 	if !more {
@@ -164,6 +163,16 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 		r.flight.window = leastWindow
 	}
 	return more
+}
+
+// tasksOf returns one worker's next tasks among equally urgent backlogs.
+func (r *Repair) tasksOf(backlogs []*backlog, self, workers int) (tasks []*task) {
+	r.store.Group.Look(func(table kv.Reader) {
+		tasks = assignment{backlogs: backlogs, workers: uint64(workers), self: uint64(self), list: func(c *backlog, after packtable.Number) iter.Seq[packtable.Number] {
+			return packtable.WithShape(table, c.shape, after)
+		}}.tasks()
+	})
+	return tasks
 }
 
 // AddSpare repairs pack n ahead of its turn, if it has no spare and can be read.

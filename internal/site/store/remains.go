@@ -132,6 +132,9 @@ func (s *Store) AbandonRemains(ctx context.Context, needless func(kv.Reader) boo
 // Purge has the nodes that are up free the space of all dropped shards now, without their rest.
 func (s *Store) Purge(ctx context.Context) { s.sweep(ctx, true) }
 
+// FreeDropped is Purge for the shards that the nodes have no room to let rest.
+func (s *Store) FreeDropped(ctx context.Context) { s.sweep(ctx, false) }
+
 // sweep gives the nodes that are up some time to catch up with what has been dropped.
 func (s *Store) sweep(ctx context.Context, all bool) {
 	var calls sync.WaitGroup
