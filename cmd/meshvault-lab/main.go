@@ -64,6 +64,7 @@ func newRoot() *cobra.Command {
 		newNight(o), newRemote(o), newBuckets(o),
 		newDrill(o),
 		newFleet(o),
+		newRebuild(o),
 	)
 	return root
 }

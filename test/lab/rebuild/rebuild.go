@@ -1,0 +1,180 @@
+// Package rebuild measures how fast one site on modelled spindles rebuilds a lost node, and what that costs its backups.
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/test/lab/mesh"
+	"github.com/meshvault/meshvault/test/lab/night"
+	"github.com/meshvault/meshvault/test/lab/spindle"
+	"github.com/meshvault/meshvault/test/lab/tools"
+)
+
+const (
+	spindleSize = 64 << 30
+	// flashMiB is small, so that old shards must come from the spindles.
+	flashMiB = 48
+	// settle is how long nodes take to move their newest shards from flash, and to forget what they have read.
+	settle = 7 * time.Second
+)
+
+// Options describes a run.
+type Options struct {
+	Seed     uint64
+	HostDir  string        // for the hosts' files and the restores
+	FillMiB  int           // the noise that the site holds
+	Hosts    int           // back up one night after another during the rebuild
+	Baseline time.Duration // how long they do so before it
+	Replace  bool          // the lost node returns with an empty disk, and is not removed
+	Kill     bool          // another node is killed and restarted in mid-rebuild
+	// Slow has the spindles take that many times as long, so that few cores can keep them busy. Rates are multiplied by it.
+	Slow     int
+	Progress io.Writer
+}
+
+type run struct {
+	Options
+	tool  *tools.Meshvault
+	site  *mesh.Site
+	began time.Time
+}
+
+// Run fills a site, has it lose a node, and measures until it is healthy. It then restores every snapshot without two other nodes.
+func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
+	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 {
+		return nil, errors.New("a rebuild needs at least 7 nodes, a positive --fill and --slow, and no negative --hosts")
+	}
+	cfg.Sites, cfg.Spindles, cfg.SpindleSize = 1, "shards", spindleSize
+	tool, err := tools.Start(ctx, "meshvault", cfg, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer tool.Close()
+	r := &run{Options: o, tool: tool.(*tools.Meshvault), began: time.Now()}
+	r.site = r.tool.Sites[0]
+	hosts := newHosts(r.tool, o)
+	report := &Report{Nodes: cfg.Nodes, Slow: o.Slow}
+
+	r.say("filling the site")
+	for _, n := range r.site.Nodes {
+		err = errors.Join(err, night.LimitFlash(n, flashMiB))
+	}
+	if err := errors.Join(err, hosts.fill(ctx), r.chill()); err != nil {
+		return nil, err
+	}
+	if o.Hosts > 0 {
+		r.say("backing up without a rebuild")
+		report.Before, err = hosts.during(ctx, func() error { time.Sleep(o.Baseline); return nil })
+		if err := errors.Join(err, r.chill()); err != nil {
+			return nil, err
+		}
+	}
+	others, err := r.lose(ctx, report)
+	if err != nil {
+		return nil, err
+	}
+	r.say("rebuilding")
+	if report.During, err = hosts.during(ctx, func() error { return r.measure(ctx, others[0], report) }); err != nil {
+		return nil, err
+	}
+	r.say("restoring and comparing, with two more nodes down")
+	r.pace(false)
+	others[1].Kill()
+	others[len(others)/2+1].Kill()
+	report.Restores, err = hosts.verify(ctx)
+	return report, errors.Join(err, r.tool.Crashed())
+}
+
+func (r *run) say(what string) {
+	fmt.Fprintf(r.Progress, "%6.1f s  %s\n", time.Since(r.began).Seconds(), what)
+}
+
+func (r *run) pace(on bool) {
+	for _, n := range r.site.Nodes {
+		n.Spindle.Crawl(r.Slow)
+		n.Spindle.Pace(on)
+	}
+}
+
+// chill leaves the spindles cold, and taking their time.
+func (r *run) chill() (err error) {
+	r.pace(false)
+	time.Sleep(settle)
+	for _, n := range r.site.Nodes {
+		err = errors.Join(err, n.Spindle.Chill())
+	}
+	r.pace(true)
+	return err
+}
+
+// lose destroys a node that does not lead, and returns the others.
+func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, err error) {
+	var status struct {
+		Leader string
+		Nodes  []struct {
+			Name string
+			Used int64 `json:"used_bytes"`
+		}
+		Storage struct{ Packs, Bytes int64 }
+	}
+	if err := r.site.Ask(ctx, &status, "status"); err != nil {
+		return nil, err
+	}
+	at := len(r.site.Nodes) - 1
+	if r.site.Nodes[at].Name == status.Leader {
+		at--
+	}
+	lost, others := r.site.Nodes[at], slices.Delete(slices.Clone(r.site.Nodes), at, at+1)
+	for _, n := range status.Nodes {
+		if n.Name == lost.Name {
+			report.Lost, report.MeanPack = n.Used, status.Storage.Bytes/status.Storage.Packs
+		}
+	}
+	lost.Kill()
+	if err := lost.Wipe(ctx); err != nil {
+		return nil, err
+	}
+	if r.Replace {
+		return others, lost.Start()
+	}
+	return others, r.site.Ask(ctx, nil, "node", "remove", "--force", lost.Name)
+}
+
+// measure waits until the site is healthy. With Kill, victim is restarted once the spindles have written a third of what was lost.
+func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) error {
+	began, start := time.Now(), make([]spindle.Work, len(r.site.Nodes))
+	for i, n := range r.site.Nodes {
+		start[i] = n.Spindle.Work()
+	}
+	work := func() (all spindle.Work, busiest time.Duration) {
+		for i, n := range r.site.Nodes {
+			own := n.Spindle.Work().Plus(-1, start[i])
+			all, busiest = all.Plus(1, own), max(busiest, own.Time())
+		}
+		return all, busiest
+	}
+	before, _ := r.tool.Usage()
+	if r.Kill {
+		for all, _ := work(); all.Written < report.Lost/3 && ctx.Err() == nil; all, _ = work() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		victim.Kill()
+		if err := victim.Start(); err != nil {
+			return err
+		}
+	}
+	if err := r.site.WaitHealthy(ctx); err != nil {
+		return err
+	}
+	after, _ := r.tool.Usage()
+	all, busiest := work()
+	report.Seconds, report.CPU = time.Since(began).Seconds(), (after.CPU - before.CPU).Seconds()
+	report.Spindles, report.Busiest, report.PeakMemory = all, busiest.Seconds(), after.PeakMemory
+	report.Rate = float64(report.Lost) / 1e6 / report.Seconds * float64(r.Slow)
+	return nil
+}

@@ -1,0 +1,55 @@
+package rebuild
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/meshvault/meshvault/test/lab/spindle"
+)
+
+// Report is what one rebuild took.
+type Report struct {
+	Nodes    int   `json:"nodes"`
+	Slow     int   `json:"slow"`
+	Lost     int64 `json:"lost_bytes"`
+	MeanPack int64 `json:"mean_pack_bytes"`
+	// Seconds is the time until the site was healthy. Rate is Lost over that, times Slow.
+	Seconds    float64      `json:"seconds"`
+	Rate       float64      `json:"mb_per_s"`
+	CPU        float64      `json:"node_cpu_s"`
+	PeakMemory int64        `json:"node_peak_bytes"`
+	Spindles   spindle.Work `json:"spindles"`
+	// Busiest is how long the busiest spindle would have worked at full speed.
+	Busiest  float64 `json:"busiest_s"`
+	Before   Backups `json:"backups_before,omitzero"`
+	During   Backups `json:"backups_during,omitzero"`
+	Restores int     `json:"restores"`
+}
+
+// Backups is how many backups there were in some period, and how many seconds they took.
+type Backups struct {
+	Count   int     `json:"count"`
+	Mean    float64 `json:"mean_s"`
+	Slowest float64 `json:"slowest_s"`
+}
+
+func (b *Backups) add(seconds float64) {
+	b.Count++
+	b.Mean, b.Slowest = b.Mean+(seconds-b.Mean)/float64(b.Count), max(b.Slowest, seconds)
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	w := r.Spindles
+	fmt.Fprintf(&b, "rebuild    %.0f MB/s on %d nodes: %d MB in %.1f s at 1/%d of the spindles' speed, from packs of %.1f MB\n",
+		r.Rate, r.Nodes, r.Lost/1e6, r.Seconds, r.Slow, float64(r.MeanPack)/1e6)
+	fmt.Fprintf(&b, "spindles   %d reads of %d MB, %d writes of %d MB and %d flushes: %.1f s in all, and %.2f s for the busiest\n",
+		w.Reads, w.Read/1e6, w.Writes, w.Written/1e6, w.Flushes, w.Time().Seconds(), r.Busiest)
+	fmt.Fprintf(&b, "nodes      %.1f s of CPU, and at most %d MB of memory\n", r.CPU, r.PeakMemory/1e6)
+	if r.During.Count > 0 {
+		fmt.Fprintf(&b, "backups    %.2f times as long: %.2f s on average and %.2f s at most, against %.2f s and %.2f s\n",
+			r.During.Mean/r.Before.Mean, r.During.Mean, r.During.Slowest, r.Before.Mean, r.Before.Slowest)
+	}
+	fmt.Fprintf(&b, "restores   all %d are right\n", r.Restores)
+	return b.String()
+}
