@@ -53,13 +53,13 @@ func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest
 			return steady.Add(time.Duration(s.ahead.Load())), steady
 		},
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(collect.Commands(), verify.Commands(c))
+			return slices.Concat(collect.Commands(c), verify.Commands(c))
 		},
 		Setup: func(at *meshtest.Site, n *meshtest.Node) {
 			n.Buckets.LowerLimits()
 			n.Run(collect.New(n.Store, collect.Config{
 				Group: n.Group, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client,
-				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Unsealed: n.Buckets.Journal.Roots,
+				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: n.Buckets.Journal.Roots,
 			}).Run, verify.New(verify.Config{
 				Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Unsealable,
 			}).Run)

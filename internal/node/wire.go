@@ -53,7 +53,7 @@ func (n *node) wire() error {
 		FS: n.reserve.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.reserve.Err, Damaged: n.reserve.Fail,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		Commands: slices.Concat(
-			collect.Commands(),
+			collect.Commands(cat),
 			verify.Commands(cat),
 			register.Commands(),
 			report.Commands(cat),
@@ -89,7 +89,7 @@ func (n *node) wire() error {
 	// Their upkeep.
 	collector := collect.New(chunks, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, Unsealed: parts.Buckets.Journal.Roots,
+		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, Unsealed: parts.Buckets.Journal.Roots,
 	})
 	n.run(collector.Run)
 	verifier := verify.New(verify.Config{

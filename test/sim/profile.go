@@ -31,6 +31,7 @@ func profiles() []profile {
 		{"damage", 2, damage},
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
 		{"queue", 0, queue},
+		{"latecomers", 0, latecomers},
 	}
 }
 
@@ -108,6 +109,15 @@ func queue(d dice, p *Plan) {
 	damage(d, p)
 	p.Trash, p.Slowness = []time.Duration{0}, 1
 	p.Operations, p.Disturbances = []string{"revive", "forget", "gc"}, []string{"pause-host"}
+}
+
+// latecomers has each site hear of snapshots that need the garbage which it is about to drop.
+func latecomers(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Trash, p.Slowness, p.Hosts, p.Disturbers = []time.Duration{0}, 1, 1, 3
+	p.Focus = []string{"collect", "replicate"}
+	p.Operations, p.Moves = []string{"revive", "forget", "gc"}, []string{"status"}
+	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(25, "pause-host", "late-messages", "overtake"), "starve")
 }
 
 // leadership has voters crash, lose touch and go back in time, several at once.

@@ -49,6 +49,8 @@ type Config struct {
 type Gossip struct {
 	// receiving counts the batches that this node is committing.
 	receiving atomic.Int32
+	// pausedUntil, if set, is when this node takes records again.
+	pausedUntil atomic.Pointer[time.Time]
 
 	config   Config
 	commands commands
@@ -68,6 +70,7 @@ func New(config Config) *Gossip {
 	exchangeMethod.Handle(config.Mux, g.serve)
 	contactsMethod.Handle(config.Mux, g.serveContacts)
 	countedMethod.Handle(config.Mux, g.serveCounted)
+	pauseMethod.Handle(config.Mux, g.servePause)
 	hearsMethod.Handle(config.Mux, g.testify)
 	api.BeginChange.Handle(config.Mux, g.beginChange)
 	return g

@@ -40,6 +40,9 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 // take proposes each part of a batch as soon as the site holds what it depends on.
 func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 	intake := NewIntake(g.config.Catalog.Mesh, batch)
+	if len(batch.Steps) > 0 && g.staysPaused(ctx) {
+		return intake.Reply(), nil
+	}
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
 	defer giveUp.Stop()

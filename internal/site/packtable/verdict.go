@@ -14,6 +14,8 @@ import (
 // is listed later has its chunks in other packs, so a verdict stays true however long
 // it waits, with two exceptions. A pardon deletes it. And the loss of any pack voids
 // it, because the condemned pack may then have the last copy of a chunk.
+//
+// A snapshot that is not listed has no such copies, so its chunks are added with Revive.
 type Verdict struct {
 	_    struct{} `cbor:",toarray"`
 	Pack Number
@@ -21,20 +23,24 @@ type Verdict struct {
 	Marked consensus.Position
 	// Through is the place, in the catalog's order of pending snapshots, up to which the marks cover those too.
 	Through uint64
-	// Live has a bit for each entry of the pack's trailer, the lowest bit first. Missing bytes are zero.
-	Live []byte
+	// Live has a bit for each entry of the pack's trailer.
+	Live Bits
 	// Dead is about how many of the pack's bytes are garbage. Growth is what patches gain once they lose their bases in it.
 	Dead   uint32
 	Growth uint64
 }
 
-// IsLive reports whether entry i of the pack's trailer is live.
-func (v *Verdict) IsLive(i int) bool { return i/8 < len(v.Live) && v.Live[i/8]&(1<<(i%8)) != 0 }
+// Bits is a set of a trailer's entries, the lowest bit first. Missing bytes are zero.
+type Bits []byte
 
-// SetLive makes entry i live.
-func (v *Verdict) SetLive(i int) {
-	v.Live = append(v.Live, make([]byte, max(i/8+1-len(v.Live), 0))...)
-	v.Live[i/8] |= 1 << (i % 8)
+// Has reports whether entry i is in the set.
+func (b Bits) Has(i int) bool { return i/8 < len(b) && b[i/8]&(1<<(i%8)) != 0 }
+
+// With adds entry i. Like append, it may change b.
+func (b Bits) With(i int) Bits {
+	b = append(b, make([]byte, max(i/8+1-len(b), 0))...)
+	b[i/8] |= 1 << (i % 8)
+	return b
 }
 
 // ErrVoid refuses a drop on a verdict that is older than a loss.
@@ -44,6 +50,28 @@ var ErrVoid = rpc.Errorf(rpc.Conflict, "data has been lost since the chunks were
 var Judge = command("pack.judge", func(e *edit, verdicts *[]Verdict) (*rpc.Empty, error) {
 	for _, v := range *verdicts {
 		if p := Get(e.tx, v.Pack); p != nil && p.Condemned != 0 && p.Condemned <= v.Marked {
+			kv.Store(e.tx, key(kindVerdict, v.Pack), v)
+		}
+	}
+	return &rpc.Empty{}, nil
+})
+
+// Revival names more entries of a pack that are live.
+type Revival struct {
+	_    struct{} `cbor:",toarray"`
+	Pack Number
+	Live Bits
+}
+
+// Revive adds to the verdicts on packs. A proof from before it no longer allows their drop, which its sender must see to.
+var Revive = command("pack.revive", func(e *edit, revivals *[]Revival) (*rpc.Empty, error) {
+	for _, more := range *revivals {
+		if v := VerdictOn(e.tx, more.Pack); v != nil {
+			for i := range 8 * len(more.Live) {
+				if more.Live.Has(i) {
+					v.Live = v.Live.With(i)
+				}
+			}
 			kv.Store(e.tx, key(kindVerdict, v.Pack), v)
 		}
 	}

@@ -86,11 +86,19 @@ func (s *Store) AllDurable(r kv.Reader, packs []packtable.Number) bool {
 // position, and returns the bytes that they took on all disks. It fails with
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
 func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
+	return s.DropBy(ctx, proofs, condemned, func(req *packtable.Dropping) (*uint64, error) { return packtable.Drop.Propose(ctx, s.Group, req) })
+}
+
+// Dropper proposes packtable.Drop, or a command that applies it on further conditions.
+type Dropper func(*packtable.Dropping) (*uint64, error)
+
+// DropBy is Drop with the caller's own command.
+func (s *Store) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
 	// A pack must outlast the newer ones that depend on it.
 	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
 	for part := range slices.Chunk(proofs, commandBatch) {
-		bytes, err := s.dropBatch(ctx, part, condemned)
+		bytes, err := s.dropBatch(ctx, part, condemned, propose)
 		if err != nil {
 			return freed, err
 		}
@@ -102,7 +110,7 @@ func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.
 	return freed, nil
 }
 
-func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position) (uint64, error) {
+func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (uint64, error) {
 	req := &packtable.Dropping{Condemned: condemned, Replacements: map[packtable.Number][]packtable.Number{}}
 	var replacements []packtable.Number
 	for _, p := range proofs {
@@ -122,7 +130,7 @@ func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned conse
 		if !safe {
 			return 0, ErrNeeded
 		}
-		bytes, err := packtable.Drop.Propose(ctx, s.Group, req)
+		bytes, err := propose(req)
 		if err == nil {
 			return *bytes, nil
 		}

@@ -1,21 +1,23 @@
 // Package collect reclaims a site's space. The site's leader spreads the work over
 // the nodes that are up (workers.go), and it goes on if any one of them stops.
 //
-// A collection has six steps, and may be killed at any of them:
+// A collection has seven steps, and may be killed at any of them:
 //
 //  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go).
 //  2. Weigh each pack (weigh.go), and choose those worth emptying (choose.go).
 //  3. Condemn them. From here on the gate lists nothing that needs them.
 //  4. Mark what has been listed, or heard of, since step 1.
 //  5. Store for each pack a verdict, which says which of its chunks are marked (queue.go).
-//  6. Copy those chunks to other packs, and drop the packs (sweep.go).
+//  6. Copy those chunks to other packs (sweep.go).
+//  7. Add to the verdicts what the snapshots heard of since need (cover.go), and drop the packs (drop.go).
 //
 // The marks are in the nodes' memory, and end with step 5. The verdicts are in the
-// site's log, so step 6 can wait for pins, and go on after any restart, without them.
+// site's log, so the sweep can wait for pins, and go on after any restart, without them.
 //
 // Steps 1 and 2 only decide what is worth doing. Safety comes from the order of
 // the rest: a snapshot listed before the condemnation is marked by step 4, and
 // one listed after it was checked by the gate, which counts no condemned pack.
+// The log refuses a drop if the site has heard of a snapshot that step 7 has not covered.
 // A pack is dropped only on a proof of its own that its live chunks are durable
 // elsewhere, and the log refuses the commands of a leader that has been deposed.
 package collect
@@ -55,6 +57,8 @@ type Config struct {
 	Release func(context.Context) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
 	FetchManifest func(context.Context, record.ID) error
+	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.
+	PauseRecords func(ctx context.Context, limit time.Duration) (resume func())
 	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot, and what needs each. They have passed the gate.
 	Unsealed func(kv.Reader) iter.Seq2[manifest.Ref, string]
 	// Timing is DefaultTiming if zero.
@@ -96,6 +100,7 @@ func New(chunks *store.Store, cfg Config) *Collector {
 	})
 	api.NoteSeeding.Handle(c.Mux, c.noteSeeding)
 	c.serveSessions()
+	doFindNeeded.Handle(c.Mux, c.findNeeded)
 	doCopy.Handle(c.Mux, c.copyLive)
 	doProve.Handle(c.Mux, c.proveEmptied)
 	return c

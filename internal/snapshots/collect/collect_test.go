@@ -83,9 +83,9 @@ func testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		meshtest.Must(t, err)
 		meshtest.Must(t, u.markCohort(t.Context(), &cohort{mark: kept, roots: []treewalk.Root{{ID: snap.ID, Tree: snap.Root, Listed: true}}}))
 		meshtest.Must(t, u.judge(t.Context(), []weight{{Pack: 1}, {Pack: 2}, {Pack: 3}}, at))
-		sweep := &sweeper{Collector: k.Collector, stopwatch: u.stopwatch, workers: k.Group.Live()}
+		sweep := &sweeper{Collector: k.Collector, stopwatch: u.stopwatch, workers: k.Group.Live(), sentence: at, emptied: map[packtable.Number]emptied{}}
 		for _, wave := range waves {
-			meshtest.Must(t, sweep.wave(t.Context(), wave, at))
+			meshtest.Must(t, sweep.wave(t.Context(), wave))
 			if s.presence(file...)[0].State != store.Durable {
 				t.Errorf("%s: a pack was dropped while its chunks were only in condemned ones", name)
 			}

@@ -62,7 +62,7 @@ func (c *Collector) liveIn(packs []packtable.Number, entries int) (live []bool, 
 			}
 			marked = min(marked, v.Marked)
 			for i := range int(packtable.Get(r, n).Chunks) {
-				live = append(live, v.IsLive(i))
+				live = append(live, v.Live.Has(i))
 			}
 		}
 	})

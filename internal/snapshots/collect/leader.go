@@ -21,6 +21,8 @@ type term struct {
 	requests chan chan<- outcome
 	// marked is the report of this term's last collection, as it was before the sweep.
 	marked api.Collection
+	// covered saves each sweep from repeating the walks of the last.
+	covered coverage
 }
 
 type outcome struct {

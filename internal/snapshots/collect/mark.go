@@ -41,18 +41,23 @@ type marker struct {
 	stale bool
 	// asked has the snapshots whose manifests have been asked for.
 	asked map[record.ID]bool
+	// shielded are the snapshots whose chunks can't be told, but whose packs can, with their hosts.
+	shielded map[record.ID]packtable.Host
+	obstacles
+}
+
+// obstacles is what keeps a mark or a sweep from ending.
+type obstacles struct {
 	// blocked are the snapshots whose chunks must be kept, and can't be told.
 	blocked []record.ID
-	// shielded are those of which at least the packs can be told, with their hosts.
-	shielded map[record.ID]packtable.Host
-	// holders are the sites that have their manifests.
-	holders map[string]bool
+	// holders are the sites that have their manifests, in order.
+	holders []string
 	// behind says that they are so many that they were not asked for.
 	behind bool
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, holders: map[string]bool{}, shielded: map[record.ID]packtable.Host{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
@@ -142,7 +147,7 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 }
 
 // leaveNewcomers takes out of a cohort the snapshots that have become pending since this mark began, and that
-// another site can supply. They are like those that come after it: their transfers fetch what is missing.
+// another site can supply. The sweep covers them, with those that come after it.
 func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
 	newcomers := map[record.ID]bool{}
 	for e := range m.Catalog.Pending(r, m.Halt.Through) {
@@ -235,7 +240,7 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 		})
 	})
 	if !m.needsRoom() {
-		m.fetchManifests(ctx, ids)
+		m.askForManifests(ctx, ids)
 	}
 	var sites []string
 	if m.needsRoom() { // The manifests may have taken the last of it.
@@ -329,21 +334,14 @@ func (m *marker) tellAll(ctx context.Context, p progress) error {
 	return g.Wait()
 }
 
-func (m *marker) fetchManifests(ctx context.Context, ids []record.ID) {
+// askForManifests fetches those that this mark has not asked for. The next walk finds which are still missing.
+func (m *marker) askForManifests(ctx context.Context, ids []record.ID) {
 	defer m.turnTo(m.turnTo(stepFetch))
-	ctx, cancel := context.WithTimeout(ctx, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
-	defer cancel()
-	var g errgroup.Group
-	g.SetLimit(manifestFetches)
+	ids = slices.DeleteFunc(ids, func(id record.ID) bool { return m.asked[id] })
 	for _, id := range ids {
-		if !m.asked[id] {
-			m.asked[id] = true
-			g.Go(func() error { return m.FetchManifest(ctx, id) })
-		}
+		m.asked[id] = true
 	}
-	if err := g.Wait(); err != nil { // The next walk finds which are still missing.
-		m.Log.Info("collection could not fetch every manifest", "error", err)
-	}
+	m.fetchManifests(ctx, ids, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
 }
 
 // needsManifest reports whether the collection can't go on without all of an unlisted
@@ -358,9 +356,13 @@ func needsManifest(r kv.Reader, e catalog.Entry) bool {
 	return true // Either a site has it and will be back, or what is left here is all there is.
 }
 
-func (m *marker) block(e catalog.Entry) {
-	m.blocked = append(m.blocked, e.ID)
-	for _, site := range e.Sites {
-		m.holders[site] = true
-	}
+func (o *obstacles) block(e catalog.Entry) {
+	o.blocked, o.holders = append(o.blocked, e.ID), union(o.holders, e.Sites)
+}
+
+// union returns the sites of two lists, in order. It is never nil.
+func union(a, b []string) []string {
+	all := append(append([]string{}, a...), b...)
+	slices.Sort(all)
+	return slices.Compact(all)
 }

@@ -61,7 +61,7 @@ func (t *task) findLive(ctx context.Context, numbers []packtable.Number) (*[]pac
 		verdicts[i].Pack = p.Number
 		for j := range p.Entries {
 			if live[j] {
-				verdicts[i].SetLive(j)
+				verdicts[i].Live = verdicts[i].Live.With(j)
 			}
 		}
 		live = live[len(p.Entries):]
@@ -98,23 +98,12 @@ func isQueued(r kv.Reader) bool {
 	return false
 }
 
-// lastLost returns the Seq of the last pending snapshot that no site has whole, or through if there is none after that.
-// A verdict from before such a snapshot waits for a new mark, since its garbage may be the last copy of what the snapshot needs.
-func (c *Collector) lastLost(r kv.Reader, through uint64) uint64 {
-	for e := range c.Catalog.Pending(r, through) {
-		if e.Lost() {
-			through = max(through, e.Seq)
-		}
-	}
-	return through
-}
-
-// coveredThrough returns the Seq up to which the verdicts on one or more packs all cover the pending snapshots.
-func coveredThrough(packs []weight) uint64 {
+// markedThrough returns the Seq up to which the marks behind the verdicts on one or more packs all cover the pending snapshots.
+func markedThrough(packs []weight) uint64 {
 	return slices.MinFunc(packs, func(a, b weight) int { return cmp.Compare(a.through, b.through) }).through
 }
 
-// partReady separates the queued packs that can go now from those that must wait for a pin, a new mark, or a
+// partReady separates the queued packs that can go now from those that must wait for a pin, or for a
 // pack of patches that is not ready. The ready ones were condemned at or before sentence.
 func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiting []weight, sentence consensus.Position) {
 	for _, w := range packs {
@@ -127,11 +116,9 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	}
 	goes := map[packtable.Number]bool{}
 	c.Group.View(func(r kv.Reader, _ consensus.Position) {
-		lost := c.lastLost(r, coveredThrough(packs))
 		for _, w := range slices.Backward(packs) { // A pack depends only on older ones.
 			// The horizon leaves out most of what a pin's holder wrote, but patches can come until their bases are condemned.
 			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned
-			free = free && w.through >= lost
 			for n := range packtable.Dependents(r, w.Pack) {
 				free = free && goes[n]
 			}

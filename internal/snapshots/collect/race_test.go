@@ -250,7 +250,7 @@ func testASecondCollectionRunsAtEveryStep(t *testing.T) {
 		}
 		k, err := s.node(s.Follower().Node).openSessions(t.Context())
 		meshtest.Must(t, err)
-		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62}).fillQueue(t.Context()))
+		meshtest.Must(t, (&run{marker: newMarker(k, new(stopwatch)), horizon: 1 << 62, covered: new(coverage)}).fillQueue(t.Context()))
 		meshtest.Must(t, (&sweeper{Collector: k.Collector, stopwatch: new(stopwatch)}).drain(t.Context()))
 		for i, n := range s.Nodes {
 			swap(n, firsts[i])

@@ -6,6 +6,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // Keys are "x", the version of this layout and a kind. Package verify has "x1d".
@@ -16,8 +17,8 @@ const (
 )
 
 // Commands returns what the site's Raft group must know to apply.
-func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{recordRun, recordSeeding, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
+func Commands(c *catalog.Catalog) []consensus.AnyCommand {
+	return []consensus.AnyCommand{dropCommand(c), recordRun, recordSeeding, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
 }
 
 var recordRun = consensus.Change("collect.ran", func(tx kv.Tx, report *api.Collection) error {

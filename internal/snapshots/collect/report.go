@@ -75,7 +75,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 			return err
 		}
 		exact = false // These marks are as new as the request.
-		u := &run{marker: m, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
+		u := &run{marker: m, covered: &t.covered, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
 		err = u.fillQueue(ctx)
 		t.marked = u.describe(held)
 		if u.behind && !asked { // That is any night at a large site.
@@ -103,7 +103,7 @@ func (u *run) leftover() leftover {
 // sweepQueue empties what it can of the queue, and adds that to a report.
 func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Collection) error {
 	t.sweeping.Store(true)
-	u := &sweeper{Collector: t.Collector, stopwatch: watch}
+	u := &sweeper{Collector: t.Collector, stopwatch: watch, covered: t.covered}
 	report.Problem = t.marked.Problem
 	err := treewalk.Retry(ctx, func() error {
 		err := u.drain(ctx)
@@ -112,6 +112,9 @@ func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Col
 		}
 		return err
 	})
+	t.covered = u.covered
+	report.Blocked, report.WaitingFor = t.marked.Blocked, union(holdingBack(report), t.marked.WaitingFor)
+	u.explain(report)
 	report.FreedBytes, report.CopiedBytes = report.FreedBytes+u.freed, report.CopiedBytes+u.copied
 	report.DeferredBytes = t.marked.DeferredBytes + u.deferred
 	return err
@@ -147,28 +150,42 @@ func (t *term) record(ctx context.Context, report api.Collection, watch *stopwat
 
 // describe reports what an attempt has found.
 func (u *run) describe(held []api.Holdback) api.Collection {
-	report := api.Collection{DeferredBytes: u.deferred, Blocked: u.blocked[:min(len(u.blocked), mostShown)]}
-	sites := maps.Clone(u.holders)
+	report := api.Collection{DeferredBytes: u.deferred}
 	for _, h := range held {
-		sites[h.Site] = true
 		share := float64(u.Held[h.Site]) / float64(max(u.Trash, 1))
 		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
 	}
-	report.WaitingFor = slices.AppendSeq([]string{}, maps.Keys(sites))
-	slices.Sort(report.WaitingFor)
-	remedy := "it is damaged and no site has it whole: back up its files again, or forget it"
+	report.WaitingFor = holdingBack(&report)
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
-		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), remedy)
+		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}
-	if len(u.blocked) > 0 {
-		if len(u.holders) > 0 {
-			remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", slices.Sorted(maps.Keys(u.holders)))
-		}
-		if u.behind {
-			remedy = "let the site catch up, or " + remedy
-		}
-		report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
-			u.blocked[0].Short(), len(u.blocked), remedy)
-	}
+	u.explain(&report)
 	return report
+}
+
+const lostRemedy = "it is damaged and no site has it whole: back up its files again, or forget it"
+
+// holdingBack returns the sites that the trash waits for.
+func holdingBack(report *api.Collection) (sites []string) {
+	for _, h := range report.HeldBack {
+		sites = append(sites, h.Site)
+	}
+	return union(sites, nil)
+}
+
+// explain adds the obstacles, if there are any, to a report.
+func (o *obstacles) explain(report *api.Collection) {
+	if len(o.blocked) == 0 {
+		return
+	}
+	remedy := lostRemedy
+	if len(o.holders) > 0 {
+		remedy = fmt.Sprintf("restore contact with %v, or retire a site that is gone for good", o.holders)
+	}
+	if o.behind {
+		remedy = "let the site catch up, or " + remedy
+	}
+	report.Blocked, report.WaitingFor = o.blocked[:min(len(o.blocked), mostShown)], union(report.WaitingFor, o.holders)
+	report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
+		o.blocked[0].Short(), len(o.blocked), remedy)
 }

@@ -24,6 +24,7 @@ const (
 	stepJudge   step = "judge"
 	stepCopy    step = "copy"
 	stepProve   step = "prove"
+	stepCover   step = "cover"
 	stepDrop    step = "drop"
 )
 
@@ -40,6 +41,8 @@ type run struct {
 	deferred, awaited uint64
 	// cramped says that it has left packs for a run after the sweep.
 	cramped bool
+	// covered is the sweep's coverage, which it replaces if it stores verdicts.
+	covered *coverage
 }
 
 // fillQueue takes all steps before the sweep. If it has to wait for manifests, it tells the workers where to go on.
@@ -71,7 +74,12 @@ func (u *run) fillQueue(ctx context.Context) error {
 	}
 	chosen, _ = u.partShielded(chosen)
 	u.enter(ctx, stepJudge)
-	return u.judge(ctx, chosen, marked)
+	*u.covered = coverage{}
+	if err := u.judge(ctx, chosen, marked); err != nil {
+		return err
+	}
+	*u.covered = u.coverageBy(u.Snapshots, marked)
+	return nil
 }
 
 // condemn marks and weighs, and condemns the packs that are worth emptying.

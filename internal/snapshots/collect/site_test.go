@@ -46,6 +46,8 @@ type site struct {
 	parts sync.Map // *node by *consensustest.Node
 	// pause, if set, holds the next collection that reaches its step.
 	pause atomic.Pointer[pause]
+	// beforeDrop, if set, is called before every attempt to drop packs.
+	beforeDrop atomic.Pointer[func()]
 }
 
 type snapshot = meshtest.Snapshot
@@ -70,7 +72,7 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 	m, _ := meshtest.Start(tb, meshtest.Options{
 		Sites: o.sites, Nodes: o.nodes, Capacity: o.capacity,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(Commands(), verify.Commands(c))
+			return slices.Concat(Commands(c), verify.Commands(c))
 		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
 			if !slices.ContainsFunc(sites, func(s *site) bool { return s.Site == ms }) {
@@ -94,7 +96,7 @@ func startSite(tb testing.TB, o options) *site {
 func (s *site) wire(n *meshtest.Node, o options) {
 	c := New(n.Store, Config{
 		Group: n.Group, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
-		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, Timing: o.timing,
+		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
@@ -103,6 +105,9 @@ func (s *site) wire(n *meshtest.Node, o options) {
 }
 
 func (s *site) hold(ctx context.Context, at step) {
+	if do := s.beforeDrop.Load(); do != nil && at == stepDrop {
+		(*do)()
+	}
 	if p := s.pause.Load(); p != nil && p.step == at && s.pause.CompareAndSwap(p, nil) {
 		close(p.reached)
 		select {

@@ -44,7 +44,7 @@ type packStore interface {
 	Pardon(ctx context.Context, packs []packtable.Number, condemned consensus.Position) error
 	Rewrite(ctx context.Context, packs []store.Contents, keep func(chunk.Name) bool, pace func(bytes int)) (uint64, error)
 	ProveEmptied(ctx context.Context, packs []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]store.Emptied, error)
-	Drop(ctx context.Context, proofs []store.Emptied, condemned consensus.Position) (uint64, error)
+	DropBy(ctx context.Context, proofs []store.Emptied, condemned consensus.Position, propose store.Dropper) (uint64, error)
 	AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error
 	Purge(ctx context.Context)
 }

@@ -5,15 +5,14 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -27,14 +26,27 @@ type sweeper struct {
 	workers []consensus.Member
 	// growth is, for a pack that patches depend on, what those take on all disks once they are stored whole.
 	growth map[packtable.Number]uint64
-	// through is coveredThrough for the packs that it empties.
-	through uint64
+	// sentence is the position up to which the packs that it empties were condemned.
+	sentence consensus.Position
+	// cramped says that a wave has run out of room.
+	cramped bool
+
+	// marked is markedThrough for the queue.
+	marked  uint64
+	covered coverage
+	obstacles
+	// revived has the packs whose verdicts have grown since they were read, or proven.
+	revived map[packtable.Number]bool
+	// emptied has the packs that await their drop, and dropped is when the last was made.
+	emptied map[packtable.Number]emptied
+	dropped time.Time
 
 	freed, deferred, copied uint64
 }
 
 // drain empties all packs of the queue that are ready.
 func (u *sweeper) drain(ctx context.Context) error {
+	u.obstacles, u.revived, u.emptied = obstacles{}, map[packtable.Number]bool{}, map[packtable.Number]emptied{}
 	var packs []weight
 	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs, u.deferred = queued(r), voided(r) })
 	if len(packs) == 0 {
@@ -55,7 +67,22 @@ func (u *sweeper) drain(ctx context.Context) error {
 	if len(u.workers) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "the nodes can't reach each other")
 	}
-	return u.sweep(ctx, ready, sentence)
+	u.sentence, u.marked, u.dropped = sentence, markedThrough(packs), time.Now()
+	_, _, err := u.cover(ctx) // Nothing is copied while a missing manifest would stop the drop.
+	if err == nil {
+		if err = u.sweep(ctx, ready); u.intact(err) {
+			err = cmp.Or(u.dropEmptied(ctx), err)
+		}
+	}
+	if !errors.Is(err, errWaiting) {
+		return err
+	}
+	for _, w := range ready {
+		if u.Store.Pack(w.Pack) != nil {
+			u.deferred += w.garbage()
+		}
+	}
+	return nil
 }
 
 // spread gives each order to whichever node is free, and passes the results,
@@ -73,15 +100,15 @@ func spread[Order, Result any](ctx context.Context, u *sweeper, m rpc.Method[Ord
 	})
 }
 
-// sweep empties packs that were condemned at or before sentence. It drops each
-// wave before it copies the next, so it needs little room, and it begins with
+// sweep empties packs. A site that is short of room drops each
+// wave before it copies the next, and the sweep begins with
 // the packs that need none. The others go after those that depend on them, and
 // otherwise host by host in the order in which they were written, which keeps a restore's chunks together.
-func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.Position) error {
+func (u *sweeper) sweep(ctx context.Context, packs []weight) error {
 	slices.SortFunc(packs, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(a.user, b.user), cmp.Compare(max(a.Pack, a.lastDependent), max(b.Pack, b.lastDependent)), cmp.Compare(b.Pack, a.Pack))
 	})
-	u.growth, u.through = map[packtable.Number]uint64{}, coveredThrough(packs)
+	u.growth = map[packtable.Number]uint64{}
 	for _, w := range packs {
 		if w.growth > 0 {
 			u.growth[w.Pack] = w.growth * uint64(w.Stored) / uint64(w.Size)
@@ -100,14 +127,15 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.
 			count := len(slices.Concat(wave...))
 			own := slices.Clone(kind[:count])
 			kind = kind[count:]
-			err := empty(ctx, wave, sentence)
+			err := empty(ctx, wave)
 			if err != nil && u.intact(err) {
 				u.Log.Info("collection goes on one pack at a time", "reason", err)
 				if rpc.CodeOf(err) == rpc.Full {
-					u.dropCopied(ctx, wave, own, sentence)
-					return u.sweepSingly(ctx, packs, sentence)
+					u.cramped = true
+					u.dropCopied(ctx, wave, own)
+					return u.sweepSingly(ctx, packs)
 				}
-				err = u.sweepSingly(ctx, own, sentence)
+				err = u.sweepSingly(ctx, own)
 			}
 			if err == nil {
 				continue
@@ -122,14 +150,15 @@ func (u *sweeper) sweep(ctx context.Context, packs []weight, sentence consensus.
 
 // dropCopied drops the packs that a wave had emptied when it ran out of room. Their copies
 // have taken the reserve, so no other pack could be copied until they go.
-func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, packs []weight, sentence consensus.Position) {
+func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, packs []weight) {
+	_ = u.dropEmptied(ctx) // What it leaves is tried again singly.
 	garbage := map[packtable.Number]uint64{}
 	for _, w := range packs {
 		garbage[w.Pack] = w.garbage()
 	}
 	for _, batch := range batches {
 		for _, n := range batch { // They were copied in this order.
-			if u.drop(ctx, map[packtable.Number]uint64{n: garbage[n]}, sentence) != nil {
+			if u.drop(ctx, map[packtable.Number]uint64{n: garbage[n]}) != nil {
 				break
 			}
 		}
@@ -139,12 +168,12 @@ func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, 
 // intact reports whether the sweep can go on after an error. Otherwise the next attempt reads the queue again.
 func (u *sweeper) intact(err error) bool {
 	stopped := slices.ContainsFunc(u.workers, func(m consensus.Member) bool { return !u.Group.Up(m.ID) })
-	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
+	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale) && !errors.Is(err, errWaiting)
 }
 
 // sweepSingly is for a site that has no room for a wave, or has a pack that
 // can't be read. Each pack that it drops makes room for a larger one.
-func (u *sweeper) sweepSingly(ctx context.Context, packs []weight, sentence consensus.Position) (first error) {
+func (u *sweeper) sweepSingly(ctx context.Context, packs []weight) (first error) {
 	packs = slices.DeleteFunc(packs, func(w weight) bool { return u.Store.Pack(w.Pack) == nil })
 	slices.SortFunc(packs, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(min(b.Dead, 1), min(a.Dead, 1)), cmp.Compare(a.live(), b.live()), cmp.Compare(b.Pack, a.Pack))
@@ -157,7 +186,7 @@ func (u *sweeper) sweepSingly(ctx context.Context, packs []weight, sentence cons
 		var batch []packtable.Number
 		u.Group.Look(func(r kv.Reader) { batch = slices.Collect(packtable.Dependents(r, w.Pack)) })
 		batch = slices.DeleteFunc(batch, func(n packtable.Number) bool { return !condemned[n] })
-		err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)}, sentence)
+		err := u.wave(ctx, [][]packtable.Number{append(batch, w.Pack)})
 		if err == nil {
 			failures = 0
 			continue
@@ -171,7 +200,16 @@ func (u *sweeper) sweepSingly(ctx context.Context, packs []weight, sentence cons
 }
 
 // wave has each batch of packs emptied by another node, and then drops them.
-func (u *sweeper) wave(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
+func (u *sweeper) wave(ctx context.Context, batches [][]packtable.Number) error {
+	garbage, err := u.copyAll(ctx, batches)
+	if err != nil {
+		return err
+	}
+	return u.drop(ctx, garbage)
+}
+
+// copyAll has the live chunks of each batch copied by another node. It returns what dropping each pack gives back.
+func (u *sweeper) copyAll(ctx context.Context, batches [][]packtable.Number) (map[packtable.Number]uint64, error) {
 	u.enter(ctx, stepCopy)
 	var todo []copyOrder
 	for _, packs := range batches {
@@ -193,15 +231,18 @@ func (u *sweeper) wave(ctx context.Context, batches [][]packtable.Number, senten
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		todo = again
 	}
-	return u.drop(ctx, garbage, sentence)
+	return garbage, nil
 }
 
 // dropUnused is wave for packs that have nothing to copy.
-func (u *sweeper) dropUnused(ctx context.Context, batches [][]packtable.Number, sentence consensus.Position) error {
+func (u *sweeper) dropUnused(ctx context.Context, batches [][]packtable.Number) error {
+	if slices.ContainsFunc(slices.Concat(batches...), func(n packtable.Number) bool { return u.revived[n] }) {
+		return u.wave(ctx, batches)
+	}
 	u.enter(ctx, stepCopy)
 	garbage := map[packtable.Number]uint64{}
 	for _, n := range slices.Concat(batches...) {
@@ -209,36 +250,5 @@ func (u *sweeper) dropUnused(ctx context.Context, batches [][]packtable.Number, 
 			garbage[n] = p.Stored()
 		}
 	}
-	return u.drop(ctx, garbage, sentence)
-}
-
-// drop has it proven that packs hold nothing that is needed, and drops them. It is given what each gives back.
-func (u *sweeper) drop(ctx context.Context, garbage map[packtable.Number]uint64, sentence consensus.Position) error {
-	u.enter(ctx, stepProve)
-	var proofs []store.Emptied
-	var packs []weight
-	for _, n := range slices.Sorted(maps.Keys(garbage)) {
-		if p := u.Store.Pack(n); p != nil {
-			packs = append(packs, weight{Pack: n, Chunks: p.Chunks})
-		}
-	}
-	err := spread(ctx, u, doProve, orders(slices.Values(packs), orderBytes), func(_ []packtable.Number, p *[]store.Emptied) {
-		proofs = append(proofs, *p...)
-	})
-	if err != nil {
-		return err
-	}
-	u.enter(ctx, stepDrop)
-	var lost uint64
-	u.Group.View(func(r kv.Reader, _ consensus.Position) { lost = u.lastLost(r, u.through) })
-	if lost > u.through {
-		return errLeftQueue
-	}
-	_, err = u.Store.Drop(ctx, proofs, sentence)
-	for n, bytes := range garbage {
-		if u.Store.Pack(n) == nil {
-			u.freed += bytes - min(bytes, u.growth[n])
-		}
-	}
-	return err
+	return u.drop(ctx, garbage)
 }

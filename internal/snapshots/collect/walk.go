@@ -57,6 +57,12 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 		}
 		return nil, err
 	}
+	result.Broken, err = o.follow(ctx, w, layout)
+	return result, err
+}
+
+// follow has a walker visit the order's trees, and returns those that lack part of their manifest.
+func (o walkOrder) follow(ctx context.Context, w *treewalk.Walker, layout treewalk.Layout) (map[chunk.Name]bool, error) {
 	if whole, err := w.InDiskOrder(ctx, layout, o.Listed); err != nil {
 		return nil, err
 	} else if !whole {
@@ -69,8 +75,7 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 			return nil, err
 		}
 	}
-	result.Broken, err = w.Broken(ctx, o.Trees)
-	return result, err
+	return w.Broken(ctx, o.Trees)
 }
 
 var errAbsent = errors.New("a manifest node is absent")

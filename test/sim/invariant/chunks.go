@@ -2,6 +2,7 @@ package invariant
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -54,19 +55,15 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 			s.holders[name] = append(s.holders[name], n)
 		}
 	}
-	// gone holds, for each chunk that has lost its last copy, when the first of its packs was condemned.
-	gone, condemned := map[chunk.Name]consensus.Position{}, map[chunk.Name]consensus.Position{}
+	gone := map[chunk.Name]consensus.Position{}
 	for n, p := range before {
 		if packs[n] != nil {
 			continue
 		}
 		for _, name := range w.Contents.packs[p.ID] {
-			if first, ok := condemned[name]; !ok || p.Condemned < first {
-				condemned[name] = p.Condemned
-			}
 			s.holders[name] = slices.DeleteFunc(s.holders[name], func(holder packtable.Number) bool { return holder == n })
 			if len(s.holders[name]) == 0 {
-				gone[name] = condemned[name]
+				gone[name] = math.MaxUint64
 			}
 		}
 		for _, other := range packs {
@@ -81,15 +78,15 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 	}
 }
 
+// judgeLoss is given chunks that have no copy left, each with the position before which a snapshot must have become pending to count.
 func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position, deed string) {
 	for id, e := range s.snapshots {
 		since, awaited := s.pending[id]
 		for _, name := range w.tree(e.Snapshot.Root) {
-			switch condemned, lost := gone[name]; {
+			switch limit, lost := gone[name]; {
 			case lost && e.Listed:
 				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which it lists", s.name(), deed, name, id)
-			case lost && awaited && since < condemned:
-				// One that came later may well need the very bytes that were being freed.
+			case lost && awaited && since < limit:
 				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which is pending", s.name(), deed, name, id)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 // judgeMarks compares the stored verdicts with a full mark. A sweep may carry them all out at any
 // time, so they may leave no chunk that is needed without a copy, whether or not that sweep comes.
+// The sweep itself adds the snapshots that became pending after the condemnation, so those are judged at the drop.
 func (w *Watcher) judgeMarks(s *site, verdicts []*packtable.Verdict, afterLoss bool) {
 	deadIn := map[chunk.Name][]packtable.Number{}
 	for _, v := range verdicts {
@@ -21,7 +22,7 @@ func (w *Watcher) judgeMarks(s *site, verdicts []*packtable.Verdict, afterLoss b
 			w.Violate(checker.Kept, "at %s the verdict on pack %d has outlasted a pardon", s.name(), v.Pack)
 		}
 		for i, name := range w.Contents.packs[s.packs[v.Pack].ID] {
-			if !v.IsLive(i) {
+			if !v.Live.Has(i) {
 				deadIn[name] = append(deadIn[name], v.Pack)
 			}
 		}

@@ -1,0 +1,114 @@
+package collect
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestASnapshotThatIsHeardOfAtAnyStepKeepsItsChunks(t *testing.T) {
+	t.Parallel()
+	for _, at := range steps() {
+		virtual.Run(t, string(at), func(t *testing.T) {
+			_, sites := start(t, options{sites: 2})
+			a, b, live, garbage := sites[0], sites[1], fresh(2), fresh(16)
+			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage[:8])))
+			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(slices.Concat(garbage[8:], live))))
+			base := everywhere(sites, a.backup(live))
+			a.Intercept(meshtest.Refuse(settlePath))
+			var late *snapshot
+			got, err := a.gcAround(at, func() {
+				late = b.backup(live, garbage[6:10], fresh(1))
+				a.awaitPending(late)
+			})
+			meshtest.Must(t, err)
+			if kept, all := a.stored(garbage[6:10]), a.stored(garbage); kept != 4 || all != 4 {
+				t.Fatalf("%d chunks are left, with %d of the 4 that are needed: %+v", all, kept, got)
+			}
+			a.Intercept(nil)
+			a.Restore(base, everywhere(sites, late))
+		})
+	}
+}
+
+func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2})
+		a, b, garbage := sites[0], sites[1], fresh(8)
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		sweep := a.queueGarbage()
+		a.Intercept(meshtest.Refuse(settlePath))
+		late := b.backup(garbage[:4], fresh(1))
+		a.awaitPending(late)
+		meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID))
+		b.pin(late.ID) // That keeps it in the trash.
+		b.forget(late)
+		a.Eventually("the expiry", func() bool { e, _ := a.Lookup(late.ID); return e.Expired })
+		sweep()
+		if kept, all := a.stored(garbage[:4]), a.stored(garbage); kept != 4 || all != 4 {
+			t.Errorf("%d chunks are left, with %d of the 4 that are needed", all, kept)
+		}
+	})
+}
+
+func TestASweepWaitsForTheManifestOfALateSnapshotAndNeedsNoNewMark(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
+		a, b, garbage := sites[0], sites[1], fresh(8)
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		var late *snapshot
+		got, err := a.gcAround(stepDrop, func() {
+			a.Intercept(meshtest.Refuse(settlePath, planPath, doOpen.Path))
+			late = b.backup(garbage[:4], fresh(1))
+			a.awaitPending(late)
+		})
+		meshtest.Must(t, err)
+		if a.stored(garbage) != 8 || !slices.Equal(got.Blocked, []record.ID{late.ID}) || !slices.Equal(got.WaitingFor, []string{"b"}) || got.DeferredBytes == 0 {
+			t.Fatalf("%d chunks are left, and got %+v", a.stored(garbage), got)
+		}
+		a.Intercept(meshtest.Refuse(settlePath, doOpen.Path))
+		a.Restart(0, 1, 2)
+		a.Eventually("the garbage to go", func() bool { return a.stored(garbage[4:]) == 0 })
+		if kept := a.stored(garbage[:4]); kept != 4 {
+			t.Errorf("%d of the 4 chunks that are needed are left", kept)
+		}
+	})
+}
+
+// The other site commits a snapshot just before every attempt to drop.
+func TestASweepEndsBesideANightThatNeverStops(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2})
+		a, b, garbage := sites[0], sites[1], fresh(16)
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		a.Intercept(meshtest.Refuse(settlePath))
+		var night []*snapshot
+		heardOf := 0
+		a.beforeDrop.Store(new(func() {
+			snap := b.backup(garbage[len(night):][:1], fresh(1))
+			night = append(night, snap)
+			time.Sleep(longestPause - time.Second)
+			if _, known := a.Lookup(snap.ID); known {
+				heardOf++
+			}
+		}))
+		a.gc()
+		if kept, all := a.stored(garbage[:heardOf]), a.stored(garbage); heardOf == 0 || kept != heardOf || all != heardOf {
+			t.Errorf("%d chunks are left, with %d of the %d that are needed", all, kept, heardOf)
+		}
+		for _, c := range b.Lead().Gossip.Contacts() {
+			if !c.Up {
+				t.Errorf("the pause has cost the contact: %+v", c)
+			}
+		}
+		a.Intercept(nil)
+		for _, snap := range night {
+			a.Restore(everywhere(sites, snap))
+		}
+	})
+}
