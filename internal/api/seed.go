@@ -51,6 +51,9 @@ type SeedKeyRequest struct {
 	For string
 }
 
+// Purpose is what the key is derived with, from the mesh's secret. Archives rely on it for years.
+func (r *SeedKeyRequest) Purpose() string { return "seed " + r.Seed }
+
 // SeedKeyResponse has the key.
 type SeedKeyResponse struct {
 	Key [32]byte

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/latest"
+	"github.com/meshvault/meshvault/internal/offline"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -45,9 +46,16 @@ type app struct {
 	loaded  *config.Profile
 	clients []*rpc.Client
 	opened  []*client.Site
+	// shared, if set, serves each use of the sites, which otherwise gets connections of its own.
+	shared []*client.Site
+	// offline stands in for every site, if --from was given.
+	offline *offline.Site
 }
 
 func (a *app) close() {
+	if a.offline != nil {
+		a.offline.Close()
+	}
 	for _, site := range a.opened {
 		failover.RememberNodes(a.loaded, site)
 	}
@@ -76,6 +84,9 @@ func (a *app) profile() (*config.Profile, error) {
 // host returns the host that a command is about: the one that --host names, or
 // else a host profile's own, or else none.
 func (a *app) host(flag string) (string, error) {
+	if a.offline != nil {
+		return flag, nil
+	}
 	profile, err := a.profile()
 	if err != nil {
 		return "", err
@@ -93,6 +104,9 @@ func (a *app) sites() ([]*client.Site, error) {
 
 // sitesBut is sites with some of them put last.
 func (a *app) sitesBut(later func(config.Site) bool) ([]*client.Site, error) {
+	if a.shared != nil {
+		return a.shared, nil
+	}
 	profile, err := a.profile()
 	if err != nil {
 		return nil, err
@@ -141,6 +155,9 @@ func (a *app) otherSites(asked []*client.Site) (others []*client.Site) {
 
 // connect needs the profile to be loaded. It dials nothing.
 func (a *app) connect(to config.Site) *client.Site {
+	if a.offline != nil {
+		return a.offline.Connect()
+	}
 	c := rpc.NewClient(a.loaded.Credentials, rpc.Options{Site: to.Name, Purpose: a.purpose})
 	site := client.New(to.Name, c, failover.KnownNodes(a.loaded, to))
 	a.clients, a.opened = append(a.clients, c), append(a.opened, site)

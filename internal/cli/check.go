@@ -26,9 +26,14 @@ then reads each chunk and compares it with its hash.
 
 A snapshot that is not whole is hidden at that site, which then fetches what it lacks
 from another. The exit code is 1 if one is found, or is still waiting for that repair.
-That includes the trash, except for what was already known to be whole at no site.`,
+That includes the trash, except for what was already known to be whole at no site.
+
+With --from it reads all of an archive, or of a site's disks, and names the files that can't be restored.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if a.offline != nil {
+				return a.checkOffline(cmd.Context())
+			}
 			stop := a.messages.Progress(elapsedSince("checking"))
 			found, site, err := callWarning(cmd.Context(), a, api.Check, &req)
 			stop()
@@ -82,17 +87,21 @@ func printCheck(a *app, site string, found *api.CheckResponse) error {
 func describeDamage(out *bytes.Buffer, damage api.Damage) {
 	for _, d := range damage.Damaged {
 		introduceDamage(out, &d)
-		for _, path := range d.Files {
-			statusLine(out, "  %s", path)
-		}
-		if d.MoreFiles && len(d.Files) == 0 {
-			statusLine(out, "  its files are not named here")
-		} else if d.MoreFiles {
-			statusLine(out, "  and more")
-		}
+		nameCasualties(out, &d)
 	}
 	if rest := damage.DamagedSnapshots - len(damage.Damaged); rest > 0 {
 		statusLine(out, "So are %d more.", rest)
+	}
+}
+
+func nameCasualties(out *bytes.Buffer, d *api.Damaged) {
+	for _, path := range d.Files {
+		statusLine(out, "  %s", path)
+	}
+	if d.MoreFiles && len(d.Files) == 0 {
+		statusLine(out, "  its files are not named here")
+	} else if d.MoreFiles {
+		statusLine(out, "  and more")
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
-	return &api.SeedKeyResponse{Key: f.Credentials.Secret("seed " + req.Seed)}, f.Group.Read(ctx, func(r kv.Reader) error {
+	return &api.SeedKeyResponse{Key: f.Credentials.Secret(req.Purpose())}, f.Group.Read(ctx, func(r kv.Reader) error {
 		if req.For != "" && !slices.Contains(f.Catalog.Mesh.MemberNames(r), req.For) {
 			return rpc.Errorf(rpc.Invalid, "the mesh has no site %.80q", req.For)
 		}

@@ -164,6 +164,9 @@ func (k *Kit) Deputy(site string) (*trust.Credentials, error) {
 	return k.keys.Node(site, "recovery-kit")
 }
 
+// Operator returns the credentials of an administrator of every site. They are not stored.
+func (k *Kit) Operator() (*trust.Credentials, error) { return k.keys.Admin("recovery-kit") }
+
 // WriteAdmin writes a new profile for an administrator of every site.
 func (k *Kit) WriteAdmin(name, path string) error {
 	credentials, err := k.keys.Admin(name)

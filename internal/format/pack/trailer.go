@@ -61,3 +61,12 @@ func ParseTrailer(buf []byte) ([]Entry, error) {
 	}
 	return entries, nil
 }
+
+// EntriesOf returns what the trailer says of a block that was found in a frame.
+func EntriesOf(b block.Block, frame Range) []Entry {
+	entries := Describe(b).Entries
+	for i := range entries {
+		entries[i].Frame = frame
+	}
+	return entries
+}

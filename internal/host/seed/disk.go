@@ -1,10 +1,14 @@
-// Package seed carries what a site lacks to it on disks.
+// Package seed writes and reads seed disks and archives, which have one format.
 //
-// A disk holds only chunks. Which snapshots exist, a site learns from the others as
-// always, and it lists one when its gate finds every chunk. So disks may come in any
-// order, twice, damaged or never, and that costs only bytes on the WAN.
+// A seed disk carries what a site lacks to it, and holds only chunks. Which snapshots exist, a site
+// learns from the others as always, and it lists one when its gate finds every chunk. So disks may
+// come in any order, twice, damaged or never, and that costs only bytes on the WAN.
 //
-// The layout is in docs/formats/seed.md.
+// An archive has no site to fall back on. It holds every chunk of its snapshots, and their records.
+// What describes many files is there twice, so one damaged place costs only the files whose data it hits.
+//
+// No file that the label counts is ever written again, and a record is written only after the
+// label counts all of its snapshot's chunks. The layout is in docs/formats/seed.md.
 package seed
 
 import (
@@ -14,6 +18,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"os"
@@ -42,7 +47,8 @@ type label struct {
 	Format int    `json:"format"`
 	Seed   string `json:"seed"`
 	From   string `json:"from"`
-	For    string `json:"for"`
+	// For is empty in an archive.
+	For string `json:"for"`
 	// KeyCheck tells a disk of another mesh from a damaged one.
 	KeyCheck string `json:"key_check"`
 	// Set names the last run of the export, whose Disks hold everything between them. This is number Disk of those.
@@ -51,6 +57,17 @@ type label struct {
 	Disks int    `json:"disks,omitempty"`
 	// Volumes has the number of packs in each.
 	Volumes []int `json:"volumes"`
+	// In an archive, Manifests has the number of packs that each volume holds twice, and Lists the number of snapshots in each list.
+	Manifests []int `json:"manifests,omitempty"`
+	Lists     []int `json:"lists,omitempty"`
+	// Sum keeps a label that has rotted into other valid JSON from having a volume overwritten.
+	Sum string `json:"sum,omitempty"`
+}
+
+func (l label) isArchive() bool { return l.For == "" }
+
+func (l label) sum() string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Seed, l.For, l.KeyCheck, l.Volumes, l.Manifests, l.Lists)))
 }
 
 func keyCheck(key [32]byte) string {
@@ -67,14 +84,17 @@ func parseLabel(path string) (l label, err error) {
 	if err := json.Unmarshal(data, &l); err != nil {
 		return l, fmt.Errorf("its %s is damaged: %w", filepath.Base(path), err)
 	}
+	if l.Sum != "" && l.Sum != l.sum() {
+		return l, fmt.Errorf("its %s is damaged: it fails its checksum", filepath.Base(path))
+	}
 	return l, nil
 }
 
 func readLabel(dir string) (label, error) {
 	l, err := parseLabel(filepath.Join(dir, labelFile))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		if copied, failure := parseLabel(filepath.Join(dir, labelCopy)); failure == nil {
-			l, err = copied, nil
+	if err != nil {
+		if copied, failure := parseLabel(filepath.Join(dir, labelCopy)); failure == nil || errors.Is(err, os.ErrNotExist) {
+			l, err = copied, failure
 		}
 	}
 	if err != nil {
@@ -88,6 +108,7 @@ func readLabel(dir string) (label, error) {
 
 // write replaces a disk's label and then its copy, each whole or not at all.
 func (l label) write(dir string) error {
+	l.Sum = l.sum()
 	data, err := json.Marshal(l)
 	if err != nil {
 		return err
@@ -102,13 +123,19 @@ func (l label) write(dir string) error {
 	return nil
 }
 
-// A volume is two files: its packs, and their trailers again, which a resumed export reads.
-func packsPath(dir string, volume int) string {
-	return filepath.Join(dir, fmt.Sprintf("%06d.packs", volume))
+// A volume is two files: its packs, and their trailers again, which say what it holds.
+// An archive's has a third, with the packs of manifest nodes again.
+func packsPath(dir string, volume int) string     { return numbered(dir, volume, "packs") }
+func trailersPath(dir string, volume int) string  { return numbered(dir, volume, "trailers") }
+func manifestsPath(dir string, volume int) string { return numbered(dir, volume, "manifests") }
+
+// listPaths returns the two files that have one list of snapshots.
+func listPaths(dir string, list int) []string {
+	return []string{numbered(dir, list, "snapshots"), numbered(dir, list, "snapshots-copy")}
 }
 
-func trailersPath(dir string, volume int) string {
-	return filepath.Join(dir, fmt.Sprintf("%06d.trailers", volume))
+func numbered(dir string, number int, kind string) string {
+	return filepath.Join(dir, fmt.Sprintf("%06d.%s", number, kind))
 }
 
 // piece is a pack from some offset to its end.
@@ -116,6 +143,8 @@ type piece struct {
 	id     pack.ID
 	offset uint32
 	bytes  []byte
+	// start is where the bytes were in the file from which they were read.
+	start int64
 }
 
 func (p piece) writeTo(w io.Writer) error {
@@ -135,7 +164,7 @@ func pieces(r io.Reader) iter.Seq2[piece, error] {
 	return func(yield func(piece, error) bool) {
 		in := bufio.NewReader(r)
 		var body bytes.Buffer
-		for {
+		for at := int64(0); ; {
 			header, err := in.Peek(headerSize)
 			if err != nil {
 				if !errors.Is(err, io.EOF) {
@@ -147,13 +176,15 @@ func pieces(r io.Reader) iter.Seq2[piece, error] {
 			length := binary.BigEndian.Uint32(header[headerSize-4:])
 			if !found || length > maxPiece {
 				_, _ = in.Discard(1) // It has been peeked at.
+				at++
 				continue
 			}
 			p := piece{id: pack.ID(fields), offset: binary.BigEndian.Uint32(header[headerSize-8:])}
 			_, _ = in.Discard(headerSize)
 			body.Reset()
 			_, err = body.ReadFrom(io.LimitReader(in, int64(length)))
-			p.bytes = body.Bytes()
+			p.bytes, p.start = body.Bytes(), at+int64(headerSize)
+			at = p.start + int64(len(p.bytes))
 			if !yield(p, err) || err != nil {
 				return
 			}

@@ -110,11 +110,11 @@ func (in *intake) readDisk(ctx context.Context, dir string, l label, key [32]byt
 	var first error
 	lost, total := 0, 0
 	for volume, count := range l.Volumes {
-		whole, err := readVolume(ctx, dir, volume, key, func(b block.Block) {
+		whole, err := readVolume(ctx, dir, volume, key, func(b storedBlock) {
 			if next.plain+b.Size() > api.MaxUploadBytes-chunk.MaxSize || len(next.Names)+len(b.Chunks) > api.MaxNames {
 				in.send(ctx, &next)
 			}
-			next.add(b)
+			next.add(b.Block)
 		})
 		if whole < count && first == nil {
 			first = cmp.Or(err, errors.New(packsPath(dir, volume)))

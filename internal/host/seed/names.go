@@ -6,34 +6,18 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/scratch"
 )
 
 // nameSet is the chunks that are on the disks or on their way there. They may be billions.
-type nameSet struct {
-	dir string
-	db  *pebble.DB
-}
+type nameSet struct{ db *scratch.DB }
 
-type silentLogger struct{ pebble.Logger }
-
-func (silentLogger) Infof(string, ...any) {}
-
-func newNameSet(scratch string) (*nameSet, error) {
-	dir, err := os.MkdirTemp(scratch, "meshvault-seed-")
-	if err != nil {
-		return nil, err
-	}
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 32 << 20, Logger: silentLogger{pebble.DefaultLogger}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(dir))
-	}
-	return &nameSet{dir, db}, nil
+func newNameSet(dir string) (*nameSet, error) {
+	db, err := scratch.Open(dir)
+	return &nameSet{db}, err
 }
 
 // add reports whether name is new.
@@ -48,7 +32,7 @@ func (s *nameSet) add(name chunk.Name) (bool, error) {
 	return false, value.Close()
 }
 
-func (s *nameSet) close() error { return errors.Join(s.db.Close(), os.RemoveAll(s.dir)) }
+func (s *nameSet) close() error { return s.db.Close() }
 
 // addVolume adds what an earlier export has put in a volume. What it can't read is exported again.
 func (s *nameSet) addVolume(dir string, volume int, key [32]byte) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/sectors"
 )
 
 // scratched is a file whose bytes between two offsets can't be read.
@@ -40,10 +41,10 @@ func TestAnImportReadsPastABadSectorButGivesUpADeadDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for to, want := range map[int64]int{2 * sectorSize: packs - 1, int64(volume.Len()): 0} {
-		disk, blocks := &scratched{Reader: bytes.NewReader(volume.Bytes()), from: sectorSize, to: to}, 0
-		whole, err := salvageVolume(t.Context(), &sectorSkipper{file: disk, sectors: disk, stopped: t.Context().Err}, disk.Size(), nil, key, func(block.Block) { blocks++ })
-		if whole != want || blocks != want || !errors.Is(err, syscall.EIO) || disk.failures > 2*maxBadSectors+2 {
+	for to, want := range map[int64]int{2 * sectors.Size: packs - 1, int64(volume.Len()): 0} {
+		disk, blocks := &scratched{Reader: bytes.NewReader(volume.Bytes()), from: sectors.Size, to: to}, 0
+		whole, err := salvageVolume(t.Context(), &sectors.Skipper{File: disk, Sectors: disk, Stopped: t.Context().Err}, disk.Size(), nil, key, func(storedBlock) { blocks++ })
+		if whole != want || blocks != want || !errors.Is(err, syscall.EIO) || disk.failures > 2*sectors.MaxBad+2 {
 			t.Errorf("with damage up to %d: %d whole packs and %d blocks after %d failed reads: %v", to, whole, blocks, disk.failures, err)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/meshvault/meshvault/internal/sectors"
 )
 
 // folioFile has one bad sector. Unless a read is direct, the 2 MiB around that fail with it, as on ext4 with large folios.
@@ -20,7 +22,7 @@ type folioFile struct {
 func (f *folioFile) Open(_ context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	unit := int64(2 << 20)
 	if flags&syscall.O_DIRECT != 0 {
-		unit = sectorSize
+		unit = sectors.Size
 	}
 	return &unit, fuse.FOPEN_DIRECT_IO, 0
 }

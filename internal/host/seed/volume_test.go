@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/internal/sectors"
 )
 
 const testPacks, testBlocks = 4, 4 * 8
@@ -30,21 +31,21 @@ func writeDisk(t *testing.T) *writer {
 			blocks = append(blocks, block.Build([]chunk.Chunk{chunk.New(sample.Noise(uint64(i*testBlocks+j), 200_000))})...)
 		}
 		id := pack.NewID()
-		check(t, w.add(sealedPack{id, pack.NewCipher([32]byte{}, id).Seal(nil, pack.DescribeAll(blocks))}))
+		check(t, w.add(sealedPack{id: id, Sealed: pack.NewCipher([32]byte{}, id).Seal(nil, pack.DescribeAll(blocks))}))
 	}
 	check(t, w.finishVolume())
 	return w
 }
 
 func countBlocks(t *testing.T, dir string) (blocks int) {
-	_, _ = readVolume(t.Context(), dir, 0, [32]byte{}, func(block.Block) { blocks++ })
+	_, _ = readVolume(t.Context(), dir, 0, [32]byte{}, func(storedBlock) { blocks++ })
 	return blocks
 }
 
 func clearFirstSector(t *testing.T, path string) {
 	data, err := os.ReadFile(path)
 	check(t, err)
-	clear(data[:min(len(data), sectorSize)])
+	clear(data[:min(len(data), sectors.Size)])
 	check(t, os.WriteFile(path, data, 0o600))
 }
 

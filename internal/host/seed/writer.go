@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -21,6 +22,8 @@ const (
 type sealedPack struct {
 	id pack.ID
 	pack.Sealed
+	// twice marks one of an archive's packs of manifest nodes.
+	twice bool
 }
 
 // writer fills one disk.
@@ -28,20 +31,22 @@ type writer struct {
 	dir   string
 	label label
 
-	// The open volume, if packs is not nil.
-	packs, trailers *os.File
-	count, size     int
+	// The open volume, unless files is empty. They are its packs, its trailers and an archive's manifests.
+	files              []*os.File
+	count, twice, size int
 }
 
+// hasRoom reports whether the next pack is for this disk. An archive has no other to turn to.
 func (w *writer) hasRoom() bool {
 	usage, err := vfs.Default.GetDiskUsage(w.dir)
-	return err != nil || usage.AvailBytes >= leastRoom // If it can't be known, a write will tell.
+	return w.label.isArchive() || err != nil || usage.AvailBytes >= leastRoom // If it can't be known, a write will tell.
 }
 
 // run writes packs until there are no more or the disk is full.
 func (w *writer) run(packs <-chan sealedPack, written func(sealedPack)) (err error) {
 	defer func() {
 		if err != nil {
+			discard(w.files)
 			err = fmt.Errorf("write to %s: %w", w.dir, err)
 		}
 	}()
@@ -51,7 +56,7 @@ func (w *writer) run(packs <-chan sealedPack, written func(sealedPack)) (err err
 			break
 		}
 		if err := w.add(p); err != nil {
-			return errors.Join(err, w.packs.Close(), w.trailers.Close())
+			return err
 		}
 		written(p)
 		if w.size >= volumeSize {
@@ -64,30 +69,68 @@ func (w *writer) run(packs <-chan sealedPack, written func(sealedPack)) (err err
 }
 
 func (w *writer) add(p sealedPack) (err error) {
-	if w.packs == nil {
-		if w.packs, err = os.Create(packsPath(w.dir, len(w.label.Volumes))); err != nil {
+	if volume := len(w.label.Volumes); len(w.files) == 0 {
+		paths := []string{packsPath(w.dir, volume), trailersPath(w.dir, volume)}
+		if w.label.isArchive() {
+			paths = append(paths, manifestsPath(w.dir, volume))
+		}
+		if w.files, err = create(paths); err != nil {
 			return err
 		}
-		if w.trailers, err = os.Create(trailersPath(w.dir, len(w.label.Volumes))); err != nil {
-			return err
-		}
+	}
+	whole := piece{id: p.id, bytes: p.Bytes}
+	parts := []piece{whole, {id: p.id, offset: p.Trailer.Offset, bytes: p.Bytes[p.Trailer.Offset:]}}
+	if p.twice {
+		parts = append(parts, whole)
+		w.twice++
 	}
 	w.count++
 	w.size += len(p.Bytes)
-	if err := (piece{id: p.id, bytes: p.Bytes}).writeTo(w.packs); err != nil {
-		return err
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = parts[i].writeTo(w.files[i])
 	}
-	return piece{p.id, p.Trailer.Offset, p.Bytes[p.Trailer.Offset:]}.writeTo(w.trailers)
+	return err
 }
 
 func (w *writer) finishVolume() error {
-	if w.packs == nil {
+	if len(w.files) == 0 {
 		return nil
 	}
-	if err := errors.Join(w.packs.Sync(), w.trailers.Sync(), w.packs.Close(), w.trailers.Close()); err != nil {
+	if err := finish(w.dir, w.files); err != nil {
 		return err
 	}
-	w.label.Volumes = append(w.label.Volumes, w.count)
-	w.packs, w.trailers, w.count, w.size = nil, nil, 0, 0
+	if w.label.Volumes = append(w.label.Volumes, w.count); w.label.isArchive() {
+		w.label.Manifests = append(w.label.Manifests, w.twice)
+	}
+	w.files, w.count, w.twice, w.size = nil, 0, 0, 0
 	return w.label.write(w.dir)
+}
+
+// create makes files that the label does not count yet.
+func create(paths []string) (files []*os.File, err error) {
+	for _, path := range paths {
+		f, err := os.Create(path)
+		if err != nil {
+			discard(files)
+			return nil, err
+		}
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+// finish makes such files durable, and closes them.
+func finish(dir string, files []*os.File) (err error) {
+	for _, f := range files {
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	config.SyncDir(dir)
+	return err
+}
+
+// discard gives their room back. Any that stays is overwritten by the next export.
+func discard(files []*os.File) {
+	for _, f := range files {
+		_, _ = f.Close(), os.Remove(f.Name())
+	}
 }

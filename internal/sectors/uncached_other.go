@@ -1,6 +1,6 @@
 //go:build !linux
 
-package seed
+package sectors
 
 import "os"
 

@@ -1,4 +1,4 @@
-package seed
+package sectors
 
 import (
 	"errors"
@@ -27,12 +27,12 @@ func (u uncached) readDirect(p []byte, offset int64) (int, error) {
 	}
 	defer f.Close()
 	// Direct I/O needs aligned memory.
-	sector, err := unix.Mmap(-1, 0, sectorSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	sector, err := unix.Mmap(-1, 0, Size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = unix.Munmap(sector) }()
-	skipped := int(offset % sectorSize)
+	skipped := int(offset % Size)
 	if _, err := f.Seek(offset-int64(skipped), io.SeekStart); err != nil {
 		return 0, err
 	}

@@ -1,0 +1,171 @@
+package seed
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/pack"
+)
+
+const lockFile = "meshvault-seed.lock"
+
+// Wanted is a snapshot, and a site that lists it.
+type Wanted struct {
+	api.SnapshotInfo
+	Site *client.Site
+}
+
+// Archiving adds snapshots to an archive, which it makes if need be.
+type Archiving struct {
+	// Snapshots must not be empty.
+	Snapshots []Wanted
+	Dir       string
+	// Repair reads all that the archive holds, so that what is damaged is written again. Otherwise its trailers are believed.
+	Repair bool
+	// Scratch is for about 20 bytes a chunk.
+	Scratch string
+	Tally   *Tally
+	// Warn hears of each damaged file that is met.
+	Warn func(error)
+
+	*shipment
+}
+
+// Run returns how many snapshots the archive then holds. Unless it fails, they are all synced.
+func (a *Archiving) Run(ctx context.Context) (held int, err error) {
+	if err := makeDurably(a.Dir); err != nil {
+		return 0, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(a.Dir, lockFile))
+	if _, unwritable := errors.AsType[*fs.PathError](err); unwritable {
+		return 0, err
+	} else if err != nil {
+		return 0, fmt.Errorf("%s can't be locked, so another export may be writing to it: %w", a.Dir, err)
+	}
+	defer lock.Close()
+	archive, err := a.open(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if a.shipment, err = newShipment(a.Scratch, a.Tally); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, a.names.close()) }()
+	a.key, a.nodesTwice = archive.key, true
+	if err := a.learnNames(ctx, archive); err != nil {
+		return 0, err
+	}
+	w := &writer{dir: a.Dir, label: archive.label}
+	if err := a.write(ctx, []*writer{w}, a.plan); err != nil {
+		return 0, err
+	}
+	return a.list(ctx, archive, w)
+}
+
+// makeDurably makes a folder, and syncs each above it in which it made one.
+func makeDurably(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if parent != filepath.Clean(dir) {
+		if err := makeDurably(parent); err != nil {
+			return err
+		}
+	}
+	defer config.SyncDir(parent)
+	return os.MkdirAll(dir, 0o700)
+}
+
+// open labels a folder that is no archive yet.
+func (a *Archiving) open(ctx context.Context) (*Archive, error) {
+	site := a.Snapshots[0].Site
+	keyOf := func(req *api.SeedKeyRequest) ([32]byte, error) {
+		resp, err := client.Call(ctx, site, api.SeedKey, req)
+		if err != nil {
+			return [32]byte{}, err
+		}
+		return resp.Key, nil
+	}
+	if LooksWritten(a.Dir) {
+		return OpenArchive(a.Dir, keyOf, a.Warn)
+	}
+	l := label{Format: labelFormat, Seed: rand.Text(), From: site.Name}
+	key, err := keyOf(&api.SeedKeyRequest{Seed: l.Seed})
+	if err != nil {
+		return nil, err
+	}
+	l.KeyCheck = keyCheck(key)
+	return &Archive{a.Dir, l, key, a.Warn}, l.write(a.Dir)
+}
+
+// LooksWritten reports whether a folder has a label or a volume, as archives and seed disks do.
+func LooksWritten(dir string) bool {
+	files, _ := os.ReadDir(dir) // Whatever is done with it next meets the error again.
+	return slices.ContainsFunc(files, func(f fs.DirEntry) bool {
+		return f.Name() == labelFile || f.Name() == labelCopy || strings.HasSuffix(f.Name(), ".packs")
+	})
+}
+
+// learnNames enters the chunks that the archive holds.
+func (a *Archiving) learnNames(ctx context.Context, archive *Archive) error {
+	add := func(_ Stored, entries []pack.Entry) (err error) {
+		for i := 0; i < len(entries) && err == nil; i++ {
+			_, err = a.names.add(entries[i].Name)
+		}
+		return err
+	}
+	if !a.Repair {
+		if err := archive.Trailers(ctx, add); err != nil {
+			return err
+		}
+	}
+	return archive.scanVolumes(ctx, a.Repair, add)
+}
+
+// plan goes from the newest snapshot back, so that it lies in the longest runs. The first of each
+// dataset has no base: that the archive holds a manifest node does not show that it holds what is below.
+func (a *Archiving) plan(ctx context.Context, start func(read)) error {
+	slices.SortFunc(a.Snapshots, func(x, y Wanted) int { return y.Compare(&x.SnapshotInfo) })
+	a.Snapshots = slices.CompactFunc(a.Snapshots, func(x, y Wanted) bool { return x.ID == y.ID })
+	for _, s := range a.Snapshots {
+		if err := a.planSnapshot(ctx, s.Site, s.SnapshotInfo, start); err != nil {
+			return err
+		}
+		a.bases[datasetOf(s.SnapshotInfo)] = s.Snapshot.Root
+	}
+	return nil
+}
+
+// list writes the records that the archive does not have twice, and then the label.
+func (a *Archiving) list(ctx context.Context, archive *Archive, w *writer) (held int, err error) {
+	listed := archive.Snapshots(ctx)
+	var fresh []api.SnapshotInfo
+	for _, s := range a.Snapshots {
+		if listed.copies[s.ID] < 2 {
+			if s.Verdict.Pending() {
+				s.Site.AwaitVerdict(ctx, &s.SnapshotInfo)
+			}
+			fresh, listed.copies[s.ID] = append(fresh, s.SnapshotInfo), 2
+		}
+	}
+	if err = context.Cause(ctx); err == nil && len(fresh) > 0 {
+		err = w.addList(fresh, a.key)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(listed.copies), w.label.write(a.Dir)
+}

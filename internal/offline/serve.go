@@ -1,0 +1,138 @@
+package offline
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// pageSize snapshots go into one reply.
+const pageSize = 500
+
+func (s *Site) handle(mux *rpc.Mux) {
+	api.Snapshots.Handle(mux, s.snapshots)
+	api.Resolve.Handle(mux, s.resolve)
+	api.FindLatest.Handle(mux, s.findLatest)
+	api.Read.Handle(mux, s.read)
+	api.SeedKey.Handle(mux, func(_ context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
+		return &api.SeedKeyResponse{Key: s.secrets.Secret(req.Purpose())}, nil
+	})
+	// Nothing is collected or judged here, and a round trip costs nothing.
+	answer(mux, api.Renew, api.RenewResponse{Lease: time.Hour})
+	answer(mux, api.End, rpc.Empty{})
+	answer(mux, api.AwaitVerdict, record.Verdict{})
+	answer(mux, api.Completeness, api.Caveat{})
+	answer(mux, api.Ahead, api.ReadResponse{})
+	answer(mux, api.Prepare, api.PrepareResponse{})
+}
+
+func answer[Req, Resp any](mux *rpc.Mux, m rpc.Method[Req, Resp], always Resp) {
+	m.Handle(mux, func(context.Context, *Req) (*Resp, error) { return new(always), nil })
+}
+
+func (s *Site) read(ctx context.Context, req *api.ReadRequest) (*api.ReadResponse, error) {
+	var plain, encoded buffer.Loan
+	defer plain.End()
+	found, err := s.chunks.lend(ctx, req.Names, &plain)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.DisksAway, "%w", err) // No smaller request would fare better.
+	}
+	var chunks []chunk.Chunk
+	for i, data := range found {
+		if data != nil {
+			chunks = append(chunks, chunk.Chunk{Name: req.Names[i], Data: data})
+		}
+	}
+	build := block.BuildRaw
+	if s.Compress {
+		build = block.BuildLent
+	}
+	parts := block.Encodings(build(chunks, &encoded))
+	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: parts, Lent: encoded.Pass()}}, nil
+}
+
+// arrived reports whether a snapshot has been whole. A site may have had all of one, and not yet recorded that on its disks.
+func (s *Site) arrived(ctx context.Context, e *catalog.Entry) (bool, error) {
+	if e.Listed {
+		return true, nil
+	}
+	_, lacking, err := (&inspection{chunks: s.chunks}).casualties(ctx, e.Snapshot.Root, 0)
+	return !lacking, err
+}
+
+func (s *Site) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.SnapshotsResponse, error) {
+	page, among := &api.SnapshotsResponse{}, api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
+	for next, _ := binary.Uvarint(req.After); next < uint64(len(s.list.all)); next++ {
+		if len(page.Snapshots) == pageSize {
+			page.Next = binary.AppendUvarint(nil, next)
+			break
+		}
+		e := s.list.all[next]
+		if e.Expired || !among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) || e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" {
+			continue
+		}
+		if arrived, err := s.arrived(ctx, e); err != nil {
+			return nil, err
+		} else if arrived {
+			page.Snapshots = append(page.Snapshots, s.list.describe(e))
+		}
+	}
+	return page, nil
+}
+
+// resolve also finds what is in the trash or has yet to arrive, since nothing here can undelete or fetch it.
+func (s *Site) resolve(_ context.Context, req *api.ResolveRequest) (*api.ResolveResponse, error) {
+	among := api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
+	candidates := s.list.all
+	if id, err := record.ParseID(req.Spec); err == nil && s.list.byID[id] != nil {
+		candidates = []*catalog.Entry{s.list.byID[id]}
+	}
+	matches := slices.DeleteFunc(slices.Clone(candidates), func(e *catalog.Entry) bool {
+		return !among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) || !strings.HasPrefix(e.ID.String(), req.Spec)
+	})
+	switch len(matches) {
+	case 0:
+		return nil, rpc.Errorf(rpc.NotFound, "there is no snapshot %.80q in %s", req.Spec, s.name)
+	case 1:
+		return &api.ResolveResponse{Snapshot: s.list.describe(matches[0])}, nil
+	}
+	return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
+}
+
+func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
+	resp, lists := &api.LatestResponse{}, api.Lists{LatestRequest: req}
+	matches := slices.DeleteFunc(slices.Clone(s.list.all), func(e *catalog.Entry) bool {
+		return e.Expired || e.Snapshot.OfBucket() || !lists.Matches(&e.Snapshot)
+	})
+	if len(matches) == 0 && req.Holding != "" && !req.SecondLook() {
+		req.Holding = ""
+		return s.findLatest(ctx, req)
+	}
+	slices.SortFunc(matches, byAge)
+	for _, e := range slices.Backward(matches) {
+		if arrived, err := s.arrived(ctx, e); err != nil {
+			return nil, err
+		} else if !arrived {
+			if resp.Pending == nil {
+				resp.Pending = new(s.list.describe(e))
+				resp.Pending.Sites = e.Sites
+			}
+			continue
+		}
+		if named, err := lists.Check(ctx, s.chunks, &e.Snapshot); named || err != nil {
+			resp.Listed, resp.Siblings = new(s.list.describe(e)), s.list.siblings(e)
+			return resp, err
+		}
+	}
+	return resp, nil
+}

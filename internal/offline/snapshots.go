@@ -1,0 +1,55 @@
+package offline
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// snapshots are those that the folders record.
+type snapshots struct {
+	// all has each dataset's together, oldest first.
+	all  []*catalog.Entry
+	byID map[record.ID]*catalog.Entry
+	// heads has those of each host.
+	heads map[string][]*catalog.Entry
+}
+
+// newSnapshots takes the first entry that it finds of each snapshot.
+func newSnapshots(entries []catalog.Entry) snapshots {
+	s := snapshots{byID: map[record.ID]*catalog.Entry{}, heads: map[string][]*catalog.Entry{}}
+	for i := range entries {
+		if e := &entries[i]; s.byID[e.ID] == nil {
+			if s.byID[e.ID], s.all = e, append(s.all, e); e.Head {
+				s.heads[e.Snapshot.Host] = append(s.heads[e.Snapshot.Host], e)
+			}
+		}
+	}
+	slices.SortFunc(s.all, func(a, b *catalog.Entry) int {
+		return cmp.Or(cmp.Compare(a.Snapshot.Host, b.Snapshot.Host), cmp.Compare(a.Snapshot.Dataset, b.Snapshot.Dataset), byAge(a, b))
+	})
+	return s
+}
+
+func byAge(a, b *catalog.Entry) int {
+	return cmp.Or(a.Snapshot.Compare(&b.Snapshot), a.ID.Compare(b.ID))
+}
+
+// siblings returns the heads that were made apart from e. An archive knows of none.
+func (s snapshots) siblings(e *catalog.Entry) (ids []record.ID) {
+	lookup := func(id record.ID) catalog.Entry { return *cmp.Or(s.byID[id], &catalog.Entry{}) }
+	for _, head := range s.heads[e.Snapshot.Host] {
+		if e.Head && head.Snapshot.Dataset == e.Snapshot.Dataset && catalog.Apart(e, head, lookup) {
+			ids = append(ids, head.ID)
+		}
+	}
+	return ids
+}
+
+// describe names no site, since none is known to have the snapshot now.
+func (s snapshots) describe(e *catalog.Entry) api.SnapshotInfo {
+	return api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Held: e.Held, Head: e.Head, Sibling: len(s.siblings(e)) > 0}
+}
