@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -78,15 +80,22 @@ func (m *machine) await(ctx context.Context, site int, t topic, count int) (map[
 // gather waits for the notes of the first count machines, and reads them.
 func gather[Note any](ctx context.Context, m *machine, t topic, count int) ([]Note, error) {
 	listed, err := m.await(ctx, 0, t, count)
+	if err != nil {
+		return nil, err
+	}
 	notes := make([]Note, count)
-	for i := 0; i < count && err == nil; i++ {
-		err = persist(ctx, func() error {
-			encoded, err := restore(ctx, m.sites[0], listed[i])
-			if err != nil {
-				return err
-			}
-			return json.Unmarshal(encoded, &notes[i])
+	var reading errgroup.Group
+	reading.SetLimit(16)
+	for i := range count {
+		reading.Go(func() error {
+			return persist(ctx, func() error {
+				encoded, err := restore(ctx, m.sites[0], listed[i])
+				if err != nil {
+					return err
+				}
+				return json.Unmarshal(encoded, &notes[i])
+			})
 		})
 	}
-	return notes, err
+	return notes, reading.Wait()
 }
