@@ -54,6 +54,9 @@ type replica struct {
 	applies  diskQueue
 	restored Position // of the last state transfer that Raft accepted, with its configuration
 	pace     pace
+	appended Position // the last entry that Raft has given to the log
+	ticked   bool     // Raft's next messages may be those of a tick
+	round
 	outbox
 	proposals
 	reads
@@ -115,7 +118,7 @@ func (r *replica) do(f func()) {
 		return
 	}
 	f()
-	for r.raft.HasReady() {
+	for r.nextRound(); r.raft.HasReady(); r.nextRound() {
 		rd := r.raft.Ready()
 		for _, m := range rd.Messages {
 			r.route(m)
@@ -127,6 +130,7 @@ func (r *replica) do(f func()) {
 			r.follow(rd.Lead)
 		}
 	}
+	r.ticked = false
 	r.flush()
 }
 
@@ -138,13 +142,18 @@ func (r *replica) route(m *pb.Message) {
 		if m.GetSnapshot() != nil {
 			r.restored = m.GetSnapshot().GetMetadata().GetIndex()
 		}
+		if entries := m.GetEntries(); len(entries) > 0 {
+			r.appended = entries[len(entries)-1].GetIndex()
+		}
 		if len(m.GetResponses()) > 0 { // Otherwise it is only a term or commit index, which nobody stores.
 			r.appends.push(m)
 		}
 	case raft.LocalApplyThread:
 		r.applies.push(m)
 	default:
-		r.send(m)
+		if !r.needless(m) {
+			r.send(m)
+		}
 	}
 }
 
@@ -220,6 +229,7 @@ func (r *replica) keepTime() {
 			r.g.activity.stir()
 		}
 		r.do(func() {
+			r.ticked = true
 			for range ticks {
 				r.raft.Tick()
 			}

@@ -68,7 +68,7 @@ func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, e
 }
 
 func (r *replica) submit(p *proposal) {
-	_ = r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{p.entry}}) // It is repeated if dropped.
+	r.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: []*pb.Entry{p.entry}})
 }
 
 func (r *replica) repeatProposals() {

@@ -30,10 +30,12 @@ type bounds struct{ lo, hi string }
 
 func (b bounds) holds(key string) bool { return b.lo <= key && key < b.hi }
 
-// table is the rows between two bounds, at every position from since on. They are never changed in place.
+// table is the rows between two bounds, at every position from since on.
 type table struct {
 	rows  []row
 	since Position
+	// lent says that a reader may have the rows, so that a change needs a copy.
+	lent bool
 }
 
 type row struct{ key, value []byte }
@@ -73,6 +75,10 @@ func (s *smallTables) get(b bounds) (table, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t, known := s.tables[b]
+	if known && !t.lent {
+		t.lent = true
+		s.tables[b] = t
+	}
 	return t, known
 }
 
@@ -100,10 +106,10 @@ func (s *smallTables) note(written map[string]hotRow, at Position) {
 			if !b.holds(key) {
 				continue
 			}
-			if t.since != at {
-				t = table{slices.Clone(t.rows), at}
+			if t.lent {
+				t.rows = slices.Clone(t.rows)
 			}
-			t.rows = withWrite(t.rows, []byte(key), w)
+			t = table{rows: withWrite(t.rows, []byte(key), w), since: at}
 			small = small && len(w.value) <= maxHotValue
 		}
 		if small && len(t.rows) <= maxTableRows {

@@ -189,7 +189,7 @@ func (r *replica) take(encoded [][]byte) error {
 			if messages[i].GetType() == pb.MsgHeartbeat {
 				r.beat.Store(&heartbeat{messages[i].GetFrom(), time.Now()})
 			}
-			_ = r.raft.Step(&messages[i]) // It refuses strangers, and proposals that it cannot take now.
+			r.step(&messages[i])
 		}
 	})
 	return nil
