@@ -39,6 +39,15 @@ func StandsForLarge(size int) bool { return size == ChunkSize && Enabled() }
 // Overfull reports whether so many chunks would be too many for a pack, were they real.
 func Overfull(chunks int) bool { return Enabled() && chunks > PackChunks }
 
+// PacksInFlight returns how many packs a node may write at once in place of a real node's limit, which bounds its memory.
+// Tiny packs spend their time in round trips.
+func PacksInFlight(limit int) int {
+	if !Enabled() {
+		return limit
+	}
+	return 8 * limit
+}
+
 // Enlarge returns the bytes of real packs for which so many bytes of this store's packs of file data stand.
 func Enlarge(bytes uint64) uint64 {
 	if !Enabled() {

@@ -49,6 +49,7 @@ type Config struct {
 // Index is one node's partitions, and its way to the others.
 type Index struct {
 	Config
+	outbox   outbox
 	updates  updates
 	laggards roster.Laggards
 	// corrupt holds the error that calls for building the database anew.
@@ -88,10 +89,7 @@ func Open(cfg Config) (*Index, error) {
 			return nil, fmt.Errorf("open the index: %w", err)
 		}
 	}
-	updateMethod.Handle(cfg.Mux, func(_ context.Context, req *updateRequest) (*rpc.Empty, error) {
-		x.Accept(req.Bytes())
-		return nil, nil
-	})
+	updateMethod.Handle(cfg.Mux, x.receive)
 	lookupMethod.Handle(cfg.Mux, x.answer)
 	return x, nil
 }

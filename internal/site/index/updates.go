@@ -2,27 +2,13 @@ package index
 
 import (
 	"container/list"
-	"context"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
-	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
 // maxUpdateBytes bounds the memory of updates whose packs are not in the table yet.
 const maxUpdateBytes = 64 << 20
-
-var updateMethod = rpc.Method[updateRequest, rpc.Empty]{Path: "/index/offer", Allow: rpc.SiteNodes, MaxBytes: 16 << 20}
-
-type updateRequest struct{ rpc.Bulk }
-
-// Send hands an Update to a node. A failure only costs that node a read.
-func (x *Index) Send(ctx context.Context, n *roster.Node, update []byte) {
-	ctx, cancel := n.Bind(ctx)
-	defer cancel()
-	_, _ = updateMethod.Call(ctx, x.Client, n.Addr, &updateRequest{rpc.Bulk{Parts: [][]byte{update}}})
-}
 
 // Accept keeps an Update until its pack appears in the table.
 func (x *Index) Accept(buf []byte) {

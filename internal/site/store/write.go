@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -34,7 +35,7 @@ const (
 // dispatch starts as many packs as it may. The caller holds the writer's lock.
 func (s *Store) dispatch() {
 	w := &s.writer
-	for w.inFlight < maxPacks && s.life.Err() == nil {
+	for w.inFlight < miniature.PacksInFlight(maxPacks) && s.life.Err() == nil {
 		parts, size, reserve := w.nextPack()
 		if parts == nil {
 			return
@@ -180,7 +181,7 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	updateTheRest := func() {
 		for _, n := range v.Nodes {
 			if n.Up && !slices.Contains(shipment.Nodes, n) {
-				go s.Index.Send(ctx, n, update(n))
+				s.Index.Send(s.life, n, update(n))
 			}
 		}
 	}
