@@ -38,6 +38,12 @@ var keepCommand = consensus.Change("usage/keep", func(tx kv.Tx, hosts *[]keptHos
 	return nil
 })
 
+// isAllInCatalog reports whether the catalog says all that the next leader needs to know of an attempt.
+// The log would otherwise get each of a host's backups of the last day again with every upload.
+func (a *attempt) isAllInCatalog() bool {
+	return a.Saved && !a.Objects && len(a.Took) == 0 && a.told == 0
+}
+
 // encodeKept includes the recent uploads, since those may fail with the leader and come again.
 // The attempts that were active last share the room for them.
 func encodeKept(all account) []byte {
@@ -97,7 +103,7 @@ func (l *book) keep(ctx context.Context, hosts ...string) error {
 	_ = l.look(func(r kv.Reader) error {
 		change = l.changes
 		for _, host := range slices.Sorted(maps.Keys(l.unkept)) {
-			rows = append(rows, keptHost{host, encodeKept(l.own(r, host))})
+			rows = append(rows, keptHost{host, encodeKept(slices.DeleteFunc(slices.Clone(l.own(r, host)), (*attempt).isAllInCatalog))})
 		}
 		return nil
 	})
