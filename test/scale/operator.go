@@ -234,7 +234,7 @@ func (o *operator) closeNight(ctx context.Context) error {
 	}
 	r.Seconds["day"] = time.Since(o.began).Seconds()
 	r.addTallies(tallies, r.Night == o.killSite)
-	r.addReadings(readings, o.Nodes)
+	r.addReadings(readings, o.Nodes, o.Cache)
 	r.addStatus(o.before, status, o.Nodes)
 	o.before = status.Storage
 	for _, v := range r.Violations {

@@ -11,9 +11,11 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
@@ -30,6 +32,8 @@ type plan struct {
 	Own, Shared, Change int
 	Keep                int
 	Quiet               nights
+	// Cache is each node's, in bytes.
+	Cache int64
 }
 
 // nights is a range of nights. The zero value is empty.
@@ -91,6 +95,8 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	flags.IntVar(&p.Shared, "shared", 10_000, "chunks that a host shares with fifty others")
 	flags.IntVar(&p.Change, "change", 700, "mean new chunks of a host in a night")
 	flags.IntVar(&p.Keep, "keep", 55, "snapshots that the policy keeps of each host")
+	cache := config.Size(config.DefaultCache)
+	flags.Var(&cache, "cache", "each node's cache, as a `size`")
 	flags.Var(&p.Quiet, "quiet", "`nights`, such as 13-54, with a third of the change")
 	if err := flags.Parse(args); err != nil {
 		return err
@@ -98,7 +104,7 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	if *kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || *second < 0 || p.Hosts > mostFolders/2 {
 		return fmt.Errorf("init needs --kit, positive counts and at most %d hosts", mostFolders/2)
 	}
-	if *pattern == "" {
+	if p.Cache = int64(cache); *pattern == "" {
 		if p.Addresses, err = proc.Here().FreeAddresses(p.Nodes + *second); err != nil {
 			return err
 		}
@@ -121,11 +127,24 @@ func (p *plan) writeKit(ctx context.Context, kit string) error {
 	if _, err := proc.Here().Succeed(ctx, meshvault(time.Hour, "init", file, "--out", filepath.Join(kit, "mesh"))); err != nil {
 		return err
 	}
+	if err := p.setCaches(kit); err != nil {
+		return err
+	}
 	encoded, err := json.Marshal(p)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(kit, "plan.json"), encoded, 0o600)
+}
+
+func (p *plan) setCaches(kit string) error {
+	files, err := filepath.Glob(filepath.Join(kit, "mesh", "nodes", "*", "node.toml"))
+	setting := regexp.MustCompile(`(?m)^cache = .*$`)
+	for _, file := range files {
+		text, unread := os.ReadFile(file)
+		err = errors.Join(err, unread, os.WriteFile(file, setting.ReplaceAll(text, fmt.Appendf(nil, "cache = '%s'", config.Size(p.Cache))), 0o600))
+	}
+	return err
 }
 
 func loadPlan(kit string) (*plan, error) {

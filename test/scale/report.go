@@ -10,15 +10,14 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const (
-	// memoryLimit is what a node may hold resident: 2 GB and its cache.
-	memoryLimit = 2e9 + config.DefaultCache
+	// memoryLimit is what a node may hold resident besides its cache.
+	memoryLimit = 2e9
 
 	// Upkeep is priced for a site that takes fullNight new chunks a night, on spindles that need seek seconds for an operation.
 	fullNight, spindles = 50e6, 24
@@ -106,7 +105,7 @@ func (h histogram) quantile(share float64) float64 {
 }
 
 // addReadings takes those of all machines, of which the first site has the first nodes.
-func (r *report) addReadings(readings []reading, nodes int) {
+func (r *report) addReadings(readings []reading, nodes int, cache int64) {
 	r.Counters, r.Disk = counters{}, map[string]int64{}
 	for i, node := range readings {
 		r.PeakMemory = max(r.PeakMemory, node.PeakMemory)
@@ -123,7 +122,7 @@ func (r *report) addReadings(readings []reading, nodes int) {
 			r.Disk[folder] = max(r.Disk[folder], size)
 		}
 	}
-	if r.PeakMemory > memoryLimit {
+	if r.PeakMemory > memoryLimit+uint64(cache) {
 		r.violate(fmt.Errorf("a node held %d MB", r.PeakMemory/1e6))
 	}
 }
