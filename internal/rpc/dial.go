@@ -67,6 +67,8 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
 	if c.options.WAN {
 		s.onWrite = govern(tcp, false)
+	} else if local := c.options.Local; local != nil {
+		s.onWrite = local.losses.watch(tcp, addr)
 	}
 	secure := &conn{socket: s}
 
@@ -112,6 +114,11 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive()}
 	if c.options.WAN {
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error { return raw.Control(tuneForWAN) }
+	} else if local := c.options.Local; local != nil {
+		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
+			local.losses.watch(raw, addr)()
+			return nil
+		}
 	}
 	dial := c.options.Dial
 	if dial == nil {

@@ -36,6 +36,8 @@ type Mux struct {
 	pages                *http.ServeMux
 	// versionWarnings spaces out the log's lines about callers of another version.
 	versionWarnings rate.Sometimes
+	losses          lossWatch
+	dismissable     sync.Map // of *acceptedConn
 
 	mu        sync.RWMutex
 	routes    map[string]*route

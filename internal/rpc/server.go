@@ -60,6 +60,12 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		switch {
 		case c.protocol == frameProtocol:
 			c.socket.patience = stallTimeout
+			if c.peer.Role == trust.Node && c.peer.Site == m.site {
+				c.socket.onWrite = m.losses.watch(c.socket.Conn, c.peer.Name)
+			} else if c.peer.Role != trust.Node {
+				m.dismissable.Store(c, nil)
+				defer m.dismissable.Delete(c)
+			}
 			m.serveFrames(ctx, c)
 		case c.protocol == multiplexProtocol && c.peer.Role == trust.Node:
 			c.socket.patience = stallTimeout

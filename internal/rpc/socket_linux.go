@@ -54,6 +54,13 @@ func sendingOf(c net.Conn) (s Sending) {
 	return s
 }
 
+func socketDelivery(socket uintptr) Delivery {
+	const longestTrip = 50 // milliseconds, within a site
+	info, _ := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
+	// Retransmits counts the timeouts since the last acknowledgement.
+	return Delivery{Resent: info.Total_retrans, Pending: info.Unacked > 0 || info.Notsent_bytes > 0, Stuck: info.Retransmits > 0 && info.Last_data_sent > longestTrip}
+}
+
 // lastReceived returns when the kernel last took data of a connection in, or zero.
 func lastReceived(c net.Conn) (last time.Time) {
 	control(c, func(socket uintptr) {

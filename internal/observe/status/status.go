@@ -128,7 +128,9 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 		case !r.Group.Up(m.ID) || applied+lagLimit < r.Group.Applied():
 			n.State = api.NodeCatchingUp
 		}
-		if why := r.Group.Stalled(m); why != "" {
+		if why := r.Group.Impaired(m); why != "" {
+			s.Problem("%s is impaired: %s", n.Name, why)
+		} else if why := r.Group.Stalled(m); why != "" {
 			s.Problem("%s cannot serve: %s", n.Name, why)
 		} else if n.State != api.NodeUp && n.State != api.NodeWaiting {
 			s.Problem("%s is %s", n.Name, n.State)

@@ -39,6 +39,11 @@ func (p plan) epoch() epoch {
 	return generation<<randomBits | epoch(randomID()%(1<<randomBits))
 }
 
+// pledgedRoster returns what a pledge keeps of the plan's membership.
+func (p plan) pledgedRoster() membership {
+	return membership{Lineage: p.membership.Lineage, Members: p.membership.voters()}
+}
+
 // pledge binds a waiting run to an epoch. The run's log is then known to be the
 // one that it described, and the run can serve no other founder.
 type pledge struct {
@@ -72,7 +77,7 @@ func (g *Group) found(self *run, p plan) error {
 			return fmt.Errorf("node %s: %w", h.Name, ErrDiverged)
 		}
 	}
-	voters := membership{Lineage: p.membership.Lineage, Members: p.membership.voters()}
+	voters := p.pledgedRoster()
 	var pledges errgroup.Group
 	for _, h := range p.pledgers {
 		if h.Run != self.id {

@@ -95,6 +95,7 @@ type Group struct {
 	sums     checksums
 	endings  endings
 	activity activity
+	wakes    gauge
 
 	ctx     context.Context // ends when the member stops, with the reason as its cause
 	stop    context.CancelCauseFunc
@@ -159,6 +160,7 @@ func Open(cfg Config) (*Group, error) {
 	pageMethod.Handle(cfg.Mux, g.servePage)
 	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)
 	g.workers.Go(g.live)
+	g.workers.Go(g.judge)
 	return g, nil
 }
 
@@ -237,7 +239,8 @@ func (g *Group) Barrier(ctx context.Context) (Position, error) {
 
 // Ready reports whether this run has joined the site, and holds everything that
 // was committed before it started. A node whose disk lags the others by seconds
-// is not ready, nor is one that hears its leader and cannot call it. One that is cut off is, so reads that must be current take a Barrier.
+// is not ready, nor is one that is set aside, or that hears its leader and cannot call it.
+// One that is cut off is, so reads that must be current take a Barrier.
 func (g *Group) Ready() bool {
 	r := g.replica()
 	return r != nil && r.ready.Load()
@@ -275,7 +278,7 @@ func (g *Group) up(m Member) bool {
 		return g.Ready()
 	}
 	h, ok := g.peers.at(m.Addr)
-	return ok && h.Run == m.Run && h.Stage.Ready
+	return ok && h.Run == m.Run && h.Stage.Ready && !g.peers.impairment(m.Name).aside
 }
 
 // Leader returns the leader, if this node has heard from one lately.

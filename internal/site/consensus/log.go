@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,9 +30,8 @@ func (id entryID) compare(other entryID) int {
 
 // raftLog is the durable log. One goroutine at a time appends, and one truncates.
 type raftLog struct {
-	disk *disk
-	// writing is when the append under way began, or nil.
-	writing atomic.Pointer[time.Time]
+	disk  *disk
+	syncs gauge
 
 	mu sync.RWMutex // never held across a sync
 	// terms[0] is the last entry truncated away. The rest are the first entries
@@ -83,9 +81,13 @@ func (l *raftLog) note(id entryID) {
 const hungAfter = 15 * time.Second
 
 // hangs reports whether the disk has stopped answering. Where all of a site's disks do, no node falls behind the others.
-func (l *raftLog) hangs() bool {
-	began := l.writing.Load()
-	return began != nil && time.Since(*began) > hungAfter
+func (l *raftLog) hangs() bool { return l.syncs.underWay() > hungAfter }
+
+// syncNothing times a sync that changes no key.
+func (l *raftLog) syncNothing() {
+	batch := l.disk.db.NewBatch()
+	must(batch.LogData(nil, nil))
+	l.syncs.measure(func() { commit(batch, pebble.Sync) })
 }
 
 // append writes entries in order, with one sync. Each replaces whatever the log
@@ -104,9 +106,7 @@ func (l *raftLog) append(entries []*pb.Entry) {
 		must(batch.Set(key, marshal(e), nil))
 		last = e.GetIndex()
 	}
-	l.writing.Store(new(time.Now()))
-	commit(batch, pebble.Sync)
-	l.writing.Store(nil)
+	l.syncs.measure(func() { commit(batch, pebble.Sync) })
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -45,6 +45,10 @@ type hello struct {
 	Stalled string
 	// Unreached are the names of the members that it cannot call.
 	Unreached []string `cbor:",omitempty"`
+	// Suspects are the names of the nodes to which its link is suspect.
+	Suspects []string `cbor:",omitempty"`
+	// Syncing and Waking are from its gauges.
+	Syncing, Waking reading
 	// Waits is why a waiting run founds no epoch.
 	Waits string `cbor:",omitempty"`
 	// Replaced are the nodes whose earlier disks it then waits for.
@@ -86,6 +90,8 @@ type peers struct {
 	self   func() hello
 	news   signal // fires when a node appears, vanishes or changes its stage
 	gap    atomic.Int64
+	// impaired has the verdicts, by name.
+	impaired atomic.Pointer[map[string]impairment]
 
 	disowns func(self, other *hello) bool
 
@@ -116,6 +122,9 @@ type watch struct {
 	called time.Time
 	// unechoed is since when an echo has been awaited, if one is.
 	unechoed time.Time
+	// link is raised by lost packets and by failed calls to a node that runs. examine asks for an echo.
+	link    suspicion
+	examine chan struct{}
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
@@ -155,7 +164,7 @@ func (p *peers) watch(ctx context.Context, addrs map[string]bool) {
 	for addr := range addrs {
 		if p.watches[addr] == nil {
 			ctx, cancel := context.WithCancel(ctx)
-			w := &watch{cancel: cancel, again: make(chan struct{}, 1), answered: time.Now()}
+			w := &watch{cancel: cancel, again: make(chan struct{}, 1), examine: make(chan struct{}, 1), answered: time.Now()}
 			p.watches[addr] = w
 			p.workers.Go(func() { p.probe(ctx, addr, w) })
 			p.workers.Go(func() { p.echo(ctx, addr, w) })
@@ -169,11 +178,13 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		w.due = time.Now().Add(p.lateAfter)
+		runs := w.failed && w.called.After(w.failing) && w.spokeLately()
 		p.mu.Unlock()
 		self := p.self()
 		timed, cancel := context.WithTimeout(ctx, max(callTimeout, p.lateAfter))
 		h, err := helloMethod.Call(timed, p.client, addr, &self)
 		cancel()
+		unreached := err != nil && runs
 		successor, old := err == nil && h.Disowns, err == nil && p.disowns(&self, h)
 		if successor || old {
 			err = errOtherMachines
@@ -190,16 +201,25 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		}
 		w.due, w.failed, w.noticed = time.Time{}, err != nil, w.noticed && err != nil
 		if err == nil {
+			if w.last.Run != h.Run { // A restart loses packets and fails calls.
+				w.link = suspicion{}
+			}
 			w.last, w.answered = *h, time.Now()
 			p.heed(w)
+		} else if unreached {
+			w.link.raise()
 		}
-		vouched := self.Stage.follows() && p.vouchedFor(addr, w)
+		sound := !w.link.raised
+		if !sound {
+			wait.Wake(w.examine)
+		}
+		vouched := sound && self.Stage.follows() && p.vouchedFor(addr, w)
 		p.mu.Unlock()
 		if news {
 			p.activity.stir()
 			p.news.fire()
 		}
-		p.rest(ctx, addr, w, vouched, err == nil && !news && self.Stage.serves() && h.Stage.serves())
+		p.rest(ctx, addr, w, vouched, sound && err == nil && !news && self.Stage.serves() && h.Stage.serves())
 	}
 }
 
@@ -286,7 +306,8 @@ func (s stage) serves() bool  { return s.Ready && s.Led }
 func (s stage) follows() bool { return s.serves() && !s.Leads }
 
 func (h *hello) differs(other *hello) bool {
-	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down) || !slices.Equal(h.Unreached, other.Unreached)
+	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down) || !slices.Equal(h.Unreached, other.Unreached) ||
+		!slices.Equal(h.Suspects, other.Suspects) || h.crawl() != other.crawl()
 }
 
 // announce probes every node now, which tells them of a change here.
@@ -349,7 +370,7 @@ func (p *peers) lost(m Member) bool {
 // answers but is late with its heartbeats is only busy, and its successor would
 // have to begin its work again. If it can't reach a majority, it steps down itself.
 func (p *peers) ticks(leader Member, beat int) int {
-	if p.lost(leader) {
+	if p.lost(leader) || p.impairment(leader.Name).aside {
 		return speedUp
 	}
 	if h, up := p.at(leader.Addr); up && h.Stage.Leads && beat%speedUp != 0 {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,34 +44,13 @@ func (g *Group) reachesMost(members membership) bool {
 	return len(slices.DeleteFunc(members.voters(), g.peers.lost)) >= quorum(len(members.voters()))
 }
 
-// stepAside passes the lead to a voter that this node cannot call, if that one says it can call all the voters,
-// and they are a majority without this node. Only a connection that is still open can carry the message.
-func (g *Group) stepAside(r *replica, members membership) {
-	voters := members.voters()
-	heir, ok := members.find(func(m Member) bool {
-		h, calls := g.peers.caller(m.Addr)
-		return m.Voter && g.peers.unreached(m.Addr, time.Now()) && calls && h.Run == m.Run && h.Stage.follows() &&
-			!slices.ContainsFunc(voters, func(v Member) bool { return slices.Contains(h.Unreached, v.Name) })
-	})
-	if ok && len(voters) > quorum(len(voters)) {
-		r.do(func() { r.raft.TransferLeader(heir.Run) })
-	}
-}
-
-// caller returns what the node at an address said when it last probed this one, and whether that was lately.
-func (p *peers) caller(addr string) (hello, bool) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	if w := p.watches[addr]; w != nil {
-		return w.said, time.Since(w.called) < callTimeout
-	}
-	return hello{}, false
-}
-
 // hindrance says what keeps this node from its part in the group, if it knows. r is nil while its run waits.
 func (g *Group) hindrance(r *replica) error {
 	if err := g.cfg.Stalled(); err != nil || r == nil {
 		return err
+	}
+	if verdict := g.peers.impairment(g.cfg.Self.Name); verdict.aside {
+		return errors.New(verdict.why)
 	}
 	return r.oneWay()
 }

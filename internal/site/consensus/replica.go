@@ -202,7 +202,7 @@ func (r *replica) updateRole() {
 		// it ready may stop the next node.
 		ready = len(head.membership.voters()) >= head.membership.wantedVoters()
 	}
-	ready = ready && !r.diskLags() && r.oneWay() == nil
+	ready = ready && !r.diskLags() && r.g.hindrance(r) == nil
 	var term uint64
 	if status := r.raft.BasicStatus(); ready && status.RaftState == raft.StateLeader && status.GetTerm() == head.applied.Term {
 		term = head.applied.Term
@@ -239,9 +239,8 @@ func (r *replica) keepTime() {
 			r.updateRole()
 			behind = r.diskLags()
 		})
-		if behind && r.lead.Load() == r.id {
-			members := r.g.membership()
-			r.handOver(members, r.g.rank(r, members))
+		if r.lead.Load() == r.id && (behind || r.g.Impaired(r.g.Self()) != "") {
+			r.g.stepAside(r)
 		}
 	}
 }
@@ -300,6 +299,9 @@ func (r *replica) append(requests []*pb.Message) {
 		entries = append(entries, m.GetEntries()...)
 	}
 	r.g.entries.append(entries)
+	if len(requests) == 0 && r.g.entries.syncs.read().Crawls {
+		r.g.entries.syncNothing()
+	}
 	r.do(func() { r.respond(requests...) })
 }
 

@@ -106,6 +106,7 @@ func (g *Group) hello() hello {
 		Last: g.entries.lastID(), Applied: head.applied, Latest: g.cfg.Latest, Format: head.format,
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
+	h.Suspects, h.Syncing, h.Waking = g.peers.suspects(), g.entries.syncs.read(), g.wakes.read()
 	h.Excused, h.Kitless = g.excused.Load().current()
 	if err := g.hindrance(run.replica.Load()); err != nil {
 		h.Stalled = err.Error()
@@ -343,6 +344,9 @@ func (g *Group) Blocked() string {
 		}
 		return "starting"
 	case r.leader() == 0:
+		if choked := g.peers.chokedMembers(); len(choked) > 0 {
+			return "no leader: large packets to or from " + listOf(choked) + " are lost; check the network's MTU"
+		}
 		var down []string
 		for _, m := range g.membership().voters() {
 			if !g.up(m) && m.Run != r.id {

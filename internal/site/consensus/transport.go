@@ -183,6 +183,9 @@ func (r *replica) take(encoded [][]byte) error {
 	}
 	r.do(func() {
 		for i := range messages {
+			if r.g.ignores(&messages[i]) {
+				continue
+			}
 			if messages[i].GetFrom() == r.lead.Load() {
 				r.heard.Store(new(time.Now()))
 			}

@@ -28,7 +28,7 @@ const (
 	fit      fitness = iota
 	lagging          // behind, or down for a moment
 	draining         // and caught up
-	absent           // down for long
+	absent           // down for long, or impaired
 	gone             // down for longer still
 )
 
@@ -43,7 +43,6 @@ func (g *Group) keepVoters(r *replica) {
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
 			case !g.reachesMost(members):
 				// Its probes are then no guide: it keeps its majority, so some of those that seem gone are not.
-				g.stepAside(r, members)
 			case !ok:
 			case c.Member.Run == r.id:
 				r.handOver(members, ranks)
@@ -74,6 +73,8 @@ func (g *Group) rank(r *replica, members membership) map[uint64]fitness {
 		case absence > goneFactor*patience:
 			ranks[m.Run] = gone
 		case absence > patience:
+			ranks[m.Run] = absent
+		case g.Impaired(m) != "":
 			ranks[m.Run] = absent
 		case g.peers.lost(m) || match[m.Run] < m.Joined || match[m.Run]+promotionLag < applied:
 			ranks[m.Run] = lagging

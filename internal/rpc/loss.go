@@ -1,0 +1,85 @@
+package rpc
+
+import (
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// A kernel acknowledges packets however busy its programs are, even paused ones. So a packet that stays
+// unacknowledged although it was sent again shows a fault of the network, which no slow answer does.
+
+// Delivery is what the kernel knows of the packets that a connection has sent.
+type Delivery struct {
+	// Resent counts those that it has ever sent again.
+	Resent uint32
+	// Pending says that some have yet to be acknowledged, and Stuck that the first was lost again after a timeout.
+	Pending, Stuck bool
+}
+
+// deliveryOf takes a socket, or a simulated connection that answers in the kernel's place.
+func deliveryOf(c any) (d Delivery) {
+	switch c := c.(type) {
+	case interface{ Delivery() Delivery }:
+		return c.Delivery()
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			return deliveryOf(raw)
+		}
+	case syscall.RawConn:
+		_ = c.Control(func(socket uintptr) { d = socketDelivery(socket) }) // A closed one has nothing pending.
+	}
+	return d
+}
+
+// lossWatch has a node's connections within its site that may have packets on their way.
+type lossWatch struct {
+	mu sync.Mutex
+	// active is nil until somebody asks for losses, since only that empties it.
+	active map[*watchedConn]struct{}
+}
+
+type watchedConn struct {
+	conn any
+	peer string
+	// written says that it was written to since the last look, and reported is its Resent at the last loss.
+	written  atomic.Bool
+	reported uint32
+}
+
+// watch returns what must be called before each write to a connection.
+func (l *lossWatch) watch(conn any, peer string) (beforeWrite func()) {
+	w := &watchedConn{conn: conn, peer: peer}
+	return func() {
+		if w.written.Swap(true) {
+			return
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.active != nil {
+			l.active[w] = struct{}{}
+		}
+	}
+}
+
+// Losses returns the nodes of the site to which a connection has become Stuck since the last call, or has
+// lost its packet once more. Those that this node dialled are given by address, and its callers by name.
+// A connection is Stuck for a third of a second or more.
+func (m *Mux) Losses() (peers []string) {
+	l := &m.losses
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.active == nil {
+		l.active = map[*watchedConn]struct{}{}
+	}
+	for w := range l.active {
+		written := w.written.Swap(false)
+		switch d := deliveryOf(w.conn); {
+		case d.Stuck && d.Resent != w.reported:
+			w.reported, peers = d.Resent, append(peers, w.peer)
+		case !d.Pending && !written:
+			delete(l.active, w)
+		}
+	}
+	return peers
+}

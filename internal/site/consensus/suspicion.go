@@ -1,0 +1,36 @@
+package consensus
+
+import "time"
+
+const (
+	// A link or a disk must behave for leastProbation before it is trusted again. That time
+	// grows fourfold, up to mostProbation, if it fails within mostProbation of being trusted.
+	leastProbation, mostProbation = 4 * time.Second, 64 * time.Second
+)
+
+// suspicion is raised at once and ends slowly, so that a fault which comes and goes counts as one.
+type suspicion struct {
+	raised bool
+	// changed is the time of the last fault, or else that at which the suspicion ended.
+	changed   time.Time
+	probation time.Duration
+}
+
+// raise notes a fault.
+func (s *suspicion) raise() {
+	switch {
+	case s.raised:
+	case time.Since(s.changed) < mostProbation:
+		s.probation = min(4*s.probation, mostProbation)
+	default:
+		s.probation = leastProbation
+	}
+	s.raised, s.changed = true, time.Now()
+}
+
+// pass notes a test that found no fault.
+func (s *suspicion) pass() {
+	if s.raised && time.Since(s.changed) > s.probation {
+		s.raised, s.changed = false, time.Now()
+	}
+}
