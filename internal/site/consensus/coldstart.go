@@ -165,12 +165,15 @@ func (s coldStartState) missingVoters(members membership) []string {
 		}
 	}
 	// Of the disks that answer and have a commit, one may be an old copy.
-	holders := len(voters)
+	copies := members.leastCopies()
 	if s.hasDemoted(members) {
-		holders++
+		copies = quorum(len(voters))
 	}
-	if len(silent)+len(replaced)+1 < leastCopies(holders) || s.endingsSuffice(members) {
+	if len(silent)+len(replaced)+1 < copies || s.endingsSuffice(members) {
 		return nil
+	}
+	if d := members.Demoted; copies < 2 && d != nil && members.Seats == seatsChanged { // It may have the only other copy.
+		return append(silent, d.Name)
 	}
 	if len(silent)+len(replaced) >= quorum(len(voters)) {
 		return append(silent, replaced...)
@@ -179,7 +182,7 @@ func (s coldStartState) missingVoters(members membership) []string {
 }
 
 // hasDemoted reports whether the member that last lost its vote waits here, on the disk that it had then. With the voters, it makes
-// up all that a leader can have counted, and no leader had fewer than those. So the rule for one voter more holds.
+// up all that a leader can have counted, and no leader had fewer than those. So a commit is on as many of them as a majority of the voters is.
 func (s coldStartState) hasDemoted(members membership) bool {
 	if members.Demoted == nil {
 		return false
@@ -189,8 +192,13 @@ func (s coldStartState) hasDemoted(members membership) bool {
 	return answers && stays && h.Disk == members.Demoted.Disk && !h.Stage.Running
 }
 
-// leastCopies is how many of so many voters have each commit, even if its leader had one voter more or fewer.
-func leastCopies(voters int) int { return (voters + 1) / 2 }
+// leastCopies is how many of the voters have each commit. Until they are settled, its leader may have had one voter more or fewer.
+func (r membership) leastCopies() int {
+	if r.Seats == seatsSettled {
+		return quorum(len(r.voters()))
+	}
+	return (len(r.voters()) + 1) / 2
+}
 
 // endingsSuffice reports whether a majority answers, and endings show that the best log has every commit.
 func (s coldStartState) endingsSuffice(members membership) bool {
@@ -200,7 +208,7 @@ func (s coldStartState) endingsSuffice(members membership) bool {
 			unknown++
 		}
 	}
-	return unknown < leastCopies(len(voters)) && len(voters)-len(s.silentVoters(members)) >= quorum(len(voters))
+	return unknown < members.leastCopies() && len(voters)-len(s.silentVoters(members)) >= quorum(len(voters))
 }
 
 func (s coldStartState) silentVoters(members membership) (names []string) {
@@ -240,7 +248,7 @@ func needsNoSilentVoter(self string, members membership, heard map[string]hello,
 // their present disks and runs. Only they vote, those that voted before first.
 func (s coldStartState) staff(members membership) plan {
 	p := plan{membership: members}
-	p.membership.Demoted = nil
+	p.membership.Seats, p.membership.Demoted = seatsSettled, nil
 	rank := func(m Member) int {
 		switch {
 		case m.Name == s.self:

@@ -76,9 +76,21 @@ type membership struct {
 	// Demoted, if it is set, is the member whose loss of its vote was the last change among the voters.
 	// A leader that lags has then had these voters and that one, and no others.
 	Demoted *machineID `cbor:",omitempty"`
+	// Seats says whether a leader that lags may still count other voters than these.
+	Seats seats `cbor:",omitempty"`
 	// NotesLeaders is unset in the epochs of the first release, whose entries are applied without Config.OnNewLeader.
 	NotesLeaders bool `cbor:",omitempty"`
 }
+
+// A leader is at most one change of the membership behind its log. So it follows each change among the voters
+// with one that changes nothing, after which every leader counts the same voters.
+type seats uint8
+
+// These values are stored. Zero is in the epochs of the first three releases, which never settled.
+const (
+	seatsSettled seats = iota + 1
+	seatsChanged
+)
 
 // machineID tells a node's machine from one that has replaced it.
 type machineID struct {
@@ -182,6 +194,7 @@ const (
 	opDrain
 	opRemove
 	opAllow
+	opSettle
 )
 
 // apply returns the membership after a change at a position, or a refusal.
@@ -192,6 +205,9 @@ func (r membership) apply(c change, at Position) (membership, error) {
 	switch {
 	case c.Op == opFound:
 		return c.Roster, nil
+	case c.Op == opSettle:
+		r.Seats, r.Demoted = seatsSettled, nil
+		return r, nil
 	case c.Op == opAllow:
 		r.Removed = slices.DeleteFunc(slices.Clone(r.Removed), func(n string) bool { return n == name })
 		r.Ousted = slices.DeleteFunc(slices.Clone(r.Ousted), func(m Peer) bool { return m.Name == name && m.Addr == c.Member.Addr })
@@ -239,7 +255,9 @@ func (r membership) apply(c change, at Position) (membership, error) {
 		return r, rpc.Errorf(rpc.Conflict, "without %s, too few of the site's nodes would vote", name)
 	}
 	if !slices.EqualFunc(r.voters(), next.voters(), func(a, b Member) bool { return a.Run == b.Run }) {
-		next.Demoted = nil
+		if next.Demoted = nil; r.Seats == seatsSettled {
+			next.Seats = seatsChanged
+		}
 		if c.Op == opDemote && c.Noted {
 			next.Demoted = &machineID{Peer{Name: old.Name, Addr: old.Addr}, old.ID}
 		}

@@ -43,6 +43,8 @@ func (g *Group) keepVoters(r *replica) {
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
 			case !g.reachesMost(members):
 				// Its probes are then no guide: it keeps its majority, so some of those that seem gone are not.
+			case !ok && members.Seats != seatsSettled:
+				_ = g.change(ctx, change{Op: opSettle}) // The next turn tries again.
 			case !ok:
 			case c.Member.Run == r.id:
 				r.handOver(members, ranks)
