@@ -177,7 +177,7 @@ func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error)
 			lacks = "--racks"
 		case d.nodes < f.Nodes:
 			lacks = fmt.Sprintf("--nodes %d or more", f.Nodes)
-		case f.Links && lab.Network == nil:
+		case (f.Links || f.Lossy) && lab.Network == nil:
 			lacks = "shaped links, and so root"
 		case f.Mount && !drill.CanMount(lab.Dir):
 			lacks = "the right to mount a tmpfs"

@@ -16,6 +16,10 @@ import (
 
 // allDisturbances lists the faults that may cost time, but never data.
 func (h *hardware) allDisturbances() []drill.Disturbance {
+	return append(h.commonDisturbances(), h.greyDisturbances()...)
+}
+
+func (h *hardware) commonDisturbances() []drill.Disturbance {
 	return []drill.Disturbance{
 		{Name: "freeze", Effect: checker.NodeDown, Run: h.atNode(h.freeze)},
 		{Name: "overtake", Effect: checker.Stalled, Run: atSite(h.overtake)},

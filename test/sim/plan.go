@@ -52,8 +52,10 @@ func Faults() []string {
 	return append(Plan{Sites: 2, Nodes: 6, Disks: 2, Racks: 3}.possibleFaults(), disturbanceNames()...)
 }
 
-func disturbanceNames() (names []string) {
-	for _, d := range new(hardware).allDisturbances() {
+func disturbanceNames() []string { return namesOf(new(hardware).allDisturbances()) }
+
+func namesOf(disturbances []drill.Disturbance) (names []string) {
+	for _, d := range disturbances {
 		names = append(names, d.Name)
 	}
 	return names
@@ -108,7 +110,7 @@ func choose(seed uint64, o Options) Plan {
 
 func (p Plan) possibleFaults() (names []string) {
 	for _, f := range drill.Faults() {
-		if (!f.Peers || p.Sites > 1) && (!f.Disks || p.Disks > 1) && (!f.Racks || p.Racks > 0) && p.Nodes >= f.Nodes {
+		if !f.Real && (!f.Peers || p.Sites > 1) && (!f.Disks || p.Disks > 1) && (!f.Racks || p.Racks > 0) && p.Nodes >= f.Nodes {
 			names = append(names, f.Name)
 		}
 	}

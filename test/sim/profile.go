@@ -31,6 +31,7 @@ func profiles() []profile {
 		{"damage", 2, damage},
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
 		{"queue", 0, queue},
+		{"grey", 0, grey},
 		{"latecomers", 0, latecomers},
 	}
 }
@@ -83,7 +84,7 @@ func everything(d dice, p *Plan) {
 	p.Operations = slices.Concat(d.some(80, drill.Operations()...), d.some(30, drill.OptInOperations()...), []string{"forget", "gc"})
 	p.Faults = d.some(pick(d, 10, 20, 35), p.possibleFaults()...)
 	// A disturbance excuses failed requests, so some runs have none.
-	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), disturbanceNames()...)
+	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), namesOf(new(hardware).commonDisturbances())...)
 }
 
 // small starts a plan with little data, and few checks but the invariants.

@@ -77,16 +77,18 @@ func (s coldStartState) planColdStart() (plan, string) {
 	// With most of the site out of reach, these may be old disks on one side of a
 	// partition, and the site alive on the other.
 	var absent []string
+	waiting := 1
 	for _, m := range latest.Members {
-		if _, ok := s.heard[m.Name]; !ok && !slices.Contains(excused, m.Name) {
+		if h, ok := s.heard[m.Name]; !ok && !slices.Contains(excused, m.Name) {
 			absent = append(absent, m.Name)
+		} else if ok && !h.Stage.Running && m.Name != s.self {
+			waiting++
 		}
 	}
-	p := s.staff(latest)
-	if len(absent) >= len(p.pledgers) {
+	if len(absent) >= waiting {
 		needed = append(needed, absent...)
 	}
-	p.forced = len(needed) > 0
+	forced := len(needed) > 0
 	unexcused := func(names []string) []string {
 		return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(excused, name) })
 	}
@@ -112,6 +114,8 @@ func (s coldStartState) planColdStart() (plan, string) {
 	case len(absent) > 0 && s.waited < stragglerWait:
 		return plan{}, "waiting a moment for " + listOf(absent)
 	}
+	p := s.staff(latest)
+	p.forced = forced
 	return p, ""
 }
 

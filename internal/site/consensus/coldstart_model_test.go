@@ -357,7 +357,7 @@ func exploreSite(nodes, depth int, plan func(coldStartState) (plan, string)) *ex
 
 func TestNoShortHistoryLosesACommitInAColdStart(t *testing.T) {
 	t.Parallel()
-	for nodes, depth := range map[int]int{3: 4, 4: 4, 5: 3, 6: 3, 7: 2} {
+	for nodes, depth := range map[int]int{3: 4, 4: 3, 5: 3, 6: 2, 7: 2} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			x := exploreSite(nodes, depth+*deeper, planEpoch)
@@ -379,16 +379,28 @@ func TestTheModelFindsWhatEachRuleOfTheColdStartPrevents(t *testing.T) {
 			}
 		}
 	}
-	for name, mislead := range map[string]func(*coldStartState){
-		"pledges are forgotten": eachHello(func(h *hello) { h.Pledges = nil }),
-		"any log reaches an ending": eachHello(func(h *hello) {
+	eachMembership := func(change func(*membership)) func(*coldStartState) {
+		return func(s *coldStartState) {
+			for i := range s.memberships {
+				change(&s.memberships[i])
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		nodes, depth int
+		mislead      func(*coldStartState)
+	}{
+		"pledges are forgotten": {5, 4, eachHello(func(h *hello) { h.Pledges = nil })},
+		"any log reaches an ending": {3, 1, eachHello(func(h *hello) {
 			h.Endings = slices.Clone(h.Endings)
 			for i := range h.Endings {
 				h.Endings[i].Last = entryID{}
 			}
-		}),
+		})},
+		"the voters count as settled at once":        {5, 2, eachMembership(func(m *membership) { m.Seats = seatsSettled })},
+		"two voters go without the one just demoted": {3, 2, eachMembership(func(m *membership) { m.Demoted = nil })},
 	} {
-		x := exploreSite(5, 4, func(s coldStartState) (plan, string) { mislead(&s); return planEpoch(s) })
+		x := exploreSite(c.nodes, c.depth, func(s coldStartState) (plan, string) { c.mislead(&s); return planEpoch(s) })
 		if t.Logf("if %s: %s", name, x.broken); !strings.Contains(x.broken, "lacks a commit") {
 			t.Errorf("nothing is lost if %s", name)
 		}

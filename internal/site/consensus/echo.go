@@ -17,6 +17,9 @@ const (
 	echoBytes = 128 << 10
 	// echoGaps is the time between echoes on a sound link, in gaps between probes.
 	echoGaps = 100
+	// neighbourGap is that time on one link of each node that is not idle. A host's upload
+	// that never arrives causes no large packet between nodes, which would show the fault.
+	neighbourGap = time.Second
 	// echoTimeout lets a kernel with tcp_mtu_probing find a smaller size, which takes it about 7 seconds each way.
 	echoTimeout = 18 * time.Second
 	// echoPatience is how long echoes may fail before the probes count as failed too.
@@ -61,6 +64,18 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 		}
 		p.mu.Unlock()
 	}
+}
+
+// examineNeighbour asks for an echo from the next node that is up.
+func (g *Group) examineNeighbour() {
+	live := g.Live()
+	if i := slices.IndexFunc(live, func(m Member) bool { return m.ID == g.disk.id }); i >= 0 {
+		g.peers.examine(live[(i+1)%len(live)])
+	}
+}
+
+func (p *peers) examine(members ...Member) {
+	p.each(members, func(w *watch) { wait.Wake(w.examine) })
 }
 
 // noteLosses raises suspicion of the links to these addresses or names. A machine that is off loses packets too, and is merely down.

@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // AddrAfterForwarding has g take a read of origin's that a follower has passed on,
@@ -34,3 +37,9 @@ func (g *Group) SetEchoPatience(d time.Duration) {
 
 // LastIndex returns the position at which this node's log ends.
 func (g *Group) LastIndex() Position { return g.entries.lastID().Index }
+
+// RequestChecksum commits an entry that changes no key.
+func (g *Group) RequestChecksum(ctx context.Context) error {
+	_, err := requestChecksum.Propose(ctx, g, &rpc.Empty{})
+	return err
+}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/time/rate"
 
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -141,12 +142,16 @@ func (p *peers) each(members []Member, f func(*watch)) {
 
 // judge keeps the verdicts up to date, until the member stops.
 func (g *Group) judge() {
+	rounds := rate.Sometimes{Interval: neighbourGap}
 	for suspected := false; g.timeSteps(); {
 		members, self, before := g.membership(), g.cfg.Self.Name, suspected
+		if !g.activity.idle() {
+			rounds.Do(g.examineNeighbour)
+		}
 		g.peers.noteLosses(g.cfg.Mux.Losses())
 		if suspected = len(g.peers.suspects()) > 0; suspected && !before { // The fault may be this node's own.
 			g.activity.stir()
-			g.peers.each(members.voters(), func(w *watch) { wait.Wake(w.examine) })
+			g.peers.examine(members.voters()...)
 		}
 		var found map[string]impairment
 		if suspected || g.entries.syncs.read().Crawls || g.wakes.read().Crawls || g.peers.anyComplains() {

@@ -220,3 +220,22 @@ func testFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote(t *testing.T) {
 	s.Restart(1, 2, 3, 4)
 	expectEverywhere(t, s, "k", "last")
 }
+
+func TestASiteThatRestartedWithFourVotersRestartsWithoutAnyOneOfThem(t *testing.T) {
+	t.Parallel()
+	for silent := range 4 {
+		virtual.Run(t, fmt.Sprint("without=", silent), func(t *testing.T) {
+			s, _, _ := startFive(t)
+			s.Kill(0, 1, 2, 3, 4)
+			s.Restart(0, 1, 2, 3)
+			unlucky := (silent + 1) % 4
+			old := s.CopyDisk(unlucky)
+			s.Kill((silent + 2) % 4)
+			write(t, s.Nodes[silent], "k", "last")
+			s.Kill(0, 1, 2, 3)
+			s.SetDisk(unlucky, old)
+			s.Restart(slices.Delete([]int{0, 1, 2, 3, 4}, silent, silent+1)...)
+			expectEverywhere(t, s, "k", "last")
+		})
+	}
+}

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A link or a disk must behave for leastProbation before it is trusted again. That time
 	// grows fourfold, up to mostProbation, if it fails within mostProbation of being trusted.
-	leastProbation, mostProbation = 4 * time.Second, 64 * time.Second
+	leastProbation, mostProbation = 4 * time.Second, 32 * time.Second
 )
 
 // suspicion is raised at once and ends slowly, so that a fault which comes and goes counts as one.

@@ -80,6 +80,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 	if slices.Contains(cfg.Faults, addSite) {
 		lab.Unborn = 1
 	}
+	lab.Lossy = slices.ContainsFunc(Faults(), func(f Fault) bool { return f.Lossy && slices.Contains(cfg.Faults, f.Name) })
 	m, err := mesh.Start(ctx, lab)
 	if err != nil {
 		return Result{}, err

@@ -27,6 +27,10 @@ type Fault struct {
 	Nodes int  // It needs a site of at least so many nodes.
 	// Simulated means that only a Simulator can cause it.
 	Simulated bool
+	// Real keeps it out of a simulation, which has its own way to cause it.
+	Real bool
+	// Lossy means that it needs a mesh with that setting.
+	Lossy bool
 	// Extra keeps it out of a drill that doesn't ask for it.
 	Extra bool
 	// OptIn keeps it out of "all" too, so that a seed still means the drill that it always has.
@@ -72,6 +76,10 @@ func Faults() []Fault {
 		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},
 		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
 		{Name: "kill-three", run: (*lane).killThree, Nodes: 6, OptIn: true, alone: true},
+		{Name: "lose-packets", run: losing(mesh.SomePackets), Real: true, Lossy: true, OptIn: true},
+		{Name: "lose-large-packets", run: losing(mesh.LargePackets), Real: true, Lossy: true, OptIn: true},
+		{Name: "lose-calls", run: losing(mesh.NewCalls), Real: true, Lossy: true, OptIn: true},
+		{Name: "stutter", run: (*lane).stutter, Real: true, OptIn: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
 }

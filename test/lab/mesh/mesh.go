@@ -31,6 +31,7 @@ type Config struct {
 	Places  []proc.Place   // of the sites, in place of Network and Sites
 	Disks   int            // how many folders each node gets with --disk
 	Racks   int            // over how many racks each site's nodes are dealt; none are named if zero
+	Lossy   bool           // allows Node.Lose, given a Network
 
 	// TrashAt, if it is set, gives each site a trash period of its own.
 	TrashAt func(site int) string

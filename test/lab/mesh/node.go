@@ -46,6 +46,9 @@ func (n *Node) Start(env ...string) error {
 		cmd.Args = append(cmd.Args, "--disk", disk)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
+	if n.Site.mesh.cfg.Lossy {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(n.port()), NoSetGroups: true}}
+	}
 	n.process, err = n.Site.Place.Start(cmd)
 	return err
 }

@@ -29,6 +29,9 @@ type pipe struct {
 	// lastArrival keeps the stream in order. A stall moves it ahead.
 	lastArrival time.Time
 	onLink      bool // It waits for its turn on the link.
+	// lostAgain are the times at which packets are lost after a timeout, and resent counts those that have been reported.
+	lostAgain []time.Time
+	resent    uint32
 
 	reading, writing side
 }
@@ -188,6 +191,7 @@ func (c *conn) Write(data []byte) (int, error) {
 			p.lastArrival = until
 		}
 	}
+	p.suffer(len(data))
 	p.queue(bytes.Clone(data))
 	return len(data), nil
 }

@@ -30,6 +30,7 @@ type Network struct {
 	conns    map[int]*conn // the dialling ends, in order of their opening
 	cuts     map[int]func(from, to *Host) bool
 	troubles []*Trouble
+	losses   []timedLoss
 	last     int // numbers connections and cuts
 }
 
@@ -169,7 +170,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if far.Site < 0 || far.Site >= len(n.links) {
 		return fail(syscall.EHOSTUNREACH)
 	}
-	for pause := time.Second; n.dark[address] || n.isCut(h, far) || n.isCut(far, h); pause *= 2 {
+	for pause := time.Second; n.dark[address] || n.isCut(h, far) || n.isCut(far, h) || n.loses(h, far, 0, time.Now()); pause *= 2 {
 		if !sleep(ctx, pause) {
 			return fail(ctx.Err())
 		}

@@ -1,0 +1,2 @@
+// Package greyfailures tests sites of real processes in which one node half works. The script beside it measures them.
+package greyfailures
