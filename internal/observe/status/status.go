@@ -137,6 +137,8 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 		}
 		if names := r.Group.Unreached(m); len(names) > 0 {
 			s.Problem("%s cannot call %s; check the firewalls and routes between them", n.Name, strings.Join(names, ", "))
+		} else if names := r.Group.Lossy(m); len(names) > 0 {
+			s.Warn("%s keeps losing packets to %s; check the network between them, and its MTU", n.Name, strings.Join(names, ", "))
 		}
 		s.Nodes = append(s.Nodes, n)
 	}

@@ -92,16 +92,18 @@ func (p *peers) noteLosses(lossy []string) {
 	}
 }
 
-// suspects returns the names of the nodes that are present, and to which the link is suspect, in order.
-func (p *peers) suspects() (names []string) {
+// suspects returns the names of the nodes that are present and to which the link is suspect, in order, and those for which that persists.
+func (p *peers) suspects() (names, lasting []string) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for _, w := range p.watches {
 		if w.link.raised && w.present() {
-			names = append(names, w.word().Name)
+			if names = append(names, w.word().Name); w.link.persists() {
+				lasting = append(lasting, w.word().Name)
+			}
 		}
 	}
-	return distinct(names)
+	return distinct(names), distinct(lasting)
 }
 
 // word returns the latest that a node has said, in an answer or in a probe of its own.

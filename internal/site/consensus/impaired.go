@@ -54,9 +54,10 @@ func findImpaired(members membership, present map[string]hello) map[string]impai
 			found[m] = impairment{why: whyLinks}
 		}
 	}
+	sound := func(name string) bool { return present[name].Stage.Ready && found[name].why == "" }
 	out, votes := 0, 0
 	for _, m := range members.Members {
-		if h := present[m.Name]; h.Run != m.Run || !h.Stage.Ready || found[m.Name].why != "" {
+		if h := present[m.Name]; h.Run != m.Run || !sound(m.Name) || slices.ContainsFunc(h.Unreached, sound) {
 			out++
 		} else if m.Voter {
 			votes++
@@ -149,7 +150,8 @@ func (g *Group) judge() {
 			rounds.Do(g.examineNeighbour)
 		}
 		g.peers.noteLosses(g.cfg.Mux.Losses())
-		if suspected = len(g.peers.suspects()) > 0; suspected && !before { // The fault may be this node's own.
+		suspects, _ := g.peers.suspects()
+		if suspected = len(suspects) > 0; suspected && !before { // The fault may be this node's own.
 			g.activity.stir()
 			g.peers.examine(members.voters()...)
 		}
@@ -158,7 +160,7 @@ func (g *Group) judge() {
 			found = findImpaired(members, g.peers.present())
 		}
 		if old := g.peers.impaired.Swap(&found); old != nil && !maps.Equal(*old, found) {
-			g.cfg.Log.Warn("the impaired nodes changed", "nodes", slices.Sorted(maps.Keys(found)), "suspect_links", g.peers.suspects())
+			g.cfg.Log.Warn("the impaired nodes changed", "nodes", slices.Sorted(maps.Keys(found)), "suspect_links", suspects)
 			g.activity.stir()
 			if found[self].aside && !(*old)[self].aside {
 				g.cfg.Mux.Dismiss()

@@ -45,8 +45,8 @@ type hello struct {
 	Stalled string
 	// Unreached are the names of the members that it cannot call.
 	Unreached []string `cbor:",omitempty"`
-	// Suspects are the names of the nodes to which its link is suspect.
-	Suspects []string `cbor:",omitempty"`
+	// Suspects are the names of the nodes to which its link is suspect, and Lossy those for which that persists.
+	Suspects, Lossy []string `cbor:",omitempty"`
 	// Syncing and Waking are from its gauges.
 	Syncing, Waking reading
 	// Waits is why a waiting run founds no epoch.

@@ -66,12 +66,17 @@ func (g *Group) unreachedMembers(members membership) (names []string) {
 }
 
 // Unreached returns the members that are Up, and that m says it cannot call although it is Up too.
-func (g *Group) Unreached(m Member) []string {
+func (g *Group) Unreached(m Member) []string { return g.bothUp(m, g.peers.heard()[m.Name].Unreached) }
+
+// Lossy is Unreached for the members to which m keeps losing packets.
+func (g *Group) Lossy(m Member) []string { return g.bothUp(m, g.peers.heard()[m.Name].Lossy) }
+
+func (g *Group) bothUp(m Member, names []string) []string {
 	if !g.up(m) {
 		return nil
 	}
 	members := g.membership()
-	return slices.DeleteFunc(slices.Clone(g.peers.heard()[m.Name].Unreached), func(name string) bool {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		other, known := members.byName(name)
 		return !known || !g.up(other)
 	})

@@ -106,7 +106,8 @@ func (g *Group) hello() hello {
 		Last: g.entries.lastID(), Applied: head.applied, Latest: g.cfg.Latest, Format: head.format,
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
-	h.Suspects, h.Syncing, h.Waking = g.peers.suspects(), g.entries.syncs.read(), g.wakes.read()
+	h.Suspects, h.Lossy = g.peers.suspects()
+	h.Syncing, h.Waking = g.entries.syncs.read(), g.wakes.read()
 	h.Excused, h.Kitless = g.excused.Load().current()
 	if err := g.hindrance(run.replica.Load()); err != nil {
 		h.Stalled = err.Error()

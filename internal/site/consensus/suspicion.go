@@ -11,6 +11,7 @@ const (
 // suspicion is raised at once and ends slowly, so that a fault which comes and goes counts as one.
 type suspicion struct {
 	raised bool
+	since  time.Time // when it was raised
 	// changed is the time of the last fault, or else that at which the suspicion ended.
 	changed   time.Time
 	probation time.Duration
@@ -25,6 +26,9 @@ func (s *suspicion) raise() {
 	default:
 		s.probation = leastProbation
 	}
+	if !s.raised {
+		s.since = time.Now()
+	}
 	s.raised, s.changed = true, time.Now()
 }
 
@@ -34,3 +38,6 @@ func (s *suspicion) pass() {
 		s.raised, s.changed = false, time.Now()
 	}
 }
+
+// persists reports whether there was more than one burst of faults.
+func (s *suspicion) persists() bool { return s.raised && s.changed.Sub(s.since) > leastProbation }
