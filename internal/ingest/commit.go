@@ -46,6 +46,9 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 		if err == nil && len(outcome.Missing) > 0 {
 			return outcome, in.Meter.AllowResend(ctx, usage.Backup{Host: req.Host, Key: req.Key})
 		}
+		if err == nil {
+			return outcome, in.Store.Copies.Settle(ctx)
+		}
 		if rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
 			return outcome, err
 		}

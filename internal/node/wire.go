@@ -28,6 +28,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/headroom"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -52,6 +54,9 @@ func (n *node) wire() error {
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,
 		FS: n.reserve.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.reserve.Err, Damaged: n.reserve.Fail,
 		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
+		FindCopy: func(ctx context.Context) (*statefile.Copy, error) {
+			return statefile.Newest(ctx, vfs.Default, shard.StateDirs(vfs.Default, cfg.Disks, ownerOf(cfg).label()), creds.Secret("pack"))
+		},
 		Commands: slices.Concat(
 			collect.Commands(cat),
 			verify.Commands(cat),
@@ -105,6 +110,7 @@ func (n *node) wire() error {
 	}
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, creds.Sealer(), log)
+	trail.Settle = chunks.Copies.Settle
 	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
 	trees := new(nameset.Cache)
 	intake := ingest.New(ingest.Config{

@@ -113,6 +113,9 @@ func Command(w ledger.Appender) consensus.Command[Event, rpc.Empty] {
 
 // Log is one node's access to the audit log.
 type Log struct {
+	// Settle returns once what an operator has changed would outlast the data folders. It may be set before the mux serves.
+	Settle func(context.Context) error
+
 	group   *consensus.Group
 	catalog *catalog.Catalog
 	mux     *rpc.Mux

@@ -89,7 +89,7 @@ type Parts struct {
 func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
 	p, peers := &Parts{mesh: cat.Mesh}, new(replicate.Peers)
-	cfg.Store.Secret, cfg.Store.Log = cfg.Credentials.Secret("pack"), log
+	cfg.Store.Site, cfg.Store.Secret, cfg.Store.Log = cat.Site, cfg.Credentials.Secret("pack"), log
 	chunks, err := store.Open(cfg.Store)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/site/statefile"
 )
 
 // stragglerWait is how long a cold start waits for members that don't vote. One
@@ -29,6 +31,8 @@ type coldStartState struct {
 	successors []string
 	// apart is Group.wentItsOwnWay, if set.
 	apart func(hello) bool
+	// copy is what self has found on its disks, if it is empty.
+	copy *foundCopy
 }
 
 // plan is an epoch to found.
@@ -37,6 +41,8 @@ type plan struct {
 	pledgers   []hello // every node in the membership that answers
 	after      epoch   // the highest that any of them has seen
 	forced     bool    // a node that may hold a better log is excused
+	// from, if set, is the state on which the epoch is founded, in place of a log.
+	from *statefile.Copy
 	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed, or that are rivals.
 	replaced []string
 }

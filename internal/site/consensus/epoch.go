@@ -77,6 +77,13 @@ func (g *Group) found(self *run, p plan) error {
 			return fmt.Errorf("node %s: %w", h.Name, ErrDiverged)
 		}
 	}
+	var staged string
+	if p.from != nil {
+		var err error
+		if staged, err = g.stageCopy(p.from); err != nil {
+			return err
+		}
+	}
 	voters := p.pledgedRoster()
 	var pledges errgroup.Group
 	for _, h := range p.pledgers {
@@ -97,13 +104,17 @@ func (g *Group) found(self *run, p plan) error {
 	r, err := g.admit(self.id, e, func() {
 		entry := envelope{run: self.id, kind: membershipKind, body: kv.Encode(c)}.entry()
 		entry.Term, entry.Index = new(e.firstTerm()), new(g.entries.lastID().Index+1)
+		if p.from != nil {
+			entry.Index = new(p.from.Index + 1)
+			g.installCopy(p.from, staged, entry)
+		}
 		g.entries.append([]*pb.Entry{entry})
 		g.state.apply(g.unapplied())
 	})
 	if err := cmp.Or(err, g.Err()); err != nil {
 		return err
 	}
-	g.cfg.Log.Info("starting the site", "new", len(self.memberships) == 0, "forced", p.forced, "position", g.Applied(), "nodes", len(p.pledgers))
+	g.cfg.Log.Info("starting the site", "new", len(self.memberships) == 0 && p.from == nil, "forced", p.forced, "position", g.Applied(), "nodes", len(p.pledgers))
 	r.do(func() { _ = r.raft.Campaign() }) // If it fails, the election timer tries again.
 	return nil
 }

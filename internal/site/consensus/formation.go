@@ -52,16 +52,23 @@ func (s coldStartState) planFormation() (plan, string) {
 			members = members.with(Member{Name: p.Name})
 		}
 	}
+	holder, seeking := s.newestCopy(members)
 	switch {
 	case len(absent) > 0:
 		return plan{}, "an empty site forms once all of its nodes have started, since any of them may have its data; waiting for " + listOf(absent) +
 			"; to rebuild a destroyed site on other nodes, see: meshvault kit rebuild-site --help"
 	case len(members.Members) == 0:
 		return plan{}, "waiting for the site's first node to form it"
-	case members.Members[0].Name != s.self:
+	case len(seeking) > 0:
+		return plan{}, "every data folder is empty; waiting for " + listOf(seeking) + " to look for the site's state on the disks"
+	case holder != "" && holder != s.self:
+		return plan{}, "every data folder is empty; waiting for " + holder + " to bring the site back from its disks" + s.heard[holder].says()
+	case holder == "" && members.Members[0].Name != s.self:
 		return plan{}, cmp.Or(s.heard[members.Members[0].Name].Waits, "waiting for the site's first node to form it")
 	case s.waited < 2*s.probeGap:
 		return plan{}, "listening for nodes that were added to the site later"
+	case holder != "":
+		return s.planReturn(members), ""
 	}
 	return s.staff(members), ""
 }

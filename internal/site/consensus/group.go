@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/version"
 )
 
@@ -52,10 +53,12 @@ type Config struct {
 	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.
 	WhyNotForm func() string
-	FS         vfs.FS
-	Dir        string
-	Mux        *rpc.Mux
-	Client     *rpc.Client
+	// FindCopy, if set, returns the newest copy of the site's state on this node's other disks, or nil.
+	FindCopy func(context.Context) (*statefile.Copy, error)
+	FS       vfs.FS
+	Dir      string
+	Mux      *rpc.Mux
+	Client   *rpc.Client
 	// Damaged, if set, is told of rot or a bad sector in Dir, in place of a panic. It must not return.
 	Damaged func(error)
 	// Commands must be the same on every member, but for those of a format that is not on.
@@ -109,6 +112,7 @@ type Group struct {
 	blocked  atomic.Pointer[string]    // why no epoch can be founded
 	replaced atomic.Pointer[[]string]  // as in the last plan
 	pledges  atomic.Pointer[[]pledged] // as on the disk
+	copy     atomic.Pointer[foundCopy] // nil while it is sought
 }
 
 // Open starts a member. It returns at once, and the member becomes Ready when it
@@ -148,6 +152,7 @@ func Open(cfg Config) (*Group, error) {
 		return nil, errors.Join(err, d.db.Close())
 	}
 	g.loadPledges()
+	g.seekCopy()
 	g.peers = newPeers(&g.cfg, g.hello, g.disowns, &g.activity)
 	g.current.Store(g.newRun())
 

@@ -47,6 +47,7 @@ type machine struct {
 	changed signal
 	views   views
 	feed    atomic.Pointer[follow.Feed]
+	watcher Watcher
 	// broken says that an entry could not be applied, and so no later one may be.
 	broken bool
 }
@@ -160,6 +161,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	}
 	kv.Store(t, []byte(appliedKey), after.applied)
 	m.feed.Load().Note(t, maps.Keys(t.written), o.index)
+	m.tell(after, t.written)
 	t.commit(o.index)
 	m.setHead(after)
 	if e.kind == requestChecksum.Kind {

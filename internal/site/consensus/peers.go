@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -55,6 +56,9 @@ type hello struct {
 	Replaced []string `cbor:",omitempty"`
 	// Expects, if it is waiting and empty, are the nodes that it takes the site to have.
 	Expects []Peer `cbor:",omitempty"`
+	// Copy is then the state that its disks hold, if any, and Seeking says that it can't tell yet.
+	Copy    *statefile.Stamp `cbor:",omitempty"`
+	Seeking bool             `cbor:",omitempty"`
 	// Endings are those that it holds, and Pledges its open ones, if it has no leader.
 	Endings []ending  `cbor:",omitempty"`
 	Pledges []pledged `cbor:",omitempty"`

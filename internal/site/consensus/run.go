@@ -118,6 +118,7 @@ func (g *Group) hello() hello {
 		h.Unreached = g.unreachedMembers(head.membership)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
+		g.describeCopy(&h)
 	}
 	h.Revoking = run.revoking && !h.Stage.Running
 	if !h.Stage.Led {
@@ -309,10 +310,10 @@ func (g *Group) seekEpoch(r *run) {
 	maps.DeleteFunc(heard, func(name string, h hello) bool { return name != g.cfg.Self.Name && r.latest().ousts(h) })
 	successors := g.peers.successors()
 	plan, why := planEpoch(coldStartState{
-		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors, apart: g.wentItsOwnWay,
+		self: g.cfg.Self.Name, memberships: r.memberships, heard: heard, successors: successors, apart: g.wentItsOwnWay, copy: g.copy.Load(),
 		waited: time.Since(r.started), probeGap: g.peers.probeGap(), patience: g.cfg.ColdPatience,
 	})
-	if why == "" && len(r.memberships) == 0 && g.cfg.WhyNotForm != nil {
+	if why == "" && len(r.memberships) == 0 && plan.from == nil && g.cfg.WhyNotForm != nil {
 		why = g.cfg.WhyNotForm()
 	}
 	if why != "" {

@@ -153,20 +153,26 @@ func (r *replica) receive(p *page) error {
 }
 
 func (r *replica) startIncoming(p *page) error {
-	d := r.g.disk
-	if err := d.fs.MkdirAll(d.incomingDir(), 0o700); err != nil {
-		return err
-	}
-	path := d.fs.PathJoin(d.incomingDir(), fmt.Sprintf("%x.sst", p.Transfer))
-	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	path, table, err := r.g.disk.createTable(fmt.Sprintf("%x", p.Transfer))
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 4 * pageBytes})
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.db.TableFormat()))
 	r.incoming = &incoming{transfer: p.Transfer, path: path, table: table}
 	// A deletion doesn't cover the keys of its own table.
 	return errors.Join(table.DeleteRange([]byte(entryPrefix), []byte(stateEnd)), table.Set([]byte(truncatedKey), kv.Encode(p.Applied)))
+}
+
+func (d *disk) createTable(name string) (path string, table *sstable.Writer, err error) {
+	if err := d.fs.MkdirAll(d.incomingDir(), 0o700); err != nil {
+		return "", nil, err
+	}
+	path = d.fs.PathJoin(d.incomingDir(), name+".sst")
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", nil, err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 4 * pageBytes})
+	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(file), d.options.MakeWriterOptions(0, d.db.TableFormat())), nil
 }
 
 func (d *disk) incomingDir() string { return d.fs.PathJoin(d.dir, incomingDir) }
@@ -191,14 +197,7 @@ func (r *replica) stopReceiving() {
 // install replaces the state and the log with a table that has been received.
 func (r *replica) install(snapshot *pb.Snapshot) {
 	g := r.g
-	g.state.mu.Lock()
-	g.disk.hot.clear()
-	must(g.disk.db.Ingest(context.WithoutCancel(r.ctx), []string{string(snapshot.GetData())}))
-	g.entries.reset(appliedOf(reader{g.disk.db}))
-	g.state.load()
-	g.sums.outvoted.Store(false)
-	g.sums.latest.Store(nil)
-	g.state.mu.Unlock()
+	g.replaceState(string(snapshot.GetData()))
 	g.cfg.Log.Info("received the site's state", "position", snapshot.GetMetadata().GetIndex())
 
 	seq := seqOf(reader{g.disk.db}, r.id)

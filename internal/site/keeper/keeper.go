@@ -97,7 +97,9 @@ type Config struct {
 	// OrphanAge is how long a new file is left for its writer to record. It can
 	// cost a slow writer a retry, and never data.
 	OrphanAge time.Duration
-	Log       *slog.Logger
+	// Settle returns once the copies of the table on the site's disks have reached a position.
+	Settle func(context.Context, consensus.Position) error
+	Log    *slog.Logger
 }
 
 // Keeper looks after one node's shards.

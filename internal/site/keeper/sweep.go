@@ -57,6 +57,9 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 		if len(names) == 0 {
 			break
 		}
+		if err := k.Settle(ctx, upTo); err != nil {
+			return err
+		}
 		if err := k.Shards.Drop(names); err != nil {
 			return err
 		}

@@ -37,6 +37,8 @@ type mover struct {
 	// damaged has the shards that must stay where they are, as evidence, until repair replaces
 	// them, and when to try each again, in case its fault has passed.
 	damaged sync.Map
+	// destaging, if set, has all of flash moved at once, and nothing else.
+	destaging *destaging
 }
 
 // load is a shard to move, from a volume or else from a file of the first release.
@@ -48,18 +50,25 @@ type load struct {
 func (s *Store) moveForever(ctx context.Context) {
 	m := &mover{s: s, emptied: time.Now()}
 	for {
+		m.takeDestaging()
 		runs, urgent, err := m.plan()
+		var moved int64
 		var moves errgroup.Group
 		rooms := s.rooms()
 		for i, run := range runs {
-			if d := choose(rooms, sizeOfRun(run)); d != nil {
-				delete(rooms, d)
-				moves.Go(func() error { return m.move(ctx, run, d, urgent) })
-			} else if i == 0 {
-				err = ErrFull
+			d := choose(rooms, sizeOfRun(run))
+			if d == nil {
+				if i == 0 {
+					err = ErrFull
+				}
+				break
 			}
+			delete(rooms, d)
+			moved += sizeOfRun(run)
+			moves.Go(func() error { return m.move(ctx, run, d, urgent) })
 		}
-		switch err = errors.Join(err, moves.Wait()); {
+		err = errors.Join(err, moves.Wait())
+		switch m.noteMoved(moved, err); {
 		case ctx.Err() != nil:
 			return
 		case err != nil:
@@ -143,6 +152,13 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 			v.sealed, others = true, append(others, v)
 		}
 	}
+	// Shards that were written together stay together.
+	order := func(a, b *volume) int { return cmp.Compare(a.Created, b.Created) }
+	slices.SortFunc(volumes, order)
+	slices.SortFunc(others, order)
+	if m.destaging != nil {
+		return volumes, true, true
+	}
 	urgent = len(volumes) > 0 && pinned > limit/2
 	if waiting == 0 && len(others) == 0 {
 		m.emptied = time.Now()
@@ -154,10 +170,6 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 	if whole {
 		m.emptied = time.Now()
 	}
-	// Shards that were written together stay together.
-	order := func(a, b *volume) int { return cmp.Compare(a.Created, b.Created) }
-	slices.SortFunc(volumes, order)
-	slices.SortFunc(others, order)
 	return append(volumes, others...), urgent, whole
 }
 

@@ -14,8 +14,8 @@ import (
 // stateDir is the folder, beside a disk's volumes, for the node's copy of the site's state.
 const stateDir = "state"
 
-// StateDirs returns the folders on some disks that are for copies of a site's state, of any node and lineage.
-func StateDirs(files vfs.FS, disks []string) (dirs []string) {
+// StateDirs returns the folders on some disks that are for copies of a site's state, of any lineage. An empty owner stands for any node.
+func StateDirs(files vfs.FS, disks []string, owner string) (dirs []string) {
 	within := func(dir string) []string {
 		names, _ := files.List(dir) // What can't be listed shows none.
 		slices.Sort(names)
@@ -23,7 +23,7 @@ func StateDirs(files vfs.FS, disks []string) (dirs []string) {
 	}
 	for _, path := range disks {
 		for _, label := range within(path) {
-			if !strings.HasPrefix(label, labelPrefix) {
+			if !strings.HasPrefix(label, labelPrefix+owner) {
 				continue
 			}
 			for _, lineage := range within(files.PathJoin(path, label)) {

@@ -92,6 +92,8 @@ type Store struct {
 	regrouped bool
 	// moved says that a shard has moved since the map was last saved.
 	moved bool
+	// destaging is the wait that the mover has yet to take up.
+	destaging *destaging
 	// noHoles has the disks whose file systems can't punch holes.
 	noHoles map[*disk]bool
 	// earlier has, for each disk, the folders of other lineages.

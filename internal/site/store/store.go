@@ -27,11 +27,13 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // Config is what a Store needs. Zero sizes and durations mean the defaults.
 type Config struct {
+	Site  string
 	Group *consensus.Group
 	// Client calls the site's nodes, and Mux serves them.
 	Client *rpc.Client
@@ -97,6 +99,7 @@ type Parts struct {
 	Keeper  *keeper.Keeper
 	Stripes *stripe.Stripes
 	Index   *index.Index
+	Copies  *statecopy.Copies
 	Log     *slog.Logger
 }
 
@@ -139,9 +142,12 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Copies = statecopy.New(statecopy.Config{
+		Site: cfg.Site, Group: cfg.Group, Roster: s.Roster, Shards: shards, Client: cfg.Client, Mux: cfg.Mux, FS: cfg.FS, Secret: cfg.Secret, Log: cfg.Log,
+	})
 	s.Keeper = keeper.New(keeper.Config{
 		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
-		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Log: cfg.Log,
+		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.SettleUpTo, Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())
 	askReliance.Handle(cfg.Mux, s.reportReliance)
@@ -156,7 +162,7 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) Run(ctx context.Context, canRefetch func(context.Context) bool) {
 	sortStrays := func(ctx context.Context) { s.sortStraysForever(ctx, canRefetch) }
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, sortStrays} {
+	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, sortStrays} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

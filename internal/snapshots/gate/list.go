@@ -48,6 +48,10 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 	if e.ID != id {
 		return errUnknown(id)
 	}
+	// Others see a listing at once. So the record and the chunks reach the disks before it, and are enough to list the snapshot again.
+	if err := g.store.Copies.Settle(ctx); err != nil {
+		return err
+	}
 	return g.present(ctx, e.Snapshot.Host, proof, func(c Claim) error { return g.enqueue(ctx, id, proof, c) })
 }
 

@@ -31,7 +31,7 @@ type Catalog struct {
 
 // Read reads the catalog in some --disk folders of one site. secret is the one that seals the mesh's packs.
 func Read(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) (*Catalog, error) {
-	newest, err := statefile.Newest(ctx, fs, shard.StateDirs(fs, disks), secret)
+	newest, err := statefile.Newest(ctx, fs, shard.StateDirs(fs, disks, ""), secret)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog on the disks: %w", err)
 	} else if newest == nil {

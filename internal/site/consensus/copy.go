@@ -1,0 +1,177 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/statefile"
+)
+
+// Nodes keep copies of the state beside their shards. A copy is no log: it has no part in any vote or cold start, and is
+// used only where a site would otherwise form empty. The node with the newest then founds an epoch on top of it, in the same lineage.
+// To the rest of the code, that is a site which was rolled back by a moment, and whose nodes have all come back on empty data folders.
+
+// Watcher is told the rows that each entry writes, before any reader can see them. It must not wait.
+// With no rows, the state at that stamp has taken the place of all before it.
+type Watcher func(at statefile.Stamp, rows []statefile.Row)
+
+// Watch sets the node's one watcher, and tells it where the state stands.
+func (g *Group) Watch(w Watcher) {
+	g.state.mu.Lock()
+	defer g.state.mu.Unlock()
+	g.state.watcher = w
+	w(g.state.head.Load().stamp(), nil)
+}
+
+// tell calls the watcher. The caller holds m.mu.
+func (m *machine) tell(at *head, written map[string]hotRow) {
+	if m.watcher == nil {
+		return
+	}
+	rows := make([]statefile.Row, 0, len(written))
+	for key, row := range written {
+		rows = append(rows, statefile.Row{Key: []byte(key), Value: row.value, Deleted: !row.exists})
+	}
+	m.watcher(at.stamp(), rows)
+}
+
+// StampOf returns a state's place in the site's history.
+func StampOf(r kv.Reader) statefile.Stamp { return headOf(r).stamp() }
+
+func (h *head) stamp() statefile.Stamp {
+	return statefile.Stamp{Lineage: h.membership.Lineage, Term: h.applied.Term, Index: h.applied.Index}
+}
+
+// foundCopy is what an empty node has found on its disks. Its Copy may be nil.
+type foundCopy struct {
+	*statefile.Copy
+	members membership
+}
+
+// seekCopy has the disks looked at, if this node is empty.
+func (g *Group) seekCopy() {
+	if g.cfg.FindCopy == nil || g.entries.lastID().Index > 0 {
+		g.copy.Store(new(foundCopy))
+		return
+	}
+	go func() { // It is no worker, since a disk may hang.
+		found, err := g.findCopy()
+		if err != nil && g.ctx.Err() == nil {
+			g.cfg.Log.Error("can't read the copy of the site's state on this node's disks", "error", err)
+		}
+		g.copy.Store(&found)
+	}()
+}
+
+func (g *Group) findCopy() (found foundCopy, err error) {
+	c, err := g.cfg.FindCopy(g.ctx)
+	if c == nil {
+		return found, err
+	}
+	if err = c.Rows(g.ctx, membershipKey, func(_, value []byte) error { return kv.Unmarshal(value, &found.members) }); err == nil {
+		found.Copy = c
+	}
+	return found, err
+}
+
+// describeCopy completes the hello of an empty node.
+func (g *Group) describeCopy(h *hello) {
+	found := g.copy.Load()
+	if h.Seeking = found == nil; h.Seeking || found.Copy == nil {
+		return
+	}
+	h.Copy = &found.Stamp
+	if len(g.cfg.LastMembers) == 0 && found.Installation == g.cfg.Installation { // A later installation names all its nodes.
+		h.Expects = nil
+		for _, m := range found.members.Members {
+			h.Expects = append(h.Expects, Peer{Name: m.Name, Addr: m.Addr})
+		}
+	}
+}
+
+// newestCopy returns the member that has the newest copy, or "", and those that are still looking for theirs.
+func (s coldStartState) newestCopy(members membership) (holder string, seeking []string) {
+	for _, m := range members.Members {
+		switch h := s.heard[m.Name]; {
+		case h.Seeking:
+			seeking = append(seeking, m.Name)
+		case h.Copy != nil && (holder == "" || h.Copy.Compare(*s.heard[holder].Copy) > 0):
+			holder = m.Name
+		}
+	}
+	return holder, seeking
+}
+
+// planReturn is the formation of a site on this node's copy, with the same nodes as it would have without.
+func (s coldStartState) planReturn(expected membership) plan {
+	members := s.copy.members
+	members.Members = nil
+	for _, m := range expected.Members {
+		if old, known := s.copy.members.byName(m.Name); known {
+			m = old
+		}
+		members = members.with(m)
+		members.Removed = slices.DeleteFunc(slices.Clone(members.Removed), func(name string) bool { return name == m.Name })
+	}
+	self := s.heard[s.self]
+	self.Last = entryID{Index: s.copy.Index, Term: s.copy.Term}
+	s.heard[s.self] = self
+	p := s.staff(members)
+	p.from, p.forced = s.copy.Copy, true
+	return p
+}
+
+// stageCopy turns a copy into a table that installCopy can take in.
+func (g *Group) stageCopy(c *statefile.Copy) (path string, err error) {
+	g.blocked.Store(new("every data folder is empty, so " + g.cfg.Self.Name + " reads the site's state from its disks"))
+	path, err = g.disk.writeTable("copy", func(table *sstable.Writer) error { return c.Rows(g.ctx, "", table.Set) })
+	if err != nil {
+		g.copy.Store(nil) // It may have rotted since it was checked.
+		g.seekCopy()
+		return "", fmt.Errorf("read the site's state from the disks: %w", err)
+	}
+	return path, nil
+}
+
+// installCopy makes a staged copy this node's state. The entry that follows it goes in with it, since a state
+// without that would wait for the data folders that it names.
+func (g *Group) installCopy(c *statefile.Copy, staged string, founding *pb.Entry) {
+	applied := entryID{Index: c.Index, Term: c.Term}
+	log, err := g.disk.writeTable("log", func(table *sstable.Writer) error {
+		return errors.Join(table.Set(numberKey(entryPrefix, founding.GetIndex()), marshal(founding)), table.Set([]byte(truncatedKey), kv.Encode(applied)))
+	})
+	must(err)
+	g.replaceState(log, staged)
+	g.cfg.Log.Warn("every data folder is empty, so the site goes on from the copy of its state on the disks", "file", c.Path, "position", c.Index)
+	if c.Later != nil {
+		g.cfg.Log.Error("that copy is damaged, and what the site did last is lost unless other sites have it", "up_to", c.Later.Index)
+	}
+}
+
+func (d *disk) writeTable(name string, fill func(*sstable.Writer) error) (path string, err error) {
+	path, table, err := d.createTable(name)
+	if err != nil {
+		return "", err
+	}
+	return path, errors.Join(fill(table), table.Close())
+}
+
+// replaceState takes in some tables, in one step, in place of the state and the log.
+func (g *Group) replaceState(tables ...string) {
+	g.state.mu.Lock()
+	defer g.state.mu.Unlock()
+	g.disk.hot.clear()
+	must(g.disk.db.Ingest(context.WithoutCancel(g.ctx), tables))
+	now := headOf(reader{g.disk.db})
+	g.entries.reset(now.applied)
+	g.state.tell(now, nil)
+	g.state.load()
+	g.sums.outvoted.Store(false)
+	g.sums.latest.Store(nil)
+}

@@ -1,0 +1,216 @@
+package statecopy
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/statefile"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// A file is written anew after a day at the latest, which takes the place of a scrub.
+	longestLife = 24 * time.Hour
+	// basePatience is how long rounds wait for a node that has no file yet. A large state takes longer, and backups must go on.
+	basePatience = 5 * time.Second
+	// After a failure, the next file is begun in retryAfter, or once ten times as long has passed as the last base took.
+	retryAfter = 5 * time.Second
+)
+
+var errNoFile = rpc.Errorf(rpc.Unavailable, "the node has no copy of the site's state that can go to that position")
+
+// readiness says whether a node's copy can go to a position.
+type readiness uint8
+
+// These values are sent.
+const (
+	unable readiness = iota
+	soon
+	ready
+)
+
+// ownCopy is this node's copy of the state. Each process begins a file of its own, and
+// deletes the others only once that has reached a settled position.
+type ownCopy struct {
+	Config
+	changes backlog
+	// life ends when the node stops. A write is bound to that, and not to a caller, since a write that is given up costs the file.
+	life context.Context
+	end  context.CancelFunc
+	// writing holds a token while a file is added to.
+	writing chan struct{}
+	wake    chan struct{}
+
+	mu sync.Mutex
+	// next, once its base is written, takes the place of present with its first save. Either may be nil.
+	present, next *file
+	// expected is until when rounds wait for a file, if there is none.
+	expected time.Time
+}
+
+type file struct {
+	*statefile.Writer
+	dir   string
+	begun time.Time
+	// at is the state that it holds. A save changes it and the rest, under ownCopy.mu.
+	at          statefile.Stamp
+	saved, worn bool
+}
+
+func newOwnCopy(cfg Config) *ownCopy {
+	o := &ownCopy{Config: cfg, writing: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	o.life, o.end = context.WithCancel(context.Background())
+	return o
+}
+
+// fileFor returns the file that can go to a position, or is there already, or nil. The caller holds o.mu.
+func (o *ownCopy) fileFor(at consensus.Position) *file {
+	if o.next != nil && !o.changes.follows(o.next.at.Index) {
+		o.next = nil
+	}
+	if o.present != nil && !o.changes.follows(o.present.at.Index) {
+		o.giveUp(o.present)
+	}
+	if o.next != nil && o.next.at.Index <= at {
+		return o.next
+	}
+	return o.present
+}
+
+// giveUp adds no more to a file. The caller holds o.mu.
+func (o *ownCopy) giveUp(f *file) {
+	if f == o.present {
+		o.present, o.expected = nil, time.Now().Add(basePatience)
+		wait.Wake(o.wake)
+	} else if f == o.next {
+		o.next, o.expected = nil, time.Now()
+	}
+}
+
+func (o *ownCopy) readiness(at consensus.Position) readiness {
+	if !o.Shards.HasOwnDisk() {
+		return unable
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.fileFor(at) != nil:
+		return ready
+	case o.next != nil || o.expected.IsZero() || time.Now().Before(o.expected):
+		return soon
+	}
+	return unable
+}
+
+// lacks reports whether a save at a position would write anything.
+func (o *ownCopy) lacks(at consensus.Position) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := o.fileFor(at)
+	return f != nil && (f == o.next || f.at.Index < at)
+}
+
+// save takes the copy to a position whose shards have left flash.
+func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
+	if err := o.Group.Wait(ctx, at); err != nil {
+		return err
+	}
+	select {
+	case o.writing <- struct{}{}:
+		defer func() { <-o.writing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	o.mu.Lock()
+	f := o.fileFor(at)
+	first, done := f == o.next, o.present != nil && (o.present.at.Index > at || o.present.at.Index == at && f == o.present)
+	o.mu.Unlock()
+	if done {
+		return nil
+	} else if f == nil {
+		return errNoFile
+	}
+	rows, stamp, ok := o.changes.between(f.at, at)
+	if !ok {
+		return errNoFile
+	}
+	stamp.Site, stamp.Installation, stamp.Written = o.Site, o.Group.Installation(), time.Now().UnixNano()
+	err := f.Append(rows, stamp)
+
+	o.mu.Lock()
+	if err != nil {
+		o.giveUp(f)
+	} else if f.at, f.saved, f.worn, o.present = stamp, true, f.Worn(), f; first {
+		o.next = nil
+	}
+	o.mu.Unlock()
+	if err == nil {
+		o.changes.saved(at, first)
+	}
+	if err == nil && first {
+		o.complain("can't delete an old copy of the site's state", o.Shards.PruneState(func(path string) bool { return path == f.Path() || statefile.IsDraft(path) }))
+	}
+	o.complain("can't add to the copy of the site's state on a disk", err)
+	return err
+}
+
+func (o *ownCopy) complain(message string, err error) {
+	if err != nil && o.life.Err() == nil {
+		o.Log.Warn(message, "error", err) //nolint:sloglint // Each caller's is constant.
+	}
+}
+
+// run begins a new file whenever one is due.
+func (o *ownCopy) run(ctx context.Context) {
+	context.AfterFunc(ctx, o.end)
+	watch := sync.OnceFunc(func() { o.Group.Watch(o.changes.note) })
+	var last *file
+	var retry time.Time
+	for ok := true; ok; ok = wait.Nap(ctx, lag, o.wake) {
+		homes := o.Shards.StateHomes(ctx)
+		o.mu.Lock()
+		if o.expected.IsZero() {
+			o.expected = time.Now().Add(basePatience)
+		}
+		f := o.fileFor(0)
+		due := f == nil || f.worn || time.Since(f.begun) > longestLife || !slices.Contains(homes, f.dir)
+		due = due && o.next == nil && len(homes) > 0 && (last != nil && last.saved || time.Now().After(retry))
+		o.mu.Unlock()
+		if !due {
+			continue
+		}
+		watch()
+		began := time.Now()
+		last = o.begin(homes[0])
+		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
+		o.mu.Lock()
+		if o.next = last; last == nil {
+			o.expected = time.Now()
+		}
+		o.mu.Unlock()
+	}
+}
+
+// begin writes a base. It returns nil if it can't.
+func (o *ownCopy) begin(dir string) *file {
+	o.complain("can't delete an old copy of the site's state", o.Shards.PruneState(func(path string) bool { return !statefile.IsDraft(path) }))
+	o.changes.hold()
+	f := &file{dir: dir, begun: time.Now()}
+	var err error
+	o.Group.Look(func(r kv.Reader) {
+		turn := func(background bool, work func() error) error {
+			return o.Shards.WriteState(o.life, dir, background, work)
+		}
+		f.at = consensus.StampOf(r)
+		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, r.Scan(nil, nil))
+	})
+	if o.complain("can't copy the site's state to a disk", err); err != nil {
+		return nil
+	}
+	return f
+}

@@ -1,0 +1,111 @@
+// Package statecopy makes a site's disks enough to bring it back when every data folder is lost.
+//
+// Each node that has a disk of its own keeps a copy of the site's replicated state there. A position
+// of the site's log is settled once the shards that were stored before it have left flash, and three copies have reached it.
+//
+//   - A copy goes no further than a position whose shards have left flash. So it names nothing that the disks lack.
+//   - A node deletes a shard only once the position that gave it up is settled. So no newest copy names one that is gone.
+//   - Whoever must not be forgotten calls [Copies.Settle] before it answers. All else is settled within seconds.
+//
+// Settling waits for no node that is down or has no working disk, and not long for the last one, just as the write of a pack does.
+// Each such node counts as one of the two whose disks may be missing.
+package statecopy
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// lag is how long a change for which nobody waits stays out of the copies.
+const lag = 2 * time.Second
+
+// Config is what Copies needs.
+type Config struct {
+	Site   string
+	Group  *consensus.Group
+	Roster *roster.Roster
+	Shards *shard.Store
+	Client *rpc.Client
+	Mux    *rpc.Mux
+	FS     vfs.FS
+	// Secret is the one that seals the packs.
+	Secret [32]byte
+	Log    *slog.Logger
+}
+
+// Copies is one node's part in keeping the copies.
+type Copies struct {
+	Config
+	own    *ownCopy
+	rounds rounds
+	// settled is the last position that this node knows to be.
+	settled atomic.Uint64
+}
+
+// New serves the node's part on cfg.Mux.
+func New(cfg Config) *Copies {
+	c := &Copies{Config: cfg, own: newOwnCopy(cfg)}
+	settleMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*consensus.Position, error) {
+		err := c.lead(ctx, *at)
+		return new(c.settled.Load()), err
+	})
+	destageMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*readiness, error) {
+		err := cfg.Shards.Destage(ctx)
+		return new(c.own.readiness(*at)), err
+	})
+	saveMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*rpc.Empty, error) {
+		return &rpc.Empty{}, c.own.save(ctx, *at)
+	})
+	return c
+}
+
+// Settle returns once all that this node has applied is settled. It fails only if ctx ends or the node stops.
+func (c *Copies) Settle(ctx context.Context) error { return c.SettleUpTo(ctx, c.Group.Applied()) }
+
+// SettleUpTo is Settle for a position that this node has applied.
+func (c *Copies) SettleUpTo(ctx context.Context, at consensus.Position) error {
+	view := c.Roster.View()
+	if c.settled.Load() >= at || !c.Shards.HasOwnDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
+		return nil
+	}
+	// Any node can lead a round. They all ask the site's leader, so that they share its rounds.
+	if leader, ok := c.Group.Leader(); ok && view.Node(leader.ID) != nil {
+		bound, cancel := view.Node(leader.ID).Bind(ctx)
+		defer cancel()
+		if settled, err := settleMethod.Call(bound, c.Client, leader.Addr, &at); err == nil {
+			c.noteSettled(*settled)
+			return nil
+		}
+	}
+	return c.lead(ctx, at)
+}
+
+func (c *Copies) noteSettled(at consensus.Position) {
+	for was := c.settled.Load(); was < at && !c.settled.CompareAndSwap(was, at); {
+		was = c.settled.Load()
+	}
+}
+
+// Run keeps this node's copy until ctx ends.
+func (c *Copies) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { c.own.run(ctx) })
+	for c.Group.Rest(ctx, lag/4) {
+		at := c.Group.Applied()
+		if c.own.lacks(at) && wait.Sleep(ctx, lag) && c.Group.Ready() && c.SettleUpTo(ctx, at) == nil {
+			_ = c.own.save(ctx, c.settled.Load()) // It logs what a disk refuses.
+		}
+	}
+}
