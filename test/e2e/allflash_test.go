@@ -9,8 +9,18 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
+
+// deleteStateCopies leaves only shards on the nodes' disks, as releases up to 0.3 did.
+func (w *world) deleteStateCopies(nodes ...*mesh.Node) {
+	for _, dir := range shard.StateDirs(vfs.Default, shardFolders(nodes...), "") {
+		w.check(os.RemoveAll(dir))
+	}
+}
 
 func TestShardsThatNoCatalogExplainsAreKeptAndReported(t *testing.T) {
 	w := startDisks(t, mesh.Config{Sites: 2, Nodes: 3, Disks: 1})
@@ -25,10 +35,12 @@ func TestShardsThatNoCatalogExplainsAreKeptAndReported(t *testing.T) {
 
 	// While another site knows what was in them, they are no problem.
 	w.destroy(a.Nodes...)
+	w.deleteStateCopies(a.Nodes...)
 	w.heal(a)
 	w.verify(a)
 
 	w.destroy(slices.Concat(a.Nodes, b.Nodes)...)
+	w.deleteStateCopies(a.Nodes...)
 	var folders []string
 	for _, n := range a.Nodes {
 		found, _ := filepath.Glob(filepath.Join(n.Disks[0], "*", strings.Repeat("[0-9a-f]", 16)))

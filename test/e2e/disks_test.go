@@ -177,6 +177,7 @@ func TestASiteWithNoOtherDoesNotFormAfreshOnEmptyFolders(t *testing.T) {
 	site := w.Sites[0]
 	w.backup(site)
 	stop(site.Nodes...)
+	w.deleteStateCopies(site.Nodes...)
 	mount := w.unmount(true, site.Nodes[0].DataDir, site.Nodes[1].DataDir, site.Nodes[2].DataDir)
 	w.startAll(site.Nodes...)
 	w.awaitProblem(site, "the site has run before")

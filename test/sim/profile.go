@@ -33,6 +33,7 @@ func profiles() []profile {
 		{"queue", 0, queue},
 		{"grey", 0, grey},
 		{"latecomers", 0, latecomers},
+		{"flash", 0, flash},
 	}
 }
 
@@ -119,6 +120,18 @@ func latecomers(d dice, p *Plan) {
 	p.Focus = []string{"collect", "replicate"}
 	p.Operations, p.Moves = []string{"revive", "forget", "gc"}, []string{"status"}
 	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(25, "pause-host", "late-messages", "overtake"), "starve")
+}
+
+// flash has sites lose every data folder, while they confirm, hold, forget and collect.
+func flash(d dice, p *Plan) {
+	small(d, p, pick(d, 1, 1, 2))
+	p.Disks, p.Trash, p.Focus = 2, d.trash(), d.some(40, "collect", "keeper", "front", "replicate")
+	if p.Sites == 1 {
+		p.Nodes = pick(d, 3, 3, 4, 6)
+	}
+	p.Hosts, p.Slowness = 1, 2
+	p.Operations = append(d.some(60, "rotate", "restore", "hold", "unhold", "undelete", "check"), "forget", "gc")
+	p.Faults = append(d.some(15, "power-cut-site", "empty-disk", "lose-disk"), "lose-flash")
 }
 
 // leadership has voters crash, lose touch and go back in time, several at once.

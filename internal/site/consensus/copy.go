@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/statefile"
 )
@@ -96,6 +97,7 @@ func (g *Group) describeCopy(h *hello) {
 }
 
 // newestCopy returns the member that has the newest copy, or "", and those that are still looking for theirs.
+// A copy is of no use once most disks are gone, and more than parity covers.
 func (s coldStartState) newestCopy(members membership) (holder string, seeking []string) {
 	for _, m := range members.Members {
 		switch h := s.heard[m.Name]; {
@@ -104,6 +106,15 @@ func (s coldStartState) newestCopy(members membership) (holder string, seeking [
 		case h.Copy != nil && (holder == "" || h.Copy.Compare(*s.heard[holder].Copy) > 0):
 			holder = m.Name
 		}
+	}
+	lacking := 0
+	for _, m := range members.Members {
+		if c := s.heard[m.Name].Copy; c == nil || c.Lineage != s.heard[holder].Copy.Lineage {
+			lacking++
+		}
+	}
+	if lacking > max(pack.Spares, len(members.Members)/2) {
+		return "", seeking
 	}
 	return holder, seeking
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // mostBacklog bounds the memory of the changes that a file has yet to get. A file that falls further behind is begun anew.
-const mostBacklog = 256 << 20
+const mostBacklog = 128 << 20
 
 // backlog has what each of the latest entries of the log has changed.
 type backlog struct {

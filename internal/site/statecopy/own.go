@@ -165,8 +165,8 @@ func (o *ownCopy) complain(message string, err error) {
 	}
 }
 
-// run begins a new file whenever one is due.
-func (o *ownCopy) run(ctx context.Context) {
+// run begins a new file whenever one is due, and then calls begun.
+func (o *ownCopy) run(ctx context.Context, begun func()) {
 	context.AfterFunc(ctx, o.end)
 	watch := sync.OnceFunc(func() { o.Group.Watch(o.changes.note) })
 	var last *file
@@ -193,6 +193,7 @@ func (o *ownCopy) run(ctx context.Context) {
 			o.expected = time.Now()
 		}
 		o.mu.Unlock()
+		begun()
 	}
 }
 

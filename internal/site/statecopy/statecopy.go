@@ -101,11 +101,17 @@ func (c *Copies) noteSettled(at consensus.Position) {
 func (c *Copies) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { c.own.run(ctx) })
+	loops.Go(func() { c.own.run(ctx, func() { c.catchUp(ctx, c.Group.Applied()) }) })
 	for c.Group.Rest(ctx, lag/4) {
-		at := c.Group.Applied()
-		if c.own.lacks(at) && wait.Sleep(ctx, lag) && c.Group.Ready() && c.SettleUpTo(ctx, at) == nil {
-			_ = c.own.save(ctx, c.settled.Load()) // It logs what a disk refuses.
+		if at := c.Group.Applied(); c.own.lacks(at) && wait.Sleep(ctx, lag) {
+			c.catchUp(ctx, at)
 		}
+	}
+}
+
+// catchUp takes this node's copy at least to a position.
+func (c *Copies) catchUp(ctx context.Context, at consensus.Position) {
+	if _, led := c.Group.Leader(); led && c.SettleUpTo(ctx, at) == nil {
+		_ = c.own.save(ctx, c.settled.Load()) // It logs what a disk refuses.
 	}
 }

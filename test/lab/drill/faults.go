@@ -67,6 +67,7 @@ func Faults() []Fault {
 		{Name: "retire", run: (*lane).retire, Peers: true, OptIn: true, alone: true},
 		{Name: "absent-disks", run: (*lane).absentDisks, OptIn: true},
 		{Name: "lose-disk", run: (*lane).loseDisk, Disks: true},
+		{Name: "lose-flash", run: (*lane).loseFlash, Disks: true, OptIn: true},
 		{Name: "kill-rack", run: (*lane).killRack, Racks: true},
 		{Name: "lose-rack", run: (*lane).loseRack, Racks: true},
 		{Name: "power-cut", run: (*lane).powerCut, Simulated: true},

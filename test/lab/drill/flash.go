@@ -1,0 +1,36 @@
+package drill
+
+import (
+	"context"
+	"errors"
+
+	"github.com/meshvault/meshvault/test/lab/checker"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+// loseFlash stops a site under load, by a power cut if that can be had, and takes every node's data folder.
+// The checker excuses no more than for a site that was killed.
+func (l *lane) loseFlash(ctx context.Context) error {
+	l.disturbing.Lock()
+	defer l.disturbing.Unlock()
+	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
+		return err
+	}
+	l.aim(ctx)
+	s := l.restart(wholeSite(checker.SiteDown), l.outage(), func(nodes ...*mesh.Node) (err error) {
+		for _, node := range nodes {
+			err = errors.Join(err, l.disks.RemoveAll(node.DataDir))
+		}
+		return err
+	}, l.site.Nodes...)
+	if kill := s.strike; l.Simulator != nil {
+		s.strike = func() error {
+			err := l.checkAlive(l.site.Nodes...)
+			for _, node := range l.site.Nodes {
+				err = errors.Join(err, l.Simulator.PowerCut(node))
+			}
+			return errors.Join(err, kill())
+		}
+	}
+	return l.take(ctx, s)
+}
