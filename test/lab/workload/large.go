@@ -33,6 +33,13 @@ func bulk(l *layout) {
 	}
 }
 
+// archives is 12 unequal hosts with 1 GB of incompressible data in all, which grows by 0.25% a night.
+func archives(l *layout) {
+	for _, h := range l.hosts("archive", 12, 0.7) {
+		l.add(h, &media{h.path("scans"), l.size(1000 * mb * h.share), l.size(2.5 * mb * h.share), l.size(2.5 * mb * h.share), l.fork()})
+	}
+}
+
 // A spool is media whose nightly files are deleted two nights later, so that expiry frees space.
 type spool struct{ media }
 
