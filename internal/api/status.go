@@ -137,7 +137,7 @@ type StorageStatus struct {
 	// Full means that the site has no room for a backup, and RefusesCopies that it has none for those of other sites.
 	Full          bool `json:"full"`
 	RefusesCopies bool `json:"refuses_copies"`
-	// RepairingPacks lack a spare or more. MovingPacks are safe, and wait to be drained or widened.
+	// RepairingPacks lack a spare or more. MovingPacks are safe, and wait to be drained, widened or given a third parity shard.
 	RepairingPacks uint64 `json:"repairing_packs"`
 	MovingPacks    uint64 `json:"moving_packs"`
 	// DailyGrowth is that of UsedBytes over the last week, once the site has run for

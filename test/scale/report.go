@@ -139,7 +139,7 @@ func (r *report) addStatus(before api.StorageStatus, status *api.SiteStatus, nod
 	r.DroppedPacks = max(float64(before.Packs)+c["requests packs_written"]+c["upkeep packs_written"]-float64(r.Packs), 0)
 
 	// Real packs have the widest code. Each of their shards costs an operation to read, to write and to drop.
-	const width = pack.MaxData + pack.Spares
+	const width = pack.MaxData + pack.MaxSpares
 	operations := c["upkeep shard_reads data"]*pack.MaxData/float64(stripe.DataShards(nodes)) + (c["upkeep packs_written"]+r.DroppedPacks)*width
 	chunks := c["upkeep shard_read_bytes data"]/miniature.FrameSize + c["upkeep chunks_written data"]*width/pack.MaxData
 	hours := func(operations, bytes float64) float64 {

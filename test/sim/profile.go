@@ -32,6 +32,7 @@ func profiles() []profile {
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
 		{"queue", 0, queue},
 		{"grey", 0, grey},
+		{"parity", 0, parity},
 		{"latecomers", 0, latecomers},
 		{"flash", 0, flash},
 	}
@@ -157,6 +158,13 @@ func storage(d dice, p *Plan) {
 	p.Faults = d.some(30, "kill", "empty-disk", "old-disk", "rot", "lose-disk", "lose-rack", "absent-disks", "power-cut", "bad-sectors", "broken-disk", "fill")
 	p.Disturbances = d.some(50, "starve", "starve", "freeze", "crash", "overtake", "slow-disk")
 	p.Faults = append(p.Faults, d.some(60, "kill-three")...)
+}
+
+// parity is storage at a site whose packs have three parity shards, or gain and lose the third as nodes come and go.
+func parity(d dice, p *Plan) {
+	storage(d, p)
+	p.Nodes, p.Slowness = pick(d, 7, 7, 8, 9), 4
+	p.Faults = append(p.Faults, d.some(60, "kill-two", "drain", "add")...)
 }
 
 // expiry has snapshots forgotten, released and wanted back at sites that are apart or rolled back.

@@ -32,7 +32,7 @@ func open(c *Cipher, pack []byte, r Range) ([]byte, error) {
 
 var sizes = rapid.SliceOfN(rapid.IntRange(0, 3000), 1, 12)
 
-func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
+func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoOrThreeShards(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, blocks := testCipher(), blocksOf(sizes.Draw(t, "sizes")...)
 		sealed := c.Seal(bytes.Repeat([]byte{0xaa}, 1<<16), DescribeAll(blocks))
@@ -40,9 +40,14 @@ func TestTheTrailerLeadsToEveryChunkThroughAnyLossOfTwoShards(t *testing.T) {
 			t.Fatal("the pack is too long, or not intact")
 		}
 		code := Code{Size: uint32(len(sealed.Bytes)), Data: rapid.IntRange(1, MaxData).Draw(t, "data")}
-		shards := code.Encode(sealed.Bytes)
-		lost := rapid.SliceOfN(rapid.IntRange(0, code.Width()-1), Spares, Spares).Draw(t, "lost")
-		shards[lost[0]], shards[lost[1]] = nil, nil
+		shards := code.Encode(slices.Clone(sealed.Bytes), code.Data+Spares)
+		if rapid.Bool().Draw(t, "a third parity shard is added") {
+			shards = append(shards, code.Encode(sealed.Bytes, code.Width())[len(shards)])
+		}
+		lost := rapid.SliceOfN(rapid.IntRange(0, len(shards)-1), len(shards)-code.Data, len(shards)-code.Data).Draw(t, "lost")
+		for _, i := range lost {
+			shards[i] = nil
+		}
 		if err := code.Reconstruct(shards, lost...); err != nil {
 			t.Fatal(err)
 		}
@@ -116,7 +121,7 @@ func TestAFrameOpensOnlyInItsOwnPlace(t *testing.T) {
 
 func TestTheFormatIsStable(t *testing.T) {
 	sealed := testCipher().Seal(nil, DescribeAll(blocksOf(100, 3001)))
-	shards := Code{Size: uint32(len(sealed.Bytes)), Data: 4}.Encode(sealed.Bytes)
+	shards := Code{Size: uint32(len(sealed.Bytes)), Data: 4}.Encode(sealed.Bytes, 6)
 	if got := fmt.Sprintf("%.16s", chunk.Sum(bytes.Join(shards, nil))); got != "dd3bc28235cc352b" {
 		t.Fatalf("stored packs could no longer be read: %s", got)
 	}

@@ -38,7 +38,7 @@ func (s *settler) solve(ambiguities []Ambiguity) bool {
 	mismatch := s.mismatcher()
 	wrong := mismatch()
 	var shifts []shift
-	var effects [MaxData + Spares]bitset
+	var effects [MaxData + MaxSpares]bitset
 	for i, d := range slices.Backward(ambiguities) {
 		for version := 1; version < len(d.Versions); version++ {
 			s.take(d, version)

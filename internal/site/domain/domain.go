@@ -39,7 +39,7 @@ func Of(rack, addr string) Place {
 type Layout struct {
 	// counted is the levels that have enough domains to spread over, and some with several nodes.
 	counted []Level
-	// width is the most shards that fit with no more in any domain than a pack can spare.
+	// width is the most shards that fit with no more in any domain than every pack can spare.
 	width int
 }
 
@@ -76,11 +76,13 @@ func (l Layout) MostData() int {
 	return l.width - pack.Spares
 }
 
-// Excess counts the shards that holders have in some domain beyond what a pack can spare.
+// Excess weighs the shards that holders have in some domain beyond two. A fourth weighs more than a
+// third, so a pack with three parity shards and the least excess outlasts a domain if one with two would.
 func (l Layout) Excess(holders []Place) (excess int) {
 	for _, level := range l.counted {
 		for _, size := range count(holders, level) {
-			excess += max(size-pack.Spares, 0)
+			beyond := max(size-pack.Spares, 0)
+			excess += beyond * beyond
 		}
 	}
 	return excess

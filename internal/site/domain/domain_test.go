@@ -23,6 +23,12 @@ func TestAPackOfTheLayoutsWidthOutlastsAnyOneDomain(t *testing.T) {
 		if racks := count(nodes, Rack); len(holders) != width || len(racks) >= least && layout.Excess(holders) > 0 {
 			t.Fatalf("chose %v", holders)
 		}
+		holders = Spread(nodes, width+1, func(p Place) Place { return p })
+		for _, shards := range count(holders, Rack) {
+			if len(count(nodes, Rack)) >= least && shards > pack.MaxSpares {
+				t.Fatalf("with a third parity shard, chose %v", holders)
+			}
+		}
 	})
 }
 

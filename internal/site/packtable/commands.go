@@ -117,6 +117,8 @@ type Relaying struct {
 	Number Number
 	Layout uint32
 	Shards []Shard
+	// Third is as in Pack.
+	Third bool `cbor:",omitempty"`
 }
 
 func (e *edit) unchanged(n Number, layout uint32) (*Pack, error) {
@@ -132,7 +134,7 @@ func (e *edit) relay(req *Relaying) (*Pack, error) {
 		return nil, err
 	}
 	p := *old
-	p.Shards, p.Layout = slices.Clone(req.Shards), old.Layout+1
+	p.Shards, p.Third, p.Layout = slices.Clone(req.Shards), req.Third, old.Layout+1
 	for i := range p.Shards {
 		if kept := old.Find(p.Name(i)); kept >= 0 {
 			p.Shards[i].Bad = old.Shards[kept].Bad // It may have been found bad meanwhile.

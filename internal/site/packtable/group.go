@@ -28,11 +28,16 @@ type Shape struct {
 	Data, MostData int
 	// Holders are the nodes with a good shard, in ascending order.
 	Holders []uint64
+	// Third says that the packs are to have three parity shards.
+	Third bool
 }
+
+// Width returns the number of shards that the packs have when they lack none.
+func (s Shape) Width() int { return pack.Width(s.Data, s.Third) }
 
 // Shape returns the pack's shape.
 func (p *Pack) Shape() Shape {
-	shape := Shape{Data: p.Code().Data, MostData: MostData(p.Size)}
+	shape := Shape{Data: p.Code().Data, MostData: MostData(p.Size), Third: p.Third}
 	for _, s := range p.Shards {
 		if s.Node != 0 && !s.Bad {
 			shape.Holders = append(shape.Holders, s.Node)
@@ -43,7 +48,11 @@ func (p *Pack) Shape() Shape {
 }
 
 func (s Shape) key(kind byte) []byte {
-	k := append(key(kind), byte(s.Data), byte(s.MostData), byte(len(s.Holders)))
+	data := byte(s.Data)
+	if s.Third {
+		data |= 0x80
+	}
+	k := append(key(kind), data, byte(s.MostData), byte(len(s.Holders)))
 	for _, node := range s.Holders {
 		k = binary.BigEndian.AppendUint64(k, node)
 	}

@@ -3,7 +3,6 @@ package packtable
 import (
 	"slices"
 
-	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -20,7 +19,7 @@ func WrittenOff(r kv.Reader, groups []Group, node uint64) (names []shard.Name, a
 		return id != 0 && !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.ID == id })
 	}
 	groups = slices.DeleteFunc(slices.Clone(groups), func(g Group) bool {
-		return len(g.Shape.Holders) == g.Shape.Data+pack.Spares && !slices.ContainsFunc(g.Shape.Holders, left)
+		return len(g.Shape.Holders) == g.Shape.Width() && !slices.ContainsFunc(g.Shape.Holders, left)
 	})
 	if CountPacks(groups) > mostLacking {
 		return nil, false

@@ -83,10 +83,14 @@ type Pack struct {
 	Added, Condemned consensus.Position
 	// Dependencies is set if and only if the pack holds patches. It ascends, and never changes.
 	Dependencies []Dependency `cbor:"-"`
+	// Third says that the last of Shards is a third parity shard.
+	Third bool
 }
 
 // Code returns how the pack is cut into shards.
-func (p *Pack) Code() pack.Code { return pack.Code{Size: p.Size, Data: len(p.Shards) - pack.Spares} }
+func (p *Pack) Code() pack.Code {
+	return pack.Code{Size: p.Size, Data: len(p.Shards) - pack.Width(0, p.Third)}
+}
 
 // Name returns the name of the file of shard i.
 func (p *Pack) Name(i int) shard.Name {

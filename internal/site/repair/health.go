@@ -43,9 +43,11 @@ type Health struct {
 	DegradedPacks   uint64 `json:"degraded_packs"`
 	ExposedPacks    uint64 `json:"exposed_packs"`
 	UnreadablePacks uint64 `json:"unreadable_packs"`
+	// ShortPacks have two spares, and are about to get their third back.
+	ShortPacks uint64 `json:"short_packs"`
 	// DamagedPacks have lost chunks, and the snapshots have yet to be audited for them.
 	DamagedPacks uint64 `json:"damaged_packs"`
-	// MovingPacks are safe, and wait to be drained or widened.
+	// MovingPacks are safe, and wait to be drained, widened or given a third parity shard.
 	MovingPacks uint64 `json:"moving_packs"`
 
 	Nodes []NodeHealth `json:"nodes"`
@@ -131,7 +133,9 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		}
 	}
 	for _, c := range s.backlogs() {
-		if c.urgency >= leaving && c.urgency < lopsided {
+		if c.shape.Third && s.ShapeSpares(c.shape) == pack.Spares {
+			h.ShortPacks += c.packs
+		} else if c.urgency >= leaving && c.urgency < lopsided {
 			h.MovingPacks += c.packs
 		}
 	}
@@ -142,6 +146,7 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	h.countPacks(h.UnreadablePacks, "unreadable until nodes or disks return")
 	h.countPacks(h.ExposedPacks, "without a spare; stop no other node")
 	h.countPacks(h.DegradedPacks, "down to one spare")
+	h.countPacks(h.ShortPacks, "down to two spares")
 	for _, n := range s.Nodes {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
 	}
@@ -151,6 +156,9 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		h.Problems = append(h.Problems, "part of the index is being rebuilt")
 	}
 	h.Survives = s.survives(h.Spares)
+	if h.Packs > 0 && !slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return s.ShapeSpares(g.Shape) < pack.MaxSpares }) {
+		h.Survives += " With any two nodes down, no backup waits for a repair."
+	}
 	h.Healthy = len(h.Problems) == 0
 	return h
 }

@@ -29,9 +29,9 @@ type urgency int
 const (
 	exposed  urgency = iota // no spare, or beyond parity
 	degraded                // one spare
-	leaving                 // full redundancy, but on a node that is being drained
+	leaving                 // two spares, but a third is lost, or a shard is on a node that is being drained
 	bunched                 // a rack or a machine has more shards than can be spared
-	narrow                  // a wider code would save space
+	narrow                  // a wider code would save space, or a third parity shard is due
 	lopsided                // a node holds much more than another
 )
 
@@ -45,6 +45,8 @@ type plan struct {
 	short bool
 	// data is the number of data shards afterwards. If it changes, all are new.
 	data int
+	// third says that there are three parity shards afterwards.
+	third bool
 	// kept is the holders that stay, and targets the nodes to give a shard.
 	kept      []uint64
 	targets   []*roster.Node
@@ -52,6 +54,8 @@ type plan struct {
 	// limit, if not zero, is how many packs to treat before looking again.
 	limit int
 }
+
+func (p plan) width() int { return pack.Width(p.data, p.third) }
 
 // assessment is the site as one pass sees it.
 type assessment struct {
@@ -95,7 +99,7 @@ func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) boo
 
 // plan decides what packs of a shape and size need, if it can be done now.
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
-	p := plan{data: shape.Data, beyond: s.Beyond(shape)}
+	p := plan{data: shape.Data, third: shape.Third, beyond: s.Beyond(shape)}
 	spares := len(s.holders(shape, s.present)) - shape.Data
 	if p.short = spares < 0; p.short && !p.beyond && !s.HasStrays() {
 		return p, false // Only the return of a node can help.
@@ -112,11 +116,14 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	}
 	free := slices.DeleteFunc(slices.Clone(room.Now), func(n *roster.Node) bool { return slices.Contains(p.kept, n.ID) })
 
-	gaps := shape.Data + pack.Spares - len(p.kept)
+	gaps := shape.Width() - len(p.kept)
 	if p.urgency == exposed {
 		p.targets = s.choose(shape, p.kept, free, gaps)
 		if len(free) == 0 && room.Data(shape.MostData) >= 1 && (roomy || p.allowance != standInRoom) {
-			return p.recode(room.Data(shape.MostData), room), true
+			if data := room.Data(shape.MostData); data != shape.Data { // Otherwise it is beyond parity, and needs no targets.
+				p = p.recode(data, false, room)
+			}
+			return p, true
 		}
 		return p, len(free) > 0 || p.beyond
 	}
@@ -125,27 +132,33 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	nodes := room.Soon + len(s.holders(shape, func(n *roster.Node) bool { return n.Stays() && !n.Expected() && !slices.Contains(room.Now, n) }))
 	ideal := min(stripe.DataShards(nodes), room.Widest, shape.MostData)
 	recodable := len(room.Now) >= ideal+pack.Spares
+	third := len(room.Now) > ideal+pack.Spares && (shape.Third && room.Third() || s.givesThird(room))
 	switch {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable && (roomy || p.allowance == freeRoom):
 		p.allowance = min(p.allowance, standInRoom) // A narrower code does not give the room back.
-		return p.recode(ideal, room), true
+		return p.recode(ideal, third, room), true
+	case gaps > 0 && shape.Third && len(free) == 0:
+		return s.closeGap(p, shape, size)
 	case gaps > 0:
 		p.targets = s.choose(shape, p.kept, free, gaps)
 		return p, len(free) > 0
-	case spares < pack.Spares:
+	case shape.Data+spares < shape.Width():
 		return p, false
-	case worthWidening(shape.Data, ideal) && recodable && s.leavesRoom(p.recode(ideal, room), size):
+	case worthWidening(shape.Data, ideal) && recodable && s.leavesRoom(p.recode(ideal, third, room), size):
 		p.urgency = narrow
-		return p.recode(ideal, room), true
+		return p.recode(ideal, third, room), true
 	case worthWidening(shape.Data, ideal) && len(s.Where((*roster.Node).Expected)) > 0:
 		return p, false // It can be done when the node is back. If nodes are full instead, moving shards makes room for it.
 	case shape.Data > room.Widest:
 		// The narrower code takes more space, which a site that is filling up needs more.
 		p.urgency = bunched
-		return p.recode(ideal, room), recodable && s.fullness(room.Now[len(room.Now)-1]) < roomyBelow
+		return p.recode(ideal, third, room), recodable && s.fullness(room.Now[len(room.Now)-1]) < roomyBelow
 	}
 	if moved, ok := s.unbunch(p, free); ok {
 		return moved, true
+	}
+	if added, ok := s.addThird(p, shape, size, room, free); ok {
+		return added, true
 	}
 	return s.rebalance(p, shape, size, free)
 }
@@ -173,11 +186,10 @@ func (s *assessment) choose(shape packtable.Shape, kept []uint64, nodes []*roste
 // mix scrambles a number, in the same way on every node.
 func mix(n uint64) uint64 { return rand.NewPCG(n, n).Uint64() }
 
-func (p plan) recode(data int, room stripe.Room) plan {
-	if data == p.data {
-		return p // Only a pack that is beyond parity gets here, and it needs no targets.
-	}
-	p.data, p.kept, p.targets = data, nil, domain.Spread(room.Now, data+pack.Spares, (*roster.Node).Place)
+// recode replaces all shards.
+func (p plan) recode(data int, third bool, room stripe.Room) plan {
+	p.data, p.third, p.kept = data, third, nil
+	p.targets = domain.Spread(room.Now, p.width(), (*roster.Node).Place)
 	return p
 }
 
@@ -210,7 +222,7 @@ func (s *assessment) rebalance(p plan, shape packtable.Shape, size uint32, free 
 // layout returns the shards that a pack keeps under the plan, and the node to
 // send each new one to. Real gaps are filled before shards that must move.
 func (p plan) layout(site *assessment, old *packtable.Pack) ([]packtable.Shard, []*roster.Node) {
-	shards, nodes := make([]packtable.Shard, p.data+pack.Spares), make([]*roster.Node, p.data+pack.Spares)
+	shards, nodes := make([]packtable.Shard, p.width()), make([]*roster.Node, p.width())
 	if p.data == old.Code().Data {
 		copy(shards, old.Shards)
 	}

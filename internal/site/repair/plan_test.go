@@ -28,7 +28,7 @@ func (p *paper) addNode() *roster.Node {
 }
 
 func (p *paper) count(holders []uint64, packs int) {
-	shape := packtable.Shape{Data: pack.MaxData, MostData: pack.MaxData, Holders: slices.Sorted(slices.Values(holders))}
+	shape := packtable.Shape{Data: pack.MaxData, MostData: pack.MaxData, Holders: slices.Sorted(slices.Values(holders)), Third: true}
 	left := uint64(int(p.groups[shape.String()].Packs) + packs)
 	p.groups[shape.String()] = (packtable.Group{Shape: shape, Packs: left, Bytes: left * packSize})
 	if left == 0 {
@@ -63,12 +63,12 @@ func evenSite(t *testing.T, nodes int) *paper {
 	return p
 }
 
-// rebuild mends a pack of each degraded shape in turn. It returns the targets of the first round.
+// rebuild mends a pack of each shape that lacks a shard, in turn. It returns the targets of the first round.
 func (p *paper) rebuild() (first map[uint64]bool) {
 	for {
 		targets := map[uint64]bool{}
 		for _, c := range p.assess().backlogs() {
-			if c.urgency == degraded {
+			if c.urgency == leaving {
 				p.count(c.shape.Holders, -1)
 				p.count(append(c.kept, c.targets[0].ID), 1)
 				targets[c.targets[0].ID] = true
@@ -118,7 +118,7 @@ func BenchmarkBacklogs(b *testing.B) {
 	}
 	for range 2000 {
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-		p.count(ids[:pack.MaxData+pack.Spares], 100)
+		p.count(ids[:pack.MaxData+pack.MaxSpares], 100)
 	}
 	for b.Loop() {
 		p.assess().backlogs()

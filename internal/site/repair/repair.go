@@ -245,11 +245,12 @@ func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *asses
 // relay stores new shards, and only then has the table name them in place of the old.
 func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtable.Pack, whole []byte) error {
 	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: p.allowance.handling()}
+	shipment.Pack.Third = p.third
 	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err
 	}
-	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards})
+	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards, Third: p.third})
 	return err
 }
 

@@ -16,7 +16,7 @@ const (
 	// freeRoom is all that backups may use.
 	freeRoom allowance = iota
 	// standInRoom leaves backups the last of it. It is for shards that stand in for those of a
-	// node that is away, which take more space than those did and may soon not be needed.
+	// node that is away, which take more space than those did and may soon not be needed. It is also for a third spare.
 	standInRoom
 	// reserveRoom includes the reserve. It is for shards that are lost, whose space is free or soon will be.
 	reserveRoom
@@ -26,10 +26,10 @@ const (
 func (s *assessment) allowanceFor(shape packtable.Shape, p plan) allowance {
 	members := s.holders(shape, func(n *roster.Node) bool { return n != nil })
 	away := slices.ContainsFunc(members, func(id uint64) bool { return !s.Node(id).Up && !slices.Contains(p.kept, id) })
-	switch lost := len(shape.Holders) < shape.Data+pack.Spares; {
+	switch lost := len(shape.Holders) < shape.Width(); {
 	case p.urgency == exposed && (lost || !away || s.blip == 0): // or a commit is waiting for it
 		return reserveRoom
-	case away:
+	case away || shape.Third && len(p.kept) == shape.Data+pack.Spares:
 		return standInRoom
 	case lost && len(p.kept) == len(shape.Holders):
 		return reserveRoom

@@ -12,7 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// excess counts the shards that some nodes would have in one rack or machine beyond what a pack can spare.
+// excess is domain.Layout.Excess for a pack on some nodes.
 func (s *assessment) excess(holders []uint64, more ...uint64) int {
 	if s.Layout.Flat() {
 		return 0

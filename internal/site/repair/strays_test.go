@@ -183,7 +183,7 @@ func bringStraysLate(t *testing.T, capacity int64) {
 		s.Eventually("the nodes to read their disks", func() bool { return s.Store(1).AllPresent(t.Context()) })
 	}
 	label := shard.Label{Code: p.Code(), Trailer: p.Trailer, Index: index}
-	s.check(s.Store(1).Keeper.Shards.Put(p.Name(index), label, p.Code().Encode(bytes)[index], shard.Handling{}))
+	s.check(s.Store(1).Keeper.Shards.Put(p.Name(index), label, p.Code().Encode(bytes, len(p.Shards))[index], shard.Handling{}))
 	s.Restart(1)
 	s.awaitDurable(chunks)
 }

@@ -46,7 +46,7 @@ func layouts(v *roster.View, loose []looseShard, row *packtable.Pack) (packs []*
 		}
 		i := slices.IndexFunc(packs, func(p *packtable.Pack) bool { return p.Code() == code })
 		if i < 0 {
-			i, packs = len(packs), append(packs, &packtable.Pack{ID: l.Name.Pack, Size: code.Size, Trailer: l.Label.Trailer, Shards: make([]packtable.Shard, code.Width())})
+			i, packs = len(packs), append(packs, &packtable.Pack{ID: l.Name.Pack, Size: code.Size, Trailer: l.Label.Trailer, Shards: make([]packtable.Shard, code.Width()), Third: true})
 		}
 		// An older copy may be in the map, and gone from the disk.
 		if held := &packs[i].Shards[l.Label.Index]; held.Stamp <= l.Name.Stamp {

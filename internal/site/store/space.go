@@ -41,8 +41,9 @@ func (s *Store) spaceIn(v *roster.View) Space {
 	for _, n := range nodes {
 		used, free = used+uint64(max(n.Report.Space.Used, 0)), free+uint64(max(n.Report.Space.Free, 0))
 	}
-	data := uint64(stripe.DataShards(len(nodes)))
-	return Space{Stored: s.Summary().Bytes, Free: free / (data + pack.Spares) * data, Size: (used + free) / (data + pack.Spares) * data}
+	data := stripe.DataShards(len(nodes))
+	width := uint64(pack.Width(data, stripe.Room{Soon: len(nodes)}.Third()))
+	return Space{Stored: s.Summary().Bytes, Free: free / width * uint64(data), Size: (used + free) / width * uint64(data)}
 }
 
 // RoomForCopies refuses if the site is full, or keeps the rest of its room for its own hosts.

@@ -167,14 +167,14 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	if err != nil {
 		return err
 	}
-	id, room := pack.NewID(), buffer.Get(code.Room())
+	id, room := pack.NewID(), buffer.Get(code.Room(len(nodes)))
 	sealed := s.Stripes.Cipher(id).Seal(room, blocks)
 	how.Metadata, how.Cold = max(sealed.Metadata, 1), isCold(blocks)
 	update := func(n *roster.Node) []byte { return index.Update(id, sealed.Entries, n.Report.Held) }
 	shipment := &stripe.Shipment{
 		Pack: packtable.Pack{
 			ID: id, Size: uint32(len(sealed.Bytes)), Trailer: sealed.Trailer.Offset, Chunks: uint32(len(sealed.Entries)),
-			Shards: make([]packtable.Shard, code.Width()), Dependencies: dependencies,
+			Shards: make([]packtable.Shard, len(nodes)), Third: len(nodes) == code.Width(), Dependencies: dependencies,
 		},
 		Bytes: sealed.Bytes, Nodes: nodes, Handling: how, Attachment: update, Refused: refused,
 	}

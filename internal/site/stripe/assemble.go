@@ -27,7 +27,7 @@ func assemble(cipher *pack.Cipher, code pack.Code, remains []fetched, outvoted f
 		return whole, true
 	}
 	// A shard that was wrong before its node summed it passes its own checks.
-	for without := range leavingOut(remains) {
+	for without := range leavingOut(code, remains) {
 		if other, _ := restorePages(code, without); cipher.Intact(other) {
 			outvoted(other)
 			return other, true

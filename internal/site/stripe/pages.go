@@ -3,6 +3,7 @@ package stripe
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -61,12 +62,15 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 	if all[i] != nil {
 		versions = append(versions, all[i][:length])
 	}
+	tried := map[uint]bool{}
 	for without := range all {
 		others := slices.Clone(all)
 		others[i], others[without] = nil, nil
-		if without == i || good[without] != nil || code.Reconstruct(others, i) != nil {
+		used := keepEnough(others, good, code.Data)
+		if without == i || good[without] != nil || tried[used] || code.Reconstruct(others, i) != nil {
 			continue
 		}
+		tried[used] = true
 		version := others[i][:length]
 		if twin := slices.IndexFunc(versions, func(v []byte) bool { return bytes.Equal(v, version) }); twin >= 0 {
 			versions[0], versions[twin], agreed = versions[twin], versions[0], true
@@ -75,4 +79,21 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 		}
 	}
 	return versions, agreed
+}
+
+// keepEnough keeps only n of the pages, the good ones first, and returns a bit for each of those.
+func keepEnough(pages, good [][]byte, n int) (kept uint) {
+	for _, from := range [][][]byte{good, pages} {
+		for i := range pages {
+			if pages[i] != nil && from[i] != nil && bits.OnesCount(kept) < n {
+				kept |= 1 << i
+			}
+		}
+	}
+	for i := range pages {
+		if kept>>i&1 == 0 {
+			pages[i] = nil
+		}
+	}
+	return kept
 }

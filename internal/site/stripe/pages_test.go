@@ -11,7 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
-// Some shards have lost their sums, or are gone, or are noise throughout. No page is wrong on more than two.
+// Some shards have lost their sums, or are gone, or are noise throughout. No page is wrong on more than can be spared.
 func TestRotInDifferentPagesLosesNothingEvenWithoutTheSums(t *testing.T) {
 	cipher := pack.NewCipher([32]byte{1}, pack.ID{2})
 	var blocks []pack.Block
@@ -19,17 +19,17 @@ func TestRotInDifferentPagesLosesNothingEvenWithoutTheSums(t *testing.T) {
 		blocks = append(blocks, pack.Block{Encoded: sample.Noise(i, 20_000)})
 	}
 	sealed := cipher.Seal(nil, blocks).Bytes
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		code := pack.Code{Size: uint32(len(sealed)), Data: []int{1, 2, 4, 8}[seed%4]}
 		pages := (int(code.ShardSize()) + shard.PageSize - 1) / shard.PageSize
-		remains, hits := make([]fetched, code.Width()), make([]int, pages)
-		shards := code.Encode(slices.Clone(sealed))
+		shards := code.Encode(slices.Clone(sealed), pack.Width(code.Data, seed >= 300))
+		remains, hits := make([]fetched, len(shards)), make([]int, pages)
 		for turn, i := range random.Perm(len(shards)) {
-			data, ruined, sumless := slices.Clone(shards[i]), turn == 0 && seed%3 != 0, turn < 3
+			data, ruined, sumless := slices.Clone(shards[i]), turn == 0 && seed%3 != 0, turn <= len(shards)-code.Data
 			var rotten []uint32
 			for page := range pages {
-				hit := hits[page] < pack.Spares && (ruined || page < 2 && random.IntN(3) == 0)
+				hit := hits[page] < len(shards)-code.Data && (ruined || page < 2 && random.IntN(3) == 0)
 				if hit {
 					hits[page]++
 					copy(data[page*shard.PageSize:], sample.Noise(random.Uint64(), shard.PageSize))
@@ -70,8 +70,8 @@ func TestManyBadPagesInOneFrameLoseNothingWithoutTheSums(t *testing.T) {
 	} {
 		for _, data := range []int{1, 4} {
 			code := pack.Code{Size: uint32(len(sealed)), Data: data}
-			remains := make([]fetched, code.Width())
-			for i, held := range code.Encode(slices.Clone(sealed))[:code.Width()-1] {
+			remains := make([]fetched, code.Data+pack.Spares)
+			for i, held := range code.Encode(slices.Clone(sealed), len(remains))[:len(remains)-1] {
 				remains[i].data = slices.Clone(held)
 				for page := 0; i < 2 && page*shard.PageSize < len(held); page++ {
 					remains[i].rotten = append(remains[i].rotten, uint32(page))

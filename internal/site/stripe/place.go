@@ -12,12 +12,18 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
+const (
+	// Up to allNodes, a pack with two parity shards uses all of a site's nodes.
+	allNodes = 6
+	// thirdBelow is the fullness from which a site runs low on room, and so gives no pack a third parity shard.
+	thirdBelow = 0.8
+)
+
 // DataShards returns the number of data shards that suits a site of this many
 // nodes: three copies on three, 4+2 on six, and beyond that a width that leaves
-// one node free for repairs.
+// one node for a third parity shard, or else free for repairs.
 func DataShards(nodes int) int {
-	const all = 6 // up to this many nodes, a pack uses them all
-	if nodes <= all {
+	if nodes <= allNodes {
 		return max(nodes-pack.Spares, 1)
 	}
 	return min(nodes-pack.Spares-1, pack.MaxData)
@@ -33,6 +39,8 @@ type Room struct {
 	Widest int
 	// Shard is about the size of one.
 	Shard uint32
+	// Fullness is the share of the nodes' room that is used.
+	Fullness float64
 }
 
 // RoomFor returns the room for a pack of the given size.
@@ -40,8 +48,19 @@ func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 	need := size / uint32(min(DataShards(len(v.Nodes)), v.Layout.MostData(), packtable.MostData(size)))
 	room := Room{Widest: v.Layout.MostData(), Shard: need, Now: v.Where(func(n *roster.Node) bool { return n.Takes(need, reserve) })}
 	room.Soon = len(room.Now) + len(v.Where((*roster.Node).Expected))
+	var used, free int64
+	for _, n := range v.Nodes {
+		if n.ReportsRoom() {
+			used, free = used+n.Report.Space.Used, free+n.Report.Space.Free
+		}
+	}
+	room.Fullness = float64(used) / float64(max(used+free, 1))
 	return room
 }
+
+// Third reports whether a new pack gets a third parity shard. With that it keeps a spare while
+// two nodes are down, so that no commit has to wait for its repair. See journal/third-parity.md.
+func (r Room) Third() bool { return r.Soon > allNodes && r.Fullness < thirdBelow }
 
 // Data returns the number of data shards for a pack that is worth at most
 // most. With nodes away, the pack keeps the site's width as long as it gets one
@@ -79,7 +98,7 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 			quick = append(quick, n)
 		}
 	}
-	nodes := make([]*roster.Node, code.Width())
+	nodes := make([]*roster.Node, pack.Width(code.Data, room.Third()))
 	copy(nodes, domain.Spread(append(quick, slow...), len(nodes), (*roster.Node).Place))
 	return code, nodes, nil
 }

@@ -30,7 +30,7 @@ func scatter(n int) []int {
 	for start := range min(n*n, starts) {
 		p := &pattern{pairs: make([]int, n)}
 		p.add(0, (1+start/n)%n, start%n)
-		for len(p.members) < min(n, pack.MaxData+pack.Spares) {
+		for len(p.members) < min(n, pack.MaxData+pack.MaxSpares) {
 			p.add(p.mostApart())
 		}
 		if best == nil || slices.Max(p.pairs) < slices.Max(best.pairs) {

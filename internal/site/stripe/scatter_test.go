@@ -10,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
-const width = pack.MaxData + pack.Spares
+const width = pack.MaxData + pack.MaxSpares
 
 func TestNoNodeSharesMuchMoreThanItsPartOfAnothersPacks(t *testing.T) {
 	for _, n := range []int{1, 2, 3, 6, 11, 12, 16, 24, 32, 48, 64, 100} {

@@ -48,7 +48,7 @@ func join(loan *buffer.Loan, code pack.Code, shards [][]byte) ([]byte, bool) {
 	if code.Reconstruct(shards, data...) != nil {
 		return nil, false
 	}
-	whole := loan.Get(code.Room())[:0]
+	whole := loan.Get(code.Room(code.Width()))[:0]
 	for _, part := range shards[:code.Data] {
 		whole = append(whole, part...)
 	}
@@ -121,12 +121,12 @@ func (s *Stripes) readRemains(ctx context.Context, p *packtable.Pack) ([]byte, e
 	return whole, fmt.Errorf("pack %s is %w", p.ID, ErrLost)
 }
 
-// leavingOut yields remains without each shard in turn. If all pass their checks,
-// which leaves both spares to use, it goes on to each pair.
-func leavingOut(remains []fetched) iter.Seq[[]fetched] {
+// leavingOut yields remains without each shard in turn. If so many pass their
+// checks that two can be spared, it goes on to each pair.
+func leavingOut(code pack.Code, remains []fetched) iter.Seq[[]fetched] {
 	return func(yield func([]fetched) bool) {
 		gaps := 1
-		if countGood(remains) == len(remains) {
+		if countGood(remains) >= code.Data+pack.Spares {
 			gaps = len(remains)
 		}
 		for gap := range gaps {
@@ -195,7 +195,7 @@ func (s *Stripes) isMember(id uint64) bool {
 
 // reportWrong tells the table of the shards that differ from the pack.
 func (s *Stripes) reportWrong(ctx context.Context, p *packtable.Pack, remains []fetched, whole []byte) {
-	right := p.Code().Encode(slices.Clone(whole))
+	right := p.Code().Encode(slices.Clone(whole), len(p.Shards))
 	s.markBad(ctx, p, func(i int) bool { return remains[i].data != nil && !bytes.Equal(remains[i].data, right[i]) })
 }
 

@@ -46,7 +46,7 @@ func (s *Stripes) send(ctx context.Context, m *Shipment, avoidSlow bool) {
 	code, stamp := m.Pack.Code(), s.group.Applied()
 	m.arrivals, m.pending = make(chan arrival, len(m.Nodes)), map[uint64]bool{}
 	brisk := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *roster.Node) bool { return n == nil || s.slowWriters.Has(n.ID) })
-	for i, data := range code.Encode(m.Bytes) {
+	for i, data := range code.Encode(m.Bytes, len(m.Nodes)) {
 		n := m.Nodes[i]
 		if n == nil {
 			continue
@@ -134,7 +134,7 @@ func (s *Stripes) awaitSpare(m *Shipment, began time.Time) error {
 }
 
 // Add stores a new pack and enters it in the table. Once the pack has a spare,
-// the last node gets as long again as the others took, or roster.Patience. If it
+// the last nodes get as long again as the others took, or roster.Patience. If one
 // misses that, its shard is recorded when it lands, under ctx. Add calls sent
 // once the shards are on their way, and done once nothing reads m.Bytes any more.
 func (s *Stripes) Add(ctx context.Context, m *Shipment, sent, done func()) error {
@@ -174,18 +174,28 @@ func (s *Stripes) Add(ctx context.Context, m *Shipment, sent, done func()) error
 		return err
 	}
 	s.late.Go(func() {
-		a := <-m.arrivals // With one spare in place, only one shard can be late.
-		done()
-		if a.err != nil || err != nil {
-			return
+		defer done()
+		for range m.pending {
+			a := <-m.arrivals
+			if a.err != nil || err != nil {
+				continue
+			}
+			if time.Now().Before(due) {
+				s.slowWriters.Clear(a.shard.Node)
+			}
+			row = s.addLate(ctx, row, a)
 		}
-		if time.Now().Before(due) {
-			s.slowWriters.Clear(a.shard.Node)
-		}
-		shards := slices.Clone(row.Shards)
-		shards[a.index] = a.shard
-		// If this fails, repair fills the gap.
-		_, _ = packtable.Relay.Propose(ctx, s.group, &packtable.Relaying{Number: row.Number, Layout: 0, Shards: shards})
 	})
 	return err
+}
+
+// addLate enters a shard that has landed after its pack's commit, and returns the pack's row. If that fails, repair fills the gap.
+func (s *Stripes) addLate(ctx context.Context, row *packtable.Pack, a arrival) *packtable.Pack {
+	shards := slices.Clone(row.Shards)
+	shards[a.index] = a.shard
+	added, err := packtable.Relay.Propose(ctx, s.group, &packtable.Relaying{Number: row.Number, Layout: row.Layout, Shards: shards, Third: row.Third})
+	if err != nil {
+		return row
+	}
+	return added
 }

@@ -76,6 +76,7 @@ func Faults() []Fault {
 		{Name: "bad-sectors-site", run: (*lane).badSectorsSite, Simulated: true, Peers: true, alone: true},
 		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},
 		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
+		{Name: "kill-two", run: (*lane).killTwo, Nodes: 7, OptIn: true, alone: true},
 		{Name: "kill-three", run: (*lane).killThree, Nodes: 6, OptIn: true, alone: true},
 		{Name: "lose-packets", run: losing(mesh.SomePackets), Real: true, Lossy: true, OptIn: true},
 		{Name: "lose-large-packets", run: losing(mesh.LargePackets), Real: true, Lossy: true, OptIn: true},

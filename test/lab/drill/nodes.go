@@ -87,8 +87,14 @@ func (l *lane) killSite(ctx context.Context) error {
 	return l.take(ctx, l.restart(wholeSite(checker.SiteDown), l.outage(), nil, l.site.Nodes...))
 }
 
-// killThree kills three nodes at once, which is more than parity and the index cover, but leaves a majority of the voters.
-func (l *lane) killThree(ctx context.Context) error {
+// killTwo kills two nodes at once, which must cost no request.
+func (l *lane) killTwo(ctx context.Context) error { return l.killSome(ctx, 2, checker.NodeDown) }
+
+// killThree kills three nodes at once, which is more than a small site's parity and index cover.
+func (l *lane) killThree(ctx context.Context) error { return l.killSome(ctx, 3, checker.NodesDown) }
+
+// killSome leaves a majority of the voters.
+func (l *lane) killSome(ctx context.Context, count int, effect checker.Effect) error {
 	l.disturbing.Lock()
 	defer l.disturbing.Unlock()
 	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
@@ -112,14 +118,14 @@ func (l *lane) killThree(ctx context.Context) error {
 	var victims []*mesh.Node
 	minority := (len(voters) - 1) / 2
 	for _, i := range l.rng.Perm(len(l.site.Nodes)) {
-		if node := l.site.Nodes[i]; len(victims) < 3 && (!voters[node.Name] || minority > 0) {
+		if node := l.site.Nodes[i]; len(victims) < count && (!voters[node.Name] || minority > 0) {
 			victims = append(victims, node)
 			if voters[node.Name] {
 				minority--
 			}
 		}
 	}
-	return l.take(ctx, l.restart(wholeSite(checker.NodesDown), 15*time.Second+l.outage(), nil, victims...))
+	return l.take(ctx, l.restart(wholeSite(effect), 15*time.Second+l.outage(), nil, victims...))
 }
 
 // rack returns the nodes of one rack.

@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/stripe"
+)
+
+// complete reports whether every node that is to stay can store shards, if it has room.
+func (s *assessment) complete() bool {
+	return !slices.ContainsFunc(s.Nodes, func(n *roster.Node) bool { return !n.Draining && !n.ReportsRoom() })
+}
+
+// givesThird reports whether stored packs are to get a third parity shard now.
+// They stop getting it before new packs do, so that this never makes a site run low on room.
+func (s *assessment) givesThird(room stripe.Room) bool {
+	return room.Third() && room.Fullness < roomyBelow && s.complete()
+}
+
+// addThird gives packs with two parity shards a third, on one of the free nodes. Their other shards stay.
+func (s *assessment) addThird(p plan, shape packtable.Shape, size uint32, room stripe.Room, free []*roster.Node) (plan, bool) {
+	if shape.Third || !s.givesThird(room) {
+		return p, false
+	}
+	p.urgency = narrow
+	if shape.Width() == len(s.Where((*roster.Node).ReportsRoom)) { // The site has shrunk, so no node is free.
+		p = p.recode(room.Data(shape.MostData), true, room)
+	} else {
+		free = slices.DeleteFunc(slices.Clone(free), func(n *roster.Node) bool { return s.fullness(n) >= roomyBelow })
+		p.third, p.targets = true, s.choose(shape, p.kept, free, 1)
+	}
+	return p, len(p.kept)+len(p.targets) == p.width() && s.leavesRoom(p, size)
+}
+
+// closeGap is for packs with three parity shards that no node is left to fill up. It codes them anew
+// with fewer shards, or else a gap among the data shards would have to be reconstructed by each read.
+// They have two spares, so a node that is merely away is waited for.
+func (s *assessment) closeGap(p plan, shape packtable.Shape, size uint32) (plan, bool) {
+	room := stripe.RoomFor(&s.emptiestFirst, size, false)
+	leavers := s.holders(shape, func(n *roster.Node) bool { return n == nil || n.Draining })
+	if room.Soon > len(room.Now) || len(room.Now) < shape.Data+pack.Spares || len(leavers) == 0 && !s.complete() {
+		return p, false
+	}
+	if p.allowance = freeRoom; s.givesThird(room) {
+		p = p.recode(room.Data(shape.MostData), true, room)
+	} else {
+		p = p.recode(shape.Data, false, room)
+	}
+	return p, s.leavesRoom(p, size)
+}
