@@ -217,7 +217,7 @@ func TestASiteOutlastsARack(t *testing.T) {
 	w.backup(site)
 }
 
-// The three nodes that stop are voters, and at most two of them hold shards.
+// The three nodes that stop are voters, and those that hold the most.
 func TestThreeOfTwelveNodesDownStopNoReadOfPacksThatHaveTheirShards(t *testing.T) {
 	w := start(t, 1, 12)
 	site := w.Sites[0]
@@ -228,18 +228,15 @@ func TestThreeOfTwelveNodesDownStopNoReadOfPacksThatHaveTheirShards(t *testing.T
 	w.saved[id] = w.list(w.source)
 	s := w.heal(site)
 	var down []*mesh.Node
-	holders := 0
+	slices.SortFunc(s.Nodes, func(a, b api.NodeStatus) int { return int(b.UsedBytes - a.UsedBytes) })
 	for _, n := range s.Nodes {
-		if !n.Voter || len(down) == 3 || n.UsedBytes > 0 && holders == 2 {
+		if !n.Voter || len(down) == 3 {
 			continue
-		}
-		if n.UsedBytes > 0 {
-			holders++
 		}
 		down = append(down, site.Nodes[slices.IndexFunc(site.Nodes, func(m *mesh.Node) bool { return m.Name == n.Name })])
 	}
 	if len(down) < 3 {
-		t.Fatalf("too many voters hold shards: %+v", s.Nodes)
+		t.Fatalf("too few voters: %+v", s.Nodes)
 	}
 	kill(down...)
 	w.verify(site)

@@ -176,12 +176,14 @@ func testAnEmptyDiskIsRefilled(t *testing.T) {
 
 func TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ nodes, width int }{"elsewhere": {7, 6}, "narrower": {6, 5}} {
+	for name, c := range map[string]struct{ nodes, width int }{"elsewhere": {12, 11}, "narrower": {6, 5}} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s := start(t, options{nodes: c.nodes, grace: time.Second})
 			chunks := s.fill(1, 10)
+			away := s.Nodes[4].Group.Self().ID
 			s.Kill(4)
-			s.await("the rebuild", func(h repair.Health) bool { return h.Spares == 2 && !h.Nodes[4].Up && s.everyPack(whole(c.width)) })
+			rebuilt := func(p *packtable.Pack) bool { return whole(c.width)(p) && !slices.Contains(p.Shape().Holders, away) }
+			s.await("the rebuild", func(h repair.Health) bool { return h.Spares == 2 && s.everyPack(rebuilt) })
 			s.Kill(5)
 			s.Ready()
 			s.Expect(1, store.Durable, chunks)

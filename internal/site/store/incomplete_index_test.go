@@ -14,12 +14,12 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// divide waits for a number of voters. It returns three nodes to kill, with as few voters as can be, and the others.
-func divide(s *storetest.Site, voters int) (up, down []int) {
+// divide waits for a number of voters. It returns so many nodes to kill, with as few voters as can be, and the others.
+func divide(s *storetest.Site, voters, kill int) (up, down []int) {
 	isVoter := func(n *roster.Node) bool { return n.Voter }
 	s.Eventually("the voters", func() bool { return len(s.Store(0).Roster.View().Where(isVoter)) == voters })
 	for i := range s.Nodes {
-		if s.Store(0).Roster.View().Node(s.Store(i).Roster.View().Self).Voter && len(up) < len(s.Nodes)-3 {
+		if s.Store(0).Roster.View().Node(s.Store(i).Roster.View().Self).Voter && len(up) < len(s.Nodes)-kill {
 			up = append(up, i)
 		} else {
 			down = append(down, i)
@@ -64,7 +64,7 @@ func TestAnIncompleteIndexFindsChunksButProvesNoneAbsent(t *testing.T) {
 
 func testAnIncompleteIndexFindsChunksButProvesNoneAbsent(t *testing.T) {
 	s := start(t, 6, nil)
-	up, down := divide(s, 5)
+	up, down := divide(s, 5, 3)
 	time.Sleep(5 * time.Second) // The partitions settle.
 	never := onlyOn(t, s, down, storetest.Chunks(1, 500, 100))
 	away := onlyOn(t, s, down, writeWithTrailerOn(s, down))
@@ -105,7 +105,7 @@ func TestAnIndexThatIsBehindMovesPastPacksWhoseNodesAreDown(t *testing.T) {
 
 func testAnIndexThatIsBehindMovesPastPacksWhoseNodesAreDown(t *testing.T) {
 	s := start(t, 9, nil)
-	up, down := divide(s, 7)
+	up, down := divide(s, 7, 4)
 	old := writeWithTrailerOn(s, down)
 	s.Kill(down...)
 	for _, i := range up { // A crash loses the index, which is never synced.

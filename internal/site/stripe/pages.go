@@ -66,7 +66,7 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 	for without := range all {
 		others := slices.Clone(all)
 		others[i], others[without] = nil, nil
-		used := keepEnough(others, good, code.Data)
+		used := keepEnough(others, good, code.Data, without)
 		if without == i || good[without] != nil || tried[used] || code.Reconstruct(others, i) != nil {
 			continue
 		}
@@ -81,11 +81,11 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 	return versions, agreed
 }
 
-// keepEnough keeps only n of the pages, the good ones first, and returns a bit for each of those.
-func keepEnough(pages, good [][]byte, n int) (kept uint) {
+// keepEnough keeps only n of the pages, the good ones and then those that follow page after. It returns a bit for each.
+func keepEnough(pages, good [][]byte, n, after int) (kept uint) {
 	for _, from := range [][][]byte{good, pages} {
-		for i := range pages {
-			if pages[i] != nil && from[i] != nil && bits.OnesCount(kept) < n {
+		for step := range pages {
+			if i := (after + step) % len(pages); pages[i] != nil && from[i] != nil && bits.OnesCount(kept) < n {
 				kept |= 1 << i
 			}
 		}
