@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -29,12 +30,25 @@ func TestASiteListsNothingThatIsAwayAndAllOfItOnceTheDisksReturn(t *testing.T) {
 func TestAHostBacksUpWhileItsLastSnapshotIsAway(t *testing.T) {
 	w := start(t, 1, 9)
 	site := w.Sites[0]
-	for range 4 { // Each pack leaves out one node, and may do without the three.
+	for range 4 {
 		w.backup(site)
 	}
 	w.heal(site)
-	kill(site.Nodes[6:]...)
-	w.awaitProblem(site, site.Nodes[8].Name+" is down")
+	var voters, others []string
+	w.awaitStatus(site, "seven voters", func(s *api.SiteStatus) bool {
+		voters, others = nil, nil
+		for _, n := range s.Nodes {
+			if n.Voter {
+				voters = append(voters, n.Name)
+			} else {
+				others = append(others, n.Name)
+			}
+		}
+		return len(voters) == 7
+	})
+	down := append(others, voters[:2]...) // That is one more than parity covers.
+	kill(slices.DeleteFunc(slices.Clone(site.Nodes), func(n *mesh.Node) bool { return !slices.Contains(down, n.Name) })...)
+	w.awaitProblem(site, "unreadable")
 	w.restoresLatest(site, w.backup(site))
 }
 

@@ -18,6 +18,9 @@ const (
 	draws = 4096
 )
 
+// MaxVersions is the most Versions that an Ambiguity may have.
+const MaxVersions = 16
+
 // bitset is a difference between two tags.
 type bitset [2]uint64
 
@@ -38,7 +41,7 @@ func (s *settler) solve(ambiguities []Ambiguity) bool {
 	mismatch := s.mismatcher()
 	wrong := mismatch()
 	var shifts []shift
-	var effects [MaxData + MaxSpares]bitset
+	var effects [MaxVersions]bitset
 	for i, d := range slices.Backward(ambiguities) {
 		for version := 1; version < len(d.Versions); version++ {
 			s.take(d, version)

@@ -3,7 +3,7 @@ package stripe
 import (
 	"bytes"
 	"cmp"
-	"math/bits"
+	"iter"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -57,20 +57,15 @@ func restorePages(code pack.Code, remains []fetched) (whole []byte, ambiguities 
 }
 
 // versionsOf returns what the first bytes of shard i's page may be: as they are, or as the
-// other shards have them, short of one that is ambiguous. One on which two ways agree comes first.
+// other shards have them, short of some that are ambiguous. One on which two ways agree comes first.
 func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions [][]byte, agreed bool) {
 	if all[i] != nil {
 		versions = append(versions, all[i][:length])
 	}
-	tried := map[uint]bool{}
-	for without := range all {
-		others := slices.Clone(all)
-		others[i], others[without] = nil, nil
-		used := keepEnough(others, good, code.Data, without)
-		if without == i || good[without] != nil || tried[used] || code.Reconstruct(others, i) != nil {
-			continue
+	for others := range justEnough(code, i, good, all) {
+		if len(versions) == pack.MaxVersions || code.Reconstruct(others, i) != nil {
+			break
 		}
-		tried[used] = true
 		version := others[i][:length]
 		if twin := slices.IndexFunc(versions, func(v []byte) bool { return bytes.Equal(v, version) }); twin >= 0 {
 			versions[0], versions[twin], agreed = versions[twin], versions[0], true
@@ -81,19 +76,34 @@ func versionsOf(code pack.Code, i int, good, all [][]byte, length int) (versions
 	return versions, agreed
 }
 
-// keepEnough keeps only n of the pages, the good ones and then those that follow page after. It returns a bit for each.
-func keepEnough(pages, good [][]byte, n, after int) (kept uint) {
-	for _, from := range [][][]byte{good, pages} {
-		for step := range pages {
-			if i := (after + step) % len(pages); pages[i] != nil && from[i] != nil && bits.OnesCount(kept) < n {
-				kept |= 1 << i
+// justEnough yields each way to leave out page i, and as many of the ambiguous others as can be spared, which is at most two.
+// Neighbours are left out first, so that the first few ways include one without any given page.
+func justEnough(code pack.Code, i int, good, all [][]byte) iter.Seq[[][]byte] {
+	var ambiguous []int
+	spare := -code.Data
+	for j, page := range all {
+		if j != i && page != nil {
+			if spare++; good[j] == nil {
+				ambiguous = append(ambiguous, j)
 			}
 		}
 	}
-	for i := range pages {
-		if kept>>i&1 == 0 {
-			pages[i] = nil
+	without := func(a, b int) [][]byte {
+		others := slices.Clone(all)
+		others[i], others[a], others[b] = nil, nil, nil
+		return others
+	}
+	return func(yield func([][]byte) bool) {
+		if spare < 1 {
+			yield(without(i, i))
+			return
+		}
+		for gap := spare - 1; gap <= (spare-1)*len(ambiguous); gap++ {
+			for j := 0; j+gap < len(ambiguous); j++ {
+				if !yield(without(ambiguous[j], ambiguous[j+gap])) {
+					return
+				}
+			}
 		}
 	}
-	return kept
 }
