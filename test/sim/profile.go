@@ -30,6 +30,7 @@ func profiles() []profile {
 		{"transfers", 2, transfers},
 		{"damage", 2, damage},
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
+		{"archives", 0, archives},
 		{"queue", 0, queue},
 		{"grey", 0, grey},
 		{"parity", 0, parity},
@@ -73,6 +74,12 @@ func (d dice) trash() (periods []time.Duration) {
 		periods[d.IntN(3)] = 20 * time.Second
 	}
 	return periods
+}
+
+// archives exports snapshots while sites free them.
+func archives(d dice, p *Plan) {
+	everything(d, p)
+	p.Operations = append(p.Operations, drill.Archives)
 }
 
 func everything(d dice, p *Plan) {

@@ -74,6 +74,7 @@ func Judge(h History) Verdict {
 	j.checkLatest()
 	j.checkRequests()
 	j.checkQuotas()
+	j.checkArchive()
 	j.checkRecovery()
 	for _, quiet := range j.byKind[Quiet] {
 		if quiet.End != Forever {

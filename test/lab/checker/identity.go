@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -95,7 +96,7 @@ func (f *facts) outlastsTrash(e *Event) bool { return f.Trash != nil && e.End-e.
 func (j *judge) checkContents() {
 	type commit struct{ digest, origin string }
 	digests, ids := map[string]string{}, map[commit]string{}
-	for _, e := range j.byKind[Restore] {
+	for _, e := range slices.Concat(j.byKind[Restore], j.byKind[ReadArchive]) {
 		s := j.snapshots[e.ID]
 		if !e.OK() || s == nil {
 			continue
@@ -103,7 +104,7 @@ func (j *judge) checkContents() {
 		b := j.byDigest[e.Digest]
 		first, seen := digests[e.ID]
 		j.expect(Same, b != nil && j.mayHaveMade(b, s) && (!seen || first == e.Digest), e,
-			"%s restores %s to a tree (%s) that is not the one backed up", e.Site, e.ID, e.Digest)
+			"%s restores %s to a tree (%s) that is not the one backed up", cmp.Or(e.Site, "the archive"), e.ID, e.Digest)
 		if seen || b == nil {
 			continue
 		}

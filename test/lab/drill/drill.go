@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if err != nil {
 			return err
 		}
-		if err := w.run(ctx, slices.Concat(s.lanes(), bucket.actors(), repositories.actors())...); err != nil {
+		if err := w.run(ctx, slices.Concat(s.lanes(), bucket.actors(), repositories.actors(), w.archivists(m.Kit))...); err != nil {
 			return err
 		}
 		if err := s.finish(ctx); err != nil {

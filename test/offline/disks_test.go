@@ -1,0 +1,101 @@
+//go:build linux
+
+package offline
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+// ruin kills a site, deletes its data folders, and returns each node's disks.
+func (w world) ruin(site *mesh.Site) (disks [][]string) {
+	harness.Kill(site.Nodes...)
+	for _, n := range site.Nodes {
+		w.check(os.RemoveAll(n.DataDir))
+		disks = append(disks, n.Disks)
+	}
+	return disks
+}
+
+// volumes returns the content of those on some disks, by path.
+func (w world) volumes(disks []string) (all files, size int) {
+	all = files{}
+	for _, disk := range disks {
+		for path, data := range w.read(disk) {
+			if strings.HasSuffix(path, ".vol") {
+				all[filepath.Join(disk, path)], size = data, size+len(data)
+			}
+		}
+	}
+	return all, size
+}
+
+func TestAnyFourOfSixNodesDisksRestoreWhatCollectionHasLeft(t *testing.T) {
+	w := start(t, mesh.Config{Nodes: 6, Disks: 2})
+	freed := w.backup(files{"stays": sample.Noise(1, 3<<20), "goes": sample.Noise(2, 6<<20)})
+	kept := w.backup(files{"goes": sample.Noise(3, 3<<20)})
+	w.online(0, "forget", freed.ID)
+	harness.Eventually(t, "a collection", func() bool {
+		return decode[struct {
+			Freed int `json:"freed_bytes"`
+		}](w, w.online(0, "gc")).Freed > 0 || string(w.online(0, "trash").LastLine()) == "[]"
+	})
+	disks := w.ruin(w.site)
+	all := slices.Concat(disks...)
+	before := w.read(disks[0][0])
+	w.offline(0, all, "check")
+	w.says(w.offline(1, all, "ls", freed.ID), "no snapshot")
+	for i := range disks {
+		for j := range i {
+			w.holds(slices.Concat(slices.Concat(disks[:j], disks[j+1:i], disks[i+1:])...), kept)
+		}
+	}
+	w.holds(append(slices.Concat(disks[2:]...), t.TempDir(), filepath.Join(t.TempDir(), "absent")), kept)
+	if changed := w.read(disks[0][0]).differing(before); len(changed) > 0 {
+		t.Errorf("reading changed %q", changed)
+	}
+
+	// One node is missing, and another is rotten throughout, headers and all.
+	rotten, _ := w.volumes(disks[1])
+	for path, data := range rotten {
+		for at := 10_000; at < len(data); at += 50_000 {
+			data[at] ^= 1
+		}
+		w.check(os.WriteFile(path, data, 0o600))
+	}
+	w.holds(slices.Concat(disks[1:]...), kept)
+	if found := decode[report](w, w.offline(0, slices.Concat(disks[1:]...), "check")); found.BadShards == 0 {
+		t.Errorf("check found %+v", found)
+	}
+	rescued := t.TempDir()
+	w.offline(0, all, "export", "latest", "--to", rescued)
+	w.holds([]string{rescued}, kept)
+}
+
+func TestOneNodesDisksRestoreWhatAnotherSiteSentAsDeltas(t *testing.T) {
+	w := start(t, mesh.Config{Sites: 2, Disks: 1})
+	const size = 4 << 20
+	database := sample.Noise(1, size)
+	whole := w.backup(files{"database": database}, "--wait-for", "all")
+	for at := 0; at < size; at += 32 << 10 {
+		database[at]++
+	}
+	edited := w.backup(files{"database": database}, "--wait-for", "all")
+	harness.Kill(w.site.Nodes...)
+	w.site = w.mesh.Sites[1]
+	own := w.backup(someFiles(6))
+	harness.Heal(t, w.site)
+	for _, disks := range w.ruin(w.site) {
+		w.holds(disks, whole, edited, own)
+		w.offline(0, disks, "check")
+		_, stored := w.volumes(disks)
+		t.Logf("%v hold %d bytes", disks, stored)
+	}
+}
