@@ -15,12 +15,12 @@ import (
 	"github.com/meshvault/meshvault/internal/text"
 )
 
-// alsoOffline lets a command that only reads snapshots, or its subcommands, read them from folders.
+// alsoOffline lets a command that only reads snapshots, or each command of a group, read them from folders.
 func (a *app) alsoOffline(cmd *cobra.Command) *cobra.Command {
-	for _, sub := range cmd.Commands() {
-		a.alsoOffline(sub)
-	}
 	if !cmd.Runnable() {
+		for _, sub := range cmd.Commands() {
+			a.alsoOffline(sub)
+		}
 		return cmd
 	}
 	cfg, kitDir := offline.Config{Warn: a.warn}, ""

@@ -57,7 +57,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			forgetCommand(a),
 			undeleteCommand(a),
 			holdCommand(a),
-			trashCommand(a),
+			a.alsoOffline(trashCommand(a)),
 			policyCommand(a),
 			siteCommand(a),
 			hurryCommand(a),

@@ -21,6 +21,7 @@ const pageSize = 500
 
 func (s *Site) handle(mux *rpc.Mux) {
 	api.Snapshots.Handle(mux, s.snapshots)
+	api.Trash.Handle(mux, s.trash)
 	api.Resolve.Handle(mux, s.resolve)
 	api.FindLatest.Handle(mux, s.findLatest)
 	api.Read.Handle(mux, s.read)
@@ -70,22 +71,41 @@ func (s *Site) arrived(ctx context.Context, e *catalog.Entry) (bool, error) {
 	return !lacking, err
 }
 
+// page returns the next snapshots that a request means, of those in the trash or of the others.
+func (s *Site) page(req *api.SnapshotsRequest, expired bool) (entries []*catalog.Entry, next []byte) {
+	among := api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
+	for i, _ := binary.Uvarint(req.After); i < uint64(len(s.list.all)); i++ {
+		if len(entries) == pageSize {
+			return entries, binary.AppendUvarint(nil, i)
+		}
+		e := s.list.all[i]
+		if e.Expired == expired && among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) && (!e.Snapshot.OfBucket() || req.Buckets || req.Dataset != "") {
+			entries = append(entries, e)
+		}
+	}
+	return entries, nil
+}
+
 func (s *Site) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.SnapshotsResponse, error) {
-	page, among := &api.SnapshotsResponse{}, api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
-	for next, _ := binary.Uvarint(req.After); next < uint64(len(s.list.all)); next++ {
-		if len(page.Snapshots) == pageSize {
-			page.Next = binary.AppendUvarint(nil, next)
-			break
-		}
-		e := s.list.all[next]
-		if e.Expired || !among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) || e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" {
-			continue
-		}
+	entries, next := s.page(req, false)
+	page := &api.SnapshotsResponse{Next: next}
+	for _, e := range entries {
 		if arrived, err := s.arrived(ctx, e); err != nil {
 			return nil, err
 		} else if arrived {
 			page.Snapshots = append(page.Snapshots, s.list.describe(e))
 		}
+	}
+	return page, nil
+}
+
+func (s *Site) trash(_ context.Context, req *api.SnapshotsRequest) (*api.TrashResponse, error) {
+	entries, next := s.page(req, true)
+	page := &api.TrashResponse{Next: next}
+	for _, e := range entries {
+		page.Snapshots = append(page.Snapshots, api.Trashed{
+			Brief: api.BriefOf(e.ID, &e.Snapshot), Tags: append([]string{}, e.Snapshot.Tags...), Released: true, WaitingFor: []string{},
+		})
 	}
 	return page, nil
 }

@@ -4,13 +4,16 @@ package offline
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/test/harness"
@@ -193,6 +196,22 @@ func TestAnExportThatFailsHarmsNothing(t *testing.T) {
 		w.holds([]string{disk}, first, second)
 		w.offline(0, []string{disk}, "check")
 		w.says(w.online(1, "export", second.ID, "--to", disk), "read-only")
+	})
+	w.run("a power cut just after it has ended", func(w world) {
+		image, disk := filepath.Join(w.TempDir(), "image"), w.TempDir()
+		if out, err := exec.Command("sh", "-c", `truncate -s 320M "$0" && mkfs.xfs -q "$0" && mount -o loop "$0" "$1"`, image, disk).CombinedOutput(); err != nil {
+			w.Skipf("a disk needs privileges and mkfs.xfs: %s", out)
+		}
+		defer func() { w.check(syscall.Unmount(disk, syscall.MNT_DETACH)) }()
+		dir := disk + "/new/archive"
+		w.export(dir, first.ID)
+		const goingDown, withoutJournal = 0x8004587d, 2
+		top, err := os.Open(disk)
+		w.check(err)
+		w.check(errors.Join(unix.IoctlSetPointerInt(int(top.Fd()), goingDown, withoutJournal), top.Close(), syscall.Unmount(disk, syscall.MNT_DETACH)))
+		// From a copy, since another test's mount namespace may keep the stopped file system alive.
+		w.check(exec.Command("sh", "-c", `cp "$0" "$0.after" && mount -o loop,nouuid "$0.after" "$1"`, image, disk).Run())
+		w.holds([]string{dir}, first)
 	})
 	w.run("mistakes", func(w world) {
 		dir, other := w.copyOf(sound), w

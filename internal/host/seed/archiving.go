@@ -11,11 +11,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -48,13 +47,14 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 	if err := makeDurably(a.Dir); err != nil {
 		return 0, err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(a.Dir, lockFile))
-	if _, unwritable := errors.AsType[*fs.PathError](err); unwritable {
+	lock, err := os.Create(filepath.Join(a.Dir, lockFile))
+	if err != nil {
 		return 0, err
-	} else if err != nil {
-		return 0, fmt.Errorf("%s can't be locked, so another export may be writing to it: %w", a.Dir, err)
 	}
 	defer lock.Close()
+	if err := filelock.Try(lock); err != nil {
+		return 0, fmt.Errorf("%s can't be locked, so another export may be writing to it: %w", a.Dir, err)
+	}
 	archive, err := a.open(ctx)
 	if err != nil {
 		return 0, err

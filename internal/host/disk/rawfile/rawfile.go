@@ -11,6 +11,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+
+	"github.com/meshvault/meshvault/internal/filelock"
 )
 
 // File is a plain file or a block device. Until it is closed, neither QEMU nor another File can have it.
@@ -51,12 +53,12 @@ func OpenDevice(path string, size uint64) (File, error) {
 func open(path string, flag int) (File, error) {
 	f, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
 	if err == nil {
-		if err = lock(f); err != nil {
+		if err = filelock.Try(f); err != nil {
 			_ = f.Close()
 			err = &fs.PathError{Op: "lock", Path: path, Err: err}
 		}
 	}
-	if errors.Is(err, syscall.EBUSY) || errors.Is(err, errLocked) {
+	if errors.Is(err, syscall.EBUSY) || errors.Is(err, filelock.ErrLocked) {
 		err = fmt.Errorf("%s is mounted or otherwise in use, so nothing was written", path)
 	}
 	return File{f}, err

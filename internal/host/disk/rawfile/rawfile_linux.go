@@ -1,17 +1,10 @@
 package rawfile
 
 import (
-	"os"
-
 	"golang.org/x/sys/unix"
 )
 
-const errLocked, tellsDeviceSize = unix.EAGAIN, true
-
-// lock covers the bytes that QEMU locks.
-func lock(f *os.File) error {
-	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
-}
+const tellsDeviceSize = true
 
 // Punch makes a stretch a hole. Not every file system or device can.
 func (f File) Punch(offset, length int64) error {

@@ -1,4 +1,4 @@
-package rawfile
+package filelock
 
 import (
 	"os"
