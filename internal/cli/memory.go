@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
 )
 
 // boundMemory makes the garbage collector keep a host's command under 256 MB,
@@ -14,6 +15,9 @@ func boundMemory() { boundMemoryOf(1) }
 func boundMemoryOf(commands int) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(400)
-		debug.SetMemoryLimit(int64(commands) * 200 << 20)
+		// With --from the process holds a catalog already, and a limit below that would have it collect without pause.
+		held := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(held)
+		debug.SetMemoryLimit(int64(commands)*200<<20 + int64(held[0].Value.Uint64())*3/2)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -16,17 +17,33 @@ type DB struct {
 	dir string
 }
 
-type silentLogger struct{ pebble.Logger }
+// quitter ends the process if the table can't be written. Pebble would try for ever, and hold up each writer meanwhile.
+type quitter struct {
+	dir  string
+	once sync.Once
+}
 
-func (silentLogger) Infof(string, ...any) {}
+func (*quitter) Infof(string, ...any) {}
+
+func (q *quitter) Errorf(format string, args ...any) { q.Fatalf(format, args...) }
+
+func (q *quitter) Fatalf(format string, args ...any) {
+	q.once.Do(func() {
+		fmt.Fprintf(os.Stderr, "meshvault: %s; %s\n", fmt.Sprintf(format, args...), advice)
+		_ = os.RemoveAll(q.dir)
+		os.Exit(1)
+	})
+}
+
+const advice = "set TMPDIR to a folder that has room"
 
 // Open makes an empty table in a new folder under parent.
 func Open(parent string) (*DB, error) {
 	dir, err := os.MkdirTemp(parent, "meshvault-scratch-")
 	if err != nil {
-		return nil, fmt.Errorf("%w; set TMPDIR to a folder that can be written", err)
+		return nil, fmt.Errorf("%w; %s", err, advice)
 	}
-	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 32 << 20, Logger: silentLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 32 << 20, Logger: &quitter{dir: dir}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(dir, options)
 	if err != nil {
