@@ -25,16 +25,16 @@ func (w world) ruin(site *mesh.Site) (disks [][]string) {
 }
 
 // volumes returns the content of those on some disks, by path.
-func (w world) volumes(disks []string) (all files, size int) {
-	all = files{}
+func (w world) volumes(disks []string) files {
+	all := files{}
 	for _, disk := range disks {
 		for path, data := range w.read(disk) {
 			if strings.HasSuffix(path, ".vol") {
-				all[filepath.Join(disk, path)], size = data, size+len(data)
+				all[filepath.Join(disk, path)] = data
 			}
 		}
 	}
-	return all, size
+	return all
 }
 
 func TestAnyFourOfSixNodesDisksRestoreWhatCollectionHasLeft(t *testing.T) {
@@ -62,9 +62,8 @@ func TestAnyFourOfSixNodesDisksRestoreWhatCollectionHasLeft(t *testing.T) {
 		t.Errorf("reading changed %q", changed)
 	}
 
-	// One node is missing, and another is rotten throughout, headers and all.
-	rotten, _ := w.volumes(disks[1])
-	for path, data := range rotten {
+	// One node is missing, and another is rotten throughout.
+	for path, data := range w.volumes(disks[1]) {
 		for at := 10_000; at < len(data); at += 50_000 {
 			data[at] ^= 1
 		}
@@ -79,7 +78,8 @@ func TestAnyFourOfSixNodesDisksRestoreWhatCollectionHasLeft(t *testing.T) {
 	w.holds([]string{rescued}, kept)
 }
 
-func TestOneNodesDisksRestoreWhatAnotherSiteSentAsDeltas(t *testing.T) {
+// The edits are stored as patches, unless the machine is busy.
+func TestOneNodesDisksRestoreWhatAnotherSiteSent(t *testing.T) {
 	w := start(t, mesh.Config{Sites: 2, Disks: 1})
 	const size = 4 << 20
 	database := sample.Noise(1, size)
@@ -95,7 +95,5 @@ func TestOneNodesDisksRestoreWhatAnotherSiteSentAsDeltas(t *testing.T) {
 	for _, disks := range w.ruin(w.site) {
 		w.holds(disks, whole, edited, own)
 		w.offline(0, disks, "check")
-		_, stored := w.volumes(disks)
-		t.Logf("%v hold %d bytes", disks, stored)
 	}
 }
