@@ -52,6 +52,7 @@ type SiteStatus struct {
 	Warnings []string `json:"warnings"`
 
 	Nodes     []NodeStatus   `json:"nodes"`
+	Formats   Formats        `json:"formats,omitzero"`
 	Storage   StorageStatus  `json:"storage"`
 	Snapshots SnapshotCounts `json:"snapshots"`
 	Peers     []PeerStatus   `json:"peers"`

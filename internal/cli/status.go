@@ -122,6 +122,9 @@ func statusVerdict(out *bytes.Buffer, s *api.SiteStatus) {
 	if st := s.Storage; st.Packs > 0 {
 		statusLine(out, "The oldest unchecked page is %.1f days old; the scrub may take %.0f.", st.OldestUncheckedSeconds/(24*60*60), st.ScrubPeriodSeconds/(24*60*60))
 	}
+	if f := s.Formats; f.InSite != 0 {
+		statusLine(out, "Format %d is on in this site, and format %d between sites.", f.InSite, f.BetweenSites)
+	}
 	for _, warning := range s.Warnings {
 		statusLine(out, "Warning: %s.", warning)
 	}

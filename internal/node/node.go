@@ -20,13 +20,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/headroom"
 )
 
-const (
-	// resignTimeout bounds how long a stopping leader looks for a successor.
-	resignTimeout = 300 * time.Millisecond
-	// leaveTimeout bounds how long a stopping node tries to tell another where its log ends.
-	leaveTimeout = 3 * time.Second
-)
-
 // Run serves a node from a data folder until ctx ends, and then returns nil.
 func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) error {
 	lock, err := claimDir(dir, cfg)
@@ -103,12 +96,6 @@ func (n *node) close() (err error) {
 	return err
 }
 
-func (n *node) leave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
-	defer cancel()
-	n.group.Leave(ctx)
-}
-
 func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.Headroom, log *slog.Logger) (err error) {
 	listener, err := rpc.Listen(ctx, cfg.Listen)
 	if err != nil {
@@ -123,7 +110,7 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 		return err
 	}
 
-	// The parts outlive ctx by a moment, so that a leader can hand over first.
+	// The parts outlive ctx, so that the node can hand over first.
 	life, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	var parts sync.WaitGroup
 	defer n.leave(ctx)
@@ -147,9 +134,7 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 		return n.group.Err()
 	case <-ctx.Done():
 		log.Info("stopping")
-		resigning, cancel := context.WithTimeout(life, resignTimeout)
-		defer cancel()
-		n.group.Resign(resigning)
+		n.handOver(life)
 		return nil
 	}
 }

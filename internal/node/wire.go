@@ -135,6 +135,7 @@ func (n *node) wire() error {
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
 		status.Settings(group),
+		status.Formats(group, cat),
 		status.Clashes(group, cat),
 		buckets.Section,
 	}}

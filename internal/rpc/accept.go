@@ -130,7 +130,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 	}
 	defer endTurn()
 	config := a.mux.creds.ServerTLS()
-	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1", "h2"} // so only those that insist get HTTP/2
+	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
 		case a.turns <- struct{}{}:

@@ -91,7 +91,7 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	}
 	switch {
 	case client.ConnectionState().NegotiatedProtocol != config.NextProtos[0]:
-		err := versionError(addr, "another version", "this program", protocolVersion)
+		err := versionError(addr)
 		if local := c.options.Local; local != nil {
 			local.warnOfVersion(err)
 		}

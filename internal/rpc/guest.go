@@ -39,8 +39,7 @@ func (m *Mux) isForGuest(r *http.Request) bool {
 		return true
 	}
 	_, pattern := m.pages.Handler(r)
-	_, isCall := callVersion(r)
-	return pattern == "" && !isCall
+	return pattern == ""
 }
 
 // welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs

@@ -1,46 +1,25 @@
 package rpc
 
 import (
-	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// HTTP carries pages, and the requests of a Guest. The calls of the protocol's first version came that way too, and are told to upgrade.
-const (
-	// The media type of such a call carries the protocol's version.
-	mediaPrefix = "application/vnd.meshvault."
-	// Its error travels as the body, in plain text, with the code in this header.
-	codeHeader = "Meshvault-Error"
+// maxPageBytes bounds the body of a request for a page.
+const maxPageBytes = 64 << 10
 
-	// maxPageBytes bounds the body of a request for a page.
-	maxPageBytes = 64 << 10
-)
-
+// serveHTTP serves pages, and the requests of a Guest.
 func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	if m.drain.begun.Err() != nil {
+		w.Header().Set("Connection", "close")
+	}
 	if m.isForGuest(r) {
 		m.Guest.ServeHTTP(w, r)
-		return
+	} else {
+		m.servePage(w, r, Caller(r.Context()))
 	}
-	caller := Caller(r.Context())
-	version, isCall := callVersion(r)
-	if !isCall {
-		m.servePage(w, r, caller)
-		return
-	}
-	err := m.refuseVersion(caller, version)
-	w.Header().Set(codeHeader, string(wireCode(err)))
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.WriteHeader(http.StatusBadRequest)
-	_, _ = io.WriteString(w, err.Error()) //nolint:gosec // It is labelled as plain text.
-}
-
-func callVersion(r *http.Request) (version string, isCall bool) {
-	version, isCall = strings.CutPrefix(r.Header.Get("Content-Type"), mediaPrefix)
-	return version, isCall && r.Method == http.MethodPost
 }
 
 func (m *Mux) servePage(w http.ResponseWriter, r *http.Request, caller trust.Identity) {

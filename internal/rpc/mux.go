@@ -34,6 +34,7 @@ type Mux struct {
 	// Hosts and operators share these. Those on slow connections have their own.
 	clients, slowClients *stages
 	pages                *http.ServeMux
+	drain                *drain
 	// versionWarnings spaces out the log's lines about callers of another version.
 	versionWarnings rate.Sometimes
 	losses          lossWatch
@@ -76,7 +77,7 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 	m := &Mux{
 		creds: creds, self: creds.Identity(), site: creds.Identity().Site, addr: addr, log: log,
 		clients: newStages(clientBudgets), slowClients: newStages(slowClientBudgets),
-		pages: http.NewServeMux(), routes: map[string]*route{},
+		pages: http.NewServeMux(), drain: newDrain(), routes: map[string]*route{},
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	started, window := time.Now(), Window()

@@ -55,6 +55,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 	serving.Go(pages.run)
 	closeListener := sync.OnceValue(listener.Close) // A second Close would return before the first has freed the port.
 	context.AfterFunc(ctx, func() { _ = closeListener() })
+	defer context.AfterFunc(m.drain.begun, func() { _ = closeListener() })()
 	err := newAcceptor(m, func(c *acceptedConn) {
 		control(c.socket.Conn, dropWhenSilent)
 		switch {
@@ -76,6 +77,10 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 			pages.queue.add(c)
 		}
 	}).run(ctx, listener, &serving)
+	if m.drain.begun.Err() != nil {
+		<-ctx.Done()
+		err = nil
+	}
 
 	cancel()
 	serving.Wait()
@@ -102,13 +107,10 @@ func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handle
 		},
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
-		Protocols:         new(http.Protocols),
+		ConnState:         m.drain.watch,
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReceiveBufferPerConnection: maxPageBytes, MaxReadFrameSize: recordBytes},
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // The first version's sites understand no other refusal.
 	return httpServer{server, connQueue{addr, make(chan net.Conn), ctx.Done()}}
 }
 

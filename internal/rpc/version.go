@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-
-	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // protocolVersion is the same for all programs that can talk to each other. Others refuse each other's calls
@@ -18,15 +16,8 @@ var ErrVersion = errors.New("upgrade the older of the two")
 
 // versionError is Unavailable, so that both sides treat the other as a node that
 // is down: they wait for it or go elsewhere, and conclude nothing about its data.
-func versionError(addr, nodes, caller, callers string) error {
-	return Errorf(Unavailable, "node %s speaks %.20s of the meshvault protocol and %s speaks version %.10s; %w",
-		addr, nodes, caller, callers, ErrVersion)
-}
-
-func (m *Mux) refuseVersion(caller trust.Identity, theirs string) error {
-	err := versionError(m.addr, "version "+protocolVersion, caller.String(), theirs)
-	m.warnOfVersion(err)
-	return err
+func versionError(addr string) error {
+	return Errorf(Unavailable, "node %s speaks another version of the meshvault protocol and this program speaks version %s; %w", addr, protocolVersion, ErrVersion)
 }
 
 func (m *Mux) warnOfVersion(err error) {

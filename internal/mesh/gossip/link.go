@@ -12,35 +12,33 @@ import (
 
 // Request is what a site's leader sends to any node of another site.
 type Request struct {
-	_ struct{} `cbor:",toarray"`
 	// Since is the receiver's cursor in its last reply.
-	Since ledger.Cursor
-	Batch ledger.Batch
+	Since ledger.Cursor `cbor:"1,keyasint,omitzero"`
+	Batch ledger.Batch  `cbor:"2,keyasint,omitzero"`
 	// Pull, if set, is all that the sender holds, and asks for what it lacks.
-	Pull *ledger.Progress
+	Pull *ledger.Progress `cbor:"3,keyasint,omitzero"`
 }
 
 // Reply tells the sender what the receiver now holds.
 type Reply struct {
-	_        struct{} `cbor:",toarray"`
-	Progress ledger.Progress
+	Progress ledger.Progress `cbor:"1,keyasint,omitzero"`
 	// Taken means that the receiver holds everything that the batch held or assumed.
-	Taken bool
+	Taken bool `cbor:"2,keyasint,omitzero"`
 	// Known are the sites whose records in the batch were all duplicates.
-	Known []string
+	Known []string `cbor:"3,keyasint,omitzero"`
 	// Redundant means that most of the batch had come from another site already.
-	Redundant bool
+	Redundant bool `cbor:"4,keyasint,omitzero"`
 	// Problem is why a record was refused.
-	Problem string
-	Pulled  *ledger.Batch
+	Problem string        `cbor:"5,keyasint,omitzero"`
+	Pulled  *ledger.Batch `cbor:"6,keyasint,omitzero"`
 	// Replaying means that the receiver needs a summary.
-	Replaying bool
+	Replaying bool `cbor:"7,keyasint,omitzero"`
 	// Now is the receiver's wall clock, in Unix seconds.
-	Now int64
+	Now int64 `cbor:"8,keyasint,omitzero"`
 	// NoLeader means that the receiver has no leader, so it may be all that is left of its site.
-	NoLeader bool
+	NoLeader bool `cbor:"9,keyasint,omitzero"`
 	// Unreadable means that the receiver's site can't read all that it lists.
-	Unreadable bool
+	Unreadable bool `cbor:"10,keyasint,omitzero"`
 }
 
 const (

@@ -66,13 +66,12 @@ type announcements struct {
 }
 
 type newsReply struct {
-	_ struct{} `cbor:",toarray"`
 	// Epoch changes when the site has forgotten offers, as at a change of leader.
-	Epoch uint64
+	Epoch uint64 `cbor:"1,keyasint,omitzero"`
 	// Full asks for no more offers for now.
-	Full bool
+	Full bool `cbor:"2,keyasint,omitzero"`
 	// MaxSegment is the size of the largest segment that its links would carry briskly.
-	MaxSegment int
+	MaxSegment int `cbor:"3,keyasint,omitzero"`
 }
 
 // offer announces a segment of a running backup.

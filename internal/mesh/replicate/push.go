@@ -53,11 +53,10 @@ type ticket uint64
 
 // pushPoll also says that the last push of its lane has arrived.
 type pushPoll struct {
-	_      struct{} `cbor:",toarray"`
-	Lane   uint8
-	Ticket ticket
+	Lane   uint8  `cbor:"1,keyasint,omitzero"`
+	Ticket ticket `cbor:"2,keyasint,omitzero"`
 	// Rate is that of the site's latest segmentRequest.
-	Rate int64
+	Rate int64 `cbor:"3,keyasint,omitzero"`
 }
 
 type pushOrder struct {

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/mesh/upgrade"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
@@ -39,6 +40,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		gate.Rules{Catalog: cat}.Commands(),
 		[]consensus.AnyCommand{detect.Command(cat)},
 		gossip.Commands(cat),
+		upgrade.Commands(cat),
 		expiry.Commands(cat),
 		retention.Commands(cat),
 		usage.Commands(cat),
@@ -73,6 +75,7 @@ type Parts struct {
 	Repair     *repair.Repair
 	Gate       *gate.Gate
 	Gossip     *gossip.Gossip
+	Upgrade    upgrade.Service
 	Meter      *usage.Service
 	Replicator *replicate.Replicator
 	Expiry     *expiry.Expiry
@@ -99,6 +102,7 @@ func Open(cfg Config) (*Parts, error) {
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Readable,
 	})
+	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {
 		p.canRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
 	}
@@ -131,8 +135,8 @@ func Open(cfg Config) (*Parts, error) {
 // Loops returns, by name, what must run for as long as the node does.
 func (p *Parts) Loops() map[string]func(context.Context) {
 	return map[string]func(context.Context){
-		"store":  func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
-		"repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
+		"store":   func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
+		"upgrade": p.Upgrade.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
 		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run,
 	}

@@ -16,16 +16,9 @@ import (
 //   - From that entry on, no run joins that can't read it.
 //   - No command that needs a format is proposed before that entry.
 //   - A program that finds a later format than its own, on its disk or at another node, stops.
-const formatKey = "mf"
 
 // ErrTooOld means that the site has turned on a format that this program can't read.
 var ErrTooOld = errors.New("install the later release of meshvault on this node")
-
-// FormatOf returns the site's format as of r. Apply may go by it.
-func FormatOf(r kv.Reader) version.Format {
-	format, _ := kv.Load[version.Format](r, []byte(formatKey))
-	return max(format, version.Base)
-}
 
 // Reads returns the latest format that the member's last run could read.
 func (m Member) Reads() version.Format { return max(m.Latest, version.Base) }
@@ -36,7 +29,7 @@ var raiseFormat = Change("consensus.format", func(tx kv.Tx, format *version.Form
 			return rpc.Errorf(rpc.Conflict, "node %s cannot read format %d", m.Name, *format)
 		}
 	}
-	kv.Store(tx, []byte(formatKey), max(*format, FormatOf(tx)))
+	kv.Store(tx, []byte(kv.FormatKey), max(*format, kv.Format(tx)))
 	return nil
 })
 

@@ -59,7 +59,7 @@ type head struct {
 	format     version.Format
 }
 
-func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r), FormatOf(r)} }
+func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r), kv.Format(r)} }
 
 func appliedOf(r kv.Reader) entryID {
 	id, _ := kv.Load[entryID](r, []byte(appliedKey))
@@ -157,7 +157,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 		}
 	}
 	if e.kind == raiseFormat.Kind {
-		after.format = FormatOf(t)
+		after.format = kv.Format(t)
 	}
 	kv.Store(t, []byte(appliedKey), after.applied)
 	m.feed.Load().Note(t, maps.Keys(t.written), o.index)
@@ -188,7 +188,7 @@ func freshEnvelope(r kv.Reader, members membership, entry *pb.Entry) (envelope, 
 }
 
 func (m *machine) changeMembership(t tx, before membership, c change, at Position) (membership, error) {
-	if c.Op == opJoin && c.Member.Reads() < FormatOf(t) {
+	if c.Op == opJoin && c.Member.Reads() < kv.Format(t) {
 		return before, rpc.Errorf(rpc.Conflict, "%w", ErrTooOld)
 	}
 	after, err := before.apply(c, at)

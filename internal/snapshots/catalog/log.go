@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/events"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -56,9 +57,13 @@ func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
 		if err != nil {
 			return err
 		}
-		if accepted != nil {
-			u.store(accepted)
+		if accepted == nil {
+			continue
 		}
+		if err := formats.Admit(tx, c.Site, accepted.Record); err != nil {
+			return err
+		}
+		u.store(accepted)
 	}
 	return nil
 }

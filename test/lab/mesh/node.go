@@ -19,6 +19,7 @@ type Node struct {
 	Rack    string // empty unless the configuration asks for racks
 	DataDir string // may be removed, copied or damaged while the node is down
 	LogFile string // both outputs of every run
+	Program string // if set, what Start runs in place of the mesh's program
 
 	Spindle *spindle.Spindle // nil unless the configuration asks for spindles
 	Disks   []string         // for --disk
@@ -44,6 +45,9 @@ func (n *Node) Start(env ...string) error {
 	cmd := n.Site.Command(env, "serve", "--config", filepath.Join(n.Site.mesh.Kit, "nodes", n.Name, "node.toml"), "--data", n.DataDir)
 	for _, disk := range n.Disks {
 		cmd.Args = append(cmd.Args, "--disk", disk)
+	}
+	if n.Program != "" {
+		cmd.Path, cmd.Args[0] = n.Program, n.Program
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if n.Site.mesh.cfg.Lossy {

@@ -65,11 +65,18 @@ func (f files) apply(root string, edits []Edit) error {
 
 // Check reports whether edits still fit the module's files.
 func Check(ctx context.Context, edits []Edit) error {
+	_, err := Edited(ctx, edits)
+	return err
+}
+
+// Edited returns the contents that edits give the module's files, by absolute path.
+func Edited(ctx context.Context, edits []Edit) (map[string][]byte, error) {
 	_, module, err := roots(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return files{}.apply(module, edits)
+	changed := files{}
+	return changed, changed.apply(module, edits)
 }
 
 var packageClause = regexp.MustCompile(`(?m)^package \w+`)
@@ -121,24 +128,40 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 		return err
 	}
 	changed.importPoints()
+	// Only a test binary may seed crypto/rand.
+	return changed.build(ctx, module, program, "-tags", "simulation", "-ldflags", "-w -X testing.testBinary=1", "./cmd/meshvault-sim")
+}
+
+// BuildMeshvault writes the real program, with edits made to the module's files.
+func BuildMeshvault(ctx context.Context, program string, edits []Edit) error {
+	_, module, err := roots(ctx)
+	if err != nil {
+		return err
+	}
+	changed, err := Edited(ctx, edits)
+	if err != nil {
+		return err
+	}
+	return files(changed).build(ctx, module, program, "./cmd/meshvault")
+}
+
+func (f files) build(ctx context.Context, module, program string, args ...string) error {
 	dir, err := os.MkdirTemp("", "meshvault-overlay-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	list, err := changed.write(dir)
+	list, err := f.write(dir)
 	if err != nil {
 		return err
 	}
 	if program, err = filepath.Abs(program); err != nil {
 		return err
 	}
-	// Only a test binary may seed crypto/rand.
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", list, "-tags", "simulation", "-buildvcs=false",
-		"-ldflags", "-w -X testing.testBinary=1", "-o", program, "./cmd/meshvault-sim")
+	build := exec.CommandContext(ctx, "go", append([]string{"build", "-overlay", list, "-buildvcs=false", "-o", program}, args...)...)
 	build.Dir, build.Env = module, append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build the simulation: %w\n%s", err, out)
+		return fmt.Errorf("build %s: %w\n%s", args[len(args)-1], err, out)
 	}
 	return nil
 }
