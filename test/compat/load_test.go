@@ -136,7 +136,7 @@ func (h host) read(ctx context.Context, file string) ([]byte, error) {
 
 // load has clients save new data and read it back, over and over. Any error fails the test.
 type load struct {
-	t       *testing.T
+	operator
 	running sync.WaitGroup
 	ctx     context.Context
 	end     context.CancelFunc
@@ -158,9 +158,9 @@ func (i item) check(ctx context.Context, c client) error {
 	return err
 }
 
-func newLoad(t *testing.T) *load {
-	l := &load{t: t, saved: map[client][]item{}, slowest: map[string]time.Duration{}}
-	l.ctx, l.end = context.WithCancel(t.Context())
+func newLoad(o operator) *load {
+	l := &load{operator: o, saved: map[client][]item{}, slowest: map[string]time.Duration{}}
+	l.ctx, l.end = context.WithCancel(o.t.Context())
 	return l
 }
 
@@ -169,7 +169,7 @@ func (l *load) add(kind, site string, c client) {
 	defer l.mu.Unlock()
 	l.saved[c] = nil
 	l.running.Go(func() {
-		for n := 0; wait.Sleep(l.ctx, 100*time.Millisecond); n++ {
+		for n := 0; wait.Sleep(l.ctx, 200*time.Millisecond); n++ {
 			if err := l.round(kind, c, item{name: fmt.Sprintf("%d-%s-%s", n, kind, site)}); err != nil {
 				l.t.Errorf("round %d of %s at %s: %v", n, kind, site, err)
 				return

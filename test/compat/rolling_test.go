@@ -26,25 +26,33 @@ type status struct {
 	Tally int
 }
 
-func awaitStatus(t *testing.T, site *mesh.Site, what string, done func(status) bool) (s status) {
-	t.Helper()
+// operator runs `status` with a program that shows all that the nodes say.
+type operator struct {
+	t       *testing.T
+	program string
+}
+
+func (o operator) awaitStatus(site *mesh.Site, what string, done func(status) bool) (s status) {
+	o.t.Helper()
+	h := host{site: site, program: o.program, dir: o.t.TempDir()}
 	defer func() {
-		if t.Failed() {
-			t.Logf("the last status: %+v", s)
+		if o.t.Failed() {
+			o.t.Logf("the last status: %+v", s)
 		}
 	}()
-	harness.Eventually(t, site.Name+" "+what, func() bool {
+	harness.Eventually(o.t, site.Name+" "+what, func() bool {
 		s = status{}
-		return site.Ask(t.Context(), &s, "status") == nil && done(s)
+		_, err := h.run(o.t.Context(), &s, "status", "--json")
+		return err == nil && done(s)
 	})
 	return s
 }
 
 // awaitFormats waits until a site has these on, and names whom the new one waits for.
-func awaitFormats(t *testing.T, site *mesh.Site, inSite, betweenSites version.Format, waitsFor ...string) status {
-	t.Helper()
+func (o operator) awaitFormats(site *mesh.Site, inSite, betweenSites version.Format, waitsFor ...string) status {
+	o.t.Helper()
 	slices.Sort(waitsFor)
-	return awaitStatus(t, site, "to have the expected formats on", func(s status) bool {
+	return o.awaitStatus(site, "to have the expected formats on", func(s status) bool {
 		f := s.Formats
 		return f.InSite == inSite && f.BetweenSites == betweenSites && slices.Equal(slices.Sorted(slices.Values(append(f.OldNodes, f.OldSites...))), waitsFor)
 	})
@@ -59,7 +67,7 @@ func (l *load) install(program string, nodes ...*mesh.Node) {
 		l.stopSafely(n)
 		n.Program = program
 		harness.Check(l.t, n.Start())
-		awaitStatus(l.t, n.Site, "to be healthy", func(s status) bool { return s.Healthy })
+		l.awaitStatus(n.Site, "to be healthy", func(s status) bool { return s.Healthy })
 		l.awaitRound()
 	}
 }
@@ -67,7 +75,7 @@ func (l *load) install(program string, nodes ...*mesh.Node) {
 func (l *load) stopSafely(n *mesh.Node) {
 	l.t.Helper()
 	if n.Running() {
-		awaitStatus(l.t, n.Site, "to be able to spare a node", func(s status) bool { return s.SafeToStop })
+		l.awaitStatus(n.Site, "to be able to spare a node", func(s status) bool { return s.SafeToStop })
 		n.Stop()
 	}
 }
@@ -93,7 +101,7 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 	m := harness.Start(t, mesh.Config{Sites: 3})
 	first, second, away := m.Sites[0], m.Sites[1], m.Sites[2]
 
-	l := newLoad(t)
+	l := newLoad(operator{t, next})
 	defer l.stop()
 	for _, site := range []*mesh.Site{first, second} {
 		l.add("s3", site.Name, newBucket(t, site, site.Nodes...))
@@ -106,16 +114,16 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 
 	t.Log("Until the last node has the new program, any other can go back.")
 	l.install(next, first.Nodes[:2]...)
-	s := awaitFormats(t, first, oldFormat, oldFormat, first.Nodes[2].Name, second.Name, away.Name)
+	s := l.awaitFormats(first, oldFormat, oldFormat, first.Nodes[2].Name, second.Name, away.Name)
 	if !says(s.Warnings, "waits for the upgrade of these nodes: "+first.Nodes[2].Name) {
 		t.Errorf("status warns of: %q", s.Warnings)
 	}
-	awaitStatus(t, first, "to show the versions", func(s status) bool { return s.Nodes[0].Version == "next" && says(s.Warnings, "different versions") })
+	l.awaitStatus(first, "to show the versions", func(s status) bool { return s.Nodes[0].Version == "next" && says(s.Warnings, "different versions") })
 	l.install(old, first.Nodes[0])
 	l.install(next, first.Nodes[2])
-	awaitFormats(t, first, oldFormat, oldFormat, first.Nodes[0].Name, second.Name, away.Name)
+	l.awaitFormats(first, oldFormat, oldFormat, first.Nodes[0].Name, second.Name, away.Name)
 	l.install(next, first.Nodes[0])
-	awaitFormats(t, first, newFormat, oldFormat, second.Name, away.Name)
+	l.awaitFormats(first, newFormat, oldFormat, second.Name, away.Name)
 
 	t.Log("Then the old program is refused, on the node's disk and on an empty one.")
 	l.stopSafely(first.Nodes[1])
@@ -130,15 +138,15 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 	harness.Kill(away.Nodes...)
 	l.install(next, second.Nodes...)
 	for _, site := range []*mesh.Site{first, second} {
-		if s := awaitFormats(t, site, newFormat, oldFormat, away.Name); s.Tally != 0 {
+		if s := l.awaitFormats(site, newFormat, oldFormat, away.Name); s.Tally != 0 {
 			t.Errorf("%s has %d records of the new format already", site.Name, s.Tally)
 		}
 	}
 	harness.Heal(t, away)
 	l.install(next, away.Nodes...)
 	for _, site := range m.Sites {
-		awaitFormats(t, site, newFormat, newFormat)
-		awaitStatus(t, site, "to have a record of the new format", func(s status) bool { return s.Tally > 0 })
+		l.awaitFormats(site, newFormat, newFormat)
+		l.awaitStatus(site, "to have a record of the new format", func(s status) bool { return s.Tally > 0 })
 	}
 
 	t.Log("A site that is rebuilt with the old program waits for its upgrade, and misses no record.")
@@ -148,8 +156,8 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 		harness.Check(t, n.Wipe(t.Context()))
 		harness.Check(t, n.Start())
 	}
-	awaitStatus(t, away, "to ask for its upgrade", func(s status) bool { return says(s.Problems, "until you upgrade these nodes") })
-	awaitStatus(t, first, "to have its records refused", func(s status) bool {
+	l.awaitStatus(away, "to ask for its upgrade", func(s status) bool { return says(s.Problems, "until you upgrade these nodes") })
+	l.awaitStatus(first, "to have its records refused", func(s status) bool {
 		return slices.ContainsFunc(s.Peers, func(p api.PeerStatus) bool { return strings.Contains(p.Problem, "upgrade it") })
 	})
 	for _, n := range away.Nodes {
@@ -162,12 +170,12 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 	l.stop()
 	snapshots, objects := l.totals()
 	for _, site := range m.Sites {
-		awaitStatus(t, site, "to list every snapshot", func(s status) bool { return s.Healthy && !s.Rebuilding && s.Snapshots.Listed == int64(snapshots) })
+		l.awaitStatus(site, "to list every snapshot", func(s status) bool { return s.Healthy && !s.Rebuilding && s.Snapshots.Listed == int64(snapshots) })
 	}
-	tally := awaitFormats(t, first, newFormat, newFormat).Tally
+	tally := l.awaitFormats(first, newFormat, newFormat).Tally
 	for _, site := range m.Sites {
-		awaitFormats(t, site, newFormat, newFormat)
-		awaitStatus(t, site, "to have every record of the new format", func(s status) bool { return s.Tally >= tally })
+		l.awaitFormats(site, newFormat, newFormat)
+		l.awaitStatus(site, "to have every record of the new format", func(s status) bool { return s.Tally >= tally })
 		harness.Exits(t, 0, site, nil, "check", "--read-data")
 	}
 	l.verify(old, m.Sites)

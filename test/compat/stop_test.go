@@ -46,7 +46,10 @@ func TestALeaderThatIsToldToStopFinishesItsS3Requests(t *testing.T) {
 		c, err := new(net.Dialer).DialContext(t.Context(), "tcp", leader.Address)
 		return err != nil || c.Close() != nil
 	})
-	awaitStatus(t, site, "to have another leader", func(s status) bool { return s.Leader != "" && s.Leader != leader.Name })
+	harness.Eventually(t, "another leader", func() bool {
+		heir, err := site.Leader(t.Context())
+		return err == nil && heir != leader
+	})
 
 	_, err = upload.Write(sent[len(sent)/2:])
 	harness.Check(t, err)
