@@ -51,6 +51,7 @@ func newDrill(o *options) *cobra.Command {
 	f.StringSliceVar(&d.Faults, "faults", []string{"default"}, "kinds of fault, or default, all or none")
 	f.StringSliceVar(&d.with, "with", nil, "operations and kinds of fault to add, of those that run only when named")
 	f.StringSliceVar(&d.without, "without", nil, "operations and kinds of fault to leave out")
+	f.StringVar(&d.Next, "next", "", "the program that --with upgrade installs; by default it only restarts the nodes")
 	f.StringVar(&d.running.Profile, "profile", "", "drill the running mesh of this administrator's profile, with no faults")
 	f.StringSliceVar(&d.running.Sites, "site", nil, "with --profile: the sites to use")
 	f.BoolVar(&d.running.Outages, "outages", false, "with --profile: faults from outside may take out more than one node of a site")

@@ -32,7 +32,7 @@ import (
 //	scrub.json    how far the scrub has got
 //	headroom/     space set aside for the day that something else fills the disk
 const (
-	// dataFormat rises whenever a release stores what an earlier one would misread, so that the earlier one refuses the folder.
+	// dataFormat makes releases before 0.4 refuse the folder. It stays as it is, so that a node can go back until its site has a later format on.
 	dataFormat, oldestFormat = 4, 1
 
 	lockFile     = "lock"
@@ -41,8 +41,6 @@ const (
 	shardsDir    = "shards"
 	indexDir     = "index"
 	headroomDir  = "headroom"
-	// firstHeadroomDir is what format 1 called that.
-	firstHeadroomDir = "ballast"
 )
 
 type owner struct {
@@ -109,11 +107,7 @@ func checkOwner(dir string, self owner) error {
 	case found.Site != self.Site || found.Node != self.Node:
 		return fmt.Errorf("it belongs to node %q of site %q, not to %s; check --config and --data, or give kit rebuild-site each node as NAME=ADDRESS", found.Node, found.Site, self.Node)
 	case found != self:
-		// Its space may be all that there is for the new file.
-		if err := vfs.Default.RemoveAll(filepath.Join(dir, firstHeadroomDir)); err != nil {
-			return err
-		}
-		return writeOwner(path, self)
+		return migrateDir(dir, self)
 	}
 	return nil
 }

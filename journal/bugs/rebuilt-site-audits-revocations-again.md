@@ -8,7 +8,7 @@
 
 **Showed as:** Three hosts are revoked. A site is wiped and starts with its `revoked.txt` before it reaches another. Afterwards the log at every site has six `access/revoke` entries, three of them by `node s0-1`, dated at the rebuild. Revoked operators get one too, and all those keys are entered as revoked nodes for good. 90620ca had three entries.
 
-**Cause:** `restoreRevocations` enters the keys before the site has the register. `incomplete` in `internal/admin/access/complete.go` then finds no role for them, takes each for a bare key that an earlier release revoked, and has it revoked again.
+**Cause:** `restoreRevocations` enters the keys before the site has the register. `incomplete` in `internal/admin/access/migrate.go` then finds no role for them, takes each for a bare key that an earlier release revoked, and has it revoked again.
 
 **Fix:** Every revocation now carries the mark that it is complete, whatever the role, and `revoked.txt` keeps the mark. The leader adds it to earlier releases' revocations of hosts and operators, without an audit entry.
 Waiting for the register would not have been enough: on older disks, or in a mesh of one site, the credential's entry never comes back.

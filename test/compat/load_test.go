@@ -169,7 +169,7 @@ func (l *load) add(kind, site string, c client) {
 	defer l.mu.Unlock()
 	l.saved[c] = nil
 	l.running.Go(func() {
-		for n := 0; wait.Sleep(l.ctx, 200*time.Millisecond); n++ {
+		for n := 0; wait.Sleep(l.ctx, 500*time.Millisecond); n++ {
 			if err := l.round(kind, c, item{name: fmt.Sprintf("%d-%s-%s", n, kind, site)}); err != nil {
 				l.t.Errorf("round %d of %s at %s: %v", n, kind, site, err)
 				return

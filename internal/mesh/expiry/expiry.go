@@ -85,30 +85,11 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended, all.tally,
-		unlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
-		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
-		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
-		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Mesh.RetireAsSecondRelease(c, tx, *sites...) }),
-		consensus.Change("catalog.tick", func(tx kv.Tx, now *time.Duration) error {
-			c.TickAsSecondRelease(tx, *now)
-			return nil
-		}),
-		consensus.Change("catalog.tidy", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.TidyAsFirstRelease(tx)
-			return nil
-		}),
-		consensus.Change("catalog.tidy.2", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.TidyAsSecondRelease(tx)
-			return nil
-		}),
-		consensus.Change("catalog.tidy.3", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.TidyAsThirdRelease(tx)
-			return nil
-		}),
 	}
 }
 
-func unlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
+// UnlessOvertaken returns a command that is refused if its snapshots have other lives than its proposer saw.
+func UnlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
 	return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
 		if err := c.CheckLives(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
 			return err
@@ -122,10 +103,10 @@ func newCommands(c *catalog.Catalog) commands {
 		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
 	}
 	return commands{
-		forget:   unlessOvertaken(c, "catalog.forget.2", c.Forget),
+		forget:   UnlessOvertaken(c, "catalog.forget.2", c.Forget),
 		undelete: byID("catalog.undelete.2", c.Undelete),
 		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),
-		unhold:   unlessOvertaken(c, "catalog.unhold", c.Unhold),
+		unhold:   UnlessOvertaken(c, "catalog.unhold", c.Unhold),
 		rescue:   byID("catalog.rescue", c.Rescue),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)

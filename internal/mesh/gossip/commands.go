@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -11,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
@@ -39,28 +37,18 @@ type commands struct {
 	assign     consensus.Command[settings.Assignment, rpc.Empty]
 	succeed    consensus.Command[machines.Succession, rpc.Empty]
 	endRebuild consensus.Command[rpc.Empty, rpc.Empty]
-	// introduce is no longer proposed, but older sites have it in their logs.
-	introduce consensus.Command[[]record.Site, rpc.Empty]
 }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.endRebuild, all.introduce,
-		receiveCommand("catalog.receive", c.ReceiveAsSecondRelease),
-		consensus.Change("catalog.alone", func(tx kv.Tx, _ *rpc.Empty) error {
-			rebuild.GoOnAloneAsThirdRelease(c, tx)
-			return nil
-		}),
-		consensus.Change("catalog.has-run", func(tx kv.Tx, now *time.Time) error {
-			rebuild.HasRunAsThirdRelease(c.Mesh, tx, *now)
-			return nil
-		}),
+		all.receive, all.start, all.learn, all.alone, all.set, all.assign, all.succeed, all.endRebuild,
 	}
 }
 
-func receiveCommand(kind string, receive func(kv.Tx, ledger.Batch) error) consensus.Command[receipt, received] {
+// ReceiveCommand returns a command that takes a batch of records.
+func ReceiveCommand(kind string, receive func(kv.Tx, ledger.Batch) error) consensus.Command[receipt, received] {
 	return consensus.Command[receipt, received]{
 		Kind: kind,
 		Apply: func(tx kv.Tx, _ consensus.Position, r *receipt) (*received, error) {
@@ -77,7 +65,7 @@ func receiveCommand(kind string, receive func(kv.Tx, ledger.Batch) error) consen
 
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
-		receive: receiveCommand("catalog.receive.2", c.Receive),
+		receive: ReceiveCommand("catalog.receive.2", c.Receive),
 		start: consensus.Change("catalog.start", func(tx kv.Tx, b *rebuild.Beginning) error {
 			rebuild.Start(c.Mesh, c, tx, *b)
 			return nil
@@ -101,10 +89,6 @@ func newCommands(c *catalog.Catalog) commands {
 				return &rpc.Empty{}, nil
 			},
 		},
-		introduce: consensus.Change("catalog.introduce", func(tx kv.Tx, sites *[]record.Site) error {
-			members.Introduce(c, tx, *sites)
-			return nil
-		}),
 		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *settings.Assignment) error { return settings.Assign(c, tx, *a) }),
 		set: consensus.Change("catalog.set", func(tx kv.Tx, s *record.Setting) error {
 			return settings.Set(c, tx, s.Topic, s.Key, s.Value)

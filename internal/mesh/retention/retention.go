@@ -67,10 +67,6 @@ func New(config Config) *Retention {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
 		thinCommand(c), resolveCommand(c),
-		consensus.Change("catalog.displace", func(tx kv.Tx, verdicts *[]catalog.Displacement) error {
-			c.Displace(tx, *verdicts)
-			return nil
-		}),
 	}
 }
 

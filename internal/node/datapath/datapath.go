@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/mesh/upgrade"
+	"github.com/meshvault/meshvault/internal/migrate"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
@@ -41,6 +42,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		[]consensus.AnyCommand{detect.Command(cat)},
 		gossip.Commands(cat),
 		upgrade.Commands(cat),
+		migrate.Commands(cat),
 		expiry.Commands(cat),
 		retention.Commands(cat),
 		usage.Commands(cat),

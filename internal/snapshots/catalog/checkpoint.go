@@ -36,27 +36,6 @@ func (c *Catalog) Tidy(tx kv.Tx) {
 	u.finish()
 }
 
-// TidyAsFirstRelease is Tidy for the entries that the first release left in a site's
-// log, which must have the effect that they had. It waited longer with a checkpoint.
-func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
-	old := *c
-	old.limits.slack = 10_000
-	old.TidyAsSecondRelease(tx)
-}
-
-// TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner and rescued nothing.
-func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
-	old := *c
-	old.limits.hasty, old.limits.heedless = true, true
-	old.TidyAsThirdRelease(tx)
-}
-
-// TidyAsThirdRelease is the same for the third release, in which it also ended a rebuild.
-func (c *Catalog) TidyAsThirdRelease(tx kv.Tx) {
-	c.EndRebuild(tx)
-	c.Tidy(tx)
-}
-
 // wantsCheckpoint reports whether this site should start a checkpoint. One site
 // writes for all, and only after enough has changed to pay for a pass over
 // everything, so the cost of each snapshot is constant.

@@ -35,11 +35,6 @@ func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
 	return c.forget(tx, ledger.Vector(tx), ids)
 }
 
-// ForgetAsSecondRelease is Forget for the entries that the first two releases left in a site's log. They did not say what they knew.
-func (c *Catalog) ForgetAsSecondRelease(tx kv.Tx, ids ...record.ID) error {
-	return c.forget(tx, nil, ids)
-}
-
 func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 	var expiries []record.Expiry
 	for _, id := range with(ids) {
@@ -65,11 +60,6 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 
 // Displacement is a retention policy's decision: a snapshot gives way to a descendant.
 type Displacement struct{ ID, Successor record.ID }
-
-// Displace is DisplaceKnowing for the entries that the first two releases left in a site's log. Their expiries are never InDoubt.
-func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
-	return c.DisplaceKnowing(tx, nil, displacements)
-}
 
 // DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
 // how many. It passes over any that is held or expired, or whose successor is not visible.
@@ -126,12 +116,6 @@ func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error { return c.revive(t
 
 // Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
 func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, true, true) }
-
-// ReviveAsSecondRelease is Undelete or Hold for the entries that the first two releases left in a site's log.
-// They refused both until the site was synced.
-func (c *Catalog) ReviveAsSecondRelease(tx kv.Tx, ids []record.ID, hold bool) error {
-	return c.revive(tx, ids, hold, false)
-}
 
 // revive gives each snapshot a new life. That is safe only on the strength of a
 // life that this site has not released: no site can free that one before it

@@ -68,13 +68,6 @@ func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
 	return nil
 }
 
-// ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
-func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch ledger.Batch) error {
-	old := *c
-	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
-	return old.Receive(tx, batch)
-}
-
 // Append implements ledger.Appender.
 func (c *Catalog) Append(tx kv.Tx, body record.Body) {
 	u := c.begin(tx)

@@ -28,13 +28,6 @@ func (c *Catalog) Tick(tx kv.Tx, now time.Duration) {
 	u.finish()
 }
 
-// TickAsSecondRelease is Tick for the entries that the first two releases left in a site's log.
-func (c *Catalog) TickAsSecondRelease(tx kv.Tx, now time.Duration) {
-	old := *c
-	old.limits.unordered = true
-	old.Tick(tx, now)
-}
-
 // toStart returns a batch of the lives whose trash period has yet to start. None comes before a life
 // that it has displaced, so a successor's period is the older only if its expiry arrived first. Orphaned goes by that.
 func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {

@@ -32,6 +32,8 @@ type Config struct {
 	Hosts      int      // each with two datasets
 	Operations []string // from Operations and OptInOperations; backups and listings always run
 	Faults     []string // from Faults
+	// Next is the program that the fault "upgrade" installs.
+	Next string
 	// Evidence is the folder for the history and the listings of trees.
 	Evidence string
 	Progress io.Writer

@@ -82,6 +82,7 @@ func Faults() []Fault {
 		{Name: "lose-large-packets", run: losing(mesh.LargePackets), Real: true, Lossy: true, OptIn: true},
 		{Name: "lose-calls", run: losing(mesh.NewCalls), Real: true, Lossy: true, OptIn: true},
 		{Name: "stutter", run: (*lane).stutter, Real: true, OptIn: true},
+		{Name: "upgrade", run: (*lane).upgrade, Real: true, OptIn: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
 }

@@ -66,11 +66,6 @@ func (mesh Mesh) Retire(w Writer, tx kv.Tx, names ...string) error {
 	return mesh.retire(w, tx, ledger.Vector(tx), names)
 }
 
-// RetireAsSecondRelease is Retire for the entries that the first two releases left in a site's log. They did not say what they knew.
-func (mesh Mesh) RetireAsSecondRelease(w Writer, tx kv.Tx, names ...string) error {
-	return mesh.retire(w, tx, nil, names)
-}
-
 func (mesh Mesh) retire(w Writer, tx kv.Tx, knew record.Vector, names []string) error {
 	var retiring, unrecorded []string
 	replaying := table.LoadRebuild(tx).Replaying() || !Introduced(tx)

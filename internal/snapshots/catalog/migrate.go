@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+// TidyAsFirstRelease is Tidy for the entries that the first release left in a site's
+// log, which must have the effect that they had. It waited longer with a checkpoint.
+func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
+	old := *c
+	old.limits.slack = 10_000
+	old.TidyAsSecondRelease(tx)
+}
+
+// TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner and rescued nothing.
+func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
+	old := *c
+	old.limits.hasty, old.limits.heedless = true, true
+	old.TidyAsThirdRelease(tx)
+}
+
+// TidyAsThirdRelease is the same for the third release, in which it also ended a rebuild.
+func (c *Catalog) TidyAsThirdRelease(tx kv.Tx) {
+	c.EndRebuild(tx)
+	c.Tidy(tx)
+}
+
+// TickAsSecondRelease is Tick for the entries that the first two releases left in a site's log.
+func (c *Catalog) TickAsSecondRelease(tx kv.Tx, now time.Duration) {
+	old := *c
+	old.limits.unordered = true
+	old.Tick(tx, now)
+}
+
+// ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
+func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch ledger.Batch) error {
+	old := *c
+	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
+	return old.Receive(tx, batch)
+}
+
+// ForgetAsSecondRelease is Forget for the entries that the first two releases left in a site's log. They did not say what they knew.
+func (c *Catalog) ForgetAsSecondRelease(tx kv.Tx, ids ...record.ID) error {
+	return c.forget(tx, nil, ids)
+}
+
+// Displace is DisplaceKnowing for the entries that the first two releases left in a site's log. Their expiries are never InDoubt.
+func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
+	return c.DisplaceKnowing(tx, nil, displacements)
+}
+
+// ReviveAsSecondRelease is Undelete or Hold for the entries that the first two releases left in a site's log.
+// They refused both until the site was synced.
+func (c *Catalog) ReviveAsSecondRelease(tx kv.Tx, ids []record.ID, hold bool) error {
+	return c.revive(tx, ids, hold, false)
+}
