@@ -7,6 +7,7 @@
 // A step that needs a package's private parts is in that package, in a file whose name starts with "migrate":
 //
 //	node                       A data folder of format 1 to 3 gets format 4, which those releases refuse
+//	rpc                        The first release's calls are refused in the way that it understands
 //	site/shard                 The first release's disks are found, and its files move into volumes
 //	snapshots/catalog          The effects of the old commands
 //	snapshots/catalog/members  The same, for a retirement

@@ -15,6 +15,9 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if m.drain.begun.Err() != nil {
 		w.Header().Set("Connection", "close")
 	}
+	if m.refuseFirstRelease(w, r) {
+		return
+	}
 	if m.isForGuest(r) {
 		m.Guest.ServeHTTP(w, r)
 	} else {

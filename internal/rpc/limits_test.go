@@ -126,9 +126,19 @@ func TestServerRefusesStrangersAndNonsense(t *testing.T) {
 	}
 }
 
-func TestANodeOfAnotherProtocolIsRefused(t *testing.T) {
+func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
+	transport := &http.Transport{TLSClientConfig: mesh.Node("b", "b-1").ClientTLS("a", nil), DisableKeepAlives: true}
+	resp, err := (&http.Client{Transport: transport}).Post("https://"+server.Addr+rpc.Ping.Path, "application/vnd.meshvault.1", strings.NewReader("\xa0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if said, _ := io.ReadAll(resp.Body); resp.Header.Get("Meshvault-Error") != string(rpc.Unavailable) || !strings.Contains(string(said), "upgrade") {
+		t.Errorf("an old caller got %v: %s", resp.Header, said)
+	}
+	_ = resp.Body.Close()
+
 	oldNode := httptest.NewUnstartedServer(http.NotFoundHandler())
 	oldNode.TLS = server.Creds.ServerTLS()
 	certificate, err := oldNode.TLS.GetCertificate(nil)

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the latest version of signed records that this program reads.
-// A later release raises it only in a record that a reader must not pass over.
+// It stays as it is: records grow by keys, under a new version.Format.
 const Version = 1
 
 // ErrCorrupt is wrapped by every error about bytes that are not what they claim to be.

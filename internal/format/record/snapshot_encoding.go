@@ -8,7 +8,7 @@ import (
 )
 
 // snapshotVersion is the latest version of snapshots that this program reads.
-// A later release raises it only for a field that a reader must not ignore.
+// It stays as it is, since hosts of every release read snapshots.
 const snapshotVersion = 4
 
 // MaxAnnotations bounds the annotations of a snapshot, and MaxAnnotationBytes their names and values together.

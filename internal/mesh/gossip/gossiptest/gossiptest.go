@@ -32,6 +32,8 @@ type Options struct {
 	// Commands and Setup add to each site's group and to each node.
 	Commands func(*catalog.Catalog) []consensus.AnyCommand
 	Setup    func(*Site, *consensustest.Node, *gossip.Gossip)
+	// Configure is as in consensustest.Options.
+	Configure func(i int, cfg *consensus.Config)
 	// Readable is as in gossip.Config.
 	Readable func(*Site) bool
 	// Rules and Wire, if they are set, stand in for the wiring of gossip alone. What Wire returns, it must run.
@@ -110,7 +112,8 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 		rules.Commands = append(rules.Commands, options.Commands(c)...)
 	}
 	s.Site = consensustest.New(tb, consensustest.Options{
-		Site: c.Site, Nodes: options.Nodes, Mesh: m.Mesh,
+		Configure: options.Configure,
+		Site:      c.Site, Nodes: options.Nodes, Mesh: m.Mesh,
 		Commands: rules.Commands, OnColdStart: rules.OnColdStart, OnNewLeader: rules.OnNewLeader,
 		Guard: func(caller trust.Identity) error {
 			if _, cut := m.cuts.Load([2]string{c.Site, caller.Site}); cut && caller.Role == trust.Node {
