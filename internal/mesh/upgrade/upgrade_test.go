@@ -12,7 +12,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -30,12 +29,8 @@ type world struct {
 func start(t *testing.T) world {
 	reads := map[string]version.Format{}
 	m := gossiptest.Start(t, gossiptest.Options{
-		Sites: []string{"a", "b", "c"},
-		Rules: func(cfg consensus.Config, c *catalog.Catalog) consensus.Config {
-			cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) }
-			cfg.OnNewLeader, cfg.Commands = c.ContinueLog, append(gossip.Commands(c), upgrade.Commands(c)...)
-			return cfg
-		},
+		Sites:     []string{"a", "b", "c"},
+		Commands:  upgrade.Commands,
 		Configure: func(_ int, cfg *consensus.Config) { cfg.Latest = max(old, reads[cfg.Self.Name]) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
 			n.Go(upgrade.Service{Group: n.Group, Catalog: s.Catalog, Log: slog.New(slog.DiscardHandler)}.Run)
