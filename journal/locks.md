@@ -15,4 +15,25 @@ Dropping such a row only makes writes seem later, so old rows are thinned to a p
 
 A change of a lock replaces its lives. It therefore takes over what is left of the old length. With the whole old length, each legal hold would start the lock again. With none, an extension to tomorrow would end a lock whose date a slow clock had put in the past.
 
-The price is in [the manual](../docs/buckets.md#what-is-promised).
+The price is in [the manual](../docs/retention.md#locks).
+
+## Locks on snapshots
+
+**A lock is a life.** A hold already wins over an expiry that was made apart, survives rollbacks and outlasts checkpoints, because it gives the snapshot a new life. A lock is the same record with a date and a length. A setting for each snapshot would have needed all of that again.
+
+**No record ends a lock.** With one, the site with the worst clock, or with an intruder, would end it for all. Each site keeps one row for a locked snapshot, and its leader takes that through three stages: not yet counted, waiting for running time, and waiting for the date.
+The first stage exists because the stored running time can be a minute old, and older after a pause. Counting from it would shorten the lock by as much.
+
+The price is that a rebuilt site holds back space for a lock's whole length again. It could take the other sites' word for a lock's age, but then an attacker who rebuilds one of two sites needs only the other.
+
+**A policy's lock is part of the commit.** These were considered:
+
+| Where the lock is set | Window |
+|---|---|
+| In the leader's pass over the policies | 15 seconds to an hour |
+| By the node that drafts the commit | While the gate checks the snapshot, a new policy is missed |
+| In the entry of the site's log that commits it | None at a site that knows the policy. Chosen |
+
+That leaves a site which is cut off or has just been rebuilt, and takes backups without knowing the policy. So a site also locks each covered snapshot that arrives unlocked. Records arrive in causal order, so no snapshot that is older than the policy arrives after it. A rebuild is the exception, since its summaries bring policies early, and so a site locks nothing while it replays.
+
+**A lost snapshot can be forgotten.** The first version refused that too. But a site frees nothing while it lacks a live snapshot's manifest. One locked backup that died with its site would have stopped collection everywhere for seven years. It may now go to the trash, and no further.

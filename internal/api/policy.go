@@ -1,8 +1,12 @@
 package api
 
 import (
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -79,6 +83,21 @@ type Policy struct {
 	Within map[Period]string `json:"keep_within,omitempty"`
 	// Tags keeps the snapshots that have all the tags of one of its lists.
 	Tags [][]string `json:"keep_tags,omitempty"`
+	// LockSeconds is for how long each new snapshot is locked. A policy that has only this expires nothing.
+	LockSeconds uint32 `json:"lock_s,omitempty"`
+}
+
+// Lock returns LockSeconds as a duration.
+func (p *Policy) Lock() time.Duration { return time.Duration(p.LockSeconds) * time.Second }
+
+// Covers reports whether the policy's patterns match a dataset.
+func (p *Policy) Covers(host, dataset string) bool {
+	return !record.IsSealsDataset(dataset) && matchesAny(p.Hosts, host) && !matchesAny(p.ExceptHosts, host) &&
+		(len(p.Datasets) == 0 || matchesAny(p.Datasets, dataset))
+}
+
+func matchesAny(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match(pattern, name) })
 }
 
 // Policies is everything that decides retention.
@@ -93,6 +112,8 @@ type Policies struct {
 	Disputed    []string `json:"disputed,omitempty"`
 	AlsoRemoved []string `json:"also_removed,omitempty"`
 	Floor       Floor    `json:"floor"`
+	// LongestLockSeconds is the most that a new lock may last.
+	LongestLockSeconds float64 `json:"longest_lock_s"`
 }
 
 // PolicyName names a policy or a time zone.

@@ -4,6 +4,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"time"
 )
 
 // The calls that find snapshots and read them.
@@ -26,6 +27,8 @@ type SnapshotInfo struct {
 	// was made apart from another head.
 	Head, Sibling bool
 	Held          bool
+	// LockedUntil is the date of its lock, while that is in force at the site.
+	LockedUntil time.Time `cbor:",omitzero"`
 }
 
 // SnapshotsRequest asks for a page of the snapshots that the site can restore.

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -79,10 +80,11 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	s.Group.Look(func(r kv.Reader) {
 		draft = s.Journal.View(ctx, r, id).Draft(now)
 		draft.Prefetch(places)
+		longestLock := catalog.LongestLock(r)
 		for _, d := range waiting {
 			d.reply.Answers = make([]answer, len(d.Orders))
 			for i := range d.Orders {
-				d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, &d.Orders[i]))
+				d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i]))
 			}
 			draft.EndRequest(d.Ticket, d.Claim)
 		}
@@ -116,7 +118,7 @@ func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) {
 }
 
 // decide adds the edit of one order to a draft.
-func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, o *order) (bucket.Edit, error) {
+func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, longestLock time.Duration, o *order) (bucket.Edit, error) {
 	v, err := s.open(r, id, draft.View)
 	change, _ := o.change()
 	switch {
@@ -131,7 +133,7 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 		return bucket.Edit{RemoveBucket: true}, nil
 	}
 	v.stamp = bucket.Stamp{Time: now.Clock, Write: draft.NextWrite()}
-	v.running = now.Running
+	v.running, v.info.LongestLock = now.Running, min(v.info.LongestLock, longestLock)
 	edit, err := bucket.Decide(v, change)
 	if err != nil {
 		return bucket.Edit{}, err

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -44,5 +46,23 @@ func TestASlowClockShortensNoLock(t *testing.T) {
 		refused("an hour before its end")
 		run(time.Hour + time.Minute)
 		a.apply(remove)
+	})
+}
+
+func TestTheMeshsLongestLockBindsBuckets(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, m := start(t, 1, bucket.Settings{Versioning: bucket.Enabled, Locking: true})
+		req := &api.LongestLockRequest{Length: 48 * time.Hour}
+		if _, err := api.SetLongestLock.Call(t.Context(), s.Admin, s.Lead().Addr, req); rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("an administrator's profile got %v", err)
+		}
+		_, err := api.SetLongestLock.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), s.Lead().Addr, req)
+		s.must(err)
+		for hours, want := range map[time.Duration]error{47: nil, 49: s3err.InvalidRetentionPeriod} {
+			lock := bucket.Lock{Retention: bucket.Retention{Mode: bucket.Compliance, Until: time.Now().Add(hours * time.Hour)}}
+			if _, err := s.try(s.Follower(), bucket.Put{Key: "k", Lock: lock}); !errors.Is(err, want) {
+				t.Errorf("a lock of %d hours: %v", hours, err)
+			}
+		}
 	})
 }

@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
@@ -27,7 +30,7 @@ No backup expires from a dataset that no policy covers. Where several policies
 cover a dataset, a snapshot stays if any of them keeps it. No policy thins a dataset below
 the floor: see "meshvault policy floor --help".`,
 	}
-	cmd.AddCommand(policySetCommand(a), policyListCommand(a), policyRemoveCommand(a), policyApplyCommand(a), policyZoneCommand(a), policyFloorCommand(a))
+	cmd.AddCommand(policySetCommand(a), policyListCommand(a), policyRemoveCommand(a), policyApplyCommand(a), policyZoneCommand(a), policyFloorCommand(a), policyLongestLockCommand(a))
 	return cmd
 }
 
@@ -47,6 +50,9 @@ func policySetCommand(a *app) *cobra.Command {
 			}
 			if err := changeSetting(cmd.Context(), a, api.SetPolicy, req); err != nil {
 				return err
+			}
+			if lock := req.Policy.Lock(); lock > 0 {
+				return a.result(req.Policy, "Set policy %s. From now on it locks each new snapshot for %s.", args[0], config.Duration(lock))
 			}
 			return a.result(req.Policy, "Set policy %s. The sites apply it shortly; `meshvault policy apply` does so now.", args[0])
 		},
@@ -78,6 +84,14 @@ func policySetCommand(a *app) *cobra.Command {
 		p.Tags = append(p.Tags, strings.Split(text, ","))
 		return nil
 	})
+	flags.Func("lock", "lock each new snapshot for this `duration`, such as 7y, 30d or 12h; m means minutes here", func(value string) error {
+		length, err := parseLockLength(value)
+		if err == nil && (length == 0 || length > api.MaxLock) {
+			return errors.New("a lock lasts more than 0s, and at most 100y")
+		}
+		p.LockSeconds = uint32(math.Ceil(length.Seconds()))
+		return err
+	})
 	flags.BoolVarP(&dryRun, "dry-run", "n", false, "set nothing, and show what would be kept and why")
 	flags.BoolVar(&req.Force, "force", false, "accept a pattern or tag that matches nothing yet")
 	return cmd
@@ -108,8 +122,9 @@ func policyListCommand(a *app) *cobra.Command {
 				a.messages.Printf("warning: the zone was set to %s and to %s at sites that were apart; "+
 					"what any of them would keep stays until you set it again", all.Zone, strings.Join(all.OtherZones, " and to "))
 			}
+			limits := fmt.Sprintf("The floor is %s. A lock may last at most %s.", all.Floor, config.Duration(all.LongestLockSeconds*float64(time.Second)))
 			if a.json || len(all.Policies) == 0 {
-				return a.result(all, "There is no policy, so no backup expires by itself. The floor is %s.", all.Floor)
+				return a.result(all, "There is no policy, so no backup expires by itself. %s", limits)
 			}
 			table := ui.NewTable(a.stdout, "POLICY", "HOSTS", "DATASETS", "KEEPS (in "+all.Zone+")")
 			for _, p := range all.Policies {
@@ -122,7 +137,7 @@ func policyListCommand(a *app) *cobra.Command {
 			if err := table.Flush(); err != nil {
 				return err
 			}
-			return a.printf("The floor is %s.", all.Floor)
+			return a.printf("%s", limits)
 		},
 	}
 }
@@ -142,6 +157,9 @@ func describeRules(p *api.Policy) string {
 	}
 	for _, tags := range p.Tags {
 		flags = append(flags, "--keep-tag", strings.Join(tags, ","))
+	}
+	if p.LockSeconds > 0 {
+		flags = append(flags, "--lock", config.Duration(p.Lock()).String())
 	}
 	return strings.Join(flags, " ")
 }

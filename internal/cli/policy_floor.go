@@ -62,18 +62,23 @@ func switchFloor(ctx context.Context, a *app, kitDir string, rule api.FloorRule)
 	if rule.On {
 		return changeSetting(ctx, a, api.TurnFloorOn, req)
 	}
+	return changeSettingWithKit(ctx, a, kitDir, api.TurnFloorOff, req)
+}
+
+// changeSettingWithKit is changeSetting for a call that takes a site's own credentials.
+func changeSettingWithKit[Req any, P api.Changing[Req]](ctx context.Context, a *app, kitDir string, method rpc.Method[Req, rpc.Empty], req Req) error {
 	k, err := a.openKit(kitDir)
 	if err != nil {
 		return err
 	}
-	return changeSettingBy(ctx, a, req, func(site *client.Site, req *api.FloorRequest) error {
+	return changeSettingBy[Req, P](ctx, a, req, func(site *client.Site, req *Req) error {
 		deputy, err := k.Deputy(site.Name)
 		if err != nil {
 			return err
 		}
 		connections := rpc.NewClient(deputy, rpc.Options{Site: site.Name})
 		defer connections.Close()
-		_, err = client.Call(ctx, client.New(site.Name, connections, site.Nodes()), api.TurnFloorOff, req)
+		_, err = client.Call(ctx, client.New(site.Name, connections, site.Nodes()), method, req)
 		return err
 	})
 }

@@ -57,6 +57,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			forgetCommand(a),
 			undeleteCommand(a),
 			holdCommand(a),
+			lockCommand(a),
 			a.alsoOffline(trashCommand(a)),
 			policyCommand(a),
 			siteCommand(a),

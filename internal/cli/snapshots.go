@@ -29,7 +29,7 @@ func snapshotsCommand(a *app) *cobra.Command {
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
 (something could not be read), torn (a file changed while it was read), busy (a moving file may
 be missing), shrunken (far smaller than the one before), rewritten (nearly all suddenly replaced),
-verdict_pending (not yet compared with the one before) and held.`,
+verdict_pending (not yet compared with the one before), held and locked.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			req, err := among.latestRequest()
@@ -90,6 +90,8 @@ type snapshotJSON struct {
 	Head    bool `json:"head"`
 	Sibling bool `json:"sibling"`
 	Held    bool `json:"held"`
+	// LockedUntil is left out once the lock has ended at the site.
+	LockedUntil time.Time `json:"locked_until,omitzero"`
 	// These are only in snapshots of disks.
 	Checkpoint  string `json:"checkpoint,omitempty"`
 	WrongBitmap bool   `json:"wrong_bitmap,omitempty"`
@@ -103,7 +105,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
-		Head: info.Head, Sibling: info.Sibling, Held: info.Held,
+		Head: info.Head, Sibling: info.Sibling, Held: info.Held, LockedUntil: info.LockedUntil,
 		Checkpoint: s.Annotations[record.NoteCheckpoint], WrongBitmap: s.Annotations[record.NoteUnlisted] != "",
 	}
 	for _, path := range s.Paths {
@@ -175,6 +177,9 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 			if applies {
 				notes = append(notes, []string{"sibling", "partial", "torn", "busy", "shrunken", "rewritten", "verdict_pending", "held"}[i])
 			}
+		}
+		if !s.LockedUntil.IsZero() {
+			notes = append(notes, "locked until "+text.Time(s.LockedUntil))
 		}
 		table.Row(s.ID.Short(), text.Time(s.Time), s.Host, s.Dataset, text.Bytes(s.Bytes),
 			strings.Join(s.Sites, ","), strings.Join(s.Tags, ","), strings.Join(notes, ","), strings.Join(s.Paths, " "))

@@ -41,9 +41,14 @@ func keep(ctx context.Context, a *app, pick *picker, specs []string, method rpc.
 	if err == nil {
 		err = a.changed(ids, done)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return checkKept(kept)
+}
+
+func checkKept(kept *api.Kept) error {
+	switch {
 	case len(kept.Lost) > 0:
 		return fmt.Errorf("no site is known to have the whole of %s, so it can't be restored; see `meshvault site lost`", nameSnapshots(kept.Lost))
 	case len(kept.Coming) > 0:

@@ -17,7 +17,7 @@ const pageSize, pageBytes = 5000, 4 << 20
 
 func (f *front) describe(r kv.Reader, e catalog.Entry) api.SnapshotInfo {
 	return api.SnapshotInfo{
-		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, Head: e.Head,
+		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head,
 		Sibling: len(f.Catalog.Siblings(r, &e)) > 0,
 	}
 }

@@ -36,6 +36,7 @@ func profiles() []profile {
 		{"parity", 0, parity},
 		{"latecomers", 0, latecomers},
 		{"flash", 0, flash},
+		{"locks", 0, locks},
 	}
 }
 
@@ -182,6 +183,15 @@ func expiry(d dice, p *Plan) {
 	p.Moves = []string{"restore", "forget", "forget"}
 	p.Faults = d.some(25, "roll-back", "roll-back", "roll-back", "destroy-site", "kill-site", "rot-site", "bad-sectors-site")
 	p.Disturbances = d.some(40, "cut-site", "cut-site", "starve", "starve", "cut-node", "cut-node", "overtake", "lag", "pause-host")
+}
+
+// locks has snapshots locked and forgotten at sites whose clocks are wrong, and that are apart, rolled back, rebuilt or retired.
+func locks(d dice, p *Plan) {
+	small(d, p, pick(d, 2, 2, 3))
+	p.Hosts, p.Slowness, p.Trash, p.Focus = 1, 2, []time.Duration{0}, d.some(60, "expiry", "gossip")
+	p.Operations = append(d.some(30, "reclaim"), drill.Locks, "forget", "gc")
+	p.Faults = d.some(30, "skew", "skew", "roll-back", "destroy-site", "kill-site", "retire")
+	p.Disturbances = d.some(50, "cut-site", "cut-site", "starve", "overtake", "lag")
 }
 
 // membership is expiry while sites are added, retired and taken back.

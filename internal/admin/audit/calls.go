@@ -25,7 +25,7 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	}
 	role := rpc.Caller(ctx).Role
 	privileged := (role == trust.Admin || role == trust.Restorer) && call.Allow&(rpc.Hosts|rpc.Viewers) == 0 ||
-		call.Path == api.EmptyTrash.Path || call.Path == api.TurnFloorOff.Path
+		call.Path == api.EmptyTrash.Path || call.Path == api.TurnFloorOff.Path || call.Path == api.SetLongestLock.Path
 	if !privileged && role != trust.Node && !slices.Contains(tellNothing, call.Path) {
 		if err := l.vetSoon(ctx); err != nil {
 			return err

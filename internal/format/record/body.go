@@ -42,6 +42,8 @@ type Body struct {
 	ForGood bool `cbor:"18,keyasint,omitempty"`
 	// Knew may accompany Expire, Retire, or a Setting that changes the retention policies. It is what the author held when it decided.
 	Knew Vector `cbor:"19,keyasint,omitempty"`
+	// Lock may accompany Revive.
+	Lock *Lock `cbor:"21,keyasint,omitempty"`
 }
 
 // Added is what a backup brought that its site lacked, in bytes.
@@ -64,7 +66,7 @@ type Expiry struct {
 type Revive struct {
 	_        struct{} `cbor:",toarray"`
 	Snapshot []byte
-	// Hold makes a life that cannot expire. Otherwise this is an undelete.
+	// Hold makes a life that cannot expire. Otherwise this is an undelete or a lock.
 	Hold bool
 }
 

@@ -1,6 +1,6 @@
 // Package expiry runs the catalog's rules for expiry on a node. It serves
-// forget, undelete, hold and changes of membership, and its leader counts the
-// trash period, releases what is due and does the catalog's background work.
+// forget, undelete, hold, lock and changes of membership, and its leader counts the
+// trash period and the locks, releases what is due and does the catalog's background work.
 // Package collect reclaims the space of what the catalog has freed.
 package expiry
 
@@ -69,6 +69,9 @@ type commands struct {
 	join    consensus.Command[record.Site, rpc.Empty]
 	retire  consensus.Command[[]string, rpc.Empty]
 
+	lock         consensus.Command[locking, rpc.Empty]
+	advanceLocks consensus.Command[catalog.LockTime, rpc.Empty]
+
 	intend                     consensus.Command[members.Intent, rpc.Empty]
 	dropIntent, retireIntended consensus.Command[record.Key, rpc.Empty]
 }
@@ -84,7 +87,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
-		all.intend, all.dropIntent, all.retireIntended, all.tally,
+		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks,
 	}
 }
 
@@ -108,6 +111,12 @@ func newCommands(c *catalog.Catalog) commands {
 		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),
 		unhold:   UnlessOvertaken(c, "catalog.unhold", c.Unhold),
 		rescue:   byID("catalog.rescue", c.Rescue),
+		lock:     consensus.Change("catalog.lock", func(tx kv.Tx, l *locking) error { return c.Lock(tx, l.Lock, l.IDs...) }),
+		advanceLocks: consensus.Change("catalog.advance-locks", func(tx kv.Tx, now *catalog.LockTime) error {
+			c.Tick(tx, now.Running) // A new leader counts on from there.
+			c.AdvanceLocks(tx, *now)
+			return nil
+		}),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
 			c.Tick(tx, *now)
 			return nil

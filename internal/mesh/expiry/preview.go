@@ -19,6 +19,9 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 		going, datasets := map[record.ID]bool{}, map[catalog.DatasetName]bool{}
 		for _, id := range req.IDs {
 			entry, known := c.Lookup(r, id)
+			if err := entry.CheckUnlocked(); err != nil {
+				return err
+			}
 			if entry.Held {
 				return catalog.ErrHeld(id)
 			}

@@ -81,10 +81,14 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 			return 0, err
 		}
 	}
+	locksIdle, err := e.advanceLocks(ctx)
+	if err != nil {
+		return 0, err
+	}
 	if busy, err := e.releaseDue(ctx); busy || !tallied || err != nil {
 		return 0, err
 	}
-	return nextTick - now, nil
+	return min(nextTick-now, locksIdle), nil
 }
 
 // releaseDue releases a batch of what is due and tidies a little, and reports

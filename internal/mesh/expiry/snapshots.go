@@ -32,29 +32,38 @@ func (e *Expiry) serveSnapshots() {
 	api.Undelete.Handle(mux, e.keeper(e.commands.undelete))
 	api.Hold.Handle(mux, e.keeper(e.commands.hold))
 	api.Unhold.Handle(mux, e.unhold)
+	api.Lock.Handle(mux, e.lock)
 	api.Trash.Handle(mux, e.trash)
 	api.EmptyTrash.Handle(mux, e.emptyTrash)
 }
 
 func (e *Expiry) proposer(command consensus.Command[api.IDs, rpc.Empty], needsSync bool) func(context.Context, *api.IDs) (*rpc.Empty, error) {
 	return func(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
-		if err := checkCount(len(req.IDs)); err != nil {
+		if err := e.prepare(ctx, req.IDs, needsSync); err != nil {
 			return nil, err
-		}
-		if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
-			return nil, err
-		}
-		if err := e.mayDecide(ctx); err != nil {
-			return nil, err
-		}
-		if err := e.requireKnown(req.IDs); err != nil {
-			return nil, err
-		}
-		if needsSync {
-			e.awaitSync(ctx, 0)
 		}
 		return command.Propose(ctx, e.config.Group, req)
 	}
+}
+
+// prepare waits a little until this site can decide on some snapshots, or says why it cannot.
+func (e *Expiry) prepare(ctx context.Context, ids []record.ID, needsSync bool) error {
+	if err := checkCount(len(ids)); err != nil {
+		return err
+	}
+	if err := e.config.Gossip.AwaitCatalog(ctx); err != nil {
+		return err
+	}
+	if err := e.mayDecide(ctx); err != nil {
+		return err
+	}
+	if err := e.requireKnown(ids); err != nil {
+		return err
+	}
+	if needsSync {
+		e.awaitSync(ctx, 0)
+	}
+	return nil
 }
 
 // forget passes over snapshots that this site has freed since the command found them, as it may have for an earlier copy of the call.

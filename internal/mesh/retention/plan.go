@@ -222,6 +222,9 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 	if c.Held {
 		c.keep("held")
 	}
+	if !c.LockedUntil.IsZero() {
+		c.keep("locked until " + c.LockedUntil.In(p.zones[0]).Format(time.DateTime+" MST"))
+	}
 	if c.Undeleted != 0 && p.elapsed-c.Undeleted < reprieve {
 		c.keep("undeleted in the last 7 days")
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -44,13 +43,10 @@ func compile(p api.Policy) (*policy, error) {
 		}
 	}
 
-	compiled, rules := &policy{Policy: p, within: map[api.Period]span{}}, 0
+	compiled := &policy{Policy: p, within: map[api.Period]span{}}
 	for period, count := range p.Keep {
 		if !slices.Contains(api.Periods(), period) || count < api.Unlimited {
 			return invalid("cannot keep %d %.20q snapshots", count, period)
-		}
-		if count != 0 {
-			rules++
 		}
 	}
 	for period, text := range p.Within {
@@ -59,21 +55,21 @@ func compile(p api.Policy) (*policy, error) {
 			return invalid("%.40q is not a length of time above zero: write years, months, weeks, days and hours, as in \"1y6m\" or \"36h\"", text)
 		}
 		compiled.within[period] = length
-		rules++
 	}
-	if rules == 0 {
+	if onlyLocks := p.LockSeconds > 0 && len(p.Tags) == 0; !compiled.thins() && !onlyLocks {
 		return invalid("policy %s would expire nearly everything: give it a rule by count or age, such as --keep-daily 7", p.Name)
 	}
 	return compiled, nil
 }
 
-func matchesAny(patterns []string, name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Match(pattern, name) })
+// thins reports whether the policy has a rule by count or age.
+func (p *policy) thins() bool {
+	return len(p.Within) > 0 || slices.ContainsFunc(api.Periods(), func(period api.Period) bool { return p.Keep[period] != 0 })
 }
 
+// covers reports whether the policy may expire a dataset's snapshots.
 func (p *policy) covers(name catalog.DatasetName) bool {
-	return !record.IsSealsDataset(name.Dataset) && matchesAny(p.Hosts, name.Host) && !matchesAny(p.ExceptHosts, name.Host) &&
-		(len(p.Datasets) == 0 || matchesAny(p.Datasets, name.Dataset))
+	return p.Covers(name.Host, name.Dataset) && p.thins()
 }
 
 func hasAll(have, want []string) bool {

@@ -58,6 +58,7 @@ func New(config Config) *Retention {
 	api.SetPolicyZone.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setZone)))
 	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
 	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
+	api.SetLongestLock.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setLongestLock)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.preview)))
 	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.apply)))
 	return t

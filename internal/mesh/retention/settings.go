@@ -19,14 +19,14 @@ import (
 
 // The catalog holds each policy under its name, as JSON, and the zone's name.
 const (
-	policyTopic = "policy"
+	policyTopic = catalog.PolicyTopic
 	zoneTopic   = "policy-zone"
 )
 
 // stored returns the policies and their zone. A policy with a field that this
 // version doesn't know is an error, since that field may keep snapshots.
 func stored(r kv.Reader) (*api.Policies, error) {
-	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}, Floor: storedFloor(r)}
+	all := &api.Policies{Zone: "UTC", Policies: []api.Policy{}, Floor: storedFloor(r), LongestLockSeconds: catalog.LongestLock(r).Seconds()}
 	for _, zone := range settings.Assigned(r, zoneTopic) {
 		all.Zone = string(zone.Values[0])
 		for _, other := range zone.Values[1:] {
@@ -106,6 +106,9 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 // nothing. A mistyped one would leave unprotected what it was meant to keep.
 func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	p, err := compile(req.Policy)
+	if err == nil && p.LockSeconds > 0 {
+		err = catalog.CheckLockLength(r, p.Lock())
+	}
 	if err != nil || req.Force {
 		return err
 	}
@@ -114,7 +117,7 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return pattern == "*" })
 	for name := range c.Datasets(r, catalog.DatasetName{}) {
 		hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return glob.Match(pattern, name.Host) })
-		if !p.covers(name) {
+		if !p.Covers(name.Host, name.Dataset) {
 			continue
 		}
 		datasets = slices.DeleteFunc(datasets, func(pattern string) bool { return glob.Match(pattern, name.Dataset) })

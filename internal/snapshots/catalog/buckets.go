@@ -178,12 +178,12 @@ func (c *Catalog) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
 	return false, anywhere
 }
 
-// ExpireSeals expires seals, each for one that covers it. It passes over any that is held or expired, or whose successor is not visible.
+// ExpireSeals expires seals, each for one that covers it. It passes over any that is held, locked or expired, or whose successor is not visible.
 func (c *Catalog) ExpireSeals(tx kv.Tx, spent []Displacement) {
 	var expiries []record.Expiry
 	for _, d := range spent {
 		s, successor := load(tx, d.ID), load(tx, d.Successor)
-		if s == nil || !s.isSeal() || s.held() || successor == nil || !successor.visible() {
+		if s == nil || !s.isSeal() || s.held() || locked(tx, s) || successor == nil || !successor.visible() {
 			continue
 		}
 		for _, l := range s.Lives {

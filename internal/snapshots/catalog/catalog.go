@@ -19,7 +19,7 @@
 //
 //   - Records that are concurrent commute, so what a site shows depends on which records it has,
 //     never on the order in which they came.
-//   - A snapshot exists while it has a life: its commit, an undelete or a hold. A site ends a life of
+//   - A snapshot exists while it has a life: its commit, an undelete, a hold or a lock. A site ends a life of
 //     a snapshot that it lists only after its own release, and only once no member can revive it.
 //   - Methods that take a kv.Tx are deterministic. They check before they write, so an error
 //     leaves the state as it was. Only Receive keeps the records before the one that it refuses.
@@ -129,6 +129,8 @@ type update struct {
 	restate []record.ID
 	// revived holds those whose verdicts it must repeat.
 	revived []record.ID
+	// newcomers holds the snapshots whose commits have arrived from other logs.
+	newcomers []*stored
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
 	agreed *members.Agreement
 }
@@ -139,6 +141,7 @@ func (c *Catalog) begin(tx kv.Tx) *update {
 
 // finish appends the records that the change has made necessary, and stores the counters.
 func (u *update) finish() {
+	u.lockNewcomers()
 	u.restateListings()
 	u.restateVerdicts()
 	if rebuild.NoteReplay(u.tx) {

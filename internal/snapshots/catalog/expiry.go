@@ -30,7 +30,7 @@ func ErrHeld(id record.ID) error {
 }
 
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
-// is held, and passes over any that has been freed.
+// is held or locked, and passes over any that has been freed.
 func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
 	return c.forget(tx, ledger.Vector(tx), ids)
 }
@@ -41,6 +41,9 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 		s := load(tx, id)
 		if s == nil {
 			continue
+		}
+		if err := new(c.viewer(tx).entry(s)).CheckUnlocked(); err != nil {
+			return err
 		}
 		if s.held() {
 			return ErrHeld(id)
@@ -62,13 +65,13 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 type Displacement struct{ ID, Successor record.ID }
 
 // DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
-// how many. It passes over any that is held or expired, or whose successor is not visible.
+// how many. It passes over any that is held, locked or expired, or whose successor is not visible.
 func (c *Catalog) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
 	var expiries []record.Expiry
 	n := 0
 	for _, d := range displacements {
 		s, successor := load(tx, d.ID), load(tx, d.Successor)
-		if s == nil || s.held() || s.expired() ||
+		if s == nil || s.held() || locked(tx, s) || s.expired() ||
 			successor == nil || !successor.visible() || !successor.follows(s) {
 			continue
 		}
@@ -112,10 +115,14 @@ func (u *update) applyExpire(r *record.Record) {
 
 // Undelete takes snapshots out of the trash, at every site. It wins over every
 // expiry that was made without knowing of it.
-func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, false, true) }
+func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error {
+	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, false) })
+}
 
 // Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
-func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, ids, true, true) }
+func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error {
+	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, true) })
+}
 
 // revive gives each snapshot a new life. That is safe only on the strength of a
 // life that this site has not released: no site can free that one before it
@@ -123,7 +130,7 @@ func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error { return c.revive(tx, i
 //
 // A site that is not synced may have forgotten a release, so it must hear from every member first.
 // With ownCopies it need not, for snapshots that it can supply. For those it may also use a life from which it is barred.
-func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error {
+func (c *Catalog) revive(tx kv.Tx, ids []record.ID, ownCopies bool, give func(*update, *stored)) error {
 	all, err := loadAll(tx, ids)
 	if err != nil {
 		return err
@@ -150,7 +157,7 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, hold, ownCopies bool) error 
 	for _, s := range all {
 		// A snapshot that looks safe gets a new life all the same, since another
 		// site may be expiring it, or removing its hold.
-		u.giveLife(s, hold)
+		give(u, s)
 	}
 	u.finish()
 	return nil
@@ -177,7 +184,8 @@ func (u *update) whereToRevive(s *stored) string {
 
 func (u *update) applyRevive(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Revive.Snapshot, r.Body.Revive.Hold); s != nil {
-		if !r.Body.Revive.Hold {
+		u.applyLock(s, r.Body.Lock)
+		if !r.Body.Revive.Hold && r.Body.Lock == nil {
 			s.Undeleted = max(u.State.Elapsed, 1)
 		}
 		u.save(s)

@@ -17,7 +17,7 @@ import (
 const maxSnapshotSize = record.MaxSize / 2
 
 // Commit records a snapshot that the gate has found whole, and lists it here.
-// It fills in Origin and Order. If the backup was committed before under the
+// It fills in Origin, Order and a policy's lock. If the backup was committed before under the
 // same Key, here or with the same tree at another site, it returns that snapshot.
 func (c *Catalog) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) {
 	return c.CommitAdding(tx, snapshot, record.Added{})
@@ -45,6 +45,9 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 	snapshot.Origin, snapshot.Order = c.Site, u.Clock+1
 	if snapshot.Imported {
 		snapshot.Order, snapshot.Parents = 0, nil
+	}
+	if length := policyLock(tx, &snapshot); length > 0 {
+		snapshot.LockedUntil = snapshot.LockFrom().Add(length)
 	}
 	encoded := snapshot.Reencode()
 	snapshot, err := checkSnapshot(encoded)
@@ -124,6 +127,10 @@ func (u *update) beginLife(r *record.Record, encoded []byte, held bool) *stored 
 func (u *update) applyCommit(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Commit, false); s != nil {
 		u.noteClaim(s, r, true)
+		u.applyLock(s, s.snapshot.Lock())
+		if r.At.Log != u.Log {
+			u.newcomers = append(u.newcomers, s)
+		}
 		if added := r.Body.Added; added != nil {
 			first := len(s.snapshot.Parents) == 0 && !s.snapshot.Imported
 			kv.Store(u.tx, costKey(s), &Cost{Bytes: added.Stored, WireBytes: added.Wire, First: first})

@@ -56,5 +56,5 @@ func (c *Catalog) Displace(tx kv.Tx, displacements []Displacement) int {
 // ReviveAsSecondRelease is Undelete or Hold for the entries that the first two releases left in a site's log.
 // They refused both until the site was synced.
 func (c *Catalog) ReviveAsSecondRelease(tx kv.Tx, ids []record.ID, hold bool) error {
-	return c.revive(tx, ids, hold, false)
+	return c.revive(tx, ids, false, func(u *update, s *stored) { u.giveLife(s, hold) })
 }

@@ -37,6 +37,8 @@ type Entry struct {
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
+	// LockedUntil is the date of its lock, for as long as that is in force at this site, and otherwise zero.
+	LockedUntil time.Time
 	// Undeletable means in the trash, where some member can still undelete it.
 	Undeletable bool
 	// Refetched means that this site fetches it although it has expired, since it can still be undeleted. Either this
@@ -170,7 +172,7 @@ func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
 		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired() || s.skipped(), Released: s.releasedBy(v.Site),
 		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up, Verdict: verdictOf(v.r, s),
-		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted),
+		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted), LockedUntil: lockedUntil(v.r, s.id),
 	}
 	e.Sites, e.Holders = v.holders(s)
 	e.Undeletable = s.trashed() && v.undeletable(s)

@@ -114,6 +114,7 @@ type Obstacle string
 // The obstacles, in the order in which they are checked.
 const (
 	InTrash     Obstacle = "trash period"
+	Locked      Obstacle = "its lock has not ended at this site"
 	NotSynced   Obstacle = "site has not heard from every member since it restarted"
 	InUse       Obstacle = "in use by a backup, restore or transfer"
 	Doubted     Obstacle = "the policies must judge it again"
@@ -125,6 +126,8 @@ func (c *Catalog) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tr
 	switch {
 	case trashLeft(now, l, trash) > 0 && !s.spent(l):
 		return InTrash
+	case s.expired() && locked(r, s):
+		return Locked
 	case !now.Synced && c.obeys(ruleSyncFirst):
 		return NotSynced
 	case c.obeys(rulePins) && c.pinned(r, s.id):

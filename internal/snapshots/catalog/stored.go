@@ -44,7 +44,7 @@ type stored struct {
 	lastSuccessors []record.ID
 }
 
-// life is one reason to keep a snapshot: its commit, an undelete or a hold.
+// life is one reason to keep a snapshot: its commit, an undelete, a hold or a lock.
 type life struct {
 	_    struct{} `cbor:",toarray"`
 	Born record.Dot
@@ -223,6 +223,7 @@ func (u *update) write(s *stored) {
 	if len(s.Lives) == 0 {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))
 		u.freeCost(s)
+		takeLock(u.tx, s.id)
 		u.tx.Delete(table.Verdicts.Key().ID(s.id))
 		for _, c := range s.Claims {
 			if c.withdrawn() {

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// fate is what forget, undelete, hold and unhold have made of a snapshot.
+// fate is what forget, undelete, lock, hold and unhold have made of a snapshot.
 type fate int
 
 const (
 	undecided fate = iota // The requests race, or their outcome is unknown.
 	live                  // Nobody tried to forget it.
-	rescued               // A hold or an undelete beats every forget.
+	rescued               // A hold, a lock or an undelete beats every forget.
 	expired
 )
 
@@ -33,13 +33,14 @@ func (f *facts) fateAt(s *snapshot, site string, start, end time.Duration) fate 
 	// made in the knowledge of every request that opposes it.
 	stands := func(k Kind, opposed []*Event) bool {
 		return slices.ContainsFunc(s.asked[k], func(e *Event) bool {
-			return (site == anywhere && f.bindsAll(s, e) || site == e.Site) && f.firm(e, start, end) && f.follows(s, e, opposed)
+			return (site == anywhere && f.bindsAll(s, e) || site == e.Site) && f.firm(e, start, end) && f.follows(s, e, opposed) &&
+				(k != LockSnapshot || end < e.Start+e.For)
 		})
 	}
 	switch {
-	case stands(Hold, s.begun(Unhold, end)), stands(Undelete, forgets):
+	case stands(Hold, s.begun(Unhold, end)), stands(Undelete, forgets), stands(LockSnapshot, nil):
 		return rescued
-	case len(s.begun(Hold, end)) == 0 && stands(Forget, s.begun(Undelete, end)):
+	case len(s.begun(Hold, end)) == 0 && !f.mayBeLocked(s, end) && stands(Forget, s.begun(Undelete, end)):
 		return expired
 	}
 	return undecided

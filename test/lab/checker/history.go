@@ -55,6 +55,9 @@ const (
 	Quota    Kind = "quota"     // Sets a quota of Limit for a host with one dataset.
 	Export   Kind = "export"    // Writes to a disk what the site Target lacks.
 	Import   Kind = "import"
+
+	LockSnapshot Kind = "lock-snapshot"
+	LockPolicy   Kind = "lock-policy" // Sets a policy that only locks a host's snapshots.
 )
 
 // Requests that concern a Bucket. All but OpenPoint are made through S3.
@@ -134,6 +137,8 @@ type Event struct {
 	WaitAll bool `json:"wait_all,omitempty"`
 	// Keep is how many of the latest snapshots a policy keeps.
 	Keep int `json:"keep,omitempty"`
+	// For is the length of a lock on snapshots.
+	For time.Duration `json:"for,omitempty"`
 
 	Exit  int    `json:"exit,omitempty"`
 	Error string `json:"error,omitempty"`

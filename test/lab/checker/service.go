@@ -56,7 +56,7 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	case Forget:
 		s := f.snapshots[e.ID]
 		return answer, s != nil && s.heldAt(e.Site, e.Start, e.End) && len(s.begun(Forget, e.End)) == 1 && len(s.begun(Hold, e.End)) == 0 &&
-			!f.mayBeDisplaced(s, e.End)
+			!f.mayBeDisplaced(s, e.End) && !f.mayBeLocked(s, e.End)
 	case Policy:
 		// A site that has restarted applies no policy until it has heard from all others.
 		lately := &Event{Start: e.Start - meetWithin, End: e.End}

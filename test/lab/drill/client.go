@@ -293,7 +293,7 @@ func (c *client) forgetAgain(ctx context.Context, site string) {
 	for _, s := range lost {
 		forgotten := slices.ContainsFunc(events, func(e checker.Event) bool { return e.ID == s.ID && e.Kind == checker.Forget })
 		if forgotten && slices.ContainsFunc(events, func(e checker.Event) bool {
-			return e.ID == s.ID && (e.Kind == checker.Undelete || e.Kind == checker.Hold) && strings.Contains(e.Error, "no site is known to have the whole")
+			return e.ID == s.ID && (e.Kind == checker.Undelete || e.Kind == checker.Hold || e.Kind == checker.LockSnapshot) && strings.Contains(e.Error, "no site is known to have the whole")
 		}) {
 			c.mark(ctx, checker.Unhold, site, s.ID)
 			c.mark(ctx, checker.Forget, site, s.ID)

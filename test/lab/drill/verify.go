@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -117,7 +118,9 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 		if held[snapshot.ID] {
 			s.mark(ctx, checker.Unhold, first, snapshot.ID)
 		}
-		s.mark(ctx, checker.Forget, first, snapshot.ID)
+		s.eventually(ctx, func() bool {
+			return !strings.Contains(s.mark(ctx, checker.Forget, first, snapshot.ID).Error, "is locked until")
+		})
 	})
 	return s.quietly(ctx, func() {
 		each(s.mesh.Sites, func(site *mesh.Site) {

@@ -103,6 +103,13 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 		}
 		actors = append(actors, w.rationed(t))
 	}
+	for i := 0; i < 2 && w.does(Locks); i++ {
+		t, err := w.newTree(2*(w.Hosts+3+2*len(w.sites)+i), &w.private)
+		if err != nil {
+			return err
+		}
+		actors = append(actors, w.locker(t, i == 1))
+	}
 	if w.does("seed") && len(w.sites) > 1 {
 		actors = append(actors, w.courier(w.stream(courierStream)))
 	}

@@ -13,6 +13,7 @@ import (
 type expiry struct {
 	revivals map[record.ID][]*revival
 	lives    map[record.Dot]life
+	locks    map[record.ID][]lock
 	// manual holds the datasets in which an operator has forgotten a snapshot.
 	manual map[catalog.DatasetName]bool
 	// changes holds, for each site, the records that retire or add it.
@@ -29,7 +30,7 @@ type expiry struct {
 
 func newExpiry() expiry {
 	return expiry{
-		revivals: map[record.ID][]*revival{}, lives: map[record.Dot]life{},
+		revivals: map[record.ID][]*revival{}, lives: map[record.Dot]life{}, locks: map[record.ID][]lock{},
 		manual: map[catalog.DatasetName]bool{}, changes: map[string][]record.Dot{},
 		joins: map[string][]record.Dot{}, releases: map[record.ID][]record.Vector{},
 	}
@@ -79,6 +80,7 @@ func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) 
 			}
 		}
 	}
+	w.judgeLocks(s, before, written)
 	for id := range s.snapshots {
 		delete(s.freed, id)
 	}
@@ -108,6 +110,7 @@ func (w *Watcher) noteRecord(s *site, r *record.Record) {
 	}
 	if snapshot, err := record.DecodeSnapshot(encoded); err == nil {
 		w.lives[r.At] = life{snapshot.ID(), datasetOf(&snapshot)}
+		w.noteLock(r, &snapshot)
 		if r.Body.Revive != nil {
 			w.judgeRevival(s, snapshot.ID(), r.At)
 		}

@@ -81,5 +81,7 @@ const (
 	Doubts         Table = 'z' // ID dot -> State.Arrived, from when that expiry was put in doubt until it is judged again
 	Forgets        Table = 'f' // ID dot -> the position of this site's forget of that life
 	PolicyChanges  Table = 'i' // log -> the position of its last change of the policies
+	Locks          Table = 'L' // ID -> lock, while it is in force here
+	LockIndex      Table = 'M' // stage, when that ends, ID
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 )

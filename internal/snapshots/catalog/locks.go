@@ -1,0 +1,146 @@
+package catalog
+
+import (
+	"math"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+)
+
+// A lock comes with a life: the commit, or a new one, which wins over any expiry that was made apart.
+// No record ends a lock. Each site times it by itself, as package lockclock says, and until
+// then neither expires the snapshot nor releases another site's expiry of it.
+
+// lock is what remains at this site of all the locks of one snapshot.
+type lock struct {
+	// Unstarted is a length that has yet to be counted, and Arrived was State.Arrived when it came.
+	Unstarted time.Duration
+	Arrived   uint64
+	// Ends is the running time that the site has yet to reach, or zero.
+	Ends        time.Duration
+	UntilMillis int64
+}
+
+// A lock passes through these stages, which are the first number of its key in table.LockIndex.
+const (
+	unstarted = iota
+	awaitsRunningTime
+	awaitsDate
+)
+
+func (l *lock) indexKey(id record.ID) table.Key {
+	stage, due := uint64(awaitsDate), uint64(max(l.UntilMillis, 0))
+	if l.Unstarted > 0 {
+		stage, due = unstarted, l.Arrived
+	} else if l.Ends > 0 {
+		stage, due = awaitsRunningTime, nanos(l.Ends)
+	}
+	return table.LockIndex.Key().Number(stage).Number(due).ID(id)
+}
+
+func loadLock(r kv.Reader, id record.ID) (l lock, inForce bool) {
+	return kv.Load[lock](r, table.Locks.Key().ID(id))
+}
+
+// takeLock removes a snapshot's lock from the tables, and returns it. It is zero if there was none.
+func takeLock(tx kv.Tx, id record.ID) lock {
+	l, inForce := loadLock(tx, id)
+	if inForce {
+		tx.Delete(table.Locks.Key().ID(id))
+		tx.Delete(l.indexKey(id))
+	}
+	return l
+}
+
+func (l *lock) store(tx kv.Tx, id record.ID) {
+	kv.Store(tx, table.Locks.Key().ID(id), l)
+	tx.Set(l.indexKey(id), nil)
+}
+
+// lockedUntil returns the date of a snapshot's lock, or zero if none is in force here.
+func lockedUntil(r kv.Reader, id record.ID) time.Time {
+	if l, inForce := loadLock(r, id); inForce {
+		return time.UnixMilli(l.UntilMillis).UTC()
+	}
+	return time.Time{}
+}
+
+func locked(r kv.Reader, s *stored) bool { return !lockedUntil(r, s.id).IsZero() }
+
+// CheckUnlocked refuses a snapshot that its lock keeps from being forgotten. One that no member has may go to
+// the trash, since collection would otherwise wait for it. The lock keeps it there, in case a copy returns.
+func (e *Entry) CheckUnlocked() error {
+	if e.LockedUntil.IsZero() || !e.Listed && len(e.Sites) == 0 {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "snapshot %s is locked until %s UTC, and until this site has run for the lock's whole length",
+		e.ID.Short(), e.LockedUntil.Format(time.DateTime))
+}
+
+// Lock locks snapshots at every site, and undeletes them if need be. It shortens no lock that they have.
+func (c *Catalog) Lock(tx kv.Tx, l record.Lock, ids ...record.ID) error {
+	if err := CheckLockLength(tx, l.Length); err != nil {
+		return err
+	}
+	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLock(s, &l) })
+}
+
+func (u *update) giveLock(s *stored, l *record.Lock) {
+	u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded}, Lock: l})
+}
+
+// applyLock adds a lock, which may be nil, to those of a snapshot.
+func (u *update) applyLock(s *stored, added *record.Lock) {
+	if added != nil {
+		l := takeLock(u.tx, s.id)
+		l.Unstarted, l.Arrived = max(l.Unstarted, added.Length), u.Arrived
+		l.UntilMillis = max(l.UntilMillis, added.UntilMillis)
+		l.store(u.tx, s.id)
+	}
+}
+
+// LockTime is a reading of the leader's clocks.
+type LockTime struct {
+	// Version is the catalog's from before the clocks were read. Later locks must not count from that reading.
+	Version uint64
+	Running time.Duration
+	Clock   time.Time
+}
+
+// reached returns how far each stage is due.
+func (t LockTime) reached() [3]uint64 {
+	return [...]uint64{unstarted: t.Version, awaitsRunningTime: nanos(t.Running), awaitsDate: uint64(max(t.Clock.UnixMilli(), 0))}
+}
+
+// UntilLocksAreDue returns how long it is until AdvanceLocks has work.
+func (c *Catalog) UntilLocksAreDue(r kv.Reader, now LockTime) time.Duration {
+	wait := time.Duration(math.MaxInt64)
+	for stage := range now.reached() {
+		for _, first := range table.Take(table.LockIndex.Key().Number(uint64(stage)).All(r), 1) {
+			l, _ := loadLock(r, table.LastID(first.Key))
+			wait = min(wait, [...]time.Duration{awaitsRunningTime: l.Ends - now.Running, awaitsDate: time.UnixMilli(l.UntilMillis).Sub(now.Clock)}[stage])
+		}
+	}
+	return max(wait, 0)
+}
+
+// AdvanceLocks moves a batch of the locks that are due to their next stage, or ends them.
+func (c *Catalog) AdvanceLocks(tx kv.Tx, now LockTime) {
+	for stage, reached := range now.reached() {
+		rows := tx.Scan(table.LockIndex.Key().Number(uint64(stage)), table.LockIndex.Key().Number(uint64(stage)).Number(reached+1))
+		for _, due := range table.Take(rows, c.limits.batch) {
+			id := table.LastID(due.Key)
+			switch l := takeLock(tx, id); stage {
+			case unstarted:
+				l.Unstarted, l.Ends = 0, max(l.Ends, now.Running+l.Unstarted)
+				l.store(tx, id)
+			case awaitsRunningTime:
+				l.Ends = 0
+				l.store(tx, id)
+			}
+		}
+	}
+}
