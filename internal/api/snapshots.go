@@ -1,10 +1,11 @@
 package api
 
 import (
+	"time"
+
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"time"
 )
 
 // The calls that find snapshots and read them.

@@ -58,8 +58,8 @@ func TestTheMeshsLongestLockBindsBuckets(t *testing.T) {
 		}
 		_, err := api.SetLongestLock.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), s.Lead().Addr, req)
 		s.must(err)
-		for hours, want := range map[time.Duration]error{47: nil, 49: s3err.InvalidRetentionPeriod} {
-			lock := bucket.Lock{Retention: bucket.Retention{Mode: bucket.Compliance, Until: time.Now().Add(hours * time.Hour)}}
+		for hours, want := range map[int]error{47: nil, 49: s3err.InvalidRetentionPeriod} {
+			lock := bucket.Lock{Retention: bucket.Retention{Mode: bucket.Compliance, Until: time.Now().Add(time.Duration(hours) * time.Hour)}}
 			if _, err := s.try(s.Follower(), bucket.Put{Key: "k", Lock: lock}); !errors.Is(err, want) {
 				t.Errorf("a lock of %d hours: %v", hours, err)
 			}

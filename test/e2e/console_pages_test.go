@@ -39,6 +39,7 @@ func TestTheConsoleDescribesFilesAndHostsAsTheyAre(t *testing.T) {
 	w.say(0, "backup", w.source, "--host", "old-web")
 	w.say(0, "credential", "revoke", "host", "old-web")
 	folder := "/browse?id=" + w.backup(site, "--exclude", "*.log") + "&path=" + url.QueryEscape(w.source)
+	w.say(0, "lock", "latest", "--host", "web", "--for", "1d")
 	admin := w.signIn(w.Profile) // only now, since the pages reuse their findings for some seconds
 	link := regexp.MustCompile(`<h1><a href="([^"]*)"`).FindStringSubmatch(
 		admin.ask(http.StatusOK, http.MethodGet, at(site.Nodes[0], "/dataset?host=web&name=default")))[1]
@@ -48,6 +49,8 @@ func TestTheConsoleDescribesFilesAndHostsAsTheyAre(t *testing.T) {
 		{folder + "/logs", "left out", "is empty"},
 		{folder + "/sudo", "is not a folder", "does not exist"},
 		{link, "host=web&amp;name=default", "old-web"},
+		{"/dataset?host=web&name=default", ">locked until 2", ">held<"},
+		{"/dataset?host=old-web&name=default", "old-web", "locked until"},
 		{"/hosts?q=old-web", ">revoked<", ">fine<"},
 	} {
 		if _, body := admin.send(http.MethodGet, at(site.Nodes[0], c.page), nil); !strings.Contains(body, c.says) || strings.Contains(body, c.never) {
