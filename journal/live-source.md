@@ -112,9 +112,20 @@ A busy snapshot with no evidence can still lack a file. A policy then keeps the 
 is always busy would have to keep every snapshot.
 
 At first `--delete` left only the folders that had changed during a sweep. But the missed file can move on to a quiet folder, and a restore then removed its only copy. Now `--delete` of a busy
-snapshot removes nothing, and names what it leaves. In `restore-hosts`, an older job deletes nothing in the sources of a newer busy one either. Deleting only files born after the backup was
+snapshot removes nothing, and names what it leaves. Deleting only files born after the backup was
 considered and not built: a snapshot has the site's time and not the host's, and a move between disks gives an old file a new birth time. The cost is that a host which is always busy must remove
-the named files itself, or restore into an empty folder. A snapshot that is not busy still deletes whatever arrived in its sources later, even a file that another job's backup missed.
+the named files itself, or restore into an empty folder.
+
+The missed file can also move into another job's sources. `restore-hosts` puts a dataset's jobs back as one whole, and spared only the sources of a newer busy job that overlapped. So it deleted a file that
+had been in the dataset all along. Now no job deletes if one of them is busy.
+
+A `restore --delete` of the other job alone still removes the file, and no rule that I found should stop it. That snapshot is right: the file was not in its sources then, and came later.
+
+| Rule | Why not |
+|---|---|
+| Delete nothing if any job of the host has a busy snapshot | The mark does not tell. A file that moves once, after the backup of its new folder and before that of its old one, is in neither snapshot, and neither is busy |
+| Delete only files that were born after the snapshot | A move between disks gives an old file a new birth time, so it looks exactly like a new file. Ransomware that renames in place would be spared |
+| Delete only what some snapshot has | The files that `--delete` is there to remove are mostly in none |
 
 That rule showed that a quiet source could be marked busy: `mkfs` stamps `lost+found` in whole seconds, and such a time proves nothing until it is 3 s old. If that is all that the first sweep
 has against a source, the backup now waits 3 s and sweeps again.

@@ -162,7 +162,7 @@ func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) 
 		r.opts.Delete = false
 	}
 	defer s.pin(ctx, r.opts.Entry)()
-	r.opts.Path, r.opts.Report, r.opts.Busy = s.folder, r.report, s.Snapshot.Busy
+	r.opts.Path, r.opts.Report, r.opts.Busy = s.folder, r.report, r.opts.Busy || s.Snapshot.Busy
 	if s.Snapshot.KnowsMounts() {
 		r.opts.Root = s.Snapshot.Root
 	}

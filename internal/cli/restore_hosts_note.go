@@ -30,6 +30,7 @@ type heldSnapshot struct {
 	Job      string    `json:"job"`
 	Order    uint64    `json:"order"`
 	Imported bool      `json:"imported"`
+	Busy     bool      `json:"busy,omitempty"`
 	Time     time.Time `json:"time"`
 	// Paths are its sources, even those that its record is too short to list.
 	Paths [][]byte `json:"paths"`
@@ -44,7 +45,7 @@ type heldSnapshot struct {
 func jobOf(info *api.SnapshotInfo) string { return fmt.Sprintf("%x", info.Snapshot.Job()) }
 
 func (h *heldSnapshot) info() *api.SnapshotInfo {
-	return &api.SnapshotInfo{ID: h.ID, Snapshot: record.Snapshot{Order: h.Order, Imported: h.Imported, Time: h.Time, Paths: h.Paths}}
+	return &api.SnapshotInfo{ID: h.ID, Snapshot: record.Snapshot{Order: h.Order, Imported: h.Imported, Busy: h.Busy, Time: h.Time, Paths: h.Paths}}
 }
 
 // hides reports whether a restore of the job could replace its files by older ones.
@@ -113,7 +114,7 @@ func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 	for _, h := range n.held {
 		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
 	}
-	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Time: s.Time, layer: job.layer}
+	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Busy: s.Busy, Time: s.Time, layer: job.layer}
 	for _, source := range job.layer.Sources() {
 		h.Paths = append(h.Paths, []byte(source))
 	}

@@ -25,18 +25,26 @@ func TestDeleteOfABusySnapshotOnlyNamesWhatItLacks(t *testing.T) {
 	f.holds(saved)
 }
 
-func TestAnOlderLayerDeletesNothingInTheSourcesOfABusyOne(t *testing.T) {
+func TestNoLayerDeletesIfAnotherIsBusy(t *testing.T) {
 	x := mt.File("x")
-	layer := func(source string, tree mt.Tree, busy bool) *Layer {
+	layer := func(source string, busy bool) *Layer {
 		store := chunk.Map{}
-		return NewLayer(&record.Snapshot{Root: tree.Build(store), Busy: busy}, []string{source}, store)
+		return NewLayer(&record.Snapshot{Root: mt.Tree{"/d/queue/f": x, "/e/f": x}.Build(store), Busy: busy}, []string{source}, store)
 	}
-	for busy, deleted := range map[bool][]string{true: {"/d/stray"}, false: {"/d/queue/moved", "/d/stray"}} {
-		f, saved := newFixture(t), mt.Tree{"/d/queue/f": x}
-		f.restore(mt.Tree{"/d/queue/moved": x, "/d/stray": x})
-		f.opts.Delete = true
-		layer("/d", saved, false).Under(t.Context(), layer("/d/queue", saved, busy), &f.opts)
-		f.restore(saved)
-		f.expect(Deleted, deleted...)
+	for busy, deleted := range map[bool][]string{true: nil, false: {"/d/queue/moved", "/d/stray"}} {
+		for _, other := range []struct {
+			source string
+			newer  bool
+		}{{"/d/queue", true}, {"/e", true}, {"/e", false}} {
+			f := newFixture(t)
+			f.restore(mt.Tree{"/d/queue/moved": x, "/d/stray": x})
+			if f.opts.Delete = true; other.newer {
+				layer("/d", false).Under(t.Context(), layer(other.source, busy), &f.opts)
+			} else if _, _, err := layer("/d", false).Over(t.Context(), layer(other.source, busy), &f.opts); err != nil {
+				t.Fatal(err)
+			}
+			f.restore(mt.Tree{"/d/queue/f": x})
+			f.expect(Deleted, deleted...)
+		}
 	}
 }

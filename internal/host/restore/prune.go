@@ -28,7 +28,7 @@ type prunedFolder struct {
 var errPartialFolder = errors.New("--delete has left files that the snapshot lacks, here and perhaps elsewhere, since the backup may not have listed " +
 	"all of this folder: something was excluded, the folder was changing, or it was on FUSE or an unknown file system")
 
-var errBusySnapshot = errors.New("--delete has left this, since the snapshot is busy and may lack a file that was moving; remove it yourself if it is not needed")
+var errBusySnapshot = errors.New("--delete has left this, since a restored snapshot is busy and may lack a file that was moving; remove it yourself if it is not needed")
 
 // prune deletes what the snapshot doesn't have. It is a pass of its own, before
 // anything is written: that makes room first, and on a file system that

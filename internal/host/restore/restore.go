@@ -57,7 +57,7 @@ type Options struct {
 	// the paths that were backed up.
 	Delete  bool
 	Sources []string
-	// Busy says that the snapshot may lack a file that kept moving. Any file in the target
+	// Busy says that the snapshot, or another layer, may lack a file that kept moving. Any file in the target
 	// may be that one, so Delete only reports what it would have removed.
 	Busy bool
 	// TrustMounts has Delete take whatever is mounted in the target for what the backup found mounted there.
