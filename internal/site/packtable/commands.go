@@ -264,6 +264,9 @@ func (e *edit) drop(req *Dropping) (*uint64, error) {
 	if req.Marked != 0 && req.Marked < lastLoss(e.tx) {
 		return nil, ErrVoid
 	}
+	if req.Marked != 0 && req.Marked < LastMiss(e.tx) {
+		return nil, ErrMissed
+	}
 	var freed uint64
 	for _, p := range slices.Backward(e.sentenced(&Sentence{req.Packs, req.Condemned})) { // A pack depends only on older ones.
 		if LastDependent(e.tx, p.Number) == 0 {

@@ -46,8 +46,21 @@ func Misses(r kv.Reader) map[chunk.Name]bool {
 	return roots
 }
 
+// ErrMissed refuses a drop on a verdict that is older than a miss, until the audit has shown that nothing is lost.
+var ErrMissed = rpc.Errorf(rpc.Conflict, "a read has missed a chunk since the chunks were marked, and the site has yet to audit that")
+
+// LastMiss returns the position of the last miss that awaits its audit, or zero.
+func LastMiss(r kv.Reader) (at consensus.Position) {
+	for _, value := range kv.Prefix(r, key(kindMiss)) {
+		at = max(at, kv.Decode[Damage](value).At)
+	}
+	return at
+}
+
 func (e *edit) miss(root *chunk.Name) (*rpc.Empty, error) {
-	e.voidVerdicts()
+	if root.IsZero() { // An audit has found a loss that no damaged pack explains.
+		e.voidVerdicts()
+	}
 	if !HasMiss(e.tx, *root) {
 		e.Unaudited++
 	}

@@ -80,7 +80,7 @@ var Revive = command("pack.revive", func(e *edit, revivals *[]Revival) (*rpc.Emp
 
 func (e *edit) voidVerdicts() { kv.Store(e.tx, key(kindLoss), e.at) }
 
-// lastLoss returns where a pack was last given up, or a read last missed a chunk.
+// lastLoss returns where a pack was last given up, or an audit last found that chunks had vanished.
 func lastLoss(r kv.Reader) consensus.Position {
 	at, _ := kv.Load[consensus.Position](r, key(kindLoss))
 	return at

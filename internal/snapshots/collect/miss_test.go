@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -11,6 +12,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
+
+// auditPath is the call by which an audit walks a snapshot.
+const auditPath = "/verify/walk"
 
 // dropUnnoticed takes away the pack that holds a chunk as a bug would, leaving no record of damage.
 func (s *site) dropUnnoticed(name chunk.Name) {
@@ -109,5 +113,36 @@ func testNothingIsDroppedWhoseCopyHasVanished(t *testing.T) {
 		})
 		meshtest.Must(t, err)
 		s.Restore(sc.kept)
+	}
+}
+
+func TestAMissHoldsTheQueueUpUntilItsAuditAndVoidsItOnlyIfDataIsLost(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"false alarm": false, "loss": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, file, garbage := startSite(t, options{}), fresh(4), fresh(4)
+			s.write(file)
+			snap := s.backup(file)
+			s.write(garbage)
+			sweep, leader := s.queueGarbage(), s.leader()
+			proofs, err := leader.proveEmptied(t.Context(), &[]packtable.Number{s.packOf(garbage[0].Name).Number})
+			meshtest.Must(t, err)
+			if lost {
+				s.dropUnnoticed(file[0].Name)
+			}
+			s.Intercept(meshtest.Refuse(auditPath))
+			meshtest.Must(t, leader.Store.ReportMiss(t.Context(), snap.Root))
+			if _, err := leader.Store.Drop(t.Context(), *proofs, leader.Group.Applied()); !errors.Is(err, packtable.ErrMissed) {
+				t.Errorf("a drop before the audit got %v", err)
+			}
+			if sweep(); s.stored(garbage) != len(garbage) {
+				t.Fatal("garbage was freed before the audit")
+			}
+			s.Intercept(nil)
+			s.awaitAudit()
+			if sweep(); (s.stored(garbage) > 0) != lost {
+				t.Errorf("after the audit, %d chunks of garbage are left", s.stored(garbage))
+			}
+		})
 	}
 }

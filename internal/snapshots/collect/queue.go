@@ -74,6 +74,7 @@ func queued(r kv.Reader) (packs []weight) {
 	for v := range packtable.Verdicts(r) {
 		w := weightOf(packtable.Get(r, v.Pack))
 		w.Dead, w.growth, w.through, w.lastDependent = v.Dead, v.Growth, v.Through, packtable.LastDependent(r, v.Pack)
+		w.marked = v.Marked
 		w.Unused = len(v.Live) == 0 && w.lastDependent == 0
 		if w.Dependencies == nil && w.lastDependent == 0 { // Patches must go before their bases, whoever uses them.
 			w.user = packtable.FirstUser(r, v.Pack)
@@ -103,7 +104,7 @@ func markedThrough(packs []weight) uint64 {
 	return slices.MinFunc(packs, func(a, b weight) int { return cmp.Compare(a.through, b.through) }).through
 }
 
-// partReady separates the queued packs that can go now from those that must wait for a pin, or for a
+// partReady separates the queued packs that can go now from those that must wait for a pin, the audit of a miss, or a
 // pack of patches that is not ready. The ready ones were condemned at or before sentence.
 func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiting []weight, sentence consensus.Position) {
 	for _, w := range packs {
@@ -116,9 +117,10 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	}
 	goes := map[packtable.Number]bool{}
 	c.Group.View(func(r kv.Reader, _ consensus.Position) {
+		missed := packtable.LastMiss(r)
 		for _, w := range slices.Backward(packs) { // A pack depends only on older ones.
 			// The horizon leaves out most of what a pin's holder wrote, but patches can come until their bases are condemned.
-			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned
+			free := w.Condemned <= sentence && !relied[w.Pack] && w.Added <= pinned && w.marked >= missed
 			for n := range packtable.Dependents(r, w.Pack) {
 				free = free && goes[n]
 			}

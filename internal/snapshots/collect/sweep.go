@@ -168,7 +168,8 @@ func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, 
 // intact reports whether the sweep can go on after an error. Otherwise the next attempt reads the queue again.
 func (u *sweeper) intact(err error) bool {
 	stopped := slices.ContainsFunc(u.workers, func(m consensus.Member) bool { return !u.Group.Up(m.ID) })
-	return !stopped && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale) && !errors.Is(err, errWaiting)
+	waits := errors.Is(err, errWaiting) || errors.Is(err, packtable.ErrMissed)
+	return !stopped && !waits && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
 }
 
 // sweepSingly is for a site that has no room for a wave, or has a pack that

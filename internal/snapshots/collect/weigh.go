@@ -44,6 +44,8 @@ type weight struct {
 	growth uint64
 	// through is that of its verdict.
 	through uint64
+	// marked is the Marked of its verdict, if it has one.
+	marked consensus.Position
 }
 
 // weightOf returns what its row says of a pack.
