@@ -9,6 +9,8 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -39,7 +41,7 @@ func TestCollectionKeepsWhatIsNotSealed(t *testing.T) {
 	})
 }
 
-func TestCollectionNamesTheLostUploadThatHoldsItUp(t *testing.T) {
+func TestCollectionNamesALostUploadAndKeepsWhatItMayNeed(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})
 		upload := s.upload("k", noise(1, 4<<20)).UploadID
@@ -53,9 +55,9 @@ func TestCollectionNamesTheLostUploadThatHoldsItUp(t *testing.T) {
 		s.must(err)
 		s.lose(found[0])
 		time.Sleep(time.Minute)
-		_, err = api.Collect.Call(t.Context(), s.Admin, s.Leader().Addr, nil)
-		if want := "upload " + upload + " to bucket backups of host db"; err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v", err)
+		got := meshtest.Ask(s.Site, api.Collect, rpc.Empty{})
+		if want := "upload " + upload + " to bucket backups of host db"; got.FreedBytes > 0 || !strings.Contains(got.Problem, want) {
+			t.Errorf("got %+v", got)
 		}
 		s.apply(bucket.AbortUpload{Key: "k", UploadID: upload})
 		s.collect()

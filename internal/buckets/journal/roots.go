@@ -7,15 +7,16 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
 // Roots yields the chunks and subtrees that buckets need and no snapshot may have: those of unsealed writes and of parts.
 // It also yields the tree of a bucket whose seal has been freed, as a site that was rolled back may find.
-// With each comes what needs it, in words for an operator.
-func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, string] {
-	return func(yield func(manifest.Ref, string) bool) {
+// With each comes what needs it.
+func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
+	return func(yield func(manifest.Ref, gate.Holder) bool) {
 		for id, h := range Heads(r, "") {
-			holder := describe(id)
+			holder := gate.Holder{Name: describe(id)}
 			if root, _ := j.catalog.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
 				return
 			}
@@ -26,8 +27,8 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, string] {
 			}
 		}
 		for key, value := range kv.Prefix(r, []byte(parts)) {
-			p := kv.Decode[Part](value)
-			if !yieldRefs(p.Content, "upload "+p.UploadID+" to "+describe(bucketOf(parts, key)), yield) {
+			p, id := kv.Decode[Part](value), bucketOf(parts, key)
+			if !yieldRefs(p.Content, gate.Holder{Name: "upload " + p.UploadID + " to " + describe(id), Uploader: id.Owner}, yield) {
 				return
 			}
 		}
@@ -36,6 +37,6 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, string] {
 
 func describe(id bucket.ID) string { return "bucket " + id.Name + " of host " + id.Owner }
 
-func yieldRefs(c manifest.Content, holder string, yield func(manifest.Ref, string) bool) bool {
+func yieldRefs(c manifest.Content, holder gate.Holder, yield func(manifest.Ref, gate.Holder) bool) bool {
 	return !slices.ContainsFunc(c.Refs(), func(ref manifest.Ref) bool { return !yield(ref, holder) })
 }

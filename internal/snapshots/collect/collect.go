@@ -40,6 +40,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -60,7 +61,7 @@ type Config struct {
 	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.
 	PauseRecords func(ctx context.Context, limit time.Duration) (resume func())
 	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot, and what needs each. They have passed the gate.
-	Unsealed func(kv.Reader) iter.Seq2[manifest.Ref, string]
+	Unsealed func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 	// Timing is DefaultTiming if zero.
 	Timing Timing
 	Log    *slog.Logger

@@ -41,8 +41,10 @@ type marker struct {
 	stale bool
 	// asked has the snapshots whose manifests have been asked for.
 	asked map[record.ID]bool
-	// shielded are the snapshots whose chunks can't be told, but whose packs can, with their hosts.
-	shielded map[record.ID]packtable.Host
+	// shielded are the snapshots whose chunks can't be told, but whose packs can. shieldedUpload names such an upload, if there is one.
+	shielded       map[record.ID]bool
+	shieldedUpload string
+	shieldedHosts  map[packtable.Host]bool
 	obstacles
 }
 
@@ -57,7 +59,7 @@ type obstacles struct {
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]bool{}, shieldedHosts: map[packtable.Host]bool{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.

@@ -156,6 +156,9 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
 	}
 	report.WaitingFor = holdingBack(&report)
+	if u.shieldedUpload != "" {
+		report.Problem = fmt.Sprintf("no data of its host can be freed while part of %s is lost; abort that upload", u.shieldedUpload)
+	}
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
 		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}

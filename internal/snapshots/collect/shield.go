@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
@@ -15,23 +16,37 @@ import (
 
 // shield reports whether it could do that for a snapshot that lacks part of its manifest.
 func (m *marker) shield(r kv.Reader, e catalog.Entry) bool {
-	host := packtable.HostOf(e.Snapshot.Host)
-	if !e.Lost() || !verify.WasDamaged(r, e.ID) || mayBeSeeded(r, e) || !packtable.Traceable(r, host) {
+	ok := e.Lost() && verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e) && m.shieldHost(r, e.Snapshot.Host)
+	if ok {
+		m.shielded[e.ID] = true
+	}
+	return ok
+}
+
+// shieldUpload is shield for an unfinished upload that lacks the list of a part's chunks.
+func (m *marker) shieldUpload(h gate.Holder) (ok bool) {
+	m.Group.Look(func(r kv.Reader) { ok = h.Uploader != "" && m.shieldHost(r, h.Uploader) })
+	if ok {
+		m.shieldedUpload = h.Name
+	}
+	return ok
+}
+
+func (m *marker) shieldHost(r kv.Reader, name string) bool {
+	host := packtable.HostOf(name)
+	if !packtable.Traceable(r, host) {
 		return false
 	}
 	if store.RemainsReturn(r, m.Store.Roster.View()) { // Repair is storing them again, or relies on copies in any pack.
 		return false
 	}
-	m.shielded[e.ID] = host
+	m.shieldedHosts[host] = true
 	return true
 }
 
-// partShielded separates the packs that a shielded snapshot may need, by itself or as a patch's base.
+// partShielded separates the packs that a shielded host may need, by itself or as a patch's base.
 func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
-	hosts := map[packtable.Host]bool{}
-	for _, host := range m.shielded {
-		hosts[host] = true
-	}
+	hosts := m.shieldedHosts
 	if len(hosts) == 0 {
 		return packs, nil
 	}

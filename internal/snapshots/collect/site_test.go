@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
@@ -38,6 +40,7 @@ type options struct {
 	sites, nodes, backlog int
 	capacity              int64
 	timing                Timing
+	unsealed              func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 }
 
 type site struct {
@@ -96,7 +99,7 @@ func startSite(tb testing.TB, o options) *site {
 func (s *site) wire(n *meshtest.Node, o options) {
 	c := New(n.Store, Config{
 		Group: n.Group, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
-		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Timing: o.timing,
+		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: o.unsealed, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})

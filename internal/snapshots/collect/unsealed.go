@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -17,7 +19,7 @@ const unsealedBatch = 1024
 // unsealedRef is one item of Config.Unsealed.
 type unsealedRef struct {
 	manifest.Ref
-	holder string
+	holder gate.Holder
 }
 
 func (c *Collector) unsealedIn(r kv.Reader) (refs []unsealedRef) {
@@ -41,6 +43,7 @@ func (c *Collector) hasUnsealed(r kv.Reader) bool {
 
 // markUnsealed marks what Config.Unsealed has yielded.
 func (m *marker) markUnsealed(ctx context.Context, refs []unsealedRef) error {
+	var mu sync.Mutex
 	pass := rand.Uint32() | 1
 	return treewalk.Spread(ctx, m.active(), slices.Chunk(refs, unsealedBatch), func(ctx context.Context, w worker, batch []unsealedRef) error {
 		order := walkOrder{Mark: kept, Pass: pass}
@@ -55,9 +58,11 @@ func (m *marker) markUnsealed(ctx context.Context, refs []unsealedRef) error {
 		if err != nil {
 			return err
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		for _, ref := range batch {
-			if result.Broken[ref.Name] {
-				return fmt.Errorf("nothing can be freed while part of %s is lost; abort such an upload, or delete the objects that `meshvault check` names", ref.holder)
+			if result.Broken[ref.Name] && !m.shieldUpload(ref.holder) {
+				return fmt.Errorf("nothing can be freed while part of %s is lost; abort such an upload, or delete the objects that `meshvault check` names", ref.holder.Name)
 			}
 		}
 		return nil

@@ -51,6 +51,14 @@ type Claim struct {
 	Use *packtable.Use
 }
 
+// Holder is what keeps chunks that have passed the gate outside any snapshot.
+type Holder struct {
+	// Name is in words for an operator.
+	Name string
+	// Uploader is the host, if the holder is an unfinished upload.
+	Uploader string
+}
+
 // present gives submit the claim that a snapshot of host is whole.
 //
 // The log refuses a claim that is older than any condemnation or damage, because
