@@ -26,6 +26,7 @@ func (h *hardware) commonDisturbances() []drill.Disturbance {
 		{Name: "lag", Effect: checker.Stalled, Run: atSite(h.lag)},
 		{Name: "starve", Effect: checker.Stalled, Run: atSite(h.starve)},
 		{Name: "hang", Effect: checker.Stalled, Lasting: true, Run: atSite(h.hang)},
+		{Name: "keep-pending", Effect: checker.Stalled, Lasting: true, Run: atSite(h.keepPending)},
 		{Name: "pause-host", Effect: checker.Stalled, Run: atSite(h.pauseHost)},
 		{Name: "crash", Effect: checker.NodeDown, Run: h.atNode(h.crash)},
 		{Name: "revoke-pins", Effect: checker.Stalled, Run: atSite(h.revokePins)},

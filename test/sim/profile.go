@@ -125,10 +125,10 @@ func queue(d dice, p *Plan) {
 // latecomers has each site hear of snapshots that need the garbage which it is about to drop.
 func latecomers(d dice, p *Plan) {
 	small(d, p, 2)
-	p.Trash, p.Slowness, p.Hosts, p.Disturbers = []time.Duration{0}, 1, 1, 3
-	p.Focus = []string{"collect", "replicate"}
-	p.Operations, p.Moves = []string{"revive", "forget", "gc"}, []string{"status"}
-	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(25, "pause-host", "late-messages", "overtake"), "starve")
+	p.Trash, p.Slowness, p.Hosts, p.Disturbers = []time.Duration{0}, 1, 1, 2
+	p.Focus = []string{"collect"}
+	p.Operations, p.Moves = []string{"revive", "revive-elsewhere", "forget", "gc"}, []string{"status"}
+	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(40, "pause-host", "late-messages", "overtake", "starve"), "lag", "keep-pending")
 }
 
 // flash has sites lose every data folder, while they confirm, hold, forget and collect.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/wait"
@@ -116,6 +117,20 @@ func (h *hardware) hang(ctx context.Context, site int) {
 	if len(h.sites) == 3 {
 		h.awaitOthers(ctx, site)
 	}
+}
+
+// keepPending has the sites fetch only the manifests that collection asks for, until the load is over.
+func (h *hardware) keepPending(ctx context.Context, _ int) {
+	resumed := make(chan struct{})
+	defer close(resumed)
+	for site := range h.sites {
+		defer h.lay(site, func(_ *program, at *tally) {
+			if strings.HasSuffix(at.File, "replicate/check.go") || strings.HasSuffix(at.File, "replicate/news.go") {
+				<-resumed
+			}
+		})()
+	}
+	wait.Sleep(ctx, time.Until(h.loadEnds))
 }
 
 // awaitOthers demands that two sites of three get each other's snapshots without the third.

@@ -24,7 +24,7 @@ func Operations() []string {
 
 // OptInOperations lists those that "all" leaves out, so that a seed still means the drill that it always has.
 func OptInOperations() []string {
-	return []string{"policy", "churn", "import", "rotate", "regret", "quota", "seed"}
+	return []string{"policy", "churn", "import", "rotate", "regret", "quota", "seed", "revive-elsewhere"}
 }
 
 // workload is the hosts and the operators.
