@@ -28,17 +28,16 @@ A sweep asked the marks about every chunk, so it could not outlive them. A pin t
 
 I built only the last. Such a *verdict* stays true because the gate counts no condemned pack: a later snapshot has its own copy elsewhere.
 That fails if the other copy is lost. The audit then finds the chunk in the condemned pack, leaves the snapshot listed, and the sweep would drop the last copy.
-So any loss or miss voids all verdicts, and the log refuses a drop on a void one. The old sweep had the same hole, for as long as it ran.
+So any loss voids all verdicts, and the log refuses a drop on a void one. The old sweep had the same hole, for as long as it ran.
 
 ## A night at another site
 
 A mark needed the manifest of every pending snapshot, and threw its work away if it lacked one. Now it keeps its marks and notes where the list of pending snapshots ended when it began.
-It waits only for those. The second mark does the same from the condemnation on, and then weighs again, which is simpler than storing the choice. A later snapshot is like one that comes after the sweep.
+It waits only for those. The second mark does the same from the condemnation on, and then weighs again, which is simpler than storing the choice. A later snapshot is left to the sweep.
 A site that never catches up on its oldest snapshots still collects only once it is short of room.
 
 A model that wrote none of the code found that this lost data. A snapshot came after a verdict, and its only holder then lost a pack. The same chunks lay here as queued garbage, and the sweep dropped all 8 of the test.
-The mark keeps what a snapshot without a holder needs, but the queue knew of no snapshots. Now a verdict says how far it covers the pending ones, and waits for a new mark if a later one has no holder.
-Waiting for every later snapshot would keep more, but a site that always receives would then never sweep.
+The mark keeps what a snapshot without a holder needs, but the queue knew of no snapshots. The sweep now [adds what later snapshots need](late-snapshots.md) to the verdicts.
 
 ## When to mark
 

@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -109,6 +110,23 @@ func TestASweepEndsBesideANightThatNeverStops(t *testing.T) {
 		a.Intercept(nil)
 		for _, snap := range night {
 			a.Restore(everywhere(sites, snap))
+		}
+	})
+}
+
+func TestADropIsRefusedIfASnapshotThatItGaveUpHasAHolder(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2})
+		a := sites[0]
+		a.Intercept(meshtest.Refuse(settlePath))
+		snap := sites[1].backup(fresh(1))
+		a.awaitPending(snap)
+		e, _ := a.Lookup(snap.ID)
+		for want, lost := range map[error][]record.ID{nil: nil, errOvertaken: {snap.ID}} {
+			_, err := dropCommand(a.Catalog).Propose(t.Context(), a.leader().Group, &coveredDrop{Heard: heard{e.Seq, lost}})
+			if !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
 		}
 	})
 }
