@@ -49,6 +49,8 @@ The simulation now excuses no pending snapshot at a drop. That was not enough to
 | The same, and one site lists nothing of the other | 0 of 6 |
 | **The host revives it at the other site, within ten rounds, and neither site fetches data** | 1 of 8 |
 
+`overtaken-drop`, which takes away the log's refusal, was found by 1 of 22 seeds of that last world.
+
 I had expected slow transfers to be enough. But garbage lasts only about a second in these worlds, and a backup that stores it again also offers it, so the other site probably had a fresh copy before the commit.
 
 ## Two stops that were wider than needed
