@@ -60,6 +60,18 @@ func locationOf(key, value []byte) Location {
 	return Location{number, readPlace(&fields.Reader{Rest: value})}
 }
 
+// appendCopy adds an entry to a page of a partition.
+//
+//	name 32 | pack number uvarint | place
+func appendCopy(buf, name []byte, at Location) []byte {
+	return appendPlace(binary.AppendUvarint(append(buf, name...), at.Pack), at.Place)
+}
+
+func readCopy(r *fields.Reader) (name chunk.Name, at Location) {
+	r.Fill(name[:])
+	return name, Location{r.Uvarint(), readPlace(r)}
+}
+
 // entriesIn yields those entries of a parsed update that fall in the wanted partitions.
 func entriesIn(entries []byte, want *partition.Set) iter.Seq2[*chunk.Name, pack.Place] {
 	return func(yield func(*chunk.Name, pack.Place) bool) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/fields"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
@@ -37,6 +38,8 @@ type state struct {
 	Unread []packtable.Number `cbor:",omitempty"`
 	// Purged is the table's count of dropped chunks as of the last purge.
 	Purged uint64
+	// assignments counts the changes to Held since the node started, and is not stored.
+	assignments int
 }
 
 // Pebble charges its memtables to the cache, so that is made larger by them.
@@ -89,6 +92,18 @@ func insert(batch *pebble.Batch, number packtable.Number, entries []byte, want *
 	for name, place := range entriesIn(entries, want) {
 		setEntry(batch, name, Location{number, place})
 	}
+}
+
+// insertCopies adds the entries of a page.
+func insertCopies(batch *pebble.Batch, entries []byte) error {
+	for r := (&fields.Reader{Rest: entries}); r.More(); {
+		name, at := readCopy(r)
+		if r.Bad {
+			return errMalformed
+		}
+		setEntry(batch, &name, at)
+	}
+	return nil
 }
 
 func setEntry(batch *pebble.Batch, name *chunk.Name, at Location) {

@@ -9,10 +9,11 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
-// fill indexes the old packs for the partitions that this node has taken on. A
-// pack that is dropped meanwhile has its live chunks in newer ones, which follow sees.
+// fill completes the partitions that this node has taken on, from other nodes or else from
+// the old packs. A pack that is dropped meanwhile has its live chunks in newer ones, which follow sees.
 func (x *Index) fill(ctx context.Context, ahead *lookahead) error {
 	for {
+		x.copyPartitions(ctx) // A source may turn up at any step.
 		was, trusted, _ := x.current()
 		if !trusted || was.Filling.Empty() || ctx.Err() != nil {
 			*ahead = lookahead{}

@@ -209,8 +209,13 @@ func (x *Index) reassign(a *assignment) error {
 	if trusted && gained.Empty() && released.Empty() {
 		return nil
 	}
+	last, anchor := x.lastPack()
 	// Lookups learn of a release before its entries go.
 	err := x.commit(x.db.NewBatch(), func(s *state) {
+		if s.Held.Empty() { // It has nothing to bring up to date.
+			s.Cursor, s.Anchor = last, anchor
+		}
+		s.assignments++
 		s.Held, s.Filling = s.Held.Union(gained).Minus(released), s.Filling.Minus(released)
 		if !gained.Empty() && s.Cursor > 0 {
 			s.Filling, s.Filled, s.FillTo = s.Filling.Union(gained), 0, s.Cursor
@@ -229,6 +234,17 @@ func (x *Index) reassign(a *assignment) error {
 		}
 	}
 	return x.commit(batch, func(*state) {})
+}
+
+// lastPack returns the table's last number, and the ID of that pack unless it has been dropped.
+func (x *Index) lastPack() (last packtable.Number, id pack.ID) {
+	x.Group.View(func(r kv.Reader, _ consensus.Position) {
+		last = packtable.Summarize(r).Last
+		if p := packtable.Get(r, last); p != nil {
+			id = p.ID
+		}
+	})
+	return last, id
 }
 
 // housekeep does the work that lookups don't wait for.

@@ -9,6 +9,9 @@
 //
 // It does not wait for a pack whose nodes are down either. A partition that lacks such a pack
 // is incomplete: the copies that it names are real, but it proves no chunk absent.
+//
+// A partition that a node takes on is incomplete too. The node copies it from one that has it
+// whole, and reads the old packs' trailers only while there is none.
 package index
 
 import (
@@ -91,6 +94,7 @@ func Open(cfg Config) (*Index, error) {
 	}
 	updateMethod.Handle(cfg.Mux, x.receive)
 	lookupMethod.Handle(cfg.Mux, x.answer)
+	copyMethod.Handle(cfg.Mux, x.servePage)
 	return x, nil
 }
 
@@ -301,16 +305,21 @@ func (x *Index) maintain(ctx context.Context) error {
 
 // checkAnchor makes sure that the database was built from this pack table, and
 // not from a history that the site has since given up.
-func (x *Index) checkAnchor(ctx context.Context) (err error) {
+func (x *Index) checkAnchor(ctx context.Context) error {
 	for _, err := x.Group.Barrier(ctx); err != nil; _, err = x.Group.Barrier(ctx) {
 		if !wait.Sleep(ctx, retryAfter) {
 			return err
 		}
 	}
 	s, _, _ := x.current()
+	return x.matchTable(s.Cursor, s.Anchor)
+}
+
+// matchTable returns an error unless an index with that cursor and anchor can come from this node's pack table.
+func (x *Index) matchTable(cursor packtable.Number, anchor pack.ID) (err error) {
 	x.Group.View(func(r kv.Reader, _ consensus.Position) {
-		p := packtable.Get(r, s.Cursor)
-		if s.Cursor > packtable.Summarize(r).Last || p != nil && p.ID != s.Anchor {
+		p := packtable.Get(r, cursor)
+		if cursor > packtable.Summarize(r).Last || p != nil && p.ID != anchor {
 			err = errors.New("it was built from another pack table")
 		}
 	})

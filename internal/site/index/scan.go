@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 )
 
@@ -20,17 +21,13 @@ func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit fu
 	}
 	x.swap.RLock()
 	defer x.swap.RUnlock()
-	if s, trusted, _ := x.current(); x.db == nil || !trusted || s.Cursor < upTo || len(s.Unread) > 0 || !s.Held.Has(p) || s.Filling.Has(p) {
-		return rpc.Errorf(rpc.Unavailable, "this node lacks part %d of the index", p)
-	}
-	if err := x.writePending(); err != nil {
-		return err
-	}
-	lo, hi := partitionBounds(p)
-	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	var wanted partition.Set
+	wanted.Add(p)
+	it, err := x.iterateWhole(wanted, upTo)
 	if err != nil {
 		return err
 	}
+	it.SetBounds(partitionBounds(p))
 	var name chunk.Name
 	var copies []Location
 	for ok := it.First(); ok; ok = it.Next() {
@@ -48,4 +45,17 @@ func (x *Index) Scan(ctx context.Context, p int, upTo packtable.Number, visit fu
 		visit(&name, copies)
 	}
 	return errors.Join(it.Close(), ctx.Err())
+}
+
+// iterateWhole returns an iterator over the database, if the partitions lack no pack up to upTo. The caller holds x.swap.
+func (x *Index) iterateWhole(wanted partition.Set, upTo packtable.Number) (*pebble.Iterator, error) {
+	s, trusted, _ := x.current()
+	lacking := wanted.Minus(s.Held.Minus(s.Filling))
+	if x.db == nil || !trusted || s.Cursor < upTo || len(s.Unread) > 0 || !lacking.Empty() {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node lacks that part of the index")
+	}
+	if err := x.writePending(); err != nil {
+		return nil, err
+	}
+	return x.db.NewIter(nil)
 }
