@@ -3,7 +3,6 @@ package repair
 import (
 	"cmp"
 	"iter"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -11,7 +10,13 @@ import (
 
 // A node that has done its share looks at about helpPacks of the others'. It
 // leaves each its next spokenFor bytes, which are probably under way.
-const helpPacks, spokenFor = 4096, mostWindow / 2
+const helpPacks, spokenFor = 4096, mostWindow
+
+// stretchPacks is how many consecutive packs one node repairs together. They were
+// written at about the same time, so each disk has their shards side by side.
+const stretchPacks = 8
+
+func stretchOf(n packtable.Number) uint64 { return n / stretchPacks }
 
 // assignment divides equally urgent backlogs among the workers, which count from
 // zero. It does no I/O, and nodes that see the same table get different packs.
@@ -33,24 +38,22 @@ func (a assignment) tasks() []*task {
 	if len(tasks) == 0 && a.backlogs[0].limit == 0 {
 		tasks = a.others()
 	}
-	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.turn, b.turn) })
+	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.number, b.number)) })
 	return tasks
 }
 
-// owner returns the node whose share a pack is in. All nodes must agree
-// on it. The number is mixed, since the packs of one shape may be every sixth.
-func (a assignment) owner(n packtable.Number) uint64 { return n * 0x9e3779b97f4a7c15 >> 32 % a.workers }
+// owner returns the node whose share a pack is in. Nodes that disagree on it repair some packs twice.
+func (a assignment) owner(n packtable.Number) uint64 { return stretchOf(n) % a.workers }
 
 // portion returns a backlog's part of count packs, by its size, and at least one.
 func (a assignment) portion(b *backlog, count uint64) int { return int(count*b.packs/a.packs) + 1 }
 
-// own returns the next of this node's share. It interleaves the backlogs, since
+// own returns the next of this node's share. It takes from all backlogs, since
 // each keeps only its own holders busy.
 func (a assignment) own() (tasks []*task) {
 	for _, b := range a.backlogs {
-		numbers, phase := a.next(b, min(cmp.Or(b.limit, passPacks), a.portion(b, passPacks))), rand.Float64()
-		for i, n := range numbers {
-			tasks = append(tasks, &task{backlog: b, number: n, turn: (float64(i) + phase) / float64(len(numbers))})
+		for _, n := range a.next(b, min(cmp.Or(b.limit, passPacks), a.portion(b, passPacks))) {
+			tasks = append(tasks, &task{backlog: b, number: n})
 		}
 	}
 	return tasks

@@ -23,6 +23,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -50,7 +51,8 @@ type Repair struct {
 	// ShortestScrub is the least time that a scrub of the node takes. Set it before Run.
 	ShortestScrub time.Duration
 
-	searchDue atomic.Bool
+	searchDue       atomic.Bool
+	rebuilds, moves *pace.Pacer
 
 	// Only Run's loop uses the rest. progress is where the work on each shape stands.
 	progress map[string]*progress
@@ -71,7 +73,7 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight()}
+	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), rebuilds: pace.NewComputePacer(s), moves: pace.NewPacer(s)}
 }
 
 // Run repairs and scrubs until ctx ends.
@@ -247,6 +249,7 @@ func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtabl
 	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: p.allowance.handling()}
 	shipment.Pack.Third = p.third
 	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
+	shipment.Gather = keeper.IsBackground(ctx)
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err
 	}

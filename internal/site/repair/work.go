@@ -5,31 +5,30 @@ import (
 	"errors"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
 	// The bytes of packs that a node has under repair stay within these bounds. They
-	// grow while a pack takes less than queued, and shrink when it takes more: the
+	// grow while a pack takes less than queued, and shrink when it takes more: the disks or
 	// links are then full, and more would only crowd out the nodes' heartbeats.
-	leastWindow, mostWindow = store.PackSize / 2, 4 * store.PackSize
-	queued                  = roster.Patience
+	leastWindow, mostWindow = store.PackSize / 2, 2 * stretchPacks * store.PackSize
+	// The reads for a pack with no spare give way to nobody, so their queues must be shorter.
+	queued, queuedExposed = 4 * roster.Patience, roster.Patience
 	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
 	// syncs and the log, which many can share.
 	leastWeight = store.PackSize / 32
-	// A node counts as serving for quietAfter since its last read or write. It then
-	// repairs one full pack at a time, and rests restFactor times as long as that took.
-	quietAfter, restFactor = time.Second, 4
 )
 
 // task is one pack of a backlog, and what became of it.
 type task struct {
 	*backlog
 	number packtable.Number
-	// turn orders the tasks of a pass.
+	pack   *packtable.Pack
+	// turn, and then number, order the tasks of a pass.
 	turn   float64
 	weight int64
 
@@ -38,35 +37,35 @@ type task struct {
 	took   time.Duration
 }
 
-// work starts tasks for passTime, and at least one. If that is not all of them it
-// leaves the last running, so that the links stay busy during the next assessment.
+// work starts tasks for passTime, a batch at a time. If that is not all of them it
+// leaves the last running, so that the disks stay busy during the next assessment.
 // It reports whether to assess the site again at once.
 func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more bool) {
-	f, deadline := &r.flight, time.Now().Add(passTime)
-	begun, began := int64(0), time.Now() // since the last rest
-	for i, t := range tasks {
-		for f.weight >= f.window {
-			f.awaitOne()
-		}
-		if more = i > 0 && time.Now().After(deadline); more || ctx.Err() != nil {
+	f, settled := &r.flight, r.settled
+	pass, cancel := context.WithTimeout(ctx, passTime)
+	defer cancel()
+	for left := tasks; len(left) > 0; {
+		pacer, cost := r.pacerFor(left[0].urgency)
+		pacer.Spend(pass, 0, cost) // The last pass may have left a debt.
+		if more = pass.Err() != nil; more {
 			break
 		}
-		p := r.store.Pack(t.number)
-		t.cursor = t.number
-		if p == nil || f.packs[t.number] {
-			continue
-		}
-		t.weight = max(int64(p.Size), leastWeight)
-		settled := r.settled
-		f.start(t, func() (bool, error) { return r.consider(ctx, s, p, settled) })
-		begun += t.weight
-		if begun > store.PackSize/2 {
-			if t.urgency != exposed && r.store.Idle() < quietAfter {
-				f.drain()
-				wait.Sleep(ctx, min(restFactor*time.Since(began), blip)) // A lost node makes nothing urgent sooner.
+		var batch []*task
+		var weight, size int64
+		for stretch := stretchOf(left[0].number); len(left) > 0 && stretchOf(left[0].number) == stretch && weight < f.window/2; left = left[1:] {
+			t := left[0]
+			if t.pack, t.cursor = r.store.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
+				t.weight = max(int64(t.pack.Size), leastWeight)
+				batch, weight, size = append(batch, t), weight+t.weight, size+int64(t.pack.Size)
 			}
-			begun, began = 0, time.Now()
 		}
+		for f.weight > 0 && f.weight+weight > f.window {
+			f.awaitOne()
+		}
+		for _, t := range batch {
+			f.start(t, func() (bool, error) { return r.consider(ctx, s, t.pack, settled) })
+		}
+		pacer.Spend(pass, int(size), cost)
 	}
 	// Moves for balance must not outlast the loads that they go by.
 	if !more || tasks[0].urgency == lopsided {
@@ -77,6 +76,18 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 	}
 	more, f.mended, f.failure = more || f.mended, false, nil
 	return more
+}
+
+// pacerFor returns what holds work back while the site is busy, and the cost of a byte. Nothing holds back a pack
+// with no spare. Missing shards also get the processors that are idle, and other moves only a share.
+func (r *Repair) pacerFor(u urgency) (*pace.Pacer, time.Duration) {
+	switch {
+	case u == exposed:
+		return nil, 0
+	case u < bunched:
+		return r.rebuilds, pace.PerByteRead
+	}
+	return r.moves, pace.PerByteCopied
 }
 
 // flight is the tasks that are running.
@@ -115,7 +126,7 @@ func (f *flight) awaitOne() {
 	delete(f.packs, t.number)
 	f.weight -= t.weight
 	switch {
-	case t.took > queued:
+	case t.took > queued || t.urgency == exposed && t.took > queuedExposed:
 		f.window = max(f.window-t.weight/2, leastWindow)
 	case t.mended:
 		f.window = min(f.window+t.weight, mostWindow)

@@ -79,6 +79,7 @@ type disk struct {
 
 	queue     queue
 	appenders [contents]appender
+	gatherer  gatherer
 }
 
 // condition is what a look at a disk's folder has shown.

@@ -73,4 +73,6 @@ type Handling struct {
 	Cold bool
 	// Background says that it is upkeep, which goes straight to a disk.
 	Background bool
+	// Gather lets it wait for others, with which it shares a write and a turn at a spindle.
+	Gather bool `cbor:",omitempty"`
 }

@@ -26,9 +26,11 @@ const (
 	// maxRead bounds what is joined into one read.
 	maxRead = 8 << 20
 
-	// A spindle counts as busy for busyFor after it has served anyone who waits. Upkeep then
-	// gets one part in upkeepShare of its time, however many wait, and rests for longestRest at most.
-	busyFor, upkeepShare, longestRest = 500 * time.Millisecond, 8, 500 * time.Millisecond
+	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
+	// operation at a time, and leaves those who wait slack times as long again as they have used.
+	busyFor, slack = 500 * time.Millisecond, 2
+	// However many wait, upkeep gets one part in upkeepShare of the time, and waits for longestRest at most.
+	upkeepShare, longestRest = 8, 500 * time.Millisecond
 )
 
 // queue orders the reads of one disk: those that someone waits for first, in one
@@ -47,12 +49,15 @@ type queue struct {
 
 	mu      sync.Mutex
 	waiting []*request
-	workers int
+	// workers serve the queue, and running of them are in an operation.
+	workers, running int
 	// head is where the last read ended.
 	head place
-	// upkeepAt is when a busy disk may next do upkeep, and inUpkeep counts what it is doing.
-	upkeepAt time.Time
-	inUpkeep int
+	// ended is when the last operation did. One that had begun by then was only waiting for it.
+	ended time.Time
+	// Upkeep may go from freeAt if nobody waits, and from upkeepAt in any case. inUpkeep counts what it is doing.
+	freeAt, upkeepAt time.Time
+	inUpkeep         int
 }
 
 // request is a read of whole pages, or else some other work for the disk.
@@ -88,7 +93,15 @@ func (q *queue) gap() int64 {
 	return fastGap
 }
 
-func (q *queue) noteServed() { q.served.Store(time.Now().UnixNano()) }
+// noteServed says that the disk has worked since began for someone who waited.
+func (q *queue) noteServed(began time.Time) {
+	now := time.Now()
+	q.served.Store(now.UnixNano())
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	used := min(now.Sub(began), now.Sub(q.ended))
+	q.ended, q.freeAt = now, now.Add(min(max(q.freeAt.Sub(now), 0)+slack*used, longestRest))
+}
 
 func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }
 
@@ -156,8 +169,8 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	hasOthers := slices.ContainsFunc(q.waiting, func(r *request) bool { return !r.background })
 	background := hasUpkeep && q.inUpkeep == 0 && !time.Now().Before(q.upkeepAt)
 	if !background && !hasOthers {
-		if q.slow() && q.busy() {
-			return nil, min(max(time.Until(q.upkeepAt), time.Millisecond), busyFor/10)
+		if rest := min(time.Until(q.freeAt), time.Until(q.upkeepAt)); q.slow() && q.busy() && (rest > 0 || q.running > 0) {
+			return nil, min(max(rest, slowSeek), busyFor/10)
 		}
 		background = true
 	}
@@ -182,7 +195,7 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 		}
 		q.head = place{Volume: lead.at.Volume, Offset: end}
 	}
-	if background {
+	if q.running++; background {
 		q.inUpkeep++
 	}
 	batch = slices.Clone(q.waiting[first:last])
@@ -193,7 +206,7 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 func (q *queue) perform(batch []*request) {
 	lead, began := batch[0], time.Now()
 	if !lead.background {
-		q.noteServed()
+		q.served.Store(began.UnixNano())
 	}
 	if lead.work != nil {
 		lead.err = lead.work()
@@ -204,12 +217,15 @@ func (q *queue) perform(batch []*request) {
 		change := int64(delay) - q.seek.Load()
 		q.seek.Add(min(change/16, change/2))
 	}
-	if lead.background {
-		q.mu.Lock()
-		q.inUpkeep--
-		q.upkeepAt = time.Now().Add(min((upkeepShare-1)*time.Since(began), longestRest))
-		q.mu.Unlock()
+	if !lead.background {
+		q.noteServed(began)
 	}
+	q.mu.Lock()
+	if q.running--; lead.background {
+		q.inUpkeep, q.ended = q.inUpkeep-1, time.Now()
+		q.upkeepAt = time.Now().Add(min((upkeepShare-1)*time.Since(began), longestRest))
+	}
+	q.mu.Unlock()
 	for _, r := range batch {
 		close(r.done)
 	}

@@ -204,16 +204,23 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	}
 	err := errors.New("it is full")
 	for d := choose(rooms, FileSize(size)); d != nil; d = choose(rooms, FileSize(size)) {
-		if !how.Background && !how.Reserve {
-			d.queue.noteServed()
-		}
-		if err = d.appenders[shards].append(r); err == nil {
+		if err = d.put(r, how); err == nil {
 			s.cacheMetadata(r.header, data)
 			return nil
 		}
 		delete(rooms, d)
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+func (d *disk) put(r *record, how Handling) error {
+	if how.Gather && d.queue.slow() {
+		return d.appendGathered(r)
+	}
+	if !how.Background && !how.Reserve {
+		defer d.queue.noteServed(time.Now())
+	}
+	return d.appenders[shards].append(r)
 }
 
 func (s *Store) putOnFlash(r *record) error {
