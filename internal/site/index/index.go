@@ -149,13 +149,17 @@ func (x *Index) Close() error {
 	if db == nil {
 		return nil
 	}
+	flush(db)
+	return db.Close()
+}
+
+func flush(db *pebble.DB) {
 	if flushed, err := db.AsyncFlush(); err == nil {
 		select {
 		case <-flushed:
 		case <-time.After(5 * time.Second): // Pebble would retry on a full disk for ever.
 		}
 	}
-	return db.Close()
 }
 
 // Report fills in the index's part of the node's report.
@@ -179,12 +183,16 @@ func (x *Index) commit(batch *pebble.Batch, change func(*state)) error {
 		return err
 	}
 	s, _, _ := x.current()
+	first := s.Held.Empty()
 	change(&s)
 	if !batch.Empty() {
 		x.compactor.written.Store(time.Now().UnixNano())
 	}
 	if err := x.write(batch, s); err != nil {
 		return err
+	}
+	if first { // Otherwise a young site's power cut would leave no partition whole.
+		flush(x.db)
 	}
 	x.publish(s)
 	return nil

@@ -6,17 +6,12 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // A node that has done its share looks at about helpPacks of the others'. It
 // leaves each its next spokenFor bytes, which are probably under way.
 const helpPacks, spokenFor = 4096, mostWindow
-
-// stretchPacks is how many consecutive packs one node repairs together. They were
-// written at about the same time, so each disk has their shards side by side.
-const stretchPacks = 8
-
-func stretchOf(n packtable.Number) uint64 { return n / stretchPacks }
 
 // assignment divides equally urgent backlogs among the workers, which count from
 // zero. It does no I/O, and nodes that see the same table get different packs.
@@ -43,7 +38,7 @@ func (a assignment) tasks() []*task {
 }
 
 // owner returns the node whose share a pack is in. Nodes that disagree on it repair some packs twice.
-func (a assignment) owner(n packtable.Number) uint64 { return stretchOf(n) % a.workers }
+func (a assignment) owner(n packtable.Number) uint64 { return stripe.StretchOf(n) % a.workers }
 
 // portion returns a backlog's part of count packs, by its size, and at least one.
 func (a assignment) portion(b *backlog, count uint64) int { return int(count*b.packs/a.packs) + 1 }

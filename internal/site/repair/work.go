@@ -9,13 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const (
 	// The bytes of packs that a node has under repair stay within these bounds. They
 	// grow while a pack takes less than queued, and shrink when it takes more: the disks or
 	// links are then full, and more would only crowd out the nodes' heartbeats.
-	leastWindow, mostWindow = store.PackSize / 2, 2 * stretchPacks * store.PackSize
+	leastWindow, mostWindow = store.PackSize / 2, 2 * stripe.StretchPacks * store.PackSize
 	// The reads for a pack with no spare give way to nobody, so their queues must be shorter.
 	queued, queuedExposed = 4 * roster.Patience, roster.Patience
 	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
@@ -52,7 +53,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 		}
 		var batch []*task
 		var weight, size int64
-		for stretch := stretchOf(left[0].number); len(left) > 0 && stretchOf(left[0].number) == stretch && weight < f.window/2; left = left[1:] {
+		for stretch := stripe.StretchOf(left[0].number); len(left) > 0 && stripe.StretchOf(left[0].number) == stretch && weight < f.window/2; left = left[1:] {
 			t := left[0]
 			if t.pack, t.cursor = r.store.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
 				t.weight = max(int64(t.pack.Size), leastWeight)

@@ -3,12 +3,12 @@ package shard
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// gatherFor is the least time between two gathered writes that are no full runs. A sync costs a spindle several seeks.
+// gatherFor is the least time between two gathered writes that are no full runs, unless the disk
+// has nothing else to do. A sync costs a spindle several seeks.
 const gatherFor = 400 * time.Millisecond
 
 // gatherer has the shards that repair sends to a spindle share a write, which waits for its turn as upkeep.
@@ -20,17 +20,20 @@ type gatherer struct {
 }
 
 type gathering struct {
-	records    []*record
-	size       int64
-	full, done chan struct{}
-	err        error
+	records []*record
+	size    int64
+	full    atomic.Bool
+	done    chan struct{}
+	err     error
 }
 
 // appendGathered returns once the record is durable, and in the map.
 func (d *disk) appendGathered(r *record) error {
 	run, first, due := d.gatherer.join(r)
 	if first {
-		wait.Nap(context.Background(), time.Until(due), run.full)
+		for time.Now().Before(due) && !run.full.Load() && d.queue.occupied() {
+			time.Sleep(slowSeek)
+		}
 		write := sync.OnceValue(func() error {
 			d.gatherer.end(run)
 			return d.appenders[shards].append(run.records...)
@@ -49,11 +52,11 @@ func (g *gatherer) join(r *record) (run *gathering, first bool, due time.Time) {
 	defer g.mu.Unlock()
 	size := lengthOf(r.parts)
 	if g.open != nil && g.open.size+size > runSize {
-		close(g.open.full)
+		g.open.full.Store(true)
 		g.open = nil
 	}
 	if first = g.open == nil; first {
-		g.open = &gathering{full: make(chan struct{}), done: make(chan struct{})}
+		g.open = &gathering{done: make(chan struct{})}
 	}
 	g.open.records, g.open.size = append(g.open.records, r), g.open.size+size
 	return g.open, first, g.wrote.Add(gatherFor)

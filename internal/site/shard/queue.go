@@ -23,8 +23,8 @@ const (
 	slowSeek = 3 * time.Millisecond
 	// mostWriters is how many workers writes can hold up: the mover's, and the one that frees space.
 	mostWriters = 2
-	// maxRead bounds what is joined into one read.
-	maxRead = 8 << 20
+	// maxRead bounds what is joined into one read, and maxIdleRead does so while the disk is not busy.
+	maxRead, maxIdleRead = 8 << 20, 20 << 20
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
 	// operation at a time, and leaves those who wait slack times as long again as they have used.
@@ -104,6 +104,13 @@ func (q *queue) noteServed(began time.Time) {
 }
 
 func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }
+
+// occupied reports whether any request waits or runs.
+func (q *queue) occupied() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.workers > 0
+}
 
 // do waits for r's turn and its end. If ctx ends first, or the disk hangs, r.buf may still be written to.
 func (q *queue) do(ctx context.Context, r *request) error {
@@ -185,10 +192,13 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	}
 	lead, last := q.waiting[first], first+1
 	if lead.work == nil {
-		end := lead.end()
+		end, most := lead.end(), int64(maxRead)
+		if background && !q.busy() {
+			most = maxIdleRead
+		}
 		for ; last < len(q.waiting); last++ {
 			r := q.waiting[last]
-			if r.at.Volume != lead.at.Volume || r.at.Offset > end+q.gap() || r.end() > max(end, lead.at.Offset+maxRead) {
+			if r.at.Volume != lead.at.Volume || r.at.Offset > end+q.gap() || r.end() > max(end, lead.at.Offset+most) {
 				break
 			}
 			end = max(end, r.end())

@@ -30,7 +30,7 @@ func (s *Stripes) ReadPack(ctx context.Context, loan *buffer.Loan, p *packtable.
 	v, code := s.roster.View(), p.Code()
 	var parts buffer.Loan
 	defer parts.End()
-	shards, err := s.gather(ctx, &parts, v, p, []pack.Range{{Length: code.ShardSize()}}, s.ranked(v, p), packPatience)
+	shards, err := s.gather(ctx, &parts, v, p, []pack.Range{{Length: code.ShardSize()}}, s.rankedForStretch(v, p), packPatience)
 	if err == nil {
 		if whole, ok := join(loan, code, shards); ok && s.Cipher(p.ID).Intact(whole) {
 			return whole, nil
