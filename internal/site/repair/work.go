@@ -14,9 +14,9 @@ import (
 
 const (
 	// The bytes of packs that a node has under repair stay within these bounds. They
-	// grow while a pack takes less than queued, and shrink when it takes more: the disks or
+	// grow while a pack takes less than queued, and shrink when it takes more or fails: the disks or
 	// links are then full, and more would only crowd out the nodes' heartbeats.
-	leastWindow, mostWindow = store.PackSize / 2, 2 * stripe.StretchPacks * store.PackSize
+	leastWindow, firstWindow, mostWindow = store.PackSize / 2, stripe.StretchPacks * store.PackSize, 2 * firstWindow
 	// The reads for a pack with no spare give way to nobody, so their queues must be shorter.
 	queued, queuedExposed = 4 * roster.Patience, roster.Patience
 	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
@@ -53,7 +53,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 		}
 		var batch []*task
 		var weight, size int64
-		for stretch := stripe.StretchOf(left[0].number); len(left) > 0 && stripe.StretchOf(left[0].number) == stretch && weight < f.window/2; left = left[1:] {
+		for stretch := stripe.StretchOf(left[0].number); len(left) > 0 && stripe.StretchOf(left[0].number) == stretch && weight < f.window; left = left[1:] {
 			t := left[0]
 			if t.pack, t.cursor = r.store.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
 				t.weight = max(int64(t.pack.Size), leastWeight)
@@ -103,7 +103,7 @@ type flight struct {
 }
 
 func newFlight() flight {
-	return flight{packs: map[packtable.Number]bool{}, window: leastWindow, ended: make(chan *task)}
+	return flight{packs: map[packtable.Number]bool{}, window: firstWindow, ended: make(chan *task)}
 }
 
 func (f *flight) start(t *task, mend func() (bool, error)) {
@@ -127,7 +127,7 @@ func (f *flight) awaitOne() {
 	delete(f.packs, t.number)
 	f.weight -= t.weight
 	switch {
-	case t.took > queued || t.urgency == exposed && t.took > queuedExposed:
+	case t.took > queued, t.urgency == exposed && t.took > queuedExposed, t.err != nil && !errors.Is(t.err, errHalted):
 		f.window = max(f.window-t.weight/2, leastWindow)
 	case t.mended:
 		f.window = min(f.window+t.weight, mostWindow)

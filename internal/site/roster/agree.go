@@ -36,7 +36,11 @@ func (v *View) Agreeing(nodes []*Node) []*Node {
 			away = append(away, n.ID)
 		}
 	}
-	if agreeing := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !slices.Equal(n.Report.Unseen, away) }); len(agreeing) > 0 {
+	removed := func(id uint64) bool { return v.Node(id) == nil } // A report may be older than the removal.
+	differs := func(n *Node) bool {
+		return !slices.Equal(slices.DeleteFunc(slices.Clone(n.Report.Unseen), removed), away)
+	}
+	if agreeing := slices.DeleteFunc(slices.Clone(nodes), differs); len(agreeing) > 0 {
 		return agreeing
 	}
 	return nodes
