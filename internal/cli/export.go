@@ -56,6 +56,7 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 			}
 			job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.site})
 		}
+		boundMemory()
 		job.Scratch = os.TempDir()
 		var out exportJSON
 		stop := a.messages.Progress(func() string { return "exporting, " + text.Bytes(job.Tally.Bytes.Load()) })

@@ -23,7 +23,7 @@ func (a *app) alsoOffline(cmd *cobra.Command) *cobra.Command {
 		}
 		return cmd
 	}
-	cfg, kitDir := offline.Config{Warn: a.warn}, ""
+	cfg, kitDir := offline.Config{Warn: a.warn, Progress: a.messages.Progress}, ""
 	cmd.Flags().StringArrayVar(&cfg.Folders, "from", nil, "read this `folder` instead of a site: an archive or, repeated, the disks of one site")
 	cmd.Flags().StringVar(&kitDir, "kit", "", "for --from, the `folder` that init wrote; only its recovery/ is needed")
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -46,9 +46,8 @@ func (a *app) alsoOffline(cmd *cobra.Command) *cobra.Command {
 }
 
 func (a *app) checkOffline(ctx context.Context) error {
-	stop := a.messages.Progress(elapsedSince("checking"))
 	found, err := a.offline.Check(ctx)
-	if stop(); err != nil {
+	if err != nil {
 		return err
 	}
 	var out bytes.Buffer

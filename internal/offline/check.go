@@ -34,6 +34,7 @@ type Report struct {
 
 // Check reads and hashes every chunk, and names the files that lack one. It must be the first use of s.
 func (s *Site) Check(ctx context.Context) (*Report, error) {
+	defer s.showing("checking")()
 	if err := s.chunks.verify(); err != nil {
 		return nil, err
 	}

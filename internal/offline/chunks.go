@@ -68,25 +68,31 @@ type chunks struct {
 	index *index
 	// entered is the plain bytes of the chunks in the index.
 	entered atomic.Uint64
+	// progress shows that number until stop is called.
+	progress func() (stop func())
 	// These steps fill the index. Each is taken once, when it is first needed.
 	opened, trailersRead, restScanned func() error
 }
 
 func newChunks(ctx context.Context, media []medium, scratch string) *chunks {
-	c := &chunks{media: media}
+	c := &chunks{media: media, progress: func() func() { return func() {} }}
 	c.lifetime, c.end = context.WithCancel(ctx)
 	c.opened = sync.OnceValue(func() (err error) {
 		c.index, err = openIndex(scratch)
 		return err
 	})
 	c.trailersRead = sync.OnceValue(func() error {
+		defer c.progress()()
 		err := c.opened()
 		for i := 0; i < len(media) && err == nil; i++ {
 			err = media[i].trailers(c.lifetime, c.index, visitor{c, i})
 		}
 		return err
 	})
-	c.restScanned = sync.OnceValue(func() error { return c.scan(false) })
+	c.restScanned = sync.OnceValue(func() error {
+		defer c.progress()()
+		return c.scan(false)
+	})
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -237,11 +238,16 @@ func (m trailersOnly) trailers(_ context.Context, _ *index, v visitor) (err erro
 // BenchmarkIndex enters a pack for each iteration, as with -benchtime 100000x.
 func BenchmarkIndex(b *testing.B) {
 	c := newChunks(b.Context(), []medium{trailersOnly{packs: b.N}}, b.TempDir())
-	for p := 0; p < b.N; p += 1 + b.N/1000 {
-		if has, err := c.has(nameOf(p, 7)); !has {
-			b.Fatal(p, err)
+	check(b, c.trailersRead())
+	b.StopTimer()
+	const lookups = 20_000
+	began := time.Now()
+	for i := range lookups {
+		if has, err := c.has(nameOf(i*b.N/lookups, i%256)); !has {
+			b.Fatal(i, err)
 		}
 	}
+	b.ReportMetric(float64(time.Since(began).Microseconds())/lookups, "µs/lookup")
 	b.ReportMetric(float64(c.index.Metrics().DiskSpaceUsage())/float64(b.N*256), "scratch-B/chunk")
 	check(b, c.close())
 }

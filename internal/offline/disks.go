@@ -162,6 +162,9 @@ func (d *disks) scan(ctx context.Context, x *index, all bool, v visitor) error {
 	if all {
 		kind = keyShards
 	}
+	if err := d.warnOfShortPacks(ctx, x); err != nil {
+		return err
+	}
 	return d.eachPack(ctx, x, kind, scansAtOnce, func(ref []byte, p *stripedPack) error {
 		whole, rotten := p.assemble()
 		d.badShards.Add(uint64(rotten))
@@ -181,6 +184,21 @@ func (d *disks) scan(ctx context.Context, x *index, all bool, v visitor) error {
 		}
 		return v.entries(ref, entries)
 	})
+}
+
+// warnOfShortPacks lets an operator who has left out a disk stop before a long scan. A few such packs are usual.
+func (d *disks) warnOfShortPacks(ctx context.Context, x *index) error {
+	short, all := 0, 0
+	err := d.eachPack(ctx, x, keyShards, 1, func(_ []byte, p *stripedPack) error {
+		if all++; !p.hasEnoughShards() {
+			short++
+		}
+		return nil
+	})
+	if err == nil && short > 0 {
+		d.warn(fmt.Errorf("these folders have too few shards for %d of %s; if the site has other disks, name them too", short, text.Count(all, "pack")))
+	}
+	return err
 }
 
 func (d *disks) open(ctx context.Context, x *index, ref []byte) (*packReader, error) {

@@ -37,6 +37,8 @@ type Config struct {
 	Compress bool
 	// Warn hears once of each folder or file that is damaged or can't be read.
 	Warn func(error)
+	// Progress shows a changing line until stop is called.
+	Progress func(line func() string) (stop func())
 }
 
 // Site stands in for a site that has what the folders hold.
@@ -73,6 +75,7 @@ func Open(ctx context.Context, cfg Config) (_ *Site, err error) {
 		return nil, err
 	}
 	s.chunks = newChunks(ctx, media, cfg.Scratch)
+	s.chunks.progress = func() func() { return s.showing("indexing") }
 	mux := rpc.NewMux(s.secrets, address, nil)
 	s.handle(mux)
 	s.caller = rpc.NewClient(operator, rpc.Options{Local: mux})
@@ -110,6 +113,10 @@ func (s *Site) openMedia(ctx context.Context) (media []medium, err error) {
 	}
 	s.list = newSnapshots(entries)
 	return media, context.Cause(ctx)
+}
+
+func (s *Site) showing(doing string) (stop func()) {
+	return s.Progress(func() string { return doing + ", " + text.Bytes(s.chunks.entered.Load()) })
 }
 
 func (s *Site) warn(err error) {

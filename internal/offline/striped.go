@@ -3,6 +3,7 @@ package offline
 import (
 	"context"
 	"io"
+	"math/bits"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -39,6 +40,14 @@ func (d *disks) packOf(ctx context.Context, encoded []byte) *stripedPack {
 		}
 	}
 	return p
+}
+
+func (p *stripedPack) hasEnoughShards() bool {
+	var there uint
+	for _, f := range p.shards {
+		there |= 1 << f.Shard.Label.Index
+	}
+	return bits.OnesCount(there) >= p.label.Code.Data
 }
 
 func (p *stripedPack) reader() *packReader {
