@@ -52,6 +52,6 @@ func (s snapshots) siblings(e *catalog.Entry) (ids []record.ID) {
 // describe names no site, since none is known to have the snapshot now.
 func (s snapshots) describe(e *catalog.Entry) api.SnapshotInfo {
 	return api.SnapshotInfo{
-		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Held: e.Held, Head: e.Head, Sibling: len(s.siblings(e)) > 0,
+		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head, Sibling: len(s.siblings(e)) > 0,
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
 // DB is such a table. Its memory is bounded, and nothing in it outlasts the command.
@@ -44,7 +43,8 @@ func Open(parent string) (*DB, error) {
 		return nil, fmt.Errorf("%w; %s", err, advice)
 	}
 	options := &pebble.Options{DisableWAL: true, MemTableSize: 16 << 20, CacheSize: 32 << 20, Logger: &quitter{dir: dir}}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The keys are hashes, which don't compress. Bloom filters would outgrow the cache, and then slow each lookup (journal/archives.md).
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))

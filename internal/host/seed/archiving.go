@@ -33,7 +33,7 @@ type Archiving struct {
 	Dir       string
 	// Repair reads all that the archive holds, so that what is damaged is written again. Otherwise its trailers are believed.
 	Repair bool
-	// Scratch is for about 20 bytes a chunk.
+	// Scratch is for about 30 bytes a chunk.
 	Scratch string
 	Tally   *Tally
 	// Warn hears of each damaged file that is met.

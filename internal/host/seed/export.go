@@ -33,7 +33,7 @@ type Export struct {
 	All bool
 	// Dirs has a folder on each disk. What an earlier export for the same site left there is not written again.
 	Dirs []string
-	// Scratch is for about 20 bytes a chunk.
+	// Scratch is for about 30 bytes a chunk.
 	Scratch string
 	Tally   *Tally
 
