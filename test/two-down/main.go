@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/test/lab/links"
@@ -23,6 +24,7 @@ import (
 type bench struct {
 	program, earlier, work          string
 	nodes, racks, nights            int
+	wait                            time.Duration
 	load                            workload.Config
 	spindles, pair, elsewhere, move bool
 
@@ -51,6 +53,7 @@ func main() {
 	flag.IntVar(&b.racks, "racks", 0, "racks of the site")
 	flag.IntVar(&b.nights, "nights", 3, "nights of each step")
 	flag.BoolVar(&b.spindles, "spindles", false, "keep the shards on cold spindles, with 24 MiB of flash")
+	flag.DurationVar(&b.wait, "wait", 0, "how long the two nodes are down before the night; their rebuild starts after a minute")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := b.run(ctx)
@@ -111,6 +114,7 @@ func (b *bench) play(ctx context.Context) error {
 	}
 	victims[0].Kill()
 	victims[1].Kill()
+	time.Sleep(b.wait)
 	if b.elsewhere {
 		b.taker = b.mesh.Sites[1]
 	}

@@ -35,6 +35,8 @@ const (
 	kindDamage    = 'd' // number → Damage
 	kindMiss      = 'r' // root of a tree → Damage, with only its position
 	kindUser      = 'u' // number, Host
+	kindUsed      = 'h' // Host, number
+	kindSorted    = 'b' // → the first key of kindUser that kindUsed may lack, or nothing if it lacks none
 	kindUntracked = 'w' // → the last Number whose users are not known
 	kindRetraced  = 't' // present if no pack with unknown users has been lost since Retrace; → the last survey's name
 	kindRemains   = 'k' // pack ID → Pack

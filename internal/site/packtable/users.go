@@ -70,8 +70,11 @@ func RecordUse(tx kv.Tx, u *Use) {
 	if u.Anywhere {
 		tx.Set(key(kindUser, everyPack, u.Host), nil)
 	}
+	sorting := has(tx, key(kindSorted))
 	for _, n := range u.Packs {
-		tx.Set(key(kindUser, n, u.Host), nil)
+		if tx.Set(key(kindUser, n, u.Host), nil); sorting {
+			tx.Set(key(kindUsed, u.Host, n), nil)
+		}
 	}
 }
 
@@ -135,6 +138,7 @@ func (e *edit) takeUsers(n Number) (users []Host) {
 	for k := range kv.Prefix(e.tx, key(kindUser, n)) {
 		users = append(users, lastNumber(k))
 		e.tx.Delete(k)
+		e.tx.Delete(key(kindUsed, lastNumber(k), n))
 	}
 	if all {
 		return []Host{everyHost}

@@ -10,9 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// mostWeak is the number of packs without a spare beyond which every host is taken to use one.
-const mostWeak = 4096
-
 // SoundFor is Sound for the packs that one host's snapshots use, as of a state:
 // a listed snapshot of that host is then whole, and would survive the loss of a node.
 func (s *Store) SoundFor(r kv.Reader, host string) bool {
@@ -68,30 +65,6 @@ func (s *Store) unreadableGroups(r kv.Reader, v *roster.View) []packtable.Group 
 		down := slices.DeleteFunc(slices.Clone(g.Shape.Holders), func(id uint64) bool { return v.Node(id) != nil && v.Node(id).Up })
 		return len(g.Shape.Holders)-len(down) >= g.Shape.Data
 	})
-}
-
-// usesAny reports whether a host may use a pack of one of the groups.
-func usesAny(r kv.Reader, user packtable.Host, groups []packtable.Group) bool {
-	packs := uint64(0)
-	return slices.ContainsFunc(groups, func(g packtable.Group) bool {
-		packs += g.Packs
-		return packs > mostWeak || usesShape(r, user, g.Shape)
-	})
-}
-
-// usesShape reports whether a host uses a pack of that shape, or one that depends on such.
-func usesShape(r kv.Reader, user packtable.Host, shape packtable.Shape) bool {
-	for n := range packtable.WithShape(r, shape, 0) {
-		if packtable.Uses(r, user, n) {
-			return true
-		}
-		for dependent := range packtable.Dependents(r, n) {
-			if packtable.Uses(r, user, dependent) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // shapeList is the shapes that the table had when it last regrouped.

@@ -161,8 +161,9 @@ func Open(cfg Config) (*Store, error) {
 // canRefetch asks whether other sites have all that this one has lost and still needs. Nil means that there are none.
 func (s *Store) Run(ctx context.Context, canRefetch func(context.Context) bool) {
 	sortStrays := func(ctx context.Context) { s.sortStraysForever(ctx, canRefetch) }
+	sortUsers := func(ctx context.Context) { s.Group.WhileLeader(ctx, s.sortUsers) }
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, sortStrays} {
+	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, sortStrays, sortUsers} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -83,6 +83,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	}
 	if !g.store.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
 		g.store.Steady(ctx)
+		g.repairBase(ctx, c.Base)
 	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
 	var base catalog.Entry

@@ -2,12 +2,16 @@ package gate
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
@@ -21,6 +25,28 @@ const (
 	// repairsAtOnce bounds the packs that one check holds in memory.
 	repairsAtOnce = 2
 )
+
+// repairBase gives a spare to the packs that a base's host uses, so that the check need not enter the base.
+// If those outweigh the base, they are mostly other snapshots', and the check does better to look up which it needs.
+func (g *Gate) repairBase(ctx context.Context, id record.ID) {
+	var weak map[packtable.Number]bool
+	g.group.Look(func(r kv.Reader) {
+		if base, _ := g.rules.Catalog.Lookup(r, id); base.Listed {
+			weak = g.store.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
+		}
+	})
+	g.addSpares(ctx, maps.Keys(weak))
+}
+
+// addSpares ignores failures, since the check finds what is still weak, and copies it.
+func (g *Gate) addSpares(ctx context.Context, packs iter.Seq[packtable.Number]) {
+	var repairs errgroup.Group
+	repairs.SetLimit(repairsAtOnce)
+	for n := range packs {
+		repairs.Go(func() error { return g.addSpare(ctx, n) })
+	}
+	_ = repairs.Wait()
+}
 
 // strengthen makes Durable those of the chunks that are Weak, and updates their
 // presence. One that can't be read becomes Absent.
@@ -80,16 +106,12 @@ func (c *checker) strengthen(ctx context.Context, names []chunk.Name, presence [
 
 // repairPacks is given the bytes that are needed of each weak pack. It reports whether it tried to repair any.
 func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]uint64) (tried bool) {
-	var repairs errgroup.Group
-	repairs.SetLimit(repairsAtOnce)
-	for n, bytes := range needed {
-		if p := c.store.Pack(n); p != nil && p.Condemned == 0 && bytes*worthRepair >= uint64(p.Size) {
-			tried = true
-			repairs.Go(func() error { return c.addSpare(ctx, n) })
-		}
-	}
-	_ = repairs.Wait() // What is still weak is copied.
-	return tried
+	maps.DeleteFunc(needed, func(n packtable.Number, bytes uint64) bool {
+		p := c.store.Pack(n)
+		return p == nil || p.Condemned != 0 || bytes*worthRepair < uint64(p.Size)
+	})
+	c.addSpares(ctx, maps.Keys(needed))
+	return len(needed) > 0
 }
 
 // copyChunks stores chunks again, in order, and returns those that it could not read.
