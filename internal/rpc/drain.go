@@ -56,3 +56,6 @@ func (m *Mux) Drain(ctx context.Context) {
 		wait.Sleep(ctx, drainLinger/20)
 	}
 }
+
+// Stopping reports whether Drain has been called.
+func (m *Mux) Stopping() bool { return m.drain.begun.Err() != nil }

@@ -12,7 +12,7 @@ const maxPageBytes = 64 << 10
 
 // serveHTTP serves pages, and the requests of a Guest.
 func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	if m.drain.begun.Err() != nil {
+	if m.Stopping() {
 		w.Header().Set("Connection", "close")
 	}
 	if m.refuseFirstRelease(w, r) {

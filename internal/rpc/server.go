@@ -77,7 +77,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 			pages.queue.add(c)
 		}
 	}).run(ctx, listener, &serving)
-	if m.drain.begun.Err() != nil {
+	if m.Stopping() {
 		<-ctx.Done()
 		err = nil
 	}

@@ -46,9 +46,9 @@ func TestALeaderThatIsToldToStopFinishesItsS3Requests(t *testing.T) {
 		c, err := new(net.Dialer).DialContext(t.Context(), "tcp", leader.Address)
 		return err != nil || c.Close() != nil
 	})
-	harness.Eventually(t, "another leader", func() bool {
-		heir, err := site.Leader(t.Context())
-		return err == nil && heir != leader
+	harness.Eventually(t, "the site to go on without it", func() bool {
+		var s status
+		return site.Ask(t.Context(), &s, "status") == nil && s.Leader != "" && s.Leader != leader.Name && !s.SafeToStop
 	})
 
 	_, err = upload.Write(sent[len(sent)/2:])

@@ -283,7 +283,7 @@ func (g *Group) up(m Member) bool {
 		return g.Ready()
 	}
 	h, ok := g.peers.at(m.Addr)
-	return ok && h.Run == m.Run && h.Stage.Ready && !g.peers.impairment(m.Name).aside
+	return ok && h.Run == m.Run && h.Stage.Ready && !h.Stopping && !g.peers.impairment(m.Name).aside
 }
 
 // Leader returns the leader, if this node has heard from one lately.

@@ -57,7 +57,7 @@ func findImpaired(members membership, present map[string]hello) map[string]impai
 	sound := func(name string) bool { return present[name].Stage.Ready && found[name].why == "" }
 	out, votes := 0, 0
 	for _, m := range members.Members {
-		if h := present[m.Name]; h.Run != m.Run || !sound(m.Name) || slices.ContainsFunc(h.Unreached, sound) {
+		if h := present[m.Name]; h.Run != m.Run || h.Stopping || !sound(m.Name) || slices.ContainsFunc(h.Unreached, sound) {
 			out++
 		} else if m.Voter {
 			votes++
@@ -71,11 +71,11 @@ func findImpaired(members membership, present map[string]hello) map[string]impai
 	return found
 }
 
-// witnesses returns the names of the members that are present, voters first.
+// witnesses returns the names of the members that are present and not stopping, voters first.
 func witnesses(members membership, present map[string]hello) []string {
 	byVote := map[bool][]string{}
 	for _, m := range members.Members {
-		if _, ok := present[m.Name]; ok {
+		if h, ok := present[m.Name]; ok && !h.Stopping {
 			byVote[m.Voter] = append(byVote[m.Voter], m.Name)
 		}
 	}

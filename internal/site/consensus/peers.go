@@ -75,6 +75,8 @@ type hello struct {
 	Disowns bool `cbor:",omitempty"`
 	// Latest is the highest format that it reads, and Format the one that its site has on.
 	Latest, Format version.Format
+	// Stopping says that it has closed its port, and only finishes its own requests. To the others it is down.
+	Stopping bool `cbor:",omitempty"`
 }
 
 // stage is how far a run has come.
@@ -310,7 +312,7 @@ func (s stage) serves() bool  { return s.Ready && s.Led }
 func (s stage) follows() bool { return s.serves() && !s.Leads }
 
 func (h *hello) differs(other *hello) bool {
-	return h.Run != other.Run || h.Stage != other.Stage || !slices.Equal(h.Down, other.Down) || !slices.Equal(h.Unreached, other.Unreached) ||
+	return h.Run != other.Run || h.Stage != other.Stage || h.Stopping != other.Stopping || !slices.Equal(h.Down, other.Down) || !slices.Equal(h.Unreached, other.Unreached) ||
 		!slices.Equal(h.Suspects, other.Suspects) || h.crawl() != other.crawl()
 }
 
