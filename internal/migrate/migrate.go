@@ -20,6 +20,7 @@
 package migrate
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -29,6 +30,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -56,6 +58,11 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 		always("catalog.tidy.3", func(tx kv.Tx, _ rpc.Empty) { c.TidyAsThirdRelease(tx) }),
 		always("catalog.alone", func(tx kv.Tx, _ rpc.Empty) { rebuild.GoOnAloneAsThirdRelease(c, tx) }),
 		always("catalog.has-run", func(tx kv.Tx, now time.Time) { rebuild.HasRunAsThirdRelease(c.Mesh, tx, now) }),
+
+		// Early builds of 0.4. Nothing reads these rows, but all nodes must have the same.
+		always("lockclock.read", func(tx kv.Tx, now lockclock.Reading) {
+			kv.Store(tx, binary.BigEndian.AppendUint64([]byte("lr"), uint64(max(now.Clock.Unix(), 0))), now)
+		}),
 	}
 }
 
