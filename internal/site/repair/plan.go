@@ -31,7 +31,8 @@ const (
 	degraded                // one spare
 	leaving                 // two spares, but a third is lost, or a shard is on a node that is being drained
 	bunched                 // a rack or a machine has more shards than can be spared
-	narrow                  // a wider code would save space, or a third parity shard is due
+	narrow                  // a wider code would save space
+	thirdDue                // there is room for a third parity shard
 	lopsided                // a node holds much more than another
 )
 

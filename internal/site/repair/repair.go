@@ -62,6 +62,8 @@ type Repair struct {
 	// Packs added after settled may still get a late shard from their writer.
 	settled, settling consensus.Position
 	sampled           time.Time
+	// nextThird is when this node may next give a pack a third parity shard.
+	nextThird time.Time
 	// whole is since when an empty disk of this node has been needed by no pack.
 	whole time.Time
 }
@@ -173,7 +175,7 @@ func (r *Repair) tasksOf(backlogs []*backlog, self, workers int) (tasks []*task)
 			return packtable.WithShape(table, c.shape, after)
 		}}.tasks()
 	})
-	return tasks
+	return r.trickle(tasks)
 }
 
 // AddSpare repairs pack n ahead of its turn, if it has no spare and can be read.

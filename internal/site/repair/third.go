@@ -2,12 +2,29 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
+
+// thirdReadEvery is the rest for each shard that a node reads in order to add a third parity shard. It leaves
+// a site of one spindle a node six sevenths of their time, and gets through 180 TB on twelve nodes in eleven days.
+const thirdReadEvery = time.Second / pack.MaxData
+
+// trickle holds back tasks that add a third parity shard, but for one now and then.
+func (r *Repair) trickle(tasks []*task) []*task {
+	if len(tasks) == 0 || tasks[0].urgency != thirdDue {
+		return tasks
+	}
+	if time.Now().Before(r.nextThird) {
+		return nil
+	}
+	r.nextThird = time.Now().Add(time.Duration(tasks[0].shape.Data) * thirdReadEvery)
+	return tasks[:1]
+}
 
 // complete reports whether every node that is to stay can store shards, if it has room.
 func (s *assessment) complete() bool {
@@ -25,7 +42,7 @@ func (s *assessment) addThird(p plan, shape packtable.Shape, size uint32, room s
 	if shape.Third || !s.givesThird(room) {
 		return p, false
 	}
-	p.urgency = narrow
+	p.urgency = thirdDue
 	if shape.Width() == len(s.Where((*roster.Node).ReportsRoom)) { // The site has shrunk, so no node is free.
 		p = p.recode(room.Data(shape.MostData), true, room)
 	} else {

@@ -25,7 +25,7 @@ func TestTheSizeAndFullnessOfASiteDecideItsCode(t *testing.T) {
 
 func TestOldPacksMoveOverOnlyWithRoomAndAllNodes(t *testing.T) {
 	p := filled(12, nodeSize/2, 8, 10)
-	if work := p.assess().backlogs(); len(work) != 1 || work[0].urgency != narrow || !work[0].third || len(work[0].targets) != 1 {
+	if work := p.assess().backlogs(); len(work) != 1 || work[0].urgency != thirdDue || !work[0].third || len(work[0].targets) != 1 {
 		t.Errorf("the work is %+v", work)
 	}
 	p.nodes[11].Up, p.nodes[11].Gone = false, true

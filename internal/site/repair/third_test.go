@@ -13,18 +13,24 @@ import (
 func TestPacksGainAThirdParityShardWithASeventhNodeAndLoseItWithoutAGap(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := start(t, options{nodes: 6, grace: time.Hour})
-		chunks := s.fill(1, 12)
+		const packs = 42
+		chunks := s.fill(1, packs)
 		s.awaitHealth()
 		before := s.files()
 		s.Add()
-		s.Eventually("the third parity shards", func() bool { return s.everyPack(whole(7)) })
+		s.Eventually("a third parity shard", func() bool { return !s.everyPack(whole(6)) })
+		began := time.Now()
+		s.Eventually("all third parity shards", func() bool { return s.everyPack(whole(7)) })
+		if took := time.Since(began); took < 2*time.Second { // Each node has six packs, and rests half a second after each.
+			t.Errorf("the packs moved over in %v", took)
+		}
 		s.awaitHealth()
 		if after := s.files(); slices.ContainsFunc(before, func(file string) bool { return !slices.Contains(after, file) }) {
 			t.Error("the packs' other shards were written again")
 		}
 
 		s.Kill(1, 2)
-		s.await("two nodes down", func(h repair.Health) bool { return h.DegradedPacks == 12 })
+		s.await("two nodes down", func(h repair.Health) bool { return h.DegradedPacks == packs })
 		s.Expect(3, store.Durable, chunks)
 		s.Restart(1, 2)
 		s.awaitHealth()
