@@ -9,19 +9,25 @@ import (
 )
 
 // loseFlash stops a site under load, by a power cut if that can be had, and takes every node's data folder.
-// The checker excuses no more than for a site that was killed.
+// A simulation may take two nodes' disks too. The checker excuses no more than for a site that was killed.
 func (l *lane) loseFlash(ctx context.Context) error {
 	l.disturbing.Lock()
 	defer l.disturbing.Unlock()
 	if err := l.take(ctx, step{prepares: true, strike: func() error { return nil }}); err != nil {
 		return err
 	}
+	var diskless []*mesh.Node
+	if l.Simulator != nil && oneIn(l.rng, 3) { // A real machine may be so busy that a commit does without one node.
+		for _, i := range l.rng.Perm(len(l.site.Nodes))[:2] {
+			diskless = append(diskless, l.site.Nodes[i])
+		}
+	}
 	l.aim(ctx)
 	s := l.restart(wholeSite(checker.SiteDown), l.outage(), func(nodes ...*mesh.Node) (err error) {
 		for _, node := range nodes {
 			err = errors.Join(err, l.disks.RemoveAll(node.DataDir))
 		}
-		return err
+		return errors.Join(err, eachFolder(l.disks.RemoveAll)(diskless...))
 	}, l.site.Nodes...)
 	if kill := s.strike; l.Simulator != nil {
 		s.strike = func() error {

@@ -1,0 +1,214 @@
+package statecopy_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statefile"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+const seek = 16 * time.Millisecond
+
+var (
+	disks  = []string{"/disk1", "/disk2"}
+	secret = [32]byte{1}
+	set    = consensus.Change("test.set", func(tx kv.Tx, row *[2]string) error {
+		tx.Set([]byte("t"+row[0]), []byte(row[1]))
+		return nil
+	})
+)
+
+type site struct {
+	*storetest.Site
+	t *testing.T
+	// files has each node's vfs.FS by its index.
+	files sync.Map
+	// syncs counts those of the copies, and fault, if set, may fail or delay one.
+	syncs atomic.Int64
+	fault atomic.Pointer[func(node int, path string) error]
+}
+
+func start(t *testing.T, nodes int) *site {
+	s := &site{t: t}
+	s.Site = storetest.Start(t, storetest.Options{
+		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set}, LogEntries: 20},
+		Configure: func(n *consensustest.Node, cfg *store.Config) {
+			s.files.Store(n.Index, cfg.FS)
+			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
+			cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind != errorfs.OpFileWriteAt || !strings.Contains(op.Path, ".state") { // One sync follows each.
+					return nil
+				}
+				s.syncs.Add(1)
+				time.Sleep(seek)
+				if fault := s.fault.Load(); fault != nil {
+					return (*fault)(n.Index, op.Path)
+				}
+				return nil
+			}))
+		},
+	})
+	return s
+}
+
+func (s *site) set(node int, key, value string) {
+	if _, err := set.Propose(s.t.Context(), s.Store(node).Group, &[2]string{key, value}); err != nil {
+		s.t.Error(err)
+	}
+}
+
+func (s *site) settle(node int, key, value string) {
+	s.set(node, key, value)
+	if err := s.Store(node).Copies.Settle(s.t.Context()); err != nil {
+		s.t.Error(err)
+	}
+}
+
+// holders counts the nodes whose disks have a row.
+func (s *site) holders(key, value string) (count int) {
+	for _, files := range s.files.Range {
+		fs := files.(vfs.FS)
+		if c, _ := statefile.Newest(s.t.Context(), fs, shard.StateDirs(fs, disks, ""), secret); c != nil {
+			_ = c.Rows(s.t.Context(), "t"+key, func(k, v []byte) error {
+				if string(k) == "t"+key && string(v) == value {
+					count++
+				}
+				return nil
+			})
+		}
+	}
+	return count
+}
+
+func TestCallersShareRoundsAndEachGetsThreeCopies(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const nodes, callers, over = 6, 300, time.Second
+		s := start(t, nodes)
+		s.settle(0, "first", "")
+		before := s.syncs.Load()
+		var all sync.WaitGroup
+		for i := range callers {
+			all.Go(func() {
+				time.Sleep(over * time.Duration(i) / callers)
+				s.settle(i%nodes, fmt.Sprint(i), "x")
+				if i%10 == 0 && s.holders(fmt.Sprint(i), "x") < 3 {
+					t.Errorf("row %d is settled with fewer than three copies", i)
+				}
+			})
+		}
+		all.Wait()
+		// A round takes a seek, and the disks then rest for as long.
+		if syncs, most := s.syncs.Load()-before, 3*int64(over/(2*seek)+3); syncs > most {
+			t.Errorf("%d callers cost %d syncs, and not at most %d", callers, syncs, most)
+		}
+	})
+}
+
+func TestEveryCopyFollowsUnaskedAndAfterAStateTransfer(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 5)
+		s.Kill(4)
+		for i := range 200 {
+			s.set(0, fmt.Sprint(i), "x")
+		}
+		s.Restart(4)
+		s.Eventually("five copies", func() bool { return s.holders("0", "x") == 5 })
+		s.set(0, "0", "y")
+		time.Sleep(5 * time.Second)
+		if got := s.holders("0", "y"); got != 5 {
+			t.Errorf("after five seconds, %d of 5 copies have a change", got)
+		}
+	})
+}
+
+func TestTheCopiesStaySmall(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 3)
+		value := make([]byte, 100<<10)
+		for range 100 {
+			_, _ = rand.Read(value)
+			s.settle(0, "row", string(value))
+			if got := s.holders("row", string(value)); got != 3 {
+				t.Fatalf("a row is settled with %d copies", got)
+			}
+			time.Sleep(time.Second / 2)
+		}
+		for node, files := range s.files.Range {
+			fs, size := files.(vfs.FS), int64(0)
+			for _, dir := range shard.StateDirs(fs, disks, "") {
+				names, _ := fs.List(dir)
+				for _, name := range names {
+					if info, err := fs.Stat(fs.PathJoin(dir, name)); err == nil {
+						size += info.Size()
+					}
+				}
+			}
+			if size > 2<<20 {
+				t.Errorf("after 10 MB of changes to one row, node %v keeps %d bytes", node, size)
+			}
+		}
+	})
+}
+
+func TestASlowDiskHoldsUpOneRound(t *testing.T) {
+	for nodes, want := range map[int]int{3: 2, 4: 3} {
+		virtual.Run(t, fmt.Sprint(nodes), func(t *testing.T) {
+			s := start(t, nodes)
+			s.settle(1, "row", "")
+			s.fault.Store(new(func(node int, _ string) error {
+				if node == 0 {
+					time.Sleep(5 * time.Second)
+				}
+				return nil
+			}))
+			began := time.Now()
+			for i := range 10 {
+				s.settle(1, "row", fmt.Sprint(i))
+				if got := s.holders("row", fmt.Sprint(i)); got != want {
+					t.Fatalf("a row is settled with %d copies, and not %d", got, want)
+				}
+			}
+			if took := time.Since(began); took > 3*roster.Patience {
+				t.Errorf("ten rounds took %v", took)
+			}
+			s.fault.Store(nil)
+			s.Eventually("the slow disk to catch up", func() bool { return s.holders("row", "9") == nodes })
+		})
+	}
+}
+
+func TestACopyLeavesADiskThatRefusesIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 3)
+		s.settle(0, "row", "")
+		s.fault.Store(new(func(int, string) error { return syscall.ENOSPC }))
+		s.settle(0, "row", "full") // A full site must still be able to forget.
+		s.Eventually("a disk to say why it has no copy", func() bool {
+			return strings.Contains(fmt.Sprint(s.Store(0).Keeper.Shards.Disks()), "catalog cannot be written")
+		})
+		s.fault.Store(new(func(_ int, path string) error {
+			if strings.HasPrefix(path, disks[0]) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		s.Eventually("three copies on the other disks", func() bool { return s.holders("row", "full") == 3 })
+	})
+}
