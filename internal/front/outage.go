@@ -51,5 +51,8 @@ func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest)
 		}
 		err = store.Vouch(r, nodes, slices.Compact(slices.Sorted(slices.Values(hosts))))
 	})
+	if err == nil && len(resp.Next) == 0 {
+		err = f.Ingest.Gate.SettleShown(ctx)
+	}
 	return resp, err
 }

@@ -37,6 +37,12 @@ func TestALoneSiteComesBackAsItLastAnswered(t *testing.T) {
 	harness.Heal(t, site)
 	harness.Exits(t, 0, site, nil, "gc")
 	listsOnly(t, site, held, later)
+
+	harness.Exits(t, 0, site, nil, "lock", later.id, "--for", "1h")
+	loseFlash(t, site.Nodes...)
+	harness.Heal(t, site)
+	harness.Exits(t, 1, site, nil, "forget", later.id)
+	listsOnly(t, site, held, later)
 	harness.Exits(t, 0, site, nil, "check", "--read-data")
 }
 

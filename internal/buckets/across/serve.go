@@ -64,7 +64,7 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 		return nil, err
 	}
 	resp := &api.BucketPointsResponse{}
-	return resp, s.Group.Read(ctx, func(r kv.Reader) error {
+	err = s.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range s.Catalog.Visible(r, id.Owner, record.PointsDataset(id.Name), req.After) {
 			if first, _ := s.Catalog.ByKey(r, e.Snapshot.Key); first.Visible() && first.ID != e.ID && first.Held == e.Held {
 				continue // Two sites have found the same clash.
@@ -82,6 +82,10 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 		}
 		return nil
 	})
+	if err == nil && len(resp.Next) == 0 {
+		err = s.Buckets.Gate.SettleShown(ctx)
+	}
+	return resp, err
 }
 
 func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*api.OpenedBucketPoint, error) {

@@ -171,6 +171,7 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 	watch := sync.OnceFunc(func() { o.Group.Watch(o.changes.note) })
 	var last *file
 	var retry time.Time
+	var tried string
 	for ok := true; ok; ok = wait.Nap(ctx, lag, o.wake) {
 		homes := o.Shards.StateHomes(ctx)
 		o.mu.Lock()
@@ -186,7 +187,11 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 		}
 		watch()
 		began := time.Now()
-		last = o.begin(homes[0])
+		if last != nil && last.saved {
+			tried = ""
+		}
+		tried = homes[(slices.Index(homes, tried)+1)%len(homes)] // the best, or the one after a failure
+		last = o.begin(tried)
 		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
 		o.mu.Lock()
 		if o.next = last; last == nil {

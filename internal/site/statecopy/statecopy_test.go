@@ -2,6 +2,7 @@ package statecopy_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -13,9 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statefile"
@@ -160,10 +163,37 @@ func TestTheCopiesStaySmall(t *testing.T) {
 					}
 				}
 			}
-			if size > 2<<20 {
+			if size > 3<<20 {
 				t.Errorf("after 10 MB of changes to one row, node %v keeps %d bytes", node, size)
 			}
 		}
+	})
+}
+
+func TestNoShardGoesWhileTheCopiesNameIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 3)
+		g, row := s.Store(0).Group, &packtable.Pack{ID: pack.ID{1}, Size: 100}
+		for _, m := range g.Members() {
+			row.Shards = append(row.Shards, packtable.Shard{Node: m.ID, Stamp: g.Applied()})
+		}
+		_, added := packtable.Add.Propose(t.Context(), g, row)
+		_, condemned := packtable.Condemn.Propose(t.Context(), g, &[]packtable.Number{1})
+		s.settle(0, "row", "")
+		s.fault.Store(new(func(int, string) error { time.Sleep(10 * time.Second); return nil }))
+		_, dropped := packtable.Drop.Propose(t.Context(), g, &packtable.Dropping{Packs: []packtable.Number{1}, Condemned: g.Applied()})
+		if err := errors.Join(added, condemned, dropped); err != nil {
+			t.Fatal(err)
+		}
+		unswept := func() (nodes int) {
+			g.Look(func(r kv.Reader) { nodes = len(packtable.Littered(r)) })
+			return nodes
+		}
+		if time.Sleep(8 * time.Second); unswept() != 3 {
+			t.Errorf("only %d nodes have kept their shards for the copies", unswept())
+		}
+		s.fault.Store(nil)
+		s.Eventually("the shards to go", func() bool { return unswept() == 0 })
 	})
 }
 

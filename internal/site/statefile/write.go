@@ -19,8 +19,8 @@ const (
 	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
 	leastAhead, mostAhead = 64 << 10, 1 << 20
-	// A file is worn once its changes outweigh half of its base, and leastWorn.
-	leastWorn = 1 << 20
+	// A file is worn once its changes outweigh half of its base, on the disk or in a reader's memory, and are worth a new one.
+	leastWorn, leastWornMemory = 2 << 20, 64 << 20
 )
 
 // Writer writes one file. It is of no use after an error, and no other process adds to its file, so no nonce is used twice.
@@ -34,7 +34,7 @@ type Writer struct {
 	// pending is the frames that go at end. From there to size, the file has zeros.
 	pending   []byte
 	end, size int64
-	// base is the length of the base, and changes the disk or memory that the rest takes, whichever is more.
+	// base is the length of the base, and changes the memory that the rest takes.
 	base, changes int64
 	published     bool
 }
@@ -69,19 +69,21 @@ func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, rows iter.Seq2[[]
 func (w *Writer) Path() string { return w.path }
 
 // Worn reports whether a new file should take this one's place.
-func (w *Writer) Worn() bool { return w.changes > max(leastWorn, w.base/2) }
+func (w *Writer) Worn() bool {
+	return w.end-w.base > max(leastWorn, w.base/2) || w.changes > max(leastWornMemory, w.base/2)
+}
 
 // Append adds the changes that lead to the state of a stamp, and returns once they would survive a power cut.
 func (w *Writer) Append(changes []Row, stamp Stamp) error {
-	before, first, size, total := len(w.pending), 0, 0, 0
+	first, size := 0, 0
 	for i, row := range changes {
-		if size, total = size+row.Size(), total+row.Size(); size >= frameRows {
+		w.changes += int64(row.Size())
+		if size += row.Size(); size >= frameRows {
 			w.add(frame{Rows: changes[first : i+1]})
 			first, size = i+1, 0
 		}
 	}
 	w.add(frame{Rows: changes[first:], Stamp: &stamp})
-	w.changes += int64(max(total, len(w.pending)-before))
 	return w.turn(false, func() error {
 		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), mostAhead)); err != nil || w.published {
 			return err

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -38,6 +39,7 @@ type Gate struct {
 	store    *store.Store
 	rules    Rules
 	listings listings
+	shown    atomic.Pointer[shown]
 	counted  func(context.Context) catalog.Counted
 	addSpare func(context.Context, packtable.Number) error
 	// mostInspected is lower in tests.

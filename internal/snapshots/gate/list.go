@@ -48,7 +48,7 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 	if e.ID != id {
 		return errUnknown(id)
 	}
-	// Others see a listing at once. So the record and the chunks reach the disks before it, and are enough to list the snapshot again.
+	// Other sites hear of a listing at once. So the record and the chunks reach the disks before it, and are enough to list the snapshot again.
 	if err := g.store.Copies.Settle(ctx); err != nil {
 		return err
 	}

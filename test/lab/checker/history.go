@@ -182,6 +182,8 @@ type Event struct {
 	Since time.Duration `json:"since,omitempty"`
 	// Rebuilt marks a wiped site that came back with nothing, so that it must know what it lacks.
 	Rebuilt bool `json:"rebuilt,omitempty"`
+	// FlashLost marks a site that is down, and may lose a commit which it has neither confirmed nor listed.
+	FlashLost bool `json:"flash_lost,omitempty"`
 }
 
 // Snapshot is what a listing says of a snapshot, less what may change.

@@ -78,7 +78,8 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 
 // mayHaveLost reports whether a site may have lost or freed a snapshot while a backup still waited for its reply.
 func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
-	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
+	return len(f.faults(site, b, SiteWiped)) > 0 || slices.ContainsFunc(f.faults(site, b, SiteDown), func(e *Event) bool { return e.FlashLost }) ||
+		f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
 }
 
 // wentBackInto reports whether a site was put back, by t, on disks that were copied during a backup.

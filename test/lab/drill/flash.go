@@ -9,7 +9,7 @@ import (
 )
 
 // loseFlash stops a site under load, by a power cut if that can be had, and takes every node's data folder.
-// A simulation may take two nodes' disks too. The checker excuses no more than for a site that was killed.
+// A simulation may take two nodes' disks too. The site must keep all that it has confirmed or listed.
 func (l *lane) loseFlash(ctx context.Context) error {
 	l.disturbing.Lock()
 	defer l.disturbing.Unlock()
@@ -29,6 +29,7 @@ func (l *lane) loseFlash(ctx context.Context) error {
 		}
 		return errors.Join(err, eachFolder(l.disks.RemoveAll)(diskless...))
 	}, l.site.Nodes...)
+	s.FlashLost = true
 	if kill := s.strike; l.Simulator != nil {
 		s.strike = func() error {
 			err := l.checkAlive(l.site.Nodes...)
