@@ -188,8 +188,8 @@ func isNil(data []byte) bool { return data == nil }
 // Get implements chunk.Source.
 func (c *chunks) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	found, err := c.lend(ctx, names, nil)
-	for i, data := range found {
-		if chunk.Sum(data) != names[i] {
+	for i, name := range names {
+		if chunk.Sum(found[i]) != name {
 			found[i] = nil
 		}
 	}
