@@ -40,11 +40,6 @@ func (s *Site) Check(ctx context.Context) (*Report, error) {
 	}
 	r := &Report{Site: s.name, LostRecords: s.lostRecords}
 	r.ReadBytes = s.chunks.entered.Load()
-	for _, m := range s.chunks.media {
-		if d, ok := m.(*disks); ok {
-			r.BadShards += d.badShards.Load()
-		}
-	}
 	in, named := inspection{chunks: s.chunks, whole: recent.Map[chunk.Name, bool]{Limit: wholeTrees}}, 0
 	for _, e := range s.list.all {
 		if e.Expired {
@@ -60,6 +55,14 @@ func (s *Site) Check(ctx context.Context) (*Report, error) {
 		if r.Snapshots++; len(files) > 0 {
 			r.Damaged = append(r.Damaged, api.Damaged{Brief: api.BriefOf(e.ID, &e.Snapshot), Files: files, MoreFiles: lacking, Sites: []string{}})
 			named += len(files)
+		}
+	}
+	if s.disks != nil {
+		r.BadShards = s.disks.badShards.Load()
+	}
+	if s.disks != nil && len(r.Damaged) > 0 {
+		if err := s.disks.warnOfShortPacks(ctx, s.chunks.index); err != nil {
+			return nil, err
 		}
 	}
 	s.mu.Lock()

@@ -3,10 +3,12 @@ package offline
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,6 +215,20 @@ func TestWorkThatWasCutShortHidesNoChunk(t *testing.T) {
 			leave(s)
 			s.gives(chunks)
 		})
+	}
+}
+
+func TestAMissSaysThatDisksMayHaveBeenLeftOut(t *testing.T) {
+	s := newShelf(t)
+	chunks, blocks := noise(4)
+	s.put(seal(blocks...), 4, 1, 2, 3)
+	var warning error
+	d := &disks{warn: func(err error) { warning = err }, volumes: [][]string{new(disks).findVolumes(t.Context(), s.dir)}}
+	c := newChunks(t.Context(), []medium{d}, t.TempDir())
+	found, err := c.Get(t.Context(), []chunk.Name{chunks[0].Name, chunks[2].Name})
+	check(t, errors.Join(err, c.close()))
+	if found[0] != nil || found[1] == nil || !strings.Contains(fmt.Sprint(warning), "too few shards for 1 of 1 pack") {
+		t.Errorf("it read %d and %d bytes, and warned: %v", len(found[0]), len(found[1]), warning)
 	}
 }
 

@@ -161,8 +161,7 @@ func (d *disks) scan(ctx context.Context, x *index, all bool, v visitor) error {
 	kind := byte(keyUnlisted)
 	if all {
 		kind = keyShards
-	}
-	if err := d.warnOfShortPacks(ctx, x); err != nil {
+	} else if err := d.warnOfShortPacks(ctx, x); err != nil {
 		return err
 	}
 	return d.eachPack(ctx, x, kind, scansAtOnce, func(ref []byte, p *stripedPack) error {

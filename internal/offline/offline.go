@@ -49,6 +49,8 @@ type Site struct {
 	caller  *rpc.Client
 	list    snapshots
 	chunks  *chunks
+	// disks is nil if all of the folders are archives.
+	disks *disks
 	// lostRecords counts the snapshots that an archive has had, and can't name.
 	lostRecords int
 
@@ -109,7 +111,7 @@ func (s *Site) openMedia(ctx context.Context) (media []medium, err error) {
 		if err != nil {
 			return nil, err
 		}
-		media, entries = append(media, d), append(entries, onDisks...)
+		s.disks, media, entries = d, append(media, d), append(entries, onDisks...)
 	}
 	s.list = newSnapshots(entries)
 	return media, context.Cause(ctx)

@@ -108,7 +108,8 @@ func (a *Archiving) open(ctx context.Context) (*Archive, error) {
 		return nil, err
 	}
 	l.KeyCheck = keyCheck(key)
-	return &Archive{a.Dir, l, key, a.Warn}, l.write(a.Dir)
+	err = l.write(a.Dir)
+	return &Archive{a.Dir, l, key, a.Warn}, err
 }
 
 // LooksWritten reports whether a folder has a label or a volume, as archives and seed disks do.

@@ -107,7 +107,7 @@ func readLabel(dir string) (label, error) {
 }
 
 // write replaces a disk's label and then its copy, each whole or not at all.
-func (l label) write(dir string) error {
+func (l *label) write(dir string) error {
 	l.Sum = l.sum()
 	data, err := json.Marshal(l)
 	if err != nil {
