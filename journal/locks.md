@@ -37,3 +37,8 @@ The price is that a rebuilt site holds back space for a lock's whole length agai
 That leaves a site which is cut off or has just been rebuilt, and takes backups without knowing the policy. So a site also locks each covered snapshot that arrives unlocked. Records arrive in causal order, so no snapshot that is older than the policy arrives after it. A rebuild is the exception, since its summaries bring policies early, and so a site locks nothing while it replays.
 
 **A lost snapshot can be forgotten.** The first version refused that too. But a site frees nothing while it lacks a live snapshot's manifest. One locked backup that died with its site would have stopped collection everywhere for seven years. It may now go to the trash, and no further.
+
+## What the simulation sees
+
+Four mutations each take away one rule of snapshots' locks, and `--world locks` found each within eight seeds.
+A fifth ended an object's lock by its date alone. With the drill's bucket programs and wrong clocks in a quarter of the seeds, 24 seeds did not find it, and those with buckets cost five to ten times as much. That world was dropped, so only the tests in `internal/buckets` guard that rule.
