@@ -54,7 +54,7 @@ func (b *bench) backUp(ctx context.Context, label string) error {
 	for i, host := range b.fleet.Hosts {
 		hosts.Go(func() error {
 			defer func() { took[i] = time.Since(began).Seconds() }()
-			return b.command(ctx, host, "backup", "--trust-times", host.Dir)
+			return b.command(ctx, host, "backup", host.Dir)
 		})
 	}
 	if err := hosts.Wait(); err != nil {

@@ -96,7 +96,10 @@ func (b *bench) run(ctx context.Context) (err error) {
 }
 
 func (b *bench) play(ctx context.Context) error {
-	if err := errors.Join(b.playNights(ctx, "first", 1), b.playNights(ctx, "all up", b.nights), b.upgrade(ctx)); err != nil {
+	if err := b.playNights(ctx, "all up", 1+b.nights); err != nil {
+		return err
+	}
+	if err := b.upgrade(ctx); err != nil {
 		return err
 	}
 	status, err := b.status(ctx)
