@@ -49,7 +49,7 @@ func (o Options) Check() error {
 
 // Faults names every kind of fault and disturbance.
 func Faults() []string {
-	return append(Plan{Sites: 2, Nodes: 6, Disks: 2, Racks: 3}.possibleFaults(), disturbanceNames()...)
+	return append(Plan{Sites: 2, Nodes: 7, Disks: 2, Racks: 3}.possibleFaults(), disturbanceNames()...)
 }
 
 func disturbanceNames() []string { return namesOf(new(hardware).allDisturbances()) }
