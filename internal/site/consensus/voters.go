@@ -43,7 +43,7 @@ func (g *Group) keepVoters(r *replica) {
 			switch c, ok := nextVoterChange(members, ranks, r.id); {
 			case !g.reachesMost(members):
 				// Its probes are then no guide: it keeps its majority, so some of those that seem gone are not.
-			case !ok && members.Seats != seatsSettled:
+			case !ok && members.Seats == seatsChanged:
 				_ = g.change(ctx, change{Op: opSettle}) // The next turn tries again.
 			case !ok:
 			case c.Member.Run == r.id:
