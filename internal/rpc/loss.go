@@ -1,18 +1,24 @@
 package rpc
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // A kernel acknowledges packets however busy its programs are, even paused ones. So a packet that stays
 // unacknowledged although it was sent again shows a fault of the network, which no slow answer does.
 
+// A busy network causes a timeout now and then. It counts as loss once the connections to one node have had so many in such a time.
+const manyTimeouts, timeoutMemory = 3, 2 * time.Second
+
 // Delivery is what the kernel knows of the packets that a connection has sent.
 type Delivery struct {
-	// Resent counts those that it has ever sent again.
-	Resent uint32
+	// Resent counts those that it has ever sent again, and Timeouts how often it had to wait for that. Linux counts those from 6.7.
+	Resent   uint32
+	Timeouts uint16
 	// Pending says that some have yet to be acknowledged, and Stuck that the first was lost again after a timeout.
 	Pending, Stuck bool
 }
@@ -37,6 +43,8 @@ type lossWatch struct {
 	mu sync.Mutex
 	// active is nil until somebody asks for losses, since only that empties it.
 	active map[*watchedConn]struct{}
+	// timeouts are the recent ones, by peer.
+	timeouts map[string][]time.Time
 }
 
 type watchedConn struct {
@@ -45,6 +53,7 @@ type watchedConn struct {
 	// written says that it was written to since the last look, and reported is its Resent at the last loss.
 	written  atomic.Bool
 	reported uint32
+	timeouts uint16 // at the last look
 }
 
 // watch returns what must be called before each write to a connection.
@@ -62,24 +71,34 @@ func (l *lossWatch) watch(conn any, peer string) (beforeWrite func()) {
 	}
 }
 
-// Losses returns the nodes of the site to which a connection has become Stuck since the last call, or has
-// lost its packet once more. Those that this node dialled are given by address, and its callers by name.
+// Losses returns the nodes of the site to which a connection has become Stuck since the last call, or has lost its packet
+// once more, or to which timeouts have piled up. Those that this node dialled are given by address, and its callers by name.
 // A connection is Stuck for a third of a second or more.
 func (m *Mux) Losses() (peers []string) {
 	l := &m.losses
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.active == nil {
-		l.active = map[*watchedConn]struct{}{}
+		l.active, l.timeouts = map[*watchedConn]struct{}{}, map[string][]time.Time{}
 	}
 	for w := range l.active {
 		written := w.written.Swap(false)
 		switch d := deliveryOf(w.conn); {
-		case d.Stuck && d.Resent != w.reported:
+		case l.piledUp(w, d.Timeouts) || d.Stuck && d.Resent != w.reported:
 			w.reported, peers = d.Resent, append(peers, w.peer)
 		case !d.Pending && !written:
 			delete(l.active, w)
 		}
 	}
 	return peers
+}
+
+// piledUp notes a connection's new timeouts, and reports whether they make many.
+func (l *lossWatch) piledUp(w *watchedConn, timeouts uint16) bool {
+	if timeouts <= w.timeouts {
+		return false
+	}
+	recent := slices.DeleteFunc(l.timeouts[w.peer], func(at time.Time) bool { return time.Since(at) > timeoutMemory })
+	w.timeouts, l.timeouts[w.peer] = timeouts, append(recent[max(0, len(recent)-manyTimeouts):], time.Now())
+	return len(recent)+1 >= manyTimeouts
 }

@@ -58,7 +58,10 @@ func socketDelivery(socket uintptr) Delivery {
 	const longestTrip = 50 // milliseconds, within a site
 	info, _ := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
 	// Retransmits counts the timeouts since the last acknowledgement.
-	return Delivery{Resent: info.Total_retrans, Pending: info.Unacked > 0 || info.Notsent_bytes > 0, Stuck: info.Retransmits > 0 && info.Last_data_sent > longestTrip}
+	return Delivery{
+		Resent: info.Total_retrans, Timeouts: info.Total_rto,
+		Pending: info.Unacked > 0 || info.Notsent_bytes > 0, Stuck: info.Retransmits > 0 && info.Last_data_sent > longestTrip,
+	}
 }
 
 // lastReceived returns when the kernel last took data of a connection in, or zero.
