@@ -11,8 +11,12 @@ import (
 // A kernel acknowledges packets however busy its programs are, even paused ones. So a packet that stays
 // unacknowledged although it was sent again shows a fault of the network, which no slow answer does.
 
-// A busy network causes a timeout now and then. It counts as loss once the connections to one node have had so many in such a time.
-const manyTimeouts, timeoutMemory = 3, 2 * time.Second
+// A busy network causes timeouts on all links. They count as loss if manyTimeouts come within burstTime
+// on the connections to one node, and that node has had seven in eight of the latest keptTimeouts, as far back as timeoutMemory.
+const (
+	manyTimeouts, burstTime     = 3, 2 * time.Second
+	keptTimeouts, timeoutMemory = 32, time.Minute
+)
 
 // Delivery is what the kernel knows of the packets that a connection has sent.
 type Delivery struct {
@@ -42,9 +46,13 @@ func deliveryOf(c any) (d Delivery) {
 type lossWatch struct {
 	mu sync.Mutex
 	// active is nil until somebody asks for losses, since only that empties it.
-	active map[*watchedConn]struct{}
-	// timeouts are the recent ones, by peer.
-	timeouts map[string][]time.Time
+	active   map[*watchedConn]struct{}
+	timeouts []timeout // oldest first
+}
+
+type timeout struct {
+	peer string
+	at   time.Time
 }
 
 type watchedConn struct {
@@ -79,7 +87,7 @@ func (m *Mux) Losses() (peers []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.active == nil {
-		l.active, l.timeouts = map[*watchedConn]struct{}{}, map[string][]time.Time{}
+		l.active = map[*watchedConn]struct{}{}
 	}
 	for w := range l.active {
 		written := w.written.Swap(false)
@@ -98,7 +106,9 @@ func (l *lossWatch) piledUp(w *watchedConn, timeouts uint16) bool {
 	if timeouts <= w.timeouts {
 		return false
 	}
-	recent := slices.DeleteFunc(l.timeouts[w.peer], func(at time.Time) bool { return time.Since(at) > timeoutMemory })
-	w.timeouts, l.timeouts[w.peer] = timeouts, append(recent[max(0, len(recent)-manyTimeouts):], time.Now())
-	return len(recent)+1 >= manyTimeouts
+	w.timeouts = timeouts
+	l.timeouts = append(l.timeouts[max(0, len(l.timeouts)+1-keptTimeouts):], timeout{w.peer, time.Now()})
+	l.timeouts = slices.DeleteFunc(l.timeouts, func(t timeout) bool { return time.Since(t.at) > timeoutMemory })
+	own := slices.DeleteFunc(slices.Clone(l.timeouts), func(t timeout) bool { return t.peer != w.peer })
+	return len(own) >= manyTimeouts && time.Since(own[len(own)-manyTimeouts].at) < burstTime && 8*len(own) >= 7*len(l.timeouts)
 }

@@ -42,3 +42,16 @@ func TestALossIsAPacketLostAgainOrManyTimeoutsInAShortTime(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeoutsOnEveryLinkAreNoLoss(t *testing.T) {
+	m, kernels := new(Mux), [2]fakeKernel{}
+	m.Losses()
+	writes := []func(){m.losses.watch(&kernels[0], "a"), m.losses.watch(&kernels[1], "b")}
+	for _, i := range []int{0, 1, 0, 0, 0, 1, 1, 1, 1} {
+		writes[i]()
+		kernels[i].state.Timeouts++
+		if lost := m.Losses(); len(lost) > 0 {
+			t.Fatalf("%v counts as lossy", lost)
+		}
+	}
+}
