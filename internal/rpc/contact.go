@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,8 @@ type contact struct {
 	heard atomic.Int64
 	// roundTrip is the quickest that a connection has been accepted.
 	roundTrip atomic.Int64
+	// mtu is that of the last connection's path, or zero.
+	mtu atomic.Uint32
 }
 
 func (c *Client) contact(addr string) *contact {
@@ -36,6 +39,11 @@ func (c *Client) Connected() bool { return c.connected.Load() }
 // RoundTrip returns the quickest that addr has accepted a connection, or zero if it never has.
 func (c *Client) RoundTrip(addr string) time.Duration {
 	return time.Duration(c.contact(addr).roundTrip.Load())
+}
+
+// LargestPacket returns the size of the packets that the kernel may send to addr. If it does not tell, that is a jumbo frame's.
+func (c *Client) LargestPacket(addr string) int {
+	return int(min(cmp.Or(c.contact(addr).mtu.Load(), 9000), 1<<16))
 }
 
 // Heard returns when bytes last arrived from addr on any connection, or zero if

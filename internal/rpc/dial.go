@@ -133,6 +133,7 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 			took = min(took, least)
 		}
 		c.contact(addr).accepted(took)
+		c.contact(addr).mtu.Store(deliveryOf(tcp).MTU)
 		c.connected.Store(true)
 	}
 	return tcp, err

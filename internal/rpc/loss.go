@@ -1,30 +1,33 @@
 package rpc
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // A kernel acknowledges packets however busy its programs are, even paused ones. So a packet that stays
 // unacknowledged although it was sent again shows a fault of the network, which no slow answer does.
-
-// A busy network causes timeouts on all links. They count as loss if manyTimeouts come within burstTime
-// on the connections to one node, and that node has had seven in eight of the latest keptTimeouts, as far back as timeoutMemory.
-const (
-	manyTimeouts, burstTime     = 3, 2 * time.Second
-	keptTimeouts, timeoutMemory = 32, time.Minute
-)
 
 // Delivery is what the kernel knows of the packets that a connection has sent.
 type Delivery struct {
 	// Resent counts those that it has ever sent again, and Timeouts how often it had to wait for that. Linux counts those from 6.7.
 	Resent   uint32
 	Timeouts uint16
-	// Pending says that some have yet to be acknowledged, and Stuck that the first was lost again after a timeout.
-	Pending, Stuck bool
+	// Pending says that some have yet to be acknowledged.
+	Pending bool
+	// Stuck is how often the first of those has been sent again after a timeout, in vain.
+	Stuck int
+	// MTU is the size that it takes the path to carry.
+	MTU uint32
+}
+
+// Timeout is one on a connection to a node of the site.
+type Timeout struct {
+	// Peer is the address that this node dialled, or the name of its caller.
+	Peer string
+	// Stuck is as in Delivery.
+	Stuck int
 }
 
 // deliveryOf takes a socket, or a simulated connection that answers in the kernel's place.
@@ -46,19 +49,13 @@ func deliveryOf(c any) (d Delivery) {
 type lossWatch struct {
 	mu sync.Mutex
 	// active is nil until somebody asks for losses, since only that empties it.
-	active   map[*watchedConn]struct{}
-	timeouts []timeout // oldest first
-}
-
-type timeout struct {
-	peer string
-	at   time.Time
+	active map[*watchedConn]struct{}
 }
 
 type watchedConn struct {
 	conn any
 	peer string
-	// written says that it was written to since the last look, and reported is its Resent at the last loss.
+	// written says that it was written to since the last look, and reported is its Resent when it was last found stuck.
 	written  atomic.Bool
 	reported uint32
 	timeouts uint16 // at the last look
@@ -79,10 +76,8 @@ func (l *lossWatch) watch(conn any, peer string) (beforeWrite func()) {
 	}
 }
 
-// Losses returns the nodes of the site to which a connection has become Stuck since the last call, or has lost its packet
-// once more, or to which timeouts have piled up. Those that this node dialled are given by address, and its callers by name.
-// A connection is Stuck for a third of a second or more.
-func (m *Mux) Losses() (peers []string) {
+// Timeouts returns one for each connection that has had any since the last call.
+func (m *Mux) Timeouts() (found []Timeout) {
 	l := &m.losses
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -92,23 +87,14 @@ func (m *Mux) Losses() (peers []string) {
 	for w := range l.active {
 		written := w.written.Swap(false)
 		switch d := deliveryOf(w.conn); {
-		case l.piledUp(w, d.Timeouts) || d.Stuck && d.Resent != w.reported:
-			w.reported, peers = d.Resent, append(peers, w.peer)
+		case d.Timeouts > w.timeouts || d.Stuck > 0 && d.Resent != w.reported:
+			if w.timeouts = d.Timeouts; d.Stuck > 0 {
+				w.reported = d.Resent
+			}
+			found = append(found, Timeout{w.peer, d.Stuck})
 		case !d.Pending && !written:
 			delete(l.active, w)
 		}
 	}
-	return peers
-}
-
-// piledUp notes a connection's new timeouts, and reports whether they make many.
-func (l *lossWatch) piledUp(w *watchedConn, timeouts uint16) bool {
-	if timeouts <= w.timeouts {
-		return false
-	}
-	w.timeouts = timeouts
-	l.timeouts = append(l.timeouts[max(0, len(l.timeouts)+1-keptTimeouts):], timeout{w.peer, time.Now()})
-	l.timeouts = slices.DeleteFunc(l.timeouts, func(t timeout) bool { return time.Since(t.at) > timeoutMemory })
-	own := slices.DeleteFunc(slices.Clone(l.timeouts), func(t timeout) bool { return t.peer != w.peer })
-	return len(own) >= manyTimeouts && time.Since(own[len(own)-manyTimeouts].at) < burstTime && 8*len(own) >= 7*len(l.timeouts)
+	return found
 }

@@ -57,11 +57,11 @@ func sendingOf(c net.Conn) (s Sending) {
 func socketDelivery(socket uintptr) Delivery {
 	const longestTrip = 50 // milliseconds, within a site
 	info, _ := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
-	// Retransmits counts the timeouts since the last acknowledgement.
-	return Delivery{
-		Resent: info.Total_retrans, Timeouts: info.Total_rto,
-		Pending: info.Unacked > 0 || info.Notsent_bytes > 0, Stuck: info.Retransmits > 0 && info.Last_data_sent > longestTrip,
+	d := Delivery{Resent: info.Total_retrans, Timeouts: info.Total_rto, Pending: info.Unacked > 0 || info.Notsent_bytes > 0, MTU: info.Pmtu}
+	if info.Last_data_sent > longestTrip {
+		d.Stuck = int(info.Retransmits) // the timeouts since the last acknowledgement
 	}
+	return d
 }
 
 // lastReceived returns when the kernel last took data of a connection in, or zero.

@@ -13,8 +13,8 @@ import (
 // Probes are small and use open connections, so they pass on a link that loses every shard or every new connection.
 // An echo tries both. It is rare, except while its link is suspect, and only an echo can end that.
 const (
-	// echoBytes fills the largest packet, even on a connection whose window has yet to grow.
-	echoBytes = 128 << 10
+	// echoPackets is how many of its link's largest packets an echo would fill. One then leaves whole, even while the window is small.
+	echoPackets = 2
 	// echoGaps is the time between echoes on a sound link, in gaps between probes.
 	echoGaps = 100
 	// neighbourGap is that time on one link of each node that is not idle. A host's upload
@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	echoMethod = rpc.Method[[]byte, []byte]{Path: "/consensus/echo", Allow: rpc.SiteNodes, MaxBytes: 2 * echoBytes, Prompt: true}
-	errChoked  = errors.New("large packets are lost")
+	echoMethod = rpc.Method[[]byte, []byte]{Path: "/consensus/echo", Allow: rpc.SiteNodes, MaxBytes: (echoPackets + 1) << 16, Prompt: true}
+	errChoked  = errors.New("its large packets to or from most nodes are lost; check the network's MTU")
 )
 
 func serveEcho(_ context.Context, padding *[]byte) (*[]byte, error) { return padding, nil }
@@ -50,7 +50,7 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 		accepts := p.client.Accepts(timed, addr)
 		cancel()
 		timed, cancel = context.WithTimeout(ctx, echoTimeout)
-		_, err := echoMethod.Call(timed, p.client, addr, new(make([]byte, echoBytes)))
+		_, err := echoMethod.Call(timed, p.client, addr, new(make([]byte, echoPackets*p.client.LargestPacket(addr))))
 		cancel()
 		if rpc.CodeOf(err) == rpc.Unavailable { // Any other refusal has come through, as from a node that takes less.
 			gaps = 1
@@ -78,49 +78,6 @@ func (p *peers) examine(members ...Member) {
 	p.each(members, func(w *watch) { wait.Wake(w.examine) })
 }
 
-// noteLosses raises suspicion of the links to these addresses or names. A machine that is off loses packets too, and is merely down.
-func (p *peers) noteLosses(lossy []string) {
-	if len(lossy) == 0 {
-		return
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for addr, w := range p.watches {
-		if (w.up() || w.spokeLately()) && (slices.Contains(lossy, addr) || slices.Contains(lossy, w.word().Name)) {
-			w.link.raise()
-		}
-	}
-}
-
-// suspects returns the names of the nodes that are present and to which the link is suspect, in order, and those for which that persists.
-func (p *peers) suspects() (names, lasting []string) {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	for _, w := range p.watches {
-		if w.link.raised && w.present() {
-			if names = append(names, w.word().Name); w.link.persists() {
-				lasting = append(lasting, w.word().Name)
-			}
-		}
-	}
-	return distinct(names), distinct(lasting)
-}
-
-// word returns the latest that a node has said, in an answer or in a probe of its own.
-func (w *watch) word() *hello {
-	if w.called.After(w.answered) {
-		return &w.said
-	}
-	return &w.last
-}
-
-func (w *watch) spokeLately() bool {
-	return w.word().Run != 0 && min(time.Since(w.answered), time.Since(w.called)) < callTimeout
-}
-
-// present is up, but lets a suspect link fail some probes.
-func (w *watch) present() bool { return w.up() || w.link.raised && w.spokeLately() }
-
 // choked reports whether echoes have long failed while probes did not. The caller holds mu.
 func (p *peers) choked(w *watch) bool {
 	return !w.unechoed.IsZero() && time.Since(w.unechoed) > p.echoPatience
@@ -137,14 +94,15 @@ func (p *peers) heedEchoes(w *watch, outcome error) error {
 	return outcome
 }
 
-// chokedMembers returns those that still call this node, and whose echoes have long failed.
-func (p *peers) chokedMembers() (names []string) {
+// mostChoked reports whether the echoes of most other nodes have long failed, and not just those of one.
+func (p *peers) mostChoked() bool {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
+	choked := 0
 	for _, w := range p.watches {
-		if p.choked(w) && w.spokeLately() {
-			names = append(names, w.word().Name)
+		if p.choked(w) {
+			choked++
 		}
 	}
-	return names
+	return choked > 1 && 2*choked > len(p.watches)
 }

@@ -99,6 +99,8 @@ type Group struct {
 	endings  endings
 	activity activity
 	wakes    gauge
+	// choked is what mostChoked last said.
+	choked atomic.Bool
 
 	ctx     context.Context // ends when the member stops, with the reason as its cause
 	stop    context.CancelCauseFunc

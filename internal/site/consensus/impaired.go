@@ -149,7 +149,8 @@ func (g *Group) judge() {
 		if !g.activity.idle() {
 			rounds.Do(g.examineNeighbour)
 		}
-		g.peers.noteLosses(g.cfg.Mux.Losses())
+		g.peers.noteTimeouts(g.cfg.Mux.Timeouts())
+		g.choked.Store(g.peers.mostChoked())
 		suspects, _ := g.peers.suspects()
 		if suspected = len(suspects) > 0; suspected && !before { // The fault may be this node's own.
 			g.activity.stir()

@@ -61,14 +61,34 @@ func TestOnlyANodeWithAFaultThatTheOthersLackIsImpaired(t *testing.T) {
 func TestAFaultThatReturnsIsSuspectedForLonger(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		var s suspicion
-		for _, c := range []struct{ peace, want time.Duration }{{0, 4}, {1, 16}, {30, 32}, {1, 32}, {33, 4}} {
-			time.Sleep(c.peace * time.Second)
+		for _, c := range []struct{ peace, want int }{{0, 4}, {1, 16}, {30, 32}, {1, 32}, {33, 4}} {
+			time.Sleep(time.Duration(c.peace) * time.Second)
 			raised := time.Now()
 			for s.raise(); s.raised; s.pass() {
 				time.Sleep(100 * time.Millisecond)
 			}
-			if lasted := time.Since(raised).Round(time.Second); lasted != c.want*time.Second {
+			if lasted := time.Since(raised).Round(time.Second); lasted != time.Duration(c.want)*time.Second {
 				t.Errorf("after %d s of peace it lasted %v, want %d s", c.peace, lasted, c.want)
+			}
+		}
+	})
+}
+
+func TestTimeoutsMakeALinkSuspectOnlyIfTheOthersHaveFew(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		// Each is a link and how often its packet is stuck, or a pause of 20 s. Only the last may make a link suspect.
+		for history, want := range map[string]bool{
+			"a0 a0": false, "a0 a0 a0": true, "a0 - a0 a0": false, "a1": true,
+			"b0 a0 a0 a0 a1 b1 a2": false, "b0 - - a1": true, "b0 a0 a0 a0 a0 a0 a0 a0": true, "b0 c0 a3": true,
+		} {
+			var latest timeouts
+			steps := strings.Fields(history)
+			for i, step := range steps {
+				if step == "-" {
+					time.Sleep(20 * time.Second)
+				} else if got := latest.add(step[:1], int(step[1]-'0')); got != (want && i == len(steps)-1) {
+					t.Errorf("%s: step %d gave %v", history, i+1, got)
+				}
 			}
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -88,5 +89,27 @@ func TestNoNodeIsImpairedWhereAllDisksAreSlow(t *testing.T) {
 			defer syncs[i].Store(0)
 		}
 		expectImpaired(t, s, -1, 20*time.Second)
+	})
+}
+
+func TestNoNodeServesInASiteThatLosesAllPacketsOverTenKiB(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 3)
+		for _, n := range s.Nodes {
+			n.Group.SetEchoPatience(time.Second)
+			n.Mux.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if body, ok := call.Body.(*[]byte); ok && len(*body) > 11_000 {
+					return rpc.Errorf(rpc.Unavailable, "timed out")
+				}
+				return handle()
+			})
+		}
+		for i := range s.Nodes {
+			expectBlocked(s, i, "large packets")
+		}
+		for _, n := range s.Nodes {
+			n.Mux.Intercept(nil)
+		}
+		s.Settle()
 	})
 }

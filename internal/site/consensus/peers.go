@@ -104,12 +104,13 @@ type peers struct {
 	lateAfter, echoPatience time.Duration
 	activity                *activity
 
-	mu      sync.RWMutex
-	watches map[string]*watch     // by address
-	visits  map[string]time.Time  // when each address last called
-	old     map[uint64]oldMachine // by disk
-	leader  *watch                // the last to say that it leads
-	workers sync.WaitGroup
+	mu       sync.RWMutex
+	watches  map[string]*watch     // by address
+	visits   map[string]time.Time  // when each address last called
+	old      map[uint64]oldMachine // by disk
+	leader   *watch                // the last to say that it leads
+	timeouts timeouts
+	workers  sync.WaitGroup
 }
 
 type watch struct {

@@ -49,6 +49,9 @@ func (g *Group) hindrance(r *replica) error {
 	if err := g.cfg.Stalled(); err != nil || r == nil {
 		return err
 	}
+	if g.choked.Load() { // It can store nothing, so its hosts are better off at another site.
+		return errChoked
+	}
 	if verdict := g.peers.impairment(g.cfg.Self.Name); verdict.aside {
 		return errors.New(verdict.why)
 	}

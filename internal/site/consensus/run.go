@@ -346,9 +346,6 @@ func (g *Group) Blocked() string {
 		}
 		return "starting"
 	case r.leader() == 0:
-		if choked := g.peers.chokedMembers(); len(choked) > 0 {
-			return "no leader: large packets to or from " + listOf(choked) + " are lost; check the network's MTU"
-		}
 		var down []string
 		for _, m := range g.membership().voters() {
 			if !g.up(m) && m.Run != r.id {

@@ -29,9 +29,10 @@ type pipe struct {
 	// lastArrival keeps the stream in order. A stall moves it ahead.
 	lastArrival time.Time
 	onLink      bool // It waits for its turn on the link.
-	// lostAgain are the times at which packets are lost after a timeout, and resent counts those that have been reported.
+	// lostAgain are the times at which packets will be lost after a timeout.
 	lostAgain []time.Time
-	resent    uint32
+	// resent counts those that have passed, and delivered is what that was when the pipe was last empty.
+	resent, delivered uint32
 
 	reading, writing side
 }

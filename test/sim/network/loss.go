@@ -49,11 +49,13 @@ func (c *conn) Delivery() rpc.Delivery {
 		return rpc.Delivery{}
 	}
 	if len(p.unsent) > 0 && p.from.network.isCut(p.from, p.to) {
-		return rpc.Delivery{Resent: uint32(now.Unix()), Pending: true, Stuck: true}
+		return rpc.Delivery{Resent: uint32(now.Unix()), Pending: true, Stuck: 1}
 	}
 	before := len(p.lostAgain)
 	p.lostAgain = slices.DeleteFunc(p.lostAgain, now.After)
 	p.resent += uint32(before - len(p.lostAgain))
-	pending := p.lastArrival.After(now)
-	return rpc.Delivery{Resent: p.resent, Pending: pending, Stuck: pending && len(p.lostAgain) < before}
+	if !p.lastArrival.After(now) {
+		p.delivered = p.resent
+	}
+	return rpc.Delivery{Resent: p.resent, Pending: p.lastArrival.After(now), Stuck: int(p.resent - p.delivered)}
 }
