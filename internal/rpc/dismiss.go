@@ -1,7 +1,7 @@
 package rpc
 
 // Dismiss resets the connections of hosts and operators, who then repeat their calls at another node.
-// They would wait for a reply as long as any of it trickles in.
+// They would wait for as long as anything at all trickles in from this one.
 func (m *Mux) Dismiss() {
 	for c := range m.dismissable.Range {
 		conn := c.(*acceptedConn)

@@ -82,23 +82,25 @@ func witnesses(members membership, present map[string]hello) []string {
 	return append(byVote[true], byVote[false]...)
 }
 
-// standsOut reports whether most of a node's links to the others are suspect, and few of those among the others.
+// standsOut reports whether most of a node's links to the others are suspect, and few of those among the others are even shaky.
 // One link alone does not tell which of its ends is at fault.
 func standsOut(name string, others []string, present map[string]hello) bool {
-	suspect := func(a string, to []string) (n int) {
+	suspects := func(a, b string) bool { return slices.Contains(present[a].Suspects, b) }
+	doubts := func(a, b string) bool { return suspects(a, b) || slices.Contains(present[a].Shaky, b) }
+	count := func(a string, to []string, says func(a, b string) bool) (n int) {
 		for _, b := range to {
-			if slices.Contains(present[a].Suspects, b) || slices.Contains(present[b].Suspects, a) {
+			if says(a, b) || says(b, a) {
 				n++
 			}
 		}
 		return n
 	}
-	if own := suspect(name, others); own < 2 || 2*own <= len(others) {
+	if own := count(name, others, suspects); own < 2 || 2*own <= len(others) {
 		return false
 	}
 	links, bad := 0, 0
 	for i, other := range others {
-		links, bad = links+i, bad+suspect(other, others[:i])
+		links, bad = links+i, bad+count(other, others[:i], doubts)
 	}
 	return 3*bad < links
 }
@@ -150,7 +152,9 @@ func (g *Group) judge() {
 			rounds.Do(g.examineNeighbour)
 		}
 		g.peers.noteTimeouts(g.cfg.Mux.Timeouts())
-		g.choked.Store(g.peers.mostChoked())
+		if choked := g.peers.mostChoked(); !g.choked.Swap(choked) && choked {
+			g.cfg.Mux.Dismiss()
+		}
 		suspects, _ := g.peers.suspects()
 		if suspected = len(suspects) > 0; suspected && !before { // The fault may be this node's own.
 			g.activity.stir()

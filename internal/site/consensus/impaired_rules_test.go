@@ -13,7 +13,7 @@ import (
 func TestOnlyANodeWithAFaultThatTheOthersLackIsImpaired(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes int
-		// In links, "ab" means that a suspects its link to b. In want, a capital means set aside.
+		// In links, "ab" means that a suspects its link to b, and "aB" that it is shaky. In want, a capital means set aside.
 		links, crawl, down, want string
 	}{
 		"all its links":                        {3, "ab ac", "", "", "A"},
@@ -23,6 +23,7 @@ func TestOnlyANodeWithAFaultThatTheOthersLackIsImpaired(t *testing.T) {
 		"half of its links":                    {5, "ab ac", "", "", ""},
 		"most of its links":                    {5, "ab ac da", "", "", "A"},
 		"a congested site":                     {5, "ab ac ad bc be de", "", "", ""},
+		"the busiest node of a congested site": {5, "ab ac ad ae bC bE", "", "", ""},
 		"a few links of a large site":          {20, "ab ac ak al am an", "", "", ""},
 		"two nodes of a large site":            {20, "ab ac ad ae af ag tb tc td te tf ta", "", "", "AT"},
 		"a disk":                               {3, "", "a", "", "A"},
@@ -38,7 +39,7 @@ func TestOnlyANodeWithAFaultThatTheOthersLackIsImpaired(t *testing.T) {
 			h.Run = m.Run
 			for link := range strings.FieldsSeq(c.links) {
 				if link[:1] == name {
-					h.Suspects = append(h.Suspects, link[1:])
+					h.Suspects, h.Shaky = append(h.Suspects, link[1:]), append(h.Shaky, strings.ToLower(link[1:]))
 				}
 			}
 			if present[name] = h; strings.Contains(c.down, name) {
@@ -74,21 +75,12 @@ func TestAFaultThatReturnsIsSuspectedForLonger(t *testing.T) {
 	})
 }
 
-func TestTimeoutsMakeALinkSuspectOnlyIfTheOthersHaveFew(t *testing.T) {
+func TestThreeTimeoutsWithinTwoSecondsAreABurst(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		// Each is a link and how often its packet is stuck, or a pause of 20 s. Only the last may make a link suspect.
-		for history, want := range map[string]bool{
-			"a0 a0": false, "a0 a0 a0": true, "a0 - a0 a0": false, "a1": true,
-			"b0 a0 a0 a0 a1 b1 a2": false, "b0 - - a1": true, "b0 a0 a0 a0 a0 a0 a0 a0": true, "b0 c0 a3": true,
-		} {
-			var latest timeouts
-			steps := strings.Fields(history)
-			for i, step := range steps {
-				if step == "-" {
-					time.Sleep(20 * time.Second)
-				} else if got := latest.add(step[:1], int(step[1]-'0')); got != (want && i == len(steps)-1) {
-					t.Errorf("%s: step %d gave %v", history, i+1, got)
-				}
+		var latest timeouts
+		for i, ms := range []int{0, 100, 2000, 100, 100} {
+			if time.Sleep(time.Duration(ms) * time.Millisecond); latest.add() != (i == 4) {
+				t.Errorf("timeout %d is judged wrongly", i+1)
 			}
 		}
 	})

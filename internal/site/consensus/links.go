@@ -1,34 +1,39 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// A busy network causes timeouts on all links. So they make a link suspect only if it has had seven in eight of the latest,
-// and either a packet is stuck on it or manyTimeouts came within burstTime. A packet that is stuck manyTimeouts times always does.
 const (
-	manyTimeouts, burstTime     = 3, 2 * time.Second
-	keptTimeouts, timeoutMemory = 16, 30 * time.Second
+	// A link is suspect once a packet is stuck on it, or burst timeouts have come within burstTime.
+	burst, burstTime = 3, 2 * time.Second
+	// Any timeout leaves it shaky for shakyTime. That is no fault, but a congested network has many such links.
+	shakyTime = 10 * time.Second
 )
 
-// timeouts are the latest on a node's links, oldest first.
-type timeouts []timeout
+// timeouts are the times of the latest on a link, newest first.
+type timeouts [burst]time.Time
 
-type timeout struct {
-	addr string
-	at   time.Time
+// add reports whether one more makes a burst.
+func (t *timeouts) add() bool {
+	copy(t[1:], t[:])
+	t[0] = time.Now()
+	return time.Since(t[burst-1]) < burstTime
 }
 
-// add reports whether one more makes its link suspect.
-func (all *timeouts) add(addr string, stuck int) bool {
-	latest := slices.DeleteFunc((*all)[max(0, len(*all)+1-keptTimeouts):], func(t timeout) bool { return time.Since(t.at) > timeoutMemory })
-	*all = slices.Concat(latest, timeouts{{addr, time.Now()}})
-	own := slices.DeleteFunc(slices.Clone(*all), func(t timeout) bool { return t.addr != addr })
-	burst := len(own) >= manyTimeouts && time.Since(own[len(own)-manyTimeouts].at) < burstTime
-	return stuck >= manyTimeouts || (stuck > 0 || burst) && 8*len(own) >= 7*len(*all)
+// shaky returns the names of the nodes to which the link is.
+func (p *peers) shaky() (names []string) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	since := time.Now().Add(-shakyTime)
+	for _, w := range p.watches {
+		if w.timeouts[0].After(since) {
+			names = append(names, w.word().Name)
+		}
+	}
+	return names
 }
 
 // noteTimeouts takes the kernel's news. A machine that is off loses packets too, and is merely down.
@@ -40,7 +45,7 @@ func (p *peers) noteTimeouts(news []rpc.Timeout) {
 	defer p.mu.Unlock()
 	for _, t := range news {
 		for addr, w := range p.watches {
-			if (t.Peer == addr || t.Peer == w.word().Name) && (w.up() || w.spokeLately()) && p.timeouts.add(addr, t.Stuck) {
+			if (t.Peer == addr || t.Peer == w.word().Name) && (w.up() || w.spokeLately()) && (w.timeouts.add() || t.Stuck > 0) {
 				w.link.raise()
 			}
 		}

@@ -48,6 +48,8 @@ type hello struct {
 	Unreached []string `cbor:",omitempty"`
 	// Suspects are the names of the nodes to which its link is suspect, and Lossy those for which that persists.
 	Suspects, Lossy []string `cbor:",omitempty"`
+	// Shaky are those to which it has lately had a timeout.
+	Shaky []string `cbor:",omitempty"`
 	// Syncing and Waking are from its gauges.
 	Syncing, Waking reading
 	// Waits is why a waiting run founds no epoch.
@@ -104,13 +106,12 @@ type peers struct {
 	lateAfter, echoPatience time.Duration
 	activity                *activity
 
-	mu       sync.RWMutex
-	watches  map[string]*watch     // by address
-	visits   map[string]time.Time  // when each address last called
-	old      map[uint64]oldMachine // by disk
-	leader   *watch                // the last to say that it leads
-	timeouts timeouts
-	workers  sync.WaitGroup
+	mu      sync.RWMutex
+	watches map[string]*watch     // by address
+	visits  map[string]time.Time  // when each address last called
+	old     map[uint64]oldMachine // by disk
+	leader  *watch                // the last to say that it leads
+	workers sync.WaitGroup
 }
 
 type watch struct {
@@ -130,8 +131,9 @@ type watch struct {
 	// unechoed is since when an echo has been awaited, if one is.
 	unechoed time.Time
 	// link is raised by lost packets and by failed calls to a node that runs. examine asks for an echo.
-	link    suspicion
-	examine chan struct{}
+	link     suspicion
+	examine  chan struct{}
+	timeouts timeouts
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
