@@ -14,11 +14,8 @@
 So that commit's leader had the four voters, or those and the demoted node, and the commit is on three of the five disks. One is silent and one may be an old copy, so a third answers with it, and the best log has it after all.
 Two such cold starts share three nodes. One that goes by endings has three of the four voters, and shares two. So one of those remembers its pledge.
 
-**What remains:** The script now shows four voters that came from a cold start without the fifth node. All four are also needed if the fourth has just been promoted, if a fifth has just restarted, or if the demoted node is away too.
-After a promotion or with the demoted node away, a commit may really be on only the silent disk and an old copy. After a cold start no leader can have had three voters, so three of four may well be safe. But the founder applies its entry before that is committed, and I have no proof for the cold starts that overlap it.
+**The rest:** Four voters that came from a cold start, a promotion or a restart still needed all four. The leader now [settles the voters](../cold-start-model.md) after each change, and three of four are then enough.
 
-**How to avoid it:** Bring the node back, or start it on an empty disk, or run the `node recover` that `status` gives.
-
-**Test:** `TestFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote` and `TestADemotedMemberCountsInAColdStartOnlyWhileNoLeaderCanHaveHadFewerVoters`, and `test/known/core/four-voters-need-all-four.py` for the rest.
+**Test:** `TestFourNodesOfFiveRestartASiteAlthoughOneHadLostItsVote` and `TestADemotedMemberCountsInAColdStartOnlyWhileNoLeaderCanHaveHadFewerVoters`, and `TestASiteThatRestartedWithFourVotersRestartsWithoutAnyOneOfThem` for the rest.
 
 **Cost:** None.

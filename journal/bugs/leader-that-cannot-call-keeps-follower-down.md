@@ -10,6 +10,6 @@
 
 **Cause:** `checkAddress` in `internal/site/consensus/join.go` must call the follower back. The leader still has a connection to the other follower, so `reachesMost` holds and it does not step aside.
 
-**Fix:** None yet. Hand the lead to a voter that can call a node whose requests to join keep failing that check.
+**Fix:** Each echo also opens a connection, so the leader is found [impaired](../grey-failures.md) and hands over.
 
-**Test:** `test/known/core/leader-that-cannot-call-keeps-follower-down.py`.
+**Test:** `TestALeaderThatCannotCallLetsARestartedFollowerRejoin`.
