@@ -10,21 +10,26 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// drainLinger is how long an HTTP connection may still bring a request, after its handshake or its last reply.
-const drainLinger = 500 * time.Millisecond
+const (
+	// HTTP can end a connection safely only with a reply, since a request may cross any other end.
+	// So an idle one is given idleLinger to bring a request.
+	idleLinger = 4 * time.Second
+	// handshakeLinger is for a connection that was accepted just before the port closed.
+	handshakeLinger = 250 * time.Millisecond
+)
 
-// drain watches the HTTP requests that are under way.
+// drain watches the HTTP connections.
 type drain struct {
 	begun context.Context
 	begin context.CancelFunc
 
 	mu      sync.Mutex
-	active  map[net.Conn]bool
+	open    map[net.Conn]http.ConnState
 	stirred time.Time
 }
 
 func newDrain() *drain {
-	d := &drain{active: map[net.Conn]bool{}}
+	d := &drain{open: map[net.Conn]http.ConnState{}}
 	d.begun, d.begin = context.WithCancel(context.Background())
 	return d
 }
@@ -32,19 +37,23 @@ func newDrain() *drain {
 func (d *drain) watch(c net.Conn, state http.ConnState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.active, c)
-	switch state {
-	case http.StateActive:
-		d.active[c] = true
-	case http.StateNew, http.StateIdle:
-		d.stirred = time.Now()
+	d.open[c], d.stirred = state, time.Now()
+	if state == http.StateClosed || state == http.StateHijacked {
+		delete(d.open, c)
 	}
 }
 
 func (d *drain) quiet() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.active) == 0 && time.Since(d.stirred) >= drainLinger
+	linger := handshakeLinger
+	for _, state := range d.open {
+		if state == http.StateActive {
+			return false
+		}
+		linger = idleLinger
+	}
+	return time.Since(d.stirred) >= linger
 }
 
 // Drain closes the port, so that clients dial another node, and returns once no HTTP request is under way or ctx ends.
@@ -53,7 +62,7 @@ func (d *drain) quiet() bool {
 func (m *Mux) Drain(ctx context.Context) {
 	m.drain.begin()
 	for !m.drain.quiet() && ctx.Err() == nil {
-		wait.Sleep(ctx, drainLinger/20)
+		wait.Sleep(ctx, handshakeLinger/10)
 	}
 }
 
