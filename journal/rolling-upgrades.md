@@ -33,9 +33,11 @@ finishes its requests over the connections that it has to the other nodes. Hosts
 The first version passed its test, and failed when the upload was held for 25 s: after 15 s the others took the closed port for a
 [grey failure](grey-failures.md), and the node stopped serving. It now says in its probes that it is stopping, and counts as down.
 
-An idle connection was at first given 0.5 s to bring another request. That was also the pause of the test's client, and in one run of four a PUT
-crossed the close and got EOF. HTTP/1.1 can't rule that out, which is one reason why S3 clients repeat requests. The node now waits 4 s while any
+An idle connection was at first given 0.5 s to bring another request. That was also the pause of the test's client, and in two runs of four a PUT
+crossed the close and failed. HTTP/1.1 can't rule that out, which is one reason why S3 clients repeat requests. The node now waits 4 s while any
 connection is open, so a client that is at work is told with a reply. One that wakes in the very millisecond after that must still repeat its request.
+
+In one of the next four runs a node that had just started answered 503, before it had joined. It now holds S3 requests for up to 10 s from its start.
 
 ## The check
 
@@ -53,6 +55,7 @@ rebuilt with the old program. Old and new hosts, streams and an S3 client that r
 |---|---|---|---|---|---|
 | 200 ms between rounds | 796 | 442 | 0 | 0.52 s | 0.19 s |
 | 500 ms, beside other tests | 485 | 225 | 0 | 1.06 s | 0.36 s |
+| The worst of three that passed on two cores | 549 | 291 | 0 | 2.3 s | 1.2 s |
 
 The drill, with `--with upgrade` to the same build beside kills, old disks and cuts, made 378 backups and 697 restores under 40 faults, with no violation.
 

@@ -123,10 +123,22 @@ func (reg Register) bucketKeysAskedBy(r kv.Reader, list []api.Credential) (keys 
 	return keys
 }
 
+// awaitStart holds a request while a node that has just started joins its site, since an S3 client can't be sent to another node.
+func (s *Service) awaitStart(ctx context.Context) {
+	if !s.started.Load() {
+		ctx, cancel := context.WithDeadline(ctx, s.made.Add(startPatience))
+		defer cancel()
+		s.started.Store(s.group.WaitReady(ctx) == nil)
+	}
+}
+
+const startPatience = 10 * time.Second
+
 // CheckBucketKey refuses a key whose holder has shown its secret, if the site knows of a reason to.
 // A key that the site has not heard of passes, so that it works at a site that is cut off. That ends
 // once any node is revoked, since the node's thief can make up such keys.
 func (s *Service) CheckBucketKey(ctx context.Context, key trust.AccessKey, host string) error {
+	s.awaitStart(ctx)
 	if !s.group.Ready() || s.group.CatchUp(ctx) != nil {
 		return rpc.Errorf(rpc.Unavailable, "this node has not caught up with its site")
 	}

@@ -29,6 +29,9 @@ const (
 
 // Service is one node's part in granting and refusing access.
 type Service struct {
+	made    time.Time
+	started atomic.Bool
+
 	register Register
 	group    *consensus.Group
 	creds    *trust.Credentials
@@ -44,7 +47,7 @@ type Service struct {
 
 // New serves the register on mux, and makes mux refuse revoked credentials.
 func New(group *consensus.Group, register Register, creds *trust.Credentials, mux *rpc.Mux) *Service {
-	s := &Service{register: register, group: group, creds: creds, wake: make(chan struct{}, 1)}
+	s := &Service{made: time.Now(), register: register, group: group, creds: creds, wake: make(chan struct{}, 1)}
 	s.copyRevokedNodes()
 	mux.Guard(s.Check)
 	api.Issue.Handle(mux, s.issue)
