@@ -76,7 +76,8 @@ A network as bad as the last column's can still set a node aside for some second
 ## A whole network that loses large packets
 
 No node stands out there. At 7736eb4b, echoes of 10 KiB passed, backups hung for as long as the fault lasted, and `status` said healthy.
-An echo now fills two packets of its link's MTU. `status` warns after some seconds. After about 23 s each node says that it cannot serve, and why, and hosts go to their next site.
+An echo now fills two packets of its link's MTU. `status` warns after some seconds. After about 23 s each node says that it cannot serve, and why.
+Hosts still hung, since a node sends no heartbeat for a request whose start is lost, and its answers to pings passed for signs of life. A host now heeds what those answers say. Three backups were then saved at the next site after 25, 40 and 41 s.
 Carrying on with smaller packets is what `net.ipv4.tcp_mtu_probing` is for, and I did not build it again.
 
 ## Not covered

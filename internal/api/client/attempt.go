@@ -16,6 +16,8 @@ type attempt struct {
 	withdraw context.CancelFunc
 	// delivered says that the node has the whole of a large request, and unready what its last heartbeat said.
 	delivered, unready atomic.Bool
+	// beaten says that a heartbeat has come. None does while the start of the request is being lost.
+	beaten atomic.Bool
 	// stalled belongs to the call's goroutine.
 	stalled bool
 }
@@ -59,8 +61,9 @@ func (a *attempt) run(ctx context.Context) {
 		} else {
 			silence += site.Timing.Check
 		}
+		unready := a.unready.Load() || !a.beaten.Load() && site.saidUnready(a.node, a.began)
 		// A node that has stalled must be heard again, not merely get more patience.
-		if well := !a.unready.Load() && (silence == 0 || healthy && silence < site.stall(a.node)); well != healthy {
+		if well := !unready && (silence == 0 || healthy && silence < site.stall(a.node)); well != healthy {
 			healthy = well
 			a.report(ctx, event{attempt: a, healthy: healthy})
 		}
@@ -69,7 +72,7 @@ func (a *attempt) run(ctx context.Context) {
 
 func (a *attempt) trace() *rpc.Trace {
 	return &rpc.Trace{
-		Heartbeat: func(ready bool) { a.unready.Store(!ready) },
+		Heartbeat: func(ready bool) { a.unready.Store(!ready); a.beaten.Store(true) },
 		Received: func(took time.Duration, rate uint64) {
 			a.call.site.noteRate(rate)
 			a.delivered.Store(true)

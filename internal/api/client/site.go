@@ -246,6 +246,13 @@ func (s *Site) served(n *node) {
 	s.answered, s.lastReady = true, time.Now()
 }
 
+// saidUnready reports whether n has failed since that time, and its last word was that it can't serve.
+func (s *Site) saidUnready(n *node, since time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return n.problem != nil && n.failed.After(since)
+}
+
 // queuing reports whether the site has accepted a connection but never answered.
 // Every further connection then lengthens the queue that this host may be in.
 func (s *Site) queuing() bool { return !s.answered && s.rpc.Connected() }
