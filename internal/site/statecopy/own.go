@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A file is written anew after a day at the latest, which takes the place of a scrub.
-	longestLife = 24 * time.Hour
+	// A file is written anew after a day at the latest, which takes the place of a scrub. On a busy site, a small one wears out in moments.
+	longestLife, shortestBusyLife = 24 * time.Hour, 10 * time.Second
 	// basePatience is how long rounds wait for a node that has no file yet. A large state takes longer, and backups must go on.
 	basePatience = 5 * time.Second
 	// After a failure, the next file is begun in retryAfter, or once ten times as long has passed as the last base took.
@@ -60,6 +60,11 @@ type file struct {
 	// at is the state that it holds. A save changes it and the rest, under ownCopy.mu.
 	at          statefile.Stamp
 	saved, worn bool
+}
+
+func (f *file) spent(idle bool) bool {
+	age := time.Since(f.begun)
+	return age > longestLife || f.worn && (idle || age > shortestBusyLife)
 }
 
 func newOwnCopy(cfg Config) *ownCopy {
@@ -179,7 +184,7 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 			o.expected = time.Now().Add(basePatience)
 		}
 		f := o.fileFor(0)
-		due := f == nil || f.worn || time.Since(f.begun) > longestLife || !slices.Contains(homes, f.dir)
+		due := f == nil || f.spent(o.Group.Idle()) || !slices.Contains(homes, f.dir)
 		due = due && o.next == nil && len(homes) > 0 && (last != nil && last.saved || time.Now().After(retry))
 		o.mu.Unlock()
 		if !due {

@@ -18,9 +18,9 @@ const (
 	baseRun = 16 << 20
 	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
-	leastAhead, mostAhead = 64 << 10, 1 << 20
+	leastAhead, mostAhead = 32 << 10, 1 << 20
 	// A file is worn once its changes outweigh half of its base, on the disk or in a reader's memory, and are worth a new one.
-	leastWorn, leastWornMemory = 2 << 20, 64 << 20
+	leastWorn, leastWornMemory = 64 << 10, 64 << 20
 )
 
 // Writer writes one file. It is of no use after an error, and no other process adds to its file, so no nonce is used twice.

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -139,9 +140,21 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 	})
 }
 
+// shardBytes counts a node's copy of the site's state only as far as that is larger than the state in its data folder.
 func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
-	for _, f := range s.shardFiles(site.Nodes...) {
-		total += f.Space
+	for _, node := range site.Nodes {
+		var excess int64
+		for _, f := range s.disks.Files(filepath.Join(node.DataDir, "consensus")) {
+			excess -= f.Space
+		}
+		for _, f := range s.shardFiles(node) {
+			if filepath.Base(filepath.Dir(f.Path)) == "state" {
+				excess += f.Space
+			} else {
+				total += f.Space
+			}
+		}
+		total += max(excess, 0)
 	}
 	return total
 }
