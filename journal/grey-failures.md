@@ -68,6 +68,9 @@ The table counts changes of verdict at all nodes, so 12 is one node set aside on
 I expected the third to work. But a port that overflows draws the timeouts of all its senders, just as a bad cable does. Only the other links tell the two apart.
 A network as bad as the last column's can still set a node aside for some seconds. Linux counts single timeouts from 6.7, so older kernels have only the first rule.
 
+Forty nodes on four busy cores had no verdict under load. A hundred did not get healthy there in 50 s, and neither did they at 7736eb4b.
+They logged 205 changes of verdict while starting, which is about one node set aside once. I did not find out which evidence caused that.
+
 ## What else I got wrong
 
 - **Hosts did not leave.** With the node set aside after 1.3 s, a restore still took 6.4 s, since a host waits while any of a reply trickles in. The node now resets its hosts' connections.
