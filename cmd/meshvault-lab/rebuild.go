@@ -51,7 +51,8 @@ func newRebuild(o *options) *cobra.Command {
 	f.SortFlags = false
 	f.IntVar(&nodes, "nodes", 12, "nodes at the site, each with one spindle")
 	f.IntVar(&r.FillMiB, "fill", 4096, "fill the site with this many `MiB` of noise")
-	f.IntVar(&r.Hosts, "hosts", 0, "hosts that back up scattered edits and new data, without a pause, during the rebuild")
+	f.IntVar(&r.Hosts, "hosts", 0, "hosts that back up scattered edits and new data during the rebuild")
+	f.DurationVar(&r.Pause, "pause", 0, "how long each of those hosts rests between backups; with none, they keep the spindles busy")
 	f.DurationVar(&r.Baseline, "baseline", 10*time.Second, "how long those hosts back up before the rebuild, for comparison")
 	f.BoolVar(&r.Replace, "replace", false, "restart the lost node with an empty disk, instead of removing it")
 	f.BoolVar(&r.Kill, "kill", false, "kill and restart another node after a third of the rebuild")

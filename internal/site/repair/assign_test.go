@@ -74,3 +74,23 @@ func TestNodesThatHaveDoneTheirShareDivideWhatASlowOneHasNotBegun(t *testing.T) 
 		t.Error("a lone pack is repaired twice")
 	}
 }
+
+func TestAPassListsFewPacksHoweverManyWait(t *testing.T) {
+	const packs, shapes, workers = 12_000_000, 200, 100
+	a, listed := assignment{workers: workers, self: 42}, 0
+	first := map[*backlog]packtable.Number{}
+	for i := range packtable.Number(shapes) {
+		b := &backlog{packs: packs / shapes, size: packSize, progress: new(progress)}
+		a.backlogs, first[b] = append(a.backlogs, b), i+1
+	}
+	a.list = func(b *backlog, _ packtable.Number) iter.Seq[packtable.Number] {
+		return func(yield func(packtable.Number) bool) {
+			for n := first[b]; n <= packs && yield(n); n += 1 + mix(n^first[b])%(2*shapes) {
+				listed++
+			}
+		}
+	}
+	if tasks := a.tasks(); len(tasks) < passPacks || listed > 2*workers*(passPacks+shapes) {
+		t.Errorf("%d packs were listed for %d tasks", listed, len(tasks))
+	}
+}

@@ -164,6 +164,7 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	}
 	if !more {
 		r.flight.drain()
+		r.flight.window = leastWindow
 	}
 	return more
 }

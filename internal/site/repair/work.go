@@ -14,9 +14,9 @@ import (
 
 const (
 	// The bytes of packs that a node has under repair stay within these bounds. They
-	// grow while a pack takes less than queued, and shrink when it takes more or fails: the disks or
+	// grow while a pack takes less than queued, and shrink when it takes more: the disks or
 	// links are then full, and more would only crowd out the nodes' heartbeats.
-	leastWindow, firstWindow, mostWindow = store.PackSize / 2, stripe.StretchPacks * store.PackSize, 2 * firstWindow
+	leastWindow, mostWindow = store.PackSize / 2, 2 * stripe.StretchPacks * store.PackSize
 	// The reads for a pack with no spare give way to nobody, so their queues must be shorter.
 	queued, queuedExposed = 4 * roster.Patience, roster.Patience
 	// leastWeight is what a small pack counts as. Its repair is mostly waiting for
@@ -103,7 +103,7 @@ type flight struct {
 }
 
 func newFlight() flight {
-	return flight{packs: map[packtable.Number]bool{}, window: firstWindow, ended: make(chan *task)}
+	return flight{packs: map[packtable.Number]bool{}, window: leastWindow, ended: make(chan *task)}
 }
 
 func (f *flight) start(t *task, mend func() (bool, error)) {
@@ -126,11 +126,15 @@ func (f *flight) awaitOne() {
 	t := <-f.ended
 	delete(f.packs, t.number)
 	f.weight -= t.weight
+	limit := queued
+	if t.urgency == exposed {
+		limit = queuedExposed
+	}
 	switch {
-	case t.took > queued, t.urgency == exposed && t.took > queuedExposed, t.err != nil && !errors.Is(t.err, errHalted):
+	case t.took > limit:
 		f.window = max(f.window-t.weight/2, leastWindow)
-	case t.mended:
-		f.window = min(f.window+t.weight, mostWindow)
+	case t.mended: // The sooner it was done, the more room there is.
+		f.window = min(f.window+int64(float64(t.weight)*(float64(limit)/float64(max(t.took, limit/stripe.StretchPacks))-1)), mostWindow)
 	}
 	// A shape is put off only while its last word is a failure.
 	switch {

@@ -127,7 +127,7 @@ func (all *hosts) during(ctx context.Context, do func() error) (Backups, error) 
 	var done atomic.Bool
 	for _, h := range all.nightly {
 		group.Go(func() error {
-			for !done.Load() {
+			for ; !done.Load(); time.Sleep(all.Pause * time.Duration(all.Slow)) {
 				if err := h.changeOvernight(); err != nil {
 					return err
 				}

@@ -30,6 +30,7 @@ type Options struct {
 	FillMiB  int           // the noise that the site holds
 	Hosts    int           // back up one night after another during the rebuild
 	Baseline time.Duration // how long they do so before it
+	Pause    time.Duration // between a host's backups, before Slow multiplies it
 	Replace  bool          // the lost node returns with an empty disk, and is not removed
 	Kill     bool          // another node is killed and restarted in mid-rebuild
 	// Slow has the spindles take that many times as long, so that few cores can keep them busy. Rates are multiplied by it.
