@@ -19,7 +19,7 @@ A copy must not make "absent" wrong:
 | The source's index comes from another history of the pack table | The receiver compares the source's last pack with its own table |
 | The receiver gives the partition up and takes it on again meanwhile | Any change of its partitions voids the copy |
 
-"Present" is as safe as it was, since an entry counts only if the pack table agrees. Nothing that is stored has changed, so an old index opens as it is. A node of an earlier build refuses the call, and trailers take over.
+"Present" is as safe as it was, since an entry counts only if the pack table agrees. Nothing that is stored has changed, so an old index opens as it is.
 
 ## Options
 

@@ -38,12 +38,13 @@ These are single runs of `meshvault-lab rebuild --slow 3` on four busy cores, so
 I expected stretches alone to join most reads. A trace showed two reasons why they did not. The window grew by one pack a round, so it held a whole stretch only when so short a rebuild was over.
 And for 2.5 s after a removal the nodes disagreed on who was working, since some reports still missed the removed node. They then repaired the same packs.
 
-Starting with a whole stretch choked a slow LAN again: `test/rebuild-rate 6 80 60` moved twenty bytes for each that it rebuilt, and took 51 s. The window now starts small, and grows by how much sooner than 2 s a pack was done.
-@RR@
+Starting with a whole stretch choked a slow LAN again: `test/rebuild-rate 6 80 60` moved twenty bytes for each that it rebuilt, and took 51 s.
+A window that starts small, and grows by how much sooner than 2 s a pack was done, took 19 s there. But on spindles it cost 90 s for a GB in place of 75.
+So only a node with spindles starts with a whole stretch. On so slow a LAN, such a node still wastes its start.
 
 ## Results
 
-On 32 quiet cores, old and new in turn, with about 1 GB lost. The new build is "Pin the messages that copy the index", which started with a whole stretch. Every restore was right, with two more nodes down.
+On 32 quiet cores, old and new in turn, with about 1 GB lost. The new build is "Pin the messages that copy the index", whose window started as it does now, and grew more slowly. Every restore was right, with two more nodes down.
 
 | MB/s | 7736eb4b | New | Busiest spindle's time, of the whole |
 |---|---|---|---|
@@ -59,9 +60,8 @@ These are single runs on four cores. The backups also pay for reconstructing wha
 |---|---|---|
 | 7736eb4b, no pause, `--slow 1` | 5 | 3.25 times as long |
 | New, no pause, `--slow 3` | 19 | 2.07 times |
-@NIGHT@
+| New but for a small first window, `--pause 2s --slow 3` | 75 | 1.67 times |
 
 ## Costs
 
 A node's peak memory was 935 to 1,068 MB, against 719 to 959. Without its rests, repair gives way to a busy LAN only when a pack takes over 2 s, and I did not measure backups in that case.
-While a site runs two builds, their nodes divide the packs differently, so some are repaired twice, and the last few of a rebuild may wait until the upgrade has ended.

@@ -164,7 +164,7 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	}
 	if !more {
 		r.flight.drain()
-		r.flight.window = leastWindow
+		r.flight.window = firstWindow(workers[self])
 	}
 	return more
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// The bytes of packs that a node has under repair stay within these bounds. They
-	// grow while a pack takes less than queued, and shrink when it takes more: the disks or
+	// grow while a pack takes less than queued, and shrink when it takes more or fails: the disks or
 	// links are then full, and more would only crowd out the nodes' heartbeats.
 	leastWindow, mostWindow = store.PackSize / 2, 2 * stripe.StretchPacks * store.PackSize
 	// The reads for a pack with no spare give way to nobody, so their queues must be shorter.
@@ -102,6 +102,14 @@ type flight struct {
 	failure error
 }
 
+// firstWindow is small, in case the LAN is slow. But spindles need a whole stretch at once to join its reads.
+func firstWindow(self *roster.Node) int64 {
+	if self.HasSpindles() {
+		return mostWindow / 2
+	}
+	return leastWindow
+}
+
 func newFlight() flight {
 	return flight{packs: map[packtable.Number]bool{}, window: leastWindow, ended: make(chan *task)}
 }
@@ -131,10 +139,10 @@ func (f *flight) awaitOne() {
 		limit = queuedExposed
 	}
 	switch {
-	case t.took > limit:
+	case t.took > limit, t.err != nil && !errors.Is(t.err, errHalted):
 		f.window = max(f.window-t.weight/2, leastWindow)
 	case t.mended: // The sooner it was done, the more room there is.
-		f.window = min(f.window+int64(float64(t.weight)*(float64(limit)/float64(max(t.took, limit/stripe.StretchPacks))-1)), mostWindow)
+		f.window = min(f.window+t.weight*int64(limit/max(t.took, limit/stripe.StretchPacks)), mostWindow)
 	}
 	// A shape is put off only while its last word is a failure.
 	switch {
