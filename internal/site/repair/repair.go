@@ -62,8 +62,8 @@ type Repair struct {
 	// Packs added after settled may still get a late shard from their writer.
 	settled, settling consensus.Position
 	sampled           time.Time
-	// nextThird is when this node may next give a pack a third parity shard.
-	nextThird time.Time
+	// lastThird is when this node last gave a pack a third parity shard.
+	lastThird time.Time
 	// whole is since when an empty disk of this node has been needed by no pack.
 	whole time.Time
 }

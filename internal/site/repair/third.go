@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
@@ -12,17 +13,22 @@ import (
 
 // thirdReadEvery is the rest for each shard that a node reads in order to add a third parity shard. It leaves
 // a site of one spindle a node six sevenths of their time, and gets through 180 TB on twelve nodes in eleven days.
-const thirdReadEvery = time.Second / pack.MaxData
+// It is busyRests times as long while the site serves hosts or other sites.
+const thirdReadEvery, busyRests = time.Second / pack.MaxData, 4
 
 // trickle holds back tasks that add a third parity shard, but for one now and then.
 func (r *Repair) trickle(tasks []*task) []*task {
 	if len(tasks) == 0 || tasks[0].urgency != thirdDue {
 		return tasks
 	}
-	if time.Now().Before(r.nextThird) {
+	rest := time.Duration(tasks[0].shape.Data) * thirdReadEvery
+	if pace.Busy(r.store) {
+		rest *= busyRests
+	}
+	if time.Since(r.lastThird) < rest {
 		return nil
 	}
-	r.nextThird = time.Now().Add(time.Duration(tasks[0].shape.Data) * thirdReadEvery)
+	r.lastThird = time.Now()
 	return tasks[:1]
 }
 
