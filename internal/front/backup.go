@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -64,6 +65,7 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 	if err != nil {
 		return nil, err
 	}
+	f.Detector.Committed(catalog.DatasetName{Host: req.Host, Dataset: req.Dataset})
 	return &api.CommitResponse{Snapshot: f.describeID(outcome.Saved), Missing: outcome.Missing, BaseGone: outcome.BaseGone}, nil
 }
 

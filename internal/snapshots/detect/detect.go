@@ -2,7 +2,8 @@
 // than the one before, or has lost nearly all of its content, and names the last good snapshot so
 // that policies keep it. Slow and disguised attacks are left to the retention floor.
 //
-// A node of the site that took the backup judges it at once. Any node of any site that lists the
+// The node that took the commit judges it at once, since it has just read the same manifests.
+// Any node of any site that lists the
 // snapshot does so if the verdict stays pending. journal/detector.md gives the reasons and measurements.
 package detect
 
@@ -25,6 +26,8 @@ import (
 const (
 	// takeOver is how long a verdict is pending before another site steps in. The other nodes of any site wait twice as long.
 	takeOver = 30 * time.Second
+	// standIn is how long before one node of the site that took the backup does so.
+	standIn = 5 * time.Second
 	// A node that has been asked for a verdict steps in after hurry, and the caller gives up after maxWait.
 	hurry, maxWait = 2 * time.Second, 8 * time.Second
 	// tries is how often a node tries to read what it compares, before it leaves that to the job's next verdict.
@@ -61,6 +64,8 @@ type task struct {
 	since, retry    time.Time
 	failures        int
 	running, urgent bool
+	// own says that this node has taken a commit of the dataset.
+	own bool
 }
 
 // New returns a detector, which does nothing until it is Run.
@@ -151,8 +156,11 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 			if len(live) > 0 && live[crc32.ChecksumIEEE([]byte(name.Host+name.Dataset))%uint32(len(live))].Name == self {
 				delay = takeOver
 				if e, _ := d.Catalog.Lookup(r, id); e.Snapshot.Origin == d.Catalog.Site {
-					delay = 0
+					delay = standIn
 				}
+			}
+			if t.own {
+				delay = 0
 			}
 			if t.urgent {
 				delay = min(delay, hurry)
@@ -235,9 +243,22 @@ func (d *Detector) urge(names []catalog.DatasetName) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, name := range names {
-		if d.tasks[name] == nil {
-			d.tasks[name] = &task{since: time.Now()}
-		}
-		d.tasks[name].urgent = true
+		d.taskFor(name).urgent = true
 	}
+}
+
+// Committed tells the detector that this node has just added a snapshot to a dataset.
+func (d *Detector) Committed(name catalog.DatasetName) {
+	defer d.nudge()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.taskFor(name).own = true
+}
+
+// taskFor needs mu.
+func (d *Detector) taskFor(name catalog.DatasetName) *task {
+	if d.tasks[name] == nil {
+		d.tasks[name] = &task{since: time.Now()}
+	}
+	return d.tasks[name]
 }
