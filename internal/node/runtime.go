@@ -46,6 +46,9 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	}
 }
 
+// stateCache is the part of a large cache that goes to the pack table and the catalog.
+func stateCache(cfg *config.Node) int64 { return max(cfg.CacheSize-config.DefaultCache, 0) / 6 }
+
 // neighbours counts the site's nodes that have this node's address, itself included.
 func neighbours(cfg *config.Node) (count int) {
 	self, _, _ := net.SplitHostPort(cfg.Addr)

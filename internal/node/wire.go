@@ -53,7 +53,7 @@ func (n *node) wire() error {
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,
 		FS: n.reserve.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.reserve.Err, Damaged: n.reserve.Fail,
-		Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
+		ExtraCache: stateCache(cfg), Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
 		FindCopy: func(ctx context.Context) (*statefile.Copy, error) {
 			return statefile.Newest(ctx, vfs.Default, shard.StateDirs(vfs.Default, cfg.Disks, ownerOf(cfg).label()), creds.Secret("pack"))
 		},
@@ -77,7 +77,7 @@ func (n *node) wire() error {
 	// The site's chunks, and the other sites.
 	parts, err := datapath.Open(datapath.Config{
 		Store: store.Config{
-			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize,
+			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize - stateCache(cfg),
 			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.reserve.FS(headroom.Compactions),
 			IndexFS: n.reserve.FS(headroom.Flushes, headroom.Compactions),
 		},

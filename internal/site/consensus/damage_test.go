@@ -15,7 +15,7 @@ import (
 func TestDamageToATableIsReportedInPlaceOfAPanic(t *testing.T) {
 	for _, badSector := range []bool{false, true} {
 		log, fs := slog.New(slog.DiscardHandler), vfs.FS(vfs.NewMem())
-		d, err := openDisk(fs, "dir", log, nil)
+		d, err := openDisk(fs, "dir", 0, log, nil)
 		must(err)
 		must(errors.Join(d.db.Flush(), d.db.Close()))
 		files, err := fs.List("dir")
@@ -36,7 +36,7 @@ func TestDamageToATableIsReportedInPlaceOfAPanic(t *testing.T) {
 		}))
 		reported := make(chan error, 1)
 		go func() {
-			_, _ = openDisk(fs, "dir", log, func(err error) { reported <- err; select {} })
+			_, _ = openDisk(fs, "dir", 0, log, func(err error) { reported <- err; select {} })
 			reported <- nil
 		}()
 		if err := <-reported; err == nil || errors.Is(err, syscall.EIO) != badSector {

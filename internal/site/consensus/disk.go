@@ -46,11 +46,11 @@ type disk struct {
 	hot     hotRows
 }
 
-func openDisk(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*disk, error) {
+func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged func(error)) (*disk, error) {
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't compact the site's state yet", "error", err) })
 	options := &pebble.Options{
 		FS: paced, Logger: libraryLog{log}, FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize: 64 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4,
+		CacheSize: 64<<20 + extraCache, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4,
 		EventListener: &pebble.EventListener{BackgroundError: paced.Failed},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -59,6 +59,8 @@ type Config struct {
 	Dir      string
 	Mux      *rpc.Mux
 	Client   *rpc.Client
+	// ExtraCache is memory for caching a large state, in bytes.
+	ExtraCache int64
 	// Damaged, if set, is told of rot or a bad sector in Dir, in place of a panic. It must not return.
 	Damaged func(error)
 	// Commands must be the same on every member, but for those of a format that is not on.
@@ -138,7 +140,7 @@ func Open(cfg Config) (*Group, error) {
 		}
 		commands[c.kind()] = c
 	}
-	d, err := openDisk(cfg.FS, cfg.Dir, cfg.Log, cfg.Damaged)
+	d, err := openDisk(cfg.FS, cfg.Dir, cfg.ExtraCache, cfg.Log, cfg.Damaged)
 	if err != nil {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}

@@ -231,7 +231,7 @@ func TestLogMatchesAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs := vfs.NewCrashableMem()
 		open := func() *raftLog {
-			d, err := openDisk(fs, "dir", slog.New(slog.DiscardHandler), nil)
+			d, err := openDisk(fs, "dir", 0, slog.New(slog.DiscardHandler), nil)
 			must(err)
 			return openLog(d)
 		}
