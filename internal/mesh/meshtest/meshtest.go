@@ -232,6 +232,7 @@ func (s *Site) Prove(snap *Snapshot, base record.ID) *gate.Proof {
 // Present asks the gate to commit a proven snapshot.
 func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
 	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
+	s.Lead().Detector.Committed(catalog.DatasetName{Host: snap.Host, Dataset: "d"})
 	return err
 }
 
