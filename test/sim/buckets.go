@@ -24,7 +24,10 @@ func buckets(d dice, p *Plan) {
 }
 
 // Dial is part of drill.Simulator.
-func (h *hardware) Dial(ctx context.Context, _, address string) (net.Conn, error) {
+func (h *hardware) Dial(ctx context.Context, kind, address string) (net.Conn, error) {
+	if kind == "unix" {
+		return h.sockets.Host(0).Dial(ctx, h.sockets.address(address))
+	}
 	at := slices.IndexFunc(h.sites, func(s *site) bool {
 		return slices.ContainsFunc(s.nodes, func(p *program) bool { return p.host.Address == address })
 	})

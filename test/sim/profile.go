@@ -37,6 +37,7 @@ func profiles() []profile {
 		{"latecomers", 0, latecomers},
 		{"flash", 0, flash},
 		{"locks", 0, locks},
+		{"images", 0, images},
 	}
 }
 

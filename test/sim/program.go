@@ -39,8 +39,9 @@ type service struct {
 type program struct {
 	*process.Process
 	*service
-	host      *network.Host
-	interrupt context.CancelFunc
+	// local is for Unix sockets.
+	host, local *network.Host
+	interrupt   context.CancelFunc
 	// A node has a name, and once it has opened that, a Raft group.
 	name  string
 	group *consensus.Group
@@ -73,10 +74,10 @@ func (v *service) isNode() bool { return len(v.folders) > 0 }
 func (v *service) launch() {
 	s := v.site
 	ctx, interrupt := context.WithCancel(context.Background())
-	p := &program{service: v, host: s.network.Host(s.index), interrupt: interrupt}
+	p := &program{service: v, host: s.network.Host(s.index), local: s.world.sockets.Host(0), interrupt: interrupt}
 	p.Process = process.Start(process.Config{
 		Main: func() int { return cli.Run(ctx, v.args, strings.NewReader(""), v.stdout, v.stderr) },
-		Env:  v.env, Stderr: v.stderr, Network: p.host, Ended: p.leave,
+		Env:  v.env, Stderr: v.stderr, Network: p, Ended: p.leave,
 	})
 	v.run, v.crashed = p, false
 	if v.isNode() {
@@ -95,6 +96,7 @@ func (v *service) launch() {
 func (p *program) leave() {
 	s := p.site
 	p.host.Close()
+	p.local.Close()
 	for _, dir := range p.folders {
 		s.disks.Unlock(dir)
 	}

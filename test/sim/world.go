@@ -29,6 +29,7 @@ const Evidence = "evidence"
 type world struct {
 	*disk.FS
 	network *network.Network
+	sockets *sockets
 	sites   []*site
 	// running holds the nodes of every site and twin.
 	running map[*process.Process]*program
@@ -39,7 +40,7 @@ type world struct {
 // newWorld returns empty machines, and where to put a mesh on them. The working folder
 // must be the root, and holds all that hosts and operators keep.
 func newWorld(topology links.Topology, log io.Writer) (*world, mesh.Config, error) {
-	w := &world{FS: disk.New(), network: network.New(topology), running: map[*process.Process]*program{}, log: log, began: time.Now()}
+	w := &world{FS: disk.New(), network: network.New(topology), sockets: newSockets(), running: map[*process.Process]*program{}, log: log, began: time.Now()}
 	vfs.Default, w.Instead = w.FS, func() *disk.FS {
 		if node := w.running[process.Current()]; node != nil {
 			return node.site.disks

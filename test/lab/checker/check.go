@@ -75,6 +75,7 @@ func Judge(h History) Verdict {
 	j.checkRequests()
 	j.checkQuotas()
 	j.checkArchive()
+	j.checkServed()
 	j.checkRecovery()
 	for _, quiet := range j.byKind[Quiet] {
 		if quiet.End != Forever {

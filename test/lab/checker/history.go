@@ -146,6 +146,8 @@ type Event struct {
 	Abandoned bool `json:"abandoned,omitempty"`
 	// Reported marks a check that printed its findings. One that could not finish prints none.
 	Reported bool `json:"reported,omitempty"`
+	// FromBitmap marks a backup that read only a disk's changed blocks.
+	FromBitmap bool `json:"from_bitmap,omitempty"`
 	// OverQuota marks a backup that was refused for its host's quota.
 	OverQuota bool `json:"over_quota,omitempty"`
 	// Digest sums up the tree that was backed up or restored. No two backups

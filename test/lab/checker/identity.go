@@ -97,7 +97,7 @@ func (f *facts) outlastsTrash(e *Event) bool { return f.Trash != nil && e.End-e.
 func (j *judge) checkContents() {
 	type commit struct{ digest, origin string }
 	digests, ids := map[string]string{}, map[commit]string{}
-	for _, e := range slices.Concat(j.byKind[Restore], j.byKind[ReadArchive]) {
+	for _, e := range slices.Concat(j.byKind[Restore], j.byKind[ReadArchive], j.byKind[ReadDisk]) {
 		s := j.snapshots[e.ID]
 		if !e.OK() || s == nil {
 			continue

@@ -13,7 +13,7 @@ const meetWithin = 15 * time.Second
 
 // checkRequests demands that every request without an excuse succeeded.
 func (j *judge) checkRequests() {
-	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy, FloorOff, Quota, Export, Import, Archive} {
+	for _, kind := range []Kind{Backup, List, Restore, Latest, Forget, Undelete, GC, Check, Status, Policy, FloorOff, Quota, Export, Import, Archive, Serve} {
 		for _, e := range j.byKind[kind] {
 			if e.End == Forever || e.Abandoned {
 				continue
@@ -35,7 +35,7 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 		return "", false
 	}
 	if e.Site == "" {
-		return Available, f.couldFailOver(e)
+		return Available, e.Kind != Serve && f.couldFailOver(e)
 	}
 	if !f.serving(e.Site, e) {
 		return "", false
@@ -49,7 +49,7 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 		return answer, len(f.faults(e.Site, e, SiteFull)) == 0 && !e.OverQuota
 	case Export:
 		return answer, len(f.faults(e.Target, upTo(e), Retired)) == 0
-	case Restore, Archive:
+	case Restore, Archive, Serve:
 		return f.mustRestore(e, answer)
 	case Latest:
 		return answer, f.hasLatest(e)

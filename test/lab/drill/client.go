@@ -51,6 +51,10 @@ type client struct {
 type request struct {
 	checker.Event
 	args, env []string
+	// source, if set, is what a backup names in place of its folder.
+	source []string
+	// lasts is how much longer than others the command may run.
+	lasts time.Duration
 	// breakOff, if set, is the time after which the drill kills the command on purpose.
 	breakOff time.Duration
 	// parse completes the event from the output of a command that succeeded.
@@ -67,7 +71,7 @@ func (c *client) do(ctx context.Context, r request) checker.Event {
 	if e.Site != "" {
 		args = append(args, "--site", e.Site)
 	}
-	limit, cause := patience, errors.New("no reply within "+patience.String())
+	limit, cause := patience+r.lasts, errors.New("no reply within "+(patience+r.lasts).String())
 	if r.breakOff > 0 {
 		limit, cause = r.breakOff, errBrokenOff
 	}
@@ -112,7 +116,10 @@ func (c *client) backup(ctx context.Context, t *tree, r request) checker.Event {
 		c.abort(err)
 	}
 	r.Digest, _ = c.digest(t.dir)
-	r.args = append([]string{"backup", t.dir, "--host", t.host, "--dataset", t.dataset}, r.args...)
+	if r.source == nil {
+		r.source = []string{t.dir}
+	}
+	r.args = slices.Concat([]string{"backup"}, r.source, []string{"--host", t.host, "--dataset", t.dataset}, r.args)
 	if r.WaitAll {
 		r.args = append(r.args, "--wait-for", "all")
 	}
@@ -122,6 +129,7 @@ func (c *client) backup(ctx context.Context, t *tree, r request) checker.Event {
 			return errors.Join(err, errors.New("no ID"))
 		}
 		e.ID = c.shorten(reply.ID)
+		e.FromBitmap = slices.Contains(r.args, "--changed-since") && !strings.Contains(string(out.Stderr), "reading the whole disk")
 		return nil
 	}
 	return c.do(ctx, r)

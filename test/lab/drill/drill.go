@@ -220,6 +220,7 @@ const (
 	bucketStreams
 	repositoryStreams
 	objectStreams
+	diskStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

@@ -27,7 +27,7 @@ func TestShortDrill(t *testing.T) {
 	}
 	cfg := Config{
 		Seed: 1, Duration: 10 * time.Second, Settle: time.Minute, Hosts: 2,
-		Operations: append(Operations(), Archives, Buckets), Faults: []string{"kill", "pause", "kill-site"},
+		Operations: append(Operations(), Archives, Buckets, Images), Faults: []string{"kill", "pause", "kill-site"},
 		Evidence: evidence, Progress: t.Output(),
 	}
 	switch lab.Network, err = links.New(links.Config{Topology: links.Standard(lab.Sites), Seed: cfg.Seed}); {

@@ -17,6 +17,8 @@ type Result struct {
 	Seed       uint64                  `json:"seed"`
 	FaultKinds map[string]int          `json:"fault_kinds"`
 	Tested     map[checker.Promise]int `json:"tested"`
+	// FromBitmaps counts the backups that read only a disk's changed blocks.
+	FromBitmaps int `json:"from_bitmaps,omitempty"`
 	// SlowestDegraded is the longest backup, in seconds, while one node of its site was out.
 	SlowestDegraded float64 `json:"slowest_degraded_backup_s"`
 	// First holds the first few violations of each kind.
@@ -41,6 +43,9 @@ func Judge(h checker.History) Result {
 			r.FaultKinds[e.Fault]++
 		case e.Kind == checker.Backup && e.OK():
 			r.Backups++
+			if e.FromBitmap {
+				r.FromBitmaps++
+			}
 		case (e.Kind == checker.Restore || e.Kind == checker.Latest) && e.OK():
 			r.Restores++
 		}
@@ -64,6 +69,9 @@ func (r Result) String() string {
 	}
 	for _, p := range checker.Promises() {
 		fmt.Fprintf(&b, "%-10s tested %d times\n", p, r.Tested[p])
+	}
+	if r.Tested[checker.Served] > 0 {
+		fmt.Fprintf(&b, "%-10s tested %d times, after %d backups from bitmaps\n", checker.Served, r.Tested[checker.Served], r.FromBitmaps)
 	}
 	if r.Tested[checker.BucketSame] > 0 {
 		for _, p := range checker.BucketPromises() {

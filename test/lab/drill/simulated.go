@@ -33,8 +33,10 @@ type Simulator interface {
 	Twin(site *mesh.Site, without *mesh.Node) (*mesh.Site, error)
 	// CheckVerdicts demands that within some time the sites have judged every snapshot that they show, and agree.
 	CheckVerdicts(ctx context.Context, sites []string, within time.Duration)
-	// Dial connects to a node from its own site.
+	// Dial connects to a node from its own site, or to a Unix socket.
 	Dial(ctx context.Context, network, address string) (net.Conn, error)
+	// Listen makes a Unix socket.
+	Listen(socket string) (net.Listener, error)
 	// Violate records a violation that the history does not show.
 	Violate(promise checker.Promise, detail string)
 	// Disturbances are the ways in which this run harasses its sites.

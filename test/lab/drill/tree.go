@@ -207,7 +207,11 @@ func describe(dir string) (listing []byte, files int) {
 			target, err = os.Readlink(path)
 			content = []byte(target)
 		}
-		fmt.Fprintf(&b, "%q %v %d %d %s %v\n", path[len(dir):], info.Mode(), info.ModTime().UnixNano(), len(content), sum(content), err)
+		mode, mtime := info.Mode(), info.ModTime().UnixNano()
+		if info.Name() == diskName { // An export has neither.
+			mode, mtime = 0, 0
+		}
+		fmt.Fprintf(&b, "%q %v %d %d %s %v\n", path[len(dir):], mode, mtime, len(content), sum(content), err)
 		return nil
 	})
 	return b.Bytes(), files

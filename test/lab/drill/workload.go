@@ -110,6 +110,13 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 		}
 		actors = append(actors, w.locker(t, i == 1))
 	}
+	for i := 0; i < 2 && w.does(Images); i++ {
+		machine, err := w.machine(2*(w.Hosts+5+2*len(w.sites)+i), w.sites[i%len(w.sites)])
+		if err != nil {
+			return err
+		}
+		actors = append(actors, machine...)
+	}
 	if w.does("seed") && len(w.sites) > 1 {
 		actors = append(actors, w.courier(w.stream(courierStream)))
 	}
@@ -143,13 +150,19 @@ func (w *workload) run(ctx context.Context, faults ...actor) error {
 
 // newTree creates the ith dataset, and adds it to a list. Each host has two.
 func (w *workload) newTree(i int, list *[]*tree) (*tree, error) {
+	t := w.nameTree(i, list)
+	return t, t.create()
+}
+
+// nameTree is newTree without the folder.
+func (w *workload) nameTree(i int, list *[]*tree) *tree {
 	t := &tree{host: fmt.Sprintf("%s-%d", w.prefix, i/2), dataset: []string{"default", "db"}[i%2], rng: w.stream(hostStreams + i), pool: w.pool, databaseSize: databaseSize}
 	if w.Small {
 		t.databaseSize /= 8
 	}
 	t.dir = filepath.Join(w.dir, t.host, t.dataset)
 	*list = append(*list, t)
-	return t, t.create()
+	return t
 }
 
 // host returns the actor that changes a tree and backs it up.
