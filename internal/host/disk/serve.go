@@ -64,7 +64,7 @@ func (s *Server) Run(ctx context.Context) (err error) {
 	release, err := fetch.Hold(ctx, s.Sites, s.Snapshot)
 	defer release()
 	if err != nil {
-		s.Warn(fmt.Errorf("the snapshot is not pinned yet: %w", err))
+		return fmt.Errorf("the snapshot can't be kept from being freed: %w", err)
 	}
 	l, err := listen(ctx, s.Socket)
 	if err != nil {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +62,7 @@ func (s *Sites) anyAway() bool {
 const pinLife, pinRetry = 5 * time.Minute, 10 * time.Second
 
 // Hold keeps a snapshot pinned at each of the sites that lists it, until release is called.
-// It returns once the first has answered, with its error. Every site is tried again and again.
+// One pin is enough to keep it, so Hold fails only if no site grants any. Every site is tried again and again.
 func Hold(ctx context.Context, sites []*client.Site, id record.ID) (release func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var holders sync.WaitGroup
@@ -75,7 +76,19 @@ func Hold(ctx context.Context, sites []*client.Site, id record.ID) (release func
 	return func() {
 		cancel()
 		holders.Wait()
-	}, <-answers[0]
+	}, awaitSuccess(answers)
+}
+
+// awaitSuccess takes the answers in turn, and returns the first one's error if all have one.
+func awaitSuccess(answers []chan error) (first error) {
+	for _, answer := range answers {
+		err := <-answer
+		if err == nil {
+			return nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return first
 }
 
 // keepPinned ends each pin only once it has the next. first gets the outcome of the first try.
