@@ -16,6 +16,7 @@ import (
 func images(d dice, p *Plan) {
 	small(d, p, pick(d, 1, 2, 2))
 	p.Trash, p.Slowness, p.Focus = []time.Duration{pick(d, 0, time.Second)}, 2, d.some(50, "collect", "front", "expiry")
+	p.Disks, p.SyncTime = pick(d, 0, 2), pick(d, p.SyncTime, 40*time.Millisecond) // A disk so slow is read as a spindle is.
 	p.Operations = append(d.some(50, "latest", "undelete"), drill.Images, "restore", "forget", "gc")
 	p.Moves = []string{"restore", "restore", "latest", "forget", "undelete", "status"}
 	p.Faults = d.some(25, "kill", "kill-site", "kill-site", "power-cut-site", "rot", "rot-site", "empty-disk", "cut", "roll-back")

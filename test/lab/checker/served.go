@@ -1,7 +1,5 @@
 package checker
 
-import "slices"
-
 // Served is that a disk which is being served answers every read. Only some drills have disks, so Promises leaves it out.
 const Served Promise = "served"
 
@@ -20,9 +18,6 @@ func (j *judge) checkServed() {
 		if e.End == Forever || e.Abandoned || s == nil || len(s.begun(Forget, e.Start-1)) > 0 || len(j.faults(anywhere, e, SiteWiped, Retired)) > 0 {
 			continue
 		}
-		unpinned := slices.ContainsFunc(j.faults(anywhere, e, Stalled), func(f *Event) bool { return f.Fault == "revoke-pins" })
-		if !unpinned || len(s.begun(Forget, e.End)) == 0 {
-			j.expect(Served, e.OK(), e, "reading the disk of %s at %q failed: %s", e.ID, e.Site, e.Error)
-		}
+		j.expect(Served, e.OK(), e, "reading the disk of %s at %q failed: %s", e.ID, e.Site, e.Error)
 	}
 }
