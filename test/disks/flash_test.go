@@ -3,6 +3,7 @@
 package disks
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -48,8 +49,10 @@ func TestALoneSiteComesBackAsItLastAnswered(t *testing.T) {
 
 func TestDataFoldersThatWereOnlyAwayCanReturn(t *testing.T) {
 	t.Parallel()
-	site := harness.Start(t, mesh.Config{Sites: 1, Disks: 1}).Sites[0]
+	m := harness.Start(t, mesh.Config{Sites: 1, Disks: 1})
+	site := m.Sites[0]
 	s := backUp(t, site, "a", 1<<20)
+	awaitCopies(t, m, site, s)
 	harness.Kill(site.Nodes...)
 	for _, n := range site.Nodes {
 		harness.Check(t, os.Rename(n.DataDir, n.DataDir+".away"))
@@ -57,6 +60,9 @@ func TestDataFoldersThatWereOnlyAwayCanReturn(t *testing.T) {
 	harness.Heal(t, site)
 	loseFlash(t, site.Nodes...)
 	for _, n := range site.Nodes {
+		if log, err := os.ReadFile(n.LogFile); err != nil || bytes.Contains(log, []byte("found shards that the site had written off")) {
+			t.Errorf("%s has claimed its shards one by one, or has no log: %v", n.Name, err)
+		}
 		harness.Check(t, os.Rename(n.DataDir+".away", n.DataDir))
 	}
 	harness.Heal(t, site)

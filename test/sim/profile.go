@@ -142,6 +142,7 @@ func flash(d dice, p *Plan) {
 	p.Hosts, p.Slowness = 1, 2
 	p.Operations = append(d.some(60, "rotate", "restore", "hold", "unhold", "undelete", "check"), "forget", "gc")
 	p.Faults = append(d.some(15, "power-cut-site", "empty-disk", "lose-disk"), "lose-flash")
+	p.Disturbances = d.some(15, "crash", "freeze", "slow-disk")
 }
 
 // leadership has voters crash, lose touch and go back in time, several at once.

@@ -43,6 +43,8 @@ type plan struct {
 	forced     bool    // a node that may hold a better log is excused
 	// from, if set, is the state on which the epoch is founded, in place of a log.
 	from *statefile.Copy
+	// resumed then has, by name, the IDs that nodes take back.
+	resumed map[string]uint64
 	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed, or that are rivals.
 	replaced []string
 }

@@ -16,7 +16,7 @@ import (
 
 // Nodes keep copies of the state beside their shards. A copy is no log: it has no part in any vote or cold start, and is
 // used only where a site would otherwise form empty. The node with the newest then founds an epoch on top of it, in the same lineage.
-// To the rest of the code, that is a site which was rolled back by a moment, and whose nodes have all come back on empty data folders.
+// To the rest of the code, that is a site which was rolled back by a moment.
 
 // Watcher is told the rows that each entry writes, before any reader can see them. It must not wait.
 // With no rows, the state at that stamp has taken the place of all before it.
@@ -120,12 +120,17 @@ func (s coldStartState) newestCopy(members membership) (holder string, seeking [
 }
 
 // planReturn is the formation of a site on this node's copy, with the same nodes as it would have without.
+// Those that have their disks take their IDs back, since the pack table would otherwise need a write for every shard.
 func (s coldStartState) planReturn(expected membership) plan {
-	members := s.copy.members
+	members, resumed := s.copy.members, map[string]uint64{}
 	members.Members = nil
 	for _, m := range expected.Members {
 		if old, known := s.copy.members.byName(m.Name); known {
 			m = old
+			if h := s.heard[m.Name]; h.Copy != nil && h.Copy.Lineage == s.copy.Lineage {
+				h.Disk = m.ID
+				s.heard[m.Name], resumed[m.Name] = h, m.ID
+			}
 		}
 		members = members.with(m)
 		members.Removed = slices.DeleteFunc(slices.Clone(members.Removed), func(name string) bool { return name == m.Name })
@@ -134,8 +139,14 @@ func (s coldStartState) planReturn(expected membership) plan {
 	self.Last = entryID{Index: s.copy.Index, Term: s.copy.Term}
 	s.heard[s.self] = self
 	p := s.staff(members)
-	p.from, p.forced = s.copy.Copy, true
+	p.from, p.resumed, p.forced = s.copy.Copy, resumed, true
 	return p
+}
+
+func (g *Group) resume(id uint64) {
+	if id != 0 {
+		must(g.disk.setID(id))
+	}
 }
 
 // stageCopy turns a copy into a table that installCopy can take in.

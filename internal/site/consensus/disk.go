@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -42,7 +43,7 @@ type disk struct {
 	options *pebble.Options
 	fs      vfs.FS
 	dir     string
-	id      uint64
+	id      atomic.Uint64
 	hot     hotRows
 }
 
@@ -67,14 +68,17 @@ func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged
 	}
 	d := &disk{db: db, options: options, fs: fs, dir: dir}
 	d.hot.rows.Limit = hotBytes
-	var known bool
-	if d.id, known = kv.Load[uint64](reader{db}, []byte(identityKey)); !known {
-		d.id = randomID()
-		if err := db.Set([]byte(identityKey), kv.Encode(d.id), pebble.Sync); err != nil {
-			return nil, errors.Join(err, db.Close())
-		}
+	if id, known := kv.Load[uint64](reader{db}, []byte(identityKey)); known {
+		d.id.Store(id)
+	} else if err := d.setID(randomID()); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	return d, nil
+}
+
+func (d *disk) setID(id uint64) error {
+	defer d.id.Store(id)
+	return d.db.Set([]byte(identityKey), kv.Encode(id), pebble.Sync)
 }
 
 // randomID avoids zero and the top values, which Raft reserves.

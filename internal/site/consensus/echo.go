@@ -69,7 +69,7 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 // examineNeighbour asks for an echo from the next node that is up.
 func (g *Group) examineNeighbour() {
 	live := g.Live()
-	if i := slices.IndexFunc(live, func(m Member) bool { return m.ID == g.disk.id }); i >= 0 {
+	if i := slices.IndexFunc(live, func(m Member) bool { return m.ID == g.disk.id.Load() }); i >= 0 {
 		g.peers.examine(live[(i+1)%len(live)])
 	}
 }

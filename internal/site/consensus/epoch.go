@@ -52,6 +52,8 @@ type pledge struct {
 	Diverged bool
 	// Roster is that of pledged.
 	Roster membership
+	// Resume, if not zero, is the ID that the node had before it lost its data folder, and is to have again.
+	Resume uint64 `cbor:",omitempty"`
 }
 
 var pledgeMethod = rpc.Method[pledge, rpc.Empty]{Path: "/consensus/pledge", Allow: rpc.SiteNodes, MaxBytes: 16 << 10}
@@ -63,7 +65,10 @@ func (g *Group) servePledge(_ context.Context, p *pledge) (*rpc.Empty, error) {
 		}
 		return &rpc.Empty{}, nil
 	}
-	_, err := g.admit(p.To.Run, p.To.Epoch, func() { g.notePledge(pledged{p.To.Epoch, p.Roster}) })
+	_, err := g.admit(p.To.Run, p.To.Epoch, func() {
+		g.resume(p.Resume)
+		g.notePledge(pledged{p.To.Epoch, p.Roster})
+	})
 	return &rpc.Empty{}, err
 }
 
@@ -89,7 +94,7 @@ func (g *Group) found(self *run, p plan) error {
 	for _, h := range p.pledgers {
 		if h.Run != self.id {
 			pledges.Go(func() error {
-				_, err := call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{To: address{e, h.Run}, Roster: voters})
+				_, err := call(g.ctx, g.cfg.Client, pledgeMethod, h.Addr, &pledge{To: address{e, h.Run}, Roster: voters, Resume: p.resumed[h.Name]})
 				return err
 			})
 		}
@@ -106,6 +111,7 @@ func (g *Group) found(self *run, p plan) error {
 		entry.Term, entry.Index = new(e.firstTerm()), new(g.entries.lastID().Index+1)
 		if p.from != nil {
 			entry.Index = new(p.from.Index + 1)
+			g.resume(p.resumed[g.cfg.Self.Name])
 			g.installCopy(p.from, staged, entry)
 		}
 		g.entries.append([]*pb.Entry{entry})

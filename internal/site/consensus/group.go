@@ -264,7 +264,7 @@ func (g *Group) Self() Member {
 	if m, ok := g.membership().byRun(id); ok {
 		return m
 	}
-	return Member{ID: g.disk.id, Run: id, Name: g.cfg.Self.Name, Addr: g.cfg.Self.Addr}
+	return Member{ID: g.disk.id.Load(), Run: id, Name: g.cfg.Self.Name, Addr: g.cfg.Self.Addr}
 }
 
 // Members returns the site's nodes, ordered by name.
@@ -283,7 +283,7 @@ func (g *Group) Live() []Member {
 }
 
 func (g *Group) up(m Member) bool {
-	if m.ID == g.disk.id {
+	if m.ID == g.disk.id.Load() {
 		return g.Ready()
 	}
 	h, ok := g.peers.at(m.Addr)

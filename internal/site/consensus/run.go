@@ -102,7 +102,7 @@ func (g *Group) hello() hello {
 	run := g.current.Load()
 	head := g.state.head.Load()
 	h := hello{
-		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id, Run: run.id, Lineage: run.latest().Lineage,
+		Peer: g.cfg.Self, Rack: g.cfg.Rack, Disk: g.disk.id.Load(), Run: run.id, Lineage: run.latest().Lineage,
 		Last: g.entries.lastID(), Applied: head.applied, Latest: g.cfg.Latest, Format: head.format, Stopping: g.cfg.Mux.Stopping(),
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
