@@ -166,7 +166,7 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 
 func (o *ownCopy) complain(message string, err error) {
 	if err != nil && o.life.Err() == nil {
-		o.Log.Warn(message, "error", err) //nolint:sloglint // Each caller's is constant.
+		o.Log.Warn(message, "error", err)
 	}
 }
 

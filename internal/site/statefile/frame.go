@@ -14,7 +14,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 	"lukechampine.com/blake3"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -100,7 +100,7 @@ func roundUp(n int64) int64 { return (n + pageSize - 1) / pageSize * pageSize }
 
 // seal returns the pages that hold a frame at an offset.
 func (s sealer) seal(f frame, offset int64) []byte {
-	plain := s2.Encode(nil, kv.Encode(f))
+	plain := snappy.Encode(nil, kv.Encode(f))
 	length := len(plain) + s.aead.Overhead()
 	pages := make([]byte, roundUp(int64(headerSize+length)))
 	header := binary.BigEndian.AppendUint32(append(append(pages[:0], magic...), s.id[:]...), uint32(length))
@@ -133,7 +133,7 @@ func (s sealer) open(from io.ReaderAt, offset int64) (f frame, next int64, err e
 	if data, err = s.aead.Open(data[:0], nonceAt(offset), data, nil); err != nil {
 		return f, 0, errDamaged
 	}
-	if data, err = s2.Decode(nil, data); err != nil {
+	if data, err = snappy.Decode(nil, data); err != nil {
 		return f, 0, err
 	}
 	err = kv.Unmarshal(data, &f)
