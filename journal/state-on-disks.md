@@ -45,7 +45,7 @@ Four sites of six nodes on 32 cores, with `meshvault-lab night --spindles shards
 Before, the small hosts' shards were still on flash when the count ended. A site's 1,200 commits and listings now cost each spindle an eighth of an operation apiece. That is not nothing: such a burst takes about a tenth longer.
 By arithmetic, 12,000 snapshots that share no round cost a spindle at most seven operations each, or 11 minutes in a night.
 
-`BenchmarkPackTable` gives 175 bytes and 2.6 µs for a pack of ten shards. So the table of 12 million is a base of 2.1 GB, which takes a core 31 s. That size was not run.
+`BenchmarkPackTable` gives 180 bytes and 3.2 µs for a pack of ten shards. So the table of 12 million is a base of 2.2 GB, which takes a busy core 38 s. That size was not run.
 A site of 19,900 packs had copies of 3.0 to 3.5 MB.
 
 ## What went wrong
