@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/test/lab/demand"
@@ -37,6 +38,7 @@ func (r *run) startMeter() *meter {
 			node.ResetPeakMemory()
 		}
 	}
+	r.signalProfilers(syscall.SIGUSR1)
 	m.servers, m.watching = r.tool.Usage()
 	if r.network == nil {
 		return m
@@ -59,6 +61,15 @@ func (r *run) startMeter() *meter {
 		sampling.Wait()
 	})
 	return m
+}
+
+// signalProfilers starts or ends the nodes' profiles, if they are wanted.
+func (r *run) signalProfilers(signal syscall.Signal) {
+	if r.Profiles != "" && r.product != nil {
+		for _, node := range r.product.Nodes() {
+			node.Signal(signal)
+		}
+	}
 }
 
 // traffic returns what the links have carried since the start.
@@ -86,6 +97,7 @@ func totalBytes(traffic [][]links.Counters) (total int64) {
 
 func (m *meter) readUsage(report *Report) {
 	servers, watching := m.tool.Usage()
+	m.signalProfilers(syscall.SIGUSR2)
 	report.NodeCPU, report.WatchCPU = seconds(servers.CPU-m.servers.CPU), seconds(watching-m.watching)
 	m.cpuAtDawn = servers.CPU
 	report.PeakNodeMemory, report.DiskWritten = servers.PeakMemory, servers.Written-m.servers.Written

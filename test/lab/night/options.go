@@ -49,6 +49,8 @@ type Options struct {
 	FaultSite int // where a node is killed or rebuilt
 
 	Disks Disks
+	// Profiles, if set, is a folder for the nodes' profiles of the last night.
+	Profiles string
 
 	Progress io.Writer
 }
@@ -99,6 +101,9 @@ func oneOf(flag, value string, allowed ...string) error {
 // meshConfig adds what the options need of the sites.
 func (o Options) meshConfig(cfg mesh.Config) mesh.Config {
 	cfg.Spindles, cfg.SpindleSize = o.Disks.Spindles, o.Disks.SizeMiB<<20
+	if o.Profiles != "" {
+		cfg.Env = append(slices.Clip(cfg.Env), "MESHVAULT_PPROF="+o.Profiles)
+	}
 	if o.KeepLast > 0 {
 		cfg.Trash = shortTrash
 	}
