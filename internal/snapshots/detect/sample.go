@@ -203,14 +203,14 @@ func (s *sample) estimate(ctx context.Context, src chunk.Source) (m mix, err err
 		}
 	}
 	for _, p := range pieces {
-		text, before := compresses(data[p.Name]), m.total()
+		before := m.total()
 		switch amount := max(p.weight, threshold) * s.total / drawn; {
 		case p.moved, p.edited(data), p.archived(data, unpacked):
 		case len(bytes.TrimLeft(data[p.Name], "\x00")) == 0:
 			m.zeros += amount
-		case text && len(p.archives) == maxArchives:
+		case len(p.archives) == maxArchives && compresses(data[p.Name]):
 			m.archived += amount
-		case text:
+		case compresses(data[p.Name]):
 			m.text += amount
 		case hasFormat(data[p.head]):
 			m.formatted += amount
@@ -270,14 +270,24 @@ func (p *piece) edited(data map[chunk.Name][]byte) bool {
 		})
 	}
 	tried, found := 0, 0
+	var rest []byte // of the successor, after the last probe that was found
+	holds := func(data, probe []byte) bool {
+		_, after, ok := bytes.Cut(data, probe)
+		if ok {
+			rest = after
+		}
+		return ok
+	}
 	for i := range probes {
 		probe := old[i*(len(old)-probeSize)/(probes-1):][:probeSize]
 		if bytes.Count(probe, probe[:1]) == probeSize { // Padding is no content.
 			continue
 		}
 		tried++
-		if slices.ContainsFunc(p.successors, func(name chunk.Name) bool { return bytes.Contains(data[name], probe) }) {
+		if holds(rest[:min(len(rest), 2*len(old)/probes)], probe) || slices.ContainsFunc(p.successors, func(name chunk.Name) bool { return holds(data[name], probe) }) {
 			found++
+		} else if !p.sameType || 2*(tried-found) > probes {
+			return false
 		}
 	}
 	return found > 0 && (found == tried || p.sameType && 2*found >= tried)
@@ -291,7 +301,7 @@ func (p *piece) archived(data map[chunk.Name][]byte, unpacked map[*archive][]byt
 
 // compresses also holds for text that is too short to compress.
 func compresses(data []byte) bool {
-	return utf8.Valid(data) || len(block.Build([]chunk.Chunk{{Data: data}})[0].Encoded) < len(data)*9/10
+	return utf8.Valid(data) || len(block.BuildQuick([]chunk.Chunk{{Data: data}})[0].Encoded) < len(data)*9/10
 }
 
 // hasFormat reports whether a file begins like a well-known binary format, such as a photo's or an archive's.
