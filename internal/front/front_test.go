@@ -212,6 +212,7 @@ func TestAClockYearsAheadDecidesNeitherLatestNorShrunken(t *testing.T) {
 // unmetered lets every backup through.
 type unmetered struct{}
 
+func (unmetered) MayRefuse(context.Context, string) bool     { return false }
 func (unmetered) HasQuota(string) bool                       { return false }
 func (unmetered) Charge(context.Context, usage.Upload) error { return nil }
 func (unmetered) Settle(context.Context, usage.Ending) (record.Added, error) {

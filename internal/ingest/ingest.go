@@ -45,6 +45,7 @@ type Config struct {
 // Meter counts what backups add, and may refuse them. See usage.Service.
 type Meter interface {
 	HasQuota(host string) bool
+	MayRefuse(ctx context.Context, host string) bool
 	Charge(context.Context, usage.Upload) error
 	ChargeOffers(context.Context, usage.Backup)
 	Settle(context.Context, usage.Ending) (record.Added, error)

@@ -60,6 +60,7 @@ func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 
 type unmetered struct{}
 
+func (unmetered) MayRefuse(context.Context, string) bool          { return false }
 func (unmetered) HasQuota(string) bool                            { return false }
 func (unmetered) Charge(context.Context, usage.Upload) error      { return nil }
 func (unmetered) ChargeOffers(context.Context, usage.Backup)      {}

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -61,13 +62,15 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	sent := len(req.Bytes())
 	size := usage.Upload{Backup: usage.Backup{Host: req.Host, Key: req.Key}, Sent: uint64(sent), Plain: uint64(sent + growth), Names: sumOf(req.Names)}
 	size.Chunks, size.NewChunks = uint64(len(req.Names)), uint64(len(block.Names(lacking)))
-	staged, err := in.store(ctx, req, size, blocks, lacking)
+	bill := &bill{meter: in.Meter, inAdvance: in.Meter.MayRefuse(ctx, req.Host)}
+	defer bill.wait() //nolint:errcheck // It is checked before any receipt.
+	staged, err := in.store(ctx, req, bill, size, blocks, lacking)
 	if err != nil {
 		return nil, err
 	}
 	endExpansion()
 	in.Meter.ChargeOffers(ctx, size.Backup)
-	if err := staged.Wait(ctx); err != nil {
+	if err := cmp.Or(staged.Wait(ctx), bill.wait()); err != nil {
 		return nil, err
 	}
 	times := &in.uploadTimes
@@ -79,10 +82,10 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 }
 
 // store charges for those of an upload's blocks that the site lacks, offers them, and starts to write them.
-func (in *Service) store(ctx context.Context, req *api.UploadRequest, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
+func (in *Service) store(ctx context.Context, req *api.UploadRequest, bill *bill, size usage.Upload, all, lacking []block.Block) (*store.Staged, error) {
 	raw, ready := splitRaw(req, lacking)
 	size.Added, size.Lacking = uint64(encodedSize(ready)), ready
-	if err := in.Meter.Charge(ctx, size); err != nil {
+	if err := bill.add(ctx, size); err != nil {
 		return nil, err
 	}
 	var offering sync.WaitGroup
@@ -93,7 +96,7 @@ func (in *Service) store(ctx context.Context, req *api.UploadRequest, size usage
 	var edits []block.Block
 	if len(raw) > 0 {
 		edits = in.Replicator.Offer(ctx, req.Key, raw, in.provenHints(ctx, req))
-		if err := in.Meter.Charge(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
+		if err := bill.add(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
 			return nil, err
 		}
 	}

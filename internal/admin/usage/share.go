@@ -1,9 +1,11 @@
 package usage
 
 import (
+	"context"
 	"iter"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -40,6 +42,12 @@ func (f *fairness) free(space store.Space) uint64 {
 		f.inFlight = 0
 	}
 	return space.Free - min(space.Free, f.inFlight)
+}
+
+// MayRefuse reports whether Charge could refuse an upload of a host now: by a quota, or for want of room.
+func (s *Service) MayRefuse(ctx context.Context, host string) bool {
+	space := s.Space(ctx)
+	return space.Free < space.Low()+maxInFlight+api.MaxUploadBytes || s.HasQuota(host)
 }
 
 // checkShare refuses an upload at a site that is running out, if its host is beyond its share.

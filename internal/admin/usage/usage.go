@@ -143,7 +143,7 @@ func (s *Service) Run(ctx context.Context) {
 	})
 }
 
-// Charge counts an upload before it is stored, or says why the host may not make it.
+// Charge counts an upload, or says why the host may not make it. It must come before the storing if MayRefuse says so.
 func (s *Service) Charge(ctx context.Context, upload Upload) error {
 	s.discount(ctx, &upload)
 	_, err := consensus.CallLeader(ctx, s.Group, s.Client, chargeMethod, &upload)
