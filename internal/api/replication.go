@@ -45,11 +45,14 @@ type Replication struct {
 	// Fresh and Backlog count the snapshots that the site knows of and can't restore yet.
 	Fresh   int `json:"fresh_snapshots"`
 	Backlog int `json:"backlog_snapshots"`
+	// WaitedSeconds is the longest that the leader has known of one of them.
+	WaitedSeconds float64 `json:"waited_s"`
 	// QueuedBytes is the expected size on the wire of what is known to be missing.
 	// Snapshots whose plans have not been fetched yet are not in it. A site without room fetches none, and goes by what the backups added.
 	QueuedBytes int64 `json:"queued_bytes"`
-	// ETASeconds extends QueuedBytes to those snapshots, and divides by the links' rates.
-	ETASeconds float64 `json:"eta_s"`
+	// ETASeconds is the time until the site has all that it knows of, or zero unless that is known to within about a third.
+	ETASeconds float64  `json:"eta_s"`
+	Night      Progress `json:"night"`
 	// Congestion is the TCP congestion control of the links. Warning says why that is a problem, if it is.
 	Congestion string        `json:"congestion_control"`
 	Warning    string        `json:"warning,omitempty"`
@@ -68,7 +71,6 @@ type InboundLink struct {
 	Limit    int64 `json:"limit,omitempty"`
 	// ReceivedBytes counts from when the site's leader took office.
 	ReceivedBytes int64 `json:"received_bytes"`
-	// BacklogBytes is the part of QueuedBytes that this peer can serve, and ETASeconds how long it would take alone.
-	BacklogBytes int64   `json:"backlog_bytes"`
-	ETASeconds   float64 `json:"eta_s"`
+	// BacklogBytes is the part of QueuedBytes that this peer can serve.
+	BacklogBytes int64 `json:"backlog_bytes"`
 }

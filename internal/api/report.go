@@ -39,7 +39,9 @@ const (
 	Shrunken  Finding = "shrunken"
 	// WrongBitmap means that a disk's list of changed blocks missed a change, so that earlier snapshots may lack others.
 	WrongBitmap Finding = "wrong_bitmap"
-	Late        Finding = "late"
+	// Failed means that the host has reported a failed backup, and that no later one has succeeded.
+	Failed Finding = "failed"
+	Late   Finding = "late"
 	// NeverSeen is of a host that has a valid credential, or a host or dataset that is expected by name, with no snapshot.
 	NeverSeen Finding = "never_seen"
 	// InTrash means that all of the dataset's snapshots have expired.
@@ -64,7 +66,7 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, WrongBitmap, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, WrongBitmap, Failed, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 
@@ -93,6 +95,8 @@ type HostReport struct {
 	Troubled int `json:"hosts_with_findings"`
 	// Counts holds the number of hosts with each finding.
 	Counts map[Finding]int `json:"counts"`
+	// Failures groups the datasets with the finding Failed, the cause with the most hosts first.
+	Failures []FailureGroup `json:"failures"`
 	// Largest are the few hosts that added the most in their last night, and after them some that have grown.
 	Largest []HostUsage `json:"largest"`
 	// Datasets are in order of their gravest finding, and then of name.
@@ -123,6 +127,8 @@ type DatasetReport struct {
 	Bytes       uint64     `json:"bytes"`
 	Omitted     uint64     `json:"omitted"`
 	TestRestore TestRecord `json:"test_restore"`
+	// Failure goes with the finding Failed.
+	Failure *Failure `json:"failure,omitempty"`
 }
 
 // SiteState sums a site up.
@@ -189,5 +195,7 @@ func (s StorageStatus) Outlook() string {
 	return fmt.Sprintf("full in %d days", int(*s.DaysUntilFull))
 }
 
-// Seen reports whether the row describes a snapshot.
-func (r DatasetReport) Seen() bool { return !slices.Contains(r.Findings, NeverSeen) }
+// Seen reports whether the row describes a snapshot or a bucket.
+func (r DatasetReport) Seen() bool {
+	return !slices.Contains(r.Findings, NeverSeen) && (r.Failure == nil || !r.Snapshot.IsZero())
+}

@@ -44,6 +44,8 @@ is sent, and a backup that was interrupted resumes when it is run again.`,
 			}
 			jobs, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
 			if err != nil {
+				// The error may quote the file, whose scripts may hold passwords.
+				a.reportFailure(cmd.Context(), &flags, "", withCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
 				return err
 			}
 			return a.runJobs(cmd.Context(), jobs)
@@ -65,20 +67,30 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*s
 	started := time.Now()
 	options, err := flags.options(a, args)
 	if err != nil {
-		return nil, err
+		return nil, withCause(api.CauseConfig, err)
 	}
-	options.Notify = func(e backup.Event) { a.backupEvent(e, flags) }
+	var firstOmitted atomic.Pointer[backup.Event]
+	options.Notify = func(e backup.Event) {
+		if e.Kind == backup.Omitted {
+			firstOmitted.CompareAndSwap(nil, new(e))
+		}
+		a.backupEvent(e, flags)
+	}
 	if flags.hasDisks() {
 		return a.backupDisks(ctx, flags, options, started)
 	}
-	return a.runBackup(ctx, flags, options, started)
+	saved, err := a.runBackup(ctx, flags, options, started)
+	if e := firstOmitted.Load(); e != nil && errors.Is(err, backup.ErrNothingRead) { // A site is told only the error.
+		err = fmt.Errorf("%w (%s: %s)", err, e.Path, e.Text)
+	}
+	return saved, err
 }
 
 func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
 	options.Progress = new(atomic.Pointer[backup.Counts])
 	job, err := backup.Prepare(options)
 	if err != nil {
-		return nil, err
+		return nil, withCause(api.CauseSource, err)
 	}
 	profile, err := a.profile()
 	if err != nil {

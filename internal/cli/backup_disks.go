@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/image"
@@ -90,7 +91,7 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
 	view, err := flags.openDisks(ctx, qemu.Job{Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun, Notify: a.messages.Printf})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was saved: %w", err)
+		return nil, withCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))
 	}
 	options.Checkpoint, options.Started = view.Checkpoint, cmp.Or(options.Started, started)
 	for _, disk := range view.Disks {

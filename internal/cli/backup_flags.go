@@ -83,13 +83,8 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Exclude, err = f.exclusions(a, o.Sources); err != nil {
 		return o, err
 	}
-	if o.Host, err = a.host(f.host); err != nil {
+	if o.Host, err = a.backupHost(f); err != nil {
 		return o, err
-	}
-	if o.Host == "" {
-		if o.Host, err = os.Hostname(); err != nil {
-			return o, fmt.Errorf("this machine has no name, so pass --host: %w", err)
-		}
 	}
 	if f.noCache {
 		return o, nil
@@ -102,6 +97,18 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 		a.messages.Printf("there is no cache, so every file will be read; set XDG_CACHE_HOME to a writable folder: %v", err)
 	}
 	return o, nil
+}
+
+// backupHost returns the host that a backup is of. It loads the profile.
+func (a *app) backupHost(f *backupFlags) (string, error) {
+	host, err := a.host(f.host)
+	if host != "" || err != nil {
+		return host, err
+	}
+	if host, err = os.Hostname(); err != nil {
+		return "", fmt.Errorf("this machine has no name, so pass --host: %w", err)
+	}
+	return host, nil
 }
 
 // instant is the value of --time.

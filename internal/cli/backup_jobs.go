@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/host/filter"
 )
@@ -87,7 +88,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	var saved *savedBackup
 	err := runHook(ctx, job, job.before, "", a.stderr)
 	if err != nil {
-		err = fmt.Errorf("nothing was saved, because the command before failed: %w", err)
+		err = withCause(api.CauseBefore, fmt.Errorf("nothing was saved, because the command before failed: %w", err))
 	} else {
 		saved, err = a.saveJob(ctx, job)
 	}
@@ -96,19 +97,26 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 		id = saved.Snapshot.ID.String()
 	}
 	afterwards := a.runAfter(ctx, job, id)
+	if afterwards != nil {
+		afterwards = fmt.Errorf("the command after failed: %w", afterwards)
+	}
 	if saved != nil {
 		err = a.concludeBackup(ctx, saved, &job.backupFlags)
+	}
+	unsaved := saved == nil || errors.Is(err, client.ErrSnapshotGone)
+	if unsaved {
+		a.reportFailure(ctx, &job.backupFlags, job.dataset, err)
 	}
 	if afterwards == nil {
 		return err
 	}
-	afterwards = fmt.Errorf("the command after failed: %w", afterwards)
 	if ctx.Err() != nil {
 		a.warn(afterwards) // An interrupted command says nothing else.
 	}
-	if saved == nil || errors.Is(err, client.ErrSnapshotGone) {
+	if unsaved {
 		return errors.Join(err, afterwards)
 	}
+	a.reportFailure(ctx, &job.backupFlags, job.dataset, withCause(api.CauseAfter, fmt.Errorf("the snapshot is saved, but %w", afterwards)))
 	return withExit(exitFailed, errors.Join(err, fmt.Errorf("snapshot %.8s is saved, but %w", id, afterwards)))
 }
 
@@ -117,11 +125,11 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 	args := job.args
 	for _, path := range job.paths {
 		if path == "" {
-			return nil, errEmptyPath
+			return nil, withCause(api.CauseConfig, errEmptyPath)
 		}
 		found, err := filter.Glob(job.config, path)
 		if err != nil {
-			return nil, fmt.Errorf("%s: path %.300q: %w", job.config, path, err)
+			return nil, withCause(api.CauseSource, fmt.Errorf("%s: path %.300q: %w", job.config, path, err))
 		}
 		args = append(args, found...)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,7 @@ func reportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "The morning check: hosts that need a look, and every site and link",
-		Long: `Show the hosts whose newest backup is late, partial, torn, shrunken, rewritten or short of copies,
+		Long: `Show the hosts whose newest backup failed or is late, partial, torn, shrunken, rewritten or short of copies,
 those never seen, and the state of every site and link.
 
 A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit
@@ -44,10 +45,12 @@ A site that is rebuilding refuses it until it has the catalog of another.`,
 			var out bytes.Buffer
 			reportVerdict(&out, r)
 			reportSites(&out, r.Sites)
+			reportNights(&out, report.Nights(r.Sites))
 			reportLinks(&out, report.Links(r.Sites))
 			reportBuckets(&out, r.Sites)
 			reportLargest(&out, r.Largest)
 			reportDatasets(&out, r.Datasets)
+			reportFailures(&out, &r.HostReport)
 			_, err = out.WriteTo(a.stdout)
 			return err
 		},
@@ -106,14 +109,11 @@ func reportLinks(out *bytes.Buffer, links []report.Link) {
 		return
 	}
 	out.WriteString("\n")
-	table := ui.NewTable(out, "FROM", "TO", "ROUND TRIP", "RATE", "BACKLOG", "ETA")
+	table := ui.NewTable(out, "FROM", "TO", "ROUND TRIP", "RATE", "BACKLOG")
 	for _, link := range links {
-		trip, eta := "DOWN", "-"
+		trip := "DOWN"
 		if link.Up {
 			trip = text.Elapsed(link.RoundTrip)
-		}
-		if link.ETA > 0 {
-			eta = text.Elapsed(link.ETA)
 		}
 		rate := text.Bytes(link.Rate) + "/s"
 		if link.Limit > 0 {
@@ -123,7 +123,7 @@ func reportLinks(out *bytes.Buffer, links []report.Link) {
 		if link.Measured {
 			backlog = text.Bytes(link.Backlog)
 		}
-		table.Row(link.From, link.To, trip, rate, backlog, eta)
+		table.Row(link.From, link.To, trip, rate, backlog)
 	}
 	_ = table.Flush()
 }
@@ -150,6 +150,30 @@ func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 		}
 	}
 	_ = table.Flush()
+}
+
+func reportNights(out *bytes.Buffer, nights []api.SiteNight) {
+	if len(nights) < 2 {
+		return
+	}
+	out.WriteString("\n")
+	table := ui.NewTable(out, "SITE", "TONIGHT'S COPIES")
+	for _, night := range nights {
+		table.Row(night.Site, report.DescribeNight(night, time.Now()))
+	}
+	_ = table.Flush()
+}
+
+func reportFailures(out *bytes.Buffer, r *api.HostReport) {
+	for _, group := range r.Failures {
+		out.WriteString("\n")
+		statusLine(out, "Failed (%s): %s", group.Cause.Words(), text.Count(group.Hosts, "host"))
+		for _, row := range r.Datasets {
+			if f := row.Failure; f != nil && f.Cause == group.Cause {
+				statusLine(out, "  %s  %s: %s", text.Time(f.Time), path.Join(row.Host, row.Dataset), f.Message)
+			}
+		}
+	}
 }
 
 func reportLargest(out *bytes.Buffer, hosts []api.HostUsage) {

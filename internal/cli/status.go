@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -23,7 +24,8 @@ func statusCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show a site's health, its nodes and its links",
-		Long: `Show a site's health, its nodes and its links, and whether another node may be stopped.
+		Long: `Show a site's health, its nodes and its links, whether another node may be stopped,
+and how much of tonight's backups has arrived at each site.
 
 A site is healthy when all its nodes are up and caught up, all its data has full
 redundancy and is in a catalog, its scrub is not late, and it is not rebuilding.
@@ -33,7 +35,9 @@ The exit code is 0 whenever the site answers: scripts should read "healthy" and
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var s *api.SiteStatus
+			var answered *client.Site
 			err := a.atSite(func(site *client.Site) (err error) {
+				answered = site
 				s, err = askStatus(cmd.Context(), site, old)
 				return err
 			})
@@ -43,7 +47,13 @@ The exit code is 0 whenever the site answers: scripts should read "healthy" and
 			if a.json {
 				return a.printJSON(s)
 			}
-			return printStatus(a.stdout, s)
+			if err := printStatus(a.stdout, s); err != nil || len(s.Peers) == 0 {
+				return err
+			}
+			var out bytes.Buffer
+			reportNights(&out, askNights(cmd.Context(), answered, s))
+			_, err = out.WriteTo(a.stdout)
+			return unlessReaderLeft(err)
 		},
 	}
 	cmd.Flags().BoolVar(&old, "old-machines", false, "ask the machines that the site had before it was rebuilt")
@@ -64,6 +74,20 @@ func askStatus(ctx context.Context, site *client.Site, old bool) (*api.SiteStatu
 		site.SetMesh(s.Sites)
 	}
 	return s, err
+}
+
+// askNights returns every site's progress, or failing that what the status says of its own.
+func askNights(ctx context.Context, site *client.Site, s *api.SiteStatus) []api.SiteNight {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if nights, err := client.Call(ctx, site, api.Nights, &rpc.Empty{}); err == nil {
+		return *nights
+	}
+	sites := []api.SiteReport{{Name: s.Site, Status: s}}
+	for _, peer := range s.Peers {
+		sites = append(sites, api.SiteReport{Name: peer.Site})
+	}
+	return report.Nights(sites)
 }
 
 func liveNodes(s *api.SiteStatus) (addrs []string) {
@@ -182,18 +206,15 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 			inbound[link.Site] = link
 		}
 	}
-	table := ui.NewTable(out, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ETA", "ONLY THERE")
+	table := ui.NewTable(out, "SITE", "CONTACT", "ROUND TRIP", "RECEIVING", "BACKLOG", "ONLY THERE")
 	for _, p := range s.Peers {
-		link, contact, trip, eta := inbound[p.Site], "none for "+seconds(p.Seconds), "-", "-"
+		link, contact, trip := inbound[p.Site], "none for "+seconds(p.Seconds), "-"
 		if p.InContact {
 			contact, trip = "yes", fmt.Sprintf("%.0f ms", p.RoundTripMS)
 		}
 		rate := text.Bytes(link.Rate) + "/s"
 		if link.Limit > 0 {
 			rate += " (cap " + text.Bytes(link.Limit) + "/s)"
-		}
-		if link.ETASeconds > 0 {
-			eta = seconds(link.ETASeconds)
 		}
 		only := text.Count(p.OnlyThere, "snapshot")
 		if p.Unread > 0 {
@@ -202,7 +223,7 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 		if p.InTrash > 0 {
 			only += fmt.Sprintf(" (%d in the trash)", p.InTrash)
 		}
-		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), eta, only)
+		table.Row(p.Site, contact, trip, rate, text.Bytes(link.BacklogBytes), only)
 	}
 	_ = table.Flush()
 	for _, p := range s.Peers {
@@ -213,11 +234,7 @@ func statusPeers(out *bytes.Buffer, s *api.SiteStatus) {
 	if r := s.Replication; r != nil && r.Fresh+r.Backlog > 0 && s.Storage.RefusesCopies {
 		statusLine(out, "Waiting for room for %d fresh and %d older snapshots.", r.Fresh, r.Backlog)
 	} else if r != nil && r.Fresh+r.Backlog > 0 {
-		eta := ""
-		if r.ETASeconds > 0 {
-			eta = ", for about " + seconds(r.ETASeconds) + " more"
-		}
-		statusLine(out, "Fetching %d fresh and %d older snapshots%s.", r.Fresh, r.Backlog, eta)
+		statusLine(out, "Fetching %d fresh and %d older snapshots.", r.Fresh, r.Backlog)
 	}
 }
 

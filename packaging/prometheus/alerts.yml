@@ -84,7 +84,8 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} is out of contact with {{ $labels.peer }}."
       - alert: MeshvaultReplicationBehind
-        expr: max by (site) (meshvault_replication_eta_seconds) > 86400
+        # A site gives no estimate unless it is fairly sure.
+        expr: max by (site) (meshvault_replication_eta_seconds) > 86400 or max by (site) (meshvault_replication_waited_seconds) > 86400
         for: 1h
         labels: {severity: warning}
         annotations:
@@ -95,6 +96,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No site holds the whole of some hosts' newest backups. Run meshvault report."
+      # Only one site may have heard of a failure. The wait lets the host try again.
+      - alert: MeshvaultBackupsFailed
+        expr: max by (cause) (meshvault_hosts_failed) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Backups of {{ $value }} hosts have failed ({{ $labels.cause }}). Run meshvault report."
       # A site that is cut off sees the others' hosts as late, so all sites must agree.
       - alert: MeshvaultHostsNeedALook
         expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown"}) > 0

@@ -170,6 +170,8 @@ tests:
     input_series:
       - {series: 'meshvault_replication_eta_seconds{site="a"}', values: 90000x70}
       - {series: 'meshvault_replication_eta_seconds{site="b"}', values: 80000x70}
+      - {series: 'meshvault_replication_waited_seconds{site="b"}', values: 80000x70}
+      - {series: 'meshvault_replication_waited_seconds{site="c"}', values: 90000x70}
     alert_rule_test:
       - {eval_time: 59m, alertname: MeshvaultReplicationBehind}
       - eval_time: 65m
@@ -177,6 +179,21 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, severity: warning}
             exp_annotations: {summary: "Site a needs more than a day to catch up."}
+          - exp_labels: {site: c, severity: warning}
+            exp_annotations: {summary: "Site c needs more than a day to catch up."}
+  - name: BackupsFailed
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_failed{site="a",cause="before_script"}', values: 3x30}
+      - {series: 'meshvault_hosts_failed{site="b",cause="before_script"}', values: 0x30}
+      - {series: 'meshvault_hosts_failed{site="a",cause="command"}', values: 1x9 0x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: MeshvaultBackupsFailed}
+      - eval_time: 20m
+        alertname: MeshvaultBackupsFailed
+        exp_alerts:
+          - exp_labels: {cause: before_script, severity: warning}
+            exp_annotations: {summary: "Backups of 3 hosts have failed (before_script). Run meshvault report."}
   - name: SnapshotsLost
     interval: 1m
     input_series:

@@ -137,7 +137,7 @@ func TestConsoleAccess(t *testing.T) {
 	rita.ask(http.StatusForbidden, http.MethodGet, at(nodes[0], download), "Sec-Fetch-Site", "same-site")
 	rita.ask(http.StatusForbidden, http.MethodPost, at(nodes[0], "/logout"), "Sec-Fetch-Site", "same-site")
 	for page, status := range map[string]int{
-		"/browse?id=12": 400, "/download" + folder: 400, "/dataset": 400, download + "s": 404, browse + "/secret": 400,
+		"/browse?id=12": 400, "/dataset": 400, download + "s": 404, browse + "/secret": 400,
 		"/browse?id=" + strings.Repeat("0", 64): 404, "/dataset?host=a&name=b": 404, "/hosts?page=99999999999&finding=%ff": 200,
 	} {
 		rita.ask(status, http.MethodGet, at(nodes[1], page))

@@ -54,13 +54,13 @@ func TestETAsAllowForTheSitesCap(t *testing.T) {
 	a, b := w.Sites[0], w.Sites[1]
 	w.run(b, "limit", "set", b.Name, "64kbit")
 	const rate = 8000
-	w.awaitStatus(b, "ETAs of what the cap lets through", func(s *api.SiteStatus) bool {
+	w.awaitStatus(b, "a backlog of a minute", func(s *api.SiteStatus) bool {
 		w.backup(a) // Those that come before the cap is in force leave no backlog.
+		return s.Replication != nil && s.Replication.QueuedBytes > 60*rate
+	})
+	w.awaitStatus(b, "an estimate of what the cap lets through", func(s *api.SiteStatus) bool {
 		r := s.Replication
-		if r == nil || len(r.Links) == 0 || r.Links[0].BacklogBytes < rate {
-			return false
-		}
-		return r.Links[0].ETASeconds >= float64(r.Links[0].BacklogBytes/rate) && r.ETASeconds >= float64(r.QueuedBytes/rate)
+		return r != nil && r.QueuedBytes >= rate && r.ETASeconds >= float64(r.QueuedBytes/rate)
 	})
 	w.run(b, "limit", "remove", b.Name)
 	w.awaitAll(b)

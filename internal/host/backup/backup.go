@@ -273,5 +273,5 @@ func (p *pass) inherit() (inherited bool) {
 	return inherited
 }
 
-// errNothingRead keeps a backup that found nothing from looking like a success.
-var errNothingRead = errors.New("nothing was saved: every source is missing, unreadable or excluded")
+// ErrNothingRead keeps a backup that found nothing from looking like a success.
+var ErrNothingRead = errors.New("nothing was saved: every source is missing, unreadable or excluded")

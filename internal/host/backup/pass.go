@@ -108,7 +108,7 @@ func (p *pass) run(base chunk.Name, commit *api.CommitRequest) (cache.Ref, error
 	}
 	root, private := p.newRoot().saveRoot(old)
 	if !p.readSource.Load() {
-		p.fail(errNothingRead)
+		p.fail(ErrNothingRead)
 	}
 	if !p.DryRun {
 		p.sweepRoot(&root)

@@ -69,6 +69,14 @@ var tarTypes = map[manifest.Type]byte{
 // exact times. An entry's mode grants no more than its ACL, for a tar that ignores that.
 func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 	out := tar.NewWriter(w)
+	if err := a.AddToTar(ctx, out); err != nil {
+		return err
+	}
+	return out.Close()
+}
+
+// AddToTar is WriteTar for an archive that the caller ends.
+func (a Archive) AddToTar(ctx context.Context, out *tar.Writer) error {
 	// The walk runs ahead of the writing, so each keeps its own table.
 	var planned, linked links.Table
 	defer planned.Close()
@@ -77,7 +85,7 @@ func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 		first, err := earlierName(&planned, ev.Path, ev.Entry)
 		return first == nil, err
 	}
-	err := a.write(ctx, isFirstName, func(at *manifest.Path, name string, e *manifest.Entry) (io.Writer, error) {
+	return a.write(ctx, isFirstName, func(at *manifest.Path, name string, e *manifest.Entry) (io.Writer, error) {
 		typ, ok := tarTypes[e.Type]
 		if !ok {
 			a.LeftOut("/"+name, "tar has no "+e.Type.String())
@@ -98,10 +106,6 @@ func (a Archive) WriteTar(ctx context.Context, w io.Writer) error {
 		}
 		return out, out.WriteHeader(h)
 	})
-	if err != nil {
-		return err
-	}
-	return out.Close()
 }
 
 // earlierName returns the first name of e's file, unless that is e's own.

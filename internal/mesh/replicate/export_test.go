@@ -48,7 +48,7 @@ func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Nam
 
 // Ahead returns the pending snapshots that a new leader would let go before history.
 func (r *Replicator) Ahead() (ids []record.ID) {
-	pending, _ := (&director{Replicator: r}).pendingAfter(0)
+	pending, _ := (&director{Replicator: r}).pendingAfter(0, false)
 	for _, s := range pending {
 		if s.Ahead {
 			ids = append(ids, s.ID)

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ func (d *director) followPending() {
 	for seq := uint64(0); ; {
 		changed := d.Group.Changed()
 		var pending []schedule.Snapshot
-		pending, seq = d.pendingAfter(seq)
+		pending, seq = d.pendingAfter(seq, true)
 		d.followLimits() // A site that was away learns of a cap together with its backlog.
 		if len(pending) > 0 {
 			d.mu.Lock()
@@ -50,11 +51,14 @@ func (d *director) followPending() {
 }
 
 // pendingAfter returns the snapshots that have become pending after the one with that Seq, and the Seq of the last.
-func (d *director) pendingAfter(seq uint64) (pending []schedule.Snapshot, last uint64) {
+func (d *director) pendingAfter(seq uint64, withCosts bool) (pending []schedule.Snapshot, last uint64) {
 	last = seq
 	d.Group.View(func(r kv.Reader, _ consensus.Position) {
 		for e := range d.Catalog.Pending(r, seq) {
 			last, pending = e.Seq, append(pending, toFetch(&e))
+			if withCosts {
+				d.addCost(r, &e, &pending[len(pending)-1])
+			}
 		}
 		d.markAhead(r, pending)
 	})
@@ -67,6 +71,16 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 		ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: schedule.Dataset{Host: s.Host, Name: s.Dataset}, Job: s.Job(),
 		Parents: s.Parents, Sites: e.Holders, Order: s.Order, Time: s.Time, Bytes: int64(min(s.Bytes, 1<<60)),
 	}
+}
+
+// addCost fills in what only the estimate of the night's end needs.
+func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) {
+	cost := d.Catalog.CostOf(r, e)
+	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
+	s.Orphan = slices.ContainsFunc(s.Parents, func(id record.ID) bool {
+		parent, _ := d.Catalog.Lookup(r, id)
+		return !parent.Listed && !wanted(&parent)
+	})
 }
 
 // followCatalog calls look whenever the catalog has changed, but spends only a small part of the time on that.
@@ -96,6 +110,7 @@ func (d *director) followTrash() {
 		d.Group.View(func(r kv.Reader, _ consensus.Position) {
 			for e := range d.Catalog.LostFromTrash(r) {
 				lost = append(lost, toFetch(&e))
+				d.addCost(r, &e, &lost[len(lost)-1])
 			}
 		})
 		if len(lost) > 0 {
@@ -110,7 +125,7 @@ func (d *director) followTrash() {
 // followAhead finds the history that has become its job's newest, because a later snapshot was forgotten after it had arrived.
 func (d *director) followAhead() {
 	d.followCatalog(func() {
-		pending, _ := d.pendingAfter(0)
+		pending, _ := d.pendingAfter(0, false)
 		newest := map[jobOf]schedule.Snapshot{}
 		for _, s := range pending {
 			if job := (jobOf{s.Dataset, s.Job}); s.Ahead && s.Order >= newest[job].Order {

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
 // meter counts the bytes from one site.
@@ -66,27 +67,56 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	alive := d.alive(ctx, peers)
 
 	var unplanned arrears
-	if d.isFull() { // It asks for no file lists, so its queue says little of what it lacks.
-		d.Group.Look(func(r kv.Reader) { unplanned = d.addedByPending(r) })
-	}
+	full, replaying := d.isFull(), false
+	d.Group.Look(func(r kv.Reader) {
+		if replaying = rebuild.IsReplaying(r); full { // It asks for no file lists, so its queue says little of what it lacks.
+			unplanned = d.addedByPending(r)
+		}
+	})
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	status := d.queue.Status()
-	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, max(status.Queued, int64(unplanned.all))
-	if !d.full { // Otherwise the links are not what it waits for.
-		report.ETASeconds = d.queue.ETA().Seconds()
+	now := time.Now()
+	status, progress := d.queue.Status(), d.queue.Progress(now)
+	if !status.Oldest.IsZero() {
+		report.WaitedSeconds = now.Sub(status.Oldest).Seconds()
+	}
+	progress.Sized = progress.Sized && !replaying
+	report.Night = nightOf(progress, now)
+	left := report.Night.LeftBytes // The queue counts a chunk for each snapshot that lacks it.
+	report.Fresh, report.Backlog, report.QueuedBytes = status.Fresh, status.Backlog, max(min(status.Queued, left), int64(unplanned.all))
+	if !d.full && !replaying { // Otherwise the links are not what it waits for.
+		report.ETASeconds = progress.ETA.Seconds()
 	}
 	for _, p := range peers {
 		s, m := d.queue.Link(p.site).Stats(), d.meter(p.site)
 		link := api.InboundLink{
 			Site: p.site, Reachable: alive[p.site], RoundTrip: s.Trip, Rate: m.rate(), Capacity: int64(s.Rate), Limit: int64(schedule.Tighter(s.Cap, siteCap(*d.limits.Load(), d.site))),
-			ReceivedBytes: m.total, BacklogBytes: max(s.Owed, int64(unplanned.at[p.site])),
-		}
-		if link.Reachable && !d.full {
-			link.ETASeconds = schedule.TimeFor(s.Owed, s.Speed).Seconds()
+			ReceivedBytes: m.total, BacklogBytes: max(min(s.Owed, left), int64(unplanned.at[p.site])),
 		}
 		report.Links = append(report.Links, link)
 	}
 	return report
+}
+
+// nightPoints is about the most points of a night's history that a report has.
+const nightPoints = 100
+
+func nightOf(p schedule.Progress, now time.Time) api.Progress {
+	if len(p.Points) == 0 {
+		return api.Progress{Sized: p.Sized}
+	}
+	first, last := p.Points[0], p.Points[len(p.Points)-1]
+	night := api.Progress{Since: first.At.UTC(), ArrivedBytes: last.Arrived, LeftBytes: last.Left, Sized: p.Sized}
+	if p.Ended {
+		night.Ended = last.At.UTC()
+	}
+	var next time.Time
+	for _, point := range p.Points {
+		if !point.At.Before(next) || point == last {
+			night.History = append(night.History, api.NightPoint{Age: now.Sub(point.At), Arrived: point.Arrived, Left: point.Left})
+			next = point.At.Add(last.At.Sub(first.At) / nightPoints)
+		}
+	}
+	return night
 }

@@ -79,7 +79,7 @@ func testASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate(t *testing.T) {
 	})
 	b.awaitRound()
 	b.awaitRound() // That is longer than fullPause.
-	if r := report(t, b.Site); fetched.Load() > 0 || r.ETASeconds != 0 || r.Links[0].ETASeconds != 0 || r.Fresh+r.Backlog != 1 {
+	if r := report(t, b.Site); fetched.Load() > 0 || r.ETASeconds != 0 || r.Fresh+r.Backlog != 1 {
 		t.Errorf("it fetched %d segments, and reports %+v", fetched.Load(), r)
 	}
 }

@@ -164,11 +164,8 @@ func (s *Scheduler) want(now time.Time, t *Transfer, r Result) {
 	for _, w := range r.Wants {
 		page += int64(w.Size)
 	}
-	if !t.planned {
-		if !s.place(now, t, page, r.Resume.Skip > 0) {
-			return
-		}
-		s.sized, s.sizedBytes = s.sized+1, s.sizedBytes+t.need
+	if !t.planned && !s.place(now, t, page, r.Resume.Skip > 0) {
+		return
 	}
 	t.planned, t.found, t.Resume = true, t.found+page, r.Resume
 	t.page, t.dataPages = t.page+1, t.dataPages+1

@@ -1,73 +1,107 @@
 package schedule
 
 import (
-	"maps"
+	"math"
 	"slices"
 	"time"
 )
 
-// linkSet has a bit for each of the scheduler's links.
-type linkSet uint64
+// The estimator works out the least and the most that is left, in bytes and then in time.
+// It gives a figure only if the two are close. journal/progress.md has the measurements.
+const (
+	// widest is the greatest ratio of the two. Their harmonic mean is then within a quarter of each.
+	widest = 5.0 / 3
+	// Rates are measured over half of the steady time, between these limits, and again over a quarter of that.
+	leastWindow, mostWindow = 3 * time.Second, time.Hour
+	// A window must have leastSegments, since a segment counts only once all of it has come.
+	leastSegments = 8
+	// listingTime is the most that a snapshot is taken to need beside its bytes, while many overlap.
+	listingTime = 10 * time.Millisecond
+)
 
-// linksWhere returns those in reach of which that is true.
-func (s *Scheduler) linksWhere(is func(*Link) bool) (links linkSet) {
-	for i, l := range s.links {
-		if l.reachable && is(l) {
-			links |= 1 << (i % 64)
-		}
+// bounds hold a quantity between them. most may be infinite.
+type bounds struct{ least, most float64 }
+
+// estimate returns the least unless the bounds are close.
+func (b bounds) estimate() (value float64, known bool) {
+	switch {
+	case b.most > b.least*widest:
+		return b.least, false
+	case b.most == 0:
+		return 0, true
 	}
-	return links
+	return 2 / (1/b.least + 1/b.most), !math.IsInf(b.least, 1)
 }
 
-// ETA returns how long it will take to fetch what the sites in reach can supply. Some of that
-// only some links can carry, so it goes by the set of links that is worst off.
-// It takes time in proportion to the pending snapshots and their segments.
-func (s *Scheduler) ETA() (eta time.Duration) {
-	owed := map[linkSet]int64{}
-	for _, l := range s.links {
-		if l.load > 0 {
-			owed[s.linksWhere(func(other *Link) bool { return other == l })] += l.load
-		}
+// timeLeft bounds the seconds that the work will take.
+func (s *Scheduler) timeLeft(now time.Time, w *work) bounds {
+	window := min(now.Sub(s.night.steady)/2, mostWindow)
+	if window < leastWindow {
+		return bounds{0, math.Inf(1)}
 	}
-	for t := range s.busy {
-		for seg := range t.segments {
-			if seg.state == waiting {
-				owed[s.linksWhere(func(l *Link) bool { return seg.source(l) != nil })] += int64(seg.Size)
-			}
-		}
-	}
-	for _, t := range s.byID {
-		known, guessed := s.unqueued(t)
-		owed[s.linksWhere(func(l *Link) bool { return t.isAt(l.Site) })] += known + guessed
-	}
-	delete(owed, 0)
-	// Each set that some work is left to is judged, and so are all of them together.
-	sets := slices.Collect(maps.Keys(owed))
-	var all linkSet
-	for _, links := range sets {
-		all |= links
-	}
-	for _, links := range append(sets, all) {
-		var bytes int64
-		for only, n := range owed {
-			if only&^links == 0 {
-				bytes += n
-			}
-		}
-		eta = max(eta, TimeFor(bytes, s.capacityOf(links)))
-	}
-	return eta
+	long, short := s.timeAtRatesOf(now, window, w), s.timeAtRatesOf(now, max(window/4, leastWindow), w)
+	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(len(s.byID))}
 }
 
-// capacityOf returns what some links can carry together, in bytes a second.
-func (s *Scheduler) capacityOf(links linkSet) (rate float64) {
+// timeAtRatesOf goes by the last window of time. At best nothing is added, and each link stays as busy as it was then, or on average.
+// At worst work keeps coming, and a link that runs out of it helps no other.
+func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) bounds {
+	n := &s.night
+	start, _ := n.before(now.Add(-window), 0)
+	from, measured := n.before(now.Add(-window), leastSegments)
+	first, _ := n.before(n.steady, 0)
+	seconds, came := now.Sub(from.at).Seconds(), float64(n.arrived-from.arrived)
+	// Part of a segment came before the window, or is on its way at the end.
+	doubt := came / float64(max(n.segments-from.segments, 1)) / 2 / seconds
+	rates, used, best := make([]float64, len(s.links)), linkSet(0), 0.0
 	for i, l := range s.links {
-		if links&(1<<(i%64)) != 0 {
-			rate += l.speed()
+		rates[i] = float64(n.byLink[l.Site]-from.byLink[l.Site]) / seconds
+		if mean := float64(n.byLink[l.Site]-first.byLink[l.Site]) / now.Sub(first.at).Seconds(); mean > 0 {
+			used, best = used.with(i), best+max(rates[i], mean)
 		}
 	}
-	if rate == 0 {
-		return 0
+	// Where too little has come to measure, a cap is the only rate that is known.
+	capped := func(sources linkSet, rate float64) float64 {
+		if limit := s.capOf(sources | used); !measured || limit > 0 && limit < rate {
+			return limit
+		}
+		return max(rate, 0)
 	}
-	return Tighter(rate, s.inbound.rate)
+	var sources linkSet
+	var slowest float64
+	for origin, sh := range w.shares {
+		var ofHolders float64
+		for i, rate := range rates {
+			if sh.holders.has(i) {
+				ofHolders += rate
+			}
+		}
+		if bytes := sh.queued*sh.distinct.value() + min(sh.unqueued, w.bytes.most-w.queued); bytes > 0 {
+			own := float64(n.byOrigin[origin]-from.byOrigin[origin]) / seconds
+			slowest = max(slowest, bytes/capped(sh.sources, max(own, ofHolders)-doubt))
+		}
+		sources |= sh.sources
+	}
+	net := capped(sources, came/seconds) - float64(n.added-start.added)/now.Sub(start.at).Seconds()
+	if net <= 0 || w.bytes.most == 0 {
+		return bounds{0, math.Inf(1)}
+	}
+	yield := 1.0
+	if measured {
+		yield = came / float64(max(n.expected-from.expected, 1))
+	}
+	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+doubt) * min(yield, 1), max(slowest, w.bytes.most/net) * max(yield, 1)}
+}
+
+// before returns the last sample of the steady time that is no later than t, and since which so many segments have come.
+func (n *night) before(t time.Time, segments int64) (_ sample, found bool) {
+	for _, s := range slices.Backward(n.samples) {
+		if s.at.Before(n.steady) {
+			return s, false
+		}
+		if !s.at.After(t) && n.segments-s.segments >= segments {
+			return s, true
+		}
+	}
+	return sample{}, false
 }

@@ -194,7 +194,7 @@ func TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData(t *testing.T) {
 	m.setRate(0, 1, 0)
 	snap := m.backUp(0, "h", m.data(100*mib))
 	m.runFor(20 * time.Second)
-	eta, began := m.sites[2].ETA(), m.since()
+	eta, began := m.sites[2].Progress(m.now).ETA, m.since()
 	took := m.runUntil(func() bool { return snap.listed[2] > 0 }) - began
 	within(t, "the rest", took, eta, 1.2)
 	within(t, "the estimate", eta, took, 1.2)

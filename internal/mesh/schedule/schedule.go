@@ -80,8 +80,7 @@ type Scheduler struct {
 	round   round
 	checks  [checkKinds]checkQueue
 	memory  struct{ offered, newest, history, errands budget }
-	// sized and sizedBytes count the transfers whose need has been found, and its sum.
-	sized, sizedBytes int64
+	night   night
 
 	links     []*Link
 	segments  map[segment.ID][]*Segment
@@ -113,6 +112,7 @@ func New(seed uint64) *Scheduler {
 	s.timers.less = func(a, b timer) bool { return a.at.Before(b.at) }
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
 	s.memory.errands = newBudget(math.MaxInt) // They are few, and each has about a page.
+	s.night.byOrigin, s.night.byLink = map[string]int64{}, map[string]int64{}
 	s.announced.Limit = maxAnnounced
 	return s
 }
@@ -133,6 +133,7 @@ func (s *Scheduler) Tick(now time.Time) {
 		s.passed = now
 		s.passStuck(now)
 	}
+	s.sampleNight(now)
 }
 
 // Idle reports whether the passing of a second or so would change nothing.
@@ -145,9 +146,10 @@ type Status struct {
 	// Fresh are the pending snapshots that are hurried, or are their job's newest and
 	// were heard to be made. Backlog are the others.
 	Fresh, Backlog int
+	// Oldest is when the first of them became pending, or zero.
+	Oldest time.Time
 	// Queued is the expected bytes of all that is known to be missing.
-	// Unknown is a guess at those of the snapshots that have not been checked.
-	Queued, Unknown int64
+	Queued int64
 }
 
 // Status leaves out the snapshots that no site has. It takes time in proportion to the pending snapshots.
@@ -165,25 +167,16 @@ func (s *Scheduler) Status() (st Status) {
 		} else {
 			st.Backlog++
 		}
-		known, guessed := s.unqueued(t)
-		st.Queued, st.Unknown = st.Queued+known, st.Unknown+guessed
+		if st.Oldest.IsZero() || t.Arrived.Before(st.Oldest) {
+			st.Oldest = t.Arrived
+		}
+		if t.asleep {
+			st.Queued += t.need
+		} else {
+			st.Queued += t.described
+		}
 	}
 	return st
-}
-
-// unqueued returns the bytes that a transfer lacks beyond its segments.
-func (s *Scheduler) unqueued(t *Transfer) (known, guessed int64) {
-	switch {
-	case t.asleep:
-		return t.need, 0
-	case t.described > 0:
-		return t.described, 0
-	case t.Resume.Skip > 0:
-		return 0, max(t.need-t.found, 0)
-	case !t.sized && (len(t.segments) == 0 || t.planning) && t.stage != parked:
-		return 0, s.sizedBytes / max(s.sized, 1)
-	}
-	return 0, 0
 }
 
 // TimeFor returns how long that many bytes take at a rate, and zero if that is unknown.

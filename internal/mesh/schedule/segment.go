@@ -75,6 +75,10 @@ type Segment struct {
 	// version invalidates the links' entries: one counts only while it equals this.
 	version int
 	flight  flight
+	// arrived says that its body has come. One that is pushed lands before that.
+	arrived bool
+	// leastMark is the least of its marks, once they have been read.
+	leastMark uint64
 }
 
 type source struct {
@@ -142,7 +146,7 @@ func (seg *Segment) charge(sign int) {
 
 // queue has a segment wait at every link that can serve it.
 func (s *Scheduler) queue(seg *Segment) {
-	seg.state, seg.class = waiting, seg.Transfer.class
+	seg.state, seg.class, seg.arrived = waiting, seg.Transfer.class, false
 	s.waiting[seg.class] += int64(seg.Size)
 	seg.Transfer.waiting += int64(seg.Size)
 	for _, from := range seg.sources {
@@ -244,6 +248,7 @@ func (s *Scheduler) remove(seg *Segment) {
 // Fetched frees a segment's room on its link. Of the time that it took, overhead
 // was spent on work at the two ends. Stored or Retry must follow.
 func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead time.Duration) {
+	s.night.fetched(seg, moved)
 	if l := seg.flight.link; l != nil {
 		if t := seg.Transfer; !seg.Exact && seg.Plan == nil {
 			if !t.yield.known() {

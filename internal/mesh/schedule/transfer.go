@@ -39,6 +39,11 @@ type Snapshot struct {
 	Sites []string
 	// Bytes is the size of its files.
 	Bytes int64
+	// MadeAt is the site that took the backup, and Cost the bytes on the wire of what was new there.
+	MadeAt string
+	Cost   int64
+	// Orphan says that the site will not get a parent, so that it may lack far more than Cost.
+	Orphan bool
 }
 
 // stage says who is responsible for moving a transfer on.
@@ -80,6 +85,8 @@ type Transfer struct {
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
+	// offeredBytes and fetchedSize sum the Size of its offers and of its segments that have come. arrivedEarly is what came before its commit.
+	offeredBytes, fetchedSize, arrivedEarly int64
 	// holders are the sites that list it. lost says that there are known to be none.
 	holders []string
 	lost    bool
@@ -188,6 +195,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 	if t.stage != offered && (t.planned || s.trickles(now, t, from) || t.of.latest() != t && t.stage != active) {
 		return nil
 	}
+	s.night.offered(now, t, int64(w.Size))
 	s.hold(s.add(t, w, &s.memory.offered), from)
 	t.outdated = t.checking
 	if t.outdated {
@@ -241,6 +249,7 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		if !t.Offered() {
 			s.lastMissed = now
 		}
+		s.night.pending(now, t)
 		s.join(now, t)
 		added = append(added, t)
 	}

@@ -1,13 +1,16 @@
 package console
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"mime"
 	"net/http"
 	"path"
 	"strconv"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
@@ -162,10 +165,10 @@ func (c *console) download(v *visit) error {
 	switch {
 	case err != nil:
 		return err
-	case p.entry.Omitted != "":
+	case p.entry.Omitted != "" && (p.entry.Type != manifest.Dir || p.entry.IsEmptyDir()):
 		return rpc.Errorf(rpc.NotFound, "the backup could not read %q: %s", p.Path, p.entry.Omitted)
-	case p.entry.Type != manifest.File:
-		return rpc.Errorf(rpc.Invalid, "%q is not a file; `meshvault dump` writes a folder as an archive", p.Path)
+	case p.entry.Type != manifest.File && p.entry.Type != manifest.Dir:
+		return rpc.Errorf(rpc.Invalid, "%q is neither a file nor a folder", p.Path)
 	}
 	release, err := pin.Keep(ctx, c.Group, p.Snapshot.ID)
 	if err != nil {
@@ -182,16 +185,24 @@ func (c *console) download(v *visit) error {
 	h := v.w.Header()
 	h.Set("Content-Type", "application/octet-stream")
 	h.Set("Content-Security-Policy", contentPolicy+"; sandbox allow-downloads")
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": text.Safe(p.entry.Name)}))
-	h.Set("Content-Length", strconv.FormatUint(p.entry.Size, 10))
+	name, write := cmp.Or(p.entry.Name, p.Snapshot.ID.Short())+".tar", p.writeFolder
+	if p.entry.Type == manifest.File {
+		name, write = p.entry.Name, p.writeFile
+		h.Set("Content-Length", strconv.FormatUint(p.entry.Size, 10))
+	}
+	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": text.Safe(name)}))
 	if v.Method == http.MethodHead {
 		return nil
 	}
-	if err := browse.WriteFile(p.expecting(v.Context()), sessionWriter{c, v}, c.Store, p.Path, p.entry); err != nil {
+	if err := write(p.expecting(v.Context()), sessionWriter{c, v}, c.Store); err != nil {
 		c.Log.Warn("download cut short", "snapshot", p.Snapshot.ID.Short(), "user", v.user.String(), "error", err)
 		panic(http.ErrAbortHandler) // A broken connection, so that no browser takes a part for the whole.
 	}
 	return nil
+}
+
+func (p place) writeFile(ctx context.Context, w io.Writer, src chunk.Source) error {
+	return browse.WriteFile(ctx, w, src, p.Path, p.entry)
 }
 
 // sessionWriter writes to a browser for as long as its session is good.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -43,6 +44,7 @@ type hostsPage struct {
 	// Query matches any part of a name, and Host only the whole.
 	Query, Host string
 	Finding     api.Finding
+	Cause       api.Cause
 	Matches     int
 	Rows        []api.DatasetReport
 }
@@ -51,10 +53,11 @@ func (c *console) hosts(v *visit) error {
 	p := hostsPage{
 		pager: pagerOf(v), Hosts: c.Report.Hosts(v.Context(), maxAge),
 		Host: v.FormValue("host"), Query: strings.TrimSpace(v.FormValue("q")), Finding: api.Finding(v.FormValue("finding")),
+		Cause: api.Cause(v.FormValue("cause")),
 	}
 	query := strings.ToLower(p.Query)
 	for _, row := range p.Hosts.Datasets {
-		if p.Host != "" && row.Host != p.Host {
+		if p.Host != "" && row.Host != p.Host || p.Cause != "" && (row.Failure == nil || row.Failure.Cause != p.Cause) {
 			continue
 		}
 		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !strings.Contains(strings.ToLower(row.Host+"/"+row.Dataset), query) {
@@ -77,6 +80,7 @@ type datasetPage struct {
 	// Away are the sites that are out of contact.
 	Away    []string
 	Largest uint64
+	Failure *api.Failure
 }
 
 func (c *console) dataset(v *visit) error {
@@ -88,6 +92,7 @@ func (c *console) dataset(v *visit) error {
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
+		p.Failure = failures.Book{Catalog: c.Catalog}.Standing(r, p.DatasetName)
 		for _, head := range c.Catalog.Heads(r, p.Host, p.Dataset) {
 			if len(c.Catalog.Siblings(r, &head)) > 0 {
 				p.Heads = append(p.Heads, head)

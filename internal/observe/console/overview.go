@@ -16,10 +16,11 @@ const overviewRows = 10
 
 type overviewPage struct {
 	*api.ReportResponse
-	Worst []api.DatasetReport
-	More  int
-	Links []report.Link
-	Map   siteMap
+	Worst  []api.DatasetReport
+	More   int
+	Links  []report.Link
+	Map    siteMap
+	Nights nightCharts
 }
 
 // Behind names the sites that lack snapshots, or records that may be of snapshots.
@@ -42,6 +43,7 @@ func (c *console) overview(v *visit) error {
 	p.More = len(report.Troubled(&p.HostReport)) - len(p.Worst)
 	p.Links = report.Links(p.Sites)
 	p.Map = drawMap(p.Sites, p.Links)
+	p.Nights = drawNights(p.Sites, p.Time)
 	return c.render(v, http.StatusOK, "overview", "Overview", p)
 }
 

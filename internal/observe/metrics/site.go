@@ -68,6 +68,13 @@ func (c siteCollector) Collect(out chan<- prometheus.Metric) {
 	for finding, n := range hosts.Counts {
 		g.with("finding", string(finding)).set("hosts_with_finding", "Hosts with each finding of the morning check.", float64(n))
 	}
+	failed := map[api.Cause]int{}
+	for _, group := range hosts.Failures {
+		failed[group.Cause] = group.Hosts
+	}
+	for _, cause := range api.Causes() {
+		g.with("cause", string(cause)).set("hosts_failed", "Hosts whose last backup of some dataset failed for each cause.", float64(failed[cause]))
+	}
 }
 
 func (g gauges) storage(s *api.SiteStatus) {
@@ -104,7 +111,14 @@ func (g gauges) storage(s *api.SiteStatus) {
 
 func (g gauges) replication(s *api.SiteStatus) {
 	if r := s.Replication; r != nil {
-		g.set("replication_eta_seconds", "Time until the site has all that it knows of.", r.ETASeconds)
+		if r.ETASeconds > 0 || r.Fresh+r.Backlog == 0 {
+			g.set("replication_eta_seconds", "Time until the site has all that it knows of. It is absent while there is no estimate.", r.ETASeconds)
+		}
+		g.set("replication_waited_seconds", "The longest that the site's leader has known of a snapshot that has yet to arrive.", r.WaitedSeconds)
+		g.set("night_arrived_bytes", "What the site has fetched tonight.", float64(r.Night.ArrivedBytes))
+		if r.Night.Sized {
+			g.set("night_left_bytes", "What the site has yet to fetch. It is absent while there is no estimate.", float64(r.Night.LeftBytes))
+		}
 	}
 	for _, link := range report.LinksInto(s) {
 		peer := g.with("peer", link.From)

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -25,6 +26,7 @@ type figures struct {
 	mu       sync.Mutex
 	datasets follow.Table[catalog.DatasetName, *digest]
 	tests    follow.Table[catalog.DatasetName, api.TestRecord]
+	failures follow.Table[string, []failures.Record]
 	enrolled access.Enrolled
 	// expected are the expectations that the digests go by.
 	expected expectations
@@ -38,6 +40,8 @@ type digest struct {
 	// outlines are those of the last days, so that the next digest loads only the snapshots that have changed.
 	outlines []catalog.Outline
 	expected api.Expectation
+	// newest may have expired.
+	newest failures.Success
 	// pilesUp is the time after which its jobs pile up, or nil.
 	pilesUp *time.Time
 	// It holds from from on, and before until unless that is zero.
@@ -55,6 +59,9 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 	}
 	d.current = currentOf(watched, lateAfter(expected), now)
 	d.outlines = slices.Clone(d.outlines)
+	if len(d.outlines) > 0 {
+		d.newest = failures.SuccessOf(new(history.Lookup(d.outlines[0].ID)))
+	}
 	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.
 	for _, o := range d.outlines {
 		d.bound(o.Time, now)
@@ -146,5 +153,6 @@ func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool
 	})
 	f.expected = expected
 	f.tests.Update(r, 0, testrestore.Records(r))
+	f.failures.Update(r, 0, failures.Records(r))
 	return f.enrolled.Hosts(access.Register{Catalog: f.cat}, r)
 }

@@ -96,7 +96,8 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 		}
 	}
 	rows = append(rows, j.neverSeen(seen)...)
-	hosts := summarize(rows, now)
+	standing, _ := f.sortFailures()
+	hosts := summarize(j.withFailures(rows, standing), now)
 	hosts.Largest = largest
 	return hosts
 }
@@ -225,6 +226,7 @@ func summarize(rows []api.DatasetReport, now time.Time) *api.HostReport {
 	slices.SortFunc(rows, func(a, b api.DatasetReport) int {
 		return cmp.Or(cmp.Compare(rank(&a), rank(&b)), strings.Compare(a.Host, b.Host), strings.Compare(a.Dataset, b.Dataset))
 	})
+	hosts.Failures = byCause(rows)
 	return hosts
 }
 

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 type Link struct {
 	From, To string
 	Up       bool
-	// RoundTrip and ETA are zero if they are not known.
-	RoundTrip, ETA time.Duration
+	// RoundTrip is zero if it is not known.
+	RoundTrip time.Duration
 	// Rate and Limit are in bytes a second.
 	Rate, Limit, Backlog int64
 	// Measured is false if the receiving site has not said what it lacks.
@@ -50,9 +49,6 @@ func LinksInto(s *api.SiteStatus) (links []Link) {
 		if i := slices.IndexFunc(inbound, func(in api.InboundLink) bool { return in.Site == peer.Site }); i >= 0 {
 			in := inbound[i]
 			link.Rate, link.Limit, link.Backlog = in.Rate, in.Limit, in.BacklogBytes
-			if link.Up {
-				link.ETA = time.Duration(math.Ceil(in.ETASeconds)) * time.Second
-			}
 		}
 		links = append(links, link)
 	}

@@ -13,13 +13,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -66,8 +66,8 @@ type survey struct {
 const surveyLife = 10 * time.Second
 
 // Commands returns what the Raft group must know to apply.
-func Commands(w ledger.Appender) []consensus.AnyCommand {
-	return []consensus.AnyCommand{expectCommand(w), sampleCommand}
+func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
+	return append(failures.Book{Catalog: cat}.Commands(), expectCommand(cat), sampleCommand)
 }
 
 // New serves the report on config.Mux.
@@ -83,6 +83,8 @@ func New(config Config) *Service {
 		}
 		return all, err
 	})
+	api.Nights.Handle(s.Mux, s.nights)
+	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux)
 	askStatus.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) { return s.Status.Report(ctx), nil })
 	return s
 }
@@ -104,7 +106,7 @@ func (s *Service) Conditions(ctx context.Context, maxAge time.Duration) Conditio
 // surveySites asks the sites how they are, and finds out whose copies count.
 func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions) {
 	found := survey{asked: time.Now()}
-	reports := s.askSites(ctx)
+	reports := s.askSites(ctx, sitePatience)
 	counted := s.counted(ctx, reports)
 	for _, site := range reports {
 		switch {
@@ -133,11 +135,12 @@ func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostR
 	return hosts
 }
 
-// Run keeps the figures nearly up to date, and notes the site's size whenever this node leads, until ctx ends.
+// Run keeps the figures nearly up to date, and does the leader's work whenever this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	var sampling sync.WaitGroup
-	defer sampling.Wait()
-	sampling.Go(func() { s.noteSizes(ctx) })
+	var leading sync.WaitGroup
+	defer leading.Wait()
+	leading.Go(func() { s.noteSizes(ctx) })
+	leading.Go(func() { s.tidyFailures(ctx) })
 	for wait.Sleep(ctx, follow.Pause) {
 		s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC()) })
 	}

@@ -26,7 +26,7 @@ var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", 
 
 // askSites returns every member's own status, by name. It doesn't wait for a site
 // that is known to be out of contact.
-func (s *Service) askSites(ctx context.Context) []api.SiteReport {
+func (s *Service) askSites(ctx context.Context, patience time.Duration) []api.SiteReport {
 	own := s.Status.Report(ctx)
 	var members []members.Member
 	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Mesh.Members(r) })
@@ -42,7 +42,7 @@ func (s *Service) askSites(ctx context.Context) []api.SiteReport {
 		case slices.ContainsFunc(own.Peers, func(p api.PeerStatus) bool { return p.Site == site.Name && !p.InContact }):
 			report.Error = "out of contact with " + own.Site
 		default:
-			asking.Go(func() { *report = s.ask(ctx, site) })
+			asking.Go(func() { *report = s.ask(ctx, site, patience) })
 		}
 	}
 	asking.Wait()
@@ -69,10 +69,10 @@ func (s *Service) counted(ctx context.Context, reports []api.SiteReport) gossip.
 }
 
 // ask returns the first status from a node that has a leader, or else any status.
-func (s *Service) ask(ctx context.Context, site members.Member) api.SiteReport {
+func (s *Service) ask(ctx context.Context, site members.Member, patience time.Duration) api.SiteReport {
 	client := rpc.NewClient(s.Credentials, rpc.Options{Site: site.Name})
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, sitePatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 
 	answers := make(chan *api.SiteStatus, len(site.Nodes))

@@ -141,11 +141,6 @@ func Replication(ask func(context.Context) (*api.Replication, error)) Section {
 		if s.Snapshots.Pending == 0 && s.Snapshots.Lost+s.Snapshots.TrashLost > 0 {
 			expectNothing(report)
 		}
-		for i, link := range report.Links {
-			if link.Limit > 0 && !s.Storage.RefusesCopies { // The link's own estimate leaves out a cap on the whole site.
-				report.Links[i].ETASeconds = max(link.ETASeconds, float64(link.BacklogBytes)/float64(link.Limit))
-			}
-		}
 		s.Replication = report
 		if report.Warning != "" && len(report.Links) > 0 {
 			s.Warn("%s", report.Warning)
@@ -175,8 +170,8 @@ func promptly[T any](ctx context.Context, ask func(context.Context) (*T, error))
 
 // expectNothing takes out of a report what was queued before its snapshots proved to be lost.
 func expectNothing(r *api.Replication) {
-	r.Fresh, r.Backlog, r.QueuedBytes, r.ETASeconds = 0, 0, 0, 0
+	r.Fresh, r.Backlog, r.QueuedBytes, r.ETASeconds, r.Night.LeftBytes = 0, 0, 0, 0, 0
 	for i := range r.Links {
-		r.Links[i].BacklogBytes, r.Links[i].ETASeconds = 0, 0
+		r.Links[i].BacklogBytes = 0
 	}
 }

@@ -7,7 +7,7 @@
 //
 // The first byte of a key names its owner:
 //
-//	a  access and audit    l  lock clock     u  use of space
+//	a  access and audit    l  lock clock     u  the report
 //	b  buckets             m  consensus      w  web console
 //	c  catalog             p  chunk store    x  collection
 //	g  gate                r  replication

@@ -45,6 +45,12 @@ func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
 	}
 }
 
+// CostOf returns what a snapshot added, without its Time and Snapshot.
+func (c *Catalog) CostOf(r kv.Reader, e *Entry) Cost {
+	cost, _ := kv.Load[Cost](r, costKey(&stored{id: e.ID, snapshot: e.Snapshot}))
+	return cost
+}
+
 // Oldest returns the first snapshot of a dataset that has not been freed, and what it added.
 func (c *Catalog) Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapshot, cost Cost) {
 	for k := range (selection{name.Host, name.Dataset}).prefix(table.DatasetIndex).All(r) {

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+// BackupFailed tells a site of a backup that failed.
+var BackupFailed = rpc.Method[FailureRequest, rpc.Empty]{Path: "/v1/backup/failed", Allow: writers, MaxBytes: 4 << 10}
+
+// Cause says which part of a backup failed.
+type Cause string
+
+// The causes.
+const (
+	CauseConfig      Cause = "config"
+	CauseBefore      Cause = "before_script"
+	CauseSource      Cause = "source"
+	CauseCommand     Cause = "command"
+	CauseImage       Cause = "image"
+	CauseRefused     Cause = "refused"
+	CauseInterrupted Cause = "interrupted"
+	CauseAfter       Cause = "after_script"
+	CauseOther       Cause = "other"
+)
+
+// Causes returns them all. A site takes any other for CauseOther.
+func Causes() []Cause {
+	return []Cause{CauseConfig, CauseBefore, CauseSource, CauseCommand, CauseImage, CauseRefused, CauseInterrupted, CauseAfter, CauseOther}
+}
+
+// Words returns the cause as a person would write it.
+func (c Cause) Words() string { return strings.ReplaceAll(string(c), "_", " ") }
+
+// FailureRequest describes a failed backup.
+type FailureRequest struct {
+	Host string
+	// Dataset is empty if the host could not find out which jobs it has.
+	Dataset string
+	Cause   Cause
+	Message string
+}
+
+// MaxFailureMessage is the most bytes of a message that a site keeps.
+const MaxFailureMessage = 500
+
+// FailureMessage makes a message valid UTF-8 of at most MaxFailureMessage bytes.
+// It cuts out the middle, since an error ends with its reason.
+func FailureMessage(message string) string {
+	const gap, half = " … ", MaxFailureMessage/2 - 3
+	if message = strings.ToValidUTF8(message, "\uFFFD"); len(message) <= MaxFailureMessage {
+		return message
+	}
+	return strings.ToValidUTF8(message[:half]+gap+message[len(message)-half:], "")
+}
+
+// Failure is the last failed backup of a dataset.
+type Failure struct {
+	Cause Cause `json:"cause"`
+	// Message is the host's own text.
+	Message string `json:"message"`
+	// Site was told of it at Time.
+	Site string    `json:"site"`
+	Time time.Time `json:"time"`
+}
+
+// FailureGroup counts the failures that have one cause.
+type FailureGroup struct {
+	Cause    Cause `json:"cause"`
+	Hosts    int   `json:"hosts"`
+	Datasets int   `json:"datasets"`
+	// Message is the commonest of theirs.
+	Message string `json:"message"`
+}

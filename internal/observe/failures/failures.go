@@ -1,0 +1,206 @@
+// Package failures keeps the failed backups that hosts report, as settings that reach every site.
+//
+//   - A failure stands until its dataset has a later snapshot. So a commit does no work for it.
+//   - A host has a fixed number of keys at each site, and a number of changes to them for each hour.
+//   - Only the site that took a report changes its key, so sites that are apart overwrite nothing of each other's.
+package failures
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/follow"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+)
+
+const (
+	topic = "report/1/failed" // host/site/slot -> Record
+	// spentPrefix and a host's name are the key of what it has spent.
+	spentPrefix = "u2"
+
+	slots, reportsPerHour = 64, 128
+)
+
+// Record is a failure as the catalog has it.
+type Record struct {
+	api.Failure
+	// Dataset is empty for a failure of the whole host, which any later backup ends.
+	Dataset string `json:"dataset"`
+	// After is the Order of the dataset's newest snapshot that the site knew.
+	After uint64 `json:"after"`
+
+	key string
+}
+
+// Success is what a failure is compared with, of a snapshot. The zero Success is none.
+type Success struct {
+	Order uint64
+	Site  string
+	Time  time.Time
+}
+
+// SuccessOf describes a snapshot.
+func SuccessOf(e *catalog.Entry) Success {
+	return Success{e.Snapshot.Order, e.Snapshot.Origin, e.Snapshot.Time}
+}
+
+// Or returns the later of two.
+func (s Success) Or(other Success) Success {
+	if other.Order > s.Order {
+		return other
+	}
+	return s
+}
+
+// Stands reports whether the failure is later than its dataset's newest snapshot.
+// Only the clocks can place a snapshot of another site that its own had yet to hear of.
+func (f Record) Stands(newest Success) bool {
+	return newest.Order <= f.After || newest.Site != f.Site && newest.Time.Before(f.Time)
+}
+
+var changes = settings.Changes(hostOf, topic)
+
+func hostOf(key string) (string, bool) {
+	host, _, ok := strings.Cut(key, "/")
+	return host, ok
+}
+
+// Records is the source of a table that holds each host's failures, oldest first. Not all of them stand.
+func Records(r kv.Reader) follow.Source[string, []Record] {
+	return follow.Source[string, []Record]{
+		Topic: changes, All: settings.Subjects(r, topic, hostOf),
+		Read: func(host string) ([]Record, bool) {
+			all := under(r, host+"/")
+			return all, len(all) > 0
+		},
+	}
+}
+
+func under(r kv.Reader, prefix string) (all []Record) {
+	for setting := range settings.Under(r, topic, prefix, "") {
+		if f := (Record{key: setting.Key}); kv.Unmarshal(setting.Value, &f) == nil {
+			f.Cause = known(f.Cause) // A later release may have more.
+			all = append(all, f)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Record) int { return a.Time.Compare(b.Time) })
+	return all
+}
+
+func known(cause api.Cause) api.Cause {
+	if slices.Contains(api.Causes(), cause) {
+		return cause
+	}
+	return api.CauseOther
+}
+
+// Book changes one site's failures.
+type Book struct{ Catalog *catalog.Catalog }
+
+// Report is a host's report, with the time at which a node took it.
+type Report struct {
+	api.FailureRequest
+	Time time.Time
+}
+
+// spent counts a host's reports in one hour of the site's running time.
+type spent struct{ Hour, Reports int64 }
+
+func (b Book) prefix(host string) string { return host + "/" + b.Catalog.Site + "/" }
+
+func (b Book) spent(r kv.Reader, host string) spent {
+	hour := int64(b.Catalog.Elapsed(r) / time.Hour)
+	if s, _ := kv.Load[spent](r, []byte(spentPrefix+host)); s.Hour == hour {
+		return s
+	}
+	return spent{Hour: hour}
+}
+
+// newest returns a dataset's last snapshot, or the host's if dataset is empty.
+func (b Book) newest(r kv.Reader, host, dataset string) (last Success) {
+	if dataset != "" {
+		for e := range b.Catalog.Dataset(r, host, dataset) {
+			return SuccessOf(&e)
+		}
+		return last
+	}
+	for name := range b.Catalog.Datasets(r, catalog.DatasetName{Host: host}) {
+		if name.Host != host {
+			break
+		}
+		if !name.OfBucket() {
+			last = last.Or(b.newest(r, host, name.Dataset))
+		}
+	}
+	return last
+}
+
+// Standing returns a dataset's last failure, or nil if a backup has succeeded since.
+func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
+	for _, f := range slices.Backward(under(r, name.Host+"/")) {
+		if f.Dataset == name.Dataset && f.Stands(b.newest(r, name.Host, name.Dataset)) {
+			return &f.Failure
+		}
+	}
+	return nil
+}
+
+// keyFor returns the key that a report should get, or "" if it only repeats one of the last hour.
+func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
+	own := under(r, b.prefix(report.Host))
+	if i := slices.IndexFunc(own, func(f Record) bool { return f.Dataset == report.Dataset }); i >= 0 {
+		f := own[i]
+		if f.Cause == report.Cause && f.Message == report.Message && report.Time.Sub(f.Time).Abs() < time.Hour && f.Stands(b.newest(r, report.Host, f.Dataset)) {
+			return "", nil
+		}
+		key = f.key
+	}
+	if b.spent(r, report.Host).Reports >= reportsPerHour {
+		return "", rpc.Errorf(rpc.Invalid, "host %s has reported %d failures within an hour, which is the limit", report.Host, reportsPerHour)
+	}
+	for slot := 0; slot < slots && key == ""; slot++ {
+		if free := b.prefix(report.Host) + strconv.Itoa(slot); !slices.ContainsFunc(own, func(f Record) bool { return f.key == free }) {
+			key = free
+		}
+	}
+	if key == "" {
+		key = own[0].key
+	}
+	return key, nil
+}
+
+// Add records a failure.
+func (b Book) Add(tx kv.Tx, report *Report) error {
+	key, err := b.keyFor(tx, report)
+	if key == "" {
+		return err
+	}
+	s := b.spent(tx, report.Host)
+	s.Reports++
+	kv.Store(tx, []byte(spentPrefix+report.Host), &s)
+	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&Record{
+		Failure: api.Failure{Cause: report.Cause, Message: report.Message, Site: b.Catalog.Site, Time: report.Time},
+		Dataset: report.Dataset, After: b.newest(tx, report.Host, report.Dataset).Order,
+	}))
+}
+
+// Tidy removes this site's failures of some hosts that no longer stand. They would come back if the later snapshots were freed.
+func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
+	for _, host := range *hosts {
+		for _, f := range under(tx, b.prefix(host)) {
+			if f.Stands(b.newest(tx, host, f.Dataset)) {
+				continue
+			}
+			if err := settings.Set(b.Catalog, tx, topic, f.key, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

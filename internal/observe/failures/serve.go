@@ -1,0 +1,57 @@
+package failures
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+// tidyBatch bounds the hosts in one entry of the Raft log.
+const tidyBatch = 100
+
+func (b Book) add() consensus.Command[Report, rpc.Empty] {
+	return consensus.Change("failures.add", b.Add)
+}
+
+func (b Book) tidy() consensus.Command[[]string, rpc.Empty] {
+	return consensus.Change("failures.tidy", b.Tidy)
+}
+
+// Commands returns what the Raft group must know to apply.
+func (b Book) Commands() []consensus.AnyCommand { return []consensus.AnyCommand{b.add(), b.tidy()} }
+
+// Serve answers api.BackupFailed on mux.
+func (b Book) Serve(group *consensus.Group, mux *rpc.Mux) {
+	api.BackupFailed.Handle(mux, func(ctx context.Context, req *api.FailureRequest) (_ *rpc.Empty, err error) {
+		if caller := rpc.Caller(ctx); caller.Role == trust.Host && req.Host != caller.Name {
+			return nil, rpc.Errorf(rpc.Denied, "%s may not act for host %.80q", caller, req.Host)
+		}
+		if err := cmp.Or(trust.CheckName(req.Host), trust.CheckName(cmp.Or(req.Dataset, req.Host))); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
+		}
+		report, key := &Report{*req, clock.Now().UTC()}, ""
+		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
+		group.Look(func(r kv.Reader) { key, err = b.keyFor(r, report) })
+		if key == "" { // A flood does not reach the Raft log either.
+			return &rpc.Empty{}, err
+		}
+		return b.add().Propose(ctx, group, report)
+	})
+}
+
+// ProposeTidy has the site Tidy those hosts.
+func (b Book) ProposeTidy(ctx context.Context, group *consensus.Group, hosts []string) error {
+	for batch := range slices.Chunk(hosts, tidyBatch) {
+		if _, err := b.tidy().Propose(ctx, group, &batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}

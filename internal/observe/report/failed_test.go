@@ -1,0 +1,104 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+func (s *site) report(host, dataset string, cause api.Cause, message string) error {
+	req := api.FailureRequest{Host: host, Dataset: dataset, Cause: cause, Message: message}
+	return failures.Book{Catalog: s.Catalog}.Add(s.tx, &failures.Report{FailureRequest: req, Time: morning.Add(-time.Hour)})
+}
+
+func (s *site) fail(host, dataset string, cause api.Cause, message string) {
+	s.t.Helper()
+	if err := s.report(host, dataset, cause, message); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) commitAfter(parent record.ID, host, origin string, age time.Duration) record.ID {
+	return s.commit(host, age, record.Snapshot{Origin: origin, Parents: []record.ID{parent}})
+}
+
+func TestAFailureStandsUntilItsDatasetHasALaterSnapshot(t *testing.T) {
+	s := newSite(t, "a")
+	last := s.commit("db", 0, record.Snapshot{Origin: "b"}) // by a clock that is ahead
+	s.fail("db", "default", api.CauseCommand, "no")
+	s.shows("db[failed]")
+	s.commit("db", 0, record.Snapshot{Dataset: "other"})
+	s.shows("db[failed] db[]")
+	last = s.commitAfter(last, "db", "b", 2*time.Hour) // It was made earlier, and is heard of only now.
+	s.shows("db[failed] db[]")
+	last = s.commitAfter(last, "db", "b", 0)
+	s.shows("db[] db[]")
+
+	s.fail("db", "default", api.CauseCommand, "no")
+	s.fail("db", "", api.CauseConfig, "no jobs")
+	s.shows("db[failed] db[failed] db[]")
+	last = s.commitAfter(last, "db", "", 3*time.Hour) // The site's own clock has gone back.
+	s.shows("db[] db[]")
+	if err := s.Forget(s.tx, last); err != nil {
+		t.Fatal(err)
+	}
+	s.shows("db[] db[]")
+
+	s.fail("db", "new", api.CauseSource, "no")
+	hosts := s.kept.endedFailures(s.tx, morning)
+	if err := (failures.Book{Catalog: s.Catalog}).Tidy(s.tx, &hosts); err != nil {
+		t.Fatal(err)
+	}
+	s.shows("db[failed] db[] db[]")
+	if left := s.kept.failures.Values["db"]; len(left) != 1 {
+		t.Errorf("the catalog still has %+v", left)
+	}
+	if err := s.expect(api.Expectation{Hosts: "db", Datasets: "new", Never: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.shows("db[] db[]")
+}
+
+func TestFailuresAreGroupedByCause(t *testing.T) {
+	s := newSite(t, "a")
+	s.fail("a", "x", api.CauseBefore, "rare")
+	s.fail("b", "x", api.CauseRefused, "quota")
+	s.fail("c", "x", api.CauseRefused, "full")
+	s.fail("c", "y", api.CauseRefused, "full")
+	want := []api.FailureGroup{{Cause: api.CauseRefused, Hosts: 2, Datasets: 3, Message: "full"}, {Cause: api.CauseBefore, Hosts: 1, Datasets: 1, Message: "rare"}}
+	if hosts := s.shows("a[failed] b[failed] c[failed] c[failed]"); !slices.Equal(hosts.Failures, want) || hosts.Counts[api.Failed] != 3 {
+		t.Errorf("the report has %+v", hosts)
+	}
+}
+
+func TestAHostCannotFloodTheCatalogWithFailures(t *testing.T) {
+	s := newSite(t, "a")
+	s.fail("quiet", "default", api.CauseOther, "no")
+	before := ledger.Version(s.tx)
+	for range 1000 {
+		s.fail("loop", "default", api.CauseOther, "the same")
+	}
+	if added := ledger.Version(s.tx) - before; added != 1 {
+		t.Errorf("one failure that is repeated made %d records", added)
+	}
+	for hour := range 3 {
+		s.Tick(s.tx, time.Duration(hour)*time.Hour)
+		before = ledger.Version(s.tx)
+		for i := range 200 {
+			_ = s.report("flood", fmt.Sprint("d", hour, "-", i), api.CauseOther, "no") // The count below shows how many are refused.
+		}
+		if added := ledger.Version(s.tx) - before; added != 128 {
+			t.Errorf("an hour made %d records", added)
+		}
+	}
+	s.fail("quiet", "second", api.CauseOther, "no")
+	if hosts := s.kept.judge(s.tx, morning, s.sites); len(hosts.Datasets) != 2+1+64 {
+		t.Errorf("the report has %d rows", len(hosts.Datasets))
+	}
+}

@@ -1,0 +1,177 @@
+//go:build linux
+
+package monitoring_test
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+func TestWhatOperatorsSee(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2})
+	a, b := m.Sites[0], m.Sites[1]
+	t.Run("the night", func(t *testing.T) { testNight(t, a, b) })
+	t.Run("a folder", func(t *testing.T) { testFolder(t, a) })
+	t.Run("failures", func(t *testing.T) { testFailures(t, a, b) })
+	t.Run("a host's text", func(t *testing.T) { testHostsText(t, a) })
+	t.Run("a site that is down", func(t *testing.T) { testSiteDown(t, a, b) })
+}
+
+func testNight(t *testing.T, a, b *mesh.Site) {
+	say(t, a, "backup", writeNoise(t, t.TempDir(), "file", 1, 3<<20), "--host", "web", "--wait-for", "all")
+	done := regexp.MustCompile(a.Name + ` +up to date\n` + b.Name + ` +3\.\d MiB from \d\d:\d\d to \d\d:\d\d, up to date\n`)
+	harness.Eventually(t, "a line for each site", func() bool { return done.MatchString(say(t, a, "status")) })
+	contains(t, browse(t, a)("/"), `<polygon class="arrived" points="0.0,60.0 `, " 600.0,0.0 ", "MiB from")
+	contains(t, browse(t, b)("/metrics"), fmt.Sprintf("meshvault_night_arrived_bytes{site=%q} 3.", b.Name))
+}
+
+func testFolder(t *testing.T, a *mesh.Site) {
+	source := writeNoise(t, filepath.Join(t.TempDir(), "a folder"), "file", 2, 300_000)
+	writeNoise(t, filepath.Join(source, "below"), "other", 3, 1000)
+	harness.Check(t, os.Symlink("file", filepath.Join(source, "link")))
+	harness.Check(t, unix.Mknod(filepath.Join(source, "socket"), unix.S_IFSOCK|0o600, 0))
+	var saved struct{ ID string }
+	harness.Check(t, a.Ask(t.Context(), &saved, "backup", source, "--host", "files"))
+	get := browse(t, a)
+	contains(t, get("/browse?id="+saved.ID), "Download this folder")
+	for folder, unpacked := range map[string]string{source: "a folder", "/": source} {
+		target := t.TempDir()
+		check := exec.CommandContext(t.Context(), "sh", "-ec", `tar -x; diff -r -x socket "$0" "./$1"; grep "socket: tar has no" meshvault-*-warnings.txt`, source, unpacked)
+		check.Dir, check.Stdin = target, strings.NewReader(get("/download?id="+saved.ID+"&path="+url.QueryEscape(folder)))
+		if out, err := check.CombinedOutput(); err != nil {
+			t.Errorf("the archive of %s: %v: %s", folder, err, out)
+		}
+	}
+}
+
+func enrol(t *testing.T, site *mesh.Site, host string) (profile string) {
+	profile = filepath.Join(t.TempDir(), "profile")
+	say(t, site, "host", "add", host, "--out", profile)
+	return profile
+}
+
+// failed returns a host's failures by dataset.
+func failed(t *testing.T, site *mesh.Site, host string) map[string]api.Failure {
+	var report api.ReportResponse
+	harness.Check(t, site.Ask(t.Context(), &report, "report"))
+	found := map[string]api.Failure{}
+	for _, row := range report.Datasets {
+		if row.Host == host && slices.Contains(row.Findings, api.Failed) {
+			found[row.Dataset] = *row.Failure
+		}
+	}
+	return found
+}
+
+// failUntilSeen repeats a failure until a site shows it, since a host does not wait for a site that is slow.
+func failUntilSeen(t *testing.T, site *mesh.Site, host, dataset string, fail func()) (f api.Failure) {
+	harness.Eventually(t, "the failure of "+dataset, func() (seen bool) {
+		fail()
+		f, seen = failed(t, site, host)[dataset]
+		return seen
+	})
+	return f
+}
+
+func testFailures(t *testing.T, a, b *mesh.Site) {
+	env, dir := []string{"MESHVAULT_PROFILE=" + enrol(t, a, "db")}, t.TempDir()
+	small, large := writeNoise(t, t.TempDir(), "file", 4, 100), writeNoise(t, t.TempDir(), "file", 5, 2<<20)
+	say(t, a, "quota", "set", "db", "--host", "db", "--nightly", "1MiB")
+	job := func(name, line string) []string {
+		file := filepath.Join(dir, name)
+		harness.Check(t, os.WriteFile(file, fmt.Appendf(nil, "[[job]]\nname = %q\npaths = [%q]\n%s\n", name, small, line), 0o600))
+		return []string{"--config", file}
+	}
+	cases := []struct {
+		dataset string
+		cause   api.Cause
+		says    string
+		exit    int
+		args    []string
+	}{
+		{"before", api.CauseBefore, "exit status 7", 1, job("before", `before = "exit 7"`)},
+		{"after", api.CauseAfter, "exit status 8", 1, job("after", `after = "exit 8"`)},
+		{"stopped", api.CauseInterrupted, "", 130, job("stopped", `before = "kill $PPID; exec sleep 5"`)},
+		{"stream", api.CauseCommand, "false failed", 1, []string{"--dataset", "stream", "--stdin-from-command", "--stdin-filename", "dump", "--", "false"}},
+		{"unknown", api.CauseCommand, "no-such", 1, []string{"--dataset", "unknown", "--stdin-from-command", "--stdin-filename", "dump", "--", "no-such"}},
+		{"missing", api.CauseSource, dir + "/missing", 1, []string{"--dataset", "missing", dir + "/missing"}},
+		{"disk", api.CauseImage, dir + "/nbd", 1, []string{"--dataset", "disk", "--as", "disk", "--nbd", "nbd+unix:///?socket=" + dir + "/nbd"}},
+		{"", api.CauseConfig, dir + "/broken", 1, job("broken", `before = "password`)},
+	}
+	for _, c := range cases {
+		f := failUntilSeen(t, a, "db", c.dataset, func() { harness.Exits(t, c.exit, a, env, append([]string{"backup"}, c.args...)...) })
+		if f.Cause != c.cause || !strings.Contains(f.Message, c.says) || strings.Contains(f.Message, "password") {
+			t.Errorf("dataset %q has %+v", c.dataset, f)
+		}
+	}
+	harness.Exits(t, 1, a, env, "backup", "--dry-run", "--dataset", "dry", dir+"/missing")
+	if got := failed(t, a, "db"); len(got) != len(cases) {
+		t.Fatalf("the failures are %+v", got)
+	}
+	harness.Eventually(t, "the failures at the other site", func() bool { return len(failed(t, b, "db")) == len(cases) })
+	get := browse(t, b)
+	contains(t, say(t, b, "report"), "1 failed", "Failed (before script): 1 host", "db/before: nothing was saved")
+	contains(t, get("/"), "Failed backups", "cause=before_script", "exit status 7")
+	contains(t, get("/hosts?finding=failed&cause=command"), "2 datasets", "false failed")
+	contains(t, get("/dataset?host=db&name=after"), "exit status 8")
+	contains(t, get("/metrics"), fmt.Sprintf("meshvault_hosts_failed{cause=\"command\",site=%q} 1\n", b.Name))
+
+	for _, c := range cases[:len(cases)-1] {
+		harness.Exits(t, 0, b, env, "backup", "--dataset", c.dataset, small)
+	}
+	harness.Eventually(t, "the failures to end", func() bool { return len(failed(t, a, "db"))+len(failed(t, b, "db")) == 0 })
+	f := failUntilSeen(t, a, "db", "before", func() { harness.Exits(t, 1, a, env, "backup", "--dataset", "before", large) })
+	if f.Cause != api.CauseRefused || !strings.Contains(f.Message, "quota") {
+		t.Errorf("a backup past its quota has %+v", f)
+	}
+}
+
+func testHostsText(t *testing.T, a *mesh.Site) {
+	profile, err := config.LoadProfile(enrol(t, a, "odd"))
+	harness.Check(t, err)
+	client := rpc.NewClient(profile.Credentials, rpc.Options{Site: a.Name})
+	defer client.Close()
+	report := func(want rpc.Code, req api.FailureRequest) {
+		if _, err := api.BackupFailed.Call(t.Context(), client, a.Nodes[0].Address, &req); rpc.CodeOf(err) != want {
+			t.Fatalf("%.100v: %v", req, err)
+		}
+	}
+	report(rpc.Denied, api.FailureRequest{Host: "web", Dataset: "default"})
+	report(rpc.Invalid, api.FailureRequest{Host: "odd", Dataset: "../web"})
+	report("", api.FailureRequest{Host: "odd", Dataset: "x", Cause: `"><b>`, Message: "<script>\x1b[2J\n" + strings.Repeat("é", 1000)})
+	if f := failed(t, a, "odd")["x"]; f.Cause != api.CauseOther || len(f.Message) > api.MaxFailureMessage || !utf8.ValidString(f.Message) || len(failed(t, a, "web")) > 0 {
+		t.Errorf("the site has %+v", f)
+	}
+	contains(t, say(t, a, "report"), `odd/x: <script>\x1b[2J\né`)
+	if page := browse(t, a)("/"); strings.Contains(page, "<script>") || !strings.Contains(page, `&lt;script&gt;\x1b[2J\né`) {
+		t.Errorf("the overview is\n%s", page)
+	}
+}
+
+func testSiteDown(t *testing.T, a, b *mesh.Site) {
+	harness.Kill(a.Nodes...)
+	failUntilSeen(t, b, "web", "default", func() {
+		result, err := b.Place.Run(t.Context(), b.Command(nil, "backup", "--host", "web", filepath.Join(t.TempDir(), "missing")))
+		if err != nil || result.Exit != 1 {
+			t.Fatalf("the backup exited with %d: %v", result.Exit, err)
+		}
+	})
+	contains(t, say(t, b, "status"), a.Name+"  no answer")
+}
