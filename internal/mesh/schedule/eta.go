@@ -13,7 +13,7 @@ const (
 	widest = 5.0 / 3
 	// Rates are measured over half of the steady time, between these limits, and again over a quarter of that.
 	leastWindow, mostWindow = 3 * time.Second, time.Hour
-	// A window must have leastSegments, since a segment counts only once all of it has come.
+	// A window must have the bytes of leastSegments large ones, since a segment counts only once all of it has come.
 	leastSegments = 8
 	// listingTime is the most that a snapshot is taken to need beside its bytes, while many overlap.
 	listingTime = 10 * time.Millisecond
@@ -43,21 +43,25 @@ func (s *Scheduler) timeLeft(now time.Time, w *work) bounds {
 	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(len(s.byID))}
 }
 
-// timeAtRatesOf goes by the last window of time. At best nothing is added, and each link stays as busy as it was then, or on average.
+// timeAtRatesOf goes by the last window of time. At best nothing is added, and each link with work stays as busy as it was then, or on average.
 // At worst work keeps coming, and a link that runs out of it helps no other.
 func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) bounds {
 	n := &s.night
 	start, _ := n.before(now.Add(-window), 0)
-	from, measured := n.before(now.Add(-window), leastSegments)
+	from, measured := n.before(now.Add(-window), max(leastSegments*n.largest, 1))
 	first, _ := n.before(n.steady, 0)
 	seconds, came := now.Sub(from.at).Seconds(), float64(n.arrived-from.arrived)
 	// Part of a segment came before the window, or is on its way at the end.
-	doubt := came / float64(max(n.segments-from.segments, 1)) / 2 / seconds
+	doubt := float64(n.largest) / 2 / seconds
+	var sources linkSet
+	for _, sh := range w.shares {
+		sources |= sh.sources
+	}
 	rates, used, best := make([]float64, len(s.links)), linkSet(0), 0.0
 	for i, l := range s.links {
 		rates[i] = float64(n.byLink[l.Site]-from.byLink[l.Site]) / seconds
-		if mean := float64(n.byLink[l.Site]-first.byLink[l.Site]) / now.Sub(first.at).Seconds(); mean > 0 {
-			used, best = used.with(i), best+max(rates[i], mean)
+		if rates[i] > 0 || sources.has(i) {
+			used, best = used.with(i), best+max(rates[i], float64(n.byLink[l.Site]-first.byLink[l.Site])/now.Sub(first.at).Seconds())
 		}
 	}
 	// Where too little has come to measure, a cap is the only rate that is known.
@@ -67,7 +71,6 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 		}
 		return max(rate, 0)
 	}
-	var sources linkSet
 	var slowest float64
 	for origin, sh := range w.shares {
 		var ofHolders float64
@@ -80,7 +83,6 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 			own := float64(n.byOrigin[origin]-from.byOrigin[origin]) / seconds
 			slowest = max(slowest, bytes/capped(sh.sources, max(own, ofHolders)-doubt))
 		}
-		sources |= sh.sources
 	}
 	net := capped(sources, came/seconds) - float64(n.added-start.added)/now.Sub(start.at).Seconds()
 	if net <= 0 || w.bytes.most == 0 {
@@ -93,13 +95,13 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+doubt) * min(yield, 1), max(slowest, w.bytes.most/net) * max(yield, 1)}
 }
 
-// before returns the last sample of the steady time that is no later than t, and since which so many segments have come.
-func (n *night) before(t time.Time, segments int64) (_ sample, found bool) {
+// before returns the last sample of the steady time that is no later than t, and since which so many bytes have come.
+func (n *night) before(t time.Time, bytes int64) (_ sample, found bool) {
 	for _, s := range slices.Backward(n.samples) {
 		if s.at.Before(n.steady) {
 			return s, false
 		}
-		if !s.at.After(t) && n.segments-s.segments >= segments {
+		if !s.at.After(t) && n.arrived-s.arrived >= bytes {
 			return s, true
 		}
 	}

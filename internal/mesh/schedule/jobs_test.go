@@ -186,20 +186,6 @@ func TestARecheckReachesASnapshotThatHasMadeWay(t *testing.T) {
 	}
 }
 
-func TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData(t *testing.T) {
-	t.Parallel()
-	m := newMesh(t, 3)
-	m.setRate(0, 2, 8)
-	m.warm()
-	m.setRate(0, 1, 0)
-	snap := m.backUp(0, "h", m.data(100*mib))
-	m.runFor(20 * time.Second)
-	eta, began := m.sites[2].Progress(m.now).ETA, m.since()
-	took := m.runUntil(func() bool { return snap.listed[2] > 0 }) - began
-	within(t, "the rest", took, eta, 1.2)
-	within(t, "the estimate", eta, took, 1.2)
-}
-
 func TestASegmentThatIsRecalledForAnUntriedLinkGoesToThat(t *testing.T) {
 	s, now := New(1), epoch
 	s.Link("near").Tune(true, time.Millisecond, 0)

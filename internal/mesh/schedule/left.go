@@ -17,6 +17,12 @@ type account struct {
 	orphans bool
 }
 
+func (a *account) enter(t *Transfer) {
+	if !t.entered {
+		t.entered, a.cost, a.arrived, a.orphans = true, a.cost+float64(t.Cost), a.arrived+float64(t.arrivedEarly), a.orphans || t.Orphan
+	}
+}
+
 // share is what the site lacks of the backups that one site took.
 type share struct {
 	// queued is the bytes of its segments, and distinct how much of those will travel. unqueued is the cost of the other snapshots.
@@ -32,6 +38,8 @@ type work struct {
 	shares map[string]*share
 	// queued is the distinct bytes in the queue, of which running are of backups that have not committed.
 	queued, running float64
+	// guessed is the bytes of the segments whose sizes are not Exact.
+	guessed float64
 	// unqueued is the cost of the snapshots that may lack more than their segments, if beyond says that there are any.
 	unqueued float64
 	beyond   bool
@@ -60,6 +68,9 @@ func (s *Scheduler) workLeft() *work {
 				each := size / float64(max(len(seg.Segment.Names), 1))
 				sh.distinct.add(novel.part*each, novel.whole*each)
 				sh.sources |= s.linksWhere(func(l *Link) bool { return seg.source(l) != nil })
+				if !seg.Exact {
+					w.guessed += size
+				}
 				bytes, unqueued = bytes+size, unqueued-int64(seg.Size)
 			}
 		}
@@ -70,6 +81,7 @@ func (s *Scheduler) workLeft() *work {
 	}
 	for _, t := range s.byID {
 		if !t.lost || t.stage != parked {
+			s.night.account.enter(t)
 			running.add(0, add(t))
 		}
 	}

@@ -16,10 +16,10 @@ const (
 	sampleShare = 48
 )
 
-// counts only grow. Each is in bytes on the wire, but for segments.
+// counts only grow. Each is in bytes on the wire.
 type counts struct {
-	// arrived is what so many segments have brought, and expected what they were thought to when they started.
-	arrived, expected, segments int64
+	// arrived is what segments have brought, and expected what they were thought to when they started.
+	arrived, expected int64
 	// added is the work that has been heard of.
 	added int64
 	// byOrigin divides arrived by the site that took the backup, and byLink by the one that sent it.
@@ -49,6 +49,8 @@ type night struct {
 type stretch struct {
 	seen    sightings
 	account account
+	// largest is the most that a segment has brought.
+	largest int64
 	// distinct is the share of the segments' bytes that no earlier segment had.
 	// offerYield is what offered chunks took, over what their offers said. Costs are sums of offers.
 	distinct, offerYield ratio
@@ -82,12 +84,6 @@ func (n *night) heardOf(now time.Time, bytes int64) {
 	n.added += bytes
 }
 
-func (n *night) pending(now time.Time, t *Transfer) {
-	n.heardOf(now, max(t.Cost-t.offeredBytes, 0))
-	a := &n.account
-	a.cost, a.arrived, a.orphans = a.cost+float64(t.Cost), a.arrived+float64(t.arrivedEarly), a.orphans || t.Orphan
-}
-
 func (n *night) offered(now time.Time, t *Transfer, bytes int64) {
 	if t.offeredBytes += bytes; t.stage == offered { // Otherwise its cost has told of it.
 		n.heardOf(now, bytes)
@@ -108,12 +104,12 @@ func (n *night) fetched(seg *Segment, moved int) {
 		expected = float64(seg.flight.size)
 	}
 	n.byOrigin[t.madeAt()] += bytes
-	n.arrived, n.expected, n.segments = n.arrived+bytes, n.expected+int64(expected*novel.value()), n.segments+min(bytes, 1)
+	n.arrived, n.expected, n.largest = n.arrived+bytes, n.expected+int64(expected*novel.value()), max(n.largest, bytes)
 	n.distinct.add(expected*novel.value(), expected)
 	if seg.Offered {
 		n.offerYield.add(float64(bytes), float64(seg.Size)*novel.value())
 	}
-	if t.fetchedSize += int64(seg.Size); t.stage == offered {
+	if t.fetchedSize += int64(seg.Size); !t.entered {
 		t.arrivedEarly += bytes
 	} else {
 		n.account.arrived += float64(bytes)
@@ -167,7 +163,7 @@ func (s *Scheduler) sampleNight(now time.Time) {
 func (s *Scheduler) Progress(now time.Time) Progress {
 	n, w := &s.night, s.workLeft()
 	left, sized := w.bytes.estimate()
-	p := Progress{Ended: w.none(), Sized: sized}
+	p := Progress{Ended: w.none(), Sized: sized && w.guessed+w.unqueued <= left/4} // Guesses count once an estimate of the time has tried them.
 	samples := n.tonight(now)
 	if !n.behind.IsZero() {
 		samples = append(slices.Clip(samples), sample{at: now, counts: n.counts, left: int64(left)})
@@ -176,7 +172,7 @@ func (s *Scheduler) Progress(now time.Time) Progress {
 		p.Points = append(p.Points, Point{at.at, at.arrived - samples[0].arrived, at.left})
 	}
 	if seconds, known := s.timeLeft(now, w).estimate(); known && !w.none() {
-		p.ETA = time.Duration(min(seconds, 1e9) * float64(time.Second))
+		p.Sized, p.ETA = true, time.Duration(min(seconds, 1e9)*float64(time.Second))
 	}
 	return p
 }

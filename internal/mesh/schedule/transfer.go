@@ -85,8 +85,11 @@ type Transfer struct {
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
-	// offeredBytes and fetchedSize sum the Size of its offers and of its segments that have come. arrivedEarly is what came before its commit.
-	offeredBytes, fetchedSize, arrivedEarly int64
+	// offeredBytes and fetchedSize sum the Size of its offers and of its segments that have come.
+	offeredBytes, fetchedSize int64
+	// entered says that the night's account has it. arrivedEarly is what came before that.
+	entered      bool
+	arrivedEarly int64
 	// holders are the sites that list it. lost says that there are known to be none.
 	holders []string
 	lost    bool
@@ -249,7 +252,7 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		if !t.Offered() {
 			s.lastMissed = now
 		}
-		s.night.pending(now, t)
+		s.night.heardOf(now, max(t.Cost-t.offeredBytes, 0))
 		s.join(now, t)
 		added = append(added, t)
 	}

@@ -1,0 +1,1 @@
+# Tonight's progress
