@@ -120,12 +120,13 @@ func (n *night) bytesLeft(w *work) bounds {
 	}
 	a, yield := n.account, n.offerYield.value()
 	rest := func(factor float64) float64 { return max(w.queued, w.running+a.opening+a.cost*yield*factor-a.arrived) }
-	most := rest(1 + costError)
+	most, singly := rest(1+costError), w.queued+w.unqueued*yield
 	if a.orphans || most == w.queued { // The costs don't cover what has come.
-		most = w.queued + w.unqueued*yield
+		most = singly
 	}
+	most = min(most, singly+w.guessed*(maxYield-1))
 	if w.orphans {
 		most = math.Inf(1)
 	}
-	return bounds{min(rest(distinct.value()-costError), w.queued+w.unqueued*yield), most}
+	return bounds{min(rest(distinct.value()-costError), singly), most}
 }
