@@ -1,1 +1,59 @@
-# Tonight's progress
+# When the night will end
+
+## The problem
+
+There were three estimates: the site's, each link's, and a correction of those for a site's cap. Each divided the queue by a link's best rate. With relaying, 85 s was really 44.
+A rebuild of 146 MiB showed 5.2 GiB and up to 27 hours, and took four minutes. A joining site gave 39 ms for 250,000 snapshots.
+
+## The rule
+
+One estimator works out a best and a worst case, and gives their harmonic mean only if the worst is at most 5/3 of the best.
+
+| | At best | At worst |
+|---|---|---|
+| Bytes in the queue | Each distinct chunk once, by a sample of names | The same, more if recent segments were larger than guessed |
+| Snapshots not yet checked | Their costs in the catalog, less as many repeats as the queue has shown | Their costs and a tenth, or no bound if a parent has expired |
+| Rate | Each link with work stays as busy as it was | No link helps with another site's backups, and new ones keep coming |
+| Each snapshot | Nothing | 10 ms |
+
+Rates are what arrived in half and in an eighth of the time that the site has been behind. So relaying needs no model.
+
+## What was tried
+
+`BenchmarkEstimates` in `test/monitoring` asks a site twice a second on shaped links, and divides each estimate by the truth. It leaves out the last five seconds. Each figure is one run with seed 1.
+
+| Step | Result |
+|---|---|
+| Costs taken as exact to a tenth | A join was 1.4 to 5.1 times the truth, a rebuild up to 4.2 and a backlog up to 3.6. I had guessed that costs count a chunk once. In the rebuild they came to over three times the bytes that travelled, probably because hosts that upload at once are each charged |
+| Pushed segments counted until their bodies come | With uneven links, the bytes left went from 0.82–0.92 of the truth to 0.97–1.00 |
+| Distinct chunks, and costs only as bounds | Those three cases gave no estimate, in place of a wrong one |
+| Rates limited by the caps of the links that now have the data | Twice the truth under caps, since a relay has a segment only for a moment. Links that have just delivered now count too: 0.74 to 0.97 |
+| A rate needs eight segments | Up to 2.5 times the truth before relaying began, since tiny segments counted. With the bytes of eight large ones: 0.85 to 1.12 |
+| Costs entered when a snapshot becomes pending | A rebuild lost about a quarter of them, since replayed snapshots have no holder at first. Entering them once they have one took the worst from 0.56 to 0.65 |
+
+## Results
+
+Seed 2 was not used for tuning. Seven meshes shared four cores, on a machine whose load reached 490.
+
+| Case | Seconds | Answers with an estimate | Estimate over truth |
+|---|---|---|---|
+| Uneven links | 47 | 44% | 0.82 to 1.04 |
+| Relaying | 50 | 30% | 0.88 to 1.21 |
+| Relaying under caps on links | 42 | 42% | 0.80 to 1.05 |
+| A cap on the site | 42 | 44% | 0.95 to 1.09 |
+| A fast link that runs out of work | 44 | None | |
+| `mixed` | 71 | 3% | 1.09 to **1.53** |
+| `mixed`, with hosts at the site too | 80 | 46% | 0.87 to **1.67** |
+| A rebuild of hosts that share nothing | 72 | 20% | **0.55** to 0.96 |
+| A rebuild of `estate` | 75 | None | |
+
+Of about 180 estimates, 14 missed by more than a third. Nine of those were in the first seconds of the unshared rebuild, and I did not trace why.
+Both backlogs, the join and the rebuild after expiry ran out of time with seed 2, and gave no estimate with seed 1 and slightly earlier code. The join of 3,000 small snapshots never finished, so only a unit test covers that.
+
+One change came after this table: a tenth of all costs hid the estimate near the end of a night, so the worst case is now also limited by the snapshots' own costs.
+In the scheduler's simulated nights of about ten minutes, there is an estimate for 59 to 98% of the time, and each is within a third and two seconds.
+
+## What is left
+
+A real rebuild follows years of expiry, so it gets no estimate until nearly all is queued. The catalog can't tell its size. Another site's live bytes could, once collection reports them.
+The history is in the leader's memory, and a new leader starts from zero. Nothing was measured with more data than the queue or the senders' memory holds, where offers have guessed sizes.

@@ -1,0 +1,31 @@
+# Failed backups
+
+## The problem
+
+A backup whose script failed never called a site. So `report` showed nothing until the dataset was late, 26 hours on, and then not why.
+
+## Where a failure is kept
+
+| Option | Result |
+|---|---|
+| Each site keeps its own, and `report` asks | Not built. A failure would vanish with its site. |
+| An event, as in the audit log | Not built. Readers would scan a history that hosts make as long as they like. |
+| A setting for each dataset | Not built. A removed key stays in the catalog, and hosts choose their datasets' names. |
+| 64 settings for each host and site | Chosen. Nodes follow them as they do the [other figures](figures.md), and a host can change them 128 times an hour. |
+
+A commit removes no failure, so the night pays nothing. The report compares the failure with the dataset's newest snapshot, and the leader removes those that have ended once a minute.
+
+I first compared Lamport clocks, and raised the site's to the time at each report. That was wrong twice: commits don't follow the time unless a host has failed over, and one host's failure would have changed which sibling of another is `latest`.
+Now the order decides within a site, and the sites' clocks between them. So a backup at a site whose clock is days behind ends a failure at another only days later.
+
+## The host's wait
+
+The ordinary client tries a dead site for five seconds or more, and repeats a call at other nodes. A paused node could then record the failure after the next backup had ended it.
+So the host pings a further node every 100 ms, tells the first that is ready, and gives up after two seconds.
+
+On loopback on a busy machine, a failing script took 98 ms without the report and 107 ms with it, as means of five runs. With all nodes stopped it took 37 ms. Sites that drop packets cost the whole two seconds.
+
+## Left out
+
+A script's output is not sent, since it may hold passwords and every viewer reads the report. Jobs that share a dataset end each other's failures.
+Neither the drill nor the simulation checks the finding. `test/monitoring` does, on real processes.
