@@ -43,7 +43,7 @@ type folder struct {
 	id int
 	// change is the mean number of runs that a step replaces.
 	change float64
-	quiet  nights
+	lulls
 	// versions has, for each run, the step that last replaced it.
 	versions []uint16
 	// levels has the files, then the directories above them, up to the top one.
@@ -61,9 +61,9 @@ type branch struct {
 // census counts chunks, manifest nodes included: all of one step's, and those that the step before lacked.
 type census struct{ all, added int64 }
 
-func newFolder(id int, chunks, change float64, quiet nights) *folder {
+func newFolder(id int, chunks, change float64, l lulls) *folder {
 	files := max(int(chunks/fileChunks+0.5), 1)
-	f := &folder{id: id, change: change / runChunks, quiet: quiet, versions: make([]uint16, files*fileRuns), levels: [][]branch{make([]branch, files)}}
+	f := &folder{id: id, change: change / runChunks, lulls: l, versions: make([]uint16, files*fileRuns), levels: [][]branch{make([]branch, files)}}
 	for count := files; len(f.levels) == 1 || count > 1; {
 		count = (count + dirEntries - 1) / dirEntries
 		f.levels = append(f.levels, make([]branch, count))
@@ -89,7 +89,10 @@ func (f *folder) mutate(step int) []int {
 		return slices.Sorted(maps.Keys(touched))
 	}
 	random, change := rand.New(rand.NewPCG(uint64(f.id), uint64(step))), f.change
-	if f.quiet.has(step) {
+	if f.Still.has(step) {
+		return nil
+	}
+	if f.Quiet.has(step) {
 		change /= 3
 	}
 	for left := min(int(change+random.Float64()), len(f.versions)/4); left > 0; {

@@ -31,10 +31,13 @@ type plan struct {
 	// These are means for a host, in chunks.
 	Own, Shared, Change int
 	Keep                int
-	Quiet               nights
+	lulls
 	// Cache is each node's, in bytes.
 	Cache int64
 }
+
+// lulls are the nights with a third of the change, and with none. They give a store its history sooner.
+type lulls struct{ Quiet, Still nights }
 
 // nights is a range of nights. The zero value is empty.
 type nights struct{ From, End int }
@@ -68,8 +71,8 @@ func (p *plan) folders(host int) [2]*folder {
 	size, churn := skew(host, math.Phi), skew(host, math.Sqrt2)
 	families := max(p.Hosts/familySize, 1)
 	return [2]*folder{
-		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.Quiet),
-		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, p.Quiet),
+		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.lulls),
+		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, p.lulls),
 	}
 }
 
@@ -98,6 +101,7 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	cache := config.Size(config.DefaultCache)
 	flags.Var(&cache, "cache", "each node's cache, as a `size`")
 	flags.Var(&p.Quiet, "quiet", "`nights`, such as 13-54, with a third of the change")
+	flags.Var(&p.Still, "still", "`nights` with no change")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
