@@ -46,7 +46,7 @@ func TestAHostBacksUpWhileItsLastSnapshotIsAway(t *testing.T) {
 		}
 		return len(voters) == 7
 	})
-	down := append(others, voters[:2]...) // That is one more than parity covers.
+	down := slices.Concat(others, voters[:2]) // That is one more than parity covers.
 	kill(slices.DeleteFunc(slices.Clone(site.Nodes), func(n *mesh.Node) bool { return !slices.Contains(down, n.Name) })...)
 	w.awaitProblem(site, "unreadable")
 	w.restoresLatest(site, w.backup(site))

@@ -57,65 +57,74 @@ func (w *workload) say(format string, args ...any) {
 	fmt.Fprintf(w.Progress, "%6.1fs %s\n", w.history.Now().Seconds(), fmt.Sprintf(format, args...))
 }
 
-// run runs the hosts, the operators and the actors that cause faults until the time is up
-// and each has finished its move.
-func (w *workload) run(ctx context.Context, faults ...actor) error {
+// hosts returns the actors that have something to back up.
+func (w *workload) hosts() ([]actor, error) {
 	var actors []actor
 	for i := range 2 * w.Hosts {
 		t, err := w.newTree(i, &w.datasets)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.host(t, w.sites[i/2%len(w.sites)]))
 	}
 	if w.does("revive") && w.does("forget") {
 		t, err := w.newTree(2*w.Hosts, &w.datasets)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.reviver(t, pick(t.rng, w.sites)))
 	}
 	if w.does("policy") {
 		t, err := w.newTree(2*(w.Hosts+1), &w.private)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.retained(t))
 	}
 	for i := 0; i < len(w.sites) && w.does("churn"); i++ {
 		t, err := w.newTree(2*(w.Hosts+2+i), &w.private)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.churner(t, w.sites[i], churnStreams+i<<26))
 	}
 	for i := 0; i < len(w.sites) && w.does("rotate"); i++ {
 		t, err := w.newTree(2*(w.Hosts+2+len(w.sites)+i), &w.datasets)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.rotator(t, w.sites[i]))
 	}
 	if w.does("quota") {
 		t, err := w.newTree(2*(w.Hosts+2+2*len(w.sites)), &w.private)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.rationed(t))
 	}
 	for i := 0; i < 2 && w.does(Locks); i++ {
 		t, err := w.newTree(2*(w.Hosts+3+2*len(w.sites)+i), &w.private)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, w.locker(t, i == 1))
 	}
 	for i := 0; i < 2 && w.does(Images); i++ {
 		machine, err := w.machine(2*(w.Hosts+5+2*len(w.sites)+i), w.sites[i%len(w.sites)])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		actors = append(actors, machine...)
+	}
+	return actors, nil
+}
+
+// run runs the hosts, the operators and the actors that cause faults until the time is up
+// and each has finished its move.
+func (w *workload) run(ctx context.Context, faults ...actor) error {
+	actors, err := w.hosts()
+	if err != nil {
+		return err
 	}
 	if w.does("seed") && len(w.sites) > 1 {
 		actors = append(actors, w.courier(w.stream(courierStream)))
