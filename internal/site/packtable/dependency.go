@@ -87,3 +87,12 @@ func decodeRow(row []byte) *Pack {
 	}
 	return p
 }
+
+// LastDependents returns LastDependent for those of the packs from first to last that have any.
+func LastDependents(r kv.Reader, first, last Number) map[Number]Number {
+	found := map[Number]Number{}
+	for k := range r.Scan(key(kindDependent, first), key(kindDependent, last+1)) {
+		found[lastNumber(k[:len(k)-8])] = lastNumber(k)
+	}
+	return found
+}

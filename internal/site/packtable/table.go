@@ -170,15 +170,26 @@ func After(r kv.Reader, n Number) iter.Seq[*Pack] {
 	}
 }
 
-// NumbersDown returns the numbers of up to limit packs, from n downwards.
-func NumbersDown(r kv.Reader, n Number, limit int) (numbers []Number) {
-	for k := range r.ScanBack(key(kindPack), key(kindPack, n+1)) {
-		if len(numbers) == limit {
-			break
+// NumbersDown yields the numbers of the packs from last down to first.
+func NumbersDown(r kv.Reader, first, last Number) iter.Seq[Number] {
+	return func(yield func(Number) bool) {
+		for k := range r.ScanBack(key(kindPack, first), key(kindPack, last+1)) {
+			if !yield(lastNumber(k)) {
+				return
+			}
 		}
-		numbers = append(numbers, lastNumber(k))
 	}
-	return numbers
+}
+
+// Down yields the packs from last down to first.
+func Down(r kv.Reader, first, last Number) iter.Seq[*Pack] {
+	return func(yield func(*Pack) bool) {
+		for _, value := range r.ScanBack(key(kindPack, first), key(kindPack, last+1)) {
+			if !yield(decodeRow(value)) {
+				return
+			}
+		}
+	}
 }
 
 // Condemned yields the condemned packs numbered above n, in order.

@@ -126,7 +126,6 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	// later is the chooser of a collection after the trash has been freed.
 	later := chooser{room: math.MaxUint64, percent: l.percent}
 	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
-		w.lastDependent = packtable.LastDependent(r, w.Pack)
 		u.account(r, &l, w)
 		if u.Trash > 0 {
 			later.claim(w.withoutTrash())

@@ -1,8 +1,12 @@
 package collect
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
+	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -23,25 +27,46 @@ import (
 // next to each other. So weighing reads no pack, and looks nothing up. All nodes read
 // at once and keep their tallies, which the leader then adds up a page at a time.
 const (
-	// tallyAtOnce bounds the packs that one reading of the index weighs. Each takes 44 bytes at every node.
-	tallyAtOnce = 1 << 24
+	// tallyAtOnce bounds the packs that one reading of the index weighs. Each takes about 37 bytes at every node.
+	tallyAtOnce = 7 << 20
 	// pagePacks is how many tallies the leader asks for at once.
 	pagePacks = 1 << 14
 )
 
-// tallies is what a node's partitions say of the packs with those numbers, which ascend.
+// tallies is what a node's partitions say of some packs, the newest first.
 type tallies struct {
-	order   tallyOrder
-	numbers []packtable.Number
-	packs   []tally
+	order tallyOrder
+	// groups finds a pack's tally, and is small enough for the processor's caches.
+	groups []packGroup
+	packs  []tally
+}
+
+// packGroup has a bit for each of the 64 numbers from 64 times id. before counts the packs with higher numbers.
+type packGroup struct {
+	id, packs uint64
+	before    int
+}
+
+func newTallies(o tallyOrder, descending iter.Seq[packtable.Number]) *tallies {
+	t, count := &tallies{order: o}, 0
+	for n := range descending {
+		if len(t.groups) == 0 || t.groups[len(t.groups)-1].id != n/64 {
+			t.groups = append(t.groups, packGroup{id: n / 64, before: count})
+		}
+		t.groups[len(t.groups)-1].packs |= 1 << (n % 64)
+		count++
+	}
+	t.packs = make([]tally, count)
+	return t
 }
 
 // of returns the tally of pack n, or nil.
 func (t *tallies) of(n packtable.Number) *tally {
-	if i, found := slices.BinarySearch(t.numbers, n); found {
-		return &t.packs[i]
+	i, found := slices.BinarySearchFunc(t.groups, n/64, func(g packGroup, id uint64) int { return cmp.Compare(id, g.id) })
+	if !found || t.groups[i].packs>>(n%64)&1 == 0 {
+		return nil
 	}
-	return nil
+	return &t.packs[t.groups[i].before+bits.OnesCount64(t.groups[i].packs>>(n%64))-1]
 }
 
 // tallyOrder asks a node to tally the packs from First to Last. The index must have reached UpTo.
@@ -63,11 +88,11 @@ var (
 
 func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 	t.session.tallies.Store(nil)
-	all, isDuplicate, entries := &tallies{order: o}, t.ranking(), 0
-	t.Group.View(func(r kv.Reader, _ consensus.Position) { all.numbers = packtable.NumbersDown(r, o.Last, tallyAtOnce) })
-	all.numbers = slices.DeleteFunc(all.numbers, func(n packtable.Number) bool { return n < o.First })
-	slices.Reverse(all.numbers)
-	all.packs = make([]tally, len(all.numbers))
+	var all *tallies
+	t.Group.View(func(r kv.Reader, _ consensus.Position) {
+		all = newTallies(o, packtable.NumbersDown(r, o.First, o.Last))
+	})
+	isDuplicate, entries := t.ranking(), 0
 	count := func(name *chunk.Name, copies []index.Location) {
 		entries++
 		for _, c := range copies {
@@ -95,51 +120,99 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 	return nil, nil
 }
 
-// page returns a tally for each of the packs, as encoding/binary has it.
+// page returns a tally for each of the packs, back to back.
 func (t *task) page(_ context.Context, o pageOrder) (*[]byte, error) {
 	all := t.session.tallies.Load()
 	if all == nil || all.order.Last != o.Last {
 		return nil, rpc.Errorf(rpc.NotFound, "a node has begun to weigh other packs")
 	}
-	page := make([]tally, len(o.Packs))
-	for i, n := range o.Packs {
-		if pack := all.of(n); pack != nil {
-			page[i] = *pack
-		}
+	page := make([]byte, 0, len(o.Packs)*tallySize)
+	for _, n := range o.Packs {
+		page = cmp.Or(all.of(n), &tally{}).appendTo(page)
 	}
-	encoded, err := binary.Append(nil, binary.LittleEndian, page)
-	return &encoded, err
+	return &page, nil
+}
+
+// tallySize is that of an encoded tally. The leader decodes one for each pack and node, which is too many for reflection.
+const tallySize = 7*4 + 4 + 2
+
+func (t *tally) amounts() [7]*float32 {
+	return [...]*float32{&t.Alone.All, &t.Alone.Dead, &t.Alone.Trash, &t.Shared.All, &t.Shared.Dead, &t.Shared.Trash, &t.Plain}
+}
+
+func (t *tally) appendTo(b []byte) []byte {
+	for _, amount := range t.amounts() {
+		b = binary.LittleEndian.AppendUint32(b, math.Float32bits(*amount))
+	}
+	b = append(binary.LittleEndian.AppendUint32(b, t.Chunks), t.Highest, 0)
+	if t.Unmarked {
+		b[len(b)-1] = 1
+	}
+	return b
+}
+
+func decodeTally(b []byte) (t tally) {
+	for _, amount := range t.amounts() {
+		*amount, b = math.Float32frombits(binary.LittleEndian.Uint32(b)), b[4:]
+	}
+	t.Chunks, t.Highest, t.Unmarked = binary.LittleEndian.Uint32(b), b[4], b[5] != 0
+	return t
 }
 
 // weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it depends on.
 func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
 	for o := (tallyOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {
-		var numbers []packtable.Number
-		k.Group.View(func(r kv.Reader, _ consensus.Position) { numbers = packtable.NumbersDown(r, o.Last, tallyAtOnce) })
-		if len(numbers) == 0 {
+		count := 0
+		k.Group.View(func(r kv.Reader, _ consensus.Position) {
+			for o.First = range packtable.NumbersDown(r, 0, o.Last) {
+				if count++; count == tallyAtOnce {
+					break
+				}
+			}
+		})
+		if count == 0 {
 			break
 		}
-		o.First = numbers[len(numbers)-1]
 		err := k.forEachShare(ctx, func(ctx context.Context, w worker, share partition.Set) error {
 			_, err := send(ctx, k, w, doTally, tallyOrder{share, o.First, o.Last, o.UpTo})
 			return err
 		})
+		if err == nil {
+			err = k.weighTallied(ctx, o, visit)
+		}
 		if err != nil {
 			return err
 		}
-		for page := range slices.Chunk(numbers, pagePacks) {
-			totals, err := k.addUp(ctx, pageOrder{o.Last, page})
-			if err != nil {
-				return err
-			}
-			k.Group.Look(func(r kv.Reader) {
-				for i, n := range page {
-					if p := packtable.Get(r, n); p != nil {
-						visit(r, totals[i].weigh(p))
-					}
-				}
-			})
+	}
+	return nil
+}
+
+// weighTallied is weighAll for the packs that the workers have tallied.
+func (k *coordinator) weighTallied(ctx context.Context, o tallyOrder, visit func(kv.Reader, weight)) error {
+	for last := o.Last; last >= o.First; {
+		var packs []*packtable.Pack
+		k.Group.Look(func(r kv.Reader) { packs = packtable.Page(packtable.Down(r, o.First, last), pagePacks) })
+		if len(packs) == 0 {
+			break
 		}
+		page := pageOrder{Last: o.Last}
+		for _, p := range packs {
+			page.Packs = append(page.Packs, p.Number)
+		}
+		totals, err := k.addUp(ctx, page)
+		if err != nil {
+			return err
+		}
+		first := packs[len(packs)-1].Number
+		k.Group.Look(func(r kv.Reader) {
+			dependents := packtable.LastDependents(r, first, last)
+			for i, p := range packs {
+				w := totals[i].weigh(p)
+				w.lastDependent = dependents[p.Number]
+				visit(r, w)
+			}
+		})
+		last = first - 1
 	}
 	return nil
 }
@@ -153,14 +226,14 @@ func (k *coordinator) addUp(ctx context.Context, o pageOrder) ([]tally, error) {
 		if err != nil {
 			return err
 		}
-		part := make([]tally, len(totals))
-		if _, err := binary.Decode(*encoded, binary.LittleEndian, part); err != nil {
-			return err
+		if len(*encoded) != len(totals)*tallySize {
+			return rpc.Errorf(rpc.Invalid, "%s has sent tallies of the wrong size", w.Member.Name)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		for i := range part {
-			totals[i].add(&part[i])
+		for i := range totals {
+			part := decodeTally((*encoded)[i*tallySize:])
+			totals[i].add(&part)
 		}
 		return nil
 	})
