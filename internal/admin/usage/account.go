@@ -44,8 +44,6 @@ type attempt struct {
 	claims int
 	// told is how much of its total the other sites know of.
 	told uint64
-	// toldFreed means that they were told of it after its snapshot was freed.
-	toldFreed bool
 	// watched has, for other sites' attempts, how they have grown while this one ran.
 	watched map[attemptID]growth
 }
@@ -68,7 +66,7 @@ func (a *attempt) total() uint64 {
 	return total
 }
 
-func (a *attempt) isOver() bool { return clock.Now().Sub(a.Last).Abs() > api.Night }
+func (a *attempt) isOver() bool { return isOver(a.Last) }
 
 // watch notes which attempts at other sites are still growing.
 func (a *attempt) watch(others []*attempt) {
@@ -155,7 +153,8 @@ func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *atte
 			byBackup[a.ID.Key] += all.left(a)
 		}
 	}
-	for cost := range c.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night)) {
+	told, _ := toldCosts(r, host+"/")
+	for _, cost := range slices.AppendSeq(told, c.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}
 	total := addedSince(c.Costs(r, host), now, api.Night)

@@ -72,6 +72,7 @@ func (l *book) run(ctx context.Context) {
 	watching.Go(func() { l.followAccounts(ctx) })
 	for wait.Sleep(ctx, sweepEvery) {
 		l.retract(ctx)
+		l.retractFreed(ctx)
 		l.dropKept(ctx)
 	}
 }
@@ -89,10 +90,7 @@ func (l *book) own(r kv.Reader, host string) account {
 	l.open.touched[host] = true
 	attempts, known := l.attempts[host]
 	if !known {
-		attempts, known = loadKept(r, host)
-	}
-	if !known { // A site that was rebuilt has only what it told the others.
-		attempts = l.told(r, host, true)
+		attempts = l.load(r, host)
 	}
 	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
 		if (a.Settled || a.Withdrawn) && !a.Saved {
@@ -100,12 +98,9 @@ func (l *book) own(r kv.Reader, host string) account {
 				a.Settled, a.Tries = true, nil
 			}
 		}
-		return a.isOver() || a.Saved && a.total() == 0
+		return a.isOver() || a.isAllInCatalog()
 	})
 	l.attempts[host] = attempts
-	if len(attempts) == 0 {
-		delete(l.attempts, host)
-	}
 	return attempts
 }
 
@@ -139,7 +134,12 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	if u.Host == "" {
 		return nil, l.look(func(kv.Reader) error { return l.fairness.admitCopy(space, u) })
 	}
-	return nil, l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
+	late := false
+	err := l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
+		e, _ := l.Catalog.ByKey(r, u.Key)
+		if late = !u.Key.IsZero() && (own.Settled || e.Listed); late {
+			return nil
+		}
 		net := *u
 		net.Added -= u.Elsewhere
 		unsaved, fresh := all.sum(l.isUnsavedHere)+own.uploads.repeated, own.uploads.newPart(&net)
@@ -164,6 +164,13 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 		own.Resending.note(&fresh)
 		return nil
 	})
+	if !late || err != nil {
+		return nil, err
+	}
+	// A backup's cost is fixed when it is settled. What comes later counts as the backup with no key, which is never saved.
+	keyless := *u
+	keyless.Key = record.Key{}
+	return l.charge(ctx, &keyless)
 }
 
 // judge calls decide with the book locked, keeps the result, and tells the catalog what a quota needs it to know.
@@ -204,7 +211,8 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 	return &byHost, l.look(func(r kv.Reader) error {
 		counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 		inCatalog, now := map[record.Key]bool{}, clock.Now()
-		for cost := range l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night)) {
+		told, _ := toldCosts(r, "")
+		for _, cost := range slices.AppendSeq(told, l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night))) {
 			if _, listed := l.Catalog.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
 				sum := byHost[cost.Host]
 				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true

@@ -1,6 +1,11 @@
 package usage
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
 
 const QuotaTopic = quotaTopic
 
@@ -14,3 +19,15 @@ func (s *Service) Forget() {
 	defer l.mu.Unlock()
 	clear(l.attempts)
 }
+
+// KeptBytes returns the size of a host's last entry in the log.
+func (s *Service) KeptBytes(host string) (size int) {
+	s.Group.Look(func(r kv.Reader) {
+		row, _ := r.Get([]byte(keptPrefix + host))
+		size = len(row)
+	})
+	return size
+}
+
+// Sweep does what the leader does every few minutes.
+func (s *Service) Sweep(ctx context.Context) { s.book.Load().dropKept(ctx) }

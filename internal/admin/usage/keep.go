@@ -38,8 +38,8 @@ var keepCommand = consensus.Change("usage/keep", func(tx kv.Tx, hosts *[]keptHos
 	return nil
 })
 
-// isAllInCatalog reports whether the catalog says all that the next leader needs to know of an attempt.
-// The log would otherwise get each of a host's backups of the last day again with every upload.
+// isAllInCatalog reports whether the catalog says all that there is to know of an attempt, which then leaves the book.
+// Otherwise every upload would look up each of a host's backups of the last day, and write it to the log again.
 func (a *attempt) isAllInCatalog() bool {
 	return a.Saved && !a.Objects && len(a.Took) == 0 && a.told == 0
 }
@@ -63,15 +63,23 @@ func encodeKept(all account) []byte {
 	return kv.Encode(rows)
 }
 
-func loadKept(r kv.Reader, host string) (all account, found bool) {
+// load returns a host's attempts as the last leader left them.
+func (l *book) load(r kv.Reader, host string) (all account) {
 	rows, found := kv.Load[[]keptAttempt](r, []byte(keptPrefix+host))
+	told := l.told(r, host, true)
+	if !found { // A site that was rebuilt has only what it told the others.
+		return told
+	}
 	for _, row := range rows {
 		a := row.Attempt
 		a.sent, a.plain, a.wire, a.presumed, a.told = row.Sent, row.Plain, row.Wire, row.Presumed, row.Told
 		a.uploads = uploads{recent: row.Recent, repeated: row.Repeated}
+		if i := slices.IndexFunc(told, func(t *attempt) bool { return t.ID == a.ID }); i >= 0 { // It is told after it is kept.
+			a.told = told[i].told
+		}
 		all = append(all, a)
 	}
-	return all, found
+	return all
 }
 
 func keptHosts(r kv.Reader) (hosts []string) {
@@ -103,7 +111,7 @@ func (l *book) keep(ctx context.Context, hosts ...string) error {
 	_ = l.look(func(r kv.Reader) error {
 		change = l.changes
 		for _, host := range slices.Sorted(maps.Keys(l.unkept)) {
-			rows = append(rows, keptHost{host, encodeKept(slices.DeleteFunc(slices.Clone(l.own(r, host)), (*attempt).isAllInCatalog))})
+			rows = append(rows, keptHost{host, encodeKept(l.own(r, host))})
 		}
 		return nil
 	})
@@ -117,12 +125,14 @@ func (l *book) keep(ctx context.Context, hosts ...string) error {
 	return nil
 }
 
-// dropKept takes the hosts out of the book and the log whose attempts are all a night old.
+// dropKept takes the hosts out of the log that have no attempt left, and at the next sweep out of the book.
 func (l *book) dropKept(ctx context.Context) {
 	var over []string
 	_ = l.look(func(r kv.Reader) error {
 		for host := range l.attempts {
-			l.own(r, host)
+			if _, kept := r.Get([]byte(keptPrefix + host)); len(l.own(r, host)) == 0 && !kept {
+				delete(l.attempts, host)
+			}
 		}
 		over = slices.DeleteFunc(keptHosts(r), func(host string) bool { return len(l.own(r, host)) > 0 })
 		return nil

@@ -32,7 +32,7 @@ func TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged(t *testing.T) {
 	for i := range 50 {
 		b := Backup{fmt.Sprint("host-", i), record.NewKey()}
 		own, _ := l.attempt(state, b)
-		own.Added, own.Settled = 1, true
+		own.Added, own.Settled, own.told = 1, true, 1 // One that was told stays in the book.
 		expect("before a commit", b.Host)
 		var err error
 		if id, err = c.Commit(state, record.Snapshot{Host: b.Host, Dataset: "default", Key: b.Key}); err != nil {

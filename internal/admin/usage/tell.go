@@ -4,21 +4,17 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// What a host with a quota has added tonight must outlast the snapshot, and other sites must know of it
-// before it is saved. So each site keeps its attempts in the catalog, which it updates whenever they have grown by a step.
+// Other sites must know what a host with a quota has added before it is saved.
+// So each site keeps its attempts in the catalog, which it updates whenever they have grown by a step.
 const (
 	attemptsTopic = "usage/1/attempts" // host/site -> []attempt
 	// steps is how many of those make a quota.
 	steps = 16
-	// freesEvery is how often the leader looks for attempts whose snapshots have been freed.
-	freesEvery = 5 * time.Second
 )
 
 // told returns the attempts of a host that the catalog has: those of this site, or else those of the others.
@@ -59,52 +55,6 @@ func (l *book) tell(ctx context.Context, host string) error {
 		return nil
 	})
 	return l.Gossip.Set(ctx, attemptsTopic, host+"/"+l.Catalog.Site, value)
-}
-
-// watchFrees tells the attempts of any host, with a quota or not, once a snapshot that accounted for one has left the catalog.
-// A site that never applies the commit, such as one that is rebuilt later, has no catalog.FreedCost for it.
-func (l *book) watchFrees(ctx context.Context) {
-	var done uint64
-	for wait.Sleep(ctx, freesEvery) {
-		if freed := l.Catalog.Freed(); freed != done && l.tellFreed(ctx) == nil {
-			done = freed
-		}
-	}
-}
-
-func (l *book) tellFreed(ctx context.Context) error {
-	// Freed grows before the change can be seen, and Read waits for that.
-	if err := l.Group.Read(ctx, func(kv.Reader) error { return nil }); err != nil {
-		return err
-	}
-	var hosts []string
-	_ = l.look(func(r kv.Reader) error {
-		hosts = l.openHosts(r)
-		return nil
-	})
-	for _, host := range hosts {
-		var freed account
-		_ = l.look(func(r kv.Reader) error {
-			for _, a := range l.own(r, host) {
-				if _, listed := l.Catalog.ByKey(r, a.ID.Key); a.Settled && !listed && !a.toldFreed {
-					freed = append(freed, a)
-				}
-			}
-			return nil
-		})
-		if len(freed) == 0 {
-			continue
-		}
-		if err := l.tell(ctx, host); err != nil {
-			return err
-		}
-		l.mu.Lock()
-		for _, a := range freed {
-			a.toldFreed = true
-		}
-		l.mu.Unlock()
-	}
-	return nil
 }
 
 // retract takes this site's attempts out of the catalog once they are a night old.

@@ -67,6 +67,8 @@ type FreedCost struct {
 	Host             string
 	Key              record.Key
 	Bytes, WireBytes uint64
+	// Time is the snapshot's date. Only FreedCosts sets it.
+	Time time.Time `cbor:"-"`
 }
 
 // A FreedCost stays until a backup is dated freedCostsLast later. Each commit deletes at most prunedCosts of them.
@@ -78,8 +80,10 @@ const (
 // FreedCosts yields the costs of the freed snapshots with dates in a range, which should begin within the last day.
 func (c *Catalog) FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost] {
 	return func(yield func(FreedCost) bool) {
-		for _, v := range r.Scan(freedCostsAt(from), freedCostsAt(to)) {
-			if !yield(kv.Decode[FreedCost](v)) {
+		for k, v := range r.Scan(freedCostsAt(from), freedCostsAt(to)) {
+			cost := kv.Decode[FreedCost](v)
+			cost.Time = time.UnixMicro(int64(binary.BigEndian.Uint64(k[len(table.FreedCosts.Key()):])))
+			if !yield(cost) {
 				return
 			}
 		}

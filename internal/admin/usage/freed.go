@@ -1,0 +1,78 @@
+package usage
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// A site that never applies a commit, such as one that is rebuilt later, has no catalog.FreedCost for it.
+// So any site that has one tells it, for a host with a quota or without.
+const (
+	freedTopic = "usage/1/freed" // host/key -> toldCost
+	// freesEvery is how often the leader looks for new ones.
+	freesEvery = 5 * time.Second
+)
+
+type toldCost struct {
+	Cost catalog.FreedCost
+	Time time.Time
+}
+
+func isOver(t time.Time) bool { return clock.Now().Sub(t).Abs() > api.Night }
+
+// toldCosts returns those of the last night whose keys have a prefix, and the keys of the others.
+func toldCosts(r kv.Reader, prefix string) (costs []catalog.FreedCost, over []string) {
+	for setting := range settings.Under(r, freedTopic, prefix, "") {
+		var told toldCost
+		if kv.Unmarshal(setting.Value, &told) == nil && !isOver(told.Time) {
+			costs = append(costs, told.Cost)
+		} else {
+			over = append(over, setting.Key)
+		}
+	}
+	return costs, over
+}
+
+func (l *book) watchFrees(ctx context.Context) {
+	for done, begun := uint64(0), false; wait.Sleep(ctx, freesEvery); {
+		if freed := l.Catalog.Freed(); (!begun || freed != done) && l.tellFreed(ctx) == nil {
+			done, begun = freed, true
+		}
+	}
+}
+
+func (l *book) tellFreed(ctx context.Context) error {
+	var untold []settings.Setting
+	// Freed grows before the change can be seen, and Read waits for that.
+	err := l.Group.Read(ctx, func(r kv.Reader) error {
+		now := clock.Now()
+		for cost := range l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night)) {
+			key := fmt.Sprintf("%s/%x", cost.Host, cost.Key[:])
+			if _, told := settings.Get(r, freedTopic, key); !told {
+				untold = append(untold, settings.Setting{Key: key, Value: kv.Encode(toldCost{cost, cost.Time})})
+			}
+		}
+		return nil
+	})
+	for ; err == nil && len(untold) > 0; untold = untold[1:] {
+		err = l.Gossip.Set(ctx, freedTopic, untold[0].Key, untold[0].Value)
+	}
+	return err
+}
+
+// retractFreed takes the told costs out of the catalog once they are a night old.
+func (l *book) retractFreed(ctx context.Context) {
+	var over []string
+	l.Group.Look(func(r kv.Reader) { _, over = toldCosts(r, "") })
+	for _, key := range over {
+		_ = l.Gossip.Set(ctx, freedTopic, key, nil) // The next sweep tries again.
+	}
+}
