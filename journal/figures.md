@@ -39,6 +39,12 @@ The old and the new code gave identical reports and usage in 2,400 random states
 The leader's book keeps the set of hosts whose attempts no snapshot accounts for. Sorting 250 hosts under one lock went with a commit p99 of 0.5 to 1.2 s, in runs at a low priority.
 One host at a time gave 0.3 s, but `/metrics` then took up to 2.25 s, probably since the sorting fell behind. It now takes 16, which has had no fair measurement.
 
+### Saved backups leave the book
+
+Each upload wrote all of its host's backups of the day to the log, and looked each up in the catalog. Leaving the saved ones out of the log alone kept the lookups. It also lost a figure: the next leader could not tell of such a backup once it was freed, so a site that was rebuilt after a checkpoint counted 1 kB in place of 1 MiB.
+They now leave the book too, and any site that has a freed snapshot's cost tells it from the catalog. A row for each attempt was not built, since it would have needed its own pruning.
+After 40 backups a host's entry in the log is at most twice the 199 bytes of one, where it was 7,017. An attempt that other sites were told of, or that took over bytes, still stays for a night. The processor time was not measured again.
+
 ## Results
 
 `scale init --machines 3 --hosts 12000 --own 1 --shared 1 --change 1`, played with `--at-once 32`. Each figure is one request, made as the night's last backup ended.

@@ -42,14 +42,22 @@ func (w *world) tryKeepLast(n string) (plan dryRun) {
 	return plan
 }
 
+// tryOnceJudged is tryKeepLast once nothing is kept for the lack of a verdict.
+func (w *world) tryOnceJudged(n string) (plan dryRun) {
+	w.t.Helper()
+	w.eventually("every snapshot to be judged", func() bool {
+		plan = w.tryKeepLast(n)
+		return !slices.ContainsFunc(plan.Snapshots, func(v api.Verdict) bool { return slices.Contains(v.Reasons, "verdict pending") })
+	})
+	return plan
+}
+
 // keepLast applies a policy, frees what it expires, verifies the rest, and returns that.
 func (w *world) keepLast(n string) []string {
 	w.t.Helper()
 	site := w.Sites[0]
 	w.run(site, "policy", "set", "all", "--host", "*", "--keep-last", n)
-	w.eventually("every snapshot to be judged", func() bool {
-		return !slices.ContainsFunc(w.tryKeepLast(n).Snapshots, func(v api.Verdict) bool { return slices.Contains(v.Reasons, "verdict pending") })
-	})
+	w.tryOnceJudged(n)
 	w.eventually("the policy to be applied", func() bool { return site.Ask(w.ctx, nil, "policy", "apply") == nil })
 	w.run(site, "gc")
 	listed := w.listed(site)
@@ -128,7 +136,7 @@ func TestWhatWasKeptForAFlawStaysWhenAMeshIsUpgraded(t *testing.T) {
 		ids = append(ids, w.saveAsIs())
 	}
 	var forFlaws []string
-	for _, v := range w.tryKeepLast("1").Snapshots {
+	for _, v := range w.tryOnceJudged("1").Snapshots {
 		if v.Keep && v.ID.String() != ids[len(ids)-1] {
 			forFlaws = append(forFlaws, v.ID.String())
 		}
