@@ -42,3 +42,17 @@ The keys of objects pass through the Raft log, which is not encrypted. After one
   It now waits for the seals, and demands that the folder shrinks eight times. That passed 88 of 88 runs, and failed 6 of 6 with the fix removed. Three times was too few: two of three broken runs passed.
 - `TestASlowWriterCannotRecordShardsThatWereReaped` missed a window of 300 ms on a busy machine, and now runs on virtual time.
 - Two tests of the links' effort start a minute into the work, and a new one covers its first seconds.
+
+## A second reading of the last changes before 7736eb4b
+
+| Test | Verdict |
+|---|---|
+| `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` | **Weaker in one way.** It demands that the folder shrinks eight times, and no longer bounds its size, so one that sheds too little would pass. Waiting for the first seals is right. |
+| `TestASlowWriterCannotRecordShardsThatWereReaped` | As strict. Only its clock changed. |
+| The two tests of the links' effort | As strict. Their demands are the same, and the new test is exact about the first four seconds. |
+
+That reader changed three tests, which have had no other:
+
+- `TestOtherSitesShowOnlyStatesThatTheWriterMade` gave the writer's 160 requests and the other site two minutes together, and so failed 6 of 6 runs beside eight other tests on one core. Each of the writer's rounds now has that long, and the other site from the last write on.
+- `TestWhatWasKeptForAFlawStaysWhenAMeshIsUpgraded` waits for the old release's verdicts, since it would take a pending one for a flaw. That comes from reading. On the same crowded core it ran into its limit of six minutes.
+- `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` uses attempts that were told, since the others now leave the book. Its demands are the same.

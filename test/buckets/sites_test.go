@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -66,6 +67,7 @@ func TestOtherSitesShowOnlyStatesThatTheWriterMade(t *testing.T) {
 
 	const rounds = 40
 	var writer sync.WaitGroup
+	var written atomic.Int32
 	defer writer.Wait()
 	writer.Go(func() {
 		for i := range rounds {
@@ -73,11 +75,12 @@ func TestOtherSitesShowOnlyStatesThatTheWriterMade(t *testing.T) {
 			at[0].put("repo", fmt.Sprint("index/", i), nil)
 			at[0].remove("repo", fmt.Sprint("index/", i-1))
 			at[0].remove("repo", fmt.Sprint("data/", i-1))
+			written.Add(1)
 			time.Sleep(100 * time.Millisecond) // so that the writes span several seals
 		}
 	})
 	last := []string{fmt.Sprint("data/", rounds-1), fmt.Sprint("index/", rounds-1)}
-	harness.Eventually(t, "the last state", func() bool {
+	showsLast := func() bool {
 		names := at[1].names("repo")
 		for _, name := range names {
 			if n, ok := strings.CutPrefix(name, "index/"); ok && !slices.Contains(names, "data/"+n) {
@@ -85,7 +88,11 @@ func TestOtherSitesShowOnlyStatesThatTheWriterMade(t *testing.T) {
 			}
 		}
 		return slices.Equal(names, last)
-	})
+	}
+	for round := range int32(rounds) { // All of them may take a busy machine longer than one wait.
+		harness.Eventually(t, "the writer", func() bool { return written.Load() > round || showsLast() })
+	}
+	harness.Eventually(t, "the last state", showsLast)
 	at[1].has("repo", last[0], noise(fmt.Sprint(rounds-1), 200_000))
 
 	// Even what was written and deleted between two seals can be read at the other site.
