@@ -1,59 +1,130 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-// fewFiles is how many a batch syncs one by one. A flush would also wait for all that other programs have written.
-const fewFiles = 8
+// A flush of the whole file system is cheaper than many syncs, but also waits for all that other programs have written.
+const (
+	// So a restore syncs its first fewEntries one by one, and after those any batch of up to fewFiles.
+	fewEntries, fewFiles = 5000, 8
+	// After a flush that has outlasted slowFlush it does so again, for flushPause times as long.
+	slowFlush, flushPause = time.Second, 8
+	// Up to mostSyncs run at once, and so share the commits of a journal and the emptying of a disk's cache.
+	mostSyncs = 128
+)
 
-// fewFolders is how many a restore syncs one by one, for the same reason.
-const fewFolders = 16
+// flusher is a *dirfs.Dir.
+type flusher interface {
+	Flush() error
+	Close()
+}
 
 // fileSystem is one that the restore writes to. A file takes its name only when its content is on
 // the disk, and the restore ends only when the names are. See journal/durable-restores.md.
 type fileSystem struct {
 	// dir is the first folder that was opened in it, so its Flush reports every failed write since.
-	dir  *dirfs.Dir
+	dir  flusher
 	path *manifest.Path
 	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
 	flushesAll bool
 
-	folders atomic.Int64 // finished so far
-	// dirty says that something has changed that was not synced by itself.
+	entries atomic.Int64 // finished so far
+	// dirty says that the restore must end with a flush.
 	dirty atomic.Bool
+	syncs errgroup.Group
 
 	begun atomic.Uint64 // flushes so far
 	mu    sync.Mutex
 	// err stays, because the system reports a failed write once, and does not say whose it was.
 	err error
+	// pausedUntil is when a batch may next begin a flush.
+	pausedUntil time.Time
 }
 
-// flush returns when all that was written before the call is on the disk. Callers that wait together share one flush.
+// flush returns when all that was written before the call is on the disk. The caller holds s.mu, or is alone.
 func (s *fileSystem) flush() error {
-	before := s.begun.Load()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.err == nil && s.begun.CompareAndSwap(before, before+1) {
+	if s.err == nil {
+		s.begun.Add(1)
+		began := time.Now()
 		s.err = notOnDisk(s.dir.Flush())
+		if took := time.Since(began); took > slowFlush {
+			s.pausedUntil = time.Now().Add(flushPause * took)
+		}
 	}
 	return s.err
 }
 
-// syncFolder puts a finished folder on the disk, or leaves that to the last flush.
-func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
-	if s.folders.Add(1) > fewFolders {
+// shareFlush is flush unless flushes are paused. Callers that wait together share one.
+func (s *fileSystem) shareFlush() (paused bool, err error) {
+	before := s.begun.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.err != nil || s.begun.Load() != before:
+		return false, s.err
+	case time.Now().Before(s.pausedUntil):
+		return true, nil
+	}
+	return false, s.flush()
+}
+
+// count notes a finished entry, and reports whether the last flush will cover it.
+func (s *fileSystem) count() (covered bool) {
+	if s.entries.Add(1) > fewEntries {
 		s.dirty.Store(true)
 	}
-	if s.flushesAll && s.dirty.Load() {
+	return s.dirty.Load()
+}
+
+// syncFolder has a finished folder reach the disk before the restore ends.
+func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
+	if !s.flushesAll {
+		return notOnDisk(dir.Sync())
+	} else if s.count() {
 		return nil
 	}
-	return notOnDisk(dir.Sync())
+	own, err := dir.Dup()
+	if err == nil {
+		s.syncs.Go(func() error { defer own.Close(); return own.Sync() })
+	}
+	return err
+}
+
+// syncItem does the same for a placed item. The sync of its folder covers its name, and the whole of a new symlink or special file.
+func (s *fileSystem) syncItem(it *item, action Action) {
+	switch {
+	case s.count():
+	case it.Flags|it.lifted != 0: // Some locks are set only at the end.
+		s.dirty.Store(true)
+	case action == Failed || action == Kept || it.syncedWhole():
+	case it.Type == manifest.File:
+		if f, err := it.in.dir.OpenFile(it.Name, os.O_RDONLY); err == nil {
+			s.syncs.Go(func() error { defer f.Close(); return dirfs.SyncFile(f) })
+		} else {
+			s.dirty.Store(true)
+		}
+	case action == Unchanged: // It can't be opened, so only a flush covers new metadata.
+		if now, err := it.in.dir.Lstat(it.Name); err != nil || now != it.old {
+			s.dirty.Store(true)
+		}
+	}
+}
+
+// syncedWhole reports whether a placed file lacks only the sync of its folder. Inherited flags, and the link
+// count of a file that had no name, change after the file's sync.
+func (it *item) syncedWhole() bool {
+	return it.complete && !it.unnamed && it.in.heritage == 0
 }
 
 func notOnDisk(err error) error {
@@ -81,39 +152,71 @@ func (r *restorer) beginWriting(f *folder) error {
 		return err
 	}
 	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll()}
+	f.on.dirty.Store(!f.on.flushesAll)
+	f.on.syncs.SetLimit(max(1, min(mostSyncs, dirfs.MaxOpen()/16)))
 	r.fileSystems[info.ID.Device] = f.on
 	return nil
+}
+
+// syncPruned has the deletions in a folder reach the disk before the restore ends. With a filter, nothing else may visit that folder.
+func (r *restorer) syncPruned(dir *dirfs.Dir, path *manifest.Path) {
+	f := &folder{dir: dir, path: path}
+	err := r.beginWriting(f)
+	if f.on != nil {
+		err = f.on.syncFolder(dir)
+	}
+	if err != nil {
+		r.report(path, manifest.Dir, Failed, err)
+	}
 }
 
 // flushAll is a restore's last step.
 func (r *restorer) flushAll() {
 	for _, s := range r.fileSystems {
-		if s.dirty.Load() || r.Delete || !s.flushesAll {
-			if err := s.flush(); err != nil {
-				r.report(s.path, manifest.Dir, Failed, err)
-			}
+		err := notOnDisk(s.syncs.Wait())
+		if s.dirty.Load() {
+			err = cmp.Or(s.flush(), err)
+		}
+		if err != nil {
+			r.report(s.path, manifest.Dir, Failed, err)
 		}
 		s.dir.Close()
 	}
 }
 
-// syncedWhole reports whether a placed item lacks only the sync of its folder. Flags, and the link
-// count of a file that had no name, change after the file's sync.
-func (it *item) syncedWhole(action Action) bool {
-	return action != Failed && it.complete && !it.unnamed && it.Flags|it.lifted|it.in.heritage == 0
-}
-
 // flushComplete puts the complete files among some items on the disk.
 func flushComplete(items []openItem) {
-	var last *fileSystem
-	var err error
+	complete := map[*fileSystem][]openItem{}
 	for _, it := range items {
-		if !it.complete {
-			continue
+		if it.complete {
+			complete[it.in.on] = append(complete[it.in.on], it)
 		}
-		if it.in.on != last {
-			last, err = it.in.on, it.in.on.flush()
-		}
-		it.unsynced = err
 	}
+	for s, files := range complete {
+		s.syncFiles(files)
+	}
+}
+
+func (s *fileSystem) syncFiles(files []openItem) {
+	if s.entries.Load() > fewEntries {
+		if paused, err := s.shareFlush(); !paused {
+			for _, it := range files {
+				it.unsynced = err
+			}
+			return
+		}
+	}
+	for _, it := range files {
+		dirfs.StartSync(it.file, 0, int64(it.Size))
+	}
+	var synced sync.WaitGroup
+	synced.Add(len(files))
+	for _, it := range files {
+		s.syncs.Go(func() error {
+			defer synced.Done()
+			it.unsynced = notOnDisk(dirfs.SyncFile(it.file))
+			return nil
+		})
+	}
+	synced.Wait()
 }

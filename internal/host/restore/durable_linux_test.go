@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -67,22 +68,30 @@ func TestAFinishedRestoreSurvivesAPowerCut(t *testing.T) {
 }
 
 func TestASmallRestoreSurvivesAPowerCutAndFlushesOnlyIfItMust(t *testing.T) {
-	folders := mt.Tree{}
-	for i := range fewFolders {
+	folders, links := mt.Tree{}, mt.Tree{"/f": mt.File("new"), "/link": mt.Symlink("f")}
+	for i := range 100 {
 		folders[fmt.Sprint("/", i)] = mt.Dir()
 	}
 	for name, c := range map[string]struct {
-		tree    mt.Tree
-		flushes uint64
+		before, tree mt.Tree
+		flushes      uint64
 	}{
-		"files":   {version("new", fewFiles), 0},
-		"symlink": {mt.Tree{"/f": mt.File("new"), "/link": mt.Symlink("f")}, 1},
-		"folders": {folders, 1},
+		"files":        {nil, version("new", fewFiles), 0},
+		"many files":   {nil, version("new", 2*batchItems), 0},
+		"symlink":      {nil, links, 0},
+		"folders":      {nil, folders, 0},
+		"again":        {links, links, 0},
+		"deletions":    {version("new", 20), version("new", 10), 0},
+		"many entries": {nil, version("new", fewEntries), 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			cut, reboot := onXFS(t, f)
 			f.opts.Target = filepath.Join(f.opts.Target, "new", "target")
+			if c.before != nil {
+				f.restore(c.before)
+				f.opts.Delete = true
+			}
 			f.load(c.tree)
 			r := &restorer{Options: f.opts, src: f.src, tally: &Tally{}}
 			f.must(r.run(t.Context()))
@@ -101,6 +110,18 @@ func TestASmallRestoreSurvivesAPowerCutAndFlushesOnlyIfItMust(t *testing.T) {
 }
 
 func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
+	t.Run("with flushes", func(t *testing.T) { cutMidway(t, fewEntries+1) })
+	t.Run("with syncs", func(t *testing.T) { cutMidway(t, 0) })
+}
+
+// sourceFunc is a chunk.Source.
+type sourceFunc func(context.Context, []chunk.Name) ([][]byte, error)
+
+func (f sourceFunc) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return f(ctx, names)
+}
+
+func cutMidway(t *testing.T, entries int64) {
 	f := newFixture(t)
 	cut, reboot := onXFS(t, f)
 	before, after := version("old", batchItems), version("new", 3*batchItems)
@@ -114,7 +135,17 @@ func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
 		}
 	}
 	var tally Tally
-	if err := Run(t.Context(), f.src, f.opts, &tally); err == nil && tally.Summary().Failed == 0 {
+	r := &restorer{Options: f.opts, tally: &tally}
+	begin := sync.OnceFunc(func() { // The walk's first read comes before any file.
+		for _, s := range r.fileSystems {
+			s.entries.Store(entries)
+		}
+	})
+	r.src = sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+		begin()
+		return f.src.Get(ctx, names)
+	})
+	if err := r.run(t.Context()); err == nil && tally.Summary().Failed == 0 {
 		t.Error("the restore succeeded")
 	}
 	reboot()
@@ -129,6 +160,31 @@ func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
 	}
 	if renewed < batchItems {
 		t.Errorf("only %d files were new at the cut", renewed)
+	}
+}
+
+// slowDisk takes that long for every flush.
+type slowDisk time.Duration
+
+func (d slowDisk) Flush() error { time.Sleep(time.Duration(d)); return nil }
+
+func (slowDisk) Close() {}
+
+func TestSlowFlushesTakeABoundedShareOfARestore(t *testing.T) {
+	const batches, work = 1000, time.Second
+	for flush, want := range map[time.Duration]uint64{slowFlush / 10: batches, time.Minute: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &fileSystem{dir: slowDisk(flush)}
+			for range batches {
+				time.Sleep(work)
+				if _, err := s.shareFlush(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := s.begun.Load(); got != want {
+				t.Errorf("%d flushes of %v, want %d", got, flush, want)
+			}
+		})
 	}
 }
 

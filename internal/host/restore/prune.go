@@ -66,6 +66,9 @@ func (r *restorer) prune(ctx context.Context) error {
 			names, err := stack[last].extraneous.names(stack[last].dir)
 			r.failedToLook(ev.Path, err)
 			r.removeExtraneous(ctx, stack[last], ev.Path, names)
+			if len(names) > 0 {
+				r.syncPruned(stack[last].dir, ev.Path)
+			}
 			stack[last].close()
 			stack = stack[:last]
 		}
@@ -224,7 +227,7 @@ func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Pa
 	selected, below := r.selects(path, info.Type == manifest.Dir)
 	if err == nil && info.Type == manifest.Dir && (selected || below) {
 		var emptied bool
-		emptied, err = r.removeInside(ctx, dir, path)
+		emptied, err = r.removeInside(ctx, dir, path, selected)
 		selected = selected && emptied
 	}
 	switch {
@@ -241,7 +244,7 @@ func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Pa
 	return err == nil
 }
 
-func (r *restorer) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifest.Path) (emptied bool, err error) {
+func (r *restorer) removeInside(ctx context.Context, parent *dirfs.Dir, path *manifest.Path, selected bool) (emptied bool, err error) {
 	dir, relock, err := r.enterDir(parent, path.Name())
 	if err != nil {
 		return false, err
@@ -255,6 +258,9 @@ func (r *restorer) removeInside(ctx context.Context, parent *dirfs.Dir, path *ma
 	emptied = true
 	for _, name := range names {
 		emptied = r.remove(ctx, dir, path.Child(name)) && emptied
+	}
+	if !emptied || !selected {
+		r.syncPruned(dir, path)
 	}
 	return emptied, err
 }

@@ -141,8 +141,8 @@ func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
 	} else if it.Flags != 0 && it.Type == manifest.File && action != Kept && !w.DryRun {
 		err = firstFailure(err, w.flagFile(it))
 	}
-	if !w.DryRun && !it.syncedWhole(action) {
-		it.in.on.dirty.Store(true)
+	if !w.DryRun {
+		it.in.on.syncItem(it, action)
 	}
 	if ctx.Err() == nil || err == nil {
 		w.conclude(it.path, it.Type, action, err)
