@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -32,8 +33,9 @@ const windowsExpire = 7 * time.Second
 type bench struct {
 	programs, work, target, profiles, kind string
 	nodes, hosts, size, nights, rounds     int
+	restoring, slow                        int
 	seed                                   uint64
-	spindles, restic                       bool
+	spindles, restic, borg                 bool
 
 	site *mesh.Site
 }
@@ -47,12 +49,15 @@ func main() {
 	flag.StringVar(&b.kind, "kind", "half", "what a host has: one file of `noise`, one that is `half` text, or `small` files of 2 kB")
 	flag.IntVar(&b.nodes, "nodes", 12, "nodes of the site")
 	flag.IntVar(&b.hosts, "hosts", 1, "hosts, which all work at once")
+	flag.IntVar(&b.restoring, "restoring", 0, "hosts that restore, if not all")
+	flag.IntVar(&b.slow, "slow", 1, "times as long that the spindles take, so that a few hosts queue like many")
 	flag.IntVar(&b.size, "size", 2000, "megabytes of each host")
 	flag.IntVar(&b.nights, "nights", 0, "later backups, each with 0.3% of the chunks or files changed")
 	flag.IntVar(&b.rounds, "rounds", 3, "restores by each program")
 	flag.Uint64Var(&b.seed, "seed", 1, "seed of the data")
 	flag.BoolVar(&b.spindles, "spindles", false, "keep the shards on cold spindles, with 24 MiB of flash")
 	flag.BoolVar(&b.restic, "restic", false, "time restic too, on the first host's files")
+	flag.BoolVar(&b.borg, "borg", false, "time borg 1.x likewise")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := b.run(ctx)
@@ -86,6 +91,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if err := b.fill(ctx); err != nil {
 		return err
 	}
+	b.hosts = min(b.hosts, cmp.Or(b.restoring, b.hosts))
 	for range b.rounds {
 		for _, program := range programs {
 			if len(programs) > 1 {
@@ -98,10 +104,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 			}
 		}
 	}
-	if b.restic {
-		return b.timeRestic(ctx)
-	}
-	return nil
+	return b.timePeers(ctx)
 }
 
 func (b *bench) path(name string) string { return filepath.Join(b.work, name) }
@@ -162,7 +165,11 @@ func (b *bench) fill(ctx context.Context) error {
 func (b *bench) restore(ctx context.Context, program string) error {
 	if b.spindles {
 		time.Sleep(windowsExpire)
-		if err := b.eachNode(func(n *mesh.Node) error { defer n.Spindle.Pace(true); return n.Spindle.Chill() }); err != nil {
+		if err := b.eachNode(func(n *mesh.Node) error {
+			n.Spindle.Crawl(b.slow)
+			defer n.Spindle.Pace(true)
+			return n.Spindle.Chill()
+		}); err != nil {
 			return err
 		}
 	}
@@ -226,24 +233,4 @@ func (b *bench) runHost(ctx context.Context, args []string) (proc.Result, error)
 		result.Usage.PeakMemory <<= 10
 	}
 	return result, err
-}
-
-// timeRestic includes a sync, since restic leaves its files in the page cache.
-func (b *bench) timeRestic(ctx context.Context) error {
-	const host = "host0"
-	restic := []string{"restic", "--repo", b.path("restic"), "--cache-dir", b.path("restic-cache"), "--insecure-no-password"}
-	target := filepath.Join(b.target, host)
-	var took []float64
-	for _, args := range [][]string{
-		append(restic, "init"), append(restic, "backup", b.path(host)),
-		append(restic, "restore", "latest:"+b.path(host), "--target", target), {"sync", "-f", target},
-	} {
-		began := time.Now()
-		if out, err := exec.CommandContext(ctx, args[0], args[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%v: %w: %s", args, err, out)
-		}
-		took = append(took, time.Since(began).Seconds())
-	}
-	fmt.Printf("restore by restic: %.2f s, and %.2f s to sync\n", took[2], took[3])
-	return b.compareAndRemove(host)
 }
