@@ -21,7 +21,7 @@ import (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // startLosing returns a site of three, and its leader, which has begun to lose packets.
-func startLosing(t *testing.T, loss mesh.Loss) (*mesh.Site, *mesh.Node) {
+func startLosing(t *testing.T, loss mesh.Loss, disks int) (*mesh.Site, *mesh.Node) {
 	t.Helper()
 	if err := proc.Require("nft"); err != nil {
 		t.Skip(err)
@@ -32,7 +32,7 @@ func startLosing(t *testing.T, loss mesh.Loss) (*mesh.Site, *mesh.Node) {
 	}
 	harness.Check(t, err)
 	t.Cleanup(network.Close)
-	site := harness.Start(t, mesh.Config{Network: network, Lossy: true}).Sites[0]
+	site := harness.Start(t, mesh.Config{Network: network, Lossy: true, Disks: disks}).Sites[0]
 	leader := harness.Leader(t, site)
 	harness.Check(t, leader.Lose(t.Context(), loss))
 	return site, leader
@@ -78,7 +78,7 @@ func TestALeaderThatLosesPacketsHandsOverAndIsNamed(t *testing.T) {
 	for name, loss := range map[string]mesh.Loss{"some": mesh.SomePackets, "large": mesh.LargePackets} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			site, leader := startLosing(t, loss)
+			site, leader := startLosing(t, loss, 0)
 			backUpAndRestore(t, site)
 			awaitBlame(t, leader)
 			backUpAndRestore(t, site)
@@ -90,7 +90,7 @@ func TestALeaderThatLosesPacketsHandsOverAndIsNamed(t *testing.T) {
 
 func TestALeaderThatCannotCallLetsARestartedFollowerRejoin(t *testing.T) {
 	t.Parallel()
-	site, leader := startLosing(t, mesh.NewCalls)
+	site, leader := startLosing(t, mesh.NewCalls, 0)
 	follower := site.Nodes[(slices.Index(site.Nodes, leader)+1)%3]
 	follower.Stop()
 	harness.Check(t, follower.Start())
@@ -98,4 +98,20 @@ func TestALeaderThatCannotCallLetsARestartedFollowerRejoin(t *testing.T) {
 	backUpAndRestore(t, site)
 	harness.Check(t, leader.StopLosing(t.Context()))
 	harness.Heal(t, site)
+}
+
+func TestAnImpairedNodeServesWhileAnotherHasNoDisk(t *testing.T) {
+	t.Parallel()
+	site, leader := startLosing(t, mesh.NewCalls, 1)
+	backUpAndRestore(t, site)
+	awaitBlame(t, leader)
+	diskless := site.Nodes[(slices.Index(site.Nodes, leader)+1)%3]
+	harness.Check(t, os.Rename(diskless.Disks[0], diskless.Disks[0]+".unmounted"))
+	harness.Eventually(t, "the impaired node to count as up", func() bool {
+		var status struct{ Problems []string }
+		err := site.Ask(t.Context(), &status, "status")
+		said := strings.Join(status.Problems, "\n")
+		return err == nil && strings.Contains(said, diskless.Name+" has no working disk") && !strings.Contains(said, " is down")
+	})
+	backUpAndRestore(t, site)
 }

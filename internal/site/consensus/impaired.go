@@ -57,7 +57,7 @@ func findImpaired(members membership, present map[string]hello) map[string]impai
 	sound := func(name string) bool { return present[name].Stage.Ready && found[name].why == "" }
 	out, votes := 0, 0
 	for _, m := range members.Members {
-		if h := present[m.Name]; h.Run != m.Run || h.Stopping || !sound(m.Name) || slices.ContainsFunc(h.Unreached, sound) {
+		if h := present[m.Name]; h.Run != m.Run || h.Stopping || h.Diskless || !sound(m.Name) || slices.ContainsFunc(h.Unreached, sound) {
 			out++
 		} else if m.Voter {
 			votes++
@@ -203,6 +203,9 @@ func (p *peers) impairment(name string) impairment {
 
 // Impaired says what is wrong with a member that half works, or returns "".
 func (g *Group) Impaired(m Member) string { return g.peers.impairment(m.Name).why }
+
+// SetDiskless says whether this node has no working disk for shards, and so cannot stand in for an impaired one.
+func (g *Group) SetDiskless(diskless bool) { g.peers.diskless.Store(diskless) }
 
 // stepAside passes the lead to the sound voter with the longest log. It does not go by
 // this node's probes, since an open connection may carry the message where they fail.

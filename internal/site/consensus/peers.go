@@ -79,6 +79,8 @@ type hello struct {
 	Latest, Format version.Format
 	// Stopping says that it has closed its port, and only finishes its own requests. To the others it is down.
 	Stopping bool `cbor:",omitempty"`
+	// Diskless says that it has no working disk for shards.
+	Diskless bool `cbor:",omitempty"`
 }
 
 // stage is how far a run has come.
@@ -100,6 +102,8 @@ type peers struct {
 	gap    atomic.Int64
 	// impaired has the verdicts, by name.
 	impaired atomic.Pointer[map[string]impairment]
+	// diskless is as in this node's hello.
+	diskless atomic.Bool
 
 	disowns func(self, other *hello) bool
 

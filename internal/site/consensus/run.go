@@ -106,7 +106,7 @@ func (g *Group) hello() hello {
 		Last: g.entries.lastID(), Applied: head.applied, Latest: g.cfg.Latest, Format: head.format, Stopping: g.cfg.Mux.Stopping(),
 		Checksum: g.sums.current(), Outvoted: g.sums.outvoted.Load(), Installation: g.cfg.Installation,
 	}
-	h.Shaky = g.peers.shaky()
+	h.Shaky, h.Diskless = g.peers.shaky(), g.peers.diskless.Load()
 	h.Suspects, h.Lossy = g.peers.suspects()
 	h.Syncing, h.Waking = g.entries.syncs.read(), g.wakes.read()
 	h.Excused, h.Kitless = g.excused.Load().current()

@@ -60,6 +60,7 @@ func New(group *consensus.Group, client *rpc.Client, mux *rpc.Mux, grace time.Du
 	reportMethod.Handle(mux, func(context.Context, *rpc.Empty) (*Report, error) {
 		self, own := group.Self(), report()
 		own.Node, own.Run, own.Unseen = self.ID, self.Run, r.View().unseen()
+		group.SetDiskless(own.Space.Failure != "")
 		return &own, nil
 	})
 	return r

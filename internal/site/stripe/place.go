@@ -84,6 +84,9 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		return !reserve && n.ReportsRoom() && !n.Takes(room.Shard, false) && !n.Report.Space.Overrun
 	})
 	gone := v.Where(func(n *roster.Node) bool { return (n.Gone || n.Diskless) && !n.Draining })
+	if code.Data < 1 && slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Up && s.group.Impaired(n.Member) != "" }) {
+		return code, nil, rpc.Errorf(rpc.Unavailable, "the site needs an impaired node, which has yet to return")
+	}
 	if code.Data < 1 || len(full) > 0 && room.Soon+len(gone) < 1+pack.Spares {
 		return code, nil, noRoom(v, room, refused)
 	}
