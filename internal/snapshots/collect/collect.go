@@ -76,6 +76,8 @@ type Collector struct {
 	term atomic.Pointer[term]
 	// sweeping says that the collection which this node leads has chosen packs to empty.
 	sweeping atomic.Bool
+	// operators counts those who wait for a collection that this node leads.
+	operators atomic.Int32
 	// backlog is the constant of that name, except in tests.
 	backlog int
 	// sweepPacer is for this node's part in all sweeps.

@@ -114,6 +114,9 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	}
 	for left := len(ids) + 1; len(ids) > 0 && len(ids) < left && !u.needsRoom(); { // as long as any arrive
 		left, ids = len(ids), u.fetchManifests(ctx, ids, fetchPatience)
+		if u.operators.Load() > 0 { // A backlog can take hours, which the next automatic sweep has.
+			break
+		}
 	}
 	if !u.needsRoom() {
 		sites = nil

@@ -1,6 +1,7 @@
 package collect
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -127,6 +128,39 @@ func TestADropIsRefusedIfASnapshotThatItGaveUpHasAHolder(t *testing.T) {
 			if !errors.Is(err, want) {
 				t.Errorf("got %v, want %v", err, want)
 			}
+		}
+	})
+}
+
+func TestAnOperatorDoesNotWaitForABacklogOfManifestsAndTheNextSweepDoes(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
+		a, b, garbage := sites[0], sites[1], fresh(16)
+		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		fetch, link := a.leader().FetchManifest, time.Tick(fetchPatience-time.Second)
+		a.leader().FetchManifest = func(ctx context.Context, id record.ID) error {
+			select {
+			case <-link:
+				return fetch(ctx, id)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		var began time.Time
+		got, err := a.gcAround(stepDrop, func() {
+			a.Intercept(meshtest.Refuse(settlePath))
+			for i := range 8 {
+				a.awaitPending(b.backup(garbage[i:][:1], fresh(1)))
+			}
+			began = time.Now()
+		})
+		meshtest.Must(t, err)
+		if took := time.Since(began); took > 2*fetchPatience || len(got.Blocked) == 0 {
+			t.Errorf("after %v the operator got %+v", took, got)
+		}
+		time.Sleep(10 * fetchPatience)
+		if kept, all := a.stored(garbage[:8]), a.stored(garbage); kept != 8 || all != 8 {
+			t.Errorf("%d chunks are left, with %d of the 8 that are needed", all, kept)
 		}
 	})
 }

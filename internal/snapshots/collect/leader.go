@@ -114,6 +114,8 @@ func (t *term) waiting() (all []chan<- outcome) {
 
 // collectNow waits for a collection that begins after the call. If the caller leaves, it goes on.
 func (t *term) collectNow(ctx context.Context) (*api.Collection, error) {
+	t.operators.Add(1)
+	defer t.operators.Add(-1)
 	done := make(chan outcome, 1)
 	for requests := t.requests; ; {
 		select {
