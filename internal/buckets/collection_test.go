@@ -41,7 +41,7 @@ func TestCollectionKeepsWhatIsNotSealed(t *testing.T) {
 	})
 }
 
-func TestCollectionNamesALostUploadAndKeepsWhatItMayNeed(t *testing.T) {
+func TestCollectionNamesALostUpload(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})
 		upload := s.upload("k", noise(1, 4<<20)).UploadID

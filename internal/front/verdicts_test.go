@@ -2,8 +2,11 @@ package front_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAnAnswerWaitsForItsVerdictOrSaysThatItIsPending(t *testing.T) {
@@ -21,4 +24,17 @@ func TestAnAnswerWaitsForItsVerdictOrSaysThatItIsPending(t *testing.T) {
 	if kept := latest.Verdict.LastGood(); latest.ID != small.ID || !latest.Verdict.Shrunken() || len(kept) != 1 || kept[0] != good.ID {
 		t.Errorf("latest is %+v", latest)
 	}
+}
+
+func TestAHostsCommitIsJudgedAtOnceThoughNobodyAsks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, h := start(t)
+		saved := h.backup("content", 1)
+		time.Sleep(3 * time.Second)
+		s.View(func(r kv.Reader) {
+			if e, _ := s.Catalog.Lookup(r, saved.ID); !e.Verdict.Judged {
+				t.Error("it has no verdict")
+			}
+		})
+	})
 }

@@ -121,9 +121,11 @@ func TestAFrameOpensOnlyInItsOwnPlace(t *testing.T) {
 
 func TestTheFormatIsStable(t *testing.T) {
 	sealed := testCipher().Seal(nil, DescribeAll(blocksOf(100, 3001)))
-	shards := Code{Size: uint32(len(sealed.Bytes)), Data: 4}.Encode(sealed.Bytes, 6)
-	if got := fmt.Sprintf("%.16s", chunk.Sum(bytes.Join(shards, nil))); got != "dd3bc28235cc352b" {
-		t.Fatalf("stored packs could no longer be read: %s", got)
+	for width, want := range map[int]string{6: "dd3bc28235cc352b", 7: "93ede29c3c5d39ca"} {
+		shards := Code{Size: uint32(len(sealed.Bytes)), Data: 4}.Encode(sealed.Bytes, width)
+		if got := fmt.Sprintf("%.16s", chunk.Sum(bytes.Join(shards, nil))); got != want {
+			t.Errorf("stored packs of %d shards could no longer be read: %s", width, got)
+		}
 	}
 }
 
