@@ -13,10 +13,24 @@ A backup whose script failed never called a site. So `report` showed nothing unt
 | A setting for each dataset | Not built. A removed key stays in the catalog, and hosts choose their datasets' names. |
 | 64 settings for each host and site | Chosen. Nodes follow them as they do the [other figures](figures.md), and a host can change them 128 times an hour. |
 
-A commit removes no failure, so the night pays nothing. The report compares the failure with the dataset's newest snapshot, and the leader removes those that have ended once a minute.
+A commit removes no failure, so the night pays nothing. The report compares the failure with the newest snapshot of each job, and the leader removes those that have ended once a minute.
 
 I first compared Lamport clocks, and raised the site's to the time at each report. That was wrong twice: commits don't follow the time unless a host has failed over, and one host's failure would have changed which sibling of another is `latest`.
 Now the order decides within a site, and the sites' clocks between them. So a backup at a site whose clock is days behind ends a failure at another only days later.
+
+## What ends a failure
+
+At first any snapshot of the dataset did. So a host that saved `/etc` and then a dump, both to `default`, hid the dump's failure, and a dump that had never worked was not even `late`.
+A model that wrote none of the code showed that on real processes for a path, a command and a script, and compared these rules.
+
+| What ends it | Result |
+|---|---|
+| Only a snapshot of the same paths | Not built. A mistyped path, or one with the date in it, would stay `failed` for good. |
+| That, or a snapshot of a job that is new since the failure | Not built. A neighbour with dated paths is new every night, and would hide the failure again. |
+| The job's name, noted in each snapshot | Not built. A command line has no name. |
+| The same paths, or any snapshot once the job would be `late` | Chosen. It errs towards showing: a job whose paths changed is shown for a night longer. |
+
+The host works out the paths after the failure, for at most two seconds, since a hung mount may be its cause.
 
 ## The host's wait
 
@@ -27,5 +41,4 @@ On loopback on a busy machine, a failing script took 98 ms without the report an
 
 ## Left out
 
-A script's output is not sent, since it may hold passwords and every viewer reads the report. Jobs that share a dataset end each other's failures.
-Neither the drill nor the simulation checks the finding. `test/monitoring` does, on real processes.
+A script's output is not sent, since it may hold passwords and every viewer reads the report.

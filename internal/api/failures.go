@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -39,6 +40,8 @@ type FailureRequest struct {
 	Host string
 	// Dataset is empty if the host could not find out which jobs it has.
 	Dataset string
+	// Job is zero if the host could not find out which paths the snapshot would have had.
+	Job     record.Job
 	Cause   Cause
 	Message string
 }

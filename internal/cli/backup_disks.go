@@ -68,23 +68,39 @@ func (f *diskFlags) checkDisks(others []backup.Source) error {
 	return nil
 }
 
+// storedPath returns the path in the snapshot of the disk, or with --qemu of the disks' folder.
+func (f *diskFlags) storedPath() (string, error) {
+	as := f.as
+	if as == "" && f.qcow2 != "" {
+		file, err := localpath.Abs(f.qcow2)
+		if err != nil {
+			return "", err
+		}
+		as = qemu.RawName(file)
+	}
+	return path.Join("/", filepath.ToSlash(as)), nil
+}
+
 func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, error) {
-	stored := func(otherwise string) string { return path.Join("/", filepath.ToSlash(cmp.Or(f.as, otherwise))) }
+	stored, err := f.storedPath()
+	if err != nil {
+		return nil, err
+	}
 	if f.nbd != "" {
-		return image.OpenNBD(ctx, image.NBD{URI: f.nbd, Path: stored(""), Checkpoint: f.checkpoint, Base: f.base, ChangedSince: f.changedSince})
+		return image.OpenNBD(ctx, image.NBD{URI: f.nbd, Path: stored, Checkpoint: f.checkpoint, Base: f.base, ChangedSince: f.changedSince})
 	}
 	if f.qcow2 != "" {
 		file, err := localpath.Abs(f.qcow2)
 		if err != nil {
 			return nil, err
 		}
-		return qemu.OpenFile(ctx, job, file, stored(qemu.RawName(file)))
+		return qemu.OpenFile(ctx, job, file, stored)
 	}
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	return qemu.OpenMachine(ctx, job, f.machine, stored(""), []string{self, guardName})
+	return qemu.OpenMachine(ctx, job, f.machine, stored, []string{self, guardName})
 }
 
 // backupDisks lets go of the disks before any wait for other sites.

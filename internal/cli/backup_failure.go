@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -47,9 +50,47 @@ func causeOf(ctx context.Context, flags *backupFlags, err error) api.Cause {
 	return api.CauseOther
 }
 
-// reportFailure tells a site that a backup of a dataset has failed, or all of the host's if dataset is empty.
-// Whether that works changes neither the command's output nor its exit code.
+// identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
+func (j *backupJob) identity() (unknown record.Job) {
+	isStream := func(list string) bool {
+		info, err := os.Stat(list)
+		return list == "-" || list == "/dev/stdin" || err != nil || !info.Mode().IsRegular()
+	}
+	args, err := j.expand()
+	if err != nil || j.machine.Monitor != "" || slices.ContainsFunc(slices.Concat(j.globbed, j.verbatim, j.raw), isStream) {
+		return unknown
+	}
+	sources, err := j.sources(new(app), args)
+	if err == nil && j.hasDisks() {
+		sources = append(sources, backup.Source{})
+		sources[len(sources)-1].As, err = j.storedPath()
+	}
+	if err != nil {
+		return unknown
+	}
+	return backup.JobOf(sources)
+}
+
+// promptIdentity gives up on a file system that hangs, which may be why the job has failed.
+func (j *backupJob) promptIdentity() (job record.Job) {
+	found := make(chan record.Job, 1)
+	go func() { found <- j.identity() }()
+	select {
+	case job = <-found:
+	case <-time.After(reportPatience):
+	}
+	return job
+}
+
+// reportFailure is reportJobFailure for a job that is not known.
 func (a *app) reportFailure(ctx context.Context, flags *backupFlags, dataset string, failure error) {
+	a.reportJobFailure(ctx, &backupJob{backupFlags: backupFlags{host: flags.host, dataset: dataset, date: flags.date, dryRun: flags.dryRun}}, failure)
+}
+
+// reportJobFailure tells a site that a job has failed, or all of the host's if it has no dataset.
+// Whether that works changes neither the command's output nor its exit code.
+func (a *app) reportJobFailure(ctx context.Context, job *backupJob, failure error) {
+	flags := &job.backupFlags
 	_, gaveUpEarly := errors.AsType[failover.FinalError](failure)
 	if flags.dryRun || !flags.date.time.IsZero() || errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly {
 		return
@@ -59,7 +100,9 @@ func (a *app) reportFailure(ctx context.Context, flags *backupFlags, dataset str
 		return
 	}
 	sites, _ := a.loaded.Choose(a.siteName) // There are none if the name is wrong.
-	req := &api.FailureRequest{Host: host, Dataset: dataset, Cause: causeOf(ctx, flags, failure), Message: api.FailureMessage(failure.Error())}
+	req := &api.FailureRequest{
+		Host: host, Dataset: job.dataset, Job: job.promptIdentity(), Cause: causeOf(ctx, flags, failure), Message: api.FailureMessage(failure.Error()),
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportPatience)
 	defer cancel()
 	_, _ = failover.CallOnce(ctx, a.loaded, sites, api.BackupFailed, req) // Otherwise the dataset shows as late.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -105,7 +106,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	}
 	unsaved := saved == nil || errors.Is(err, client.ErrSnapshotGone)
 	if unsaved {
-		a.reportFailure(ctx, &job.backupFlags, job.dataset, err)
+		a.reportJobFailure(ctx, job, err)
 	}
 	if afterwards == nil {
 		return err
@@ -116,24 +117,33 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	if unsaved {
 		return errors.Join(err, afterwards)
 	}
-	a.reportFailure(ctx, &job.backupFlags, job.dataset, withCause(api.CauseAfter, fmt.Errorf("the snapshot is saved, but %w", afterwards)))
+	a.reportJobFailure(ctx, job, withCause(api.CauseAfter, fmt.Errorf("the snapshot is saved, but %w", afterwards)))
 	return withExit(exitFailed, errors.Join(err, fmt.Errorf("snapshot %.8s is saved, but %w", id, afterwards)))
 }
 
 // saveJob expands the paths only now, since the command before may have made them.
 func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error) {
-	args := job.args
-	for _, path := range job.paths {
+	args, err := job.expand()
+	if err != nil {
+		return nil, err
+	}
+	return a.backup(ctx, &job.backupFlags, args)
+}
+
+// expand returns the job's arguments, and what its paths match.
+func (j *backupJob) expand() ([]string, error) {
+	args := slices.Clip(j.args)
+	for _, path := range j.paths {
 		if path == "" {
 			return nil, withCause(api.CauseConfig, errEmptyPath)
 		}
-		found, err := filter.Glob(job.config, path)
+		found, err := filter.Glob(j.config, path)
 		if err != nil {
-			return nil, withCause(api.CauseSource, fmt.Errorf("%s: path %.300q: %w", job.config, path, err))
+			return nil, withCause(api.CauseSource, fmt.Errorf("%s: path %.300q: %w", j.config, path, err))
 		}
 		args = append(args, found...)
 	}
-	return a.backup(ctx, &job.backupFlags, args)
+	return args, nil
 }
 
 // runAfter sees to it that the job's last command does not die of a pipe whose reader has left.

@@ -3,6 +3,7 @@
 package monitoring_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"os"
@@ -30,6 +31,7 @@ func TestWhatOperatorsSee(t *testing.T) {
 	t.Run("the night", func(t *testing.T) { testNight(t, a, b) })
 	t.Run("a folder", func(t *testing.T) { testFolder(t, a) })
 	t.Run("failures", func(t *testing.T) { testFailures(t, a, b) })
+	t.Run("jobs that share a dataset", func(t *testing.T) { testSharedDataset(t, a, b) })
 	t.Run("a host's text", func(t *testing.T) { testHostsText(t, a) })
 	t.Run("a site that is down", func(t *testing.T) { testSiteDown(t, a, b) })
 }
@@ -133,13 +135,42 @@ func testFailures(t *testing.T, a, b *mesh.Site) {
 	contains(t, get("/dataset?host=db&name=after"), "exit status 8")
 	contains(t, get("/metrics"), fmt.Sprintf("meshvault_hosts_failed{cause=\"command\",site=%q} 1\n", b.Name))
 
+	// Each job succeeds with a snapshot of the same paths.
+	storedAs := map[string]string{"stream": "/dump", "unknown": "/dump", "missing": dir + "/missing", "disk": "/disk"}
 	for _, c := range cases[:len(cases)-1] {
-		harness.Exits(t, 0, b, env, "backup", "--dataset", c.dataset, small)
+		harness.Exits(t, 0, b, env, "backup", "--dataset", c.dataset, small, "--map-path", small+"="+cmp.Or(storedAs[c.dataset], small))
 	}
 	harness.Eventually(t, "the failures to end", func() bool { return len(failed(t, a, "db"))+len(failed(t, b, "db")) == 0 })
 	f := failUntilSeen(t, a, "db", "before", func() { harness.Exits(t, 1, a, env, "backup", "--dataset", "before", large) })
 	if f.Cause != api.CauseRefused || !strings.Contains(f.Message, "quota") {
 		t.Errorf("a backup past its quota has %+v", f)
+	}
+}
+
+func testSharedDataset(t *testing.T, a, b *mesh.Site) {
+	dir, other := t.TempDir(), writeNoise(t, t.TempDir(), "file", 6, 100)
+	source, jobs := filepath.Join(dir, "source"), filepath.Join(dir, "jobs")
+	writeNoise(t, filepath.Join(dir, "homes", "ann"), "file", 7, 100)
+	harness.Check(t, os.WriteFile(jobs, []byte("paths = ['homes/*']\nbefore = 'test -e source'\n"), 0o600))
+	for host, args := range map[string][]string{
+		"by-path":    {source},
+		"by-command": {"--stdin-from-command", "--stdin-filename", "dump", "--", "cat", source},
+		"by-script":  {"--config", jobs},
+	} {
+		job := func(exit int) { harness.Exits(t, exit, a, nil, append([]string{"backup", "--host", host}, args...)...) }
+		harness.Check(t, os.RemoveAll(source))
+		failUntilSeen(t, a, host, "default", func() { job(1) })
+		harness.Eventually(t, "the failure at the other site", func() bool { return len(failed(t, b, host)) > 0 })
+		for _, site := range []*mesh.Site{a, b} {
+			say(t, site, "backup", "--host", host, other)
+			if len(failed(t, site, host)) == 0 {
+				t.Errorf("at %s, another job's backup ended the failure of %s", site.Name, host)
+			}
+		}
+		writeNoise(t, dir, "source", 8, 100)
+		job(0)
+		say(t, a, "backup", "--host", host, other)
+		harness.Eventually(t, "the failure of "+host+" to end", func() bool { return len(failed(t, a, host))+len(failed(t, b, host)) == 0 })
 	}
 }
 

@@ -1,17 +1,19 @@
 // Package failures keeps the failed backups that hosts report, as settings that reach every site.
 //
-//   - A failure stands until its dataset has a later snapshot. So a commit does no work for it.
+//   - A failure stands until its job has a later snapshot. So a commit does no work for it.
 //   - A host has a fixed number of keys at each site, and a number of changes to them for each hour.
 //   - Only the site that took a report changes its key, so sites that are apart overwrite nothing of each other's.
 package failures
 
 import (
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -34,34 +36,37 @@ type Record struct {
 	Dataset string `json:"dataset"`
 	// After is the Order of the dataset's newest snapshot that the site knew.
 	After uint64 `json:"after"`
+	// Only a snapshot of Job ends the failure before Until. Later any does, since the job may have other paths by now.
+	// Both are zero if the job is not known.
+	Job   record.Job `json:"job"`
+	Until time.Time  `json:"until"`
 
 	key string
 }
 
-// Success is what a failure is compared with, of a snapshot. The zero Success is none.
+// Success is what a failure is compared with, of a snapshot.
 type Success struct {
 	Order uint64
 	Site  string
 	Time  time.Time
+	Job   record.Job
 }
 
 // SuccessOf describes a snapshot.
 func SuccessOf(e *catalog.Entry) Success {
-	return Success{e.Snapshot.Order, e.Snapshot.Origin, e.Snapshot.Time}
+	return Success{e.Snapshot.Order, e.Snapshot.Origin, e.Snapshot.Time, e.Snapshot.Job()}
 }
 
-// Or returns the later of two.
-func (s Success) Or(other Success) Success {
-	if other.Order > s.Order {
-		return other
+// Stands reports whether none of the snapshots ends the failure. They must include the newest of each recent job.
+func (f Record) Stands(snapshots iter.Seq[Success]) bool {
+	for s := range snapshots {
+		// Only the clocks can place a snapshot of another site that the failure's own had yet to hear of.
+		later := s.Order > f.After && (s.Site == f.Site || !s.Time.Before(f.Time))
+		if later && (s.Job == f.Job || s.Time.After(f.Until)) {
+			return false
+		}
 	}
-	return s
-}
-
-// Stands reports whether the failure is later than its dataset's newest snapshot.
-// Only the clocks can place a snapshot of another site that its own had yet to hear of.
-func (f Record) Stands(newest Success) bool {
-	return newest.Order <= f.After || newest.Site != f.Site && newest.Time.Before(f.Time)
+	return true
 }
 
 var changes = settings.Changes(hostOf, topic)
@@ -107,6 +112,8 @@ type Book struct{ Catalog *catalog.Catalog }
 type Report struct {
 	api.FailureRequest
 	Time time.Time
+	// LateAfter is how long the dataset's jobs may go without a backup.
+	LateAfter time.Duration
 }
 
 // spent counts a host's reports in one hour of the site's running time.
@@ -122,29 +129,50 @@ func (b Book) spent(r kv.Reader, host string) spent {
 	return spent{Hour: hour}
 }
 
-// newest returns a dataset's last snapshot, or the host's if dataset is empty.
-func (b Book) newest(r kv.Reader, host, dataset string) (last Success) {
+// datasets yields a dataset, or all of the host's if dataset is empty.
+func (b Book) datasets(r kv.Reader, host, dataset string) iter.Seq[string] {
 	if dataset != "" {
-		for e := range b.Catalog.Dataset(r, host, dataset) {
-			return SuccessOf(&e)
-		}
-		return last
+		return slices.Values([]string{dataset})
 	}
-	for name := range b.Catalog.Datasets(r, catalog.DatasetName{Host: host}) {
-		if name.Host != host {
-			break
+	return func(yield func(string) bool) {
+		for name := range b.Catalog.Datasets(r, catalog.DatasetName{Host: host}) {
+			if name.Host != host || !name.OfBucket() && !yield(name.Dataset) {
+				return
+			}
 		}
-		if !name.OfBucket() {
-			last = last.Or(b.newest(r, host, name.Dataset))
+	}
+}
+
+func (b Book) lastOrder(r kv.Reader, host, dataset string) (last uint64) {
+	for dataset := range b.datasets(r, host, dataset) {
+		for e := range b.Catalog.Dataset(r, host, dataset) {
+			last = max(last, e.Snapshot.Order)
+			break
 		}
 	}
 	return last
 }
 
-// Standing returns a dataset's last failure, or nil if a backup has succeeded since.
+// stands reads only the snapshots since the failure.
+func (b Book) stands(r kv.Reader, host string, f Record) bool {
+	return f.Stands(func(yield func(Success) bool) {
+		for dataset := range b.datasets(r, host, f.Dataset) {
+			for e := range b.Catalog.Dataset(r, host, dataset) {
+				if e.Snapshot.Order <= f.After {
+					break
+				}
+				if !yield(SuccessOf(&e)) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// Standing returns a dataset's last failure that stands, or nil.
 func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
 	for _, f := range slices.Backward(under(r, name.Host+"/")) {
-		if f.Dataset == name.Dataset && f.Stands(b.newest(r, name.Host, name.Dataset)) {
+		if f.Dataset == name.Dataset && b.stands(r, name.Host, f) {
 			return &f.Failure
 		}
 	}
@@ -154,9 +182,9 @@ func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
 // keyFor returns the key that a report should get, or "" if it only repeats one of the last hour.
 func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
 	own := under(r, b.prefix(report.Host))
-	if i := slices.IndexFunc(own, func(f Record) bool { return f.Dataset == report.Dataset }); i >= 0 {
+	if i := slices.IndexFunc(own, func(f Record) bool { return f.Dataset == report.Dataset && f.Job == report.Job }); i >= 0 {
 		f := own[i]
-		if f.Cause == report.Cause && f.Message == report.Message && report.Time.Sub(f.Time).Abs() < time.Hour && f.Stands(b.newest(r, report.Host, f.Dataset)) {
+		if f.Cause == report.Cause && f.Message == report.Message && report.Time.Sub(f.Time).Abs() < time.Hour && b.stands(r, report.Host, f) {
 			return "", nil
 		}
 		key = f.key
@@ -184,17 +212,21 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	s := b.spent(tx, report.Host)
 	s.Reports++
 	kv.Store(tx, []byte(spentPrefix+report.Host), &s)
-	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&Record{
+	f := Record{
 		Failure: api.Failure{Cause: report.Cause, Message: report.Message, Site: b.Catalog.Site, Time: report.Time},
-		Dataset: report.Dataset, After: b.newest(tx, report.Host, report.Dataset).Order,
-	}))
+		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset),
+	}
+	if report.Job != (record.Job{}) {
+		f.Job, f.Until = report.Job, report.Time.Add(report.LateAfter)
+	}
+	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&f))
 }
 
 // Tidy removes this site's failures of some hosts that no longer stand. They would come back if the later snapshots were freed.
 func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	for _, host := range *hosts {
 		for _, f := range under(tx, b.prefix(host)) {
-			if f.Stands(b.newest(tx, host, f.Dataset)) {
+			if b.stands(tx, host, f) {
 				continue
 			}
 			if err := settings.Set(b.Catalog, tx, topic, f.key, nil); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
@@ -28,7 +29,7 @@ func (b Book) tidy() consensus.Command[[]string, rpc.Empty] {
 func (b Book) Commands() []consensus.AnyCommand { return []consensus.AnyCommand{b.add(), b.tidy()} }
 
 // Serve answers api.BackupFailed on mux.
-func (b Book) Serve(group *consensus.Group, mux *rpc.Mux) {
+func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Reader, host, dataset string) time.Duration) {
 	api.BackupFailed.Handle(mux, func(ctx context.Context, req *api.FailureRequest) (_ *rpc.Empty, err error) {
 		if caller := rpc.Caller(ctx); caller.Role == trust.Host && req.Host != caller.Name {
 			return nil, rpc.Errorf(rpc.Denied, "%s may not act for host %.80q", caller, req.Host)
@@ -36,9 +37,12 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux) {
 		if err := cmp.Or(trust.CheckName(req.Host), trust.CheckName(cmp.Or(req.Dataset, req.Host))); err != nil {
 			return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 		}
-		report, key := &Report{*req, clock.Now().UTC()}, ""
+		report, key := &Report{FailureRequest: *req, Time: clock.Now().UTC()}, ""
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
-		group.Look(func(r kv.Reader) { key, err = b.keyFor(r, report) })
+		group.Look(func(r kv.Reader) {
+			report.LateAfter = lateAfter(r, req.Host, req.Dataset)
+			key, err = b.keyFor(r, report)
+		})
 		if key == "" { // A flood does not reach the Raft log either.
 			return &rpc.Empty{}, err
 		}

@@ -17,16 +17,16 @@ import (
 
 // sortFailures returns each dataset's last failure that stands, and the hosts with one at this site that does not. It needs an update.
 func (f *figures) sortFailures() (standing map[catalog.DatasetName]*api.Failure, ended []string) {
-	newest := map[catalog.DatasetName]failures.Success{}
+	newest := map[catalog.DatasetName][]failures.Success{}
 	for name, d := range f.datasets.Values {
 		if host := (catalog.DatasetName{Host: name.Host}); f.failures.Values[name.Host] != nil {
-			newest[name], newest[host] = d.newest, d.newest.Or(newest[host])
+			newest[name], newest[host] = d.newest, append(newest[host], d.newest...)
 		}
 	}
 	standing = map[catalog.DatasetName]*api.Failure{}
 	for host, records := range f.failures.Values {
 		for _, failure := range records {
-			if name := (catalog.DatasetName{Host: host, Dataset: failure.Dataset}); failure.Stands(newest[name]) {
+			if name := (catalog.DatasetName{Host: host, Dataset: failure.Dataset}); failure.Stands(slices.Values(newest[name])) {
 				standing[name] = &failure.Failure
 			} else if failure.Site == f.cat.Site {
 				ended = append(ended, host)

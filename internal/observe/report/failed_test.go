@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
@@ -63,6 +64,37 @@ func TestAFailureStandsUntilItsDatasetHasALaterSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.shows("db[] db[]")
+}
+
+func TestAnotherJobEndsAFailureOnlyOnceItsOwnWouldBeLate(t *testing.T) {
+	s := newSite(t, "a")
+	book := failures.Book{Catalog: s.Catalog}
+	fail := func(path string) {
+		req := api.FailureRequest{Host: "db", Dataset: "default", Job: record.JobOf([]string{path}), Message: path}
+		if err := book.Add(s.tx, &failures.Report{FailureRequest: req, Time: morning.Add(-10 * time.Hour), LateAfter: 5 * time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fail("/db")
+	fail("/mistyped")
+	fail("/db")
+	var parents []record.ID
+	for _, step := range []struct {
+		path  string
+		age   time.Duration
+		stand int
+	}{{"/etc", 9 * time.Hour, 2}, {"/db", 8 * time.Hour, 1}, {"/etc", 6 * time.Hour, 1}, {"/etc", 4 * time.Hour, 0}} {
+		parents = []record.ID{s.commit("db", step.age, record.Snapshot{Paths: [][]byte{[]byte(step.path)}, Parents: parents})}
+		reported := s.kept.judge(s.tx, morning, s.sites).Counts[api.Failed] > 0
+		shown := book.Standing(s.tx, catalog.DatasetName{Host: "db", Dataset: "default"}) != nil
+		if err := book.Tidy(s.tx, new(s.kept.endedFailures(s.tx, morning))); err != nil {
+			t.Fatal(err)
+		}
+		kept, _ := failures.Records(s.tx).Read("db")
+		if want := step.stand > 0; reported != want || shown != want || len(kept) != step.stand {
+			t.Errorf("after %+v: in the report %t, on the dataset's page %t, and the catalog has %+v", step, reported, shown, kept)
+		}
+	}
 }
 
 func TestFailuresAreGroupedByCause(t *testing.T) {

@@ -40,8 +40,8 @@ type digest struct {
 	// outlines are those of the last days, so that the next digest loads only the snapshots that have changed.
 	outlines []catalog.Outline
 	expected api.Expectation
-	// newest may have expired.
-	newest failures.Success
+	// newest has the last snapshot of each job in outlines, which may have expired.
+	newest []failures.Success
 	// pilesUp is the time after which its jobs pile up, or nil.
 	pilesUp *time.Time
 	// It holds from from on, and before until unless that is zero.
@@ -59,8 +59,11 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 	}
 	d.current = currentOf(watched, lateAfter(expected), now)
 	d.outlines = slices.Clone(d.outlines)
-	if len(d.outlines) > 0 {
-		d.newest = failures.SuccessOf(new(history.Lookup(d.outlines[0].ID)))
+	jobs := map[record.Job]bool{}
+	for _, o := range d.outlines {
+		if !jobs[o.Job] {
+			jobs[o.Job], d.newest = true, append(d.newest, failures.SuccessOf(new(history.Lookup(o.ID))))
+		}
 	}
 	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.
 	for _, o := range d.outlines {

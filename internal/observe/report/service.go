@@ -84,7 +84,9 @@ func New(config Config) *Service {
 		return all, err
 	})
 	api.Nights.Handle(s.Mux, s.nights)
-	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux)
+	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux, func(r kv.Reader, host, dataset string) time.Duration {
+		return lateAfter(loadExpectations(r).of(host, dataset))
+	})
 	askStatus.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) { return s.Status.Report(ctx), nil })
 	return s
 }

@@ -1,0 +1,12 @@
+package backup
+
+import "github.com/meshvault/meshvault/internal/format/record"
+
+// JobOf returns the Job of a snapshot of the sources, or zero if they can't make one.
+func JobOf(sources []Source) record.Job {
+	b, err := Prepare(Options{Sources: sources})
+	if err != nil {
+		return record.Job{}
+	}
+	return record.JobOf(b.sources.paths)
+}
