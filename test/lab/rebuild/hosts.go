@@ -117,7 +117,11 @@ func (all *hosts) fill(ctx context.Context) error {
 		h := all.newHost(fmt.Sprint("filler-", left))
 		group.Go(func() error { return errors.Join(first(h, int64(min(left, fillerMiB))<<20), os.RemoveAll(h.Dir)) })
 	}
-	return group.Wait()
+	err := group.Wait()
+	for i := 0; all.Pair && err == nil && i < len(all.saved); i++ {
+		err = all.tool.Await(ctx, all.saved[i].snapshot, 1)
+	}
+	return err
 }
 
 // during has each nightly host back up one night after another for as long as do runs.
@@ -127,7 +131,10 @@ func (all *hosts) during(ctx context.Context, do func() error) (Backups, error) 
 	var done atomic.Bool
 	for _, h := range all.nightly {
 		group.Go(func() error {
-			for ; !done.Load(); time.Sleep(all.Pause * time.Duration(all.Slow)) {
+			pause := func() {
+				time.Sleep(time.Duration(2 * rand.New(h.noise).Float64() * float64(all.Pause) * float64(all.Slow)))
+			}
+			for pause(); !done.Load(); pause() {
 				if err := h.changeOvernight(); err != nil {
 					return err
 				}

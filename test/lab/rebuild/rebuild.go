@@ -21,6 +21,8 @@ const (
 	flashMiB = 48
 	// settle is how long nodes take to move their newest shards from flash, and to forget what they have read.
 	settle = 7 * time.Second
+	// longestBaseline ends before the site rebuilds a dead node by itself.
+	longestBaseline = 45 * time.Second
 )
 
 // Options describes a run.
@@ -29,8 +31,9 @@ type Options struct {
 	HostDir  string        // for the hosts' files and the restores
 	FillMiB  int           // the noise that the site holds
 	Hosts    int           // back up one night after another during the rebuild
-	Baseline time.Duration // how long they do so before it
-	Pause    time.Duration // between a host's backups, before Slow multiplies it
+	Baseline time.Duration // how long they do so before it: with all nodes, and then without the lost one
+	Pause    time.Duration // the mean between a host's backups, before Slow multiplies it
+	Pair     bool          // a second site lists the snapshots, so that commits need not look for rot
 	Replace  bool          // the lost node returns with an empty disk, and is not removed
 	Kill     bool          // another node is killed and restarted in mid-rebuild
 	// Slow has the spindles take that many times as long, so that few cores can keep them busy. Rates are multiplied by it.
@@ -42,15 +45,19 @@ type run struct {
 	Options
 	tool  *tools.Meshvault
 	site  *mesh.Site
+	hosts *hosts
 	began time.Time
 }
 
 // Run fills a site, has it lose a node, and measures until it is healthy. It then restores every snapshot without two other nodes.
 func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
-	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 {
-		return nil, errors.New("a rebuild needs at least 7 nodes, a positive --fill and --slow, and no negative --hosts")
+	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 || o.Baseline > longestBaseline {
+		return nil, fmt.Errorf("a rebuild needs at least 7 nodes, a positive --fill and --slow, no negative --hosts, and a --baseline of at most %s", longestBaseline)
 	}
 	cfg.Sites, cfg.Spindles, cfg.SpindleSize = 1, "shards", spindleSize
+	if o.Pair {
+		cfg.Sites = 2
+	}
 	tool, err := tools.Start(ctx, "meshvault", cfg, nil)
 	if err != nil {
 		return nil, err
@@ -58,41 +65,71 @@ func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 	defer tool.Close()
 	r := &run{Options: o, tool: tool.(*tools.Meshvault), began: time.Now()}
 	r.site = r.tool.Sites[0]
-	hosts := newHosts(r.tool, o)
+	r.hosts = newHosts(r.tool, o)
 	report := &Report{Nodes: cfg.Nodes, Slow: o.Slow}
 
 	r.say("filling the site")
 	for _, n := range r.site.Nodes {
 		err = errors.Join(err, night.LimitFlash(n, flashMiB))
 	}
-	if err := errors.Join(err, hosts.fill(ctx), r.chill()); err != nil {
+	if err := errors.Join(err, r.hosts.fill(ctx), r.chill()); err != nil {
 		return nil, err
 	}
-	if o.Hosts > 0 {
-		r.say("backing up without a rebuild")
-		report.Before, err = hosts.during(ctx, func() error { time.Sleep(o.Baseline); return nil })
-		if err := errors.Join(err, r.chill()); err != nil {
-			return nil, err
-		}
+	if report.Before, err = r.baseline(ctx, "with all nodes"); err != nil {
+		return nil, err
 	}
 	others, err := r.lose(ctx, report)
 	if err != nil {
 		return nil, err
 	}
 	r.say("rebuilding")
-	if report.During, err = hosts.during(ctx, func() error { return r.measure(ctx, others[0], report) }); err != nil {
+	if report.During, err = r.during(ctx, func() error { return r.measure(ctx, others[0], report) }); err != nil {
 		return nil, err
 	}
 	r.say("restoring and comparing, with two more nodes down")
 	r.pace(false)
 	others[1].Kill()
 	others[len(others)/2+1].Kill()
-	report.Restores, err = hosts.verify(ctx)
+	report.Restores, err = r.hosts.verify(ctx)
 	return report, errors.Join(err, r.tool.Crashed())
 }
 
 func (r *run) say(what string) {
 	fmt.Fprintf(r.Progress, "%6.1f s  %s\n", time.Since(r.began).Seconds(), what)
+}
+
+// baseline times backups without a rebuild, and leaves the spindles cold.
+func (r *run) baseline(ctx context.Context, how string) (Backups, error) {
+	if r.Hosts == 0 {
+		return Backups{}, nil
+	}
+	r.say("backing up " + how)
+	backups, err := r.during(ctx, func() error { time.Sleep(r.Baseline); return nil })
+	return backups, errors.Join(err, r.chill())
+}
+
+// during has the hosts back up for as long as do runs.
+func (r *run) during(ctx context.Context, do func() error) (Backups, error) {
+	began, work := time.Now(), r.meter()
+	backups, err := r.hosts.during(ctx, do)
+	all, _ := work()
+	backups.Load = all.Time().Seconds() * float64(r.Slow) / float64(len(r.site.Nodes)) / time.Since(began).Seconds()
+	return backups, err
+}
+
+// meter returns a function that tells what the spindles have done since.
+func (r *run) meter() func() (all spindle.Work, busiest time.Duration) {
+	start := make([]spindle.Work, len(r.site.Nodes))
+	for i, n := range r.site.Nodes {
+		start[i] = n.Spindle.Work()
+	}
+	return func() (all spindle.Work, busiest time.Duration) {
+		for i, n := range r.site.Nodes {
+			own := n.Spindle.Work().Plus(-1, start[i])
+			all, busiest = all.Plus(1, own), max(busiest, own.Time())
+		}
+		return all, busiest
+	}
 }
 
 func (r *run) pace(on bool) {
@@ -140,6 +177,9 @@ func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, er
 	if err := lost.Wipe(ctx); err != nil {
 		return nil, err
 	}
+	if report.Down, err = r.baseline(ctx, "with a node down"); err != nil {
+		return nil, err
+	}
 	if r.Replace {
 		return others, lost.Start()
 	}
@@ -148,17 +188,7 @@ func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, er
 
 // measure waits until the site is healthy. With Kill, victim is restarted once the spindles have written a third of what was lost.
 func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) error {
-	began, start := time.Now(), make([]spindle.Work, len(r.site.Nodes))
-	for i, n := range r.site.Nodes {
-		start[i] = n.Spindle.Work()
-	}
-	work := func() (all spindle.Work, busiest time.Duration) {
-		for i, n := range r.site.Nodes {
-			own := n.Spindle.Work().Plus(-1, start[i])
-			all, busiest = all.Plus(1, own), max(busiest, own.Time())
-		}
-		return all, busiest
-	}
+	began, work := time.Now(), r.meter()
 	before, _ := r.tool.Usage()
 	if r.Kill {
 		for all, _ := work(); all.Written < report.Lost/3 && ctx.Err() == nil; all, _ = work() {

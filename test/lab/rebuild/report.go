@@ -20,8 +20,10 @@ type Report struct {
 	PeakMemory int64        `json:"node_peak_bytes"`
 	Spindles   spindle.Work `json:"spindles"`
 	// Busiest is how long the busiest spindle would have worked at full speed.
-	Busiest  float64 `json:"busiest_s"`
-	Before   Backups `json:"backups_before,omitzero"`
+	Busiest float64 `json:"busiest_s"`
+	Before  Backups `json:"backups_before,omitzero"`
+	// Down is with the node dead, before its rebuild.
+	Down     Backups `json:"backups_down,omitzero"`
 	During   Backups `json:"backups_during,omitzero"`
 	Restores int     `json:"restores"`
 }
@@ -31,6 +33,8 @@ type Backups struct {
 	Count   int     `json:"count"`
 	Mean    float64 `json:"mean_s"`
 	Slowest float64 `json:"slowest_s"`
+	// Load is the share of the period for which the mean spindle worked, for them or for the rebuild.
+	Load float64 `json:"spindle_load"`
 }
 
 func (b *Backups) add(seconds float64) {
@@ -47,8 +51,10 @@ func (r *Report) String() string {
 		w.Reads, w.Read/1e6, w.Writes, w.Written/1e6, w.Flushes, w.Time().Seconds(), r.Busiest)
 	fmt.Fprintf(&b, "nodes      %.1f s of CPU, and at most %d MB of memory\n", r.CPU, r.PeakMemory/1e6)
 	if r.During.Count > 0 {
-		fmt.Fprintf(&b, "backups    %.2f times as long: %.2f s on average and %.2f s at most, against %.2f s and %.2f s\n",
-			r.During.Mean/r.Before.Mean, r.During.Mean, r.During.Slowest, r.Before.Mean, r.Before.Slowest)
+		for i, p := range []Backups{r.Before, r.Down, r.During} {
+			fmt.Fprintf(&b, "%-10s %d backups took %.2f s on average (%.2fx) and %.2f s at most, with the spindles %.0f%% busy\n",
+				[]string{"all up", "one down", "rebuilding"}[i], p.Count, p.Mean, p.Mean/r.Before.Mean, p.Slowest, 100*p.Load)
+		}
 	}
 	fmt.Fprintf(&b, "restores   all %d are right\n", r.Restores)
 	return b.String()
