@@ -23,8 +23,10 @@ const (
 	slowSeek = 3 * time.Millisecond
 	// mostWriters is how many workers writes can hold up: the mover's, and the one that frees space.
 	mostWriters = 2
-	// maxRead bounds what is joined into one read, and maxIdleRead does so while the disk is not busy.
-	maxRead, maxIdleRead = 8 << 20, 20 << 20
+	// maxRead bounds what is joined into one read.
+	maxRead = 8 << 20
+	// A spindle reads for upkeep in slices of upkeepSlice, so that others wait for 30 ms at most. See journal/beside-a-rebuild.md.
+	upkeepSlice = 4 << 20
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
 	// operation at a time, and leaves those who wait slack times as long again as they have used.
@@ -51,8 +53,8 @@ type queue struct {
 	waiting []*request
 	// workers serve the queue, and running of them are in an operation.
 	workers, running int
-	// head is where the last read ended.
-	head place
+	// head is where the last read for someone who waited ended, and upkeepHead where upkeep's did.
+	head, upkeepHead place
 	// ended is when the last operation did. One that had begun by then was only waiting for it.
 	ended time.Time
 	// Upkeep may go from freeAt if nobody waits, and from upkeepAt in any case. inUpkeep counts what it is doing.
@@ -69,6 +71,8 @@ type request struct {
 	work       func() error
 	// writes says that the work changes files.
 	writes bool
+	// earlier is the slice that was last cut off its front.
+	earlier *request
 
 	ctx  context.Context
 	done chan struct{}
@@ -78,6 +82,23 @@ type request struct {
 }
 
 func (r *request) end() int64 { return r.at.Offset + int64(len(r.buf)) }
+
+// cut makes a request of its own of the part of r before an offset.
+func (r *request) cut(offset int64) *request {
+	size := offset - r.at.Offset
+	r.earlier = &request{at: r.at, buf: r.buf[:size], direct: r.direct, background: r.background, earlier: r.earlier, done: make(chan struct{})}
+	r.at.Offset, r.buf = offset, r.buf[size:]
+	return r.earlier
+}
+
+// finish ends r once its earlier slices have ended, which are under way.
+func (r *request) finish() {
+	if e := r.earlier; e != nil {
+		<-e.done
+		r.bad, r.err = append(e.bad, r.bad...), cmp.Or(e.err, r.err)
+	}
+	close(r.done)
+}
 
 func comparePlaces(a, b place) int {
 	return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Offset, b.Offset))
@@ -183,34 +204,49 @@ func (q *queue) next() (batch []*request, pause time.Duration) {
 	}
 	slices.SortStableFunc(q.waiting, func(a, b *request) int { return comparePlaces(a.at, b.at) })
 	eligible := func(r *request) bool { return r.background == background }
+	head := &q.head
+	if background {
+		head = &q.upkeepHead
+	}
 	// Other work has no place in the sweep, and goes first.
 	first := slices.IndexFunc(q.waiting, func(r *request) bool {
-		return eligible(r) && (r.work != nil || comparePlaces(r.at, q.head) >= 0)
+		return eligible(r) && (r.work != nil || comparePlaces(r.at, *head) >= 0)
 	})
 	if first < 0 {
 		first = slices.IndexFunc(q.waiting, eligible)
 	}
-	lead, last := q.waiting[first], first+1
-	if lead.work == nil {
-		end, most := lead.end(), int64(maxRead)
-		if background && !q.busy() {
-			most = maxIdleRead
-		}
-		for ; last < len(q.waiting); last++ {
-			r := q.waiting[last]
-			if r.at.Volume != lead.at.Volume || r.at.Offset > end+q.gap() || r.end() > max(end, lead.at.Offset+most) {
-				break
-			}
-			end = max(end, r.end())
-		}
-		q.head = place{Volume: lead.at.Volume, Offset: end}
-	}
 	if q.running++; background {
 		q.inUpkeep++
 	}
-	batch = slices.Clone(q.waiting[first:last])
+	return q.take(first, head), 0
+}
+
+// take removes a request from the sorted queue, with the reads that can join it, and moves head past them.
+func (q *queue) take(first int, head *place) (batch []*request) {
+	lead, last := q.waiting[first], first
+	if lead.work != nil {
+		q.waiting = slices.Delete(q.waiting, first, first+1)
+		return []*request{lead}
+	}
+	sliced, limit := lead.background && q.slow(), max(lead.end(), lead.at.Offset+maxRead)
+	if sliced {
+		limit = lead.at.Offset + upkeepSlice
+	}
+	for *head = lead.at; last < len(q.waiting); last++ {
+		r := q.waiting[last]
+		if r.at.Volume != head.Volume || r.at.Offset > head.Offset+q.gap() || r.background != lead.background {
+			break
+		}
+		if r.end() > limit {
+			if sliced && r.at.Offset < limit {
+				batch, head.Offset = append(batch, r.cut(limit)), limit
+			}
+			break
+		}
+		batch, head.Offset = append(batch, r), max(head.Offset, r.end())
+	}
 	q.waiting = slices.Delete(q.waiting, first, last)
-	return batch, 0
+	return batch
 }
 
 func (q *queue) perform(batch []*request) {
@@ -237,7 +273,7 @@ func (q *queue) perform(batch []*request) {
 	}
 	q.mu.Unlock()
 	for _, r := range batch {
-		close(r.done)
+		r.finish()
 	}
 }
 
