@@ -29,8 +29,8 @@ const (
 	upkeepSlice = 4 << 20
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
-	// operation at a time, and leaves those who wait slack times as long again as they have used.
-	busyFor, slack = 500 * time.Millisecond, 2
+	// operation at a time, and leaves those who wait as long again as they have used.
+	busyFor = 500 * time.Millisecond
 	// However many wait, upkeep gets one part in upkeepShare of the time, and waits for longestRest at most.
 	upkeepShare, longestRest = 8, 500 * time.Millisecond
 )
@@ -121,7 +121,7 @@ func (q *queue) noteServed(began time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	used := min(now.Sub(began), now.Sub(q.ended))
-	q.ended, q.freeAt = now, now.Add(min(max(q.freeAt.Sub(now), 0)+slack*used, longestRest))
+	q.ended, q.freeAt = now, now.Add(min(max(q.freeAt.Sub(now), 0)+used, longestRest))
 }
 
 func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }

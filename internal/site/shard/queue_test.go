@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func TestUpkeepGetsItsTurnAndOtherReadsGoInOneSweep(t *testing.T) {
@@ -37,8 +40,8 @@ func TestUpkeepGetsWhatOtherReadersLeaveOfASpindle(t *testing.T) {
 		pause       time.Duration // between the other reader's operations
 		least, most float64
 	}{
-		"a rare reader":     {400 * time.Millisecond, 0.85, 0.95},
-		"a moderate reader": {40 * time.Millisecond, 0.3, 0.55},
+		"a rare reader":     {400 * time.Millisecond, 0.9, 0.96},
+		"a moderate reader": {40 * time.Millisecond, 0.5, 0.7},
 		"a constant reader": {time.Millisecond, 0.05, 0.15},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -61,4 +64,43 @@ func TestUpkeepGetsWhatOtherReadersLeaveOfASpindle(t *testing.T) {
 			time.Sleep(busyFor) // The workers end.
 		})
 	}
+}
+
+func TestAReaderGoesBetweenTheSlicesOfUpkeepsLongRead(t *testing.T) {
+	const shardSize, shards, badPage = 3*upkeepSlice + PageSize, 2, PageSize
+	volume := sample.Noise(1, shards*shardSize)
+	synctest.Test(t, func(t *testing.T) {
+		arm, operations := make(chan struct{}, 1), 0
+		timeFor := func(size int) time.Duration { return time.Duration(size) * time.Second / spindleRate }
+		q := &queue{spindle: true, wake: make(chan struct{}, 1), reads: new(watchdog), writes: new(watchdog)}
+		q.read = func(r *request) (bad []int64, _ error) {
+			arm <- struct{}{}
+			defer func() { <-arm }()
+			time.Sleep(timeFor(copy(r.buf, volume[r.at.Offset:])))
+			if operations++; r.at.Offset <= badPage && badPage < r.end() {
+				bad = []int64{badPage}
+			}
+			return bad, nil
+		}
+		read := func(offset, size int64, background bool, bad ...int64) {
+			buf := make([]byte, size)
+			r := &request{at: place{Offset: offset}, buf: buf, background: background}
+			if err := q.do(t.Context(), r); err != nil || !bytes.Equal(buf, volume[offset:][:size]) || !slices.Equal(r.bad, bad) {
+				t.Errorf("the read at %d is wrong, with the bad pages %v: %v", offset, r.bad, err)
+			}
+		}
+		var upkeep sync.WaitGroup
+		upkeep.Go(func() { read(0, shardSize, true, badPage) })
+		synctest.Wait()
+		upkeep.Go(func() { read(shardSize, shardSize, true) })
+		synctest.Wait()
+		began := time.Now()
+		if read(0, PageSize, false); time.Since(began) > timeFor(slowDepth*upkeepSlice+PageSize) {
+			t.Errorf("the reader waited for %s", time.Since(began))
+		}
+		if upkeep.Wait(); operations != len(volume)/upkeepSlice+2 {
+			t.Errorf("the reads took %d operations", operations)
+		}
+		time.Sleep(busyFor) // The workers end.
+	})
 }
