@@ -87,6 +87,8 @@ type BeginResponse struct {
 	Began uint64
 	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
 	TakesRaw bool
+	// Repairing says that the commit would wait for a long repair of the host's old data, so another site may be quicker.
+	Repairing bool `cbor:",omitzero"`
 }
 
 // RenewRequest extends the pin Key, opening it if it is not open.

@@ -29,7 +29,8 @@ func backupCommand(a *app) *cobra.Command {
 
 The backup goes to the first site in the profile that answers and has room, and is saved
 once that site confirms it. The sites then copy it among themselves. Only what has changed
-is sent, and a backup that was interrupted resumes when it is run again.`,
+is sent, and a backup that was interrupted resumes when it is run again. A site that must
+first repair the host's old data is tried last.`,
 		Example: `  meshvault backup /etc /home --exclude '*.tmp'
   meshvault backup --config /etc/meshvault/backup.toml --wait-for 2
   meshvault backup --dataset db --stdin-from-command --stdin-filename db.sql -- pg_dump shop

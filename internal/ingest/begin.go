@@ -24,6 +24,8 @@ type Begun struct {
 	LastPack packtable.Number
 	// TakesRaw says that the site would rather compress edited chunks itself.
 	TakesRaw bool
+	// Repairing says that the commit would wait for a long repair.
+	Repairing bool
 }
 
 // Begin starts a backup and pins its base. The caller renews the pin, under the backup's key, until the commit.
@@ -60,6 +62,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 	})
 	begun.LastPack = in.Store.Summary().Last
 	begun.TakesRaw = in.takesRaw(req.Host)
+	begun.Repairing = in.Store.LongRepairFor(ctx, req.Host)
 	return begun, nil
 }
 

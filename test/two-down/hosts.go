@@ -38,10 +38,10 @@ func (b *bench) prepare(ctx context.Context) error {
 	})
 }
 
-// command runs a command of a host, which stays at the first site wherever it backs up.
+// command runs a command of a host, which is at the first site.
 func (b *bench) command(ctx context.Context, host workload.Host, args ...string) error {
 	env := []string{"XDG_CACHE_HOME=" + filepath.Join(b.work, "cache", host.Name)}
-	result, err := b.site.Place.Run(ctx, b.site.Command(env, append(args, "--json", "--site", b.taker.Name, "--host", host.Name)...))
+	result, err := b.site.Place.Run(ctx, b.site.Command(env, append(args, "--json", "--host", host.Name)...))
 	return errors.Join(err, result.Err())
 }
 
@@ -54,6 +54,9 @@ func (b *bench) backUp(ctx context.Context, label string) error {
 	for i, host := range b.fleet.Hosts {
 		hosts.Go(func() error {
 			defer func() { took[i] = time.Since(began).Seconds() }()
+			if b.stay {
+				return b.command(ctx, host, "backup", host.Dir, "--site", b.site.Name)
+			}
 			return b.command(ctx, host, "backup", host.Dir)
 		})
 	}
@@ -105,7 +108,7 @@ func (b *bench) verify(ctx context.Context) error {
 	for _, host := range b.fleet.Hosts {
 		hosts.Go(func() error {
 			target := filepath.Join(b.work, "restored", host.Name)
-			if err := b.command(ctx, host, "restore", "latest:"+host.Dir, "--target", target); err != nil {
+			if err := b.command(ctx, host, "restore", "latest:"+host.Dir, "--target", target, "--site", b.site.Name); err != nil {
 				return err
 			}
 			want, err := inventory.Take(ctx, host.Dir, nil)

@@ -22,17 +22,15 @@ import (
 )
 
 type bench struct {
-	program, earlier, work          string
-	nodes, racks, nights            int
-	wait                            time.Duration
-	load                            workload.Config
-	spindles, pair, elsewhere, move bool
+	program, earlier, work     string
+	nodes, racks, nights       int
+	wait                       time.Duration
+	load                       workload.Config
+	spindles, pair, stay, move bool
 
 	mesh  *mesh.Mesh
 	site  *mesh.Site
 	fleet *workload.Workload
-	// taker is the site at which the hosts back up.
-	taker *mesh.Site
 	// saved counts the snapshots so far.
 	saved int
 }
@@ -43,7 +41,7 @@ func main() {
 	flag.StringVar(&b.earlier, "earlier", "", "a program that runs the healthy nights, and from which the site is then upgraded")
 	flag.BoolVar(&b.move, "move", false, "after the upgrade, run nights while the packs move over, and wait until all have")
 	flag.BoolVar(&b.pair, "pair", false, "add a second site, 80 ms away")
-	flag.BoolVar(&b.elsewhere, "elsewhere", false, "have the hosts back up at such a site while nodes are down")
+	flag.BoolVar(&b.stay, "stay", false, "keep the hosts from backing up at that site")
 	flag.StringVar(&b.work, "work", "/dev/shm", "folder for the nodes")
 	flag.StringVar(&b.load.Dir, "host-work", "/var/tmp", "folder for the hosts' files")
 	flag.StringVar(&b.load.Kind, "workload", "estate", "one of the lab's fleets")
@@ -77,7 +75,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if b.spindles {
 		cfg.Spindles, cfg.SpindleSize = "shards", 64<<30
 	}
-	if b.pair || b.elsewhere {
+	if b.pair {
 		if cfg.Network, err = links.New(links.Config{Topology: links.Standard(2), Seed: b.load.Seed}); err != nil {
 			return err
 		}
@@ -91,7 +89,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.mesh.Close()
-	b.site, b.taker = b.mesh.Sites[0], b.mesh.Sites[0]
+	b.site = b.mesh.Sites[0]
 	return b.play(ctx)
 }
 
@@ -118,9 +116,6 @@ func (b *bench) play(ctx context.Context) error {
 	victims[0].Kill()
 	victims[1].Kill()
 	time.Sleep(b.wait)
-	if b.elsewhere {
-		b.taker = b.mesh.Sites[1]
-	}
 	if err := b.await(ctx, func(s *api.SiteStatus) bool { return countDown(s) == 2 }); err != nil {
 		return err
 	}

@@ -54,6 +54,7 @@ type Backup struct {
 	// lastCounts and lastSite are those of the latest pass.
 	lastCounts *Counts
 	lastSite   string
+	postponed  postponement
 	// opaqueFiles counts those that noteOpaque has met.
 	opaqueFiles atomic.Int64
 	// unlisted is set once a disk has shown a change that its list lacks.
@@ -149,7 +150,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 		return nil, nil, err
 	}
 	lastOrder, unconfirmed := b.Cache.LastOrder()
-	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{
+	begun, err := b.begin(ctx, site, &api.BeginRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: commit.Key, Prefer: cmp.Or(diskBase, last.Snapshot), Job: commit.Job, OnePass: b.sources.streams, Time: b.Time,
 		Afresh: !b.resumes(), LastOrder: lastOrder, Unconfirmed: unconfirmed || !b.committing.IsZero(),
 		Elapsed: began.Sub(b.Started),

@@ -32,7 +32,7 @@ type site struct {
 	// others count since then too.
 	likes                   map[chunk.Name][]chunk.Name
 	reads, commits, spilled int
-	takesRaw                bool
+	takesRaw, repairing     bool
 	// before and after run around each upload and commit, and may fail it.
 	before, after func(req any) error
 }
@@ -99,7 +99,7 @@ func (s *site) find(id record.ID) *api.SnapshotInfo {
 }
 
 func (s *site) begin(req *api.BeginRequest) (*api.BeginResponse, error) {
-	resp := &api.BeginResponse{Base: s.find(req.Prefer), Lease: time.Hour, TakesRaw: s.takesRaw}
+	resp := &api.BeginResponse{Base: s.find(req.Prefer), Lease: time.Hour, TakesRaw: s.takesRaw, Repairing: s.repairing}
 	if resp.Base == nil && len(s.snapshots) > 0 {
 		resp.Base = &s.snapshots[len(s.snapshots)-1]
 	}

@@ -55,6 +55,11 @@ func (e FinalError) Error() string { return e.Err.Error() }
 
 func (e FinalError) Unwrap() error { return e.Err }
 
+// PostponedError has a site tried again after all the others. It must not come twice from one site.
+type PostponedError struct{ Why error }
+
+func (e PostponedError) Error() string { return e.Why.Error() }
+
 // failure is how a site last failed.
 type failure struct {
 	err   error
@@ -97,7 +102,8 @@ func (a *attempts) round(do func([]*client.Site) error, chosen func(failure) boo
 	if err != nil {
 		return true, err
 	}
-	for i, site := range sites {
+	for due := slices.Clone(sites); len(due) > 0; due = due[1:] {
+		site, i := due[0], slices.Index(sites, due[0])
 		if !chosen(a.failures[site.Name]) {
 			continue
 		}
@@ -107,6 +113,10 @@ func (a *attempts) round(do func([]*client.Site) error, chosen func(failure) boo
 		began := time.Now()
 		// Sites that were passed over come last, since they may be dead.
 		err := do(slices.Concat(sites[i:], sites[:i]))
+		if errors.As(err, new(PostponedError)) {
+			a.last, due = err, append(due, site)
+			continue
+		}
 		_, final := errors.AsType[FinalError](err)
 		switch code := rpc.CodeOf(err); {
 		case final:

@@ -49,6 +49,24 @@ func (s *Store) ReadableFor(ctx context.Context, host string) (readable bool) {
 	return judge(s.Roster.View()) || judge(s.Steady(ctx))
 }
 
+// shortRepair is the bytes of packs that a site repairs in about a second.
+const shortRepair = 4 * PackSize
+
+// LongRepairFor reports whether a host uses packs without a spare, while the site has more of those than it can repair in a moment.
+func (s *Store) LongRepairFor(ctx context.Context, host string) (long bool) {
+	judge := func(v *roster.View) bool {
+		s.Group.Look(func(r kv.Reader) {
+			weak, bytes := s.weakGroups(r, v), uint64(0)
+			for _, g := range weak {
+				bytes += g.Bytes
+			}
+			long = bytes > shortRepair && usesAny(r, packtable.HostOf(host), weak)
+		})
+		return long
+	}
+	return judge(s.Roster.View()) && judge(s.Steady(ctx))
+}
+
 // Readable reports whether enough nodes and disks are there to read every pack, and no
 // damage awaits its audit. Otherwise the site may list snapshots that it has lost.
 func (s *Store) Readable() (readable bool) {
