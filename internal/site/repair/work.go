@@ -46,8 +46,8 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 	pass, cancel := context.WithTimeout(ctx, passTime)
 	defer cancel()
 	for left := tasks; len(left) > 0; {
-		pacer, cost := r.pacerFor(left[0].urgency)
-		pacer.Spend(pass, 0, cost) // The last pass may have left a debt.
+		pacer := r.pacerFor(left[0].urgency)
+		pacer.Spend(pass, 0, 0) // The last pass may have left a debt.
 		if more = pass.Err() != nil; more {
 			break
 		}
@@ -66,7 +66,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 		for _, t := range batch {
 			f.start(t, func() (bool, error) { return r.consider(ctx, s, t.pack, settled) })
 		}
-		pacer.Spend(pass, int(size), cost)
+		pacer.Spend(pass, int(size), pace.PerByteCopied)
 	}
 	// Moves for balance must not outlast the loads that they go by.
 	if !more || tasks[0].urgency == lopsided {
@@ -79,16 +79,16 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 	return more
 }
 
-// pacerFor returns what holds work back while the site is busy, and the cost of a byte. Nothing holds back a pack
+// pacerFor returns what holds work back while the site is busy. Nothing holds back a pack
 // with no spare. Missing shards also get the processors that are idle, and other moves only a share.
-func (r *Repair) pacerFor(u urgency) (*pace.Pacer, time.Duration) {
+func (r *Repair) pacerFor(u urgency) *pace.Pacer {
 	switch {
 	case u == exposed:
-		return nil, 0
+		return nil
 	case u < bunched:
-		return r.rebuilds, pace.PerByteRead
+		return r.rebuilds
 	}
-	return r.moves, pace.PerByteCopied
+	return r.moves
 }
 
 // flight is the tasks that are running.
