@@ -10,6 +10,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [prior-work](prior-work.md) | How others negotiate chunks and collect across sites |
 | [growing-formats](growing-formats.md) | Records and manifests that grow by optional fields, partial edits, and key lists |
 | [growing-messages](growing-messages.md) | Which unknown fields a node may skip |
+| [rolling-upgrades](rolling-upgrades.md) | How a format comes on, and how a node stops |
 | [catalog-split](catalog-split.md) | The catalog as several packages |
 | [bugs](bugs/) | One file for each bug: how it showed, its cause, the fix and its test |
 | **On a host** | |
@@ -36,16 +37,23 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [absent-disks](absent-disks.md) | What seems lost may only be away |
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
+| [rebuild-on-spindles](rebuild-on-spindles.md) | Stretches of packs, shared syncs and pacing by load |
+| [third-parity](third-parity.md) | Two nodes down: a third parity shard, local codes, or another site |
+| [state-on-disks](state-on-disks.md) | Why nodes copy the site's state to their disks, and what that costs |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
 | [inherited-damage](inherited-damage.md) | Keeping rot out of the next snapshot without reading the store |
 | [rot](rot.md) | A commit checks only the old data that no other site has |
 | [index](index.md) | An index that is derived and unsynced, yet can say "absent" |
 | [incomplete-index](incomplete-index.md) | Taking backups while a part of the index is away |
+| [index-copies](index-copies.md) | Refilling the index from a surviving copy |
 | [restarts](restarts.md) | Why every run of a node is a new Raft member |
+| [cold-start-model](cold-start-model.md) | Every short history against the cold start, and the loss that it found |
+| [grey-failures](grey-failures.md) | One rule for nodes that half work |
 | [admission](admission.md) | Letting 3,000 hosts in at once |
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
+| [late-snapshots](late-snapshots.md) | How a sweep keeps what later snapshots need, and still ends |
 | [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
@@ -77,14 +85,18 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
 | [retention-floor](retention-floor.md) | A floor that no later backup can lower |
+| [locks](locks.md) | When a lock ends, and why no record ends it |
 | [detector](detector.md) | One detector after the commit, against the old heuristics |
 | [imported-history](imported-history.md) | Where imported history goes in a dataset |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
 | [figures](figures.md) | Status, the report and usage follow the catalog without scanning it |
+| [progress](progress.md) | One estimator of the night's end, and how far it missed |
+| [failed-backups](failed-backups.md) | Where a failure is kept, and what ends it |
 | [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
 | [seeding](seeding.md) | Shipping disks |
+| [archives](archives.md) | Archives, and reading a site's disks with no node |
 | **Buckets** | |
 | [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
 | [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
