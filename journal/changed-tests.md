@@ -53,6 +53,8 @@ The keys of objects pass through the Raft log, which is not encrypted. After one
 
 That reader changed three tests, which have had no other:
 
-- `TestOtherSitesShowOnlyStatesThatTheWriterMade` gave the writer's 160 requests and the other site two minutes together, and so failed 6 of 6 runs beside eight other tests on one core. Each of the writer's rounds now has that long, and the other site from the last write on.
+- `TestOtherSitesShowOnlyStatesThatTheWriterMade` gave the writer's 160 requests and the other site two minutes together, and so failed 6 of 6 runs beside eight other tests on one core. Each of the writer's rounds now has that long, and the other site from the last write on. Under such load the writer took 250 s, and the other site one more.
 - `TestWhatWasKeptForAFlawStaysWhenAMeshIsUpgraded` waits for the old release's verdicts, since it would take a pending one for a flaw. That comes from reading. On the same crowded core it ran into its limit of six minutes.
 - `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` uses attempts that were told, since the others now leave the book. Its demands are the same.
+
+`TestCrowd` is unchanged. With ten meshes on one core its nodes kept losing their leader, and in 1 of 8 runs one host of 200 gave up. With nine or fewer it passed 15 of 15.

@@ -74,9 +74,9 @@ func testFigures(t *testing.T, trash string) {
 	m, source, rng := harness.Start(t, mesh.Config{Sites: 2, Trash: trash}), t.TempDir(), newRand()
 	here, figures := m.Sites[0], figuresOf(t, m)
 	var made []string
-	change := func() {
+	change := func(backup bool) {
 		site, host := pick(rng, m.Sites...), pick(rng, "db", "mail", "web")
-		if len(made) < 3 || rng.IntN(3) == 0 {
+		if backup {
 			files{"f": sample.Text(rng.Uint64(), 100<<rng.IntN(10))}.write(t, source)
 			made = append(made, ask[snapshot](t, site, "backup", source, "--host", host, "--dataset", pick(rng, "a", "b"), "--wait-for", "all").ID)
 			return
@@ -88,16 +88,15 @@ func testFigures(t *testing.T, trash string) {
 	}
 	for round := range 4 {
 		away := harness.Leader(t, here)
-		for i := range 12 {
-			if i == 6 {
-				if away.Kill(); round%2 == 1 {
-					harness.Check(t, away.Wipe(t.Context()))
-				}
-			}
-			change()
-			if n := pick(rng, here.Nodes...); i < 6 {
-				figures(n)
-			}
+		for i := range 6 {
+			change(i%3 < 2)
+			figures(here.Nodes[i%3])
+		}
+		if away.Kill(); round%2 == 1 {
+			harness.Check(t, away.Wipe(t.Context()))
+		}
+		for range 6 { // A backup would have its whole dataset counted again.
+			change(false)
 		}
 		harness.Heal(t, here)
 		said := ""
