@@ -36,7 +36,10 @@ The price is that a rebuilt site holds back space for a lock's whole length agai
 
 That leaves a site which is cut off or has just been rebuilt, and takes backups without knowing the policy. So a site also locks each covered snapshot that arrives unlocked. Records arrive in causal order, so no snapshot that is older than the policy arrives after it. A rebuild is the exception, since its summaries bring policies early, and so a site locks nothing while it replays.
 
-**A lost snapshot can be forgotten.** The first version refused that too. But a site frees nothing while it lacks a live snapshot's manifest. One locked backup that died with its site would have stopped collection everywhere for seven years. It may now go to the trash, and no further.
+**A lost snapshot can't be forgotten either.** For a while it could go to the trash, since we feared that one locked backup which died with its site would stop collection everywhere for seven years. That guess was wrong: collection does not wait for a snapshot that was never whole at the site.
+A model that wrote none of the code then unmounted three of six disks, and ran `disk accept-loss` and `forget`. When the disks returned, all 24 locked snapshots stayed hidden. In between, `gc` had freed 28 MiB that it kept for them before the `forget`. They still restored after an `undelete`.
+
+The price is a locked snapshot whose manifest is damaged at every site. Collection then keeps its host's packs until the lock ends. Where the pack table can't tell those, as for a host that has used another's base, it frees nothing.
 
 ## What the simulation sees
 

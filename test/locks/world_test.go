@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// world is a mesh of two sites that have no trash period.
+// world is a mesh whose sites have no trash period.
 type world struct {
 	*mesh.Mesh
 	t      *testing.T
@@ -27,9 +28,19 @@ type world struct {
 }
 
 func start(t *testing.T) (w *world, a, b *mesh.Site) {
-	t.Parallel()
-	w = &world{Mesh: harness.Start(t, mesh.Config{Sites: 2, Trash: "0s"}), t: t, source: t.TempDir(), saved: map[string]string{}}
+	w = startWith(t, mesh.Config{Sites: 2})
 	return w, w.Sites[0], w.Sites[1]
+}
+
+func startWith(t *testing.T, config mesh.Config) *world {
+	t.Parallel()
+	config.Trash = "0s"
+	return &world{Mesh: harness.Start(t, config), t: t, source: t.TempDir(), saved: map[string]string{}}
+}
+
+// addNoise makes later backups so much larger.
+func (w *world) addNoise(size int) {
+	harness.Check(w.t, os.WriteFile(filepath.Join(w.source, "noise"), sample.Noise(0, size), 0o600))
 }
 
 // run returns what a command prints for people.

@@ -70,10 +70,10 @@ func lockedUntil(r kv.Reader, id record.ID) time.Time {
 
 func locked(r kv.Reader, s *stored) bool { return !lockedUntil(r, s.id).IsZero() }
 
-// CheckUnlocked refuses a snapshot that its lock keeps from being forgotten. One that no member has may go to
-// the trash, since collection would otherwise wait for it. The lock keeps it there, in case a copy returns.
+// CheckUnlocked refuses a snapshot that its lock keeps from being forgotten. That includes
+// one that no member has whole, since an administrator can bring that about by retiring sites or giving up disks.
 func (e *Entry) CheckUnlocked() error {
-	if e.LockedUntil.IsZero() || !e.Listed && len(e.Sites) == 0 {
+	if e.LockedUntil.IsZero() {
 		return nil
 	}
 	return rpc.Errorf(rpc.Conflict, "snapshot %s is locked until %s UTC, and until this site has run for the lock's whole length",

@@ -189,14 +189,12 @@ func TestAPolicyLocksEachSnapshotThatIsNotOlderThanIt(t *testing.T) {
 }
 
 // Otherwise collection would wait for its manifest until the lock had ended.
-func TestALockedSnapshotThatIsLostGoesNoFurtherThanTheTrash(t *testing.T) {
+func TestALockBindsWhereNoSiteHasTheSnapshot(t *testing.T) {
 	a, b, _, talk := lockers(t)
 	id := a.commit("web")
 	a.lock(id, 0, 10)
 	a.Withdraw(a.Disk, id)
 	talk()
-	b.forgets(id, true)
-	if talk(); a.empties(id) || b.empties(id) {
-		t.Error("a site has let it go")
-	}
+	a.forgets(id, false)
+	b.forgets(id, false)
 }

@@ -166,7 +166,7 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 	return report
 }
 
-const lostRemedy = "it is damaged and no site has it whole: back up its files again, or forget it"
+const lostRemedy = "it is damaged and no site has it whole: back up its files again, or forget it once any lock has ended"
 
 // holdingBack returns the sites that the trash waits for.
 func holdingBack(report *api.Collection) (sites []string) {
