@@ -75,7 +75,22 @@ func openDisks(ctx context.Context, folders []string, secret [32]byte, warn func
 	if found.Later != nil {
 		warn(fmt.Errorf("damage hides what site %s did after %s", found.Site, text.Time(time.Unix(0, found.Written))))
 	}
-	return d, slices.Collect(found.Snapshots()), nil
+	entries := slices.Collect(found.Snapshots())
+	for earlier, err := range found.OtherLineages(ctx, vfs.Default, there, secret) {
+		if err != nil {
+			warn(err)
+			continue
+		}
+		for e := range earlier.Snapshots() {
+			e.Listed, e.Head = false, false // Most of its disks may be gone, so only its chunks can show that it is whole.
+			entries = append(entries, e)
+		}
+	}
+	return d, entries, nil
+}
+
+func hasCatalog(folder string) bool {
+	return len(shard.StateDirs(vfs.Default, []string{folder}, "")) > 0
 }
 
 func (d *disks) findVolumes(ctx context.Context, folder string) (paths []string) {

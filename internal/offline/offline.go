@@ -89,8 +89,11 @@ func (s *Site) openMedia(ctx context.Context) (media []medium, err error) {
 	var entries []catalog.Entry
 	var others []string
 	for _, dir := range s.Folders {
-		if !seed.LooksWritten(dir) {
+		isArchive := seed.LooksWritten(dir)
+		if !isArchive || hasCatalog(dir) {
 			others = append(others, dir)
+		}
+		if !isArchive {
 			continue
 		}
 		a, err := seed.OpenArchive(dir, func(req *api.SeedKeyRequest) ([32]byte, error) { return s.secrets.Secret(req.Purpose()), nil }, s.warn)

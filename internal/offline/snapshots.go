@@ -2,6 +2,7 @@ package offline
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -18,19 +19,22 @@ type snapshots struct {
 	heads map[string][]*catalog.Entry
 }
 
-// newSnapshots takes the first entry that it finds of each snapshot.
+// newSnapshots takes the last visible entry of each snapshot, or else its first.
 func newSnapshots(entries []catalog.Entry) snapshots {
 	s := snapshots{byID: map[record.ID]*catalog.Entry{}, heads: map[string][]*catalog.Entry{}}
 	for i := range entries {
-		if e := &entries[i]; s.byID[e.ID] == nil {
-			if s.byID[e.ID], s.all = e, append(s.all, e); e.Head {
-				s.heads[e.Snapshot.Host] = append(s.heads[e.Snapshot.Host], e)
-			}
+		if e := &entries[i]; s.byID[e.ID] == nil || e.Visible() {
+			s.byID[e.ID] = e
 		}
 	}
-	slices.SortFunc(s.all, func(a, b *catalog.Entry) int {
+	s.all = slices.SortedFunc(maps.Values(s.byID), func(a, b *catalog.Entry) int {
 		return cmp.Or(cmp.Compare(a.Snapshot.Host, b.Snapshot.Host), cmp.Compare(a.Snapshot.Dataset, b.Snapshot.Dataset), byAge(a, b))
 	})
+	for _, e := range s.all {
+		if e.Head {
+			s.heads[e.Snapshot.Host] = append(s.heads[e.Snapshot.Host], e)
+		}
+	}
 	return s
 }
 

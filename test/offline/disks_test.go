@@ -97,3 +97,39 @@ func TestOneNodesDisksRestoreWhatAnotherSiteSent(t *testing.T) {
 		w.offline(0, disks, "check")
 	}
 }
+
+func TestDisksShowWhatASiteHadBeforeItFormedAfresh(t *testing.T) {
+	w := start(t, mesh.Config{Sites: 2, Disks: 1})
+	other := w.mesh.Sites[1]
+	shared := w.backup(someFiles(1), "--wait-for", "all")
+	harness.Kill(other.Nodes...)
+	onlyHere := w.backup(someFiles(2))
+	harness.Kill(w.site.Nodes...)
+	var disks, old []string
+	for _, n := range w.site.Nodes {
+		disks, old = append(disks, n.Disks[0]), append(old, w.copyOf(n.Disks[0]))
+		w.check(n.Wipe(t.Context()))
+		w.check(n.Start())
+	}
+	harness.Heal(t, other)
+	harness.Heal(t, w.site)
+	later := w.backup(someFiles(3))
+	harness.Kill(w.site.Nodes...)
+	w.holds(slices.Concat(disks, old), shared, onlyHere, later)
+	w.says(w.offline(1, slices.Concat(disks, other.Nodes[0].Disks), "snapshots"), "two sites")
+}
+
+func TestAnArchiveHidesNothingOfTheDisksBesideIt(t *testing.T) {
+	w := start(t, mesh.Config{Disks: 1})
+	locked, forgotten, plain := w.backup(someFiles(1)), w.backup(someFiles(2)), w.backup(someFiles(3))
+	var disks []string
+	for _, n := range w.site.Nodes {
+		disks = append(disks, n.Disks[0])
+		w.online(0, "export", locked.ID, forgotten.ID, "--to", n.Disks[0])
+	}
+	w.online(0, "forget", forgotten.ID)
+	w.online(0, "lock", locked.ID, "--for", "1d")
+	harness.Kill(w.site.Nodes...)
+	w.holds(disks, locked, forgotten, plain)
+	w.says(w.offline(0, disks, "snapshots"), "locked_until")
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,7 +33,28 @@ type Catalog struct {
 
 // Read reads the catalog in some --disk folders of one site. secret is the one that seals the mesh's packs.
 func Read(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) (*Catalog, error) {
-	newest, err := statefile.Newest(ctx, fs, shard.StateDirs(fs, disks, ""), secret)
+	return read(ctx, fs, shard.StateDirs(fs, disks, ""), secret)
+}
+
+// OtherLineages yields the catalogs that the same disks hold from before the site formed afresh.
+func (c *Catalog) OtherLineages(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) iter.Seq2[*Catalog, error] {
+	lineageOf := func(stateDir string) string { return fs.PathBase(fs.PathDir(stateDir)) }
+	dirs := map[string][]string{}
+	for _, dir := range shard.StateDirs(fs, disks, "") {
+		dirs[lineageOf(dir)] = append(dirs[lineageOf(dir)], dir)
+	}
+	delete(dirs, lineageOf(fs.PathDir(c.Path)))
+	return func(yield func(*Catalog, error) bool) {
+		for _, lineage := range slices.Sorted(maps.Keys(dirs)) {
+			if !yield(read(ctx, fs, dirs[lineage], secret)) {
+				return
+			}
+		}
+	}
+}
+
+func read(ctx context.Context, fs vfs.FS, stateDirs []string, secret [32]byte) (*Catalog, error) {
+	newest, err := statefile.Newest(ctx, fs, stateDirs, secret)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog on the disks: %w", err)
 	} else if newest == nil {
