@@ -56,6 +56,9 @@ A site of 19,900 packs had copies of 3.0 to 3.5 MB.
 - **New IDs for all nodes.** An empty data folder is a new member, which claims its shards through the log. With 19,900 packs on six nodes and four busy cores that took 34 s, which is over nine hours for 120 million shards.
   Nodes now take their IDs back from the copy. The table was then whole within 5 s, and the site healthy after 30 s, once the index was made again.
 - **One surviving disk of four** brought back a table of lost packs, and the site never became healthy by itself, where it used to fetch everything. A copy is now passed over if most disks are gone.
+- **One old data folder outvoted every copy.** A node was down, and the other two lost their data folders. `status` advised `node recover`, which dropped a confirmed backup and two locks, and the nodes then deleted the later copies. Old data folders that returned did the same unasked.
+  A model that wrote none of the code found both. A cold start now waits if a copy is later than the best log, and has that log's epoch in its history. It could set the folders aside by itself, but the right ones may only be unmounted, and those have the last writes to buckets.
+  A node reads all of a copy only if its last stamp is later than the node's log, so an ordinary start reads only the ends of each file.
 - **A floor of 2 MiB** before a rewrite made an emptied toy store keep more than a twentieth of its size. The floor is now 64 KiB, and a busy site rewrites at most every ten seconds.
 
 ## Evidence

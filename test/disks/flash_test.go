@@ -3,7 +3,6 @@
 package disks
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,28 +44,6 @@ func TestALoneSiteComesBackAsItLastAnswered(t *testing.T) {
 	harness.Exits(t, 1, site, nil, "forget", later.id)
 	listsOnly(t, site, held, later)
 	harness.Exits(t, 0, site, nil, "check", "--read-data")
-}
-
-func TestDataFoldersThatWereOnlyAwayCanReturn(t *testing.T) {
-	t.Parallel()
-	m := harness.Start(t, mesh.Config{Sites: 1, Disks: 1})
-	site := m.Sites[0]
-	s := backUp(t, site, "a", 1<<20)
-	awaitCopies(t, m, site, s)
-	harness.Kill(site.Nodes...)
-	for _, n := range site.Nodes {
-		harness.Check(t, os.Rename(n.DataDir, n.DataDir+".away"))
-	}
-	harness.Heal(t, site)
-	loseFlash(t, site.Nodes...)
-	for _, n := range site.Nodes {
-		if log, err := os.ReadFile(n.LogFile); err != nil || bytes.Contains(log, []byte("found shards that the site had written off")) {
-			t.Errorf("%s has claimed its shards one by one, or has no log: %v", n.Name, err)
-		}
-		harness.Check(t, os.Rename(n.DataDir+".away", n.DataDir))
-	}
-	harness.Heal(t, site)
-	listsOnly(t, site, s)
 }
 
 func TestTwoNodesDisksMayBeMissingToo(t *testing.T) {

@@ -31,7 +31,7 @@ type coldStartState struct {
 	successors []string
 	// apart is Group.wentItsOwnWay, if set.
 	apart func(hello) bool
-	// copy is what self has found on its disks, if it is empty.
+	// copy is what self has found on its disks.
 	copy *foundCopy
 }
 
@@ -104,10 +104,13 @@ func (s coldStartState) planColdStart() (plan, string) {
 	replaced := slices.DeleteFunc(distinct(needed), func(name string) bool { return s.heard[name].Name == "" })
 	best := s.best(latest.Lineage)
 	rivals := latest.rivals(s.heard, excused, func(h hello) bool { return best.Name == s.self && s.apart != nil && s.apart(h) })
+	behind, seeking := s.behindCopies(best)
 	switch {
 	case len(rivals) > 0:
 		return plan{replaced: slices.Concat(rivals, replaced)}, fmt.Sprintf("%s; otherwise run: meshvault node recover --without %s%s",
 			latest.twoHistories(s.heard, rivals), strings.Join(distinct(slices.Concat(rivals, needed)), ","), flag)
+	case behind != "" && len(distinct(needed)) == len(replaced): // Otherwise a silent node may have the log that the copy was made from.
+		return plan{}, behind
 	case len(needed) > 0:
 		return plan{replaced: replaced}, fmt.Sprintf("the site has no leader, and its last commits may be only on the disk of %s; "+
 			"bring that back, or if it is gone for good, run: meshvault node recover --without %s%s",
@@ -116,6 +119,8 @@ func (s coldStartState) planColdStart() (plan, string) {
 		return plan{}, "waiting for " + listOf(running) + " to elect a leader or to compare logs"
 	case best.Name != s.self:
 		return plan{}, "waiting for " + best.Name + ", which has the best log, to restart the site" + best.says()
+	case len(seeking) > 0 && (forced || s.waited < s.patience): // A disk that hangs must not stop an ordinary start.
+		return plan{}, "waiting for " + listOf(seeking) + " to look for a later state of the site on the disks"
 	case s.waited >= s.patience:
 	case len(awaited) > 0:
 		return plan{}, "waiting a few seconds for " + listOf(awaited) + ", before the site restarts with the voters that it has"

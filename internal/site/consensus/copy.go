@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,13 @@ import (
 	"github.com/meshvault/meshvault/internal/site/statefile"
 )
 
-// Nodes keep copies of the state beside their shards. A copy is no log: it has no part in any vote or cold start, and is
+// Nodes keep copies of the state beside their shards. A copy is no log: it has no part in any vote, and is
 // used only where a site would otherwise form empty. The node with the newest then founds an epoch on top of it, in the same lineage.
 // To the rest of the code, that is a site which was rolled back by a moment.
+// No cold start goes on from a log that a copy has left behind, since that would undo what the site has confirmed.
+
+// mostCopyEpochs bounds what a hello tells of a copy's history.
+const mostCopyEpochs = 1024
 
 // Watcher is told the rows that each entry writes, before any reader can see them. It must not wait.
 // With no rows, the state at that stamp has taken the place of all before it.
@@ -49,20 +54,24 @@ func (h *head) stamp() statefile.Stamp {
 	return statefile.Stamp{Lineage: h.membership.Lineage, Term: h.applied.Term, Index: h.applied.Index}
 }
 
-// foundCopy is what an empty node has found on its disks. Its Copy may be nil.
+// foundCopy is what a node has found on its disks that is later than its log. Its Copy may be nil.
 type foundCopy struct {
 	*statefile.Copy
 	members membership
+	// epochs are the last ones of its history.
+	epochs []epoch
 }
 
-// seekCopy has the disks looked at, if this node is empty.
+// seekCopy has the disks looked at.
 func (g *Group) seekCopy() {
-	if g.cfg.FindCopy == nil || g.entries.lastID().Index > 0 {
+	if g.cfg.FindCopy == nil {
 		g.copy.Store(new(foundCopy))
 		return
 	}
+	last := g.entries.lastID()
+	own := statefile.Stamp{Lineage: g.membership().Lineage, Term: last.Term, Index: last.Index}
 	go func() { // It is no worker, since a disk may hang.
-		found, err := g.findCopy()
+		found, err := g.findCopy(own)
 		if err != nil && g.ctx.Err() == nil {
 			g.cfg.Log.Error("can't read the copy of the site's state on this node's disks", "error", err)
 		}
@@ -70,25 +79,38 @@ func (g *Group) seekCopy() {
 	}()
 }
 
-func (g *Group) findCopy() (found foundCopy, err error) {
-	c, err := g.cfg.FindCopy(g.ctx)
+func (g *Group) findCopy(after statefile.Stamp) (found foundCopy, err error) {
+	c, err := g.cfg.FindCopy(g.ctx, after)
 	if c == nil {
 		return found, err
 	}
-	if err = c.Rows(g.ctx, membershipKey, func(_, value []byte) error { return kv.Unmarshal(value, &found.members) }); err == nil {
-		found.Copy = c
+	if err = c.Rows(g.ctx, termPrefix[:1], found.note); err == nil {
+		found.Copy, found.epochs = c, found.epochs[max(len(found.epochs)-mostCopyEpochs, 0):]
 	}
 	return found, err
 }
 
-// describeCopy completes the hello of an empty node.
-func (g *Group) describeCopy(h *hello) {
+// note takes in one of this package's own rows.
+func (f *foundCopy) note(key, value []byte) error {
+	if string(key) == membershipKey {
+		return kv.Unmarshal(value, &f.members)
+	}
+	if bytes.HasPrefix(key, []byte(termPrefix)) {
+		if e := epochOf(kv.Decode[uint64](value)); len(f.epochs) == 0 || f.epochs[len(f.epochs)-1] != e {
+			f.epochs = append(f.epochs, e)
+		}
+	}
+	return nil
+}
+
+// describeCopy completes the hello of a waiting node.
+func (g *Group) describeCopy(h *hello, empty bool) {
 	found := g.copy.Load()
 	if h.Seeking = found == nil; h.Seeking || found.Copy == nil {
 		return
 	}
-	h.Copy = &found.Stamp
-	if len(g.cfg.LastMembers) == 0 && found.Installation == g.cfg.Installation { // A later installation names all its nodes.
+	h.Copy, h.CopyEpochs = &found.Stamp, found.epochs
+	if empty && len(g.cfg.LastMembers) == 0 && found.Installation == g.cfg.Installation { // A later installation names all its nodes.
 		h.Expects = nil
 		for _, m := range found.members.Members {
 			h.Expects = append(h.Expects, Peer{Name: m.Name, Addr: m.Addr})
@@ -117,6 +139,29 @@ func (s coldStartState) newestCopy(members membership) (holder string, seeking [
 		return "", seeking
 	}
 	return holder, seeking
+}
+
+// behindCopies says why the site must not go on from the best log, or returns "". A copy of another history
+// is for the rule about rivals to judge. It also returns the nodes that are still looking for theirs.
+func (s coldStartState) behindCopies(best hello) (why string, seeking []string) {
+	var holders, old []string
+	for name, h := range s.heard {
+		if h.Seeking {
+			seeking = append(seeking, name)
+		}
+		if h.Last.Index > 0 {
+			old = append(old, name)
+		}
+		if c := h.Copy; c != nil && c.Lineage == best.Lineage && slices.Contains(h.CopyEpochs, epochOf(best.Last.Term)) &&
+			best.Last.compare(entryID{Index: c.Index, Term: c.Term}) < 0 {
+			holders = append(holders, name)
+		}
+	}
+	if len(holders) == 0 {
+		return "", seeking
+	}
+	return fmt.Sprintf("the disks of %s have a later state of the site than any data folder; bring back the data folders that the site last ran on, "+
+		"or to go on from the disks, stop all the nodes and start %s on empty ones", listOf(holders), listOf(old)), seeking
 }
 
 // planReturn is the formation of a site on this node's copy, with the same nodes as it would have without.

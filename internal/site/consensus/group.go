@@ -53,8 +53,8 @@ type Config struct {
 	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.
 	WhyNotForm func() string
-	// FindCopy, if set, returns the newest copy of the site's state on this node's other disks, or nil.
-	FindCopy func(context.Context) (*statefile.Copy, error)
+	// FindCopy, if set, is statefile.NewestAfter for this node's other disks.
+	FindCopy func(ctx context.Context, after statefile.Stamp) (*statefile.Copy, error)
 	FS       vfs.FS
 	Dir      string
 	Mux      *rpc.Mux

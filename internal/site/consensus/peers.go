@@ -58,9 +58,11 @@ type hello struct {
 	Replaced []string `cbor:",omitempty"`
 	// Expects, if it is waiting and empty, are the nodes that it takes the site to have.
 	Expects []Peer `cbor:",omitempty"`
-	// Copy is then the state that its disks hold, if any, and Seeking says that it can't tell yet.
-	Copy    *statefile.Stamp `cbor:",omitempty"`
-	Seeking bool             `cbor:",omitempty"`
+	// Copy, if it is waiting, is a state that its disks held at its start, and that was later than its log.
+	// CopyEpochs are the last ones of that state's history. Seeking says that it can't tell yet.
+	CopyEpochs []epoch          `cbor:",omitempty"`
+	Copy       *statefile.Stamp `cbor:",omitempty"`
+	Seeking    bool             `cbor:",omitempty"`
 	// Endings are those that it holds, and Pledges its open ones, if it has no leader.
 	Endings []ending  `cbor:",omitempty"`
 	Pledges []pledged `cbor:",omitempty"`

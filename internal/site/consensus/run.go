@@ -119,7 +119,9 @@ func (g *Group) hello() hello {
 		h.Unreached = g.unreachedMembers(head.membership)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
-		g.describeCopy(&h)
+	}
+	if !h.Stage.Running {
+		g.describeCopy(&h, len(run.memberships) == 0)
 	}
 	h.Revoking = run.revoking && !h.Stage.Running
 	if !h.Stage.Led {

@@ -28,6 +28,11 @@ type Copy struct {
 // Newest returns the newest state that the files in some folders hold whole. With none it returns nil, and why it
 // could not read the files that there are, if any. Unless files are damaged, it reads all of only one.
 func Newest(ctx context.Context, fs vfs.FS, dirs []string, secret [32]byte) (*Copy, error) {
+	return NewestAfter(ctx, fs, dirs, secret, Stamp{})
+}
+
+// NewestAfter is Newest among the later states of one lineage, unless after is zero. Of other files it reads only the ends.
+func NewestAfter(ctx context.Context, fs vfs.FS, dirs []string, secret [32]byte, after Stamp) (*Copy, error) {
 	var claims []*Copy
 	var unread error
 	for _, dir := range dirs {
@@ -45,6 +50,7 @@ func Newest(ctx context.Context, fs vfs.FS, dirs []string, secret [32]byte) (*Co
 			}
 		}
 	}
+	claims = slices.DeleteFunc(claims, func(c *Copy) bool { return after.Index > 0 && (c.Lineage != after.Lineage || c.Compare(after) <= 0) })
 	if len(claims) == 0 {
 		return nil, unread
 	}
