@@ -36,10 +36,25 @@ Closing that means encoding every block anew for every restore, which costs the 
 
 The keys of objects pass through the Raft log, which is not encrypted. After one PUT, `grep` found the key in `consensus/`, and the object's bytes nowhere. The security page says so too.
 
+## Locks, archives and the state on the disks
+
+Another such model read the changes since 7736eb4b.
+
+| Check | Verdict |
+|---|---|
+| `TestPassed`, removed with the rule that it tested | As strict. Jumps, restarts and slow clocks are tested on sites, by `TestLockEndsByClockAndRunningTime` and `TestASlowClockShortensNoLock`. |
+| `TestFastClockCannotEndALock`, and the oracle's merged locks | As strict, for the new rule. |
+| The checker's `forget` | It may fail only while the snapshot may be locked, and a locked one must stay listed. The drill's last `forget` waits out locks, and no other error. |
+| The tests of seed disks | Only names changed. |
+| The checker's "one backup makes one snapshot" | Weaker, as the product is. A backup that overlaps the loss of all its site's data folders may be listed twice. Nothing confirmed or listed may go, which planted bugs show. |
+| The drill's count of what an emptied site keeps | As strict about shards. A copy of the state is excused up to the size of `consensus/`. That folder has the log too, so one copy that was never deleted could pass. |
+| Two tests that first delete the copies of the state | As strict about what they test, which is now only reached without copies. `test/disks` has the case with them. |
+
 ## Changes that have had no second reader
 
 - `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` wrote before each site's first seal, and got a 503 in 11 of 66 runs. It also sampled the hidden folder at one moment, which failed 2 of 55.
   It now waits for the seals, and demands that the folder shrinks eight times. That passed 88 of 88 runs, and failed 6 of 6 with the fix removed. Three times was too few: two of three broken runs passed.
+- `TestDataFoldersThatWereOnlyAwayCanReturn` demanded a rollback that lost whatever was saved meanwhile. Its successor demands a refusal, and then both backups. The test that a lost snapshot can be forgotten despite its lock now demands the opposite.
 - `TestASlowWriterCannotRecordShardsThatWereReaped` missed a window of 300 ms on a busy machine, and now runs on virtual time.
 - Two tests of the links' effort start a minute into the work, and a new one covers its first seconds.
 
