@@ -78,6 +78,7 @@ type disk struct {
 	legacy        legacyFiles
 
 	queue     queue
+	debts     debts
 	appenders [contents]appender
 	gatherer  gatherer
 }

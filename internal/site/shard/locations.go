@@ -229,9 +229,14 @@ func (m *locations) residents(volume uint64) ([]resident, error) {
 	return m.firstResidents(volume, math.MaxInt)
 }
 
-func (m *locations) firstResidents(volume uint64, limit int) (found []resident, err error) {
+func (m *locations) firstResidents(volume uint64, limit int) ([]resident, error) {
+	return m.residentsIn(volume, span{0, math.MaxInt64}, limit)
+}
+
+// residentsIn returns the first live records that begin within part of a volume.
+func (m *locations) residentsIn(volume uint64, part span, limit int) (found []resident, err error) {
 	prefix := key(keyPlace, volume)
-	err = m.scan(prefix, kv.PrefixEnd(prefix), func(k, value []byte) bool {
+	err = m.scan(key(keyPlace, volume, uint64(part.from)), key(keyPlace, volume, uint64(part.to)), func(k, value []byte) bool {
 		at := place{Volume: volume, Offset: int64(binary.BigEndian.Uint64(k[len(prefix):]))}
 		found = append(found, resident{nameAt(value), binary.LittleEndian.Uint32(value[nameSize:]), at})
 		return len(found) < limit

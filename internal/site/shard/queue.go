@@ -133,6 +133,13 @@ func (q *queue) occupied() bool {
 	return q.workers > 0
 }
 
+// length returns how many requests wait.
+func (q *queue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
 // do waits for r's turn and its end. If ctx ends first, or the disk hangs, r.buf may still be written to.
 func (q *queue) do(ctx context.Context, r *request) error {
 	ctx, cancel := context.WithCancel(ctx) // A request that is given up leaves the queue.

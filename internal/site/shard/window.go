@@ -41,6 +41,8 @@ type window struct {
 	readers int
 	taken   int64
 	used    time.Time
+	// guessed is the debt that includes the window, if nobody has asked for it yet.
+	guessed *debt
 }
 
 type windows struct {
@@ -51,6 +53,8 @@ type windows struct {
 	size int64
 	used time.Time
 }
+
+func (w *window) span() span { return span{w.at.Offset, w.at.Offset + int64(w.part.Length)} }
 
 func (w *window) has(r pack.Range) bool { return w.part.Offset <= r.Offset && r.End() <= w.part.End() }
 
@@ -89,6 +93,10 @@ func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
 		} else {
 			sources[i], lacking.ranges = fresh, append(lacking.ranges, r)
 		}
+		if w := sources[i]; w.guessed != nil {
+			w.guessed.add(-int64(w.part.Length) - seekBytes)
+			w.guessed = nil
+		}
 		sources[i].readers++
 		sources[i].taken += int64(r.Length)
 	}
@@ -101,7 +109,7 @@ func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
 		fresh.part, fresh.content = windowFor(h, lacking, exact, frames)
 		fresh.at, fresh.ready = place{Volume: p.volume, Offset: p.start + int64(fresh.part.Offset)}, make(chan struct{})
 		ws.held[section] = append(ws.held[section], fresh)
-		go s.fill(d, fresh)
+		go s.fill(d, fresh, exact)
 	}
 	return sources
 }
@@ -128,24 +136,41 @@ func (ws *windows) forget(w *window) {
 }
 
 // fill reads a window, whether or not its first reader goes on waiting.
-func (s *Store) fill(d *disk, w *window) {
-	defer s.release(w)
-	defer close(w.ready)
-	w.extent, w.err = s.fetchInTurn(context.Background(), d, w.at.Volume, span{w.at.Offset, w.at.Offset + int64(w.part.Length)}, false, true)
-	if w.err == nil && cap(w.whole) > len(w.data)*5/4 { // It was read onto huge pages, most of which would stay empty.
-		tight := buffer.Get(len(w.data))
-		copy(tight, w.data)
-		buffer.Put(w.whole)
-		w.data, w.whole = tight, tight
+func (s *Store) fill(d *disk, wanted *window, exact bool) {
+	run := []*window{wanted}
+	if !exact && wanted.content == wasRead {
+		run = s.guessAround(d, wanted)
+	}
+	defer s.release(run...)
+	x, err := s.fetchInTurn(context.Background(), d, wanted.at.Volume, span{run[0].span().from, run[len(run)-1].span().to}, false, true)
+	if err != nil || len(run) == 1 && cap(x.whole) <= len(x.data)*5/4 {
+		for _, w := range run {
+			w.extent, w.err = x, err
+		}
+	} else { // Windows expire one by one, and most of a huge page would stay empty.
+		for _, w := range run {
+			w.extent = x.copyOf(w.span().pages())
+		}
+		buffer.Put(x.whole)
 	}
 	ws := &s.windows
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if w.err != nil || len(w.bad) > 0 {
-		ws.forget(w) // The next read tries the disk again.
-	} else {
-		ws.size += int64(cap(w.whole))
+	for _, w := range run {
+		if w.err != nil || len(w.bad) > 0 {
+			ws.forget(w) // The next read tries the disk again.
+		} else {
+			ws.size += int64(cap(w.whole))
+		}
+		close(w.ready)
 	}
+}
+
+func (x extent) copyOf(pages span) extent {
+	own := buffer.Get(int(pages.size()))
+	copy(own, x.cut(pages.from, pages.size()))
+	bad := slices.DeleteFunc(slices.Clone(x.bad), func(at int64) bool { return at < pages.from || at >= pages.to })
+	return extent{data: own, whole: own, from: pages.from, bad: bad, sought: x.sought}
 }
 
 func (s *Store) release(used ...*window) {
