@@ -10,12 +10,17 @@ import (
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // A node has spindles read ahead for mostWarming calls of Prepare at once, and waits warmPatience for each.
 const mostWarming, warmPatience = 16, 2 * time.Second
+
+// leastHeld chunks of one shard are worth a request from the host, which may need a new connection.
+// Fewer go with the chunk before them, whose holder fetches them.
+const leastHeld = 4
 
 // tellPlaces spares a node the lookups for reads that are about to reach it.
 var tellPlaces = rpc.Method[[]toldPlace, rpc.Empty]{Path: "/store/places", Allow: rpc.SiteNodes, MaxBytes: 1 << 20}
@@ -37,7 +42,7 @@ func (ps *places) noteTold(_ context.Context, told *[]toldPlace) (*rpc.Empty, er
 }
 
 // Prepare starts the spindles on chunks that are about to be read in this order, and doesn't wait for them.
-// It returns, by address, the chunks that each node can read from its own disks, and without a lookup.
+// It returns, by address, the chunks that each node can read without a lookup, and mostly from its own disks.
 // Any node can still read any of them. See journal/restore-speed.md.
 func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]chunk.Name, error) {
 	names, _ = distinct(names)
@@ -47,15 +52,11 @@ func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]c
 	}
 	wants, _, _ := (&fetcher{Store: s}).choose(found, upTo(len(names)))
 	v, holders, told := s.Roster.View(), map[string][]chunk.Name{}, map[uint64][]toldPlace{}
-	var holder *roster.Node
-	for _, w := range wants {
-		p := found.packs[w.Pack]
-		if p.Dependencies == nil { // Most of a patched chunk is in its base, which lies beside the chunk before it.
-			holder = s.Stripes.Holder(v, p, w.Frame)
-		}
+	for i, guide := range guides(found, wants) {
+		w, holder := wants[i], s.Stripes.Holder(v, found.packs[guide.Pack], guide.Frame)
 		if holder != nil {
 			holders[holder.Addr] = append(holders[holder.Addr], names[w.name])
-			told[holder.ID] = append(told[holder.ID], toldPlace{Name: names[w.name], At: w.Location, Pack: p.ID})
+			told[holder.ID] = append(told[holder.ID], toldPlace{Name: names[w.name], At: w.Location, Pack: found.packs[w.Pack].ID})
 		}
 	}
 	slices.SortFunc(wants, compareWants)
@@ -72,6 +73,31 @@ func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]c
 	}
 	calls.Wait()
 	return holders, nil
+}
+
+// guides returns for each want the one at whose node it is best read: itself, or else the last before it that is its own guide.
+func guides(found located, wants []want) []want {
+	type dataShard struct {
+		pack  packtable.Number
+		index uint32
+	}
+	shardOf := func(w want) dataShard {
+		return dataShard{w.Pack, w.Frame.Offset / found.packs[w.Pack].Code().ShardSize()}
+	}
+	wanted := map[dataShard]int{}
+	for _, w := range wants {
+		wanted[shardOf(w)]++
+	}
+	// Most of a patched chunk is in its base, which lies beside the chunk before it.
+	leads := func(w want) bool { return wanted[shardOf(w)] >= leastHeld && found.packs[w.Pack].Dependencies == nil }
+	all, guide := make([]want, len(wants)), max(slices.IndexFunc(wants, leads), 0)
+	for i, w := range wants {
+		if leads(w) {
+			guide = i
+		}
+		all[i] = wants[guide]
+	}
+	return all
 }
 
 func (s *Store) startWarming(reads []*stripe.Read) {

@@ -52,6 +52,27 @@ func TestAHolderReadsPreparedChunksByItself(t *testing.T) {
 	})
 }
 
+func TestScatteredChunksCostAHostNoFurtherRequests(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 6, nil)
+		file := s.Write(0, storetest.Chunks(1, 120, 64<<10))[:20]
+		edits := s.Write(0, storetest.Chunks(2, 8, 64<<10))
+		for i, edit := range edits {
+			file[2*i] = edit
+		}
+		time.Sleep(time.Second)
+		holders, err := s.Store(1).Prepare(t.Context(), storetest.Names(file))
+		if err != nil || len(holders) != 1 {
+			t.Fatalf("%d holders: %v", len(holders), err)
+		}
+		for _, held := range holders {
+			if !slices.Equal(held, storetest.Names(file)) {
+				t.Errorf("the holder has %d of %d chunks", len(held), len(file))
+			}
+		}
+	})
+}
+
 func TestPrepareStartsEachSpindleThatIsNeeded(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := start(t, 6, func(cfg *store.Config) {
