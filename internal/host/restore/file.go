@@ -120,7 +120,7 @@ func (it *item) openTemp() (*os.File, error) {
 	}
 	// With one write at most, nobody opens the file again.
 	oneWrite := it.Size == 0 || len(it.Extents) == 1 && !it.Extents[0].Hole()
-	if oneWrite && it.crowded && !it.exists && it.Flags == 0 {
+	if oneWrite && (it.crowded || allUnnamed) && !it.exists && it.Flags == 0 {
 		// Making a name and renaming it would lock the folder twice, and for longer.
 		if f := dir.CreateUnnamed(); f != nil {
 			it.unnamed = true

@@ -26,6 +26,10 @@ const (
 // lets in one at a time, and more than a few only spin at its lock.
 const folderWriters = 6
 
+// allUnnamed has every new file of one chunk begin without a name, and not only those of a crowded folder. Small files then restore 15% sooner
+// on ext4, but take up to 43% longer on XFS. Turn it on once XFS has caught up. See journal/restore-speed.md.
+const allUnnamed = false
+
 // batch is consecutive work whose chunks come in one request.
 type batch struct {
 	pieces []piece
