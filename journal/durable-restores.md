@@ -47,6 +47,32 @@ Now the first 16 folders are synced by themselves, and the last flush runs only 
 of a file that was there, or `--delete`. Such restores, and those of over eight small files, still wait for other writers. The power cut in the test is on XFS only.
 Three more turns then took 0.34, 1.31 and 0.52 s, against 0.25, 0.57 and 0.08 s. The disk was calmer, so they show no gain: the test counts the flushes instead.
 
+## A restore's wait follows its own size
+
+That was not enough. Beside other programs' heavy writing, restores of a few kilobytes took over two minutes and failed six tests. A symlink, a ninth file or a seventeenth folder still cost a `syncfs`, which is the likely cause.
+One such call is bounded only by how much unwritten data the kernel allows, and a large restore made a hundred for each 100,000 files.
+
+The first table blamed `fsync`, but its cost there was mostly waiting in turn. A batch now starts the writing of all its files, and then syncs up to 128 at once, so that they share commits of the journal.
+Seconds for 100,000 files of 2 kB, from a C program with 48 threads on four busy cores, into a new file system on a loop device in memory. Each is one run:
+
+| | ext4 | XFS | tmpfs |
+|---|---|---|---|
+| The floor: final names at once, and then one `syncfs` | 2.22 + 0.32 | 2.38 + 1.77 | 0.55 |
+| Temporary names, renamed at once, and then one `syncfs` | 2.50 + 0.07 | 3.29 + 2.16 | |
+| Temporary names, and a shared `syncfs` before the renames | 3.62 | 4.38 | 0.79 |
+| No names, and a shared `syncfs` before the links | 3.64 | 5.54 | 0.63 |
+| No names, writing started for a batch, and then `fsync` for each | 5.45 | 5.73 | |
+
+So surviving a cut costs up to 43% over the floor, and the very last flush under 0.02 s. Syncing each file costs half again, and nearly twice the processor time.
+On a shared and busy disk, 20,000 files took 2.9 and 2.0 s with `syncfs`, and 9.5 and 1.4 s with `fsync`. So both stay:
+
+- The first 5,000 entries are synced one by one, and a restore of no more never calls `syncfs`. That includes links, `--delete` and files that were there. The exceptions are chattr's flags, new metadata on an old symlink or special file, and a file that its owner can't open.
+- After a flush of over a second, files are synced one by one for eight times as long. Other programs can then cost a large restore two flushes and a ninth of its time.
+
+**A failure.** With each batch's syncs in turn, one test of a power cut took 192 s on that busy disk. With 128 at once it took 3 s, at a lower load.
+
+FUSE, network file systems, ZFS and macOS still end with one flush.
+
 ## What waiting for a flush changed
 
 - A file that has its mode can't be resumed, since others may have written to it. So one of over 48 MiB is synced before it gets its mode.

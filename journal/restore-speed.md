@@ -67,10 +67,12 @@ Between the disk and the socket a byte is still copied up to six times, which wa
 
 **Small files were not waiting for the site.** A third less work there left their time as it was. Two thirds of the host's time is in the kernel, and giving a file its name is 43%.
 `O_TMPFILE` for every small file took 400,000 files on ext4 from 8.6 to 7.3 s and the host's processor time from 50 to 35 s, in one run.
-That is `openTemp` without its test of `crowded`. It stays off until [its one run of 10 s](restore-pipeline.md) is explained, and XFS is measured.
+That is the switch `allUnnamed`. It stays off because of XFS: on four busy cores, 100,000 files took 5.7 and 5.3 s there against 4.0 and 4.6, while ext4 went from 4.9 and 4.3 s to 4.1 and 3.7.
+[The file system's own floor](durable-restores.md#a-restores-wait-follows-its-own-size) was 2.5 s on ext4, so on those cores no program could be twelve times as fast as restic.
 
 ## What is left
 
 - The site's time for a gigabyte is 3.0 s or more, and the target is 1.8 s. Ingest was only profiled: system calls take 36%, AES 15%, checking the upload 17% and copies 8%.
 - Many hosts at once can get at most 57% of the spindles' rate, less what their scattered edits cost, because neighbouring shards then belong to different hosts. Packs of 32 MiB would allow 72%.
-- Nothing rewrites the newest snapshot to keep it together.
+- Every read first asks the leader whether its node is up to date, so that a revoked credential is refused at once. Raft takes a tenth of a warm restore's profile, and its messages more. I left that promise as it is.
+- [An old store](aged-restores.md) has a file of its own.
