@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -83,12 +84,15 @@ func newAcceptor(m *Mux, serve func(*acceptedConn)) *acceptor {
 // run returns when the listener is closed, which is an error unless ctx has ended.
 // It serves each connection in a goroutine of the group.
 func (a *acceptor) run(ctx context.Context, listener net.Listener, group *sync.WaitGroup) error {
+	a.mux.drain.watch(nil, http.StateActive)
+	defer a.mux.drain.watch(nil, http.StateClosed)
 	for {
 		tcp, err := listener.Accept()
 		switch {
 		case err == nil:
-			leave := a.enter(unknown, tcp, a.maxUnknown)
-			group.Go(func() { a.admit(ctx, tcp, leave) })
+			s, leave := &socket{Conn: direct(tcp)}, a.enter(unknown, tcp, a.maxUnknown)
+			a.mux.drain.watch(s, http.StateNew)
+			group.Go(func() { a.admit(ctx, s, leave) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -100,23 +104,24 @@ func (a *acceptor) run(ctx context.Context, listener net.Listener, group *sync.W
 	}
 }
 
-func (a *acceptor) admit(ctx context.Context, tcp net.Conn, leave func()) {
-	c, err := a.handshake(ctx, tcp)
+func (a *acceptor) admit(ctx context.Context, s *socket, leave func()) {
+	c, err := a.handshake(ctx, s)
 	leave()
 	if err != nil {
-		a.mux.log.Debug("refused a connection", "from", tcp.RemoteAddr().String(), "error", err)
-		_ = tcp.Close()
+		a.mux.log.Debug("refused a connection", "from", s.RemoteAddr().String(), "error", err)
+		_ = s.Conn.Close()
+		a.mux.drain.watch(s, http.StateClosed)
 		return
 	}
 	limit := maxPerCaller
 	if c.peer.Role == "" {
 		limit = maxAnonymous
 	}
-	c.leave = a.enter(c.peer.Key, tcp, limit)
+	c.leave = a.enter(c.peer.Key, s.Conn, limit)
 	a.serve(c)
 }
 
-func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, error) {
+func (a *acceptor) handshake(ctx context.Context, s *socket) (*acceptedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 
@@ -141,7 +146,7 @@ func (a *acceptor) handshake(ctx context.Context, tcp net.Conn) (*acceptedConn, 
 			return nil, ctx.Err()
 		}
 	}
-	s := &socket{Conn: direct(tcp), onWrite: endTurn}
+	s.onWrite = endTurn
 	secure := tls.Server(s, config)
 	err := secure.HandshakeContext(ctx)
 	if err != nil {

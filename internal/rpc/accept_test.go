@@ -17,13 +17,25 @@ import (
 type pipeNode struct {
 	*Mux
 	queue connQueue
+	end   context.CancelFunc
+}
+
+type pipePort struct {
+	connQueue
+	close context.CancelFunc
+}
+
+func (p pipePort) Close() error {
+	p.close()
+	return nil
 }
 
 func servePipes(t *testing.T) pipeNode {
 	ctx, cancel := context.WithCancel(t.Context())
-	n := pipeNode{NewMux(must(must(trust.NewKit()).Node("a", "a-1")), "a", nil), connQueue{&net.TCPAddr{}, make(chan net.Conn), ctx.Done()}}
+	listening, closePort := context.WithCancel(ctx)
+	n := pipeNode{NewMux(must(must(trust.NewKit()).Node("a", "a-1")), "a", nil), connQueue{&net.TCPAddr{}, make(chan net.Conn), listening.Done()}, cancel}
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = n.Serve(ctx, n.queue) })
+	serving.Go(func() { _ = n.Serve(ctx, pipePort{n.queue, closePort}) })
 	t.Cleanup(func() { cancel(); serving.Wait() })
 	return n
 }

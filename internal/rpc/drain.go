@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -10,34 +9,35 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-const (
-	// HTTP can end a connection safely only with a reply, since a request may cross any other end.
-	// So an idle one is given idleLinger to bring a request.
-	idleLinger = 4 * time.Second
-	// handshakeLinger is for a connection that was accepted just before the port closed.
-	handshakeLinger = 250 * time.Millisecond
-)
+// HTTP can end a connection safely only with a reply, since a request may cross any other end (RFC 9112, 9.5).
+// So a new or idle one is given idleLinger to bring a request.
+const idleLinger = 4 * time.Second
 
-// drain watches the HTTP connections.
+// drain watches all that may bring an HTTP request.
 type drain struct {
 	begun context.Context
 	begin context.CancelFunc
 
-	mu      sync.Mutex
-	open    map[net.Conn]http.ConnState
-	stirred time.Time
+	mu sync.Mutex
+	// open has each connection from when it is accepted until it ends or turns out to carry calls. Nil stands for the port.
+	open map[*socket]activity
+}
+
+type activity struct {
+	state http.ConnState
+	since time.Time
 }
 
 func newDrain() *drain {
-	d := &drain{open: map[net.Conn]http.ConnState{}}
+	d := &drain{open: map[*socket]activity{}}
 	d.begun, d.begin = context.WithCancel(context.Background())
 	return d
 }
 
-func (d *drain) watch(c net.Conn, state http.ConnState) {
+func (d *drain) watch(c *socket, state http.ConnState) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.open[c], d.stirred = state, time.Now()
+	d.open[c] = activity{state, time.Now()}
 	if state == http.StateClosed || state == http.StateHijacked {
 		delete(d.open, c)
 	}
@@ -46,14 +46,12 @@ func (d *drain) watch(c net.Conn, state http.ConnState) {
 func (d *drain) quiet() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	linger := handshakeLinger
-	for _, state := range d.open {
-		if state == http.StateActive {
+	for _, a := range d.open {
+		if a.state == http.StateActive || time.Since(a.since) < idleLinger {
 			return false
 		}
-		linger = idleLinger
 	}
-	return time.Since(d.stirred) >= linger
+	return true
 }
 
 // Drain closes the port, so that clients dial another node, and returns once no HTTP request is under way or ctx ends.
@@ -62,7 +60,7 @@ func (d *drain) quiet() bool {
 func (m *Mux) Drain(ctx context.Context) {
 	m.drain.begin()
 	for !m.drain.quiet() && ctx.Err() == nil {
-		wait.Sleep(ctx, handshakeLinger/10)
+		wait.Sleep(ctx, 10*time.Millisecond)
 	}
 }
 

@@ -60,6 +60,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 		control(c.socket.Conn, dropWhenSilent)
 		switch {
 		case c.protocol == frameProtocol:
+			m.drain.watch(c.socket, http.StateHijacked)
 			c.socket.patience = stallTimeout
 			if c.peer.Role == trust.Node && c.peer.Site == m.site {
 				c.socket.onWrite = m.losses.watch(c.socket.Conn, c.peer.Name)
@@ -69,6 +70,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 			}
 			m.serveFrames(ctx, c)
 		case c.protocol == multiplexProtocol && c.peer.Role == trust.Node:
+			m.drain.watch(c.socket, http.StateHijacked)
 			c.socket.patience = stallTimeout
 			control(c.socket.Conn, tuneForWAN)
 			c.socket.onWrite = govern(c.socket.Conn, true)
@@ -107,7 +109,7 @@ func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handle
 		},
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
-		ConnState:         m.drain.watch,
+		ConnState:         func(c net.Conn, state http.ConnState) { m.drain.watch(c.(*acceptedConn).socket, state) },
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
 	}
