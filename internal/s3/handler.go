@@ -155,6 +155,9 @@ func (r *request) sendError(e *s3err.Error) {
 	if e.Status == http.StatusServiceUnavailable {
 		r.conn.Header().Set("Retry-After", "1")
 	}
+	if errors.Is(e, s3err.Rebuilding) { // The next try then connects anew, and may reach a node that can serve.
+		r.conn.Header().Set("Connection", "close")
+	}
 	if r.method == http.MethodHead || e.Status == http.StatusNotModified {
 		r.conn.start()
 		return

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -162,16 +163,18 @@ func TestReadHeaders(t *testing.T) {
 	}
 }
 
+func retryAtOnce(o *sdk.Options) {
+	o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) {
+		o.Backoff = retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
+	})
+}
+
 func TestStoreErrorsMakeClientsRetryOrStop(t *testing.T) {
 	for cause, attempts := range map[error]int64{s3err.Full: 1, s3err.Rebuilding: 3, s3err.Overloaded: 3, errors.New("private detail"): 3} {
 		s := newSite(t, func(s *site, _ *s3.Config) {
 			s.store.onStage = func() error { return fmt.Errorf("staging: %w", cause) }
 		})
-		client := s3test.Client(s.server, s.owner, func(o *sdk.Options) {
-			o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) {
-				o.Backoff = retry.BackoffDelayerFunc(func(int, error) (time.Duration, error) { return 0, nil })
-			})
-		})
+		client := s3test.Client(s.server, s.owner, retryAtOnce)
 		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: new("backups"), Key: new("k"), Body: strings.NewReader("data")})
 		want, ok := errors.AsType[*s3err.Error](cause)
 		if !ok {
@@ -180,6 +183,16 @@ func TestStoreErrorsMakeClientsRetryOrStop(t *testing.T) {
 		if s3test.Code(err) != want.Code || s.store.staged.Load() != attempts || strings.Contains(err.Error(), "private") {
 			t.Errorf("%v: got %v after %d attempts", cause, err, s.store.staged.Load())
 		}
+	}
+}
+
+func TestANodeThatCannotServeSendsItsClientElsewhere(t *testing.T) {
+	s := newSite(t, func(s *site, _ *s3.Config) { s.store.onStage = func() error { return s3err.Rebuilding } })
+	var connections atomic.Int64
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{TLSHandshakeStart: func() { connections.Add(1) }})
+	client := s3test.Client(s.server, s.owner, retryAtOnce)
+	if _, err := client.PutObject(ctx, &sdk.PutObjectInput{Bucket: new("backups"), Key: new("k"), Body: strings.NewReader("data")}); err == nil || connections.Load() < 2 {
+		t.Errorf("three tries made %d connections, and gave %v", connections.Load(), err)
 	}
 }
 
