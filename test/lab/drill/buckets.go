@@ -62,18 +62,22 @@ func (w *workload) wipes() []checker.Event {
 	return slices.DeleteFunc(w.history.History().Events, func(e checker.Event) bool { return e.Effect != checker.SiteWiped })
 }
 
-// allDestroyed reports whether at some moment every site was empty or being rebuilt.
-func (w *workload) allDestroyed() bool {
+// allDestroyed returns the first moment at which every site was empty or being rebuilt, or zero.
+func (w *workload) allDestroyed() time.Time {
 	wipes := w.wipes()
-	return slices.ContainsFunc(wipes, func(last checker.Event) bool {
+	slices.SortFunc(wipes, func(a, b checker.Event) int { return cmp.Compare(a.Start, b.Start) })
+	for _, last := range wipes {
 		empty := map[string]bool{}
 		for _, e := range wipes {
 			if e.Rebuilt && e.Start <= last.Start && last.Start <= e.End {
 				empty[e.Site] = true
 			}
 		}
-		return len(empty) == len(w.sites)
-	})
+		if len(empty) == len(w.sites) {
+			return time.Now().Add(last.Start - w.history.Now())
+		}
+	}
+	return time.Time{}
 }
 
 func (b *bucketLoad) actors() (actors []actor) {

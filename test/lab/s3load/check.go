@@ -32,10 +32,7 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 	}
 	for _, f := range l.folders {
 		counts.Answered, counts.Unanswered = counts.Answered+len(f.history)-f.unanswered, counts.Unanswered+f.unanswered
-		if l.gone && !l.forgot(f.writer) && f.lately != (contents{}) {
-			l.complain("linear", "the bucket is gone, with confirmed writes to %s", f.prefix)
-		}
-		if l.gone && !l.forgot(f.writer) || porcupine.CheckOperations(model, l.untilWiped(f)) {
+		if l.isLinear(f) {
 			continue
 		}
 		l.complain("linear", "the history of %s is not linearizable", f.prefix)
@@ -44,6 +41,16 @@ func (l *Load) Check(ctx context.Context, rng *rand.Rand, sites []string, within
 		}
 	}
 	return counts, l.problems
+}
+
+// isLinear checks a folder's history. A bucket that went with all its sites must have been missing from then on.
+func (l *Load) isLinear(f *folder) bool {
+	if !l.gone || f.since.Before(l.Destroyed) {
+		return porcupine.CheckOperations(model, l.untilWiped(f))
+	}
+	return !slices.ContainsFunc(l.untilWiped(f), func(op porcupine.Operation) bool {
+		return op.Output != output{} && op.Output != output{status: http.StatusNotFound}
+	})
 }
 
 // untilWiped returns a folder's history as it stood when its site began to be wiped, or else all of it.
@@ -65,7 +72,7 @@ func (l *Load) settled(ctx context.Context, rng *rand.Rand, sites []string) erro
 	var all []Listed
 	for i, site := range sites {
 		listed, err := l.ListAll(ctx, l.anyNode(rng, site), "")
-		if err != nil && (!l.Destroyed || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
+		if err != nil && (l.Destroyed.IsZero() || !strings.Contains(err.Error(), "<Code>NoSuchBucket<")) {
 			return fmt.Errorf("%s can't list the bucket: %w", site, err)
 		}
 		if i > 0 && l.gone != (err != nil) {

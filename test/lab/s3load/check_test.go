@@ -26,3 +26,28 @@ func TestAWipeExcusesNoEarlierAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketMayBeMissingOnlyFromWhenAllSitesWereDestroyed(t *testing.T) {
+	const destroyed = 100
+	for name, c := range map[string]struct {
+		at           int64
+		verb         string
+		status       int
+		gone, linear bool
+	}{
+		"missing afterwards":  {110, http.MethodPut, http.StatusNotFound, true, true},
+		"missing before":      {90, http.MethodPut, http.StatusNotFound, true, false},
+		"missing for a while": {110, http.MethodPut, http.StatusNotFound, false, false},
+		"a PUT afterwards":    {110, http.MethodPut, http.StatusOK, true, false},
+		"a DELETE afterwards": {110, http.MethodDelete, http.StatusNoContent, true, false},
+	} {
+		for _, wipedAgain := range []bool{false, true} {
+			at := time.Unix(c.at, 0)
+			l := &Load{Destroyed: time.Unix(destroyed, 0), gone: c.gone, Wiped: func(string, time.Time) (time.Time, bool) { return at.Add(time.Minute), wipedAgain }}
+			op := porcupine.Operation{Input: input{verb: c.verb, etag: "a"}, Output: output{status: c.status}, Return: 1}
+			if got := l.isLinear(&folder{writer: writer{since: at}, history: []operation{{op, at, at}}}); got != c.linear {
+				t.Errorf("%s, wiped again %t: the check says %t", name, wipedAgain, got)
+			}
+		}
+	}
+}

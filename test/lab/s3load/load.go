@@ -25,11 +25,11 @@ type Load struct {
 	// Wiped reports whether a site has been rolled back or emptied since a time, and when the first such fault began.
 	// From then on the site may lack what it had written or shown.
 	Wiped func(site string, since time.Time) (began time.Time, wiped bool)
-	// Destroyed says that every site was emptied before any was rebuilt, so that the bucket itself may be gone.
-	Destroyed bool
+	// Destroyed, unless it is zero, is when every site was first empty at once, so that the bucket itself may be gone.
+	Destroyed time.Time
 
 	ticks atomic.Int64
-	// gone says that the bucket has vanished. No PUT may then have been confirmed since its site was last wiped.
+	// gone says that the bucket has vanished.
 	gone bool
 
 	mu      sync.Mutex
