@@ -17,3 +17,6 @@ func (s *Store) LowerLimits() { s.manySeals, s.sealSlowly = ManySeals, SealSlowl
 func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {
 	return s.sealing.hold(ctx, id)
 }
+
+// HoldBriefly makes every merge a long one. It must be called before Run.
+func (s *Store) HoldBriefly() { s.firstHold = 100 * time.Microsecond }

@@ -1,6 +1,7 @@
 package buckets
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
@@ -46,18 +46,18 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 	if err != nil {
 		return err
 	}
-	return s.commit(ctx, nodes, journal.Step{Bucket: id, From: h.Seal, UpTo: h.LastPage}, next, nil)
+	return s.commit(ctx, nodes, journal.Step{Bucket: id, From: h.Seal, UpTo: h.LastPage}, Next{State: &next})
 }
 
-// commit takes a step to a new seal of a state, which was made from the bucket's seal and some others.
-func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, others []record.ID) error {
-	state, proof, err := s.prove(ctx, nodes, step, state)
+// commit takes a step to a new seal of next.State.
+func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, next Next) error {
+	state, proof, err := s.prove(ctx, nodes, step, *next.State, cmp.Or(next.Like, step.From))
 	if err != nil {
 		return err
 	}
 	seal := state.Seal(step.Bucket)
 	seal.Time, seal.Key = s.now(), nodes.key
-	seal.Parents = slices.DeleteFunc(append([]record.ID{step.From}, others...), record.ID.IsZero)
+	seal.Parents = slices.DeleteFunc(append([]record.ID{step.From}, next.With...), record.ID.IsZero)
 	slices.SortFunc(seal.Parents, record.ID.Compare)
 	seal.Parents = slices.Compact(seal.Parents)
 	return s.Gate.Present(ctx, seal.Host, proof, func(claim gate.Claim) error {
@@ -67,13 +67,13 @@ func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, sta
 }
 
 // prove has the gate prove a state, or what mend leaves of it.
-func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, state tree.State) (tree.State, *gate.Proof, error) {
+func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, base record.ID) (tree.State, *gate.Proof, error) {
 	for {
 		if err := nodes.Flush(ctx); err != nil {
 			return state, nil, err
 		}
 		var missing []chunk.Name
-		check := gate.Check{Root: state.Root, Base: step.From, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
+		check := gate.Check{Root: state.Root, Base: base, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
 			if !held {
 				missing = append(missing, item.Name)
 			}
@@ -94,84 +94,6 @@ func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, stat
 			return state, nil, err
 		}
 	}
-}
-
-// Next says what takes the place of a bucket's seal. The zero value leaves it.
-type Next struct {
-	// Switch is a seal that the site lists.
-	Switch record.ID
-	// State, if set, is sealed instead. It was made from the bucket's seal and those in With.
-	State *tree.State
-	With  []record.ID
-	// Points are made in the same entry of the site's log.
-	Points []catalog.Point
-}
-
-// Replace changes a bucket's tree in one entry of the site's log. It holds back the bucket's writes, seals them, and
-// gives choose that seal, which is zero if there is none. Only the leader can hold writes back: elsewhere they make it fail.
-func (s *Store) Replace(ctx context.Context, id bucket.ID, choose func(ctx context.Context, seal record.ID, state tree.State, nodes tree.Nodes) (Next, error)) error {
-	endSealing, err := s.sealing.hold(ctx, id)
-	if err != nil {
-		return err
-	}
-	defer endSealing()
-	if s.waitsForDeletes(id) { // A try would only hold those back.
-		return errLostObjects
-	}
-	resumeWrites, err := s.deciding.hold(ctx, id)
-	if err != nil {
-		return err
-	}
-	defer resumeWrites()
-	if err := s.seal(ctx, id, false); err != nil {
-		return err
-	}
-	var h journal.Head
-	s.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
-	nodes := s.newNodes(ctx)
-	defer nodes.close()
-	next, err := choose(ctx, h.Seal, h.State, nodes)
-	step := journal.Step{Bucket: id, From: h.Seal, UpTo: h.SealedPage, Replaces: true, Switch: next.Switch, Points: next.Points}
-	if err == nil {
-		step.Arrivals, err = s.arrivals(ctx, nodes, id, next)
-	}
-	switch {
-	case err != nil:
-		return err
-	case next.State != nil:
-		return s.commit(ctx, nodes, step, *next.State, next.With)
-	case next.Switch.IsZero() && len(next.Points) == 0:
-		return nil
-	}
-	return s.Journal.Advance(ctx, step)
-}
-
-// arrivals returns the writes whose locks begin to count at this site if the bucket becomes next.
-func (s *Store) arrivals(ctx context.Context, nodes *nodes, id bucket.ID, next Next) (a journal.Arrivals, err error) {
-	var state tree.State
-	if next.State != nil {
-		state = *next.State
-	} else {
-		s.Group.Look(func(r kv.Reader) {
-			if e, known := s.Catalog.Lookup(r, next.Switch); known {
-				state, err = tree.StateOf(&e.Snapshot)
-			}
-		})
-	}
-	if err != nil || !state.Info().Locking {
-		return a, err
-	}
-	if err := nodes.Flush(ctx); err != nil {
-		return a, err
-	}
-	vector, err := state.Vector(ctx, nodes)
-	if err != nil {
-		return a, err
-	}
-	s.Group.Look(func(r kv.Reader) { a.Writes = journal.Unnoted(r, id, vector) })
-	now, err := s.Clock.Now()
-	a.Running = now.Running
-	return a, err
 }
 
 // Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket

@@ -63,8 +63,8 @@ type Store struct {
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]
 	// These are the constants of their names, except in tests.
-	manySeals  int
-	sealSlowly time.Duration
+	manySeals             int
+	sealSlowly, firstHold time.Duration
 	// life ends when Run does.
 	life context.Context
 	end  context.CancelFunc
@@ -82,7 +82,7 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly,
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly, firstHold: firstHold,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.

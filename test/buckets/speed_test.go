@@ -3,6 +3,7 @@
 package buckets
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -21,9 +22,10 @@ import (
 )
 
 var (
-	putRate  = flag.Int("put-rate", 3000, "the PUTs a second that BenchmarkSmallPuts offers")
-	putsFor  = flag.Duration("puts-for", 20*time.Second, "how long it does so")
-	putsInto = flag.Int("puts-into", 1, "over how many buckets it spreads them")
+	putRate   = flag.Int("put-rate", 3000, "the PUTs a second that BenchmarkSmallPuts offers")
+	putsFor   = flag.Duration("puts-for", 20*time.Second, "how long it does so")
+	putsInto  = flag.Int("puts-into", 1, "over how many buckets it spreads them")
+	putsApart = flag.Int("puts-apart", 100_000, "the PUTs of each site in BenchmarkMerge")
 )
 
 // BenchmarkSmallPuts offers six nodes new objects of 4 KiB at a fixed rate, and times each from when it was due.
@@ -94,4 +96,52 @@ func BenchmarkSmallPuts(b *testing.B) {
 	if want := len(took) * 4 / 5; listed != want {
 		b.Errorf("the buckets list %d of the %d new keys", listed, want)
 	}
+}
+
+// BenchmarkMerge has two sites add random keys to one bucket during a cut, and times 50 PUTs a second at one of them until it has merged.
+func BenchmarkMerge(b *testing.B) {
+	w := start(b, mesh.Config{Sites: 2})
+	var key s3load.Key
+	harness.Check(b, w.Sites[0].Ask(b.Context(), &key, "bucket", "key", "--host", "db"))
+	client := s3load.NewClient(key, "merged", harness.Patience, func(ctx context.Context, _, address string) (net.Conn, error) {
+		return dial(ctx, w.Nodes()[slices.IndexFunc(w.Nodes(), func(n *mesh.Node) bool { return n.Address == address })])
+	})
+	defer client.Close()
+	put := func(site *mesh.Site, name string) {
+		if err := client.Must(b.Context(), key.Endpoints[site.Name][0], http.MethodPut, name, nil, nil); err != nil && !b.Failed() {
+			b.Error(err)
+		}
+	}
+	anyKey := func() string { return fmt.Sprintf("%016x", rand.Uint64()) }
+	w.net.Cut(0, 1)
+	var clients sync.WaitGroup
+	for _, site := range w.Sites {
+		put(site, "")
+		for range 100 {
+			clients.Go(func() {
+				for range *putsApart / 100 {
+					put(site, anyKey())
+				}
+			})
+		}
+		clients.Wait()
+		put(site, site.Name)
+		harness.Check(b, site.Ask(b.Context(), nil, "bucket", "points", "merged", "--host", "db", "--make"))
+	}
+	w.net.Heal()
+	var mu sync.Mutex
+	var slowest time.Duration
+	began := time.Now()
+	for ; client.Must(b.Context(), key.Endpoints[w.Sites[0].Name][0], http.MethodHead, w.Sites[1].Name, nil, nil) != nil; time.Sleep(20 * time.Millisecond) {
+		clients.Go(func() {
+			due := time.Now()
+			put(w.Sites[0], anyKey())
+			mu.Lock()
+			defer mu.Unlock()
+			slowest = max(slowest, time.Since(due))
+		})
+	}
+	b.ReportMetric(time.Since(began).Seconds(), "merged-s")
+	clients.Wait()
+	b.ReportMetric(slowest.Seconds(), "slowest-put-s")
 }

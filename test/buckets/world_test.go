@@ -47,7 +47,7 @@ func quickNetwork(sites int) (*links.Network, error) {
 }
 
 // start gives a test a mesh of its own, to cut or to kill. Sites must be set. It skips the test without root.
-func start(t *testing.T, config mesh.Config) world {
+func start(t testing.TB, config mesh.Config) world {
 	t.Helper()
 	network, err := quickNetwork(config.Sites)
 	if errors.Is(err, links.ErrNoPrivilege) {

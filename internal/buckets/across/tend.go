@@ -18,7 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// A merge holds back the bucket's writes. So the next waits restFactor times as long as it took, and longestRest at most.
+// A merge holds back the bucket's seals, and at first its writes. So the next waits restFactor times as long as it took, and longestRest at most.
 const restFactor, longestRest = 4, 5 * time.Second
 
 // A clash leaves two restore points that only an operator can release. So the next merge also waits
@@ -99,12 +99,10 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 }
 
 func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
-	var merged, clash bool
-	began := time.Now()
-	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, _ tree.State, nodes tree.Nodes) (buckets.Next, error) {
+	m, began := &merge{}, time.Now()
+	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		var v *view
-		var shared bool
-		t.Group.Look(func(r kv.Reader) { v, shared = look(r, t.Catalog, id), isShared(r, id) }) // Replace may have sealed more writes.
+		t.Group.Look(func(r kv.Reader) { v, m.shared = look(r, t.Catalog, id), isShared(r, id) }) // Replace may have sealed more writes.
 		step, err := v.Adopt(ctx, nodes)
 		switch {
 		case err != nil || step.Other == nil:
@@ -112,26 +110,50 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		case step.Merged == nil:
 			return buckets.Next{Switch: step.Other.ID}, nil
 		}
-		merged = true
-		next := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}
-		if clash = step.Clash && !shared; clash {
-			now := clock.Now()
-			next.Points = []catalog.Point{{Seal: head, Time: now, Clash: true}, {Seal: step.Other.ID, Time: now, Clash: true}}
-		}
-		return next, nil
+		return m.next(head, state, step), nil
 	})
 	rest := wait.Times(restFactor, began, longestRest)
-	if clash && err == nil {
+	if m.clashed && err == nil {
 		name := catalog.BucketName{Host: id.Owner, Bucket: id.Name}
 		t.Group.Look(func(r kv.Reader) {
 			rest += min(time.Duration(t.Catalog.Clashes(r, name)[name])*clashRest, longestClashRest)
 		})
 		t.Log.Warn("sites changed a bucket while apart, and both of its states are now restore points", "host", id.Owner, "bucket", id.Name)
 	}
-	if merged {
+	if m.begun {
 		t.rested.Store(id, time.Now().Add(rest))
 	}
 	return err
+}
+
+// merge is the taking in of one seal, over as many rounds as it needs to catch up with the site's own writes.
+type merge struct{ shared, begun, clashed bool }
+
+// next ends a round that has merged the bucket's seal with another.
+func (m *merge) next(head record.ID, base tree.State, step seals.Step) buckets.Next {
+	next, now := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}, clock.Now()
+	m.begun, m.clashed = true, m.clashed || step.Clash && !m.shared
+	if m.clashed { // Its last writes may name what an earlier round has dropped.
+		next.Points = append(next.Points, catalog.Point{Seal: head, Time: now, Clash: true})
+	}
+	if m.clashed && step.Clash {
+		next.Points = append(next.Points, catalog.Point{Seal: step.Other.ID, Time: now, Clash: true})
+	}
+	if step.Other.State.Covers(*step.Merged) { // The head was only too old to compare, so no test for a clash has run.
+		return next
+	}
+	next.CatchUp = func(sealed record.ID, merged tree.State) buckets.Chooser {
+		return func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
+			again, clash, err := tree.MergeSince(ctx, nodes, base, merged, state)
+			if err != nil {
+				return buckets.Next{}, err
+			}
+			next := m.next(head, state, seals.Step{Other: &seals.Seal{ID: sealed, State: merged}, Merged: &again, Clash: clash})
+			next.Like = sealed
+			return next, nil
+		}
+	}
+	return next
 }
 
 func (t *tender) empty(ctx context.Context, id bucket.ID, point *seals.Seal) error {
@@ -140,7 +162,7 @@ func (t *tender) empty(ctx context.Context, id bucket.ID, point *seals.Seal) err
 		if err != nil || emptied.Root == state.Root {
 			return buckets.Next{}, err
 		}
-		return buckets.Next{State: &emptied}, nil
+		return buckets.Next{State: &emptied, SameWrites: true}, nil
 	})
 	if err == nil {
 		t.emptied.Store(id, point.ID)

@@ -23,6 +23,8 @@ type Step struct {
 	UpTo uint64
 	// Replaces says that the next seal has more than those pages, or less. The bucket must then have no pages.
 	Replaces bool
+	// OrBeside says that if it has pages all the same, the site lists Commit and the Points, and the bucket stays as it is.
+	OrBeside bool `cbor:",omitzero"`
 	// The next seal is Commit, with Claim, or else the listed seal Switch, or else From.
 	Commit *record.Snapshot `cbor:"-"`
 	Claim  gate.Claim
@@ -53,13 +55,18 @@ func (j *Journal) Advance(ctx context.Context, s Step) error {
 func (u rules) advance() consensus.Command[step, rpc.Empty] {
 	return consensus.Change("bucket.advance", func(tx kv.Tx, s *step) error {
 		was := Load(tx, s.Bucket)
-		if was.Seal != s.From || s.UpTo < was.SealedPage || s.Replaces && !was.IsSealed() {
+		overtaken := s.Replaces && !was.IsSealed()
+		if was.Seal != s.From || s.UpTo < was.SealedPage || overtaken && !s.OrBeside {
 			return ErrMoved
 		}
 		for _, p := range s.Points {
 			if err := u.catalog.CommitPoint(tx, p); err != nil {
 				return err
 			}
+		}
+		if overtaken {
+			_, err := u.nextSeal(tx, s)
+			return err
 		}
 		s.Arrivals.note(tx, s.Bucket)
 		h := was

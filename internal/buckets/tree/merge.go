@@ -15,9 +15,22 @@ import (
 // They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
 // That needs no common key: one may have pruned the data that the other's new index names. A clash does not change the result.
 func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
-	m := &merger{nodes: nodes}
+	return (&merger{nodes: nodes}).merge(ctx, ours, theirs)
+}
+
+// MergeSince is Merge for two states that were both made from base, where ours has no write that theirs has gained since.
+// Its work grows only with the versions of the keys that theirs has changed, and it looks for a clash only in those.
+func MergeSince(ctx context.Context, nodes Nodes, base, ours, theirs State) (merged State, clash bool, err error) {
+	since, err := readFolders(ctx, nodes, base.Root)
+	if err != nil {
+		return State{}, false, err
+	}
+	return (&merger{nodes: nodes, base: map[string]manifest.Entry{since.versions.Name: since.versions, since.removed.Name: since.removed}}).merge(ctx, ours, theirs)
+}
+
+func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, clash bool, err error) {
 	for side, s := range []State{ours, theirs} {
-		if m.seen[side], err = s.Vector(ctx, nodes); err != nil {
+		if m.seen[side], err = s.Vector(ctx, m.nodes); err != nil {
 			return State{}, false, err
 		}
 	}
@@ -55,6 +68,8 @@ type merger struct {
 	seen   [2]record.Vector
 	totals Totals
 	clash  bool
+	// base has the key lists of the base of MergeSince, by name.
+	base map[string]manifest.Entry
 }
 
 // pair is one version as each side has it, or nil where it does not.
@@ -85,8 +100,54 @@ func (m *merger) trees(ctx context.Context, ours, theirs State) (State, error) {
 	return State{Root: root, Totals: m.totals}, err
 }
 
-// differences visits the versions in which two key lists differ, in order.
+// differences is compare. With a base, it leaves out the keys that theirs has as the base does, since ours has settled those.
 func (m *merger) differences(ctx context.Context, ours, theirs manifest.Entry, visit func(pair) error) error {
+	if m.base == nil {
+		return m.compare(ctx, ours, theirs, visit)
+	}
+	sides, last := [2]*manifest.Cursor{manifest.NewCursor(m.nodes, &ours), manifest.NewCursor(m.nodes, &theirs)}, ""
+	return m.compare(ctx, m.base[theirs.Name], theirs, func(changed pair) error {
+		if changed.either().key == last {
+			return nil
+		}
+		last = changed.either().key
+		return compareKey(ctx, sides, last, visit)
+	})
+}
+
+// compareKey is compare for one key.
+func compareKey(ctx context.Context, sides [2]*manifest.Cursor, key string, visit func(pair) error) (err error) {
+	for from, to := manifest.BeforeKey(key), manifest.AfterKey(key); ; {
+		var next [2]*manifest.Entry
+		name := to
+		for side, c := range sides {
+			if next[side], err = c.From(ctx, from); err != nil {
+				return err
+			} else if next[side] != nil {
+				name = min(name, next[side].Name)
+			}
+		}
+		if name == to {
+			return nil
+		}
+		var p pair
+		for side, e := range next {
+			if e != nil && e.Name == name && err == nil {
+				p[side], err = decodeVersion(e)
+			}
+		}
+		if err == nil && (p[0] == nil || p[1] == nil || next[0].Object != next[1].Object) {
+			err = visit(p)
+		}
+		if err != nil {
+			return err
+		}
+		from = name + "\x00"
+	}
+}
+
+// compare visits the versions in which two key lists differ, in order.
+func (m *merger) compare(ctx context.Context, ours, theirs manifest.Entry, visit func(pair) error) error {
 	top := manifest.Change{Path: manifest.NewPath("/"), Old: &ours, New: &theirs}
 	return manifest.Compare(ctx, m.nodes, m.nodes, top, nil, func(c manifest.Change) (err error) {
 		if c.Path.Depth() == 0 {

@@ -1,0 +1,142 @@
+package buckets
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// firstHold is how long the first round of Replace holds writes back. Each further round may take twice as long, so that one ends it.
+const firstHold = time.Second
+
+// Chooser is given a bucket's seal, which is zero if there is none, and its state.
+type Chooser func(ctx context.Context, seal record.ID, state tree.State, nodes tree.Nodes) (Next, error)
+
+// Next says what takes the place of a bucket's seal. The zero value leaves it.
+type Next struct {
+	// Switch is a seal that the site lists.
+	Switch record.ID
+	// State, if set, is sealed instead. It was made from the bucket's seal and those in With.
+	State *tree.State
+	With  []record.ID
+	// Like is the seal from which State differs least, unless that is the bucket's.
+	Like record.ID
+	// SameWrites says that State has the writes of the bucket's seal and no others, so later writes can follow it as they are.
+	SameWrites bool
+	// CatchUp, if set, has State sealed although later writes keep the bucket from showing it. Given that seal, it returns the next round.
+	CatchUp func(sealed record.ID, state tree.State) Chooser
+	// Points are made in the same entry of the site's log.
+	Points []catalog.Point
+}
+
+// Replace changes a bucket's tree in one entry of the site's log. It holds back the bucket's writes, seals them, and calls choose.
+// If that takes long, writes go on, and another round takes them in. Only the leader can hold writes back: elsewhere they can make it fail.
+func (s *Store) Replace(ctx context.Context, id bucket.ID, choose Chooser) error {
+	endSealing, err := s.sealing.hold(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer endSealing()
+	if s.waitsForDeletes(id) { // A try would only hold those back.
+		return errLostObjects
+	}
+	for hold := s.firstHold; ; hold *= 2 {
+		if choose, err = s.round(ctx, id, choose, hold); choose == nil || err != nil {
+			return err
+		}
+		if err := s.seal(ctx, id, false); err != nil { // This leaves few to seal while writes wait.
+			return err
+		}
+	}
+}
+
+// round returns the next round, or nil if none is needed.
+func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold time.Duration) (Chooser, error) {
+	resumeWrites, err := s.deciding.hold(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	resumeWrites = sync.OnceFunc(resumeWrites)
+	defer resumeWrites()
+	holding := time.AfterFunc(hold, resumeWrites)
+	defer holding.Stop()
+	if err := s.seal(ctx, id, false); err != nil {
+		return nil, err
+	}
+	var h journal.Head
+	s.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
+	nodes := s.newNodes(ctx)
+	defer nodes.close()
+	next, err := choose(ctx, h.Seal, h.State, nodes)
+	if err == nil {
+		err = s.advance(ctx, nodes, id, &h, next)
+	}
+	if errors.Is(err, journal.ErrMoved) && !holding.Stop() {
+		return choose, nil
+	}
+	if err != nil || next.CatchUp == nil {
+		return nil, err
+	}
+	var sealed catalog.Entry
+	s.Group.Look(func(r kv.Reader) {
+		h = journal.Load(r, id)
+		sealed, _ = s.Catalog.ByKey(r, nodes.key)
+	})
+	if sealed.ID == h.Seal {
+		return nil, nil
+	}
+	state, err := tree.StateOf(&sealed.Snapshot) // It may have been mended.
+	return next.CatchUp(sealed.ID, state), err
+}
+
+func (s *Store) advance(ctx context.Context, nodes *nodes, id bucket.ID, h *journal.Head, next Next) (err error) {
+	step := journal.Step{
+		Bucket: id, From: h.Seal, UpTo: h.SealedPage, Switch: next.Switch, Points: next.Points,
+		Replaces: !next.SameWrites, OrBeside: next.CatchUp != nil,
+	}
+	switch step.Arrivals, err = s.arrivals(ctx, nodes, id, next); {
+	case err != nil:
+		return err
+	case next.State != nil:
+		return s.commit(ctx, nodes, step, next)
+	case next.Switch.IsZero() && len(next.Points) == 0:
+		return nil
+	}
+	return s.Journal.Advance(ctx, step)
+}
+
+// arrivals returns the writes whose locks begin to count at this site if the bucket becomes next.
+func (s *Store) arrivals(ctx context.Context, nodes *nodes, id bucket.ID, next Next) (a journal.Arrivals, err error) {
+	var state tree.State
+	if next.State != nil {
+		state = *next.State
+	} else {
+		s.Group.Look(func(r kv.Reader) {
+			if e, known := s.Catalog.Lookup(r, next.Switch); known {
+				state, err = tree.StateOf(&e.Snapshot)
+			}
+		})
+	}
+	if err != nil || !state.Info().Locking {
+		return a, err
+	}
+	if err := nodes.Flush(ctx); err != nil {
+		return a, err
+	}
+	vector, err := state.Vector(ctx, nodes)
+	if err != nil {
+		return a, err
+	}
+	s.Group.Look(func(r kv.Reader) { a.Writes = journal.Unnoted(r, id, vector) })
+	now, err := s.Clock.Now()
+	a.Running = now.Running
+	return a, err
+}
