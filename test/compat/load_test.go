@@ -5,29 +5,19 @@ package compat
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"testing"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
-	"github.com/meshvault/meshvault/test/lab/s3load"
 )
 
 // noise returns bytes that do not compress, the same for the same name.
@@ -39,55 +29,10 @@ func noise(name string, size int) []byte {
 	return data
 }
 
-// bucket is a site's, with Amazon's client. That repeats no request. It connects to any node that will, as through a DNS name for them all.
-type bucket struct {
-	*sdk.Client
-	name *string
-}
-
-func newBucket(t *testing.T, site *mesh.Site, nodes ...*mesh.Node) bucket {
-	var key s3load.Key
-	harness.Check(t, site.Ask(t.Context(), &key, "bucket", "key", "--host", "s3-"+site.Name))
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(key.CA))
-	transport := &http.Transport{ExpectContinueTimeout: harness.Patience, DialTLSContext: func(ctx context.Context, _, _ string) (c net.Conn, err error) {
-		for _, i := range rand.Perm(len(nodes)) {
-			if c, err = (&tls.Dialer{Config: &tls.Config{RootCAs: roots}}).DialContext(ctx, "tcp", nodes[i].Address); err == nil {
-				break
-			}
-		}
-		return c, err
-	}}
-	t.Cleanup(transport.CloseIdleConnections)
-	b := bucket{sdk.New(sdk.Options{
-		BaseEndpoint: new("https://" + nodes[0].Address), HTTPClient: &http.Client{Transport: transport}, UsePathStyle: true, Region: key.Region, Retryer: aws.NopRetryer{},
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
-			return aws.Credentials{AccessKeyID: key.AccessKey, SecretAccessKey: key.SecretKey}, nil
-		}),
-	}), new("of-" + site.Name)}
-	_, err := b.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: b.name})
-	harness.Check(t, err)
-	return b
-}
-
 // client saves data under a name, and reads it back by what that returned.
 type client interface {
 	save(ctx context.Context, name string, data []byte) (handle string, err error)
 	read(ctx context.Context, handle string) ([]byte, error)
-}
-
-func (b bucket) save(ctx context.Context, name string, data []byte) (string, error) {
-	_, err := b.PutObject(ctx, &sdk.PutObjectInput{Bucket: b.name, Key: &name, Body: bytes.NewReader(data)})
-	return name, err
-}
-
-func (b bucket) read(ctx context.Context, name string) ([]byte, error) {
-	out, err := b.GetObject(ctx, &sdk.GetObjectInput{Bucket: b.name, Key: &name})
-	if err != nil {
-		return nil, err
-	}
-	defer out.Body.Close()
-	return io.ReadAll(out.Body)
 }
 
 // host backs a file up to one site, or a command's output if it streams.

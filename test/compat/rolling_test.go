@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/version"
@@ -66,9 +67,11 @@ func (l *load) install(program string, nodes ...*mesh.Node) {
 	for _, n := range nodes {
 		l.stopSafely(n)
 		n.Program = program
+		lastStart.Store(new(time.Now()))
 		harness.Check(l.t, n.Start())
 		l.awaitStatus(n.Site, "to be healthy", func(s status) bool { return s.Healthy })
 		l.awaitRound()
+		lastStart.Store(nil)
 	}
 }
 
@@ -83,6 +86,8 @@ func (l *load) stopSafely(n *mesh.Node) {
 // demandRefusal starts a node with a program that must stop, and say why.
 func demandRefusal(t *testing.T, n *mesh.Node, program string) {
 	t.Helper()
+	unnamed.Store(n, true) // A program that must not join can answer no request.
+	defer unnamed.Delete(n)
 	harness.Check(t, os.Truncate(n.LogFile, 0))
 	n.Program = program
 	harness.Check(t, n.Start())
@@ -104,7 +109,10 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 	l := newLoad(operator{t, next})
 	defer l.stop()
 	for _, site := range []*mesh.Site{first, second} {
-		l.add("s3", site.Name, newBucket(t, site, site.Nodes...))
+		l.add("s3", site.Name, newBucket(t, "steady", site.Nodes...))
+		anew := newBucket(t, "anew", site.Nodes...)
+		anew.transport.DisableKeepAlives = true // So it often meets a node that is stopping or starting.
+		l.add("s3-anew", site.Name, anew)
 		for kind, h := range map[string]host{"old-host": {program: old}, "old-stream": {program: old, streams: true}, "new-host": {program: next}} {
 			h.site, h.name, h.dir = site, kind+"-"+site.Name, t.TempDir()
 			l.add(kind, site.Name, h)

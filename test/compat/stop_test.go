@@ -20,7 +20,7 @@ func TestALeaderThatIsToldToStopFinishesItsS3Requests(t *testing.T) {
 	site := harness.Start(t, mesh.Config{Sites: 1}).Sites[0]
 	leader := harness.Leader(t, site)
 	through := []*mesh.Node{leader}
-	b, data := newBucket(t, site, through...), noise("more than the sockets hold", 32<<20)
+	b, data := newBucket(t, "large", through...), noise("more than the sockets hold", 32<<20)
 	_, err := b.save(t.Context(), "down", data)
 	harness.Check(t, err)
 
