@@ -35,3 +35,8 @@ After that fix, ten seeds with 188 faults on two to four sites had no violation.
 - The gate does look up all of a deleted object's chunks, once at each site, since the object has moved to the hidden folder. After the delete of 300 MiB, the next write showed at the other site in 1.3 s, of which a second was the pause between seals. Larger objects were not tried.
 - `ls`, `diff` and `restore` of a restore point show its tree as it is stored, with escaped keys and version IDs. No key led outside the target.
 - `usage` counts a bucket's copies of one object in full under "would free": 18 GiB for 308 MiB that were stored.
+
+## A bucket that went with all its sites
+
+Such a bucket answers a PUT with 404, which the model of a folder does not allow. The check skipped those folders, unless their site was wiped once more, and then it raised a false alarm.
+It now demands of every folder that was begun after the destruction that each answer was 404. That also catches a confirmed delete or a read, which it used to skip. The cause was found in the code, and is shown by a written history and not by a seed.

@@ -53,4 +53,4 @@ Four of those megabytes are bodies. The guess was that the deeper tree cost the 
 
 ## What is left
 
-- A bucket whose list of keys is lost at every site can't go on. [Lost objects](lost-objects.md) no longer stop it for good.
+- A deleted bucket keeps its last seal. Only that seal's vector says that the objects were deleted. Without it, a site that is rolled back would seal its old state anew, and a merge would put the old objects into a new bucket of that name. We prefer the leak.

@@ -19,4 +19,15 @@ A seal that no site lists is made again without a new write. Otherwise the loss 
 
 Each try checks the whole tree, since the base is damaged, and a stuck bucket is tried at least every 30 s. That was not measured on a large bucket.
 
-A lost node of the list of keys is [still open](../docs/known-issues.md). Nobody knows which keys it had, or whether they were locked, so only an operator could give them up.
+## A lost part of the list of keys
+
+Nobody knows which keys a lost node had, or whether they were locked, so only an operator can give them up, with `bucket accept-loss`. Again only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Go on unasked | A program would be told that a confirmed object does not exist, and might begin its repository again. |
+| Go back to the last whole state | An old leaf is in every state, so there may be none, and one leaf would cost the whole bucket. |
+| Drop the lost ranges | The likeliest loss is the newest pack before it has been copied, and that has the top node. The bucket would be empty, and the other sites would switch from their whole copies to it. |
+| Fill the lost ranges from the other seals and restore points, at any site | Chosen. A parent gives the exact range of a lost node, so nothing outside it changes. An object that was deleted since the last point can return, which errs towards keeping data. |
+
+It reads and writes the whole tree, one node at a time, and once more for each level at which it finds lost bytes. That was not measured on a large bucket. The drill and the simulation never lose data at every site, so they do not reach it.

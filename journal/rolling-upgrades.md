@@ -39,6 +39,18 @@ connection is open, so a client that is at work is told with a reply. One that w
 
 In one of the next four runs a node that had just started answered 503, before it had joined. It now holds S3 requests for up to 10 s from its start.
 
+### What a review found
+
+A model that wrote none of the code looked for more ways in which one request could fail.
+
+- **The node knew of a connection only after its handshake,** and allowed 250 ms for any that it had not seen. A client on a long link or a busy machine lost its first request. A connection now counts from when it is accepted, and that allowance is gone.
+- **A 503 from a node that had not joined left the connection open,** so all of a client's tries went to that node. It now ends the connection.
+- **The test's client could reach the old program in the 0.1 s before that was refused.** With ten refusals and a new connection every millisecond, the first run failed. A program that must not join can answer nothing, so the test now takes that node out of the DNS name.
+
+The idle close remains for any server. HTTP/1.1 can announce a close only in a reply (RFC 9112, 9.6), a silent client asks for none, and a stop must end. Section 9.5 describes this very crossing, and 9.3.1 leaves the recovery to the client.
+Closing after every reply would avoid it, at the price of a handshake for each request. So the test's client repeats a request that got no byte of a reply on a used connection, but only if its last request began at least 4 s before.
+It repeats a 503 only from a node that has not caught up 10 s after a start. Real clients repeat both without those conditions. A second client at each site now connects anew for every request.
+
 ## The check
 
 `test/compat` type-checks the program, and lists each field by its place in the bytes: 168 calls and 106 commands in 5,300 lines at first, in 1.5 s.
@@ -49,7 +61,7 @@ Its reach ends at shapes: a command whose effect changes is caught only by the n
 
 The test upgrades three sites of three nodes to a build with new fields in four messages, a new command, a new field of a command, a new
 key in snapshots and a new kind of record. On the way a node goes back, the old program is refused twice, a site is down, and a site is
-rebuilt with the old program. Old and new hosts, streams and an S3 client that repeats no request each save 200 KiB and read it back, in rounds.
+rebuilt with the old program. Old and new hosts, streams and S3 clients each save 200 KiB and read it back, in rounds.
 
 | Run, on four cores of a busy machine | Backups | Objects | Failed | Slowest backup and restore | Slowest PUT and GET |
 |---|---|---|---|---|---|

@@ -14,6 +14,8 @@ var (
 	OpenBucketPoint = rpc.Method[OpenBucketPointRequest, OpenedBucketPoint]{Path: "/v1/buckets/open", Allow: rpc.Admins | rpc.Hosts, MaxBytes: smallMessage}
 	// MakeBucketPoint makes a restore point of what the site shows now.
 	MakeBucketPoint = rpc.Method[NamedBucket, rpc.Empty]{Path: "/v1/buckets/make-point", Allow: rpc.Admins, MaxBytes: smallMessage}
+	// AcceptBucketLoss lets a bucket go on without the parts of its list of keys that no site has.
+	AcceptBucketLoss = rpc.Method[NamedBucket, BucketLoss]{Path: "/v1/buckets/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
 	// DismissClashes leaves the restore points of a bucket's clashes to the retention policies, and returns them.
 	DismissClashes = rpc.Method[NamedBucket, IDs]{Path: "/v1/buckets/dismiss", Allow: rpc.Admins, MaxBytes: smallMessage}
 	ShareBucket    = rpc.Method[ShareBucketRequest, rpc.Empty]{Path: "/v1/buckets/share", Allow: rpc.Admins, MaxBytes: smallMessage}
@@ -74,4 +76,10 @@ type OpenedBucketPoint struct {
 type ShareBucketRequest struct {
 	Bucket NamedBucket `json:"bucket"`
 	Shared bool        `json:"shared"`
+}
+
+// BucketLoss counts a bucket's objects around AcceptBucketLoss.
+type BucketLoss struct {
+	ObjectsBefore int64 `json:"objects_before"`
+	Objects       int64 `json:"objects"`
 }

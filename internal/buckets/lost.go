@@ -26,12 +26,12 @@ var (
 // It asks the other members for them. Those that each says it lacks too are lost, and a seal does without the removed
 // versions that need them. If versions that clients can see need them, it names those, and fails until they are removed.
 func (s *Store) mend(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, missing []chunk.Name) (tree.State, error) {
-	lost, err := s.Replicator.Recover(ctx, missing)
+	lost, err := s.lostAmong(ctx, missing)
 	if err != nil {
 		return state, err
 	}
-	if len(lost) == 0 || !s.Chunks.AllPresent(ctx) {
-		return state, rpc.Errorf(rpc.Unavailable, "the site lacked chunk %s of the bucket", missing[0])
+	if len(lost) == 0 {
+		return state, lacked(missing[0])
 	}
 	loss := journal.Loss{Bucket: step.Bucket, Seal: step.From}
 	mended, err := tree.WithoutLost(ctx, nodes, state, lost, func(v bucket.Version) {
@@ -45,9 +45,22 @@ func (s *Store) mend(ctx context.Context, nodes *nodes, step journal.Step, state
 	case len(loss.Versions) > 0:
 		return state, s.refuseFor(ctx, loss)
 	case mended.Root == state.Root:
-		return state, rpc.Errorf(rpc.Unavailable, "no site has all of the bucket's list of keys")
+		return state, rpc.Errorf(rpc.Unavailable, "no site has all of the bucket's list of keys; see `meshvault bucket accept-loss --help`")
 	}
 	return mended, nil
+}
+
+// lostAmong fetches chunks from the other members, and returns those that no site has.
+func (s *Store) lostAmong(ctx context.Context, missing []chunk.Name) (map[chunk.Name]bool, error) {
+	lost, err := s.Replicator.Recover(ctx, missing)
+	if len(lost) > 0 && !s.Chunks.AllPresent(ctx) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the site lacks part of the bucket, but a node or disk that is away may have it")
+	}
+	return lost, err
+}
+
+func lacked(name chunk.Name) error {
+	return rpc.Errorf(rpc.Unavailable, "the site lacked chunk %s of the bucket", name)
 }
 
 // refuseFor records a loss, and returns the error that it gives a seal.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -152,4 +153,35 @@ func TestARemovedVersionIsGivenUpOnlyIfEverySiteLacksIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAcceptedLossOfKeysKeepsWhatAnotherSiteHas(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 2, bucket.Settings{})
+		b := a.other(1)
+		a.put("old", noise(1, 100))
+		b.await("old", string(noise(1, 100)))
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.put("doomed", noise(2, 100))
+		a.awaitSeal()
+		top, err := a.Lead().Store.Nodes().Get(t.Context(), []chunk.Name{a.head().State.Root})
+		a.must(err)
+		a.lose(top[0])
+		a.Restart(0, 1, 2) // They have the tree in memory.
+		a.Settle()
+		if _, _, err := a.Follower().Buckets.AcceptLoss(t.Context(), id); err == nil || !strings.Contains(err.Error(), "can't be asked") {
+			t.Fatalf("during the cut: %v", err)
+		}
+		m.Heal()
+		a.Eventually("the loss to be accepted", func() bool {
+			_, _, err := a.Follower().Buckets.AcceptLoss(t.Context(), id)
+			return err == nil
+		})
+		a.put("new", noise(3, 100))
+		for _, s := range []site{a, b} {
+			s.await("new", string(noise(3, 100)))
+			s.has("old", noise(1, 100))
+			s.isWhole()
+		}
+	})
 }

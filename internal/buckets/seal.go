@@ -69,24 +69,7 @@ func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, nex
 // prove has the gate prove a state, or what mend leaves of it.
 func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, state tree.State, base record.ID) (tree.State, *gate.Proof, error) {
 	for {
-		if err := nodes.Flush(ctx); err != nil {
-			return state, nil, err
-		}
-		var missing []chunk.Name
-		check := gate.Check{Root: state.Root, Base: base, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
-			if !held {
-				missing = append(missing, item.Name)
-			}
-			if len(missing) == mostMissing {
-				return errMuchMissing
-			}
-			return nil
-		}}
-		proof, err := s.Gate.Check(ctx, check)
-		if errors.Is(err, gate.ErrBaseGone) {
-			check.Base = record.ID{}
-			proof, err = s.Gate.Check(ctx, check)
-		}
+		proof, missing, err := s.check(ctx, nodes, state, base, mostMissing)
 		if len(missing) == 0 {
 			return state, proof, err
 		}
@@ -94,6 +77,27 @@ func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, stat
 			return state, nil, err
 		}
 	}
+}
+
+// check returns the gate's proof of a state, or else up to most chunks of it that the site lacks.
+func (s *Store) check(ctx context.Context, nodes tree.Nodes, state tree.State, base record.ID, most int) (proof *gate.Proof, missing []chunk.Name, err error) {
+	if err := nodes.Flush(ctx); err != nil {
+		return nil, nil, err
+	}
+	check := gate.Check{Root: state.Root, Base: base, After: s.Group.Applied(), Found: func(item manifest.Item, held bool) error {
+		if !held {
+			missing = append(missing, item.Name)
+		}
+		if len(missing) == most {
+			return errMuchMissing
+		}
+		return nil
+	}}
+	if proof, err = s.Gate.Check(ctx, check); errors.Is(err, gate.ErrBaseGone) {
+		check.Base = record.ID{}
+		proof, err = s.Gate.Check(ctx, check)
+	}
+	return proof, missing, err
 }
 
 // Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket

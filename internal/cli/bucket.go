@@ -8,7 +8,7 @@ func bucketCommand(a *app) *cobra.Command {
 		bucketListCommand(a),
 		bucketPointsCommand(a),
 		bucketOpenCommand(a),
-		bucketDismissCommand(a),
+		bucketDismissCommand(a), bucketAcceptLossCommand(a),
 		bucketShareCommand(a),
 	)
 }

@@ -133,6 +133,24 @@ Policies may then expire their restore points. The bucket itself does not change
 	})
 }
 
+func bucketAcceptLossCommand(a *app) *cobra.Command {
+	return onBucket(a, &cobra.Command{
+		Use:   "accept-loss BUCKET --host NAME",
+		Short: "Let a bucket go on without a lost part of its list of keys",
+		Long: `Let a bucket go on without the parts of its list of keys that no site has.
+
+Those parts are filled from the bucket's earlier states. So the latest objects in them
+may be missing, and some deleted ones may return. Every site must be reachable, with all
+its disks. Afterwards, check the bucket with the program that writes it.`,
+	}, func(ctx context.Context, b api.NamedBucket) error {
+		loss, err := call(ctx, a, api.AcceptBucketLoss, &b)
+		if err != nil {
+			return err
+		}
+		return a.result(loss, "Bucket %s goes on with %s. It had %d.", b.Name, text.Count(int(loss.Objects), "object"), loss.ObjectsBefore)
+	})
+}
+
 func bucketShareCommand(a *app) *cobra.Command {
 	var remove bool
 	cmd := &cobra.Command{

@@ -113,6 +113,8 @@ func introduceDamage(out *bytes.Buffer, d *api.Damaged) {
 	remedy := "no site has it whole; a new backup of the same data repairs it"
 	if len(d.Sites) > 0 {
 		remedy = "it was last known to be whole at " + strings.Join(d.Sites, ", ")
+	} else if name, _ := record.BucketOf(d.Dataset); d.Dataset == record.SealsDataset(name) {
+		remedy = "no site has it whole; if the bucket can't be listed, see `meshvault bucket accept-loss --help`"
 	}
 	where := ""
 	if d.InTrash {

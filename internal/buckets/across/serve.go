@@ -41,6 +41,7 @@ func (s *Service) serve() {
 	api.OpenBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.open))
 	api.MakeBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.makePoint))
 	api.DismissClashes.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.dismiss))
+	api.AcceptBucketLoss.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.acceptLoss))
 	api.ShareBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.share))
 }
 
@@ -146,6 +147,15 @@ func (s *Service) dismiss(ctx context.Context, req *api.NamedBucket) (*api.IDs, 
 	s.Group.Look(func(r kv.Reader) { points.IDs = s.Catalog.ClashPoints(r, id.Owner, id.Name) })
 	_, err = s.commands.dismiss.Propose(ctx, s.Group, &points.IDs)
 	return points, err
+}
+
+func (s *Service) acceptLoss(ctx context.Context, req *api.NamedBucket) (*api.BucketLoss, error) {
+	id, err := s.known(ctx, *req)
+	if err != nil {
+		return nil, err
+	}
+	before, after, err := s.Buckets.AcceptLoss(ctx, id)
+	return &api.BucketLoss{ObjectsBefore: before, Objects: after}, err
 }
 
 func (s *Service) share(ctx context.Context, req *api.ShareBucketRequest) (*rpc.Empty, error) {
