@@ -50,6 +50,20 @@ Another such model read the changes since 7736eb4b.
 | The drill's count of what an emptied site keeps | As strict about shards. A copy of the state is excused up to the size of `consensus/`. That folder has the log too, so one copy that was never deleted could pass. |
 | Two tests that first delete the copies of the state | As strict about what they test, which is now only reached without copies. `test/disks` has the case with them. |
 
+## Buckets and the port, after 7736eb4b
+
+| Test | Verdict |
+|---|---|
+| `TestCollectionNamesALostUpload` | As strict. Collection now reports the upload in place of failing, and the test also demands that it frees nothing. |
+| `TestVersionOneIsRefusedAndRefuses` | As strict for HTTP/1, which is all that the port still speaks. |
+| `TestOtherSitesShowOnlyStatesThatTheWriterMade` | As strict about each state that it sees. It allows the writer more time. |
+
+That reader changed three checks, which have had no other:
+
+- The rolling upgrade's [S3 client](rolling-upgrades.md#what-a-review-found) may repeat a request in two cases, and avoids a program that is to be refused. A second client makes the test stricter.
+- The check of [a bucket that went with all its sites](bucket-drill.md#a-bucket-that-went-with-all-its-sites).
+- The script for a lost list of keys expected the bucket to go on unasked. Its replacement demands errors until an operator has accepted the loss.
+
 ## Changes that have had no second reader
 
 - `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` wrote before each site's first seal, and got a 503 in 11 of 66 runs. It also sampled the hidden folder at one moment, which failed 2 of 55.

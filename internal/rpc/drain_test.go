@@ -30,7 +30,10 @@ func isLastReply(t *testing.T, c net.Conn) bool {
 	if _, err := io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n"); err != nil {
 		t.Fatal(err)
 	}
-	reply := must(http.ReadResponse(bufio.NewReader(c), nil))
+	reply, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer reply.Body.Close()
 	if reply.Close {
 		_, _ = io.Copy(io.Discard, c) // A pipe takes the node's last bytes only as they are read.
