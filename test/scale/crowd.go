@@ -68,7 +68,7 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 	t := &tally{Commits: histogram{}}
 	nodeCPU, hostCPU := m.node.cpu(), cpuOf(os.Getpid())
 	var err error
-	if t.Live, err = m.relay(ctx, night); err != nil {
+	if t.Live, err = m.relay(ctx); err != nil {
 		return nil, err
 	}
 	peak := make(chan struct{})
@@ -84,17 +84,23 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 			close(peak)
 		}
 		m.progress("night %d has reached host %d of %d", night, i+1, len(m.crowd.hosts))
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			defer func() { <-turns }()
-			return persist(ctx, func() error {
-				took, err := h.backUp(ctx, night, func() {})
-				mu.Lock()
-				defer mu.Unlock()
-				return t.count(h, night, took, err)
-			})
+			for step := m.firstStep(night); step <= night && err == nil; step++ {
+				err = persist(ctx, func() error {
+					took, err := h.backUp(ctx, step, func() {})
+					mu.Lock()
+					defer mu.Unlock()
+					return t.count(h, step, took, err)
+				})
+			}
+			return err
 		})
 	}
 	err = group.Wait()
+	for i := 0; i < len(m.crowd.hosts) && err == nil; i++ {
+		t.Live += m.crowd.hosts[i].live()
+	}
 	for _, h := range slices.Concat(m.crowd.hosts, m.crowd.slow) {
 		t.Uploaded += h.uploaded.Swap(0)
 	}
@@ -116,14 +122,13 @@ func (t *tally) count(h *host, step int, commit time.Duration, err error) error 
 		if h.saved = step + 1; commit > 0 {
 			t.Commits.add(commit)
 		}
-		t.Live += h.live()
 	}
 	return err
 }
 
 // relay has one slow host upload a backup, and only then lets the other commit last night's.
 // So the site is never without an open backup. It returns the slow hosts' live chunks.
-func (m *machine) relay(ctx context.Context, night int) (live int64, err error) {
+func (m *machine) relay(ctx context.Context) (live int64, err error) {
 	c := &m.crowd
 	if len(c.slow) == 0 {
 		return 0, nil
@@ -135,7 +140,8 @@ func (m *machine) relay(ctx context.Context, night int) (live int64, err error) 
 			}
 		}
 	}
-	h := c.slow[night%slowHosts]
+	slices.Reverse(c.slow)
+	h := c.slow[0]
 	live = h.live()
 	uploaded, proceed, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	linger := sync.OnceFunc(func() {
@@ -167,7 +173,7 @@ func (m *machine) relay(ctx context.Context, night int) (live int64, err error) 
 		h.saved++
 		return err
 	}
-	return live + c.slow[(night+1)%slowHosts].live(), nil
+	return live + c.slow[1].live(), nil
 }
 
 // locate brings a host to its last snapshot.

@@ -54,7 +54,7 @@ func (m *machine) suffer(ctx context.Context, night int, peak <-chan struct{}) (
 		return 0, context.Cause(ctx)
 	}
 	began := time.Now()
-	if err := m.node.start(m.options); err != nil {
+	if err := m.node.start(m.dayOf(night), m.options); err != nil {
 		return 0, err
 	}
 	err = m.post(ctx, topicOf(night, "return"), began)

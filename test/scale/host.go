@@ -71,7 +71,7 @@ func (h *host) backUp(ctx context.Context, step int, linger func()) (time.Durati
 	}
 	defer b.end()
 	switch last := numberOf(b.base); {
-	case last == step:
+	case last == step || last > step && h.plan.Still.has(last):
 		return 0, h.replay(step + 1)
 	case last != step-1:
 		return 0, fmt.Errorf("%w: step %d for step %d", errWrongBase, last, step)

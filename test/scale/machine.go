@@ -12,9 +12,12 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
@@ -49,6 +52,14 @@ func newMachine(p *plan, o *options, index int) (m *machine, err error) {
 }
 
 func (m *machine) profile() string { return filepath.Join(m.kit, "mesh", "admin.profile") }
+
+// dayOf returns the length of the nodes' day. Until snapshots expire it is a real one, since there is nothing to collect.
+func (m *machine) dayOf(night int) time.Duration {
+	if night < m.Keep {
+		return 24 * time.Hour
+	}
+	return m.day
+}
 
 // progress shows a line a minute during a long night.
 func (m *machine) progress(format string, args ...any) {
@@ -85,7 +96,7 @@ func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
 			return err
 		}
 	}
-	for ; night <= m.until; night++ {
+	for ; night <= m.until; night = m.after(night) {
 		if err := m.playNight(ctx, night, o); err != nil {
 			return fmt.Errorf("machine %d, night %d: %w", m.index, night, err)
 		}
@@ -100,11 +111,11 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 		return 0, err
 	}
 	if m.site == 0 {
-		if err := errors.Join(m.node.start(m.options), m.enrol()); err != nil {
+		if err := errors.Join(m.node.start(m.dayOf(0), m.options), m.enrol()); err != nil {
 			return 0, err
 		}
 	}
-	for ; ; night++ {
+	for ; ; night = m.after(night) {
 		notes, err := m.posted(ctx, 0, topicOf(night, "end"))
 		if err != nil {
 			return 0, err
@@ -113,10 +124,13 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 			break
 		}
 	}
+	var replays errgroup.Group
+	replays.SetLimit(runtime.GOMAXPROCS(0))
 	for _, h := range m.crowd.hosts { // The first night would otherwise be timed with this.
-		if err := h.replay(night); err != nil {
-			return 0, err
-		}
+		replays.Go(func() error { return h.replay(m.firstStep(night)) })
+	}
+	if err := replays.Wait(); err != nil {
+		return 0, err
 	}
 	_, err = m.takeReading(ctx)
 	return night, err
@@ -127,7 +141,7 @@ func (m *machine) playNight(ctx context.Context, night int, o *operator) error {
 	m.spoke.Store(time.Now().Unix())
 	if m.site == 1 && m.away.has(night) {
 		m.node.end(syscall.SIGTERM)
-	} else if err := m.node.start(m.options); err != nil {
+	} else if err := m.node.restartFor(m.dayOf(night), m.options); err != nil {
 		return err
 	}
 	if o != nil {

@@ -52,11 +52,16 @@ func (n *node) pid() int {
 	return pid
 }
 
-// start starts the node, unless it runs with the right length of day.
-func (n *node) start(o *options) error {
-	if environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", n.pid())); !bytes.Contains(environment, []byte(daySetting(o.day))) {
+// restartFor starts the node, unless it runs with that length of day.
+func (n *node) restartFor(day time.Duration, o *options) error {
+	if environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", n.pid())); !bytes.Contains(environment, []byte(daySetting(day))) {
 		n.end(syscall.SIGTERM)
 	}
+	return n.start(day, o)
+}
+
+// start starts the node, unless it runs.
+func (n *node) start(day time.Duration, o *options) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.wanted = true; n.pid() != 0 {
@@ -67,7 +72,7 @@ func (n *node) start(o *options) error {
 		return err
 	}
 	defer log.Close()
-	cmd := meshvault(o.day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
+	cmd := meshvault(day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
 	for _, disk := range o.disks {
 		cmd.Args = append(cmd.Args, "--disk", filepath.Join(disk, n.name))
 	}

@@ -39,6 +39,22 @@ type plan struct {
 // lulls are the nights with a third of the change, and with none. They give a store its history sooner.
 type lulls struct{ Quiet, Still nights }
 
+// after returns the next night to play. Still nights are played as one, which has the number of the last.
+func (l lulls) after(night int) int {
+	if l.Still.has(night + 1) {
+		return l.Still.End - 1
+	}
+	return night + 1
+}
+
+// firstStep returns the first of the backups that each host makes in a night.
+func (l lulls) firstStep(night int) int {
+	if l.Still.has(night) {
+		return l.Still.From
+	}
+	return night
+}
+
 // nights is a range of nights. The zero value is empty.
 type nights struct{ From, End int }
 
