@@ -10,4 +10,4 @@
 
 **Test** `TestUploadsUnderTheKeyOfASavedBackupCount`.
 
-**Cost** A read for each upload. One key that is used at two sites still passes for a failover, and is a known issue.
+**Cost** A read for each upload. [One key at two sites](key-used-at-two-sites-escapes-the-quota.md) needed a fix of its own.

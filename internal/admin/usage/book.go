@@ -94,14 +94,22 @@ func (l *book) own(r kv.Reader, host string) account {
 	}
 	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
 		if (a.Settled || a.Withdrawn) && !a.Saved {
-			if _, a.Saved = l.Catalog.ByKey(r, a.ID.Key); a.Saved {
-				a.Settled, a.Tries = true, nil
-			}
+			l.noteOutcome(r, a)
 		}
 		return a.isOver() || a.isAllInCatalog()
 	})
 	l.attempts[host] = attempts
 	return attempts
+}
+
+// noteOutcome looks in the catalog for what became of an attempt's commit. Only a snapshot that this site made has its cost.
+// If another site's has taken its place, the attempt counts as abandoned, so a backup that reuses its uploads pays for them.
+func (l *book) noteOutcome(r kv.Reader, a *attempt) {
+	if l.Catalog.CommittedHere(r, a.ID.Key) {
+		a.Saved, a.Settled, a.Tries = true, true, nil
+	} else if e, _ := l.Catalog.ByKey(r, a.ID.Key); e.Listed {
+		a.Withdrawn, a.Settled, a.Tries = true, false, nil
+	}
 }
 
 // account returns a host's attempts at all sites.

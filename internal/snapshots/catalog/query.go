@@ -229,6 +229,11 @@ func (c *Catalog) ByKey(r kv.Reader, key record.Key) (Entry, bool) {
 	return Entry{}, false
 }
 
+// CommittedHere reports whether this site made one of the snapshots with a commit key.
+func (c *Catalog) CommittedHere(r kv.Reader, key record.Key) bool {
+	return slices.ContainsFunc(byKey(r, key), func(s *stored) bool { return s.snapshot.Origin == c.Site })
+}
+
 // byKey returns the snapshots with a commit key, the listed ones first.
 func byKey(r kv.Reader, commit record.Key) []*stored {
 	if commit.IsZero() {
