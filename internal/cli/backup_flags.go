@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/choose"
 )
 
 // backupFlags are the options of backup. A config file may set any of them.
@@ -115,7 +116,7 @@ func (a *app) backupHost(f *backupFlags) (string, error) {
 type instant struct{ time time.Time }
 
 func (i *instant) Set(text string) (err error) {
-	if i.time, err = parseTime(text, false); err == nil && i.time.Unix() <= 0 {
+	if i.time, err = choose.ParseTime(text, false); err == nil && i.time.Unix() <= 0 {
 		err = errors.New("it is no later than 1970, so probably not the true date")
 	}
 	return err

@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -20,7 +20,7 @@ type diffRun struct {
 	*chooser
 	metadata bool
 	stats    diffJSON
-	sides    [2]*chosen
+	sides    [2]*choose.Chosen
 	// unread says, by depth, whether each backup failed to read the latest path or the folder that would hold it.
 	unread map[int][2]bool
 	marks  [2]manifest.CarryStack
@@ -74,33 +74,27 @@ Beside an ID, "latest" or a date chooses from that snapshot's dataset.
 	return cmd
 }
 
-// byID reports whether an argument names its snapshot by an ID.
-func byID(arg string) bool {
-	spec, _, _ := strings.Cut(arg, ":")
-	return strings.Trim(strings.ToLower(spec), "0123456789abcdef") == ""
-}
-
 func (r *diffRun) run(ctx context.Context, args []string) error {
 	sides := &r.sides
 	var tops [2]*manifest.Entry
 	order := []int{0, 1}
-	if !byID(args[0]) {
+	if !choose.ByID(args[0]) {
 		slices.Reverse(order)
 	}
 	for _, i := range order {
 		var err error
 		arg := args[i]
-		if sides[i], tops[i], err = r.chooseEntry(ctx, arg, "", manifest.DepthEntry); err != nil {
+		if sides[i], tops[i], err = r.ChooseEntry(ctx, arg, "", manifest.DepthEntry); err != nil {
 			return err
 		}
 		if other := sides[1-i]; other != nil && other.Snapshot.Root == sides[i].Snapshot.Root { // Nothing else will be read.
 			root := other.Snapshot.Root
-			if err := cmp.Or(fetch.Announce(ctx, other.src, root), fetch.Announce(ctx, sides[i].src, root)); err != nil {
+			if err := cmp.Or(fetch.Announce(ctx, other.Src, root), fetch.Announce(ctx, sides[i].Src, root)); err != nil {
 				return err
 			}
 		}
 		// Beside a snapshot, "latest" is of the same dataset unless the flags say otherwise.
-		if s := &sides[i].Snapshot; byID(arg) && !byID(args[1-i]) {
+		if s := &sides[i].Snapshot; choose.ByID(arg) && !choose.ByID(args[1-i]) {
 			r.hostName, r.dataset = cmp.Or(r.hostName, s.Host), cmp.Or(r.dataset, s.Dataset)
 		}
 	}
@@ -108,7 +102,7 @@ func (r *diffRun) run(ctx context.Context, args []string) error {
 	if top.New.Type != manifest.Dir {
 		top.Path = top.Path.Child(top.New.Name)
 	}
-	if err := manifest.Compare(ctx, sides[0].src, sides[1].src, top, nil, func(c manifest.Change) error { return r.show(ctx, c) }); err != nil {
+	if err := manifest.Compare(ctx, sides[0].Src, sides[1].Src, top, nil, func(c manifest.Change) error { return r.show(ctx, c) }); err != nil {
 		return err
 	}
 	if sides[0].ID != sides[1].ID && sides[0].Snapshot.Omitted > 0 && sides[1].Snapshot.Omitted > 0 {
@@ -142,7 +136,7 @@ func (r *diffRun) sameData(ctx context.Context, c manifest.Change) (bool, error)
 	if c.Old.Type != manifest.File || c.New.Type != manifest.File {
 		return c.Old.SameData(c.New), nil
 	}
-	return browse.SameBytes(ctx, r.sides[0].src, r.sides[1].src, c.Old, c.New)
+	return browse.SameBytes(ctx, r.sides[0].Src, r.sides[1].Src, c.Old, c.New)
 }
 
 func (r *diffRun) show(ctx context.Context, c manifest.Change) error {

@@ -50,20 +50,20 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		return fmt.Errorf("--archive %s: choose tar or zip", r.archive)
 	}
 	boundMemory()
-	r.much = true
-	s, e, err := r.chooseEntry(ctx, arg, at, manifest.DepthExtents)
+	r.Much = true
+	s, e, err := r.ChooseEntry(ctx, arg, at, manifest.DepthExtents)
 	if err != nil {
 		return err
 	}
 	if e.Carried != nil { // What a stream replaces can't be known.
 		return fmt.Errorf("nothing was written: %s; name the snapshot of that time, or restore it into an empty folder", browse.DescribeCarry(e.Carried))
 	}
-	defer s.pin(ctx, e)()
+	defer s.Pin(ctx, e)()
 	if e.Type != manifest.Dir {
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")
 		}
-		return r.output(e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.src, path.Join(s.folder, at), e) })
+		return r.output(e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.Src, path.Join(s.Folder, at), e) })
 	}
 	if e.Omitted != "" && e.IsEmptyDir() {
 		return fmt.Errorf("the backup could not read that folder: %s", e.Omitted)
@@ -74,7 +74,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if rawfile.IsDevice(r.target) {
 		return fmt.Errorf("that is a folder, and %s is a device, so nothing was written; name the device's image in the snapshot, which ls --recursive shows", r.target)
 	}
-	archive := browse.Archive{Source: s.src, Path: at, Entry: e, LeftOut: func(path, why string) {
+	archive := browse.Archive{Source: s.Src, Path: at, Entry: e, LeftOut: func(path, why string) {
 		r.messages.Printf("warning: %s: %s", path, why)
 	}}
 	return r.output(0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })

@@ -50,11 +50,11 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 			if strings.Contains(arg, ":") {
 				return fmt.Errorf("%q has a path, and an archive holds only whole snapshots", arg)
 			}
-			s, _, err := c.chooseEntry(cmd.Context(), arg, "", manifest.DepthEntry)
+			s, _, err := c.ChooseEntry(cmd.Context(), arg, "", manifest.DepthEntry)
 			if err != nil {
 				return err
 			}
-			job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.site})
+			job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.Site})
 		}
 		boundMemory()
 		job.Scratch = os.TempDir()

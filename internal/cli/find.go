@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -68,14 +69,14 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		return err
 	}
 	anywhere := slices.ContainsFunc(patterns, func(pattern string) bool { return !strings.HasPrefix(pattern, "/") })
-	r.much = anywhere
+	r.Much = anywhere
 	snapshots, err := r.candidates(ctx, patterns)
 	if err != nil {
 		return err
 	}
 	hits := 0
 	for i, s := range snapshots {
-		src := s.src
+		src := s.Src
 		if i > 0 && s.Snapshot.Root == snapshots[i-1].Snapshot.Root {
 			if err := fetch.Announce(ctx, src, s.Snapshot.Root); err != nil {
 				return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
@@ -85,11 +86,11 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 		// whole, and so is one that turns out to differ much from the one before.
 		if anywhere {
 			whole := func(ctx context.Context) chunk.Map {
-				return fetch.Ahead(ctx, s.site, s.ID, "/", manifest.DepthFolders)
+				return fetch.Ahead(ctx, s.Site, s.ID, "/", manifest.DepthFolders)
 			}
 			if i == 0 || unrelated(&snapshots[i-1].Snapshot, &s.Snapshot) {
 				src = fetch.Chain{whole(ctx), src}
-			} else if s.site.Distant() {
+			} else if s.Site.Distant() {
 				src = fetch.OnceWide(src, whole)
 			}
 		}
@@ -109,7 +110,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 			return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
 		}
 	}
-	if partial := slices.DeleteFunc(slices.Clone(snapshots), func(s *chosen) bool { return s.Snapshot.Omitted == 0 }); len(partial) > 0 {
+	if partial := slices.DeleteFunc(slices.Clone(snapshots), func(s *choose.Chosen) bool { return s.Snapshot.Omitted == 0 }); len(partial) > 0 {
 		r.messages.Printf("warning: the backup could not read everything in %s, such as %s, so there may have been more",
 			text.Count(len(partial), "snapshot"), partial[len(partial)-1].ID.Short())
 	}
@@ -133,10 +134,10 @@ func unrelated(a, b *record.Snapshot) bool {
 func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 	var from, to time.Time
 	if r.oldest != "" {
-		from, err = parseTime(r.oldest, false)
+		from, err = choose.ParseTime(r.oldest, false)
 	}
 	if r.newest != "" && err == nil {
-		to, err = parseTime(r.newest, true)
+		to, err = choose.ParseTime(r.newest, true)
 	}
 	return func(m browse.Match) bool {
 		return r.oldest != "" && m.ModTime.Time().Before(from) || r.newest != "" && m.ModTime.Time().After(to)
@@ -144,7 +145,7 @@ func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 }
 
 // appendMeant adds the snapshots that arg means for the folders with which the patterns begin.
-func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, patterns []string) ([]*chosen, error) {
+func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg string, patterns []string) ([]*choose.Chosen, error) {
 	folders := map[string]bool{}
 	for _, pattern := range patterns {
 		choices, err := glob.Expand(pattern)
@@ -153,7 +154,7 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 		}
 		for _, choice := range choices {
 			folder := "/"
-			if strings.HasPrefix(choice, "/") && !byID(arg) {
+			if strings.HasPrefix(choice, "/") && !choose.ByID(arg) {
 				for folder = path.Clean(choice); glob.HasMeta(folder); {
 					folder = path.Dir(folder)
 				}
@@ -162,8 +163,8 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 		}
 	}
 	for todo := slices.Sorted(maps.Keys(folders)); len(todo) > 0; todo = todo[1:] {
-		s, _, err := r.chooseEntry(ctx, arg, todo[0], manifest.DepthEntry)
-		if errors.As(err, new(noSuchPathError)) && todo[0] != "/" {
+		s, _, err := r.ChooseEntry(ctx, arg, todo[0], manifest.DepthEntry)
+		if errors.As(err, new(choose.NoSuchPathError)) && todo[0] != "/" {
 			instead := []string{"/"}
 			if r.ignoreCase { // The name may only be spelt differently.
 				instead = append(instead, path.Dir(todo[0]))
@@ -178,7 +179,7 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(list, func(other *chosen) bool { return other.ID == s.ID }) {
+		if !slices.ContainsFunc(list, func(other *choose.Chosen) bool { return other.ID == s.ID }) {
 			list = append(list, s)
 		}
 	}
@@ -186,7 +187,7 @@ func (r *findRun) appendMeant(ctx context.Context, list []*chosen, arg string, p
 }
 
 // candidates returns the snapshots to search, each dataset's together and oldest first.
-func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*chosen, err error) {
+func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*choose.Chosen, err error) {
 	for _, arg := range r.snapshots {
 		if _, folder, _ := strings.Cut(arg, ":"); path.Join("/", folder) != "/" {
 			return nil, fmt.Errorf("--snapshot takes no path; begin the pattern with %s/**/ instead", path.Join("/", folder))
@@ -204,16 +205,16 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 	}
 	err = r.listAt(ctx, func(site *client.Site) error {
 		list = nil
-		r.widen(ctx, site)
+		r.Widen(ctx, site)
 		for info, err := range r.list(ctx, site, req, false) {
 			if err != nil {
 				return err
 			}
-			list = append(list, r.ready(info, "/", []*client.Site{site}))
+			list = append(list, choose.Open(info, "/", []*client.Site{site}, r.warn))
 		}
 		return nil
 	})
-	slices.SortFunc(list, func(x, y *chosen) int {
+	slices.SortFunc(list, func(x, y *choose.Chosen) int {
 		a, b := &x.Snapshot, &y.Snapshot
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset), a.Compare(b))
 	})
@@ -222,7 +223,7 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 
 // print writes one match, after its snapshot's heading if it is the first there.
 // In JSON each snapshot is an element of an array, which the caller closes.
-func (r *findRun) print(s *chosen, m browse.Match, firstSnapshot, firstMatch bool) (err error) {
+func (r *findRun) print(s *choose.Chosen, m browse.Match, firstSnapshot, firstMatch bool) (err error) {
 	switch {
 	case r.json && firstMatch:
 		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","matches":[`, map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/disk"
 	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/internal/text"
@@ -23,15 +24,15 @@ func imageCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (c *chooser) chooseImage(ctx context.Context, arg string) (*chosen, disk.Image, error) {
-	s, e, err := c.chooseEntry(ctx, arg, "/", manifest.DepthEntry)
+func (c *chooser) chooseImage(ctx context.Context, arg string) (*choose.Chosen, disk.Image, error) {
+	s, e, err := c.ChooseEntry(ctx, arg, "/", manifest.DepthEntry)
 	if err != nil {
 		return nil, disk.Image{}, err
 	}
 	if e.Changed {
-		c.messages.Printf("warning: %s changed while it was backed up", s.folder)
+		c.messages.Printf("warning: %s changed while it was backed up", s.Folder)
 	}
-	return s, disk.Image{Snapshot: s.ID, Root: s.Snapshot.Root, Path: s.folder, Entry: e}, nil
+	return s, disk.Image{Snapshot: s.ID, Root: s.Snapshot.Root, Path: s.Folder, Entry: e}, nil
 }
 
 func imageServeCommand(a *app) *cobra.Command {
@@ -57,7 +58,7 @@ With --overlay the disk takes writes, which last in that file. The snapshot neve
 			return err
 		}
 		server.Image = image
-		for _, site := range s.sites {
+		for _, site := range s.Sites {
 			server.Sites = append(server.Sites, a.connect(config.Site{Name: site.Name, Nodes: site.Nodes()}))
 		}
 		server.Ready = func() {
@@ -91,17 +92,17 @@ It reads the target, and fetches and writes only what differs. If it is interrup
 			return errors.New("name a file, a device or an NBD URI with --target")
 		}
 		boundMemoryOf(2)
-		c.much = true
+		c.Much = true
 		s, image, err := c.chooseImage(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
-		defer s.pin(cmd.Context(), image.Entry)()
+		defer s.Pin(cmd.Context(), image.Entry)()
 		var tally disk.Tally
 		stop := a.messages.Progress(func() string {
 			return fmt.Sprintf("restoring: %s of %s, %s written", text.Bytes(tally.Done.Load()), text.Bytes(image.Entry.Size), text.Bytes(tally.Written.Load()))
 		})
-		err = image.Restore(cmd.Context(), s.src, target, format, &tally)
+		err = image.Restore(cmd.Context(), s.Src, target, format, &tally)
 		if stop(); err != nil {
 			return err
 		}

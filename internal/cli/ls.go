@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/choose"
 )
 
 type lsRun struct {
@@ -38,7 +39,7 @@ of a further folder is in another job's snapshot, a line for that one comes befo
 
 func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	boundMemory()
-	r.much = r.recursive || len(folders) == 0
+	r.Much = r.recursive || len(folders) == 0
 	if len(folders) == 0 {
 		folders, r.recursive = []string{"/"}, true
 	}
@@ -46,15 +47,15 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	if r.recursive {
 		depth = manifest.DepthFolders
 	}
-	var s *chosen
+	var s *choose.Chosen
 	for _, folder := range folders {
 		at, last := path.Join("/", folder), s
 		var top *manifest.Entry
 		var err error
-		if last != nil && byID(arg) {
-			top, err = s.lookup(ctx, at, depth)
+		if last != nil && choose.ByID(arg) {
+			top, err = s.Lookup(ctx, at, depth)
 		} else {
-			s, top, err = r.chooseEntry(ctx, arg, at, depth)
+			s, top, err = r.ChooseEntry(ctx, arg, at, depth)
 		}
 		if err != nil {
 			return err
@@ -75,7 +76,7 @@ func (r *lsRun) run(ctx context.Context, arg string, folders []string) error {
 	return unreadable(r.faults)
 }
 
-func (r *lsRun) list(ctx context.Context, s *chosen, at string, top *manifest.Entry) error {
+func (r *lsRun) list(ctx context.Context, s *choose.Chosen, at string, top *manifest.Entry) error {
 	if at == "/" && top.Type != manifest.Dir {
 		at += top.Name
 	}
@@ -86,7 +87,7 @@ func (r *lsRun) list(ctx context.Context, s *chosen, at string, top *manifest.En
 		return manifest.Show
 	}
 	var marks manifest.CarryStack
-	return manifest.Walk(ctx, s.src, at, top, choose, func(ev manifest.Event) error {
+	return manifest.Walk(ctx, s.Src, at, top, choose, func(ev manifest.Event) error {
 		if e := ev.Entry; ev.Kind == manifest.Enter && e.Omitted != "" && choose(ev.Path, e) == manifest.Open {
 			r.messages.Printf("warning: %s: the backup could not read it: %s", ev.Path, e.Omitted)
 		}

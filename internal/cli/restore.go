@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore"
@@ -114,12 +115,12 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 	}
 	boundMemory()
 	began := time.Now()
-	r.much = true
+	r.Much = true
 	depth := manifest.DepthExtents
 	if r.include.given() {
 		depth = manifest.DepthEntry
 	}
-	s, e, err := r.chooseEntry(ctx, arg, "", depth)
+	s, e, err := r.ChooseEntry(ctx, arg, "", depth)
 	if err != nil {
 		return err
 	}
@@ -135,9 +136,9 @@ func (r *restoreRun) run(ctx context.Context, arg string) error {
 }
 
 // settlePatterns decides for each pattern whether it spells out a path in the snapshot or in the target.
-func (r *restoreRun) settlePatterns(ctx context.Context, s *chosen, e *manifest.Entry) error {
+func (r *restoreRun) settlePatterns(ctx context.Context, s *choose.Chosen, e *manifest.Entry) error {
 	for _, patterns := range []*filter.Patterns{&r.opts.Filter.Include, &r.opts.Filter.Exclude} {
-		settled, err := patterns.Settle(ctx, s.src, e)
+		settled, err := patterns.Settle(ctx, s.Src, e)
 		if err != nil {
 			return err
 		}
@@ -155,49 +156,40 @@ func (r *restoreRun) missedAskedFor(sum restore.Summary) bool {
 }
 
 // restore writes the entry e of a snapshot into the target.
-func (r *restoreRun) restore(ctx context.Context, s *chosen, e *manifest.Entry) (out restoreJSON, err error) {
+func (r *restoreRun) restore(ctx context.Context, s *choose.Chosen, e *manifest.Entry) (out restoreJSON, err error) {
 	r.opts.Entry = e
 	if r.opts.Delete && s.Snapshot.Imported {
 		r.messages.Printf("warning: --delete deletes nothing, since snapshot %s was imported and does not record what its backup left out", s.ID.Short())
 		r.opts.Delete = false
 	}
-	defer s.pin(ctx, r.opts.Entry)()
-	r.opts.Path, r.opts.Report, r.opts.Busy = s.folder, r.report, r.opts.Busy || s.Snapshot.Busy
+	defer s.Pin(ctx, r.opts.Entry)()
+	r.opts.Path, r.opts.Report, r.opts.Busy = s.Folder, r.report, r.opts.Busy || s.Snapshot.Busy
 	if s.Snapshot.KnowsMounts() {
 		r.opts.Root = s.Snapshot.Root
 	}
-	r.opts.Prepare = s.prepare
-	r.opts.Sources, _ = s.sources(ctx) // An error leaves some out, and the restore then names what is damaged.
-	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.src, r.opts, t) })
+	r.opts.Prepare = s.Prepare
+	r.opts.Sources, _ = s.Sources(ctx) // An error leaves some out, and the restore then names what is damaged.
+	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.Src, r.opts, t) })
 	if err != nil {
 		return out, err
 	}
 	verified := r.verify && !r.opts.DryRun && sum.Failed == 0
 	if verified {
 		r.verbose = false
-		check, err := r.pass(s, "verifying", func(t *restore.Tally) error { return restore.Verify(ctx, s.src, r.opts, t) })
+		check, err := r.pass(s, "verifying", func(t *restore.Tally) error { return restore.Verify(ctx, s.Src, r.opts, t) })
 		if err != nil {
 			return out, err
 		}
 		sum.Failed, verified = check.Failed, check.Failed == 0 && !r.missedAskedFor(sum)
 	}
-	return restoreJSON{ID: s.ID, Site: s.site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
-}
-
-// sources returns the paths that were backed up, from the manifest if the record is too short for them.
-func (s *chosen) sources(ctx context.Context) ([]string, error) {
-	paths := sourcePaths(&s.Snapshot)
-	if !s.Snapshot.Abridged() {
-		return paths, nil
-	}
-	return manifest.Sources(ctx, s.src, s.Snapshot.Root, paths[0])
+	return restoreJSON{ID: s.ID, Site: s.Site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
 }
 
 // pass runs do with a line of progress.
-func (r *restoreRun) pass(s *chosen, doing string, do func(*restore.Tally) error) (restore.Summary, error) {
+func (r *restoreRun) pass(s *choose.Chosen, doing string, do func(*restore.Tally) error) (restore.Summary, error) {
 	var tally restore.Tally
 	began, total := time.Now(), ""
-	if s.folder == "/" && !r.include.given() && !r.exclude.given() {
+	if s.Folder == "/" && !r.include.given() && !r.exclude.given() {
 		total = " of " + text.Bytes(s.Snapshot.Bytes)
 	}
 	progress := func() string {

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/restore"
 )
 
@@ -20,7 +21,7 @@ func TestDeleteLeavesAndNamesFilesOnlyIfTheSnapshotIsBusy(t *testing.T) {
 		if err := os.WriteFile(moved, nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		s := &chosen{folder: "/queue", site: &client.Site{}, src: chunk.Map{}}
+		s := &choose.Chosen{Folder: "/queue", Site: &client.Site{}, Src: chunk.Map{}}
 		s.Snapshot.Busy, s.Snapshot.Paths = busy, [][]byte{[]byte("/queue")}
 		var said strings.Builder
 		r := &restoreRun{

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -70,12 +71,12 @@ func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) 
 		job.out.Reason = err.Error()
 		return
 	}
-	s := d.ready(*job.info, "/", job.sites)
-	sources, err := s.sources(ctx)
+	s := choose.Open(*job.info, "/", job.sites, d.warn)
+	sources, err := s.Sources(ctx)
 	if err != nil { // The restore names what is damaged.
-		sources = sourcePaths(&s.Snapshot)
+		sources = choose.SourcePaths(&s.Snapshot)
 	}
-	job.layer = restore.NewLayer(&s.Snapshot, sources, s.src)
+	job.layer = restore.NewLayer(&s.Snapshot, sources, s.Src)
 	d.plan = append(d.plan, job)
 }
 
@@ -148,10 +149,10 @@ func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
 
 // write restores a job between the older and the newer ones that share its folder.
 func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
-	began, s := time.Now(), d.ready(*job.info, "/", job.sites)
+	began, s := time.Now(), choose.Open(*job.info, "/", job.sites, d.warn)
 	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.delete, TrustMounts: d.trustMounts}
-	d.fleet.Widen(ctx, s.site)
-	root, err := s.lookup(ctx, "", manifest.DepthExtents)
+	d.fleet.Widen(ctx, s.Site)
+	root, err := s.Lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err
 	}

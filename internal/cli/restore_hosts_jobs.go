@@ -6,8 +6,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -49,7 +48,7 @@ func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool 
 		return true
 	}
 	s := &job.Snapshot
-	gap, proof, err := d.leftOutOf(ctx, job, heirs)
+	gap, sure, err := d.leftOutOf(ctx, job, heirs)
 	warn := func(format string, args ...any) {
 		d.messages.Printf("warning: host %s, dataset %s: %s of %s, from an earlier job, "+format,
 			append([]any{s.Host, s.Dataset, job.ID.Short(), text.Time(s.Time)}, args...)...)
@@ -57,7 +56,7 @@ func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool 
 	switch {
 	case err != nil:
 		warn("is not restored, and may have files that the later one leaves out: %v", err)
-	case proof == proven:
+	case sure:
 		warn("is restored too, since the later one seems to leave out %s", gap)
 		return true
 	case gap != "":
@@ -74,7 +73,7 @@ func (d *datasetRestore) heirsOf(job *api.SnapshotInfo) (heirs map[string]*locat
 		return map[string]*locatedJob{"/": newer[at]}, true
 	}
 	heirs = map[string]*locatedJob{}
-	for _, source := range sourcePaths(&job.Snapshot) {
+	for _, source := range choose.SourcePaths(&job.Snapshot) {
 		at := slices.IndexFunc(newer, func(heir *locatedJob) bool { return heir.layer.Names(source) })
 		if at < 0 {
 			return nil, false
@@ -85,37 +84,22 @@ func (d *datasetRestore) heirsOf(job *api.SnapshotInfo) (heirs map[string]*locat
 }
 
 // leftOutOf returns the path of a job that its heirs are the likeliest to have left out, if there is any.
-func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, heirs map[string]*locatedJob) (gap string, proof evidence, err error) {
+func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, heirs map[string]*locatedJob) (gap string, sure bool, err error) {
 	info, sites, missed, err := d.fleet.Locate(ctx, job)
 	if err != nil {
-		return "", unproven, err
+		return "", false, err
 	}
 	if missed != nil && info.Snapshot.Job() != job.Snapshot.Job() {
-		return "", unproven, errors.New("no reachable site has it")
+		return "", false, errors.New("no reachable site has it")
 	}
 	for source, heir := range heirs {
-		older := &candidate{chosen: d.ready(*info, "/", sites), path: source, share: covered}
-		newer := &candidate{chosen: d.ready(*heir.info, "/", heir.sites), path: source, share: covered}
-		if older.entry, err = older.lookup(ctx, source, manifest.DepthEntry); err == nil {
-			newer.entry, err = newer.lookup(ctx, source, manifest.DepthEntry)
-		}
-		if err != nil {
-			return "", unproven, err
-		}
-		at, sure, err := newer.leftOut(ctx, older)
-		if err != nil || sure == proven {
+		at, sure, err := choose.LeftOut(ctx, choose.Open(*info, "/", sites, d.warn), choose.Open(*heir.info, "/", heir.sites, d.warn), source)
+		if err != nil || sure {
 			return at, sure, err
 		}
-		// The job is also needed for a folder that its heir is not shown to have seen.
-		switch _, blind, err := newer.layer().Over(ctx, older.layer(), &restore.Options{}); {
-		case err != nil:
-			return "", unproven, err
-		case len(blind) > 0:
-			return blind[0].Path, proven, nil
-		}
 		if at != "" && (gap == "" || at < gap) {
-			gap, proof = at, sure
+			gap = at
 		}
 	}
-	return gap, proof, nil
+	return gap, false, nil
 }

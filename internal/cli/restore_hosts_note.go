@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/restore"
 )
 
@@ -81,7 +82,7 @@ func readNote(target, host, dataset string, mayIgnore bool) (*targetNote, error)
 	}
 	for _, h := range held {
 		s := &h.info().Snapshot
-		h.layer = restore.NewLayer(s, sourcePaths(s), nil)
+		h.layer = restore.NewLayer(s, choose.SourcePaths(s), nil)
 		n.held = append(n.held, &h)
 	}
 	return n, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 )
 
@@ -57,7 +58,7 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 		req.Paths = append(req.Paths, path.Clean(given))
 	}
 	if n.before != "" {
-		if req.Before, err = parseTime(n.before, true); err != nil {
+		if req.Before, err = choose.ParseTime(n.before, true); err != nil {
 			return req, err
 		}
 	}
@@ -70,18 +71,9 @@ func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.La
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
 		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
-			if (err != nil || n.matches(ctx, &lists, site, info)) && !yield(info, err) {
+			if (err != nil || choose.Matches(ctx, &lists, site, info, n.warn)) && !yield(info, err) {
 				return
 			}
 		}
 	}
-}
-
-// matches takes a snapshot to have the paths if only its manifest could say, and that can't be read, as by a viewer.
-func (n *snapshotFilter) matches(ctx context.Context, lists *api.Lists, site *client.Site, info api.SnapshotInfo) bool {
-	if matches := lists.Matches(&info.Snapshot); !matches || !info.Snapshot.Abridged() {
-		return matches
-	}
-	named, err := lists.Check(ctx, n.ready(info, "/", []*client.Site{site}).src, &info.Snapshot)
-	return named || err != nil
 }

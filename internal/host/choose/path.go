@@ -1,4 +1,4 @@
-package cli
+package choose
 
 import (
 	"cmp"
@@ -21,29 +21,38 @@ const (
 	maxOfDataset  = 16
 )
 
-// chooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
+// ChooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
 // jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job.
-func (c *chooser) chooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*chosen, *manifest.Entry, error) {
+func (c *Chooser) ChooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*Chosen, *manifest.Entry, error) {
+	return c.chooseWith(ctx, c.chooseAmong, arg, below, depth)
+}
+
+// finder returns the snapshot that arg means, as chooseAmong does.
+type finder func(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error)
+
+func (c *Chooser) chooseWith(ctx context.Context, find finder, arg, below string, depth manifest.Depth) (*Chosen, *manifest.Entry, error) {
 	_, folder, _ := strings.Cut(arg, ":")
-	search := pathSearch{chooser: c, arg: arg, below: below, full: path.Join("/", folder, below), depth: depth}
+	search := pathSearch{find: find, notify: c.Notify, arg: arg, below: below, full: path.Join("/", folder, below), depth: depth}
 	err := search.run(ctx)
 	if shown := cmp.Or(search.best, search.first); shown != nil {
 		for _, remark := range shown.remarks {
 			if !slices.Contains(c.said, remark) {
 				c.said = append(c.said, remark)
-				c.messages.Printf("%s", remark)
+				c.Notify("%s", remark)
 			}
 		}
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return search.best.chosen, search.best.entry, search.weigh()
+	return search.best.Chosen, search.best.entry, search.weigh()
 }
 
 // pathSearch goes through a host's jobs, newest first, for the one that has the most of a path.
 type pathSearch struct {
-	*chooser
+	find   finder
+	notify func(string, ...any)
+
 	arg, below, full string
 	depth            manifest.Depth
 
@@ -86,7 +95,7 @@ func (p *pathSearch) run(ctx context.Context) error {
 			return nil
 		case err != nil:
 			return errors.Join(p.absence(), err)
-		case byID(p.arg) || p.full == "/" || p.best != nil && p.best.readFileAfter(next):
+		case ByID(p.arg) || p.full == "/" || p.best != nil && p.best.readFileAfter(next):
 			return p.absence()
 		}
 	}
@@ -111,7 +120,7 @@ func (p *pathSearch) absence() error {
 func (p *pathSearch) next(ctx context.Context) (*candidate, error) {
 	next := &candidate{path: p.full}
 	var err error
-	next.chosen, err = p.chooseAmong(ctx, p.arg, p.narrow, func(format string, args ...any) {
+	next.Chosen, err = p.find(ctx, p.arg, p.narrow, func(format string, args ...any) {
 		next.remarks = append(next.remarks, fmt.Sprintf(format, args...))
 	})
 	if err != nil {
@@ -122,8 +131,8 @@ func (p *pathSearch) next(ctx context.Context) (*candidate, error) {
 	if p.best != nil { // It is unlikely to be read.
 		depth = manifest.DepthEntry
 	}
-	next.entry, err = next.lookup(ctx, p.below, depth)
-	if _, lacking := errors.AsType[noSuchPathError](err); lacking {
+	next.entry, err = next.Lookup(ctx, p.below, depth)
+	if _, lacking := errors.AsType[NoSuchPathError](err); lacking {
 		next.lacks = err
 		return next, nil
 	}
@@ -140,7 +149,7 @@ func (p *pathSearch) consider(ctx context.Context, next *candidate) (err error) 
 		better, err = next.beats(ctx, p.best, p.seen[:len(p.seen)-1])
 	}
 	if better && p.best != nil {
-		next.src = next.ahead(ctx, p.full, p.depth)
+		next.Src = next.ahead(ctx, p.full, p.depth)
 	}
 	if better {
 		p.best = next
@@ -169,10 +178,10 @@ func (p *pathSearch) weigh() error {
 		}
 	}
 	if warning != "" {
-		p.messages.Printf("warning: %s", warning)
+		p.notify("warning: %s", warning)
 	}
 	if len(p.crowded) > 0 && best.share < covered {
-		p.messages.Printf("warning: dataset %s has too many jobs to search them all for the rest of %s; name one with --path", p.crowded[0][1], p.full)
+		p.notify("warning: dataset %s has too many jobs to search them all for the rest of %s; name one with --path", p.crowded[0][1], p.full)
 	}
 	return nil
 }

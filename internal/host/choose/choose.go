@@ -1,0 +1,124 @@
+// Package choose finds the snapshot that an argument such as 4f2a, 2027-01-31 or latest:/etc means, and opens it for reading.
+package choose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+// Chooser finds the snapshot that an argument means.
+type Chooser struct {
+	// Among returns the request that every choice must match.
+	Among func() (api.LatestRequest, error)
+	// Latest returns the newest snapshot at any site, and the sites with one that has it first.
+	Latest func(ctx context.Context, req api.LatestRequest, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error)
+	// Sites are asked in turn for an ID.
+	Sites func() ([]*client.Site, error)
+	// Notify gets the lines for the user.
+	Notify func(format string, args ...any)
+	// Much says that the caller may well read a whole tree.
+	Much bool
+
+	// widened is the site to which connections were last opened for that.
+	widened string
+	// said has the remarks on its choices so far, since several paths may lead to one snapshot.
+	said []string
+}
+
+// ByID reports whether an argument names its snapshot by an ID.
+func ByID(arg string) bool {
+	spec, _, _ := strings.Cut(arg, ":")
+	return strings.Trim(strings.ToLower(spec), "0123456789abcdef") == ""
+}
+
+// chooseAmong finds the snapshot that arg means, and a site that has it. narrow has a say in the request for the latest, and notify gets the remarks on it.
+func (c *Chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
+	spec, folder, _ := strings.Cut(arg, ":")
+	spec, folder = strings.ToLower(spec), path.Join("/", folder)
+	req, err := c.Among()
+	switch {
+	case err != nil:
+		return nil, err
+	case spec == "":
+		return nil, errors.New(`name a snapshot: its ID, "latest" or a date`)
+	case strings.Contains(spec, "-"):
+		end, err := ParseTime(spec, true)
+		if err != nil || len(spec) != len(time.DateOnly) {
+			return nil, fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
+		}
+		if req.Before.IsZero() || end.Before(req.Before) {
+			req.Before = end
+		}
+	case spec != api.Latest:
+		return c.chooseByID(ctx, spec, folder, req)
+	}
+	if folder != "/" {
+		req.Holding = folder
+	}
+	narrow(&req)
+	info, sites, err := c.Latest(ctx, req, notify)
+	if err != nil {
+		return nil, err
+	}
+	c.Widen(ctx, sites[0])
+	return Open(*info, folder, sites, c.warn), nil
+}
+
+// chooseByID finds a snapshot at the first site that lists it.
+func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among api.LatestRequest) (found *Chosen, err error) {
+	answers := map[string]error{}
+	err = failover.Runner{Sites: c.Sites, Notify: c.Notify, Declined: rpc.NotFound}.Run(ctx, func(sites []*client.Site) error {
+		c.Widen(ctx, sites[0])
+		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
+		answers[sites[0].Name], among.Before = err, time.Time{}
+		switch {
+		case err != nil:
+			return err
+		case !strings.HasPrefix(resp.Snapshot.ID.String(), prefix):
+			return fmt.Errorf("site %s answered with another snapshot, %s", sites[0].Name, resp.Snapshot.ID.Short())
+		case !Matches(ctx, &api.Lists{LatestRequest: &among}, sites[0], resp.Snapshot, c.warn):
+			return fmt.Errorf("snapshot %s doesn't have those tags and paths", resp.Snapshot.ID.Short())
+		}
+		found = Open(resp.Snapshot, folder, sites, c.warn)
+		return nil
+	})
+	if rpc.CodeOf(err) == rpc.NotFound {
+		for _, site := range slices.Sorted(maps.Keys(answers)) {
+			if code := rpc.CodeOf(answers[site]); code != rpc.NotFound && code != rpc.Retired {
+				err = fmt.Errorf("%w; site %s could not be asked, and may have it", err, site)
+			}
+		}
+	}
+	return found, err
+}
+
+// Widen opens the connections for reading much from a distant site, once.
+func (c *Chooser) Widen(ctx context.Context, site *client.Site) {
+	if c.Much && c.widened != site.Name {
+		c.widened = site.Name
+		site.Widen(ctx, fetch.Width+2) // The pin takes one too.
+	}
+}
+
+// Matches reports whether a snapshot has the tags and paths. It takes a snapshot to have the paths if only its manifest could say, and that can't be read, as by a viewer.
+func Matches(ctx context.Context, lists *api.Lists, site *client.Site, info api.SnapshotInfo, warn func(error)) bool {
+	if matches := lists.Matches(&info.Snapshot); !matches || !info.Snapshot.Abridged() {
+		return matches
+	}
+	named, err := lists.Check(ctx, Open(info, "/", []*client.Site{site}, warn).Src, &info.Snapshot)
+	return named || err != nil
+}
+
+func (c *Chooser) warn(err error) { c.Notify("warning: %v", err) }

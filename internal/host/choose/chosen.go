@@ -1,0 +1,107 @@
+package choose
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/fetch"
+)
+
+// Chosen is a snapshot that is ready to be read.
+type Chosen struct {
+	api.SnapshotInfo
+	// Folder is the path after the colon, or else "/".
+	Folder string
+	Site   *client.Site
+	// Src reads from Site, and from the others what that one can't supply.
+	Src chunk.Source
+	// Sites are Site and those others.
+	Sites []*client.Site
+	// nodesTo fetches the nodes on the way to a path from Site, in one round trip.
+	nodesTo func(ctx context.Context, path string, depth manifest.Depth) chunk.Map
+}
+
+// NoSuchPathError says that a snapshot lacks a path.
+type NoSuchPathError struct{ error }
+
+// Open returns a snapshot that is read from the first of the sites. warn hears why another had to step in.
+func Open(info api.SnapshotInfo, folder string, sites []*client.Site, warn func(error)) *Chosen {
+	sources := make([]chunk.Source, len(sites))
+	for i, site := range sites {
+		sources[i] = fetch.Source(site, info.ID)
+	}
+	nodesTo := func(ctx context.Context, path string, depth manifest.Depth) chunk.Map {
+		return fetch.Ahead(ctx, sites[0], info.ID, path, depth)
+	}
+	return &Chosen{info, folder, sites[0], fetch.NewSites(sources, warn), sites, nodesTo}
+}
+
+// Lookup returns the entry at a path below s.Folder. depth says what the caller
+// will read next.
+func (s *Chosen) Lookup(ctx context.Context, below string, depth manifest.Depth) (*manifest.Entry, error) {
+	full := path.Join(s.Folder, below)
+	if full != "/" || depth > manifest.DepthEntry {
+		s.Src = s.ahead(ctx, full, depth)
+	}
+	e, err := manifest.Lookup(ctx, s.Src, s.Snapshot.Root, full)
+	if errors.Is(err, manifest.ErrNotFound) {
+		return nil, NoSuchPathError{fmt.Errorf("snapshot %s has no %s; it holds %s", s.ID.Short(), full, strings.Join(SourcePaths(&s.Snapshot), ", "))}
+	}
+	return e, err
+}
+
+// ahead returns s.Src with the nodes on the way to a path at hand.
+func (s *Chosen) ahead(ctx context.Context, path string, depth manifest.Depth) chunk.Source {
+	return fetch.Chain{s.nodesTo(ctx, path, depth), s.Src}
+}
+
+// Prepare tells the first site of chunks that are about to be read.
+func (s *Chosen) Prepare(ctx context.Context, names []chunk.Name) fetch.Holders {
+	return fetch.Prepare(ctx, s.Site, s.ID, names)
+}
+
+// SourcePaths returns the sources that a record lists.
+func SourcePaths(s *record.Snapshot) (paths []string) {
+	for _, p := range s.Paths {
+		paths = append(paths, string(p))
+	}
+	return paths
+}
+
+// Sources returns the paths that were backed up, from the manifest if the record is too short for them.
+func (s *Chosen) Sources(ctx context.Context) ([]string, error) {
+	paths := SourcePaths(&s.Snapshot)
+	if !s.Snapshot.Abridged() {
+		return paths, nil
+	}
+	return manifest.Sources(ctx, s.Src, s.Snapshot.Root, paths[0])
+}
+
+// Pin keeps the snapshot from being collected while e is read, until release is
+// called. Reading doesn't wait for it, and goes on without it.
+func (s *Chosen) Pin(ctx context.Context, e *manifest.Entry) (release func()) {
+	if e.Tree.IsZero() {
+		return func() {} // One request reads it all, sooner than a pin would hold.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if unpin, err := s.Site.Pin(ctx, s.ID); err == nil {
+			<-ctx.Done()
+			unpin()
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}

@@ -1,0 +1,43 @@
+package choose
+
+import (
+	"fmt"
+	"sort"
+	"strings"
+	"time"
+)
+
+// ParseTime reads a date or a time. A date, or a minute, stands for its first
+// instant, or with end for its last.
+func ParseTime(text string, end bool) (time.Time, error) {
+	if day, err := time.Parse(time.DateOnly, text); err == nil && end {
+		return dawn(day.AddDate(0, 0, 1)).Add(-time.Nanosecond), nil
+	} else if err == nil {
+		return dawn(day), nil
+	}
+	for layout, next := range map[string]func(time.Time) time.Time{
+		"2006-01-02 15:04":          func(t time.Time) time.Time { return t.Add(time.Minute) },
+		time.DateTime:               func(t time.Time) time.Time { return t.Add(time.Second) },
+		"2006-01-02 15:04:05Z07:00": func(t time.Time) time.Time { return t.Add(time.Second) },
+	} {
+		t, err := time.ParseInLocation(layout, strings.Replace(text, "T", " ", 1), time.Local)
+		if err == nil && end && t.Nanosecond() == 0 {
+			t = next(t).Add(-time.Nanosecond)
+		}
+		if err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf(`%q is no time; write 2027-01-31, "2027-01-31 18:00" or 2027-01-31T18:00:00Z`, text)
+}
+
+// dawn returns the first local instant of a day that is given in UTC. Where clocks
+// change at midnight, that time of day may come twice or never.
+func dawn(day time.Time) time.Time {
+	const reach = 24 * 60 * 60
+	at := func(i int) time.Time { return time.Unix(day.Unix()-reach+int64(i), 0) }
+	return at(sort.Search(2*reach, func(i int) bool {
+		_, offset := at(i).Zone()
+		return i+offset >= reach
+	}))
+}
