@@ -172,7 +172,7 @@ func (r *diffRun) show(ctx context.Context, c manifest.Change) error {
 	}
 	return r.result(struct {
 		MessageType string `json:"message_type"`
-		pathJSON
+		text.JSONPath
 		Modifier string `json:"modifier"`
-	}{"change", newPathJSON(path), modifier}, "%-4s %s", modifier, path)
+	}{"change", text.NewJSONPath(path), modifier}, "%-4s %s", modifier, path)
 }

@@ -7,35 +7,18 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
-	"unicode/utf8"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
-// pathJSON is a path that JSON doesn't lose.
-type pathJSON struct {
-	Path string `json:"path"`
-	// PathBase64 has the exact bytes, if they are not UTF-8.
-	PathBase64 []byte `json:"path_base64,omitempty"`
-}
-
-func newPathJSON(path string) pathJSON { return pathJSON{path, unlessText(path)} }
-
-func unlessText(s string) []byte {
-	if utf8.ValidString(s) {
-		return nil
-	}
-	return []byte(s)
-}
-
 // entryJSON is how commands show an entry. The fields that restic has are as there.
 type entryJSON struct {
 	MessageType string `json:"message_type"`
 	Name        string `json:"name"`
 	Type        string `json:"type"`
-	pathJSON
+	text.JSONPath
 	UID              uint32      `json:"uid"`
 	GID              uint32      `json:"gid"`
 	User             string      `json:"user,omitempty"`
@@ -64,9 +47,9 @@ func describeEntry(at string, e *manifest.Entry) entryJSON {
 		carried = &carryJSON{timeJSON(c.LastRead), c.Why}
 	}
 	return entryJSON{
-		MessageType: "node", Name: path.Base(at), Type: e.Type.String(), pathJSON: newPathJSON(at),
+		MessageType: "node", Name: path.Base(at), Type: e.Type.String(), JSONPath: text.NewJSONPath(at),
 		UID: e.UID, GID: e.GID, User: e.User, Group: e.Group, Size: e.Size, Mode: e.FileMode(), Permissions: permissions(e),
-		ModTime: timeJSON(e.ModTime), LinkTarget: e.Target, LinkTargetBase64: unlessText(e.Target),
+		ModTime: timeJSON(e.ModTime), LinkTarget: e.Target, LinkTargetBase64: text.UnlessText(e.Target),
 		Omitted: e.Omitted, Changed: e.Changed, Carried: carried,
 	}
 }

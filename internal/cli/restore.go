@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/localpath"
@@ -29,7 +28,7 @@ type restoreRun struct {
 	include, exclude       patternFlags
 	verify, verbose, quiet bool
 
-	casualties []casualtyJSON
+	casualties []restore.Casualty
 
 	// forbidden counts the paths that are inexact for lack of privileges.
 	forbidden int
@@ -38,7 +37,7 @@ type restoreRun struct {
 const trustMountsHelp = "with --delete, take each disk that is mounted in the target for the one that was saved there"
 
 func restoreCommand(a *app) *cobra.Command {
-	r := &restoreRun{casualties: []casualtyJSON{}}
+	r := &restoreRun{casualties: []restore.Casualty{}}
 	cmd := &cobra.Command{
 		Use:   "restore SNAPSHOT[:PATH] --target DIR",
 		Short: "Write a snapshot's files into a folder",
@@ -93,22 +92,6 @@ func (r *restoreRun) checkFlags(arg string) error {
 	return nil
 }
 
-type restoreJSON struct {
-	ID     record.ID `json:"id"`
-	Site   string    `json:"site"`
-	DryRun bool      `json:"dry_run"`
-	restore.Summary
-	Verified bool    `json:"verified"`
-	Seconds  float64 `json:"seconds"`
-	// Casualties are the first thousand that failed. Standard error names them all.
-	Casualties []casualtyJSON `json:"casualties"`
-}
-
-type casualtyJSON struct {
-	pathJSON
-	Error string `json:"error"`
-}
-
 func (r *restoreRun) run(ctx context.Context, arg string) error {
 	if err := r.checkFlags(arg); err != nil {
 		return err
@@ -156,7 +139,7 @@ func (r *restoreRun) missedAskedFor(sum restore.Summary) bool {
 }
 
 // restore writes the entry e of a snapshot into the target.
-func (r *restoreRun) restore(ctx context.Context, s *choose.Chosen, e *manifest.Entry) (out restoreJSON, err error) {
+func (r *restoreRun) restore(ctx context.Context, s *choose.Chosen, e *manifest.Entry) (out restore.Result, err error) {
 	r.opts.Entry = e
 	if r.opts.Delete && s.Snapshot.Imported {
 		r.messages.Printf("warning: --delete deletes nothing, since snapshot %s was imported and does not record what its backup left out", s.ID.Short())
@@ -182,7 +165,7 @@ func (r *restoreRun) restore(ctx context.Context, s *choose.Chosen, e *manifest.
 		}
 		sum.Failed, verified = check.Failed, check.Failed == 0 && !r.missedAskedFor(sum)
 	}
-	return restoreJSON{ID: s.ID, Site: s.Site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
+	return restore.Result{ID: s.ID, Site: s.Site.Name, DryRun: r.opts.DryRun, Summary: sum, Verified: verified, Casualties: r.casualties}, nil
 }
 
 // pass runs do with a line of progress.
@@ -210,7 +193,7 @@ func (r *restoreRun) report(o restore.Outcome) {
 	case restore.Failed:
 		r.messages.Printf("failed: %s: %v", o.Path(), o.Err)
 		if len(r.casualties) < listedCasualties {
-			r.casualties = append(r.casualties, casualtyJSON{newPathJSON(o.Path()), o.Err.Error()})
+			r.casualties = append(r.casualties, restore.Casualty{JSONPath: text.NewJSONPath(o.Path()), Error: o.Err.Error()})
 		}
 	case restore.Omitted:
 		r.messages.Printf("warning: %s: the backup could not read it: %v", o.Path(), o.Err)
@@ -236,12 +219,12 @@ func (r *restoreRun) report(o restore.Outcome) {
 		// A failure to write shows again, and counts, at the summary.
 		_ = r.result(struct {
 			Action restore.Action `json:"action"`
-			pathJSON
-		}{o.Action, newPathJSON(o.Path())}, "%-9s %s", o.Action, o.Path())
+			text.JSONPath
+		}{o.Action, text.NewJSONPath(o.Path())}, "%-9s %s", o.Action, o.Path())
 	}
 }
 
-func (r *restoreRun) conclude(out restoreJSON) error {
+func (r *restoreRun) conclude(out restore.Result) error {
 	verb := "restored"
 	if out.DryRun {
 		verb = "would restore"

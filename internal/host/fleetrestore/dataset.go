@@ -1,4 +1,4 @@
-package cli
+package fleetrestore
 
 import (
 	"cmp"
@@ -24,30 +24,30 @@ type locatedJob struct {
 	info, missed *api.SnapshotInfo
 	sites        []*client.Site
 	layer        *restore.Layer
-	out          *hostOutcome
+	out          *Outcome
 	// doubt says why the target may not be as the snapshot is, although nothing failed.
 	doubt string
 }
 
 // datasetRestore puts the jobs of one dataset into its folder, as layers.
 type datasetRestore struct {
-	*fleetRestore
+	*Restore
 	// plan has the oldest job first.
 	plan []*locatedJob
 	note *targetNote
 	// outcomes also has those of the jobs that can't be had.
-	outcomes []*hostOutcome
+	outcomes []*Outcome
 }
 
-func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []hostOutcome {
+func (r *Restore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []Outcome {
 	host, dataset := jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset
-	d := datasetRestore{fleetRestore: r}
+	d := datasetRestore{Restore: r}
 	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset)) // Such a name could lead out of the target.
 	if failure == nil {
-		d.note, failure = readNote(r.target, host, dataset, r.goesBack)
+		d.note, failure = readNote(r.Target, host, dataset, r.goesBack)
 	}
 	if failure != nil {
-		return slices.Repeat([]hostOutcome{{Host: host, Dataset: dataset, State: stateFailed, Reason: failure.Error()}}, len(jobs))
+		return slices.Repeat([]Outcome{{Host: host, Dataset: dataset, State: Failed, Reason: failure.Error()}}, len(jobs))
 	}
 	d.planJobs(ctx, jobs)
 	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
@@ -55,7 +55,7 @@ func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotIn
 	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
 		d.restoreJob(ctx, i)
 	}
-	outcomes := make([]hostOutcome, len(d.outcomes))
+	outcomes := make([]Outcome, len(d.outcomes))
 	for i, out := range d.outcomes {
 		outcomes[i] = *out
 	}
@@ -64,10 +64,10 @@ func (r *fleetRestore) restoreDataset(ctx context.Context, jobs []api.SnapshotIn
 
 // planJob gives a job an outcome, and adds its snapshot to the plan if one can be had.
 func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) {
-	job := &locatedJob{out: &hostOutcome{Host: newest.Snapshot.Host, Dataset: newest.Snapshot.Dataset, State: stateFailed}}
+	job := &locatedJob{out: &Outcome{Host: newest.Snapshot.Host, Dataset: newest.Snapshot.Dataset, State: Failed}}
 	d.outcomes = append(d.outcomes, job.out)
 	var err error
-	if job.info, job.sites, job.missed, err = d.fleet.Locate(ctx, newest); err != nil {
+	if job.info, job.sites, job.missed, err = d.Fleet.Locate(ctx, newest); err != nil {
 		job.out.Reason = err.Error()
 		return
 	}
@@ -82,43 +82,48 @@ func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) 
 
 func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
 	job := d.plan[i]
-	info, missed, out := job.info, job.missed, job.out
-	out.Time, out.restoreJSON = info.Snapshot.Time, &restoreJSON{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []casualtyJSON{}}
-	out.Target = strings.Join([]string{d.target, out.Host, out.Dataset}, string(filepath.Separator))
+	info, out := job.info, job.out
+	out.Time, out.Result = info.Snapshot.Time, &restore.Result{ID: info.ID, Site: job.sites[0].Name, DryRun: true, Casualties: []restore.Casualty{}}
+	out.Target = strings.Join([]string{d.Target, out.Host, out.Dataset}, string(filepath.Separator))
 	if d.goesBack {
 		d.note.dropNewer(job)
 	}
 	older, newer := d.note.onlyHere(job, d.plan)
 	var err error
-	if !d.dryRun && !slices.ContainsFunc(newer, func(h *heldSnapshot) bool { return h.Whole && h.Job == jobOf(info) }) {
+	if !d.DryRun && !slices.ContainsFunc(newer, func(h *heldSnapshot) bool { return h.Whole && h.Job == jobOf(info) }) {
 		if err = d.note.begin(job, d.plan); err == nil {
-			err = d.write(ctx, job, layers(d.plan[:i], older), layers(d.plan[i+1:], newer))
+			err = d.writeBetween(ctx, job, layers(d.plan[:i], older), layers(d.plan[i+1:], newer))
 		}
 		if err == nil {
 			err = d.note.finish(job)
 		}
 	}
-	s := &info.Snapshot
-	switch age := d.asOf.Sub(s.Time); {
+	d.judge(job, newer, err)
+}
+
+// judge sets the state of a job whose restore has ended with err. newer are the snapshots whose files the target keeps.
+func (d *datasetRestore) judge(job *locatedJob, newer []*heldSnapshot, err error) {
+	missed, out := job.missed, job.out
+	switch age := d.asOf.Sub(job.info.Snapshot.Time); {
 	case err != nil:
 		out.Reason = err.Error()
 	case len(newer) > 0:
 		d.missedNewer.Store(true)
-		out.State, out.Reason = stateStale, fmt.Sprintf("the target keeps the files of %s of %s, which is newer and can't be had now; --before overwrites them",
+		out.State, out.Reason = Stale, fmt.Sprintf("the target keeps the files of %s of %s, which is newer and can't be had now; --before overwrites them",
 			newer[0].ID.Short(), text.Time(newer[0].Time))
 	case missed != nil:
 		d.missedNewer.Store(true)
-		out.State, out.Reason = stateStale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
-	case age > time.Duration(d.within):
-		out.State, out.Reason = stateStale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
+		out.State, out.Reason = Stale, fmt.Sprintf("%s of %s is newer, but no reachable site has it", missed.ID.Short(), text.Time(missed.Snapshot.Time))
+	case age > time.Duration(d.Within):
+		out.State, out.Reason = Stale, fmt.Sprintf("it is %.1f days old", age.Hours()/24)
 	default:
-		out.State = stateRestored
+		out.State = Restored
 	}
 	switch doubt := cmp.Or(flawOf(job.info), job.doubt); {
 	case doubt == "":
-	case out.State == stateRestored:
-		out.State, out.Reason = stateDoubtful, doubt
-	case out.State == stateStale:
+	case out.State == Restored:
+		out.State, out.Reason = Doubtful, doubt
+	case out.State == Stale:
 		out.Reason += "; besides, " + doubt
 	}
 }
@@ -147,11 +152,11 @@ func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
 	return all
 }
 
-// write restores a job between the older and the newer ones that share its folder.
-func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
+// writeBetween restores a job between the older and the newer ones that share its folder.
+func (d *datasetRestore) writeBetween(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
 	began, s := time.Now(), choose.Open(*job.info, "/", job.sites, d.warn)
-	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.delete, TrustMounts: d.trustMounts}
-	d.fleet.Widen(ctx, s.Site)
+	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.Delete, TrustMounts: d.TrustMounts}
+	d.Fleet.Widen(ctx, s.Site)
 	root, err := s.Lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err
@@ -168,26 +173,25 @@ func (d *datasetRestore) write(ctx context.Context, job *locatedJob, older, newe
 			if remark := folder.Explain(opts.Target + filepath.FromSlash(folder.Path)); folder.Replaces && folder.Sight == restore.Unseen {
 				job.doubt = remark + ", which has replaced some of them"
 			} else {
-				d.messages.Printf("warning: %s", remark)
+				d.Notify("warning: %s", remark)
 			}
 		}
 		if s.Snapshot.Imported && job.layer.Overlaps(layer) {
-			d.messages.Printf("warning: %s keeps the files of an earlier job that %s lacks, since an import does not record whether they were deleted or left out", opts.Target, s.ID.Short())
+			d.Notify("warning: %s keeps the files of an earlier job that %s lacks, since an import does not record whether they were deleted or left out", opts.Target, s.ID.Short())
 		}
 	}
 	exact := true
 	for _, layer := range newer {
 		exact = job.layer.Under(ctx, layer, &opts) && exact
 	}
-	one := &restoreRun{chooser: &chooser{snapshotFilter: d.snapshotFilter}, opts: opts, verify: d.verify, quiet: true, casualties: []casualtyJSON{}}
-	result, err := one.restore(ctx, s, root)
+	result, err := d.Write(ctx, s, root, opts)
 	if err != nil {
 		return err
 	}
 	if !exact && result.Kept > 0 {
 		result.Verified, job.doubt = false, "a newer job can't be read, so the files that may be its own were left unchecked"
 	}
-	result.Seconds, job.out.restoreJSON = time.Since(began).Seconds(), &result
+	result.Seconds, job.out.Result = time.Since(began).Seconds(), &result
 	if result.Failed > 0 {
 		return fmt.Errorf("%s could not be restored", text.Count(result.Failed, "path"))
 	}
@@ -203,7 +207,7 @@ func (d *datasetRestore) protectFolderAt(link restore.Link, job *locatedJob, opt
 	opts.Protect = append(opts.Protect, link.Path)
 	remark := fmt.Sprintf("%s is the folder that an earlier job saved, and not the link to %s that was there later", local, link.Target)
 	if link.Crossed {
-		d.messages.Printf("warning: %s", remark)
+		d.Notify("warning: %s", remark)
 	} else {
 		job.doubt = remark
 	}

@@ -1,13 +1,9 @@
-package cli
+package fleetrestore
 
 import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/host/restore"
 )
 
 func TestANewerJobIsNotWholeOnceAnOlderOneHasBegunUnderIt(t *testing.T) {
@@ -18,22 +14,18 @@ func TestANewerJobIsNotWholeOnceAnOlderOneHasBegunUnderIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	job := func(order uint64, source string) *locatedJob {
-		s := record.Snapshot{Order: order, Paths: [][]byte{[]byte(source)}}
-		return &locatedJob{info: &api.SnapshotInfo{ID: s.ID(), Snapshot: s}, layer: restore.NewLayer(&s, []string{source}, nil)}
-	}
 	check(os.MkdirAll(filepath.Join(target, "web/default/srv"), 0o755))
 	read := func() *targetNote {
 		note, err := readNote(target, "web", "default", false)
 		check(err)
 		return note
 	}
-	note, older, newer := read(), job(1, "/srv"), job(2, "/srv/db")
+	note, older, newer := read(), located(1, "/srv"), located(2, "/srv/db")
 	check(note.begin(newer, []*locatedJob{newer}))
 	check(note.finish(newer))
 
 	// Each of these runs stops in the older job. The first can't have the newer one, and so leaves its files alone.
-	for _, plan := range [][]*locatedJob{{older}, {older, job(3, "/srv/db")}} {
+	for _, plan := range [][]*locatedJob{{older}, {older, located(3, "/srv/db")}} {
 		check(read().begin(older, plan))
 		_, held := read().onlyHere(older, []*locatedJob{older})
 		if len(held) != 1 || held[0].ID != newer.info.ID || held[0].Whole != (len(plan) == 1) {

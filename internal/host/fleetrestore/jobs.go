@@ -1,4 +1,4 @@
-package cli
+package fleetrestore
 
 import (
 	"context"
@@ -15,7 +15,7 @@ func (d *datasetRestore) planJobs(ctx context.Context, jobs []api.SnapshotInfo) 
 	for i := range jobs {
 		d.planJob(ctx, &jobs[i])
 	}
-	replaced := d.fleet.Replaced(jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset)
+	replaced := d.Fleet.Replaced(jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset)
 	for i := range replaced {
 		if job := &replaced[i]; !d.plans(job) && d.needs(ctx, job) {
 			d.planJob(ctx, job)
@@ -29,7 +29,7 @@ func (d *datasetRestore) planJobs(ctx context.Context, jobs []api.SnapshotInfo) 
 		for _, planned := range d.plan {
 			atHand = append(atHand, planned.info)
 		}
-		for _, other := range d.fleet.StandIns(ctx, &jobs[i], atHand) {
+		for _, other := range d.Fleet.StandIns(ctx, &jobs[i], atHand) {
 			d.planJob(ctx, &other)
 		}
 	}
@@ -50,7 +50,7 @@ func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool 
 	s := &job.Snapshot
 	gap, sure, err := d.leftOutOf(ctx, job, heirs)
 	warn := func(format string, args ...any) {
-		d.messages.Printf("warning: host %s, dataset %s: %s of %s, from an earlier job, "+format,
+		d.Notify("warning: host %s, dataset %s: %s of %s, from an earlier job, "+format,
 			append([]any{s.Host, s.Dataset, job.ID.Short(), text.Time(s.Time)}, args...)...)
 	}
 	switch {
@@ -85,7 +85,7 @@ func (d *datasetRestore) heirsOf(job *api.SnapshotInfo) (heirs map[string]*locat
 
 // leftOutOf returns the path of a job that its heirs are the likeliest to have left out, if there is any.
 func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, heirs map[string]*locatedJob) (gap string, sure bool, err error) {
-	info, sites, missed, err := d.fleet.Locate(ctx, job)
+	info, sites, missed, err := d.Fleet.Locate(ctx, job)
 	if err != nil {
 		return "", false, err
 	}

@@ -1,0 +1,144 @@
+// Package fleetrestore restores the newest snapshots of many hosts. The jobs of a dataset go into one folder, as layers.
+package fleetrestore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/latest"
+	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/text"
+)
+
+// The states of a restored job, from the gravest down.
+const (
+	Failed = "failed"
+	Stale  = "stale"
+	// Doubtful is a snapshot that is partial, shrunken, rewritten or not yet compared.
+	Doubtful = "doubtful"
+	Restored = "restored"
+)
+
+// Restore is one restore of many hosts.
+type Restore struct {
+	// Fleet is what latest.FindFleet found for Among and Hosts.
+	Fleet *latest.Fleet
+	Among api.LatestRequest
+	Hosts []string
+	// Target gets a folder HOST/DATASET for each dataset.
+	Target string
+	// Parallel is how many datasets are restored at once.
+	Parallel                    int
+	DryRun, Delete, TrustMounts bool
+	// Within is the greatest age that is not stale.
+	Within config.Duration
+	// Notify gets the warnings.
+	Notify func(format string, args ...any)
+	// Write restores one snapshot from its root.
+	Write func(context.Context, *choose.Chosen, *manifest.Entry, restore.Options) (restore.Result, error)
+
+	done        atomic.Int64
+	missedNewer atomic.Bool
+	// asOf is the time by which a snapshot's age is judged. goesBack says that the operator chose it.
+	asOf     time.Time
+	goesBack bool
+}
+
+// Outcome is what became of one job of a host.
+type Outcome struct {
+	Host    string `json:"host"`
+	Dataset string `json:"dataset"`
+	State   string `json:"state"`
+	Reason  string `json:"reason,omitempty"`
+	// The rest is empty if no snapshot could be had.
+	Time   time.Time `json:"time,omitzero"`
+	Target string    `json:"target,omitempty"`
+	*restore.Result
+}
+
+// Run returns an outcome for every job, and for what was asked for and has no snapshot. It fails only if ctx ends.
+func (r *Restore) Run(ctx context.Context) ([]Outcome, error) {
+	r.asOf, r.goesBack = cmp.Or(r.Among.Before, time.Now()), !r.Among.Before.IsZero()
+	outcomes := make([][]Outcome, len(r.Fleet.Jobs))
+	var group errgroup.Group
+	group.SetLimit(r.Parallel)
+	// The jobs of one dataset share the folders above their sources, and so take turns.
+	for first, end := range r.Fleet.Datasets() {
+		group.Go(func() error {
+			outcomes[first] = r.restoreDataset(ctx, r.Fleet.Jobs[first:end])
+			r.done.Add(int64(end - first))
+			return context.Cause(ctx)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	report, err := r.Fleet.Report(ctx)
+	if err != nil {
+		r.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", err))
+	}
+	return append(slices.Concat(outcomes...), r.unrestorable(report)...), nil
+}
+
+// Done returns how many of the fleet's jobs Run has dealt with so far.
+func (r *Restore) Done() int64 { return r.done.Load() }
+
+// MissedNewer reports whether some job's newest snapshot has turned out to be out of reach.
+func (r *Restore) MissedNewer() bool { return r.missedNewer.Load() }
+
+func (r *Restore) warn(err error) { r.Notify("warning: %v", err) }
+
+// unrestorable names what was asked for and has no snapshot. Of a pattern's hosts, those are the ones that the morning check misses.
+func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) {
+	for _, job := range r.Fleet.Idle {
+		s := &job.Snapshot
+		r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q seems to have stopped, and is not restored; its newest snapshot is %s of %s",
+			s.Host, s.Dataset, s.Paths, job.ID.Short(), text.Time(s.Time)))
+	}
+	named := map[string]bool{}
+	for i, job := range r.Fleet.Later {
+		s, when := &job.Snapshot, text.Time(r.Among.Before)
+		if r.Fleet.Has(s.Host, s.Dataset) {
+			r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q has no snapshot from before %s", s.Host, s.Dataset, s.Paths, when))
+			continue
+		}
+		if last := &r.Fleet.Later[max(i-1, 0)].Snapshot; i > 0 && last.Host == s.Host && last.Dataset == s.Dataset {
+			continue
+		}
+		reason := fmt.Sprintf("it has no snapshot from before %s, unless undelete brings one back from the trash", when)
+		outcomes, named[s.Host] = append(outcomes, Outcome{Host: s.Host, Dataset: s.Dataset, State: Failed, Reason: reason}), true
+	}
+	for _, row := range report {
+		out := Outcome{Host: row.Host, Dataset: row.Dataset, State: Failed}
+		switch {
+		case len(r.Among.Tags)+len(r.Among.Paths) > 0 || !r.Among.Covers(row.Host, row.Dataset) || r.Fleet.Has(row.Host, row.Dataset):
+			continue
+		case slices.Contains(row.Findings, api.InTrash):
+			out.Reason = "all of its snapshots are in the trash, from where undelete may bring one back"
+		case slices.Contains(row.Findings, api.NeverSeen):
+			out.Reason = "it is enrolled or expected, but no reachable site knows of a backup"
+		default:
+			continue
+		}
+		if slices.ContainsFunc(r.Hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) }) {
+			outcomes, named[row.Host] = append(outcomes, out), true
+		}
+	}
+	for _, pattern := range r.Fleet.Unmatched {
+		if !named[pattern] {
+			outcomes = append(outcomes, Outcome{Host: pattern, State: Failed, Reason: "no reachable site knows of such a snapshot"})
+		}
+	}
+	return outcomes
+}
