@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/sourcelist"
 )
 
 // backupJob is one snapshot to make, with the commands around it.
@@ -135,7 +136,7 @@ func (j *backupJob) expand() ([]string, error) {
 	args := slices.Clip(j.args)
 	for _, path := range j.paths {
 		if path == "" {
-			return nil, withCause(api.CauseConfig, errEmptyPath)
+			return nil, withCause(api.CauseConfig, sourcelist.ErrEmptyPath)
 		}
 		found, err := filter.Glob(j.config, path)
 		if err != nil {
