@@ -199,7 +199,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	n.sumPages(sums, data)
 	r.cold = how.Cold || how.Background
 	s.lastPut.Store(time.Now().UnixNano())
-	if s.flashTakes(FileSize(size)) && s.putOnFlash(r) == nil {
+	if !how.Background && s.flashTakes(FileSize(size)) && s.putOnFlash(r) == nil {
 		return nil
 	}
 	err := errors.New("it is full")
