@@ -25,7 +25,7 @@ const (
 	mostWriters = 2
 	// maxRead bounds what is joined into one read.
 	maxRead = 8 << 20
-	// A spindle reads for upkeep in slices of upkeepSlice, so that others wait for 30 ms at most. See journal/beside-a-rebuild.md.
+	// A spindle reads for upkeep in slices of upkeepSlice, between which others go first. See journal/beside-a-rebuild.md.
 	upkeepSlice = 4 << 20
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
