@@ -41,6 +41,7 @@ func TestASiteThatMustRepairIsTriedLast(t *testing.T) {
 			for i := range 2 {
 				h.write("file", noise(i, 100))
 				h.backup()
+				h.site.snapshots = slices.Clone(h.site.snapshots) // The reply was encoded from these, outside the lock.
 				h.site.snapshots[i].Snapshot.Order = uint64(i + 1)
 			}
 			sites, clients := []*site{h.site}, []*client.Site{h.site.client}
