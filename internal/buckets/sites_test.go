@@ -124,13 +124,15 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 			// Until then a site that lists another's seal asks its clients to try again.
 			s.Eventually("its first seal", func() bool { return !(site{Site: s, t: t}).head().Seal.IsZero() })
 		}
-		// The hidden folder fills and empties by turns, so its size at any one moment shows nothing.
-		for began, was, shed := time.Now(), int64(0), 0; shed < 8; time.Sleep(time.Second / 2) {
+		// The hidden folder fills and empties by turns, so the test waits for a moment at which it is small.
+		var was, written int64
+		for began, shed := time.Now(), 0; shed < 8 || written < 60 || was > written/4; time.Sleep(time.Second / 2) {
 			if time.Since(began) > time.Minute {
-				t.Fatalf("its tree has %d removed objects, and has shed some only %d times", was, shed)
+				t.Fatalf("after %d writes its tree has %d removed objects, and has shed some %d times", written, was, shed)
 			}
 			for _, s := range all {
 				site{Site: s, t: t}.put("k", nil)
+				written++
 			}
 			removed := (site{Site: all[0], t: t}).head().State.Totals.Removed
 			if removed < was {

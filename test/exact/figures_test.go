@@ -33,8 +33,8 @@ func call[Req, Resp any](t *testing.T, c *rpc.Client, n *mesh.Node, m rpc.Method
 	return resp
 }
 
-// figuresOf returns a function that asks one node of the first site for all that it keeps count of.
-func figuresOf(t *testing.T, m *mesh.Mesh) func(*mesh.Node) (string, api.SnapshotCounts) {
+// metricsOf returns a function that scrapes one node of the first site. Unlike a report, that waits for no verdict.
+func metricsOf(t *testing.T, m *mesh.Mesh) func(*mesh.Node) []byte {
 	site, dir := m.Sites[0], t.TempDir()
 	harness.Exits(t, 0, site, nil, "credential", "export", "--out", dir)
 	ca, err := os.ReadFile(dir + "/ca.pem")
@@ -44,19 +44,27 @@ func figuresOf(t *testing.T, m *mesh.Mesh) func(*mesh.Node) (string, api.Snapsho
 	trusted := &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{cert}}
 	trusted.RootCAs.AppendCertsFromPEM(ca)
 	scraper := http.Client{Transport: &http.Transport{TLSClientConfig: trusted, DisableKeepAlives: true}}
-	profile, err := config.LoadProfile(m.Profile)
-	harness.Check(t, err)
-	c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
-	t.Cleanup(c.Close)
-	return func(n *mesh.Node) (string, api.SnapshotCounts) {
+	return func(n *mesh.Node) []byte {
 		page, err := scraper.Get("https://" + n.Address + "/metrics")
 		harness.Check(t, err)
 		defer page.Body.Close()
 		metrics, err := io.ReadAll(page.Body)
 		harness.Check(t, err)
+		return metrics
+	}
+}
+
+// figuresOf returns a function that asks one node of the first site for all that it keeps count of.
+func figuresOf(t *testing.T, m *mesh.Mesh) func(*mesh.Node) (string, api.SnapshotCounts) {
+	site, metrics := m.Sites[0], metricsOf(t, m)
+	profile, err := config.LoadProfile(m.Profile)
+	harness.Check(t, err)
+	c := rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
+	t.Cleanup(c.Close)
+	return func(n *mesh.Node) (string, api.SnapshotCounts) {
 		report, status := call(t, c, n, api.Report, api.ReportRequest{All: true}), call(t, c, n, api.Status, api.StatusRequest{})
 		return fmt.Sprintf("%+v\n%+v\n%v\n%+v\n%s", status.Snapshots, call(t, c, n, api.Usage, api.UsageRequest{}),
-			report.Counts, report.Datasets, countedMetrics.FindAll(metrics, -1)), status.Snapshots
+			report.Counts, report.Datasets, countedMetrics.FindAll(metrics(n), -1)), status.Snapshots
 	}
 }
 
@@ -68,6 +76,31 @@ func TestFiguresThatNodesKeepUpToDateEqualAFreshCount(t *testing.T) {
 			testFigures(t, trash)
 		})
 	}
+	t.Run("verdicts", testVerdicts)
+}
+
+// testVerdicts has the nodes count between each commit and its verdict. The mesh has
+// one site, since news of another's copy would have the dataset counted again.
+func testVerdicts(t *testing.T) {
+	t.Parallel()
+	m, source := harness.Start(t, mesh.Config{Sites: 1}), t.TempDir()
+	site, metrics, figures := m.Sites[0], metricsOf(t, m), figuresOf(t, m)
+	files{"f": sample.Text(1, 100)}.write(t, source)
+	for i := range 18 {
+		done := make(chan error, 1)
+		go func() { done <- site.Ask(t.Context(), nil, "backup", source, "--host", fmt.Sprint("host-", i)) }()
+		for len(done) == 0 {
+			metrics(site.Nodes[i%3])
+		}
+		harness.Check(t, <-done)
+	}
+	away := site.Nodes[0]
+	away.Kill()
+	harness.Heal(t, site)
+	harness.Eventually(t, "the nodes to agree with the one that has counted afresh", func() bool {
+		fresh, _ := figures(away)
+		return !slices.ContainsFunc(site.Nodes, func(n *mesh.Node) bool { kept, _ := figures(n); return kept != fresh })
+	})
 }
 
 func testFigures(t *testing.T, trash string) {
