@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
+	"github.com/meshvault/meshvault/internal/host/dumpfile"
 )
 
 type dumpRun struct {
@@ -63,7 +64,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")
 		}
-		return r.output(e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.Src, path.Join(s.Folder, at), e) })
+		return dumpfile.Write(r.target, r.stdout, e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.Src, path.Join(s.Folder, at), e) })
 	}
 	if e.Omitted != "" && e.IsEmptyDir() {
 		return fmt.Errorf("the backup could not read that folder: %s", e.Omitted)
@@ -77,5 +78,5 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	archive := browse.Archive{Source: s.Src, Path: at, Entry: e, LeftOut: func(path, why string) {
 		r.messages.Printf("warning: %s: %s", path, why)
 	}}
-	return r.output(0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
+	return dumpfile.Write(r.target, r.stdout, 0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
 }

@@ -1,4 +1,5 @@
-package cli
+// Package dumpfile writes a dump to a file, a device or a pipe.
+package dumpfile
 
 import (
 	"bufio"
@@ -15,9 +16,9 @@ import (
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
-// output gives write its destination, for at least size bytes. A plain file, also one behind a
+// Write gives write the target, or stdout if that is empty, for at least size bytes. A plain file, also one behind a
 // symlink, is replaced only once the new one is whole. A device, a pipe or an open descriptor is written in place.
-func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
+func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) error) error {
 	buffered := func(w io.Writer) error {
 		buffer := bufio.NewWriterSize(w, 64<<10)
 		if err := write(buffer); err != nil {
@@ -25,36 +26,36 @@ func (r *dumpRun) output(size uint64, write func(io.Writer) error) error {
 		}
 		return cmp.Or(buffer.Flush(), syncIfStored(w))
 	}
-	if r.target == "" {
-		return buffered(r.stdout)
+	if target == "" {
+		return buffered(stdout)
 	}
-	if f, err := openDescriptor(r.target); err != nil {
+	if f, err := openDescriptor(target); err != nil {
 		return err
 	} else if f != nil {
-		if !rawfile.IsDevice(r.target) {
+		if !rawfile.IsDevice(target) {
 			return cmp.Or(buffered(f), f.Close())
 		}
 		_ = f.Close() // A device is opened anew, to learn whether it is in use.
 	}
-	old, err := os.Stat(r.target)
+	old, err := os.Stat(target)
 	switch {
 	case err != nil:
-		if _, linkErr := os.Lstat(r.target); linkErr == nil {
+		if _, linkErr := os.Lstat(target); linkErr == nil {
 			return err
 		}
-		return replaceFile(r.target, buffered)
-	case rawfile.IsDevice(r.target):
-		return writeDevice(r.target, size, buffered)
-	case r.isStdout(old):
-		return buffered(r.stdout)
+		return replaceFile(target, buffered)
+	case rawfile.IsDevice(target):
+		return writeDevice(target, size, buffered)
+	case isStdout(stdout, old):
+		return buffered(stdout)
 	case old.Mode().IsRegular():
-		behind, err := filepath.EvalSymlinks(r.target)
+		behind, err := filepath.EvalSymlinks(target)
 		if err != nil {
 			return err
 		}
 		return replaceFile(behind, buffered)
 	}
-	f, err := os.OpenFile(r.target, os.O_WRONLY, 0)
+	f, err := os.OpenFile(target, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -71,8 +72,8 @@ func syncIfStored(w io.Writer) error {
 	return nil
 }
 
-func (r *dumpRun) isStdout(file fs.FileInfo) bool {
-	out, ok := r.stdout.(*os.File)
+func isStdout(stdout io.Writer, file fs.FileInfo) bool {
+	out, ok := stdout.(*os.File)
 	if !ok {
 		return false
 	}
