@@ -11,7 +11,6 @@ import (
 	"log"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -21,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meshvault/meshvault/test/lab/measure"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/night"
 	"github.com/meshvault/meshvault/test/lab/proc"
@@ -59,21 +59,12 @@ func main() {
 	flag.BoolVar(&b.restic, "restic", false, "time restic too, on the first host's files")
 	flag.BoolVar(&b.borg, "borg", false, "time borg 1.x likewise")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	stop()
-	if err != nil {
+	if err := measure.Run(b.run, "restore-speed-", &b.work, &b.target); err != nil {
 		log.Fatal(err)
 	}
 }
 
 func (b *bench) run(ctx context.Context) (err error) {
-	for _, dir := range []*string{&b.work, &b.target} {
-		if *dir, err = os.MkdirTemp(*dir, "restore-speed-"); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, os.RemoveAll(*dir)) }()
-	}
 	programs := strings.Split(b.programs, ",")
 	if err := b.link(programs[0]); err != nil {
 		return err

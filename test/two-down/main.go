@@ -9,14 +9,12 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"os"
-	"os/signal"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/measure"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/workload"
 )
@@ -53,21 +51,12 @@ func main() {
 	flag.BoolVar(&b.spindles, "spindles", false, "keep the shards on cold spindles, with 24 MiB of flash")
 	flag.DurationVar(&b.wait, "wait", 0, "how long the two nodes are down before the night; their rebuild starts after a minute")
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.run(ctx)
-	stop()
-	if err != nil {
+	if err := measure.Run(b.run, "two-down-", &b.work, &b.load.Dir); err != nil {
 		log.Fatal(err)
 	}
 }
 
 func (b *bench) run(ctx context.Context) (err error) {
-	for _, dir := range []*string{&b.work, &b.load.Dir} {
-		if *dir, err = os.MkdirTemp(*dir, "two-down-"); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, os.RemoveAll(*dir)) }()
-	}
 	if b.fleet, err = workload.New(ctx, b.load); err != nil {
 		return err
 	}

@@ -188,7 +188,7 @@ func TestAPolicyLocksEachSnapshotThatIsNotOlderThanIt(t *testing.T) {
 	}
 }
 
-// Otherwise collection would wait for its manifest until the lock had ended.
+// Otherwise an administrator could end a lock by giving up disks or retiring a site.
 func TestALockBindsWhereNoSiteHasTheSnapshot(t *testing.T) {
 	a, b, _, talk := lockers(t)
 	id := a.commit("web")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -58,11 +59,17 @@ func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
 	})
 }
 
+// startWithGarbage starts two sites that collect only when asked. The first has so many chunks that nothing needs.
+func startWithGarbage(t *testing.T, chunks int) (a, b *site, garbage []chunk.Chunk) {
+	_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
+	a, b, garbage = sites[0], sites[1], fresh(chunks)
+	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+	return a, b, garbage
+}
+
 func TestASweepWaitsForTheManifestOfALateSnapshotAndNeedsNoNewMark(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
-		a, b, garbage := sites[0], sites[1], fresh(8)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		a, b, garbage := startWithGarbage(t, 8)
 		var late *snapshot
 		got, err := a.gcAround(stepDrop, func() {
 			a.Intercept(meshtest.Refuse(settlePath, planPath, doOpen.Path))
@@ -134,9 +141,7 @@ func TestADropIsRefusedIfASnapshotThatItGaveUpHasAHolder(t *testing.T) {
 
 func TestAnOperatorDoesNotWaitForABacklogOfManifestsAndTheNextSweepDoes(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
-		a, b, garbage := sites[0], sites[1], fresh(16)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		a, b, garbage := startWithGarbage(t, 16)
 		fetch, link := a.leader().FetchManifest, time.Tick(fetchPatience-time.Second)
 		a.leader().FetchManifest = func(ctx context.Context, id record.ID) error {
 			select {
