@@ -56,6 +56,9 @@ A spindle now guesses only while twelve requests wait. On a second store of 200 
 | One: the busiest spindle | 0.43, 0.39, 0.38 | 0.54, 0.40, 0.38 |
 
 With four hosts the nodes took 24.9 and 24.0 s of processor time for a gigabyte, against 20.3 and 22.6, and the restores were no shorter.
+Eight took 10.3 and 9.7 s against 15.4 and 12.3, which is **26 and 28% of the sequential rate, up from 17 and 22%**. The cores were a limit too, and nothing here has run on a quiet machine.
+
+One large file from a new store took 5.3 and 6.0 s against 5.2 and 5.2. The slower run had 716 reads where the others had 609 to 631, and I did not find out whether guesses or reads of parity caused them.
 
 ## Scattered chunks and connections
 
