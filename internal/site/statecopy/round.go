@@ -26,8 +26,6 @@ const (
 	copies = 3
 	// After a round, the disks rest for as long as it took, up to longestRest. So however many wait, rounds take at most about half of their time.
 	longestRest = 250 * time.Millisecond
-	// burst is how much of that rest they may go without.
-	burst = 2 * time.Second
 	// askAgain is the pause before a round is repeated for a copy that is nearly ready.
 	askAgain = 20 * time.Millisecond
 )
@@ -41,9 +39,6 @@ type rounds struct {
 	running chan struct{}
 	// next is when the disks have rested. Only the present round uses it.
 	next time.Time
-	// owed is the rest that the disks were owed when the last round ended.
-	owed  time.Duration
-	ended time.Time
 }
 
 // lead has rounds run until a position is settled.
@@ -86,9 +81,7 @@ func (c *Copies) round(ctx context.Context) {
 		count := min(copies-saved, len(able))
 		saved, able = saved+len(ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)), able[count:]
 	}
-	c.rounds.owed = max(0, c.rounds.owed-began.Sub(c.rounds.ended)) + wait.Times(1, began, longestRest)
-	c.rounds.ended = time.Now()
-	rest := max(0, c.rounds.owed-burst)
+	rest := wait.Times(1, began, longestRest)
 	if saved < copies && awaited {
 		rest = max(rest, askAgain)
 	} else if ctx.Err() == nil {
