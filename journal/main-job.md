@@ -55,7 +55,7 @@ the limit on one. [night-cpu.md](night-cpu.md) and [transport.md](transport.md) 
 ## The peers, and where the first version stands
 
 Seconds until the last snapshot is everywhere, on seed 7, which nothing was tuned to. The peers' figures are their best
-run; Meshvault's are the median of three. [Performance](../docs/performance.md) has the method and the spread.
+run; Meshvault's are the median of three. [The earlier figures](earlier-figures.md) have the method and the spread.
 
 | Night | restic | borg | rsync | Baseline | b0d9904 | The aim |
 |---|---|---|---|---|---|---|

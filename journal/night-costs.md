@@ -24,7 +24,7 @@ A commit waits for a round at its site. Each other site waits for one before it 
 | Option | Verdict |
 |---|---|
 | List before the round | Not built. Other sites would count on a copy that the loss of the data folders undoes |
-| Let rounds go without up to two seconds of their rests (the commit "Let a burst of rounds go without its rests") | BURST It helps only a night that ends within those seconds, and takes the spindles from readers meanwhile. Reverted |
+| Let rounds go without up to two seconds of their rests (the commit "Let a burst of rounds go without its rests") | `estate-spindles` at seed 907 took 0.85, 0.93 and 0.70 s, against 0.72, 1.52 and 0.80, with a busy host during both second runs. The last commit was 0.05 s sooner in the others. It could help only a night that ends within those seconds, and takes the spindles from readers meanwhile. Reverted |
 
 ## The detector
 
@@ -53,6 +53,7 @@ Each upload waited for a Raft entry of the usage book before it was offered or s
 
 - **A gigabyte of a first backup**, half of it noise, costs six nodes 4.9 s: system calls 1.6, AES 0.85, copying 0.36 and hashing 0.32. I found nothing beyond [the known options](wire.md#what-is-left).
 - **A host with 300,000 files, 1% changed,** takes 1.5 s of CPU. Half is in system calls, and 30% is `statx` alone. Only a journal of changes would take much off that.
+- **A million files** take 0.53 s unchanged and 3.0 s with 1% changed, for only a seventh more of the host's CPU. So most of that backup is a wait, probably for the site. I did not trace it.
 - **A busy host** lists a changed folder again, and looks at each of its files. The inode numbers in the listing could spare the second step. That was not built.
 - **A long night** took 1.13 times its bound, on links 125 times slower than the night before. One link into the far site was half empty for the first 140 s.
   The largest stood idle twice later on, for about 25 and 38 s. I did not find why.
