@@ -2,13 +2,11 @@ package cli
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -55,48 +53,9 @@ func (a *app) noteLostTrash(lost *api.LostResponse) {
 	}
 }
 
-// findLost returns the answer of the first site that is sure of it. If none is, it warns,
-// and returns all that any calls lost: one of them may not know that it has been retired.
-func (a *app) findLost(ctx context.Context) (sure *api.LostResponse, err error) {
-	merged, seen := &api.LostResponse{Snapshots: []api.Brief{}}, map[string]bool{}
-	var reasons []string
-	err = a.atSite(func(site *client.Site) error {
-		lost, err := lostAt(ctx, site)
-		if err != nil || lost.Incomplete == "" {
-			sure = lost
-			return err
-		}
-		reasons, merged.Incomplete, merged.Running = append(reasons, lost.Incomplete), lost.Incomplete, lost.Running
-		merged.InTrash = max(merged.InTrash, lost.InTrash)
-		for _, s := range lost.Snapshots {
-			if id := s.ID.String(); !seen[id] {
-				seen[id], merged.Snapshots = true, append(merged.Snapshots, s)
-			}
-		}
-		return rpc.Errorf(rpc.Rebuilding, "%s", lost.Incomplete)
-	})
-	if len(reasons) == 0 || !slices.Contains([]rpc.Code{rpc.Rebuilding, rpc.Retired}, rpc.CodeOf(err)) {
-		return sure, err
-	}
-	for _, reason := range reasons {
-		a.warnIncomplete(reason)
-	}
-	return merged, nil
-}
-
-// lostAt joins the pages of one site's answer.
-func lostAt(ctx context.Context, site *client.Site) (*api.LostResponse, error) {
-	all, err := client.Call(ctx, site, api.Lost, &api.LostRequest{})
-	if err != nil {
-		return nil, err
-	}
-	all.Snapshots = append([]api.Brief{}, all.Snapshots...)
-	for all.Next != 0 {
-		page, err := client.Call(ctx, site, api.Lost, &api.LostRequest{After: all.Next})
-		if err != nil {
-			return nil, err
-		}
-		all.Snapshots, all.Next = append(all.Snapshots, page.Snapshots...), page.Next
-	}
-	return all, nil
+// findLost asks the sites in turn, and warns if none is sure of its answer.
+func (a *app) findLost(ctx context.Context) (*api.LostResponse, error) {
+	var search client.LostSearch
+	err := a.atSite(func(site *client.Site) error { return search.Hear(site.Lost(ctx)) })
+	return search.Result(err, a.warnIncomplete)
 }
