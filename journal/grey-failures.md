@@ -70,11 +70,14 @@ A network as bad as the last column's can still set a node aside for some second
 
 Forty nodes on four busy cores had no verdict under load. A hundred did not get healthy there in 50 s, and neither did they at 7736eb4b.
 They logged 205 changes of verdict while starting, which is about one node set aside once. I did not find out which evidence caused that.
+A node that restarts can be called impaired for the 0.1 s before it has rejoined, when it is down anyway.
 
 ## What else I got wrong
 
 - **Hosts did not leave.** With the node set aside after 1.3 s, a restore still took 6.4 s, since a host waits while any of a reply trickles in. The node now resets its hosts' connections.
 - **An idle site found nothing.** A host's upload that never arrives causes no large packet between nodes. A test of that took 39 s, and a leader that could not call was named after 15 s. A node that is not idle now has one neighbour echo each second. All pairs do so every 20 s, in place of every 5.
+- **A node without a disk counted as a stand-in.** A model that wrote none of the code took the only `--disk` from one node of three, and had another lose 15% of its packets. That one was set aside, and two of six backups failed, where at 7736eb4b none did.
+  A node now says in its probes that it has no working disk, and then counts as out. That alone failed one run of three, since the nodes learn it one by one. So a write that lacks nodes while one is set aside is tried again.
 
 ## A whole network that loses large packets
 
@@ -87,4 +90,5 @@ Carrying on with smaller packets is what `net.ipv4.tcp_mtu_probing` is for, and 
 
 - One bad link has two ends, so `status` only warns of it.
 - A link that adds delay and loses nothing is noticed only once a probe takes a second.
+- Whether a node can be spared goes by nodes, and not by the shards that packs still lack. Reads ask it as a last resort, but a commit may wait for a repair.
 - S3 clients choose their node themselves.

@@ -32,7 +32,7 @@ Only the last was built.
 ## Results
 
 With that change and those to [repair](rebuild-on-spindles.md), a rebuild of 446 MB read 3.3 GB. `TestALostNodesIndexIsCopiedWithoutReadingATrailer` counts no trailer, and another test restarts the source and the receiver in mid-copy.
-The mutation `incomplete-copy` lets a node copy from one that is still filling. With `--world storage --nodes 6`, one of the first five seeds lost data by it. The table's other three rows have no test of their own.
+The mutation `incomplete-copy` lets a node copy from one that is still filling. With `--world storage --nodes 6`, one of the first five seeds lost data by it. Each of the table's other three rows has a test in `index/copy_test.go`. Without its safeguard, each finds a partition that counts as whole and lacks a chunk.
 
 ## A wrong guess
 

@@ -36,7 +36,12 @@ Safety does not rest on it.
 A late snapshot whose manifest can't be had now stops the sweep, as it stops a mark, and `gc` names it. The queue stays, so no new mark is needed once the manifest comes.
 
 In eight seeds of `--world latecomers`, 17 of 109 collections had to cover something, and 16 of those freed space in the same run. Covering took 0.11 s of virtual time at the median, and 2.0 s at most.
-I have not measured a large sweep beside a large night.
+
+A model that wrote none of the code ran this on real nodes. One site swept half of 600 MB while four hosts at another backed up pieces of that very garbage, seven times a second.
+All four collections had to cover, for 0.01 to 0.03 s, and the longest took 8.5 s. With the other site dead, all 143 snapshots restored. No larger sweep has been measured beside a night.
+
+**A site that is behind kept `gc` waiting.** In drills whose only link was mostly cut, covering took up to 49 s, once to free 6 bytes, since it goes on for as long as any manifest arrives.
+It now ends after one round of ten seconds if an operator waits, and the next automatic sweep goes on. Having an automatic sweep give way would not have done, since the operator's own would then wait as long.
 
 ## Making the simulation find it
 
