@@ -1,0 +1,38 @@
+# Recording the core under faults
+
+The third parity shard, copies of the index, impaired nodes, the cold start, the leader's rounds and the sweep's cover all came on one day. A model that wrote none of that code recorded what hosts and S3 clients
+sent and got back, and had the records checked against [the promises](../docs/promises.md). Every node had `--disk` folders. The runs shared four cores of a machine whose load was 100 to 550.
+
+**No record shows lost data, wrong bytes or a wrong listing.**
+
+| Run | Sites × nodes | Load | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|---|
+| Drill, seed 77101 | 2 × 9 | 5 min | 319 | 470 | 41 | 5 slow `gc` |
+| Drill, 77102 | 2 × 6 | 5 min | 354 | 468 | 51 | 2 slow `gc` |
+| Drill, 77103 | 2 × 3 | Ended after 142 s | 685 | 123 | 22 | 1 slow rebuild |
+| *After the two fixes below* | | | | | | |
+| [The recorder](final-check.md), without S3 | 4 × 3 | 4.5 min | 1,715 | 1,460 | 40 | 2 stated limits |
+| Drill, 77101 | 2 × 9 | 5 min | 676 | 559 | 43 | 2 slow `gc` |
+| Drill, 77102 | 2 × 6 | 5 min | 387 | 489 | 53 | 1 slow `gc` |
+| Drill, 77203 | 3 × 3 | 100 s | 441 | 705 | 27 | None |
+| Drill, 77201 | 1 × 9 | 130 s | 821 | 418 | 9 | None |
+| Drill, 77202 | 2 × 6 | 90 s | 337 | 475 | 21 | None |
+
+The last three had fewer kinds of fault, and ran one after another. The other drills ran two at a time. The slowest backup with a node out took 2.3 to 4.3 s in the last three, and up to 17.6 s in the others.
+
+- **`gc` took over a minute.** One cause was [a wait without a bound](late-snapshots.md#what-it-costs), which is fixed. Of the three calls that remain, one began again while its site's nodes restarted in turn.
+  In the other two every step was slow, and several rounds of covering added up to as much as 40 s. Nothing bounds that sum.
+- **A destroyed site was not rebuilt within two minutes.** Its only link was cut for 85 s of them, and the other site was rolled back meanwhile. That run was not repeated.
+- **The stated limits** were a backup that was listed twice after its site had lost the first commit, and a quota that was passed at two sites that were apart.
+
+## Single questions
+
+| Question | What was done | Result |
+|---|---|---|
+| Does a backup outlast one more node while old packs move over? | Nine nodes of c806e23a were upgraded. Early in the move one, two or three died, eight hosts backed up, and one more node was wiped. Then the same with two of six. | All 32 snapshots restored. With three down, the slowest backup took 12.4 s. |
+| Does loss on every link cost a site its service? | Sites of three and six lost 8% of all packets for a minute, with one node dead for 25 s of it. | All 145 backups and their restores succeeded, in at most 5.8 s a backup. |
+| Is a node blamed when many start? | Thirty nodes had three power cuts. | None was. The site was healthy after 3 to 4 s. |
+| Can setting a node aside stop backups? | One node of three lost its disk, and another 15% of its packets. | **Yes.** That is [fixed](grey-failures.md#what-else-i-got-wrong). |
+| Does the cover work on real nodes? | See [its cost](late-snapshots.md#what-it-costs). | Yes. |
+
+No unused seed of the simulation failed: 28 of `parity`, 33 of `grey`, 42 of `storage`, 7 of `queue` and 5 of `latecomers`, all before the fixes.
