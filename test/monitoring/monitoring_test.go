@@ -49,13 +49,19 @@ func testFolder(t *testing.T, a *mesh.Site) {
 	writeNoise(t, filepath.Join(source, "below"), "other", 3, 1000)
 	harness.Check(t, os.Symlink("file", filepath.Join(source, "link")))
 	harness.Check(t, unix.Mknod(filepath.Join(source, "socket"), unix.S_IFSOCK|0o600, 0))
+	for i, name := range []string{"line\nbreak", "\xff\xfe", "-rf", `back\slash`, "..x", strings.Repeat("é", 127)} {
+		writeNoise(t, filepath.Join(source, name), name, uint64(i), i)
+	}
+	harness.Check(t, os.Link(filepath.Join(source, "file"), filepath.Join(source, "below", "hard")))
+	harness.Check(t, os.Truncate(filepath.Join(source, "below", "other"), 5<<20))
 	var saved struct{ ID string }
 	harness.Check(t, a.Ask(t.Context(), &saved, "backup", source, "--host", "files"))
 	get := browse(t, a)
 	contains(t, get("/browse?id="+saved.ID), "Download this folder")
 	for folder, unpacked := range map[string]string{source: "a folder", "/": source} {
 		target := t.TempDir()
-		check := exec.CommandContext(t.Context(), "sh", "-ec", `tar -x; diff -r -x socket "$0" "./$1"; grep "socket: tar has no" meshvault-*-warnings.txt`, source, unpacked)
+		check := exec.CommandContext(t.Context(), "sh", "-ec",
+			`tar -x; diff -r --no-dereference -x socket "$0" "./$1"; test "./$1/file" -ef "./$1/below/hard"; grep "socket: tar has no" meshvault-*-warnings.txt`, source, unpacked)
 		check.Dir, check.Stdin = target, strings.NewReader(get("/download?id="+saved.ID+"&path="+url.QueryEscape(folder)))
 		if out, err := check.CombinedOutput(); err != nil {
 			t.Errorf("the archive of %s: %v: %s", folder, err, out)

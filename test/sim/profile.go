@@ -37,6 +37,7 @@ func profiles() []profile {
 		{"latecomers", 0, latecomers},
 		{"flash", 0, flash},
 		{"locks", 0, locks},
+		{"failures", 0, failures},
 		{"images", 0, images},
 	}
 }
@@ -194,6 +195,14 @@ func locks(d dice, p *Plan) {
 	p.Operations = append(d.some(30, "reclaim"), drill.Locks, "forget", "gc")
 	p.Faults = d.some(30, "skew", "skew", "roll-back", "destroy-site", "kill-site", "retire")
 	p.Disturbances = d.some(50, "cut-site", "cut-site", "starve", "overtake", "lag")
+}
+
+// failures has jobs fail and succeed at sites that are apart, crash, or are rebuilt.
+func failures(d dice, p *Plan) {
+	small(d, p, pick(d, 2, 2, 3))
+	p.Hosts, p.Operations, p.Moves = 1, []string{drill.Failures}, []string{"status"}
+	p.Faults = d.some(30, "kill", "empty-disk", "power-cut-site", "roll-back", "destroy-site")
+	p.Disturbances = d.some(40, "cut-site", "cut-node", "crash", "overtake", "lag", "late-messages")
 }
 
 // membership is expiry while sites are added, retired and taken back.

@@ -29,15 +29,17 @@ func (p place) writeFolder(ctx context.Context, w io.Writer, src chunk.Source) e
 	}}
 	buffered := bufio.NewWriterSize(w, 256<<10) // Each write checks the session.
 	out := tar.NewWriter(buffered)
+	own := "meshvault-" + p.Snapshot.ID.Short()
 	if err := archive.AddToTar(ctx, out); err != nil {
-		return err
+		// tar accepts an archive that ends between two entries, so this one ends within one. If it already does, no header is written.
+		_ = out.WriteHeader(&tar.Header{Name: own + "-incomplete", Mode: 0o600, Size: 1, ModTime: p.Snapshot.Snapshot.Time})
+		return errors.Join(err, buffered.Flush())
 	}
 	if more > 0 {
 		fmt.Fprintf(&warnings, "and %d more\n", more)
 	}
 	if warnings.Len() > 0 {
-		name := "meshvault-" + p.Snapshot.ID.Short() + "-warnings.txt"
-		if err := out.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(warnings.Len()), ModTime: p.Snapshot.Snapshot.Time}); err != nil {
+		if err := out.WriteHeader(&tar.Header{Name: own + "-warnings.txt", Mode: 0o600, Size: int64(warnings.Len()), ModTime: p.Snapshot.Snapshot.Time}); err != nil {
 			return err
 		}
 		if _, err := warnings.WriteTo(out); err != nil {

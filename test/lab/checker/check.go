@@ -80,12 +80,14 @@ func Judge(h History) Verdict {
 	for _, quiet := range j.byKind[Quiet] {
 		if quiet.End != Forever {
 			j.checkAgreement(quiet)
+			j.checkLastReports(quiet)
 			j.checkCollections(quiet)
 			j.checkPolicies(quiet)
 		}
 	}
 	j.checkUsage()
 	j.checkLocks()
+	j.checkFailures()
 	j.checkBuckets()
 	slices.SortFunc(j.verdict.Violations, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Detail, b.Detail))
@@ -93,11 +95,13 @@ func Judge(h History) Verdict {
 	return j.verdict
 }
 
-// Agreed reports whether the listings made since start are as they must be at
+// Agreed reports whether the listings and reports made since start are as they must be at
 // the end of a quiet time. A drill polls until they are.
 func Agreed(h History, start time.Duration) bool {
 	j := newJudge(h)
-	j.checkAgreement(&Event{Kind: Quiet, Start: start, End: Forever - 1})
+	quiet := &Event{Kind: Quiet, Start: start, End: Forever - 1}
+	j.checkAgreement(quiet)
+	j.checkLastReports(quiet)
 	return len(j.verdict.Violations) == 0
 }
 

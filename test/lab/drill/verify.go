@@ -46,7 +46,10 @@ func (w *workload) quietly(ctx context.Context, body func()) error {
 func (w *workload) agree(ctx context.Context) bool {
 	return w.eventually(ctx, func() bool {
 		start := w.history.Now()
-		each(w.sites, func(site string) { w.list(ctx, site, "") })
+		each(w.sites, func(site string) {
+			w.list(ctx, site, "")
+			w.reportFailed(ctx, site)
+		})
 		return checker.Agreed(w.history.History(), start)
 	})
 }

@@ -116,6 +116,13 @@ func (w *workload) hosts() ([]actor, error) {
 		}
 		actors = append(actors, machine...)
 	}
+	for i := 0; i < failingDatasets && w.does(Failures); i++ {
+		t, err := w.newTree(2*(w.Hosts+7+2*len(w.sites))+i, &w.private)
+		if err != nil {
+			return nil, err
+		}
+		actors = append(actors, w.failer(t, i%2 == 0))
+	}
 	return actors, nil
 }
 
