@@ -15,8 +15,6 @@ const (
 	leastWindow, mostWindow = 3 * time.Second, time.Hour
 	// A window must have the bytes of leastSegments large ones, since a segment counts only once all of it has come.
 	leastSegments = 8
-	// lastSegments is how many a slow link may still be bringing when the others have finished.
-	lastSegments = 2
 	// listingTime is the most that a snapshot is taken to need beside its bytes, while many overlap.
 	listingTime = 10 * time.Millisecond
 )
@@ -46,7 +44,7 @@ func (s *Scheduler) timeLeft(now time.Time, w *work) bounds {
 }
 
 // timeAtRatesOf goes by the last window of time. At best nothing is added, and each link with work stays as busy as it was then, or on average.
-// At worst work keeps coming, a link that runs out of it helps no other, and the last segments take the slowest link.
+// At worst work keeps coming, and a link that runs out of it helps no other.
 func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) bounds {
 	n := &s.night
 	start, _ := n.before(now.Add(-window), 0)
@@ -90,17 +88,11 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 	if net <= 0 || w.bytes.most == 0 {
 		return bounds{0, math.Inf(1)}
 	}
-	var tail float64
-	for i, l := range s.links {
-		if last := min(lastSegments*float64(n.largest), w.bytes.most); measured && sources.has(i) && (rates[i] > 0 || l.load > 0) {
-			tail = max(tail, last/l.speed()-last/net)
-		}
-	}
 	yield := 1.0
 	if measured {
 		yield = came / float64(max(n.expected-from.expected, 1))
 	}
-	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+doubt) * min(yield, 1), max(slowest, w.bytes.most/net+tail) * max(yield, 1)}
+	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+doubt) * min(yield, 1), max(slowest, w.bytes.most/net) * max(yield, 1)}
 }
 
 // before returns the last sample of the steady time that is no later than t, and since which so many bytes have come.
