@@ -87,3 +87,14 @@ That reader changed three tests, which have had no other:
 - `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` uses attempts that were told, since the others now leave the book. Its demands are the same.
 
 `TestCrowd` is unchanged. With ten meshes on one core its nodes kept losing their leader, and in 1 of 8 runs one host of 200 gave up. With nine or fewer it passed 15 of 15.
+
+## Tests of failed backups, estimates and downloads
+
+| Test | Verdict |
+|---|---|
+| `TestASiteThatTakesNoCopiesDownloadsNoneAndGivesNoEstimate` | As strict. It lost only the links' `eta_s`, which no longer exists, and which no release's manual or metrics named. |
+| `TestETAsAllowForTheSitesCap` | It makes the same demand of the site's estimate. Both sides of that now come from one estimator, so it would miss a wrong size. `TestEstimatesAreWithinAThirdOfTheEnd/cap` compares with the real end. |
+| `TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData` | As strict. It only moved. |
+| `TestConsoleAccess` | It no longer expects a folder's download to be refused, which is the feature. `test/monitoring` unpacks one. |
+
+That reader changed one test, which has had no other: `TestWhatOperatorsSee/failures` ended each failure with a backup of other paths, which was the bug. It now uses the failed job's paths.

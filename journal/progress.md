@@ -12,7 +12,7 @@ One estimator works out a best and a worst case, and gives their harmonic mean o
 | | At best | At worst |
 |---|---|---|
 | Bytes in the queue | Each distinct chunk once, by a sample of names | The same, more if recent segments were larger than guessed |
-| Snapshots not yet checked | Their costs in the catalog, less as many repeats as the queue has shown | Their costs and a tenth, or no bound if a parent has expired |
+| Snapshots not yet checked | Their costs in the catalog, less as many repeats as the queue has shown | Their costs and a tenth, or no bound in a rebuild or if a parent has expired |
 | Rate | Each link with work stays as busy as it was | No link helps with another site's backups, and new ones keep coming |
 | Each snapshot | Nothing | 10 ms |
 
@@ -53,7 +53,26 @@ Both backlogs, the join and the rebuild after expiry ran out of time with seed 2
 One change came after this table: a tenth of all costs hid the estimate near the end of a night, so the worst case is now also limited by the snapshots' own costs.
 In the scheduler's simulated nights of about ten minutes, there is an estimate for 59 to 98% of the time, and each is within a third and two seconds.
 
+## A second measurement
+
+A model that wrote none of the code ran four cases again, once each. The cells count the estimates that missed by over a third.
+
+| Case and seed | As above | With an allowance for the last segments |
+|---|---|---|
+| Uneven links, 3 | 2 of 37, by up to 3 s | 0 of 1, beside a build |
+| `mixed`, 2 and 4 | | 0 of 43 and 0 of 23 |
+| `mixed`, 3 | 21 of 53, from 0.51 to 1.71 | 4 of 11, beside a build |
+| `mixed` with hosts at the site, 2 | 27 of 78, down to 0.30, by up to 9 s | Ran out of time, as did seed 4 |
+| The same, 3 | 7 of 43, by up to 6 s | 13 of 13, up to 2.29, beside a build |
+
+So a night of a minute misses more often than the first table shows. With seed 2, the last two segments took eight seconds on the slowest link, while the estimate went by both links.
+The commit "Allow for a slow link's last segments in the night's estimate" adds that to the worst case. I took it out again: it left far fewer estimates, the runs were too unlike to show a gain, and a night of hours would gain seconds.
+Beside the build, the nodes were short of CPU and later were not. No past rate foresees that.
+
+The unshared rebuild gave 0.68 to 1.05 with seed 2, and 0.78 to 1.00 with seed 3. Its costs came to 8–16% less than what travelled, for a reason that I did not find.
+So costs no longer bound a rebuild. With seed 3 it then gave no estimate.
+
 ## What is left
 
-A real rebuild follows years of expiry, so it gets no estimate until nearly all is queued. The catalog can't tell its size. Another site's live bytes could, once collection reports them.
+A rebuild gets no estimate until nearly all is queued. The catalog can't tell its size. Another site's live bytes could, once collection reports them.
 The history is in the leader's memory, and a new leader starts from zero. Nothing was measured with more data than the queue or the senders' memory holds, where offers have guessed sizes.

@@ -133,3 +133,12 @@ const FullPause = fullPause
 
 // PinPrefix begins the keys of the leaders' pins.
 const PinPrefix = pinPrefix
+
+// Unbounded tells for each pending snapshot whether the estimate of the night's end distrusts its cost.
+func (r *Replicator) Unbounded() (each []bool) {
+	pending, _ := (&director{Replicator: r}).pendingAfter(0, true)
+	for _, s := range pending {
+		each = append(each, s.Unbounded)
+	}
+	return each
+}

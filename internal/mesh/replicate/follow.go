@@ -77,7 +77,7 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) {
 	cost := d.Catalog.CostOf(r, e)
 	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
-	s.Orphan = slices.ContainsFunc(s.Parents, func(id record.ID) bool {
+	s.Unbounded = rebuild.IsUnderWay(r) || slices.ContainsFunc(s.Parents, func(id record.ID) bool {
 		parent, _ := d.Catalog.Lookup(r, id)
 		return !parent.Listed && !wanted(&parent)
 	})

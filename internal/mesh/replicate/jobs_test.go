@@ -58,3 +58,21 @@ func testWhatIsLaterThanAllThatTheSiteListsOfItsJobMayLead(t *testing.T) {
 	}
 	b.Eventually("those three to be ahead", func() bool { return slices.Equal(b.Lead().Replicator.Ahead(), want) })
 }
+
+func TestARebuildIsNotEstimatedFromCosts(t *testing.T) {
+	virtual.Test(t, testARebuildIsNotEstimatedFromCosts)
+}
+
+func testARebuildIsNotEstimatedFromCosts(t *testing.T) {
+	_, sites := start(t, 2)
+	a, b := sites[0], sites[1]
+	arrives(b, a.Save(ofJob("/db", noise(1, 1))))
+	a.Intercept(meshtest.Refuse(planPath))
+	hears(b, a.Save(ofJob("/db", noise(2, 1))), 1)
+	b.Eventually("the cost to count", func() bool { return slices.Equal(b.Lead().Replicator.Unbounded(), []bool{false}) })
+	for i := range b.Nodes {
+		b.Wipe(i)
+	}
+	b.Restart(0, 1, 2)
+	b.Eventually("no cost to count", func() bool { return slices.Equal(b.Lead().Replicator.Unbounded(), []bool{true, true}) })
+}

@@ -84,7 +84,7 @@ func TestThereIsNoEstimateWhileTheEndCannotBeKnown(t *testing.T) {
 		"snapshots take longer than bytes": func(m *mesh) {
 			m.sites[1].addUnchecked(10_000, Snapshot{Cost: 1})
 		},
-		"a snapshot's parent has expired": func(m *mesh) { m.sites[1].addUnchecked(1, Snapshot{Cost: 1, Orphan: true}) },
+		"a snapshot's parent has expired": func(m *mesh) { m.sites[1].addUnchecked(1, Snapshot{Cost: 1, Unbounded: true}) },
 	} {
 		m := newMesh(t, 2)
 		m.setRate(0, 1, 8)

@@ -13,13 +13,13 @@ const fairSample = 0.01
 type account struct {
 	// opening is what the queue had then.
 	opening, cost, arrived float64
-	// orphans says that one of the snapshots was an Orphan.
-	orphans bool
+	// unbounded says that one of the snapshots was Unbounded.
+	unbounded bool
 }
 
 func (a *account) enter(t *Transfer) {
 	if !t.entered {
-		t.entered, a.cost, a.arrived, a.orphans = true, a.cost+float64(t.Cost), a.arrived+float64(t.arrivedEarly), a.orphans || t.Orphan
+		t.entered, a.cost, a.arrived, a.unbounded = true, a.cost+float64(t.Cost), a.arrived+float64(t.arrivedEarly), a.unbounded || t.Unbounded
 	}
 }
 
@@ -43,8 +43,8 @@ type work struct {
 	// unqueued is the cost of the snapshots that may lack more than their segments, if beyond says that there are any.
 	unqueued float64
 	beyond   bool
-	// orphans says that one of those is an Orphan.
-	orphans bool
+	// unbounded says that one of those is Unbounded.
+	unbounded bool
 }
 
 func (w *work) none() bool { return len(w.shares) == 0 }
@@ -75,7 +75,7 @@ func (s *Scheduler) workLeft() *work {
 			}
 		}
 		if sh.queued += bytes; !t.allQueued(unqueued) {
-			sh.unqueued, w.beyond, w.orphans = sh.unqueued+float64(max(unqueued, 0)), true, w.orphans || t.Orphan
+			sh.unqueued, w.beyond, w.unbounded = sh.unqueued+float64(max(unqueued, 0)), true, w.unbounded || t.Unbounded
 		}
 		return bytes
 	}
@@ -121,11 +121,11 @@ func (n *night) bytesLeft(w *work) bounds {
 	a, yield := n.account, n.offerYield.value()
 	rest := func(factor float64) float64 { return max(w.queued, w.running+a.opening+a.cost*yield*factor-a.arrived) }
 	most, singly := rest(1+costError), w.queued+w.unqueued*yield
-	if a.orphans || most == w.queued { // The costs don't cover what has come.
+	if a.unbounded || most == w.queued { // The costs don't cover what has come.
 		most = singly
 	}
 	most = min(most, singly+w.guessed*(maxYield-1))
-	if w.orphans {
+	if w.unbounded {
 		most = math.Inf(1)
 	}
 	return bounds{min(rest(distinct.value()-costError), singly), most}

@@ -42,8 +42,8 @@ type Snapshot struct {
 	// MadeAt is the site that took the backup, and Cost the bytes on the wire of what was new there.
 	MadeAt string
 	Cost   int64
-	// Orphan says that the site will not get a parent, so that it may lack far more than Cost.
-	Orphan bool
+	// Unbounded says that the site may lack far more than Cost, since it will not get a parent or is being rebuilt.
+	Unbounded bool
 }
 
 // stage says who is responsible for moving a transfer on.

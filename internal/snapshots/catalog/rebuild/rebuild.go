@@ -55,6 +55,9 @@ func Start(mesh members.Mesh, w ledger.Appender, tx kv.Tx, b Beginning) {
 	members.Introduce(w, tx, b.Founders)
 }
 
+// IsUnderWay reports whether a rebuild is at any of its stages.
+func IsUnderWay(r kv.Reader) bool { return table.LoadRebuild(r) != nil }
+
 // IsReplaying reports whether the catalog may be only part of a history that no site ever acted on.
 func IsReplaying(r kv.Reader) bool { return table.LoadRebuild(r).Replaying() || !members.Introduced(r) }
 
