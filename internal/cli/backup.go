@@ -45,8 +45,9 @@ first repair the host's old data is tried last.`,
 			}
 			jobs, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
 			if err != nil {
+				all := &backupJob{backupFlags: backupFlags{host: flags.host, date: flags.date, dryRun: flags.dryRun}}
 				// The error may quote the file, whose scripts may hold passwords.
-				a.reportFailure(cmd.Context(), &flags, "", withCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
+				a.reportFailure(cmd.Context(), all, withCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
 				return err
 			}
 			return a.runJobs(cmd.Context(), jobs)

@@ -82,14 +82,9 @@ func (j *backupJob) promptIdentity() (job record.Job) {
 	return job
 }
 
-// reportFailure is reportJobFailure for a job that is not known.
-func (a *app) reportFailure(ctx context.Context, flags *backupFlags, dataset string, failure error) {
-	a.reportJobFailure(ctx, &backupJob{backupFlags: backupFlags{host: flags.host, dataset: dataset, date: flags.date, dryRun: flags.dryRun}}, failure)
-}
-
-// reportJobFailure tells a site that a job has failed, or all of the host's if it has no dataset.
+// reportFailure tells a site that a job has failed, or all of the host's if it has no dataset.
 // Whether that works changes neither the command's output nor its exit code.
-func (a *app) reportJobFailure(ctx context.Context, job *backupJob, failure error) {
+func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) {
 	flags := &job.backupFlags
 	_, gaveUpEarly := errors.AsType[failover.FinalError](failure)
 	if flags.dryRun || !flags.date.time.IsZero() || errors.Is(failure, client.ErrUnreachable) && !gaveUpEarly {

@@ -107,7 +107,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	}
 	unsaved := saved == nil || errors.Is(err, client.ErrSnapshotGone)
 	if unsaved {
-		a.reportJobFailure(ctx, job, err)
+		a.reportFailure(ctx, job, err)
 	}
 	if afterwards == nil {
 		return err
@@ -118,7 +118,7 @@ func (a *app) runJob(ctx context.Context, job *backupJob) error {
 	if unsaved {
 		return errors.Join(err, afterwards)
 	}
-	a.reportJobFailure(ctx, job, withCause(api.CauseAfter, fmt.Errorf("the snapshot is saved, but %w", afterwards)))
+	a.reportFailure(ctx, job, withCause(api.CauseAfter, fmt.Errorf("the snapshot is saved, but %w", afterwards)))
 	return withExit(exitFailed, errors.Join(err, fmt.Errorf("snapshot %.8s is saved, but %w", id, afterwards)))
 }
 
