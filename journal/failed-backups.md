@@ -32,6 +32,8 @@ A model that wrote none of the code showed that on real processes for a path, a 
 
 The host works out the paths after the failure, for at most two seconds, since a hung mount may be its cause.
 
+The first drill with `--with failures` found that a failure comes back if its job's success is freed within the leader's minute. That is still open, and the checker excuses it.
+
 ## The host's wait
 
 The ordinary client tries a dead site for five seconds or more, and repeats a call at other nodes. A paused node could then record the failure after the next backup had ended it.
