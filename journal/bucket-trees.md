@@ -67,7 +67,7 @@ The catalog, transfers and collection are modelled, and a site is one machine.
 
 ## Merges hold back writes
 
-A site changes trees with its journal empty, so that no write escapes the test for a clash. The bucket's writes wait for as long as a merge takes.
+A site changes trees with its journal empty, so that no write escapes the test for a clash. At first the bucket's writes waited for as long as a merge took.
 
 | Objects | Random PUTs on each side | Nodes read | Time |
 |---|---|---|---|
@@ -81,4 +81,12 @@ With real processes and 20,000 PUTs on each side of 100,000 objects, the slowest
 Three sites that wrote one bucket without a pause merged without a pause, and the median PUT took 120 ms. A bucket now rests four times as long as its last merge took. The median fell to 6 ms, and the 99th percentile from 340–420 ms to 220–250 ms.
 The slowest rose from 0.46 s to 0.79 s, and a write took 2.1 to 3.5 s to show everywhere, where it had taken 1.3 to 1.4 s, under eight times as many writes.
 
-A large merge need not hold writes back: it could run beside them, and then be repeated for only the keys that they changed. That is not built. It matters only for a large bucket that was written on both sides of a long cut.
+Writes now go on after a second. If one has come when the merge ends, the site lists the result beside its own state, as if another site had made it. It then seals those writes, and merges again for only their keys.
+Each round may hold writes twice as long as the last, so one ends it. Applying the journal to the merged tree would be simpler, but those writes would escape the test for a clash.
+The bucket is not sealed during a round, or its old seal could expire before it became a restore point. So a round takes at most the journal's 16 MiB of writes, and after a clash each round adds a point.
+
+A test compares 1,500 random histories with one whole merge. It found that catching up with a seal that covered ours could miss a clash, so that case begins again.
+With the first hold cut to 0.2 ms, seven simulated runs of three sites kept every promise under 237 faults.
+
+In `BenchmarkMerge`, with 50,000 empty objects on each side and four shared cores, the slowest PUT took 1.35 s with an endless hold and 1.00 s with this one, in one run each. That merge is too short to show much.
+Two runs with 100,000 objects that had bytes did not end in the five minutes that they were given, on the same cores at once. The bucket of 10 million objects was not run again.

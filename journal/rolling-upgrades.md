@@ -51,6 +51,9 @@ The idle close remains for any server. HTTP/1.1 can announce a close only in a r
 Closing after every reply would avoid it, at the price of a handshake for each request. So the test's client repeats a request that got no byte of a reply on a used connection, but only if its last request began at least 4 s before.
 It repeats a 503 only from a node that has not caught up 10 s after a start. Real clients repeat both without those conditions. A second client at each site now connects anew for every request.
 
+Two runs then passed and repeated nothing, one of them with ten refusals and 10 ms between that client's rounds. Under the race detector, with two benchmarks on the same four cores, no request failed,
+but the rebuilt site took 127 s to reach the record that it refuses, and the test gives up after 120 s.
+
 ## The check
 
 `test/compat` type-checks the program, and lists each field by its place in the bytes: 168 calls and 106 commands in 5,300 lines at first, in 1.5 s.
