@@ -22,7 +22,7 @@ The last three had fewer kinds of fault, and ran one after another. The other dr
 
 - **`gc` took over a minute.** One cause was [a wait without a bound](late-snapshots.md#what-it-costs), which is fixed. Of the three calls that remain, one began again while its site's nodes restarted in turn.
   In the other two every step was slow, and several rounds of covering added up to as much as 40 s. Nothing bounds that sum.
-- **A destroyed site was not rebuilt within two minutes.** Its only link was cut for 85 s of them, and the other site was rolled back meanwhile. That run was not repeated.
+- **A destroyed site was not rebuilt within two minutes.** Its only link was cut for 92 s of them, and the other site was rolled back meanwhile. That run was not repeated.
 - **The stated limits** were a backup that was listed twice after its site had lost the first commit, and a quota that was passed at two sites that were apart.
 
 ## Single questions
