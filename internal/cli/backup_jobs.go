@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/host/sourcelist"
 )
 
@@ -27,9 +28,6 @@ type backupJob struct {
 	args, paths   []string
 	before, after hook
 }
-
-// hookGrace is how long a command that is told to end may take.
-const hookGrace = 10 * time.Second
 
 // hook is a command and its arguments.
 type hook []string
@@ -153,7 +151,7 @@ func (a *app) runAfter(ctx context.Context, job *backupJob, snapshot string) err
 		return nil
 	}
 	awaitSettled(ctx)
-	out, done := unbreakable(a.stderr)
+	out, done := script.Unbreakable(a.stderr)
 	defer done()
 	return runHook(context.WithoutCancel(ctx), job, job.after, snapshot, out)
 }
@@ -169,6 +167,6 @@ func runHook(ctx context.Context, job *backupJob, command hook, snapshot string,
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, _ = filepath.Split(job.config)
 	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+job.name, "MESHVAULT_SNAPSHOT="+snapshot)
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, hookGrace
-	return runToEnd(ctx, cmd)
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, script.Grace
+	return script.RunToEnd(ctx, cmd)
 }

@@ -1,6 +1,6 @@
 //go:build unix
 
-package cli
+package script
 
 import (
 	"context"
@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// runToEnd runs a command. If ctx ends first, it ends the command and all that it
+// RunToEnd runs a command. If ctx ends first, it ends the command and all that it
 // has started, and waits for them, so that none goes on after what is meant to undo it.
-func runToEnd(ctx context.Context, cmd *exec.Cmd) error {
+func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 	if ctx.Done() == nil || ownsTerminal() {
 		// In a process group of its own it could not ask for a password. Here Ctrl-C reaches all of it.
 		return cmd.Run()
@@ -28,8 +28,8 @@ func runToEnd(ctx context.Context, cmd *exec.Cmd) error {
 	ended := make(chan struct{})
 	unwatch := context.AfterFunc(ctx, func() {
 		defer close(ended)
-		if !signalGroup(cmd.Process.Pid, syscall.SIGTERM, hookGrace) {
-			signalGroup(cmd.Process.Pid, syscall.SIGKILL, hookGrace)
+		if !signalGroup(cmd.Process.Pid, syscall.SIGTERM, Grace) {
+			signalGroup(cmd.Process.Pid, syscall.SIGKILL, Grace)
 		}
 	})
 	err := cmd.Wait()
@@ -62,9 +62,9 @@ func ownsTerminal() bool {
 	return err == nil && group == syscall.Getpgrp()
 }
 
-// unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
+// Unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
 // does the copying, because a service that a script starts may keep the pipe after this program has ended.
-func unbreakable(out io.Writer) (_ io.Writer, done func()) {
+func Unbreakable(out io.Writer) (_ io.Writer, done func()) {
 	r, w, err := os.Pipe()
 	if err != nil {
 		return out, func() {} // The script must run all the same.

@@ -1,0 +1,7 @@
+// Package script runs the commands before and after a backup.
+package script
+
+import "time"
+
+// Grace is how long a command that is told to end may take.
+const Grace = 10 * time.Second
