@@ -68,7 +68,7 @@ That reader changed three checks, which have had no other:
 
 - `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` wrote before each site's first seal, and got a 503 in 11 of 66 runs. It also sampled the hidden folder at one moment, which failed 2 of 55.
   It now waits for the seals, and demands that the folder shrinks eight times. That passed 88 of 88 runs, and failed 6 of 6 with the fix removed. Three times was too few: two of three broken runs passed.
-- `TestDataFoldersThatWereOnlyAwayCanReturn` demanded a rollback that lost whatever was saved meanwhile. Its successor demands a refusal, and then both backups. The test that a lost snapshot can be forgotten despite its lock now demands the opposite.
+- `TestDataFoldersThatWereOnlyAwayCanReturn` demanded a rollback that lost whatever was saved meanwhile. Its successor demands a refusal, and then both backups. The test that a lost snapshot can be forgotten despite its lock now demands the opposite. Both [have been read since](#a-reading-of-the-latest-changes).
 - `TestASlowWriterCannotRecordShardsThatWereReaped` missed a window of 300 ms on a busy machine, and now runs on virtual time.
 - Two tests of the links' effort start a minute into the work, and a new one covers its first seconds.
 
@@ -80,7 +80,7 @@ That reader changed three checks, which have had no other:
 | `TestASlowWriterCannotRecordShardsThatWereReaped` | As strict. Only its clock changed. |
 | The two tests of the links' effort | As strict. Their demands are the same, and the new test is exact about the first four seconds. |
 
-That reader changed three tests, which have had no other:
+That reader changed three tests, which [another has read](#a-reading-of-the-latest-changes):
 
 - `TestOtherSitesShowOnlyStatesThatTheWriterMade` gave the writer's 160 requests and the other site two minutes together, and so failed 6 of 6 runs beside eight other tests on one core. Each of the writer's rounds now has that long, and the other site from the last write on. Under such load the writer took 250 s, and the other site one more.
 - `TestWhatWasKeptForAFlawStaysWhenAMeshIsUpgraded` waits for the old release's verdicts, since it would take a pending one for a flaw. That comes from reading. On the same crowded core it ran into its limit of six minutes.
@@ -98,3 +98,22 @@ That reader changed three tests, which have had no other:
 | `TestConsoleAccess` | It no longer expects a folder's download to be refused, which is the feature. `test/monitoring` unpacks one. |
 
 That reader changed one test, which has had no other: `TestWhatOperatorsSee/failures` ended each failure with a backup of other paths, which was the bug. It now uses the failed job's paths.
+
+## A reading of the latest changes
+
+The reader wrote neither these tests nor the code that they judge.
+
+| Test | Verdict |
+|---|---|
+| `TestOtherSitesShowOnlyStatesThatTheWriterMade` | As strict about states. It still lists the other site throughout, and checks each listing. It no longer bounds the writer's total time, which was no promise. |
+| `TestWhatWasKeptForAFlawStaysWhenAMeshIsUpgraded` | As strict. A pending verdict is no flaw. c806e23a has none, so the wait matters only for later programs. It does nothing for the run that met its limit of six minutes. |
+| `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` | As strict, with the same ten reads. `TestSavedBackupsLeaveTheLogAndStillCount` covers the attempts that were not told, also once they are freed. |
+| `TestDataFoldersThatWereOnlyAwayRollNothingBack` | Stricter, and the reversal is right. The old test saved nothing meanwhile, so it could not see the loss. The check that no shards are claimed one by one stays. |
+| `TestALockBindsWhereNoSiteHasTheSnapshot` | Stricter about locks, at both sites. Another test still has a locked snapshot stay in the trash. The price is the known issue `storage/lost-locked-snapshot-keeps-garbage`. Its comment still gave the old rule's reason. |
+
+That reader added demands to two tests, and removed none:
+
+- `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` also waits, while the writes go on, until the folder has at most a quarter of 60 or more writes. It passed 20 of 20 runs.
+  With code that sheds only every second object it failed 2 of 2, although the folder shrank 16 and 17 times, which was enough before.
+  A bound at every moment would fail by chance: in sound runs the folder grew for up to 14 s, to 40 objects, and shrank a little on the way.
+- `TestFiguresThatNodesKeepUpToDateEqualAFreshCount` has a case that scrapes a lone site's metrics during each backup, since a report waits for the verdicts. It passed 8 of 8 runs, and failed its one run with the figures deaf to verdicts.
