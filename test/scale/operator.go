@@ -36,7 +36,10 @@ type operator struct {
 
 func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*operator, error) {
 	o := &operator{machine: m, out: out}
-	status, err := o.awaitHealth(ctx)
+	status, err := o.status(ctx, 0)
+	if err == nil && night == 0 { // Later nights go on beside a rebuild.
+		status, err = o.awaitHealth(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
