@@ -53,9 +53,9 @@ func newMachine(p *plan, o *options, index int) (m *machine, err error) {
 
 func (m *machine) profile() string { return filepath.Join(m.kit, "mesh", "admin.profile") }
 
-// dayOf returns the length of the nodes' day. Until snapshots expire it is a real one, since there is nothing to collect.
+// dayOf returns the length of the nodes' day. It is a real one until snapshots expire, and if nights follow with no pause.
 func (m *machine) dayOf(night int) time.Duration {
-	if night < m.Keep {
+	if night < m.Keep || m.day == 0 {
 		return 24 * time.Hour
 	}
 	return m.day

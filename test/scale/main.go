@@ -109,7 +109,7 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	o.addPlaces(flags)
 	flags.IntVar(&o.until, "until", 70, "the last `night` to play; night 0 has the first backups")
 	flags.IntVar(&o.atOnce, "at-once", 4, "backups that each machine runs at a time")
-	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; nodes shorten their waits to suit, and restart if it changes")
+	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; unless it is 0, nodes restart to shorten their waits to suit")
 	flags.IntVar(&o.killNode, "kill-node", -1, "kill the leader in the middle of this `night`")
 	flags.IntVar(&o.killSite, "kill-site", -1, "kill every node of the first site in the middle of this `night`")
 	flags.DurationVar(&o.down, "down", 10*time.Second, "how long killed nodes stay down")
@@ -123,8 +123,8 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if o.day <= 0 || o.atOnce < 1 {
-		return errors.New("--day and --at-once must be positive")
+	if o.day < 0 || o.atOnce < 1 {
+		return errors.New("--at-once must be positive, and --day not negative")
 	}
 	machines, err := o.machines()
 	if err != nil {
