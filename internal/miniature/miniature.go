@@ -48,6 +48,14 @@ func PacksInFlight(limit int) int {
 	return 8 * limit
 }
 
+// ReadPacks takes as long as a node's two spindles need for that many real packs.
+// Repair would otherwise give the log more entries than a node can apply.
+func ReadPacks(count int) {
+	if Enabled() {
+		time.Sleep(time.Duration(count) * 70 * time.Millisecond)
+	}
+}
+
 // Enlarge returns the bytes of real packs for which so many bytes of this store's packs of file data stand.
 func Enlarge(bytes uint64) uint64 {
 	if !Enabled() {

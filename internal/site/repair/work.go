@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -67,6 +68,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 			f.start(t, func() (bool, error) { return r.consider(ctx, s, t.pack, settled) })
 		}
 		pacer.Spend(pass, int(size), pace.PerByteCopied)
+		miniature.ReadPacks(len(batch))
 	}
 	// Moves for balance must not outlast the loads that they go by.
 	if !more || tasks[0].urgency == lopsided {
