@@ -45,15 +45,7 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 	for ctx.Err() == nil {
 		var names []shard.Name
 		var upTo consensus.Position
-		k.Group.Look(func(r kv.Reader) {
-			for at, n := range packtable.Garbage(r, self) {
-				if len(names) >= batch && at != upTo {
-					break
-				}
-				names = append(names, n)
-				upTo = at
-			}
-		})
+		k.Group.Look(func(r kv.Reader) { names, upTo = packtable.OldestGarbage(r, self) })
 		if len(names) == 0 {
 			break
 		}

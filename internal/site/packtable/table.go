@@ -265,3 +265,16 @@ func Littered(r kv.Reader) (nodes []uint64) {
 	}
 	return nodes
 }
+
+// OldestGarbage returns as much of a node's Garbage as one Swept should clear, and the position at which that ends.
+// A lost node leaves millions of rows, and no other entry is applied while they are deleted.
+func OldestGarbage(r kv.Reader, node uint64) (names []shard.Name, upTo consensus.Position) {
+	const enough = 1024
+	for at, n := range Garbage(r, node) {
+		if len(names) >= enough && at != upTo {
+			break
+		}
+		names, upTo = append(names, n), at
+	}
+	return names, upTo
+}

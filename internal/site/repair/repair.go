@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -266,14 +265,17 @@ func (r *Repair) forgetRemoved(ctx context.Context) {
 	if leader, ok := g.Leader(); !ok || leader.ID != g.Self().ID {
 		return
 	}
-	var removed []uint64
+	var marks []packtable.Mark
 	g.View(func(table kv.Reader, _ consensus.Position) {
 		members := consensus.MembersOf(table)
-		removed = slices.DeleteFunc(packtable.Littered(table), func(id uint64) bool {
-			return slices.ContainsFunc(members, func(m consensus.Member) bool { return m.ID == id })
-		})
+		for _, id := range packtable.Littered(table) {
+			if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.ID == id }) {
+				_, upTo := packtable.OldestGarbage(table, id)
+				marks = append(marks, packtable.Mark{Node: id, At: upTo})
+			}
+		}
 	})
-	for _, id := range removed {
-		_, _ = packtable.Swept.Propose(ctx, g, &packtable.Mark{Node: id, At: math.MaxUint64 - 1}) // or next time
+	for _, mark := range marks {
+		_, _ = packtable.Swept.Propose(ctx, g, &mark) // or next time
 	}
 }
