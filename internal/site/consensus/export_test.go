@@ -43,3 +43,15 @@ func (g *Group) RequestChecksum(ctx context.Context) error {
 	_, err := requestChecksum.Propose(ctx, g, &rpc.Empty{})
 	return err
 }
+
+// MaxBacklog is maxBacklog.
+const MaxBacklog = maxBacklog
+
+// LastTerm returns the term in which this node's log ends.
+func (g *Group) LastTerm() uint64 { return g.entries.lastID().Term }
+
+// PassLeadTo has this node, which leads, hand over to m.
+func (g *Group) PassLeadTo(m Member) {
+	r := g.replica()
+	r.do(func() { r.raft.TransferLeader(m.Run) })
+}

@@ -207,15 +207,15 @@ func (g *Group) Impaired(m Member) string { return g.peers.impairment(m.Name).wh
 // SetDiskless says whether this node has no working disk for shards, and so cannot stand in for an impaired one.
 func (g *Group) SetDiskless(diskless bool) { g.peers.diskless.Store(diskless) }
 
-// stepAside passes the lead to the sound voter with the longest log. It does not go by
-// this node's probes, since an open connection may carry the message where they fail.
-func (g *Group) stepAside(r *replica) {
+// stepAside passes the lead to the sound voter with the longest log, of those that have applied up to least.
+// It does not go by this node's probes, since an open connection may carry the message where they fail.
+func (g *Group) stepAside(r *replica, least Position) {
 	members, present := g.membership(), g.peers.present()
 	r.do(func() {
 		heir, longest := raft.None, Position(0)
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			m, _ := members.byRun(id)
-			if h := present[m.Name]; m.Voter && id != r.id && h.Run == id && h.Stage.follows() && g.Impaired(m) == "" && p.Match > longest {
+			if h := present[m.Name]; m.Voter && id != r.id && h.Run == id && h.Stage.follows() && g.Impaired(m) == "" && h.Applied.Index >= least && p.Match > longest {
 				heir, longest = id, p.Match
 			}
 		})

@@ -219,7 +219,7 @@ func (r *replica) keepTime() {
 		if !wait.Nap(r.ctx, pause, woke) {
 			return
 		}
-		ticks, behind := 1, false
+		ticks, behind, backlogged := 1, false, false
 		if m, ok := r.g.membership().byRun(r.lead.Load()); ok && m.Run != r.id {
 			ticks = r.g.peers.ticks(m, beat)
 		} else if woke != nil {
@@ -237,10 +237,14 @@ func (r *replica) keepTime() {
 			r.retryRead()
 			r.pace.check(r.g.entries.lastID().Index, r.raft.BasicStatus().GetCommit())
 			r.updateRole()
-			behind = r.diskLags()
+			behind, backlogged = r.diskLags(), r.backlogged()
 		})
-		if r.lead.Load() == r.id && (behind || r.g.Impaired(r.g.Self()) != "") {
-			r.g.stepAside(r)
+		switch {
+		case r.lead.Load() != r.id:
+		case behind || r.g.Impaired(r.g.Self()) != "":
+			r.g.stepAside(r, 0)
+		case backlogged: // It may have been elected far behind, and the site need not wait for it.
+			r.g.stepAside(r, r.g.Applied()+2*maxBacklog)
 		}
 	}
 }

@@ -4,8 +4,16 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// roundBytes ends the wait for the round before, so that large commands still overlap.
-const roundBytes = 1 << 20
+const (
+	// roundBytes ends the wait for the round before, so that large commands still overlap.
+	roundBytes = 1 << 20
+	// maxBacklog is how many entries of its log a leader may have yet to apply, and still start a round. A proposer
+	// waits only for its own node's applier, so nothing else keeps faster nodes from leaving the leader behind.
+	maxBacklog = 1024
+	// A round that has reached maxHeld proposals or maxHeldBytes takes no more. Their proposers repeat them.
+	maxHeld      = 2 * maxProposals
+	maxHeldBytes = 64 << 20
+)
 
 // round holds the proposals that reach the leader while earlier ones await their commit. Raft sends every
 // node two messages for whatever it is given at once, so a busy leader's work grows with rounds, and not with proposals.
@@ -21,18 +29,23 @@ func (r *replica) step(m *pb.Message) {
 		return
 	}
 	for _, e := range m.GetEntries() {
-		r.held, r.heldBytes = append(r.held, e), r.heldBytes+len(e.GetData())
+		if len(r.held) < maxHeld && r.heldBytes < maxHeldBytes {
+			r.held, r.heldBytes = append(r.held, e), r.heldBytes+len(e.GetData())
+		}
 	}
 }
 
 // nextRound proposes what is held, if its turn has come.
 func (r *replica) nextRound() {
-	if len(r.held) == 0 || r.heldBytes < roundBytes && r.lead.Load() == r.id && r.raft.BasicStatus().GetCommit() < r.appended {
+	if len(r.held) == 0 || r.lead.Load() == r.id && (r.backlogged() || r.heldBytes < roundBytes && r.raft.BasicStatus().GetCommit() < r.appended) {
 		return
 	}
 	_ = r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(r.id), Entries: r.held})
 	r.round = round{}
 }
+
+// backlogged reports whether this node's applier is over maxBacklog behind its log.
+func (r *replica) backlogged() bool { return r.appended > r.raft.BasicStatus().Applied+maxBacklog }
 
 // needless reports whether m is a heartbeat that only confirms a read, for a node whose answer would not count.
 func (r *replica) needless(m *pb.Message) bool {

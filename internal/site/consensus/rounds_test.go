@@ -58,4 +58,8 @@ func TestProposalsThatWaitForACommitShareAMessage(t *testing.T) {
 	}
 	expect("the round's commit", answer(pb.MsgAppResp), 50)
 	expect("a large proposal during a round", propose(roundBytes), 1)
+	for range maxHeld + 50 {
+		expect("a proposal during a round", propose(10))
+	}
+	expect("the commit before a full round", answer(pb.MsgAppResp), maxHeld)
 }
