@@ -116,16 +116,22 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		Spares: min(len(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))-1, pack.Spares),
 		Packs:  summary.Packs, Chunks: summary.Chunks, Bytes: summary.Bytes, DamagedPacks: summary.Unaudited,
 	}
+	var unchecked uint64 // Of the unreadable packs, those that have enough holders up.
 	for _, g := range s.groups {
-		spares := s.ShapeSpares(g.Shape)
+		spares, checking := s.ShapeSpares(g.Shape), 0
 		for _, id := range g.Shape.Holders {
 			if n := s.Node(id); n.Counts(0) && n.Report.Recounting {
 				spares--
+			} else if n != nil && n.Up && !n.Report.Counted {
+				checking++
 			}
 		}
 		switch h.Spares = min(h.Spares, spares); {
 		case spares < 0:
 			h.UnreadablePacks += g.Packs
+			if spares+checking >= 0 {
+				unchecked += g.Packs
+			}
 		case spares == 0:
 			h.ExposedPacks += g.Packs
 		case spares < pack.Spares:
@@ -143,7 +149,8 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		h.Problems = append(h.Problems, s.halt+"; bring that back, or if it is gone for good, run: "+AcceptLossCommand)
 	}
 	h.countPacks(h.DamagedPacks, "damaged beyond parity; the snapshots that need them are being looked for")
-	h.countPacks(h.UnreadablePacks, "unreadable until nodes or disks return")
+	h.countPacks(h.UnreadablePacks-unchecked, "unreadable until nodes or disks return")
+	h.countPacks(unchecked, "unreadable until their nodes have finished checking their disks")
 	h.countPacks(h.ExposedPacks, "without a spare; stop no other node")
 	h.countPacks(h.DegradedPacks, "down to one spare")
 	h.countPacks(h.ShortPacks, "down to two spares")

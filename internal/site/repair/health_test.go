@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/site/index/partition"
@@ -19,5 +20,19 @@ func TestANodeIsNoSpareUntilTheTableKnowsWhatItsLostDiskHeld(t *testing.T) {
 			t.Errorf("with %d such nodes: %d spares, and problems %q", i, h.Spares, h.Problems)
 		}
 		p.nodes[i].Report.Recounting = true
+	}
+}
+
+func TestNodesThatCheckTheirDisksAreNotSaidToBeAway(t *testing.T) {
+	p := filled(6, nodeSize/2, 4, 6)
+	for _, n := range p.nodes {
+		n.Report.Counted = false
+	}
+	for down := range 4 {
+		said := strings.Join(p.assess().health(packtable.Summary{}).Problems, "\n")
+		if away := down > 2; strings.Contains(said, "disks return") != away || strings.Contains(said, "finished checking") == away {
+			t.Errorf("with %d nodes down and the rest checking:\n%s", down, said)
+		}
+		p.nodes[down].Up = false
 	}
 }
