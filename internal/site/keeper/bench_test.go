@@ -106,7 +106,7 @@ func BenchmarkLargeTable(b *testing.B) {
 	step("inventory", func() {
 		n, shards := s.Nodes[0], open()
 		n.Cleanup(func() { check(shards.Close()) })
-		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, OrphanAge: time.Hour, Log: slog.Default()})
+		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, FS: vfs.Default, Dir: dir, OrphanAge: time.Hour, Log: slog.Default()})
 		n.Go(k.Run)
 		await(func() bool {
 			var r roster.Report

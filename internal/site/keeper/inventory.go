@@ -5,9 +5,12 @@ import (
 	"errors"
 	"hash/maphash"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -20,6 +23,8 @@ const (
 	tidyEvery = time.Second
 	// batch bounds the shards that one command names.
 	batch = 1024
+	// tableParts is how many ranges of the pack table an inventory shares out among the cores.
+	tableParts = 64
 )
 
 // Run makes the inventory, and then keeps the disks tidy until ctx ends.
@@ -95,53 +100,101 @@ func (k *Keeper) inventory(ctx context.Context, self uint64) error {
 		return err
 	}
 	// The table is read first: a shard is on disk before it is named.
-	named := &digests{seed: maphash.MakeSeed()}
-	k.Group.Look(func(r kv.Reader) {
-		for p := range packtable.After(r, 0) {
-			if ctx.Err() != nil {
-				return
-			}
-			if n, ok := heldBy(p, self); ok {
-				bucket := &named.buckets[shard.BucketOf(p.ID)]
-				*bucket = append(*bucket, named.of(n, p.Code().ShardSize()))
-			}
-		}
-	})
+	named, err := k.digest(ctx, self)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
 	var missing, orphans []shard.Name
-	for bucket, wanted := range named.buckets {
-		held, away, err := k.Shards.List(bucket)
-		if err = errors.Join(err, ctx.Err()); err != nil {
+	settle := func() error {
+		err := errors.Join(k.markBad(ctx, missing), k.placeOrphans(ctx, self, orphans))
+		missing, orphans = nil, nil
+		return err
+	}
+	err = onAllCores(ctx, shard.Buckets, func(bucket int) error {
+		gone, extra, err := k.compare(self, bucket, named)
+		if err != nil {
 			return err
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		if missing, orphans = append(missing, gone...), append(orphans, extra...); len(missing)+len(orphans) < batch {
+			return nil
+		}
+		return settle()
+	})
+	if err != nil {
+		return err
+	}
+	return settle()
+}
+
+// onAllCores calls work with each number below n, until one call fails or ctx ends.
+func onAllCores(ctx context.Context, n int, work func(int) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		calls.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return work(i)
+		})
+	}
+	return calls.Wait()
+}
+
+// digest reads the rows that the table has now. A pack keeps its number, so the parts need not share a view.
+func (k *Keeper) digest(ctx context.Context, self uint64) (*digests, error) {
+	var last packtable.Number
+	k.Group.Look(func(r kv.Reader) { last = packtable.Summarize(r).Last })
+	var mu sync.Mutex
+	named := &digests{seed: maphash.MakeSeed()}
+	return named, onAllCores(ctx, tableParts, func(part int) error {
+		after, upTo := last*uint64(part)/tableParts, last*uint64(part+1)/tableParts
+		var found [shard.Buckets][]uint64
 		k.Group.Look(func(r kv.Reader) {
-			for _, n := range slices.DeleteFunc(away, func(n shard.Name) bool { return packtable.Names(r, n) }) {
-				k.noteStray(n) // A power cut may have made the node forget that it deleted this.
+			for p := range packtable.After(r, after) {
+				if p.Number > upTo || ctx.Err() != nil {
+					return
+				}
+				if n, ok := heldBy(p, self); ok {
+					bucket := shard.BucketOf(p.ID)
+					found[bucket] = append(found[bucket], named.of(n, p.Code().ShardSize()))
+				}
 			}
 		})
-		slices.Sort(wanted)
-		found := 0
-		for n, size := range held {
-			if _, ok := slices.BinarySearch(wanted, named.of(n, size)); ok {
-				found++
-			} else {
-				orphans = append(orphans, n)
-			}
+		mu.Lock()
+		defer mu.Unlock()
+		for bucket := range found {
+			named.buckets[bucket] = append(named.buckets[bucket], found[bucket]...)
 		}
-		if found < len(wanted) {
-			gone, err := k.missing(self, bucket)
-			missing = append(missing, gone...)
-			if err != nil {
-				return err
-			}
+		return ctx.Err()
+	})
+}
+
+// compare returns the shards of a bucket that only the table has, and those that only the node has.
+func (k *Keeper) compare(self uint64, bucket int, named *digests) (missing, orphans []shard.Name, err error) {
+	held, away, err := k.Shards.List(bucket)
+	if err != nil {
+		return nil, nil, err
+	}
+	k.Group.Look(func(r kv.Reader) {
+		for _, n := range slices.DeleteFunc(away, func(n shard.Name) bool { return packtable.Names(r, n) }) {
+			k.noteStray(n) // A power cut may have made the node forget that it deleted this.
 		}
-		if len(missing)+len(orphans) >= batch || bucket == shard.Buckets-1 {
-			if err := errors.Join(k.markBad(ctx, missing), k.placeOrphans(ctx, self, orphans)); err != nil {
-				return err
-			}
-			missing, orphans = nil, nil
+	})
+	wanted := named.buckets[bucket]
+	slices.Sort(wanted)
+	for n, size := range held {
+		if _, ok := slices.BinarySearch(wanted, named.of(n, size)); !ok {
+			orphans = append(orphans, n)
 		}
 	}
-	return nil
+	if len(held)-len(orphans) < len(wanted) {
+		missing, err = k.missing(self, bucket)
+	}
+	return missing, orphans, err
 }
 
 // missing returns the shards of a bucket that the table has as good on this node, and the node lacks.
