@@ -46,8 +46,14 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	}
 }
 
+// spentCache is how much of the cache may be filled. A large one lives in Go's heap, whose collector
+// needs room beside it. Without that room, a collection's marks leave it running on most cores.
+func spentCache(cfg *config.Node) int64 {
+	return cfg.CacheSize - max(cfg.CacheSize-config.DefaultCache, 0)/3
+}
+
 // stateCache is the part of a large cache that goes to the pack table and the catalog.
-func stateCache(cfg *config.Node) int64 { return max(cfg.CacheSize-config.DefaultCache, 0) / 6 }
+func stateCache(cfg *config.Node) int64 { return max(cfg.CacheSize-config.DefaultCache, 0) / 8 }
 
 // neighbours counts the site's nodes that have this node's address, itself included.
 func neighbours(cfg *config.Node) (count int) {

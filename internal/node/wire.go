@@ -77,7 +77,7 @@ func (n *node) wire() error {
 	// The site's chunks, and the other sites.
 	parts, err := datapath.Open(datapath.Config{
 		Store: store.Config{
-			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: cfg.CacheSize - stateCache(cfg),
+			Group: group, Client: n.client, Mux: mux, FS: vfs.Default, Dir: n.dir, Capacity: cfg.Capacity, CacheSize: spentCache(cfg) - stateCache(cfg),
 			Disks: cfg.Disks, Mounts: cfg.LastRun().DiskMounts, Owner: ownerOf(cfg).label(), MapFS: n.reserve.FS(headroom.Compactions),
 			IndexFS: n.reserve.FS(headroom.Flushes, headroom.Compactions),
 		},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/recent"
@@ -86,6 +87,6 @@ func (c *nodeCache) remember(ch chunk.Chunk) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, held := c.held.Get(ch.Name); !held {
-		c.held.Put(ch.Name, slices.Clone(ch.Data), int64(len(ch.Data))+entryCost)
+		c.held.Put(ch.Name, slices.Clone(ch.Data), buffer.Cost(int64(len(ch.Data))+entryCost))
 	}
 }
