@@ -216,9 +216,8 @@ func (l *book) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 // unsaved returns what each host's unsaved attempts have added here, and its freed ones anywhere.
 func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
 	byHost := map[string]Unlisted{}
-	return &byHost, l.look(func(r kv.Reader) error {
-		counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
-		inCatalog, now := map[record.Key]bool{}, clock.Now()
+	inCatalog, now := map[record.Key]bool{}, clock.Now()
+	l.Group.Look(func(r kv.Reader) { // These may be many, and uploads wait for the book.
 		told, _ := toldCosts(r, "")
 		for _, cost := range slices.AppendSeq(told, l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night))) {
 			if _, listed := l.Catalog.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
@@ -226,6 +225,9 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
 			}
 		}
+	})
+	return &byHost, l.look(func(r kv.Reader) error {
+		counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 		for _, host := range l.openHosts(r) {
 			all := l.account(r, host)
 			for _, a := range all {
