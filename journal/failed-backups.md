@@ -32,7 +32,16 @@ A model that wrote none of the code showed that on real processes for a path, a 
 
 The host works out the paths after the failure, for at most two seconds, since a hung mount may be its cause.
 
-The first drill with `--with failures` found that a failure comes back if its job's success is freed within the leader's minute. That is still open, and the checker excuses it.
+The first drill with `--with failures` found that a failure comes back if its job's success is freed within the leader's minute.
+
+| Remedy | Result |
+|---|---|
+| Remove ended failures more often, or before `gc` | Not built. It only narrows the gap. |
+| Remove them at each commit | Not built. The night would pay, and so would each commit that arrives from another site. |
+| Each site remembers its last freed success of each job | Not built. The rows would have no bound, and a rebuilt site would lack them. |
+| Remove them in the step that releases the success | Chosen. Sites free a snapshot only once the failure's site has released it, and the removal comes first in that site's log. It costs one short scan for each release. |
+
+A retired site releases nothing, so its failures are never removed. They show again if all later snapshots of their job are freed.
 
 ## The host's wait
 

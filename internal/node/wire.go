@@ -21,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/ingest"
 	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
+	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/observe/metrics"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/observe/status"
@@ -49,6 +50,7 @@ func (n *node) wire() error {
 
 	// The site's state, and the rules that may change it.
 	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds)
+	cat.BeforeRelease = failures.Book{Catalog: cat}.RemoveEndedBy
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,

@@ -4,6 +4,7 @@ package monitoring_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/url"
 	"os"
@@ -177,6 +178,27 @@ func testSharedDataset(t *testing.T, a, b *mesh.Site) {
 		job(0)
 		say(t, a, "backup", "--host", host, other)
 		harness.Eventually(t, "the failure of "+host+" to end", func() bool { return len(failed(t, a, host))+len(failed(t, b, host)) == 0 })
+	}
+}
+
+func TestAFailureStaysEndedWhenItsSuccessIsFreedAtOnce(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2, Trash: "0s"})
+	told, other, source := m.Sites[0], m.Sites[1], filepath.Join(t.TempDir(), "source")
+	failUntilSeen(t, told, "web", "default", func() { harness.Exits(t, 1, told, nil, "backup", "--host", "web", source) })
+	writeNoise(t, source, "file", 9, 100)
+	var saved struct{ ID string }
+	harness.Check(t, other.Ask(t.Context(), &saved, "backup", "--host", "web", source))
+	say(t, other, "forget", saved.ID)
+	for _, site := range []*mesh.Site{other, told} {
+		harness.Eventually(t, "the snapshot to be freed", func() bool {
+			say(t, site, "gc")
+			var trash json.RawMessage
+			return site.Ask(t.Context(), &trash, "trash") == nil && !strings.Contains(string(trash), saved.ID)
+		})
+		if back := failed(t, site, "web"); len(back) > 0 {
+			t.Errorf("%s shows %+v again", site.Name, back)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package failures keeps the failed backups that hosts report, as settings that reach every site.
 //
 //   - A failure stands until its job has a later snapshot. So a commit does no work for it.
+//   - Its site removes it before releasing that snapshot, so it does not come back where the snapshot is freed.
 //   - A host has a fixed number of keys at each site, and a number of changes to them for each hour.
 //   - Only the site that took a report changes its key, so sites that are apart overwrite nothing of each other's.
 package failures
@@ -53,9 +54,7 @@ type Success struct {
 }
 
 // SuccessOf describes a snapshot.
-func SuccessOf(e *catalog.Entry) Success {
-	return Success{e.Snapshot.Order, e.Snapshot.Origin, e.Snapshot.Time, e.Snapshot.Job()}
-}
+func SuccessOf(s *record.Snapshot) Success { return Success{s.Order, s.Origin, s.Time, s.Job()} }
 
 // Stands reports whether none of the snapshots ends the failure. They must include the newest of each recent job.
 func (f Record) Stands(snapshots iter.Seq[Success]) bool {
@@ -161,7 +160,7 @@ func (b Book) stands(r kv.Reader, host string, f Record) bool {
 				if e.Snapshot.Order <= f.After {
 					break
 				}
-				if !yield(SuccessOf(&e)) {
+				if !yield(SuccessOf(&e.Snapshot)) {
 					return
 				}
 			}
@@ -222,17 +221,28 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&f))
 }
 
-// Tidy removes this site's failures of some hosts that no longer stand. They would come back if the later snapshots were freed.
+// Tidy removes this site's failures of some hosts that no longer stand, which frees their keys.
 func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	for _, host := range *hosts {
-		for _, f := range under(tx, b.prefix(host)) {
-			if b.stands(tx, host, f) {
-				continue
-			}
-			if err := settings.Set(b.Catalog, tx, topic, f.key, nil); err != nil {
-				return err
-			}
-		}
+		b.keepOnly(tx, host, func(f Record) bool { return b.stands(tx, host, f) })
 	}
 	return nil
+}
+
+// RemoveEndedBy removes this site's failures that a snapshot ends. It is the catalog's BeforeRelease.
+func (b Book) RemoveEndedBy(tx kv.Tx, s *record.Snapshot) {
+	if s.OfBucket() {
+		return
+	}
+	b.keepOnly(tx, s.Host, func(f Record) bool {
+		return f.Dataset != "" && f.Dataset != s.Dataset || f.Stands(slices.Values([]Success{SuccessOf(s)}))
+	})
+}
+
+func (b Book) keepOnly(tx kv.Tx, host string, keep func(Record) bool) {
+	for _, f := range under(tx, b.prefix(host)) {
+		if !keep(f) {
+			_ = settings.Set(b.Catalog, tx, topic, f.key, nil) // It refuses no key that it has stored.
+		}
+	}
 }

@@ -97,6 +97,27 @@ func TestAnotherJobEndsAFailureOnlyOnceItsOwnWouldBeLate(t *testing.T) {
 	}
 }
 
+func TestAFailureStaysEndedOnceItsJobsSuccessIsFreed(t *testing.T) {
+	s := newSite(t, "a")
+	s.BeforeRelease = failures.Book{Catalog: s.Catalog}.RemoveEndedBy
+	free := func(id record.ID) {
+		s.check(s.Forget(s.tx, id))
+		if s.Release(s.tx, s.Due(s.tx, 0), 0); s.Counts(s.tx).Trashed > 0 {
+			t.Fatal("the snapshot is not freed")
+		}
+	}
+	earlier := s.commit("db", 2*time.Hour, record.Snapshot{})
+	for _, dataset := range []string{"default", "other", ""} {
+		s.fail("db", dataset, api.CauseOther, "no")
+	}
+	free(earlier)
+	s.shows("db[failed] db[failed] db[failed]")
+	free(s.commit("db", 0, record.Snapshot{}))
+	if rows := s.shows("db[failed]").Datasets; len(rows) != 1 || rows[0].Dataset != "other" {
+		t.Errorf("the report has %+v", rows)
+	}
+}
+
 func TestFailuresAreGroupedByCause(t *testing.T) {
 	s := newSite(t, "a")
 	s.fail("a", "x", api.CauseBefore, "rare")

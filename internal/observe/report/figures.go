@@ -62,7 +62,7 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 	jobs := map[record.Job]bool{}
 	for _, o := range d.outlines {
 		if !jobs[o.Job] {
-			jobs[o.Job], d.newest = true, append(d.newest, failures.SuccessOf(new(history.Lookup(o.ID))))
+			jobs[o.Job], d.newest = true, append(d.newest, failures.SuccessOf(new(history.Lookup(o.ID).Snapshot)))
 		}
 	}
 	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.

@@ -43,6 +43,9 @@ type Catalog struct {
 	Site string
 	// Mesh is the site's place in the mesh, by this node's configuration.
 	Mesh members.Mesh
+	// BeforeRelease, if set, may append records in the step in which this site releases a snapshot.
+	// So no site has the release without them. It must be deterministic, and set before any use.
+	BeforeRelease func(kv.Tx, *record.Snapshot)
 
 	key    ed25519.PrivateKey
 	pinned Pins

@@ -199,16 +199,23 @@ func succeeded(r kv.Reader, successors []record.ID) bool {
 
 // Release releases those of the lives, as Due returned them, that still have no obstacle.
 func (c *Catalog) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
-	u := c.begin(tx)
-	lives = slices.DeleteFunc(slices.Clone(lives), func(born record.Dot) bool {
+	now := table.LoadState(tx)
+	var released []record.Dot
+	for _, born := range lives {
 		s := loadLife(tx, born)
 		if s == nil {
-			return true
+			continue
 		}
-		l := s.life(born)
-		return !l.expired() || l.releasedBy(c.Site) || c.obstacle(tx, &u.State, s, l, trash) != ""
-	})
-	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })
+		if l := s.life(born); !l.expired() || l.releasedBy(c.Site) || c.obstacle(tx, &now, s, l, trash) != "" {
+			continue
+		}
+		released = append(released, born)
+		if c.BeforeRelease != nil {
+			c.BeforeRelease(tx, &s.snapshot)
+		}
+	}
+	u := c.begin(tx)
+	appendBatches(u, released, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })
 	u.finish()
 }
 

@@ -54,10 +54,7 @@ func (j *judge) checkReport(e *Event, site string) {
 		if len(runs) == 0 && shownBefore(e) {
 			j.expect(Noticed, shown, e, "%s does not show the failure of %s/%s, whose job has not run since", e.Site, e.Host, fail.Dataset)
 		}
-		ends := func(b *Event) bool { // One that is forgotten meets the known issue failure-returns-when-success-is-freed.
-			return counts(b, e) && keeps(b.Site) && shownBefore(b) && len(j.snapshots[b.ID].begun(Forget, e.End)) == 0
-		}
-		if slices.ContainsFunc(runs, ends) {
+		if slices.ContainsFunc(runs, func(b *Event) bool { return counts(b, e) && keeps(b.Site) && shownBefore(b) }) {
 			j.expect(Noticed, e.OK() && !shown, e, "%s does not end the failure of %s/%s, whose job has succeeded since", e.Site, e.Host, fail.Dataset)
 		}
 	}
