@@ -45,7 +45,7 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 	for ctx.Err() == nil {
 		var names []shard.Name
 		var upTo consensus.Position
-		k.Group.Look(func(r kv.Reader) { names, upTo = packtable.OldestGarbage(r, self) })
+		k.Group.Look(func(r kv.Reader) { names, upTo = packtable.OldestGarbage(r, self, 0) })
 		if len(names) == 0 {
 			break
 		}

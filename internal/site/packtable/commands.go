@@ -190,6 +190,8 @@ func (e *edit) markBad(files *[]shard.Name) (*rpc.Empty, error) {
 type Mark struct {
 	Node uint64
 	At   consensus.Position
+	// From tells Swept that the node has no older garbage. That changes no effect, but saves a walk over deleted rows.
+	From consensus.Position `cbor:",omitempty"`
 }
 
 func (e *edit) fence(req *Mark) (*consensus.Position, error) {
@@ -197,7 +199,7 @@ func (e *edit) fence(req *Mark) (*consensus.Position, error) {
 }
 
 func (e *edit) swept(req *Mark) (*rpc.Empty, error) {
-	for k := range e.tx.Scan(key(kindGarbage, req.Node), key(kindGarbage, req.Node, req.At+1)) {
+	for k := range e.tx.Scan(key(kindGarbage, req.Node, req.From), key(kindGarbage, req.Node, req.At+1)) {
 		e.tx.Delete(k)
 	}
 	return &rpc.Empty{}, nil

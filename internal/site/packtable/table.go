@@ -240,11 +240,11 @@ func Names(r kv.Reader, n shard.Name) bool {
 }
 
 // Garbage yields the files that a node has yet to delete, oldest first, with
-// the position at which the table stopped naming each.
-func Garbage(r kv.Reader, node uint64) iter.Seq2[consensus.Position, shard.Name] {
+// the position at which the table stopped naming each. It starts at the position from.
+func Garbage(r kv.Reader, node uint64, from consensus.Position) iter.Seq2[consensus.Position, shard.Name] {
 	return func(yield func(consensus.Position, shard.Name) bool) {
 		list := key(kindGarbage, node)
-		for k, value := range kv.Prefix(r, list) {
+		for k, value := range r.Scan(key(kindGarbage, node, from), kv.PrefixEnd(list)) {
 			if !yield(binary.BigEndian.Uint64(k[len(list):]), kv.Decode[shard.Name](value)) {
 				return
 			}
@@ -268,9 +268,9 @@ func Littered(r kv.Reader) (nodes []uint64) {
 
 // OldestGarbage returns as much of a node's Garbage as one Swept should clear, and the position at which that ends.
 // A lost node leaves millions of rows, and no other entry is applied while they are deleted.
-func OldestGarbage(r kv.Reader, node uint64) (names []shard.Name, upTo consensus.Position) {
+func OldestGarbage(r kv.Reader, node uint64, from consensus.Position) (names []shard.Name, upTo consensus.Position) {
 	const enough = 1024
-	for at, n := range Garbage(r, node) {
+	for at, n := range Garbage(r, node, from) {
 		if len(names) >= enough && at != upTo {
 			break
 		}

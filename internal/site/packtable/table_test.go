@@ -117,7 +117,7 @@ func TestNoOrderOrRepetitionOfCommandsNamesADeletedFile(t *testing.T) {
 			},
 			"sweep": func(*rapid.T) {
 				for _, id := range Littered(s.table) {
-					for _, n := range Garbage(s.table, id) {
+					for _, n := range Garbage(s.table, id, 0) {
 						delete(s.files, n)
 					}
 					send(s, Swept, Mark{Node: id, At: s.at})

@@ -84,10 +84,10 @@ func (r *Repair) Run(ctx context.Context) {
 	defer r.flight.drain()
 	scrub.Go(func() { r.scrubForever(ctx) })
 	scrub.Go(func() { r.recoverForever(ctx) })
+	scrub.Go(func() { r.store.Group.WhileLeader(ctx, r.forgetRemoved) })
 	for r.store.Group.WaitReady(ctx) == nil && (r.pass(ctx) && ctx.Err() == nil || r.store.Group.Rest(ctx, max(lookEvery, r.rest))) {
 		if time.Since(r.sampled) > time.Second {
 			r.settled, r.settling, r.sampled = r.settling, r.store.Group.Applied(), time.Now()
-			r.forgetRemoved(ctx)
 			r.endLoss(ctx)
 		}
 	}
@@ -256,26 +256,4 @@ func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtabl
 	}
 	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards, Third: p.third})
 	return err
-}
-
-// forgetRemoved has the leader clear the garbage of nodes that will never sweep it.
-// One that returns after all finds those shards to be orphans.
-func (r *Repair) forgetRemoved(ctx context.Context) {
-	g := r.store.Group
-	if leader, ok := g.Leader(); !ok || leader.ID != g.Self().ID {
-		return
-	}
-	var marks []packtable.Mark
-	g.View(func(table kv.Reader, _ consensus.Position) {
-		members := consensus.MembersOf(table)
-		for _, id := range packtable.Littered(table) {
-			if !slices.ContainsFunc(members, func(m consensus.Member) bool { return m.ID == id }) {
-				_, upTo := packtable.OldestGarbage(table, id)
-				marks = append(marks, packtable.Mark{Node: id, At: upTo})
-			}
-		}
-	})
-	for _, mark := range marks {
-		_, _ = packtable.Swept.Propose(ctx, g, &mark) // or next time
-	}
 }
