@@ -58,7 +58,7 @@ Another such model read the changes since 7736eb4b.
 | `TestVersionOneIsRefusedAndRefuses` | As strict for HTTP/1, which is all that the port still speaks. |
 | `TestOtherSitesShowOnlyStatesThatTheWriterMade` | As strict about each state that it sees. It allows the writer more time. |
 
-That reader changed three checks, which have had no other:
+That reader changed three checks, which [another has read](#the-readers-own-changes-and-those-of-restores-and-spindles):
 
 - The rolling upgrade's [S3 client](rolling-upgrades.md#what-a-review-found) may repeat a request in two cases, and avoids a program that is to be refused. A second client makes the test stricter.
 - The check of [a bucket that went with all its sites](bucket-drill.md#a-bucket-that-went-with-all-its-sites).
@@ -97,7 +97,7 @@ That reader changed three tests, which [another has read](#a-reading-of-the-late
 | `TestTheEstimateCountsOnlyLinksWhoseSitesHaveTheData` | As strict. It only moved. |
 | `TestConsoleAccess` | It no longer expects a folder's download to be refused, which is the feature. `test/monitoring` unpacks one. |
 
-That reader changed one test, which has had no other: `TestWhatOperatorsSee/failures` ended each failure with a backup of other paths, which was the bug. It now uses the failed job's paths.
+That reader changed one test, which [another has read](#the-readers-own-changes-and-those-of-restores-and-spindles): `TestWhatOperatorsSee/failures` ended each failure with a backup of other paths, which was the bug. It now uses the failed job's paths.
 
 ## A reading of the latest changes
 
@@ -117,3 +117,38 @@ That reader added demands to two tests, and removed none:
   With code that sheds only every second object it failed 2 of 2, although the folder shrank 16 and 17 times, which was enough before.
   A bound at every moment would fail by chance: in sound runs the folder grew for up to 14 s, to 40 objects, and shrank a little on the way.
 - `TestFiguresThatNodesKeepUpToDateEqualAFreshCount` has a case that scrapes a lone site's metrics during each backup, since a report waits for the verdicts. It passed 8 of 8 runs, and failed its one run with the figures deaf to verdicts.
+
+## A second reading of the core's changes after 7736eb4b
+
+| Test | Verdict |
+|---|---|
+| `TestAHostBacksUpWhileItsLastSnapshotIsAway` | Stricter. It kills four nodes, and now waits until `status` says that packs are unreadable. |
+| `TestAnIndexThatIsBehindMovesPastPacksWhoseNodesAreDown` | As strict, with four nodes. It failed when the index no longer moved past. |
+| `TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway` | As strict. Its last step would now pass without a rebuild, but it demands that no pack names the absent node. |
+| `TestThreeOfTwelveNodesDown…` | Stricter. It kills the three voters that hold the most. |
+| The mutation `no-spare` | Its third edit is needed, or the gate repairs first. The 18th unused seed of `storage` found it, and none of 31 mixed seeds. |
+| The mutation `all-newcomers` | It removes the same safeguard. The first unused seed found it. |
+| The test of a lost upload | **Its new name claimed too much.** It passed when collection kept nothing for the upload, so it is now `TestCollectionNamesALostUpload`. `TestALostListOfAnUploadKeepsOnlyThePacksOfItsHost` did fail. |
+| The drill's count of state files | As strict for shards. The copies' bound is loose, since `consensus/` includes its write-ahead log. |
+| `test/compat`, for `TestMessagesOnlyGrow` | Stricter. It adds calls between nodes, commands and stored values, and finds ten planted breaches. |
+| The scripts of four voters and of a full site's moves | As strict on virtual time, and each test failed without its fix. Neither case runs on real processes any more. |
+| meshtest's call of `Detector.Committed` | **It hid two things:** the front's own call, and the node that stands in after five seconds. Each has a test now, which fails without it. |
+| `TestTheFormatIsStable` | **It left the third parity shard out.** That is pinned now. |
+| `TestVersionOneIsRefusedAndRefuses` | Weaker. It no longer checks what a site of protocol 1 is told over HTTP/2. |
+| The simulation's check of drops | Stricter. It excuses no pending snapshot. |
+
+## The readers' own changes, and those of restores and spindles
+
+The reader wrote neither these tests nor the code that they judge. It added demands, and removed none.
+
+| Test | Verdict |
+|---|---|
+| The rolling upgrade's S3 client | **Weaker than it said.** Its four seconds of silence included the failed request's own time, so it repeated a request that a node had taken, held and dropped. It now repeats none that it sent within two seconds of the last. Its other two exceptions are narrow, and outside what the runbook promises. |
+| The check of a bucket that went with all its sites | Stricter where the site was not wiped again: any answer but 404 fails, and not only a confirmed PUT. Where it was, the check now accepts 404s, but only from the destruction on, and only if the bucket is gone in the end. |
+| `TestABucketGoesOnOnceAnOperatorAcceptsTheLossOfItsKeys` | **It left out the script's case,** a mesh of one site. It now has both. Waiting for an operator is right, since a missing key would be a wrong answer. |
+| `TestWhatOperatorsSee/failures` | As strict. Every failure must still end at both sites, and the next case demands that other paths end none. |
+| `TestUpkeepGetsWhatOtherReadersLeaveOfASpindle` | Its ranges moved with the policy, and became narrower. **But their raised upper ends were all that guarded the reader.** It now also demands that the reader waits for at most one operation on average. The moderate one has 0.183 of the time, of at most 0.2. |
+| `TestASmallRestoreSurvivesAPowerCutAndFlushesOnlyIfItMust` | **Its case of folders no longer checked that they survive.** It had demanded a flush, and the comparison overlooks empty folders. It now looks for each. The four new cases are stricter. |
+| `TestAPowerCutLeavesEachFileOldOrNew` | Stricter. It makes the same demands of both ways to sync. |
+
+No test of `collect` has the 16,384 packs that fill a page of tallies. The package also passes with pages of 3 packs and readings of 7. `LastDependents` had no test of its own, and is now compared with `LastDependent` after any order of commands.

@@ -36,22 +36,3 @@ The last three had fewer kinds of fault, and ran one after another. The other dr
 | Does the cover work on real nodes? | See [its cost](late-snapshots.md#what-it-costs). | Yes. |
 
 No unused seed of the simulation failed: 28 of `parity`, 33 of `grey`, 42 of `storage`, 7 of `queue` and 5 of `latecomers`, all before the fixes.
-
-## A second reading of the core's changes after 7736eb4b
-
-| Test | Verdict |
-|---|---|
-| `TestAHostBacksUpWhileItsLastSnapshotIsAway` | Stricter. It kills four nodes, and now waits until `status` says that packs are unreadable. |
-| `TestAnIndexThatIsBehindMovesPastPacksWhoseNodesAreDown` | As strict, with four nodes. It failed when the index no longer moved past. |
-| `TestTheSiteRegainsTwoSparesWithoutANodeThatStaysAway` | As strict. Its last step would now pass without a rebuild, but it demands that no pack names the absent node. |
-| `TestThreeOfTwelveNodesDown…` | Stricter. It kills the three voters that hold the most. |
-| The mutation `no-spare` | Its third edit is needed, or the gate repairs first. The 18th unused seed of `storage` found it, and none of 31 mixed seeds. |
-| The mutation `all-newcomers` | It removes the same safeguard. The first unused seed found it. |
-| The test of a lost upload | **Its new name claimed too much.** It passed when collection kept nothing for the upload, so it is now `TestCollectionNamesALostUpload`. `TestALostListOfAnUploadKeepsOnlyThePacksOfItsHost` did fail. |
-| The drill's count of state files | As strict for shards. The copies' bound is loose, since `consensus/` includes its write-ahead log. |
-| `test/compat`, for `TestMessagesOnlyGrow` | Stricter. It adds calls between nodes, commands and stored values, and finds ten planted breaches. |
-| The scripts of four voters and of a full site's moves | As strict on virtual time, and each test failed without its fix. Neither case runs on real processes any more. |
-| meshtest's call of `Detector.Committed` | **It hid two things:** the front's own call, and the node that stands in after five seconds. Each has a test now, which fails without it. |
-| `TestTheFormatIsStable` | **It left the third parity shard out.** That is pinned now. |
-| `TestVersionOneIsRefusedAndRefuses` | Weaker. It no longer checks what a site of protocol 1 is told over HTTP/2. |
-| The simulation's check of drops | Stricter. It excuses no pending snapshot. |

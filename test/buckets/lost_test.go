@@ -26,11 +26,16 @@ func zeroShards(t *testing.T, n *mesh.Node) {
 
 func TestABucketGoesOnOnceAnOperatorAcceptsTheLossOfItsKeys(t *testing.T) {
 	t.Parallel()
-	w := start(t, mesh.Config{Sites: 2})
+	t.Run("a lone site", func(t *testing.T) { testLostKeys(t, 1) })
+	t.Run("two sites", func(t *testing.T) { testLostKeys(t, 2) })
+}
+
+func testLostKeys(t *testing.T, sites int) {
+	w := start(t, mesh.Config{Sites: sites})
 	here, at, accept := w.Sites[0], w.atEachSite(t, "db"), []string{"bucket", "accept-loss", "repo", "--host", "db"}
 	at[0].create("repo")
 	at[0].put("repo", "object", []byte("old"))
-	at[1].await("repo", "object", []byte("old"))
+	at[sites-1].await("repo", "object", []byte("old"))
 	pointsAt(t, here, "db", "repo", "--make")
 	harness.Exits(t, 1, here, nil, accept...) // Nothing is lost.
 
@@ -51,7 +56,7 @@ func TestABucketGoesOnOnceAnOperatorAcceptsTheLossOfItsKeys(t *testing.T) {
 		t.Errorf("the command says %+v", loss)
 	}
 	at[0].put("repo", "object", []byte("new"))
-	at[1].await("repo", "object", []byte("new"))
-	at[1].put("repo", "other", nil)
+	at[sites-1].await("repo", "object", []byte("new"))
+	at[sites-1].put("repo", "other", nil)
 	at[0].awaitNames("repo", "object", "other")
 }

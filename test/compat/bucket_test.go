@@ -87,14 +87,16 @@ func (b *bucket) do(ctx context.Context, request func(context.Context) error) er
 	before := b.last
 	for {
 		b.last = time.Now()
-		var reused, answered atomic.Bool
+		var reused, prompt, answered atomic.Bool // A prompt request crossed no end, however late it fails.
 		err := request(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			GotConn: func(c httptrace.GotConnInfo) { reused.Store(c.Reused) }, GotFirstResponseByte: func() { answered.Store(true) },
+			GotConn:              func(c httptrace.GotConnInfo) { reused.Store(c.Reused) },
+			WroteHeaders:         func() { prompt.Store(time.Since(before) < idleLinger/2) },
+			GotFirstResponseByte: func() { answered.Store(true) },
 		}))
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		crossed := reused.Load() && !answered.Load() && time.Since(before) >= idleLinger
+		crossed := reused.Load() && !prompt.Load() && !answered.Load() && time.Since(before) >= idleLinger
 		early := strings.Contains(err.Error(), "has not caught up") && startIsLate()
 		if !crossed && !early {
 			return err

@@ -98,6 +98,10 @@ func TestASmallRestoreSurvivesAPowerCutAndFlushesOnlyIfItMust(t *testing.T) {
 			cut(beforeJournal)
 			reboot()
 			f.holds(c.tree)
+			for path := range c.tree { // holds overlooks empty folders.
+				_, err := os.Lstat(f.path(path))
+				f.must(err)
+			}
 			var flushes uint64
 			for _, s := range r.fileSystems {
 				flushes += s.begun.Load()

@@ -48,6 +48,9 @@ func TestNoOrderOfCommandsRemovesAPackThatIsDependedOn(t *testing.T) {
 					if got := slices.Collect(Dependents(s.table, n)); !slices.Equal(got, dependents[n]) {
 						t.Fatalf("pack %d is said to be depended on by %v, and is by %v", n, got, dependents[n])
 					}
+					if alone, all, want := LastDependents(s.table, n, n), LastDependents(s.table, 0, n+8), LastDependent(s.table, n); alone[n] != want || all[n] != want {
+						t.Fatalf("the last dependent of pack %d is %d, but ranges give %v and %v", n, want, alone, all)
+					}
 				}
 			},
 		})

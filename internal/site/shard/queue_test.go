@@ -56,7 +56,12 @@ func TestUpkeepGetsWhatOtherReadersLeaveOfASpindle(t *testing.T) {
 				return share
 			}
 			var other sync.WaitGroup
-			other.Go(func() { read(false, c.pause) })
+			other.Go(func() {
+				// On average it waits for at most one of upkeep's operations.
+				if share, least := read(false, c.pause), operation.Seconds()/(c.pause+2*operation).Seconds(); share < least {
+					t.Errorf("%s has %.3f of the time, and not %.3f", name, share, least)
+				}
+			})
 			if share := read(true, 0); share < c.least || share > c.most {
 				t.Errorf("beside %s, upkeep has %.2f of the time", name, share)
 			}
