@@ -139,7 +139,7 @@ That reader added demands to two tests, and removed none:
 
 ## The readers' own changes, and those of restores and spindles
 
-The reader wrote neither these tests nor the code that they judge. It added demands, and removed none.
+The reader wrote neither these tests nor the code that they judge. It added demands to them, and removed none.
 
 | Test | Verdict |
 |---|---|
@@ -152,3 +152,6 @@ The reader wrote neither these tests nor the code that they judge. It added dema
 | `TestAPowerCutLeavesEachFileOldOrNew` | Stricter. It makes the same demands of both ways to sync. |
 
 No test of `collect` has the 16,384 packs that fill a page of tallies. The package also passes with pages of 3 packs and readings of 7. `LastDependents` had no test of its own, and is now compared with `LastDependent` after any order of commands.
+
+That reader changed one check, which has had no other. The drill's `failed` took any finding of a dataset for the planted failure. In seed 3 a full site refused the dataset's other job, which was rightly shown, and rightly ended by that job's success.
+The checker objected, although the planted failure came only later. A report now proves nothing of the planted failure while such a backup's job has yet to succeed at that site.

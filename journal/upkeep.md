@@ -68,3 +68,16 @@ These are single nights at 0.12 of the size and rate. No backup failed.
 
 On six nodes one collection keeps about a tenth of the garbage, and on twelve about 1%. Each run draws anew, so the steady state on six is a ninth of one day's garbage, or 0.2% of Halvard's store.
 One owner for each mark would make it 1%, but a node that stops would then restart the collection. Twice the memory would too, but doesn't fit a node's 2 GB. I changed nothing.
+
+## The garbage of a removed node
+
+A rebuild leaves a row of garbage for each shard of the lost node, and the leader clears those millions once the node is removed. These are single runs of `BenchmarkClearingARemovedNodesGarbage`, with three nodes on disks in memory and a busy machine.
+
+| Design | Result |
+|---|---|
+| One entry for all rows | No other entry is applied meanwhile. |
+| 1,024 rows at each of repair's looks | 925 rows/s, which would be 74 minutes for 4.1 million. |
+| One batch after another, resting four times as long as each took | 13,000 rows/s for half a million. 4.1 million were not written and cleared in 300 s, since each batch walked over the deleted rows of those before it. |
+| The same, and each batch starts where the last ended | Chosen. 4.1 million took 126 s, or 32,000 rows/s, and a batch about 6 ms. |
+
+A live node's sweep still starts each batch at the front of its list.

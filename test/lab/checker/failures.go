@@ -46,7 +46,7 @@ func (j *judge) checkReport(e *Event, site string) {
 		}
 		shownBefore := func(o *Event) bool {
 			return slices.ContainsFunc(j.byKind[Report], func(r *Event) bool {
-				return r.Host == e.Host && slices.Contains(r.Listed, fail.Dataset) && counts(r, o)
+				return r.Host == e.Host && slices.Contains(r.Listed, fail.Dataset) && counts(r, o) && !j.mayShowMishap(r, r.Site, fail)
 			})
 		}
 		runs := slices.DeleteFunc(slices.Clone(j.backups[fail.dataset()]), func(b *Event) bool { return b.Target != fail.Target || b.Start > e.End })
@@ -54,8 +54,19 @@ func (j *judge) checkReport(e *Event, site string) {
 		if len(runs) == 0 && shownBefore(e) {
 			j.expect(Noticed, shown, e, "%s does not show the failure of %s/%s, whose job has not run since", e.Site, e.Host, fail.Dataset)
 		}
-		if slices.ContainsFunc(runs, func(b *Event) bool { return counts(b, e) && keeps(b.Site) && shownBefore(b) }) {
+		if slices.ContainsFunc(runs, func(b *Event) bool { return counts(b, e) && keeps(b.Site) && shownBefore(b) }) && !j.mayShowMishap(e, site, fail) {
 			j.expect(Noticed, e.OK() && !shown, e, "%s does not end the failure of %s/%s, whose job has succeeded since", e.Site, e.Host, fail.Dataset)
 		}
 	}
+}
+
+// mayShowMishap reports whether a backup of fail's dataset has failed unasked, as at a full site,
+// and its job has not succeeded at site between then and the report. That rightly gives the same finding.
+func (j *judge) mayShowMishap(report *Event, site string, fail *Event) bool {
+	backups := j.backups[fail.dataset()]
+	return slices.ContainsFunc(backups, func(mishap *Event) bool {
+		return !mishap.OK() && mishap.Start < report.End && !slices.ContainsFunc(backups, func(b *Event) bool {
+			return b.OK() && b.Target == mishap.Target && mishap.End < b.Start && b.End < report.Start && (site == anywhere || b.Site == site)
+		})
+	})
 }
