@@ -12,6 +12,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [growing-messages](growing-messages.md) | Which unknown fields a node may skip |
 | [rolling-upgrades](rolling-upgrades.md) | How a format comes on, and how a node stops |
 | [catalog-split](catalog-split.md) | The catalog as several packages |
+| [thin-commands](thin-commands.md) | Which decisions left the command line |
 | [bugs](bugs/) | One file for each bug: how it showed, its cause, the fix and its test |
 | **On a host** | |
 | [chunker](chunker.md) | Where to cut files, and how large |
@@ -19,6 +20,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [host-cache](host-cache.md) | What a host remembers, and what a backup costs it |
 | [restore-pipeline](restore-pipeline.md) | Restoring quickly, with no file that only looks whole |
 | [restore-speed](restore-speed.md) | Reading ahead at a restore's own rate, and whole blocks of small files |
+| [aged-restores](aged-restores.md) | Where the seeks go when many hosts restore from an old store |
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
 | [live-source](live-source.md) | Files that move, change or cannot be read |
 | [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
@@ -38,6 +40,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [rebuild-on-spindles](rebuild-on-spindles.md) | Stretches of packs, shared syncs and pacing by load |
+| [beside-a-rebuild](beside-a-rebuild.md) | What backups wait for during a rebuild |
 | [third-parity](third-parity.md) | Two nodes down: a third parity shard, local codes, or another site |
 | [state-on-disks](state-on-disks.md) | Why nodes copy the site's state to their disks, and what that costs |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
@@ -110,6 +113,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
 | [virtual-time](virtual-time.md) | Raft's tests on virtual time, and CI's steps side by side |
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
+| [night-costs](night-costs.md) | What the copies of the state, the detector and the usage book cost a night |
+| [earlier-figures](earlier-figures.md) | The figures of earlier builds |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
 | [store-life](store-life.md) | A store's life with tiny chunks, and what the full counts would cost |
@@ -123,6 +128,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |
 | [long-drill](long-drill.md) | What only a long drill finds |
+| [core-recording](core-recording.md) | Hosts and S3 clients recorded under faults, on sites of three to nine nodes |
 | [storage-review](storage-review.md) | What a second reading of patches, buffers and upgrades found |
 | [design-review](design-review.md) | What reading the whole product found, and what the tools did not |
 | [final-check](final-check.md) | The last check of the promises |
