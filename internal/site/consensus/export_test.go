@@ -55,3 +55,12 @@ func (g *Group) PassLeadTo(m Member) {
 	r := g.replica()
 	r.do(func() { r.raft.TransferLeader(m.Run) })
 }
+
+// MaxLogStretch is maxLogStretch.
+const MaxLogStretch = maxLogStretch
+
+// LogLength returns how many entries this node's log holds.
+func (g *Group) LogLength() uint64 {
+	first := g.entries.firstIndex()
+	return g.LastIndex() + 1 - first
+}

@@ -75,7 +75,7 @@ type Config struct {
 	// which were never committed, and which a cold start on that disk would apply.
 	OnNewLeader func(tx kv.Tx, term uint64)
 	// LogEntries is about how many applied entries are kept for members that lag.
-	// Those further behind are sent the state. Zero means 10,000.
+	// Those further behind are sent the state, but a leader keeps more for one that answers. Zero means 10,000.
 	LogEntries int
 	// VoterAbsence is how long a voter may be down before it is replaced. Zero means 5 s.
 	VoterAbsence time.Duration

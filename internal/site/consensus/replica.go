@@ -334,7 +334,8 @@ func (r *replica) applier() func([]*pb.Message) {
 		}
 		applied := r.g.Applied()
 		due := bytes >= logBytes || applied-mark >= uint64(r.g.cfg.LogEntries)
-		if due && r.sending.Load() == 0 {
+		overdue := bytes >= maxLogBytes || applied-mark >= maxLogStretch*uint64(r.g.cfg.LogEntries)
+		if due && r.sending.Load() == 0 && (overdue || !r.followerNeeds(mark)) {
 			r.g.state.mu.Lock()
 			r.g.entries.truncate(mark)
 			r.g.state.mu.Unlock()

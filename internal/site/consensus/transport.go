@@ -54,6 +54,8 @@ type link struct {
 	isDue     bool
 	// acked is the last append that this run acknowledged on the link.
 	acked entryID
+	// heard is when a message last came from that run.
+	heard time.Time
 }
 
 // repeats reports whether m acknowledges only what an earlier message did, as the
@@ -185,6 +187,9 @@ func (r *replica) take(encoded [][]byte) error {
 		for i := range messages {
 			if r.g.ignores(&messages[i]) {
 				continue
+			}
+			if l := r.links[messages[i].GetFrom()]; l != nil {
+				l.heard = time.Now()
 			}
 			if messages[i].GetFrom() == r.lead.Load() {
 				r.heard.Store(new(time.Now()))

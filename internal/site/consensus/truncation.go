@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A leader puts off a truncation that would cut off a follower, which on a busy site would be sent the state
+// over and over. It waits until maxLogBytes, or maxLogStretch times Config.LogEntries, have been applied
+// since the last truncation. So a follower that is stuck can make the log hold twice that at most.
+const (
+	maxLogBytes   = 1 << 30
+	maxLogStretch = 100
+)
+
+// followerNeeds reports whether this run leads a follower that answers, and that
+// can catch up from the log only if the entries up to index stay in it.
+func (r *replica) followerNeeds(index Position) (needs bool) {
+	truncated := r.g.entries.firstIndex() - 1
+	r.do(func() {
+		if r.lead.Load() != r.id {
+			return
+		}
+		r.raft.WithProgress(func(run uint64, _ raft.ProgressType, p tracker.Progress) {
+			has := p.Match
+			if p.State != tracker.StateReplicate { // Match doesn't yet count a state that was just sent.
+				has = max(p.Next-1, p.PendingSnapshot)
+			}
+			l := r.links[run]
+			answers := l != nil && l.sender != nil && time.Since(l.heard) < callTimeout
+			needs = needs || answers && truncated <= has && has < index
+		})
+	})
+	return needs
+}

@@ -1,0 +1,79 @@
+package consensus_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// laggingDisk delays the syncs of a node's log, and counts the states that the node is sent.
+type laggingDisk struct{ delay, states atomic.Int64 }
+
+func startWithLaggingDisks(t *testing.T, logEntries int) (*consensustest.Site, *[3]laggingDisk) {
+	t.Helper()
+	o, disks := options(t, 3), new([3]laggingDisk)
+	o.LogEntries = logEntries
+	o.WrapFS = func(i int, fs vfs.FS) vfs.FS {
+		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "incoming") {
+				disks[i].states.Add(1)
+			}
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
+				time.Sleep(time.Duration(disks[i].delay.Load()))
+			}
+			return nil
+		}))
+	}
+	return consensustest.Start(t, o), disks
+}
+
+func TestAFollowerOfABusySiteIsSentTheStateOnlyOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, disks := startWithLaggingDisks(t, 50)
+		a, _, c := roles(s)
+		s.Kill(c)
+		for range 200 {
+			write(t, s.Nodes[a], "k", "missed")
+		}
+		disks[c].states.Store(0)
+		s.Boot(c)
+		s.Eventually("the state to be sent", func() bool { return disks[c].states.Load() > 0 })
+		disks[c].delay.Store(int64(500 * time.Millisecond))
+		for range 3000 {
+			write(t, s.Nodes[a], "k", "busy")
+			time.Sleep(time.Millisecond)
+		}
+		disks[c].delay.Store(0)
+		write(t, s.Nodes[a], "k", "last")
+		s.Settle()
+		expectEverywhere(t, s, "k", "last")
+		if got := disks[c].states.Load(); got != 1 {
+			t.Errorf("the follower was sent the state %d times", got)
+		}
+	})
+}
+
+func TestAStuckFollowerDoesNotMakeTheLogGrowForEver(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const logEntries = 4
+		const bound = 2 * consensus.MaxLogStretch * logEntries
+		s, disks := startWithLaggingDisks(t, logEntries)
+		a, _, c := roles(s)
+		disks[c].delay.Store(int64(10 * time.Second))
+		defer disks[c].delay.Store(0)
+		for range 2 * bound {
+			write(t, s.Nodes[a], "k", "v")
+			if got := s.Nodes[a].Group.LogLength(); got > bound {
+				t.Fatalf("the leader's log has %d entries", got)
+			}
+		}
+	})
+}
