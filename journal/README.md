@@ -61,6 +61,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
 | [raft-messages](raft-messages.md) | Raft's messages were half of all calls |
+| [log-truncation](log-truncation.md) | Why a leader keeps its log for a follower that is catching up |
 | [node-memory](node-memory.md) | Making a node's budgets add up |
 | [small-packs](small-packs.md) | Merging packs after the night, which is no longer needed, and a table of 12 million |
 | **Between sites** | |
@@ -118,6 +119,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
 | [store-life](store-life.md) | A store's life with tiny chunks, and what the full counts would cost |
+| [full-counts](full-counts.md) | 2.7 billion chunks on forty machines, and what broke |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
 | [simulation](simulation.md) | A simulation that runs the real program |

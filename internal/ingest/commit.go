@@ -49,7 +49,7 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 		if err == nil {
 			return outcome, in.Store.Copies.Settle(ctx)
 		}
-		if rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
+		if rpc.CodeOf(err) != rpc.Busy || errors.Is(err, errNoTurn) || tries == commitTries {
 			return outcome, err
 		}
 	}
@@ -83,7 +83,7 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	defer inBase.Close()
 	own := &ownNames{nodes: in.Store.Nodes(), sent: sent, inBase: inBase, base: baseRoot, root: req.Root}
 	var changed uint64
-	proof, err := in.Gate.Check(ctx, gate.Check{
+	proof, err := in.checkInTurn(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, FromHost: true, After: in.Group.Applied(), // Read has just caught up
 		Admit: own.has,
 		Found: func(item manifest.Item, held bool) error {

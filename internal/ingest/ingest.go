@@ -58,13 +58,15 @@ type Service struct {
 	Config
 	signer   signer
 	expanded *semaphore.Weighted
+	// checking has a token for each commit that is being checked.
+	checking chan struct{}
 	// editTimes are of the uploads that have Edits, which take other work.
 	uploadTimes, editTimes padding.Times
 }
 
 // New returns a node's Service.
 func New(c Config) *Service {
-	return &Service{Config: c, signer: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded)}
+	return &Service{Config: c, signer: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded), checking: make(chan struct{}, mostChecks)}
 }
 
 // maxDateAhead allows for a date that was written in another time zone.
