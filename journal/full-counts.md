@@ -51,6 +51,9 @@ The limit grew with `cache` byte for byte, and left no room for garbage. A third
 Before the run I had changed weighing from reading the code: the leader scans the table in place of two seeks a pack, tallies are encoded by hand, and a node holds at most 7.3 million, in 270 MB.
 That bound makes two passes over the index at this size, which doubles the nodes' part. I did not time the old code here.
 
+The steps took 661 s to mark, of which about 240 were retries and waits for the lagging node, 701 to weigh, 21 to condemn, 39 to mark again and 33 to judge. The leader's adding up was about a third of the weighing.
+The sweep then deferred everything. I take the cause to be the backup that is always open, since the paused node could not say what that relied on. I ended that backup and moved the lead, and packs began to go.
+
 Forty scrapes at once took 105 s, and held up uploads. Each added up the costs of 21,000 freed snapshots under the book's lock. Those are normally older than the day that counts. They are now added outside the lock, which was not run at this size.
 
 ## Must the pack table be partitioned?
