@@ -71,7 +71,7 @@ type NodeLoad struct {
 // RemoveRequest names the node to remove.
 type RemoveRequest struct {
 	Name string
-	// Force removes a node that still holds data, if the others can rebuild it.
+	// Force removes a node that still holds data, if the others can reconstruct it.
 	Force bool
 	// Unjoined bars the name even if it is no member's, since a folder has been written for such a node.
 	Unjoined bool `json:",omitempty"`

@@ -42,7 +42,7 @@ func (in *Service) followsOnly(r kv.Reader, s *record.Snapshot, base record.ID) 
 		case sameJob && !e.Expired:
 			return false
 		}
-		for _, id := range e.Lineage() {
+		for _, id := range e.Ancestry() {
 			set[id] = true
 		}
 	}

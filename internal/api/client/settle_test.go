@@ -42,7 +42,7 @@ func TestOnlyAChangeThatMayStillHappenIsSettled(t *testing.T) {
 				silent.Stop()
 			}
 			site := client.New("s", mesh.Client(mesh.Admin(), rpc.Options{Site: "s"}), []string{silent.Addr, refuser.Addr})
-			site.Timing.Stall, site.Timing.Shun, site.Timing.FirstContact = time.Hour, time.Hour, time.Hour
+			site.Timing.Stall, site.Timing.Avoid, site.Timing.FirstContact = time.Hour, time.Hour, time.Hour
 			site.SetLive([]string{silent.Addr}) // So that it is tried first.
 			if _, err := client.Call(t.Context(), site, change, nil); rpc.CodeOf(err) != rpc.Denied {
 				t.Fatal(err)

@@ -36,8 +36,8 @@ type Timing struct {
 	Check time.Duration
 	// Stall is how long it may give none, on a quick line, before another node is tried as well.
 	Stall time.Duration
-	// Shun is how long a node that failed is avoided before it is pinged again.
-	Shun time.Duration
+	// Avoid is how long a node that failed is avoided before it is pinged again.
+	Avoid time.Duration
 	// FirstContact is how long to try a site that has accepted no connection.
 	FirstContact time.Duration
 	// Outage is how long to try one whose nodes say that they can't serve, or have
@@ -50,7 +50,7 @@ type Timing struct {
 // DefaultTiming makes a paused node cost about a second.
 func DefaultTiming() Timing {
 	return Timing{
-		Check: 100 * time.Millisecond, Stall: time.Second, Shun: 2 * time.Second,
+		Check: 100 * time.Millisecond, Stall: time.Second, Avoid: 2 * time.Second,
 		FirstContact: 5 * time.Second, Outage: 4 * time.Second, Patience: 30 * time.Second,
 	}
 }
@@ -197,7 +197,7 @@ func (s *Site) pick(preferred string, busy func(*node) bool) *node {
 	var best *node
 	for i := range s.nodes {
 		n := s.nodes[(s.turn+i)%len(s.nodes)]
-		if !n.failed.IsZero() && time.Since(n.failed) > s.Timing.Shun && !s.queuing() {
+		if !n.failed.IsZero() && time.Since(n.failed) > s.Timing.Avoid && !s.queuing() {
 			s.ping(n)
 		}
 		if busy != nil && busy(n) {

@@ -51,7 +51,7 @@ func (s *Salvage) Apply(ctx context.Context, base State, writes []Write) (State,
 		}
 		present[nameOf(w.Remove)], present[nameOf(w.Relock)] = false, false
 	}
-	err = s.rebuild(ctx, &f.versions, base, seen, func(v *version) {
+	err = s.emitList(ctx, &f.versions, base, seen, func(v *version) {
 		if v.bornNull() {
 			v.Outranked, lastNull = replaced[v.key] || lastNull == v.key, v.key
 		}
@@ -61,7 +61,7 @@ func (s *Salvage) Apply(ctx context.Context, base State, writes []Write) (State,
 		next.Totals.count(v, 1)
 	})
 	if err == nil {
-		err = s.rebuild(ctx, &f.removed, base, seen, func(v *version) { next.Totals.countRemoved(v, 1) })
+		err = s.emitList(ctx, &f.removed, base, seen, func(v *version) { next.Totals.countRemoved(v, 1) })
 	}
 	if err == nil {
 		err = f.raise(ctx, s.Nodes, seen, s.Nodes.Emit)
@@ -120,8 +120,8 @@ func (s *Salvage) vector(ctx context.Context, base State) (record.Vector, error)
 	return seen, nil
 }
 
-// rebuild emits one key list. It shows each version to visit, which may change it.
-func (s *Salvage) rebuild(ctx context.Context, dir *manifest.Entry, base State, seen record.Vector, visit func(*version)) (err error) {
+// emitList emits one key list. It shows each version to visit, which may change it.
+func (s *Salvage) emitList(ctx context.Context, dir *manifest.Entry, base State, seen record.Vector, visit func(*version)) (err error) {
 	b := manifest.NewKeyListBuilder(nil, s.Nodes.Emit)
 	for e, err := range s.remains(ctx, base, dir.Name, manifest.Names{Last: manifest.AfterPrefix("")}, func(gap manifest.Names) entries {
 		s.Gaps++

@@ -2,7 +2,7 @@
 // blocks, and the erasure code that spreads one over nodes.
 //
 // A pack is a run of frames. The last one is the trailer, which names every
-// chunk, so an index can be rebuilt from packs alone:
+// chunk, so an index can be made again from packs alone:
 //
 //	+---------+---------+-----+---------+
 //	| block 0 | block 1 | ... | trailer |

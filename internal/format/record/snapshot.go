@@ -91,7 +91,7 @@ type Snapshot struct {
 	// knew. It exceeds the Order of every ancestor, and decides "latest".
 	Order uint64 `json:"order"`
 	// Imported marks history that an operator brought in under its true Time. It
-	// stands outside the dataset's lineage: it has no parents and is never a head.
+	// stands outside the dataset's ancestry: it has no parents and is never a head.
 	// It is encoded as an Order of zero.
 	Imported bool `json:"imported"`
 	// Parents are the dataset's heads that the origin listed when the backup began.

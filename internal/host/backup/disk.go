@@ -19,15 +19,15 @@ import (
 // diskCache gives the manifest nodes of an old disk 8 MiB, which is their share of a fetch.Cache.
 const diskCache = 64 << 20
 
-// diskBase returns the image.Changes.Base that spares the most reading, or nothing. A backup has only one base.
+// diskBase returns the image.Changes.Base that saves the most reading, or nothing. A backup has only one base.
 func (b *Backup) diskBase() (best string) {
-	spared := map[string]int64{}
+	saved := map[string]int64{}
 	for _, s := range b.Sources {
 		if s.Disk == nil || s.Disk.Changes.Base == "" {
 			continue
 		}
 		base := s.Disk.Changes.Base
-		if spared[base] += s.Disk.Size(); spared[base] >= spared[best] {
+		if saved[base] += s.Disk.Size(); saved[base] >= saved[best] {
 			best = base
 		}
 	}
@@ -88,7 +88,7 @@ func (t *task) saveDisk(at *target) {
 
 // updateDisk reads only around what has changed, or else says why all must be read.
 func (t *task) updateDisk(at *target, disk *image.Disk, old *manifest.Entry) (why string, err error) {
-	switch doubt := disk.Doubt(t.base, old); {
+	switch mismatch := disk.Mismatch(t.base, old); {
 	case t.Force:
 		return "of --force", nil
 	case t.reread || len(t.lost) > 0:
@@ -97,8 +97,8 @@ func (t *task) updateDisk(at *target, disk *image.Disk, old *manifest.Entry) (wh
 		return "a bitmap has proved wrong", nil
 	case disk.Changes.Base != "" && disk.Changes.Base != t.diskBase():
 		return "its bitmap is of another snapshot than those of the other disks", nil
-	case doubt != "":
-		return doubt, nil
+	case mismatch != "":
+		return mismatch, nil
 	}
 	update := image.Update{
 		Disk: disk, Old: old, Nodes: fetch.NewCache(diskCache).Over(t.ctx, t.past.nodes),

@@ -25,8 +25,8 @@ type locatedJob struct {
 	sites        []*client.Site
 	layer        *restore.Layer
 	out          *Outcome
-	// doubt says why the target may not be as the snapshot is, although nothing failed.
-	doubt string
+	// caveat says why the target may not be as the snapshot is, although nothing failed.
+	caveat string
 }
 
 // datasetRestore puts the jobs of one dataset into its folder, as layers.
@@ -119,12 +119,12 @@ func (d *datasetRestore) judge(job *locatedJob, newer []*heldSnapshot, err error
 	default:
 		out.State = Restored
 	}
-	switch doubt := cmp.Or(flawOf(job.info), job.doubt); {
-	case doubt == "":
+	switch caveat := cmp.Or(flawOf(job.info), job.caveat); {
+	case caveat == "":
 	case out.State == Restored:
-		out.State, out.Reason = Doubtful, doubt
+		out.State, out.Reason = Doubtful, caveat
 	case out.State == Stale:
-		out.Reason += "; besides, " + doubt
+		out.Reason += "; besides, " + caveat
 	}
 }
 
@@ -171,7 +171,7 @@ func (d *datasetRestore) writeBetween(ctx context.Context, job *locatedJob, olde
 		}
 		for _, folder := range blind {
 			if remark := folder.Explain(opts.Target + filepath.FromSlash(folder.Path)); folder.Replaces && folder.Sight == restore.Unseen {
-				job.doubt = remark + ", which has replaced some of them"
+				job.caveat = remark + ", which has replaced some of them"
 			} else {
 				d.Notify("warning: %s", remark)
 			}
@@ -189,7 +189,7 @@ func (d *datasetRestore) writeBetween(ctx context.Context, job *locatedJob, olde
 		return err
 	}
 	if !exact && result.Kept > 0 {
-		result.Verified, job.doubt = false, "a newer job can't be read, so the files that may be its own were left unchecked"
+		result.Verified, job.caveat = false, "a newer job can't be read, so the files that may be its own were left unchecked"
 	}
 	result.Seconds, job.out.Result = time.Since(began).Seconds(), &result
 	if result.Failed > 0 {
@@ -209,6 +209,6 @@ func (d *datasetRestore) protectFolderAt(link restore.Link, job *locatedJob, opt
 	if link.Crossed {
 		d.Notify("warning: %s", remark)
 	} else {
-		job.doubt = remark
+		job.caveat = remark
 	}
 }

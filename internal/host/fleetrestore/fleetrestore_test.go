@@ -69,7 +69,7 @@ func TestAJobIsReplacedOnlyIfNewerOnesNameAllOfItsSources(t *testing.T) {
 		"one part is older":       {[]*locatedJob{located(6, "/etc"), located(4, "/srv")}, nil},
 	} {
 		d := datasetRestore{plan: c.plan}
-		heirs, found := d.heirsOf(old.info)
+		heirs, found := d.successorsOf(old.info)
 		if found != (c.want != nil) || !maps.EqualFunc(heirs, c.want, func(heir *locatedJob, order uint64) bool { return heir.info.Snapshot.Order == order }) {
 			t.Errorf("%s: the heirs are %v", name, heirs)
 		}

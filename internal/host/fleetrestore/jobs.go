@@ -43,12 +43,12 @@ func (d *datasetRestore) plans(job *api.SnapshotInfo) bool {
 // needs reports whether a job that seems replaced has to be restored all the same: the plan has no newer
 // snapshot of one of its sources, or that leaves out some of it. It warns if that may be so.
 func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool {
-	heirs, found := d.heirsOf(job)
+	successors, found := d.successorsOf(job)
 	if !found {
 		return true
 	}
 	s := &job.Snapshot
-	gap, sure, err := d.leftOutOf(ctx, job, heirs)
+	gap, sure, err := d.leftOutOf(ctx, job, successors)
 	warn := func(format string, args ...any) {
 		d.Notify("warning: host %s, dataset %s: %s of %s, from an earlier job, "+format,
 			append([]any{s.Host, s.Dataset, job.ID.Short(), text.Time(s.Time)}, args...)...)
@@ -65,26 +65,26 @@ func (d *datasetRestore) needs(ctx context.Context, job *api.SnapshotInfo) bool 
 	return false
 }
 
-// heirsOf returns for each source of a job the next snapshot in the plan that names it, or for "/" one that names them all.
-func (d *datasetRestore) heirsOf(job *api.SnapshotInfo) (heirs map[string]*locatedJob, found bool) {
+// successorsOf returns for each source of a job the next snapshot in the plan that names it, or for "/" one that names them all.
+func (d *datasetRestore) successorsOf(job *api.SnapshotInfo) (successors map[string]*locatedJob, found bool) {
 	newer := slices.DeleteFunc(slices.Clone(d.plan), func(planned *locatedJob) bool { return planned.info.Compare(job) < 0 })
 	slices.SortFunc(newer, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
-	if at := slices.IndexFunc(newer, func(heir *locatedJob) bool { return heir.info.Snapshot.NamesAllOf(&job.Snapshot) }); at >= 0 {
+	if at := slices.IndexFunc(newer, func(successor *locatedJob) bool { return successor.info.Snapshot.NamesAllOf(&job.Snapshot) }); at >= 0 {
 		return map[string]*locatedJob{"/": newer[at]}, true
 	}
-	heirs = map[string]*locatedJob{}
+	successors = map[string]*locatedJob{}
 	for _, source := range choose.SourcePaths(&job.Snapshot) {
-		at := slices.IndexFunc(newer, func(heir *locatedJob) bool { return heir.layer.Names(source) })
+		at := slices.IndexFunc(newer, func(successor *locatedJob) bool { return successor.layer.Names(source) })
 		if at < 0 {
 			return nil, false
 		}
-		heirs[source] = newer[at]
+		successors[source] = newer[at]
 	}
-	return heirs, true
+	return successors, true
 }
 
-// leftOutOf returns the path of a job that its heirs are the likeliest to have left out, if there is any.
-func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, heirs map[string]*locatedJob) (gap string, sure bool, err error) {
+// leftOutOf returns the path of a job that its successors are the likeliest to have left out, if there is any.
+func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, successors map[string]*locatedJob) (gap string, sure bool, err error) {
 	info, sites, missed, err := d.Fleet.Locate(ctx, job)
 	if err != nil {
 		return "", false, err
@@ -92,8 +92,8 @@ func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, h
 	if missed != nil && info.Snapshot.Job() != job.Snapshot.Job() {
 		return "", false, errors.New("no reachable site has it")
 	}
-	for source, heir := range heirs {
-		at, sure, err := choose.LeftOut(ctx, choose.Open(*info, "/", sites, d.warn), choose.Open(*heir.info, "/", heir.sites, d.warn), source)
+	for source, successor := range successors {
+		at, sure, err := choose.LeftOut(ctx, choose.Open(*info, "/", sites, d.warn), choose.Open(*successor.info, "/", successor.sites, d.warn), source)
 		if err != nil || sure {
 			return at, sure, err
 		}

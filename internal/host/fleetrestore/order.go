@@ -7,7 +7,7 @@ import (
 )
 
 // byFreshness takes jobs in the order of their commits, and returns them so that each comes after those whose files are older.
-// The two orders differ where a long backup had read a folder before a short one did. A job that has no such place gets a doubt.
+// The two orders differ where a long backup had read a folder before a short one did. A job that has no such place gets a caveat.
 func byFreshness(ctx context.Context, jobs []*locatedJob) (sorted []*locatedJob) {
 	follows := map[[2]*locatedJob]bool{}
 	for i, later := range jobs {
@@ -21,7 +21,7 @@ func byFreshness(ctx context.Context, jobs []*locatedJob) (sorted []*locatedJob)
 				ahead, behind, err = later.layer.Fresher(ctx, earlier.layer, "/")
 			}
 			if err != nil || ahead && behind {
-				later.doubt = fmt.Sprintf("%s was saved while this backup ran, and may have newer files than the target", earlier.info.ID.Short())
+				later.caveat = fmt.Sprintf("%s was saved while this backup ran, and may have newer files than the target", earlier.info.ID.Short())
 			}
 			if behind && !ahead && err == nil {
 				follows[[2]*locatedJob{earlier, later}] = true
@@ -35,7 +35,7 @@ func byFreshness(ctx context.Context, jobs []*locatedJob) (sorted []*locatedJob)
 			return !slices.ContainsFunc(left, func(other *locatedJob) bool { return follows[[2]*locatedJob{job, other}] })
 		})
 		if next < 0 {
-			next, left[0].doubt = 0, "a backup that ran at the same time may have replaced some of its files by older ones"
+			next, left[0].caveat = 0, "a backup that ran at the same time may have replaced some of its files by older ones"
 		}
 		sorted = append(sorted, left[next])
 		left = slices.Delete(left, next, next+1)

@@ -29,8 +29,8 @@ func TestTheJobWithTheNewerFilesGoesOnTop(t *testing.T) {
 		"it began after a rollback":         {job("/srv", 8, 9, 1, 1), true, false},
 	} {
 		sorted := byFreshness(t.Context(), []*locatedJob{job("/srv/db", 7, 7, 2, 2), c.nightly})
-		if onTop, doubted := sorted[1] == c.nightly, c.nightly.doubt != ""; onTop != c.onTop || doubted != c.doubted {
-			t.Errorf("%s: on top is %v, and the doubt is %q", name, onTop, c.nightly.doubt)
+		if onTop, doubted := sorted[1] == c.nightly, c.nightly.caveat != ""; onTop != c.onTop || doubted != c.doubted {
+			t.Errorf("%s: on top is %v, and the caveat is %q", name, onTop, c.nightly.caveat)
 		}
 	}
 }

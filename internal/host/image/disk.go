@@ -1,7 +1,7 @@
 // Package image brings a saved disk up to date from a list of changed blocks.
 //
 // Such a list is true against one earlier state only, and a wrong one would corrupt every
-// later snapshot in silence. So Disk.Doubt ties it to one snapshot, and Update tries it on a sample.
+// later snapshot in silence. So Disk.Mismatch ties it to one snapshot, and Update tries it on a sample.
 package image
 
 import (
@@ -46,9 +46,9 @@ type Changes struct {
 // minBase is as many digits as commands print. Fewer might fit another snapshot, once the one that is meant has gone.
 const minBase = 8
 
-// Doubt says why the list of changes doesn't count against a snapshot, which has old at the disk's path.
+// Mismatch says why the list of changes doesn't count against a snapshot, which has old at the disk's path.
 // Either may be nil. It returns nothing if the list counts.
-func (d *Disk) Doubt(base *api.SnapshotInfo, old *manifest.Entry) string {
+func (d *Disk) Mismatch(base *api.SnapshotInfo, old *manifest.Entry) string {
 	switch c := d.Changes; {
 	case c.Unknown != "":
 		return c.Unknown

@@ -44,7 +44,7 @@ type Others func(asked []*client.Site) []*client.Site
 func NoOthers([]*client.Site) []*client.Site { return nil }
 
 // Find returns the newest snapshot, and the sites with one that has it first. It tells
-// notify what it chose and any doubts. With chosenSite, the user has named the only site.
+// notify what it chose and any warnings. With chosenSite, the user has named the only site.
 func Find(ctx context.Context, sites []*client.Site, others Others, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
 	all := pollUntilAgreed(ctx, sites, req)
 	for more := others(sites); len(more) > 0; more = others(sites) {

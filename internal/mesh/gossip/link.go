@@ -88,8 +88,8 @@ type Link struct {
 	// peer is far behind until the backlog ends.
 	relay    map[string]bool
 	relayAll bool
-	// yielding means that the peer gets the same backlog sooner from another site.
-	yielding bool
+	// redundant means that the peer gets the same backlog sooner from another site.
+	redundant bool
 	// attempt counts the times that expected was taken back. A refusal of an
 	// earlier attempt's request has been dealt with already.
 	attempt int
@@ -123,7 +123,7 @@ func NewLink(site string) *Link {
 func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	silence, pause := now.Sub(l.lastSent), time.Duration(l.inFlight)*spacing
 	switch {
-	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight, (l.at.Log == 0 || l.yielding) && l.inFlight > 0:
+	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight, (l.at.Log == 0 || l.redundant) && l.inFlight > 0:
 		return nil, heartbeat
 	case silence < pause && !l.backlog:
 		return nil, pause - silence
@@ -241,8 +241,8 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		}
 		l.takeBack()
 	}
-	l.yielding = reply.Redundant && l.relayAll && l.backlog
-	if l.yielding {
+	l.redundant = reply.Redundant && l.relayAll && l.backlog
+	if l.redundant {
 		l.quietUntil = now.Add(yieldFor)
 	} else if x.size > 0 {
 		l.quietUntil = time.Time{}

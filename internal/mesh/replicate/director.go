@@ -51,8 +51,8 @@ type director struct {
 	// pushWasted is when a push last brought little that was needed, as when hosts of several sites take one update.
 	pushWasted time.Time
 	meters     map[string]*meter
-	// shunned has, for each site, the address of the node that last failed to send a plan.
-	shunned  map[string]string
+	// avoided has, for each site, the address of the node that last failed to send a plan.
+	avoided  map[string]string
 	told     map[string]toldCap
 	failures failures
 	rechecks recheckTimer
@@ -64,7 +64,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d := &director{
 		Replicator: r, ctx: ctx, wake: make(chan struct{}, 1), healed: make(chan struct{}, 1), begun: make(chan struct{}, 1),
 		filled: make(chan struct{}, 1), checkers: newCheckers(len(r.Group.Members())),
-		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, shunned: map[string]string{}, told: map[string]toldCap{},
+		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, avoided: map[string]string{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
 	d.full = d.Store.DownToKept() && d.Store.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments

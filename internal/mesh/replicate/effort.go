@@ -18,8 +18,8 @@ var savings = []struct {
 }{{segment.Open, 100 * time.Millisecond}, {segment.Strong, 400 * time.Millisecond}}
 
 const (
-	// leastSpare is the share of the processors that counts as spare when none is idle.
-	leastSpare = 1.0 / 8
+	// leastIdle is the share of the processors that counts as idle when none is.
+	leastIdle = 1.0 / 8
 	// After a workPause the links are measured afresh.
 	workPause = time.Second
 
@@ -30,11 +30,11 @@ const (
 	maxDeferred, keptBusy = 1024, 500 * time.Millisecond
 )
 
-// effortFor is the rule: a saving is made if the spare processors can pay for it before
+// effortFor is the rule: a saving is made if the idle processors can pay for it before
 // the links' queue runs out. idle is a share of the processors.
 func effortFor(queue time.Duration, idle float64) (effort segment.Effort) {
 	for _, s := range savings {
-		if queue.Seconds()*max(idle, leastSpare) > s.cost.Seconds() {
+		if queue.Seconds()*max(idle, leastIdle) > s.cost.Seconds() {
 			effort |= s.way
 		}
 	}

@@ -109,9 +109,9 @@ func AllowPushes(request any) {
 	}
 }
 
-// Glean has the leader fetch a tree as it does the remains of a damaged snapshot.
-func (r *Replicator) Glean(root chunk.Name, site string) error {
-	_, err := r.director.Load().glean(root, []string{site}, 0)
+// CompleteFromRemains has the leader fetch a tree as it does the remains of a damaged snapshot.
+func (r *Replicator) CompleteFromRemains(root chunk.Name, site string) error {
+	_, err := r.director.Load().completeFromRemains(root, []string{site}, 0)
 	return err
 }
 

@@ -32,7 +32,7 @@ func (d *director) startPlan(f schedule.Fetch) {
 	// The holder may need long to find where the page starts.
 	order.Patience = f.Patience + schedule.StallTime(order.From.Turn)
 	if order.From.Turn > 0 {
-		order.Shunned = d.shunned[f.From.Site]
+		order.Avoided = d.avoided[f.From.Site]
 	}
 	// The same two nodes deal with all pages, so that the holder's continues its walk.
 	node := d.anyNode(spreadOf(t.ID) + order.From.Turn)
@@ -42,7 +42,7 @@ func (d *director) startPlan(f schedule.Fetch) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if err == nil && result.Failure != nil {
-			err, d.shunned[f.From.Site] = result.Failure, result.Shunned
+			err, d.avoided[f.From.Site] = result.Failure, result.Avoided
 		}
 		delete(d.fetches, f.Segment)
 		if err != nil {
@@ -66,13 +66,13 @@ func (r *Replicator) fetchPlan(ctx context.Context, o *planOrder) (*planResult, 
 	}
 	began := time.Now()
 	page, err := wan.Watch(ctx, p.Link, schedule.StallTime(o.From.Turn), func(ctx context.Context) (*planReply, error) {
-		return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Shunned: &o.Shunned, Patience: o.Patience}, getPlan, &o.Request)
+		return wan.Fetch(ctx, p.Link, wan.Transfer{Turn: o.From.Turn, Avoided: &o.Avoided, Patience: o.Patience}, getPlan, &o.Request)
 	})
 	if err == nil {
 		err = page.validate()
 	}
 	if err != nil {
-		return &planResult{Failure: &failure{err.Error()}, Shunned: o.Shunned}, nil
+		return &planResult{Failure: &failure{err.Error()}, Avoided: o.Avoided}, nil
 	}
 	return &planResult{Page: *page, OnLink: time.Since(began) - page.Work}, nil
 }

@@ -186,7 +186,7 @@ func testChunksThatAreAskedForByNameKeepToTheCap(t *testing.T) {
 	b.Eventually("the cap", func() bool { r := report(t, b); return len(r.Links) > 0 && r.Links[0].Limit > 0 })
 	snap := a.Upload(ofHost("h", noise(1, 16*rate/chunkSize/2)))
 	began := time.Now()
-	meshtest.Must(t, b.Lead().Replicator.Glean(snap.Root, "a"))
+	meshtest.Must(t, b.Lead().Replicator.CompleteFromRemains(snap.Root, "a"))
 	if took := time.Since(began); took < 5*time.Second {
 		t.Errorf("eight seconds' worth came in %v", took)
 	}

@@ -248,15 +248,15 @@ type planOrder struct {
 	Request  planRequest
 	From     source
 	Patience time.Duration
-	// Shunned is the address of the holder's node that last failed such a call.
-	Shunned string
+	// Avoided is the address of the holder's node that last failed such a call.
+	Avoided string `cbor:"Shunned"`
 }
 
-// planResult has a Page unless it has a Failure, and then Shunned is the next order's. The other fields are those of a fetchResult.
+// planResult has a Page unless it has a Failure, and then Avoided is the next order's. The other fields are those of a fetchResult.
 type planResult struct {
 	Page    planReply
 	OnLink  time.Duration
-	Shunned string
+	Avoided string `cbor:"Shunned"`
 	Failure *failure
 }
 

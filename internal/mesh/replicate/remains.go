@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	// Remains that did not complete a snapshot are asked for again after gleanEvery, and then ever more seldom.
-	gleanEvery, gleanAtLeast = 2 * time.Second, time.Hour
+	// Remains that did not complete a snapshot are asked for again after remainsEvery, and then ever more seldom.
+	remainsEvery, remainsAtLeast = 2 * time.Second, time.Hour
 )
 
-// gleaning is where the search for one snapshot's remains stands.
-type gleaning struct {
+// remainsSearch is where the search for one snapshot's remains stands.
+type remainsSearch struct {
 	sites []string
 	due   time.Time
 	pause time.Duration
@@ -31,14 +31,14 @@ type gleaning struct {
 // followRemains mends the snapshots that are damaged here and that no site lists, from what
 // is left of them at the others. Plans and segments are of no use for that: they come whole or not at all.
 func (d *director) followRemains() {
-	var searches map[record.ID]gleaning
-	for began := time.Now(); d.Group.Rest(d.ctx, gleanEvery+wait.Times(restFactor, began, 10*time.Second)); {
+	var searches map[record.ID]remainsSearch
+	for began := time.Now(); d.Group.Rest(d.ctx, remainsEvery+wait.Times(restFactor, began, 10*time.Second)); {
 		began = time.Now()
 		d.mu.Lock()
 		parked := slices.Collect(d.queue.Parked())
 		d.mu.Unlock()
 		before := searches
-		searches = map[record.ID]gleaning{}
+		searches = map[record.ID]remainsSearch{}
 		for _, t := range parked {
 			e, sites := d.remainsOf(t.ID)
 			if len(sites) == 0 {
@@ -46,10 +46,10 @@ func (d *director) followRemains() {
 			}
 			g := before[t.ID]
 			if !slices.Equal(g.sites, sites) {
-				g = gleaning{sites: sites}
+				g = remainsSearch{sites: sites}
 			}
 			if !time.Now().Before(g.due) {
-				whole, err := d.glean(e.Snapshot.Root, sites, int(g.pause/gleanEvery))
+				whole, err := d.completeFromRemains(e.Snapshot.Root, sites, int(g.pause/remainsEvery))
 				if whole {
 					d.mu.Lock()
 					d.queue.Wake(time.Now(), t)
@@ -58,7 +58,7 @@ func (d *director) followRemains() {
 				} else if err != nil && d.ctx.Err() == nil {
 					d.Log.Warn("can't fetch what other sites have left of a damaged snapshot yet", "snapshot", t.ID.Short(), "error", err)
 				}
-				g.pause = min(g.pause*2+gleanEvery, gleanAtLeast)
+				g.pause = min(g.pause*2+remainsEvery, remainsAtLeast)
 				g.due = time.Now().Add(g.pause)
 			}
 			searches[t.ID] = g
@@ -79,8 +79,8 @@ func (d *director) remainsOf(id record.ID) (e catalog.Entry, sites []string) {
 	})
 }
 
-// glean stores whatever some sites have of what this one lacks of a tree, and reports whether that is whole now.
-func (d *director) glean(root chunk.Name, sites []string, turn int) (whole bool, failure error) {
+// completeFromRemains stores whatever some sites have of what this one lacks of a tree, and reports whether that is whole now.
+func (d *director) completeFromRemains(root chunk.Name, sites []string, turn int) (whole bool, failure error) {
 	for gained := true; gained; { // A manifest node that has come shows what lies under it.
 		gained = false
 		var lacking []chunk.Name

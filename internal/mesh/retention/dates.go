@@ -9,7 +9,7 @@ import (
 // skew is how far clocks may disagree before a date is doubted.
 const skew = time.Hour
 
-// dating is what a snapshot's lineage says of its date. Neither the trash nor the future has a say.
+// dating is what a snapshot's ancestry says of its date. Neither the trash nor the future has a say.
 type dating struct {
 	// future means dated after now. Such snapshots compete only with each other.
 	future bool
@@ -70,7 +70,7 @@ type dated struct {
 }
 
 // timelines returns the snapshots that count, newest first, once for each way to read their dates. Where dates
-// contradict the lineage nobody can tell which are wrong, so a snapshot stays if any reading keeps it.
+// contradict the ancestry nobody can tell which are wrong, so a snapshot stays if any reading keeps it.
 func (p *planner) timelines(all []*candidate) (lines [][]dated) {
 	read := func(corrected bool, takes func(*candidate) bool) {
 		for _, zone := range p.zones {

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// linkImports gives imported snapshots, which have no lineage, one by date: each becomes an
+// linkImports gives imported snapshots, which have no ancestry, one by date: each becomes an
 // ancestor of whatever is dated after it.
 // all is newest first, and so has the imports last.
 func linkImports(all []*candidate) {

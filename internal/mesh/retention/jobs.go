@@ -29,7 +29,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
 		places[e.ID] = i
 	}
 	hasItsParents := func(e *catalog.Entry) bool {
-		return !slices.ContainsFunc(e.Lineage(), func(id record.ID) bool {
+		return !slices.ContainsFunc(e.Ancestry(), func(id record.ID) bool {
 			_, known := places[id]
 			return !known || !slices.Contains(e.Snapshot.Parents, id)
 		})
@@ -40,7 +40,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
 			var nearest []record.ID
 			m, seen := &series[i], map[record.ID]bool{}
 			m.unbroken = hasItsParents(&m.Entry)
-			for todo := m.Lineage(); len(todo) > 0; todo = todo[1:] {
+			for todo := m.Ancestry(); len(todo) > 0; todo = todo[1:] {
 				place, known := places[todo[0]]
 				if !known || seen[todo[0]] || place > oldest {
 					continue
@@ -49,7 +49,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
 				if seriesOf[todo[0]] == n {
 					nearest = append(nearest, todo[0])
 				} else {
-					todo, m.unbroken = append(todo, entries[place].Lineage()...), m.unbroken && hasItsParents(&entries[place])
+					todo, m.unbroken = append(todo, entries[place].Ancestry()...), m.unbroken && hasItsParents(&entries[place])
 				}
 			}
 			m.Ancestors = nearest

@@ -90,12 +90,12 @@ func keepMarked(series []*candidate) {
 	}
 	line := succession{}
 	for _, c := range series {
-		last := c.countsAsOld() && line.find(c, func(heir *candidate) bool { return objection(heir, c) == "" && !marksKeep(heir, c) }) == nil
+		last := c.countsAsOld() && line.find(c, func(successor *candidate) bool { return objection(successor, c) == "" && !marksKeep(successor, c) }) == nil
 		if last {
-			for heir := range line.heirs(c) {
-				if marksKeep(heir, c) {
+			for successor := range line.successors(c) {
+				if marksKeep(successor, c) {
 					c.keep(keptBeforeUpgrade + ": it has files that later ones lack, or that may have been encrypted")
-					heir.keep(keptBeforeUpgrade + ": it tells which earlier ones to keep")
+					successor.keep(keptBeforeUpgrade + ": it tells which earlier ones to keep")
 				}
 			}
 			if marked && len(line[c]) == 0 { // Without it, marks that had ended would seem to be the job's last.

@@ -239,7 +239,7 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 	case len(line[c]) == 0:
 		c.keep("no later snapshot builds on it with the same paths")
 	default:
-		if c.successor = line.find(c, func(heir *candidate) bool { return objection(heir, c) == "" }); c.successor == nil {
+		if c.successor = line.find(c, func(successor *candidate) bool { return objection(successor, c) == "" }); c.successor == nil {
 			c.keep(objection(line[c][0], c))
 		}
 	}

@@ -343,7 +343,7 @@ func TestWrongDatesCostNoRightlyDatedSnapshot(t *testing.T) {
 		n := rapid.IntRange(3, 40).Draw(t, "nights")
 		from := rapid.IntRange(1, n-2).Draw(t, "from")
 		to := rapid.IntRange(from+1, n-1).Draw(t, "to")
-		// The error exceeds the length of the run, or no date would contradict the lineage.
+		// The error exceeds the length of the run, or no date would contradict the ancestry.
 		by := time.Duration(rapid.IntRange(to-from+1, 60).Draw(t, "days")*rapid.SampledFrom([]int{-1, 1}).Draw(t, "sign")) * day
 		policy := api.Policy{Keep: counts{rapid.SampledFrom(api.Periods()).Draw(t, "period"): rapid.IntRange(1, 14).Draw(t, "count")}}
 		misdated, without := nights(n), nights(n)

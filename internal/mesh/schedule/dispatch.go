@@ -246,7 +246,7 @@ func (s *Scheduler) soonerElsewhere(now time.Time, seg *Segment, l *Link) bool {
 
 // farSooner reports whether another link that has the segment would beat l by far, going by what is
 // arriving on it now: links often slow together, and one that only seems fast is no help. The segment
-// ends that many bytes into l's line. Only an idle link is a reason to doubt l before it is late.
+// ends that many bytes into l's line. Only an idle link is a reason to suspect l before it is late.
 func farSooner(now time.Time, seg *Segment, l *Link, ahead, size int64, rateOf func(*Link) float64) bool {
 	return slices.ContainsFunc(seg.sources, func(from source) bool {
 		other := from.link

@@ -52,7 +52,7 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 	first, _ := n.before(n.steady, 0)
 	seconds, came := now.Sub(from.at).Seconds(), float64(n.arrived-from.arrived)
 	// Part of a segment came before the window, or is on its way at the end.
-	doubt := float64(n.largest) / 2 / seconds
+	margin := float64(n.largest) / 2 / seconds
 	var sources linkSet
 	for _, sh := range w.shares {
 		sources |= sh.sources
@@ -81,7 +81,7 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 		}
 		if bytes := sh.queued*sh.distinct.value() + min(sh.unqueued, w.bytes.most-w.queued); bytes > 0 {
 			own := float64(n.byOrigin[origin]-from.byOrigin[origin]) / seconds
-			slowest = max(slowest, bytes/capped(sh.sources, max(own, ofHolders)-doubt))
+			slowest = max(slowest, bytes/capped(sh.sources, max(own, ofHolders)-margin))
 		}
 	}
 	net := capped(sources, came/seconds) - float64(n.added-start.added)/now.Sub(start.at).Seconds()
@@ -92,7 +92,7 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 	if measured {
 		yield = came / float64(max(n.expected-from.expected, 1))
 	}
-	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+doubt) * min(yield, 1), max(slowest, w.bytes.most/net) * max(yield, 1)}
+	return bounds{w.bytes.least / capped(sources, max(best, came/seconds)+margin) * min(yield, 1), max(slowest, w.bytes.most/net) * max(yield, 1)}
 }
 
 // before returns the last sample of the steady time that is no later than t, and since which so many bytes have come.

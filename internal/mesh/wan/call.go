@@ -28,9 +28,9 @@ func Call[Req, Resp any](ctx context.Context, l *Link, m rpc.Method[Req, Resp], 
 type Transfer struct {
 	// Turn counts earlier tries. Each is made at another node.
 	Turn int
-	// Shunned, unless it is nil, has the address of a node that is not to be asked, and gets that of one
+	// Avoided, unless it is nil, has the address of a node that is not to be asked, and gets that of one
 	// which fails this try. Earlier tries may have been made by other nodes, which count their turns from elsewhere.
-	Shunned *string
+	Avoided *string
 	// Size is an estimate of the reply.
 	Size int
 	// Patience is a backstop, on the wait for each piece of the reply, or of one that may be ahead of it.
@@ -46,7 +46,7 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 		l.gateway.Store(true)
 	}
 	to := l.partner(t.Turn)
-	if t.Shunned != nil && *t.Shunned == to.addr {
+	if t.Avoided != nil && *t.Avoided == to.addr {
 		to = l.partner(t.Turn + 1)
 	}
 	call, cancel := context.WithCancel(ctx)
@@ -73,8 +73,8 @@ func Fetch[Req, Resp any](ctx context.Context, l *Link, t Transfer, m rpc.Method
 		}
 		if (code == rpc.Unavailable || code == rpc.Internal) && (ctx.Err() == nil || errors.Is(context.Cause(ctx), ErrStalled)) {
 			l.blame(to)
-			if t.Shunned != nil {
-				*t.Shunned = to.addr
+			if t.Avoided != nil {
+				*t.Avoided = to.addr
 			}
 		}
 		return reply, err

@@ -69,12 +69,12 @@ func TestANodeThatFailsACallIsPassedOver(t *testing.T) {
 
 func TestATryAvoidsTheNodeThatFailedAnotherNodesTry(t *testing.T) {
 	l, there := linkTo(t, func(context.Context) {})
-	shunned := there[0].Addr
-	if from, err := Fetch(t.Context(), l, Transfer{Shunned: &shunned, Patience: time.Minute}, get, nil); err != nil || *from != there[1].Addr {
+	avoided := there[0].Addr
+	if from, err := Fetch(t.Context(), l, Transfer{Avoided: &avoided, Patience: time.Minute}, get, nil); err != nil || *from != there[1].Addr {
 		t.Errorf("the fetch got %v, %v", from, err)
 	}
 	there[1].Stop()
-	if _, err := Fetch(t.Context(), l, Transfer{Shunned: &shunned, Patience: time.Minute}, get, nil); err == nil || shunned != there[1].Addr {
-		t.Errorf("after %v, %s is shunned", err, shunned)
+	if _, err := Fetch(t.Context(), l, Transfer{Avoided: &avoided, Patience: time.Minute}, get, nil); err == nil || avoided != there[1].Addr {
+		t.Errorf("after %v, %s is avoided", err, avoided)
 	}
 }

@@ -42,8 +42,8 @@ type digest struct {
 	expected api.Expectation
 	// newest has the last snapshot of each job in outlines, which may have expired.
 	newest []failures.Success
-	// pilesUp is the time after which its jobs pile up, or nil.
-	pilesUp *time.Time
+	// changingPathsAfter is the time after which its jobs pile up, or nil.
+	changingPathsAfter *time.Time
 	// It holds from from on, and before until unless that is zero.
 	from, until time.Time
 }
@@ -75,7 +75,7 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 	if len(d.snapshots) > 0 && d.snapshots[0].Snapshot.Time.After(now) {
 		d.from, d.until = now, now
 	}
-	d.pilesUp = pilesUp(history)
+	d.changingPathsAfter = changingPathsAfter(history)
 	for _, e := range d.snapshots {
 		d.claims = append(d.claims, all.Claims(e.ID))
 	}

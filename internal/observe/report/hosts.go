@@ -83,7 +83,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 		if in := grown[name.Host]; in != nil && in(name.Dataset) {
 			row.Findings = gravestFirst(append(row.Findings, api.Grown))
 		}
-		if d.pilesUp != nil && now.After(*d.pilesUp) && covered(name) {
+		if d.changingPathsAfter != nil && now.After(*d.changingPathsAfter) && covered(name) {
 			row.Findings = gravestFirst(append(row.Findings, api.PilingUp))
 		}
 		rows = append(rows, row)

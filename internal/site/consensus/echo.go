@@ -34,13 +34,13 @@ var (
 
 func serveEcho(_ context.Context, padding *[]byte) (*[]byte, error) { return padding, nil }
 
-// echo keeps w.unechoed up to date, and clears the link of suspicion.
+// echo keeps w.echoAwaited up to date, and clears the link of suspicion.
 func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 	for gaps := 1; wait.Nap(ctx, time.Duration(gaps)*p.probeGap(), w.examine); {
 		p.mu.Lock()
 		answers := w.up() || p.choked(w)
-		if answers && w.unechoed.IsZero() {
-			w.unechoed = time.Now()
+		if answers && w.echoAwaited.IsZero() {
+			w.echoAwaited = time.Now()
 		}
 		p.mu.Unlock()
 		if gaps = echoGaps; !answers {
@@ -57,7 +57,7 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 			continue
 		}
 		p.mu.Lock()
-		if w.unechoed = (time.Time{}); accepts {
+		if w.echoAwaited = (time.Time{}); accepts {
 			w.link.pass()
 		} else {
 			w.link.raise()
@@ -80,16 +80,16 @@ func (p *peers) examine(members ...Member) {
 
 // choked reports whether echoes have long failed while probes did not. The caller holds mu.
 func (p *peers) choked(w *watch) bool {
-	return !w.unechoed.IsZero() && time.Since(w.unechoed) > p.echoPatience
+	return !w.echoAwaited.IsZero() && time.Since(w.echoAwaited) > p.echoPatience
 }
 
-// heedEchoes returns what the outcome of a probe counts as. The caller holds mu.
-func (p *peers) heedEchoes(w *watch, outcome error) error {
+// weighEchoes returns what the outcome of a probe counts as. The caller holds mu.
+func (p *peers) weighEchoes(w *watch, outcome error) error {
 	if p.choked(w) {
 		return errChoked
 	}
 	if outcome != nil { // Then size is not what keeps the echo away.
-		w.unechoed = time.Time{}
+		w.echoAwaited = time.Time{}
 	}
 	return outcome
 }

@@ -61,18 +61,18 @@ func (g *Group) serveLeave(_ context.Context, e *ending) (*rpc.Empty, error) {
 // The site can then restart with this node, even while a further voter is down.
 func (g *Group) Leave(ctx context.Context) {
 	r := g.replica()
-	heir, ok := g.heir()
+	recipient, ok := g.recipient()
 	g.Stop()
 	if r == nil || !ok {
 		return
 	}
 	if e, ended := g.endings.take(r.id); ended {
-		_, _ = leaveMethod.Call(ctx, g.cfg.Client, heir.Addr, &e) // It may have arrived even so, and no other node may get it.
+		_, _ = leaveMethod.Call(ctx, g.cfg.Client, recipient.Addr, &e) // It may have arrived even so, and no other node may get it.
 	}
 }
 
-// heir returns a voter that answers, and the leader if that is another node.
-func (g *Group) heir() (Member, bool) {
+// recipient returns a voter that answers, and the leader if that is another node.
+func (g *Group) recipient() (Member, bool) {
 	answers := func(m Member) bool {
 		h, up := g.peers.at(m.Addr)
 		return m.Voter && up && h.Name == m.Name && m.Name != g.cfg.Self.Name

@@ -157,7 +157,7 @@ func Open(cfg Config) (*Group, error) {
 	}
 	g.loadPledges()
 	g.seekCopy()
-	g.peers = newPeers(&g.cfg, g.hello, g.disowns, &g.activity)
+	g.peers = newPeers(&g.cfg, g.hello, g.fences, &g.activity)
 	g.current.Store(g.newRun())
 
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)

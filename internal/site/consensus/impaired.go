@@ -64,9 +64,9 @@ func findImpaired(members membership, present map[string]hello) map[string]impai
 		}
 	}
 	// Any pack can be read without two nodes, and a write needs most nodes.
-	spared := out <= 2 && 2*out < len(members.Members) && votes >= quorum(len(members.voters()))
+	setAside := out <= 2 && 2*out < len(members.Members) && votes >= quorum(len(members.voters()))
 	for name, verdict := range found {
-		found[name] = impairment{verdict.why, spared}
+		found[name] = impairment{verdict.why, setAside}
 	}
 	return found
 }
@@ -86,7 +86,7 @@ func witnesses(members membership, present map[string]hello) []string {
 // One link alone does not tell which of its ends is at fault.
 func standsOut(name string, others []string, present map[string]hello) bool {
 	suspects := func(a, b string) bool { return slices.Contains(present[a].Suspects, b) }
-	doubts := func(a, b string) bool { return suspects(a, b) || slices.Contains(present[a].Shaky, b) }
+	distrusts := func(a, b string) bool { return suspects(a, b) || slices.Contains(present[a].Shaky, b) }
 	count := func(a string, to []string, says func(a, b string) bool) (n int) {
 		for _, b := range to {
 			if says(a, b) || says(b, a) {
@@ -100,7 +100,7 @@ func standsOut(name string, others []string, present map[string]hello) bool {
 	}
 	links, bad := 0, 0
 	for i, other := range others {
-		links, bad = links+i, bad+count(other, others[:i], doubts)
+		links, bad = links+i, bad+count(other, others[:i], distrusts)
 	}
 	return 3*bad < links
 }
@@ -212,15 +212,15 @@ func (g *Group) SetDiskless(diskless bool) { g.peers.diskless.Store(diskless) }
 func (g *Group) stepAside(r *replica, least Position) {
 	members, present := g.membership(), g.peers.present()
 	r.do(func() {
-		heir, longest := raft.None, Position(0)
+		transferee, longest := raft.None, Position(0)
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			m, _ := members.byRun(id)
 			if h := present[m.Name]; m.Voter && id != r.id && h.Run == id && h.Stage.follows() && g.Impaired(m) == "" && h.Applied.Index >= least && p.Match > longest {
-				heir, longest = id, p.Match
+				transferee, longest = id, p.Match
 			}
 		})
-		if heir != raft.None && r.raft.BasicStatus().LeadTransferee == raft.None {
-			r.raft.TransferLeader(heir)
+		if transferee != raft.None && r.raft.BasicStatus().LeadTransferee == raft.None {
+			r.raft.TransferLeader(transferee)
 		}
 	})
 }

@@ -31,17 +31,17 @@ func (r membership) hasDiskOf(h *hello) bool {
 	return known && m.ID == h.Disk
 }
 
-func (g *Group) disowns(self, other *hello) bool {
+func (g *Group) fences(self, other *hello) bool {
 	members := g.membership()
 	if !self.Stage.Running {
 		members = g.current.Load().latest()
 	}
-	return g.cfg.disowns(members, other)
+	return g.cfg.fences(members, other)
 }
 
-// disowns reports whether other is an old machine to a node whose data has those members. It is if its folder is from before
+// fences reports whether other is an old machine to a node whose data has those members. It is if its folder is from before
 // this node's installation, and either its data is of another lineage, or the installation has given its name to another disk.
-func (c *Config) disowns(members membership, other *hello) bool {
+func (c *Config) fences(members membership, other *hello) bool {
 	if other.Installation >= c.Installation {
 		return false
 	}
@@ -57,9 +57,9 @@ func hasName(nodes []Peer, name string) bool {
 	return slices.ContainsFunc(nodes, func(p Peer) bool { return p.Name == name })
 }
 
-// shuns reports whether h is an empty node of a reinstalled site, and other may be of the life before that installation.
+// quarantines reports whether h is an empty node of a reinstalled site, and other may be of the life before that installation.
 // It has no data to tell by, so it goes by the nodes that it expects: most must answer, and none with another life than other's.
-func (h hello) shuns(other hello, heard map[string]hello) bool {
+func (h hello) quarantines(other hello, heard map[string]hello) bool {
 	if len(h.Expects) == 0 || other.Lineage == 0 || other.Installation >= h.Installation {
 		return false
 	}
@@ -75,10 +75,10 @@ func (h hello) shuns(other hello, heard map[string]hello) bool {
 	return answering < quorum(len(h.Expects))
 }
 
-// dropShunned takes out of heard the nodes that self shuns or that shun it, and returns their names.
-func dropShunned(self string, heard map[string]hello) (names []string) {
+// dropQuarantined takes out of heard the nodes that self quarantines or that quarantine it, and returns their names.
+func dropQuarantined(self string, heard map[string]hello) (names []string) {
 	for name, h := range heard {
-		if heard[self].shuns(h, heard) || h.shuns(heard[self], heard) {
+		if heard[self].quarantines(h, heard) || h.quarantines(heard[self], heard) {
 			names = append(names, name)
 		}
 	}
@@ -88,12 +88,12 @@ func dropShunned(self string, heard map[string]hello) (names []string) {
 	return names
 }
 
-// keptApart returns what to add to the reason why a node waits, if some are shunned.
-func keptApart(shunned []string) string {
-	if len(shunned) == 0 {
+// keptApart returns what to add to the reason why a node waits, if some are quarantined.
+func keptApart(quarantined []string) string {
+	if len(quarantined) == 0 {
 		return ""
 	}
-	return "; a rebuild lies between this node and " + listOf(shunned) + ", and most of the rebuilt site's nodes have yet to show that they belong together"
+	return "; a rebuild lies between this node and " + listOf(quarantined) + ", and most of the rebuilt site's nodes have yet to show that they belong together"
 }
 
 // successors returns the addresses that answer as machines of an installation which has left this node behind.
@@ -117,7 +117,7 @@ func leftBehind(successors []string) string {
 		": start its other old machines, so that the sites copy what only they have, or give this node a folder from meshvault kit rebuild-site"
 }
 
-// oldMachine is the last word from a node that this one disowns, or that has another lineage's data.
+// oldMachine is the last word from a node that this one fences, or that has another lineage's data.
 type oldMachine struct {
 	hello
 	at time.Time

@@ -51,7 +51,7 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	twin, answers := g.peers.at(old.Addr)
 	moved := known && old.Addr != h.Addr
 	switch {
-	case g.disowns(new(g.hello()), h):
+	case g.fences(new(g.hello()), h):
 		return nil, errOtherMachines
 	case slices.Contains(members.Removed, h.Name):
 		return &joinReply{Removed: true}, nil

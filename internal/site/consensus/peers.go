@@ -75,8 +75,8 @@ type hello struct {
 	Outvoted bool
 	// Installation is the one from which it has its folder, or zero.
 	Installation int64 `cbor:"Rebuilt,omitempty"`
-	// Disowns, in an answer, says that the caller is one of the site's old machines.
-	Disowns bool `cbor:",omitempty"`
+	// Fences, in an answer, says that the caller is one of the site's old machines.
+	Fences bool `cbor:"Disowns,omitempty"`
 	// Latest is the highest format that it reads, and Format the one that its site has on.
 	Latest, Format version.Format
 	// Stopping says that it has closed its port, and only finishes its own requests. To the others it is down.
@@ -107,7 +107,7 @@ type peers struct {
 	// diskless is as in this node's hello.
 	diskless atomic.Bool
 
-	disowns func(self, other *hello) bool
+	fences func(self, other *hello) bool
 
 	lateAfter, echoPatience time.Duration
 	activity                *activity
@@ -129,13 +129,13 @@ type watch struct {
 	failing  time.Time // when the probes began to, if so
 	due      time.Time // when the probe that is outstanding, if any, is late
 	noticed  bool      // that it is late
-	// successor says that the latest probe failed because the node there disowns this one.
+	// successor says that the latest probe failed because the node there fences this one.
 	successor bool
 	// said is that node's own latest probe, which came at called.
 	said   hello
 	called time.Time
-	// unechoed is since when an echo has been awaited, if one is.
-	unechoed time.Time
+	// echoAwaited is since when an echo has been awaited, if one is.
+	echoAwaited time.Time
 	// link is raised by lost packets and by failed calls to a node that runs. examine asks for an echo.
 	link     suspicion
 	examine  chan struct{}
@@ -145,9 +145,9 @@ type watch struct {
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
 func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
-func newPeers(cfg *Config, self func() hello, disowns func(self, other *hello) bool, a *activity) *peers {
+func newPeers(cfg *Config, self func() hello, fences func(self, other *hello) bool, a *activity) *peers {
 	return &peers{
-		client: cfg.Client, self: self, disowns: disowns, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
+		client: cfg.Client, self: self, fences: fences, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
 		watches: map[string]*watch{}, visits: map[string]time.Time{}, old: map[uint64]oldMachine{}, echoPatience: echoPatience,
 	}
 }
@@ -200,7 +200,7 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		h, err := helloMethod.Call(timed, p.client, addr, &self)
 		cancel()
 		unreached := err != nil && runs
-		successor, old := err == nil && h.Disowns, err == nil && p.disowns(&self, h)
+		successor, old := err == nil && h.Fences, err == nil && p.fences(&self, h)
 		if successor || old {
 			err = errOtherMachines
 		}
@@ -209,7 +209,7 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		if old {
 			p.noteOld(h)
 		}
-		w.successor, err = successor, p.heedEchoes(w, err)
+		w.successor, err = successor, p.weighEchoes(w, err)
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
 		if !w.failed {
 			w.failing = time.Now()
@@ -220,7 +220,7 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 				w.link = suspicion{}
 			}
 			w.last, w.answered = *h, time.Now()
-			p.heed(w)
+			p.noteLeaderView(w)
 		} else if unreached {
 			w.link.raise()
 		}
@@ -284,9 +284,9 @@ func (p *peers) newlyLate() (found bool) {
 
 func (p *peers) large() bool { return p.probeGap() > minProbeGap }
 
-// heed takes an answer that may be the leader's, and probes at once those that it
+// noteLeaderView takes an answer that may be the leader's, and probes at once those that it
 // calls down. Only a node's own probe changes its opinion. The caller holds mu.
-func (p *peers) heed(w *watch) {
+func (p *peers) noteLeaderView(w *watch) {
 	if !w.last.Stage.Leads {
 		return
 	}
@@ -338,13 +338,13 @@ func (p *peers) announce() {
 // it can be reached. It probes back at once if the caller has news.
 func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 	self := p.self()
-	self.Disowns = p.disowns(&self, h)
+	self.Fences = p.fences(&self, h)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if self.Disowns || self.Stage.serves() && h.ofAnotherLife(membership{Lineage: self.Lineage}) {
+	if self.Fences || self.Stage.serves() && h.ofAnotherLife(membership{Lineage: self.Lineage}) {
 		p.noteOld(h)
 	}
-	if h.Addr == self.Addr || self.Disowns {
+	if h.Addr == self.Addr || self.Fences {
 		return &self, nil
 	}
 	// A ready node is in the membership of every node that has caught up.

@@ -296,7 +296,7 @@ func (g *Group) startOver() {
 // seekEpoch takes a waiting run into the epoch that has a leader, or founds one.
 func (g *Group) seekEpoch(r *run) {
 	heard := g.peers.heard()
-	shunned := dropShunned(g.cfg.Self.Name, heard)
+	quarantined := dropQuarantined(g.cfg.Self.Name, heard)
 	if g.stopIfTooOld(heard) {
 		return
 	}
@@ -320,7 +320,7 @@ func (g *Group) seekEpoch(r *run) {
 		why = g.cfg.WhyNotForm()
 	}
 	if why != "" {
-		why += leftBehind(successors) + keptApart(shunned)
+		why += leftBehind(successors) + keptApart(quarantined)
 	}
 	g.replaced.Store(&plan.replaced)
 	g.blocked.Store(&why)

@@ -134,7 +134,7 @@ func nextVoterChange(members membership, ranks map[uint64]fitness, leader uint64
 
 // handOver passes the leadership to a fit voter, if there is one.
 func (r *replica) handOver(members membership, ranks map[uint64]fitness) {
-	if heir, ok := members.find(func(m Member) bool { return m.Voter && m.Run != r.id && ranks[m.Run] == fit }); ok {
-		r.do(func() { r.raft.TransferLeader(heir.Run) })
+	if transferee, ok := members.find(func(m Member) bool { return m.Voter && m.Run != r.id && ranks[m.Run] == fit }); ok {
+		r.do(func() { r.raft.TransferLeader(transferee.Run) })
 	}
 }

@@ -34,7 +34,7 @@ func Surveying(r kv.Reader, survey consensus.Position) bool {
 	return NeedsSurvey(r) && bytes.Equal(mark, kv.Encode(survey))
 }
 
-// Surveyed records a Use that a survey has found. It is refused if one of the packs has gone or is about to, since its heirs would not learn of it.
+// Surveyed records a Use that a survey has found. It is refused if one of the packs has gone or is about to, since its replacements would not learn of it.
 var Surveyed = consensus.Change("pack.surveyed", func(tx kv.Tx, u *Use) error {
 	if slices.ContainsFunc(u.Packs, func(n Number) bool { p := Get(tx, n); return p == nil || p.Condemned != 0 }) {
 		return rpc.Errorf(rpc.Conflict, "collection or a failure has overtaken the survey")

@@ -147,14 +147,16 @@ func (e *edit) takeUsers(n Number) (users []Host) {
 }
 
 // moveUsers hands the users of a pack that is being dropped on to its replacements.
-func (e *edit) moveUsers(n Number, replacements []Number) { e.bequeath(e.takeUsers(n), replacements) }
+func (e *edit) moveUsers(n Number, replacements []Number) {
+	e.passOnUsers(e.takeUsers(n), replacements)
+}
 
-func (e *edit) bequeath(users []Host, heirs []Number) {
-	if len(users)*len(heirs) > mostInherited {
+func (e *edit) passOnUsers(users []Host, replacements []Number) {
+	if len(users)*len(replacements) > mostInherited {
 		users = []Host{everyHost}
 	}
 	for _, host := range users {
-		RecordUse(e.tx, &Use{Host: host, Packs: heirs})
+		RecordUse(e.tx, &Use{Host: host, Packs: replacements})
 	}
 }
 
@@ -170,11 +172,11 @@ func (e *edit) disinherit(loss *Loss) (tracked bool) {
 		return false
 	}
 	if loss.SalvagedAfter != 0 {
-		var heirs []Number
+		var replacements []Number
 		for p := range After(e.tx, loss.SalvagedAfter) {
-			heirs = append(heirs, p.Number)
+			replacements = append(replacements, p.Number)
 		}
-		e.bequeath(users, heirs)
+		e.passOnUsers(users, replacements)
 	}
 	for _, host := range users {
 		if loss.SalvagedAfter != 0 && Traceable(e.tx, host) {

@@ -17,7 +17,7 @@ import (
 // is repaired. A site's nodes don't all start in the same second.
 const blip = 3 * time.Second
 
-// aboutAsEmpty is how much fuller than the emptiest a node may be, and still be rebuilt on.
+// aboutAsEmpty is how much fuller than the emptiest a node may be, and still get reconstructed shards.
 const aboutAsEmpty = 1.1
 
 // roomyBelow is the fullness under which a node can afford a narrower code.
@@ -166,7 +166,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 
 // choose returns up to count of the nodes, which have the emptiest first, to join the holders
 // in kept. Among those that crowd no rack and are about as empty, each shape has favourites
-// of its own. So a rebuild writes to many disks at once, and yet doesn't multiply the shapes.
+// of its own. So a repair writes to many disks at once, and yet doesn't multiply the shapes.
 func (s *assessment) choose(shape packtable.Shape, kept []uint64, nodes []*roster.Node, count int) (chosen []*roster.Node) {
 	var seed uint64
 	for _, id := range shape.Holders {

@@ -1,5 +1,5 @@
 // Package repair returns a site to full redundancy with no one's help. It
-// rebuilds lost shards, empties draining nodes, widens and rebalances packs as
+// reconstructs lost shards, empties draining nodes, widens and rebalances packs as
 // the site grows, scrubs, and salvages what is beyond parity.
 //
 // Every node runs the same loop and takes its share of the packs by number, and
@@ -50,8 +50,8 @@ type Repair struct {
 	// ShortestScrub is the least time that a scrub of the node takes. Set it before Run.
 	ShortestScrub time.Duration
 
-	searchDue       atomic.Bool
-	rebuilds, moves *pace.Pacer
+	searchDue              atomic.Bool
+	reconstructions, moves *pace.Pacer
 
 	// Only Run's loop uses the rest. progress is where the work on each shape stands.
 	progress map[string]*progress
@@ -74,7 +74,7 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), rebuilds: pace.NewComputePacer(s), moves: pace.NewPacer(s)}
+	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), reconstructions: pace.NewComputePacer(s), moves: pace.NewPacer(s)}
 }
 
 // Run repairs and scrubs until ctx ends.

@@ -88,7 +88,7 @@ func (r *Repair) pacerFor(u urgency) *pace.Pacer {
 	case u == exposed:
 		return nil
 	case u < bunched:
-		return r.rebuilds
+		return r.reconstructions
 	}
 	return r.moves
 }

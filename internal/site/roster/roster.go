@@ -117,7 +117,7 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 	}
 }
 
-// publish rebuilds the View. The caller holds mu.
+// publish makes a new View. The caller holds mu.
 func (r *Roster) publish() {
 	members := r.group.Members()
 	live := map[uint64]bool{}

@@ -61,10 +61,10 @@ type disk struct {
 	// largest is the greatest size that its file system has had.
 	largest atomic.Int64
 	spell   spell
-	// disowned says that the data folder has moved since it was used with this disk. If it
+	// folderMoved says that the data folder has moved since it was used with this disk. If it
 	// was copied, the disk is still the original's.
-	disowned atomic.Bool
-	failure  atomic.Pointer[failure]
+	folderMoved atomic.Bool
+	failure     atomic.Pointer[failure]
 	// badReads counts the reads in a row of which no page succeeded.
 	badReads atomic.Int32
 	unread   atomic.Pointer[unread]
@@ -155,7 +155,7 @@ func (d *disk) prepare() error {
 
 // examine finds out what is in the disk's folder. mount is where its file system was last mounted. The caller holds s.looking.
 func (d *disk) examine(mount string) (c condition) {
-	if d.disowned.Load() {
+	if d.folderMoved.Load() {
 		return condition{state: Missing, problem: "the data folder has moved or was copied; if the disk belongs with it, name it with --disk"}
 	}
 	if d.reads.hangs() {

@@ -117,7 +117,7 @@ func (s *Store) addDisk(d *disk) error {
 	path := d.path
 	was, known := s.registry[path]
 	if known && was.Data != s.cfg.Dir && !slices.Contains(s.given, path) {
-		d.disowned.Store(true)
+		d.folderMoved.Store(true)
 		was.Added = false
 	} else {
 		was.Data = s.cfg.Dir
@@ -190,7 +190,7 @@ func (s *Store) AddDisk(path string) error {
 		}
 		d = s.diskAt(path)
 		s.place(d)
-	} else if d.disowned.Store(false); d.examine("").state == Foreign {
+	} else if d.folderMoved.Store(false); d.examine("").state == Foreign {
 		return fmt.Errorf("disk %s: %s", path, d.examine("").problem)
 	} else if err := vfsutil.MakeDir(d.fs, d.label()); err != nil {
 		return fmt.Errorf("disk %s: %w", path, err)
@@ -204,7 +204,7 @@ func (s *Store) AddDisk(path string) error {
 }
 
 // RemoveDisk has a disk's shards moved to the node's other disks, after which
-// the node forgets it. One that is away is forgotten once its shards are rebuilt.
+// the node forgets it. One that is away is forgotten once its shards are reconstructed.
 func (s *Store) RemoveDisk(path string) error {
 	s.looking.Lock()
 	defer s.looking.Unlock()

@@ -73,7 +73,7 @@ func (w *watch) stop() {
 	}
 }
 
-// ignoring runs f, which closes or deletes a file, and disowns the events of that.
+// ignoring runs f, which closes or deletes a file, and ignores the events of that.
 func (w *watch) ignoring(file string, f func() error) error {
 	count := func(by int) {
 		w.mu.Lock()

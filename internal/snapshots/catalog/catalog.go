@@ -64,14 +64,14 @@ type limits struct {
 	slack uint64
 	// events is how many events of one topic are kept.
 	events uint64
-	// hasty ends a rebuild after leastExtensions, whatever it then lacks.
-	hasty bool
-	// heedless frees what every site has released, even if nothing stands in its place any more.
-	heedless bool
-	// yielding lets its sponsor's releases end the trash period of a site that is taken back.
-	yielding bool
-	// childless links no snapshot to the children that arrived before it.
-	childless bool
+	// endRebuildEarly ends a rebuild after leastExtensions, whatever it then lacks.
+	endRebuildEarly bool
+	// freeUnreplaced frees what every site has released, even if nothing stands in its place any more.
+	freeUnreplaced bool
+	// sponsorEndsTrash lets its sponsor's releases end the trash period of a site that is taken back.
+	sponsorEndsTrash bool
+	// skipEarlierChildren links no snapshot to the children that arrived before it.
+	skipEarlierChildren bool
 	// unordered starts trash periods in the order of the lives alone.
 	unordered bool
 }

@@ -65,7 +65,7 @@ func (c *Catalog) Barred(r kv.Reader, id record.ID) bool {
 	return s != nil && !s.releasedBy(c.Site) && !u.mayRevive(s)
 }
 
-// Audit recomputes the indexes, totals and lineage from the snapshots alone,
+// Audit recomputes the indexes, totals and ancestry from the snapshots alone,
 // and compares them with what has been kept up step by step.
 func (c *Catalog) Audit(r kv.Reader) error {
 	all, want := map[record.ID]*stored{}, map[string]string{}

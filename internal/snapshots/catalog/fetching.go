@@ -79,7 +79,7 @@ func (c *Catalog) EndRebuild(tx kv.Tx) { c.begin(tx).endRebuild() }
 func (u *update) endRebuild() {
 	for u.Fetched(u.tx) {
 		b := table.LoadRebuild(u.tx)
-		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.hasty || u.lacksLittle(b)) {
+		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.endRebuildEarly || u.lacksLittle(b)) {
 			u.tx.Delete(table.RebuildRow.Key())
 			return
 		}

@@ -19,7 +19,7 @@ func (c *Catalog) TidyAsFirstRelease(tx kv.Tx) {
 // TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner and rescued nothing.
 func (c *Catalog) TidyAsSecondRelease(tx kv.Tx) {
 	old := *c
-	old.limits.hasty, old.limits.heedless = true, true
+	old.limits.endRebuildEarly, old.limits.freeUnreplaced = true, true
 	old.TidyAsThirdRelease(tx)
 }
 
@@ -39,7 +39,7 @@ func (c *Catalog) TickAsSecondRelease(tx kv.Tx, now time.Duration) {
 // ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
 func (c *Catalog) ReceiveAsSecondRelease(tx kv.Tx, batch ledger.Batch) error {
 	old := *c
-	old.limits.heedless, old.limits.yielding, old.limits.childless = true, true, true
+	old.limits.freeUnreplaced, old.limits.sponsorEndsTrash, old.limits.skipEarlierChildren = true, true, true
 	return old.Receive(tx, batch)
 }
 

@@ -294,7 +294,7 @@ func (u *update) reap() {
 	view := u.viewer(u.tx)
 	for _, released := range rows {
 		s, born := u.edit(load(u.tx, record.ID(released.Value))), table.LastDot(released.Key)
-		if !u.limits.heedless && s.Listed && s.expired() && !view.replaced(s) {
+		if !u.limits.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s) {
 			continue // Its releases may date from before a rollback that took its successors. It is Stranded.
 		}
 		lives := len(s.Lives)

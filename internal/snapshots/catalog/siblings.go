@@ -7,9 +7,9 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
-// Lineage returns the Ancestors and the Parents, perhaps twice. The first two releases left a parent out
+// Ancestry returns the Ancestors and the Parents, perhaps twice. The first two releases left a parent out
 // of the Ancestors if it arrived after this snapshot, as an undeleted one may at a rebuilt site.
-func (e *Entry) Lineage() []record.ID { return slices.Concat(e.Ancestors, e.Snapshot.Parents) }
+func (e *Entry) Ancestry() []record.ID { return slices.Concat(e.Ancestors, e.Snapshot.Parents) }
 
 // Passed looks at no more than passedSearch snapshots, and names at most maxPassed.
 const passedSearch, maxPassed = 1000, 16
@@ -62,13 +62,13 @@ func Apart(a, b *Entry, lookup func(record.ID) Entry) bool {
 		a, b = b, a
 	}
 	seen := map[record.ID]bool{}
-	for todo := append(b.Lineage(), b.Snapshot.Passed...); len(todo) > 0; todo = todo[1:] {
+	for todo := append(b.Ancestry(), b.Snapshot.Passed...); len(todo) > 0; todo = todo[1:] {
 		if id := todo[0]; id == a.ID {
 			return false
 		} else if !seen[id] {
 			seen[id] = true
 			if e := lookup(id); e.Snapshot.Order > a.Snapshot.Order {
-				todo = append(append(todo, e.Lineage()...), e.Snapshot.Passed...)
+				todo = append(append(todo, e.Ancestry()...), e.Snapshot.Passed...)
 			}
 		}
 	}

@@ -115,24 +115,24 @@ func (v *viewer) offers(s *stored) bool {
 func (v *viewer) replaced(s *stored) bool {
 	seen := map[record.ID]bool{}
 	for todo := []*stored{s}; len(todo) > 0; todo = todo[1:] {
-		heirs := todo[0].policySuccessors()
+		successors := todo[0].policySuccessors()
 		if !todo[0].expired() {
-			heirs = keptBelow(v.r, todo[0])
-		} else if len(heirs) == 0 {
+			successors = keptBelow(v.r, todo[0])
+		} else if len(successors) == 0 {
 			return true
 		}
 		freed := 0
-		for _, id := range heirs {
-			switch heir := load(v.r, id); {
-			case heir == nil:
+		for _, id := range successors {
+			switch successor := load(v.r, id); {
+			case successor == nil:
 				freed++
-			case v.offers(heir):
+			case v.offers(successor):
 				return true
 			case !seen[id]:
-				seen[id], todo = true, append(todo, heir)
+				seen[id], todo = true, append(todo, successor)
 			}
 		}
-		if freed > 0 && freed == len(heirs) { // NewSuccessors looks for what has taken their place.
+		if freed > 0 && freed == len(successors) { // NewSuccessors looks for what has taken their place.
 			return true
 		}
 	}

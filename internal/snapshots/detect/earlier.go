@@ -104,7 +104,7 @@ func (f finder) addAncestors(e *catalog.Entry) {
 	}
 }
 
-// addImport adds the job's newest import from before e, unless an ancestor has been compared with it. Imports have no lineage.
+// addImport adds the job's newest import from before e, unless an ancestor has been compared with it. Imports have no ancestry.
 func (f finder) addImport(e *catalog.Entry) {
 	passed := !f.now.Imported
 	for other := range f.cat.Imports(f.r, catalog.DatasetName{Host: f.now.Host, Dataset: f.now.Dataset}) {

@@ -70,7 +70,7 @@ func Judge(h History) Verdict {
 	j.checkContents()
 	j.checkListings()
 	j.checkAudits()
-	j.checkLineage()
+	j.checkAncestry()
 	j.checkLatest()
 	j.checkRequests()
 	j.checkQuotas()

@@ -196,7 +196,7 @@ type Snapshot struct {
 	Origin  string   `json:"origin"`
 	Time    string   `json:"time"`
 	Parents []string `json:"parents,omitempty"`
-	// Imported history stands outside the lineage. The drill dates it before all else.
+	// Imported history stands outside the ancestry. The drill dates it before all else.
 	Imported bool `json:"imported,omitempty"`
 }
 

@@ -118,9 +118,9 @@ func (j *judge) checkContents() {
 	}
 }
 
-// checkLineage demands that a snapshot descends from all that its site listed
+// checkAncestry demands that a snapshot descends from all that its site listed
 // of the dataset when the backup began, and from nothing that it can't have known.
-func (j *judge) checkLineage() {
+func (j *judge) checkAncestry() {
 	for _, s := range j.byHost[""] {
 		b := s.backup
 		if b == nil || !s.described || s.Imported {

@@ -210,12 +210,12 @@ func (w *Watcher) judgeFloor(s *site, e *catalog.Entry) {
 		return
 	}
 	seen := map[record.ID]bool{}
-	for todo := e.Lineage(); len(todo) > 0; todo = todo[1:] {
+	for todo := e.Ancestry(); len(todo) > 0; todo = todo[1:] {
 		if a := s.snapshots[todo[0]]; a != nil && !seen[a.ID] {
 			if a.Visible() {
 				return
 			}
-			seen[a.ID], todo = true, append(todo, a.Lineage()...)
+			seen[a.ID], todo = true, append(todo, a.Ancestry()...)
 		}
 	}
 	w.Violate(checker.Kept, "%s has expired snapshot %.16s below the floor: it keeps no earlier one of %s", s.name(), e.ID, e.Snapshot.Host)

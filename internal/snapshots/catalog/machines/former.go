@@ -37,7 +37,7 @@ type Former struct {
 	Closed []record.Log
 	// Needed means that it has snapshots which no other site in contact lists.
 	Needed bool
-	// Lineage and Rebuilt are those that it had when it stood down. Up to the third release they were not recorded.
+	// Lineage and Installation are those that it had when it stood down. Up to the third release they were not recorded.
 	Lineage      uint64 `cbor:",omitempty"`
 	Installation int64  `cbor:"Rebuilt,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// pile is how many jobs that ran only once are taken for one whose paths keep changing.
-	pile = 7
+	// changingPathsJobs is how many jobs that ran only once are taken for one whose paths keep changing.
+	changingPathsJobs = 7
 	// overdue is how long a job may take to run again, unless its paths look like those of one night.
 	overdue = 8 * 24 * time.Hour
 )
@@ -26,8 +26,8 @@ func ofOneNight(s record.Snapshot) bool {
 // lookBack bounds the snapshots of a dataset that are searched.
 const lookBack = 256
 
-// pilesUp returns the time after which a dataset's latest backups are taken to each name other paths, so that no policy can thin them, or nil.
-func pilesUp(history catalog.History) *time.Time {
+// changingPathsAfter returns the time after which a dataset's latest backups are taken to each name other paths, so that no policy can thin them, or nil.
+func changingPathsAfter(history catalog.History) *time.Time {
 	lone, seen, repeats := map[record.Job]time.Time{}, map[record.Job]bool{}, 0
 	for e := range history.Snapshots {
 		job := e.Job
@@ -46,8 +46,8 @@ func pilesUp(history catalog.History) *time.Time {
 			break
 		}
 	}
-	if len(lone) < pile {
+	if len(lone) < changingPathsJobs {
 		return nil
 	}
-	return new(slices.SortedFunc(maps.Values(lone), time.Time.Compare)[pile-1])
+	return new(slices.SortedFunc(maps.Values(lone), time.Time.Compare)[changingPathsJobs-1])
 }

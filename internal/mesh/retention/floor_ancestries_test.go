@@ -173,7 +173,7 @@ func (g *tangle) check(onlySound bool) error {
 	return nil
 }
 
-func TestTheFloorHoldsForAnyLineage(t *testing.T) {
+func TestTheFloorHoldsForAnyAncestry(t *testing.T) {
 	for seed := range *floorSeeds {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
