@@ -90,3 +90,9 @@ With the first hold cut to 0.2 ms, seven simulated runs of three sites kept ever
 
 In `BenchmarkMerge`, with 50,000 empty objects on each side and four shared cores, the slowest PUT took 1.35 s with an endless hold and 1.00 s with this one, in one run each. That merge is too short to show much.
 Two runs with 100,000 objects that had bytes did not end in the five minutes that they were given, on the same cores at once. The bucket of 10 million objects was not run again.
+
+## Details that the manual leaves out
+
+- A bucket's writes wait for a second or two as a long merge begins and ends.
+- Each clash that is not dismissed delays later merges by a tenth of a second, up to five minutes, so that restore points do not pile up.
+- A lock in a bucket can last up to 1% longer than a snapshot's.

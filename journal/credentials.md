@@ -75,3 +75,10 @@ a site that hasn't heard of the credential would overwrite it. For credentials f
 
 Only callers were checked on each call, and servers only at the handshake. So a revoked node could say nothing but was still told everything, answered probes, and counted as up.
 A node now checks the other end before each write, and one that knows of its own revocation answers every call as unavailable.
+
+## Details that the manual leaves out
+
+- A node catches up before it answers, so a revocation holds at once within a site. A node that cannot catch up shows only a `status` from the leader, or which nodes answer. It refuses even that if any node in its reach knows of the revocation.
+- `node recover` needs the recovery kit without most of the voters, or if the site stopped just after a revocation, since the remaining nodes may have missed one.
+- A node can be revoked as soon as `node add`, `node replace` or `site add` has written its folder. One that `init` or `kit` wrote is listed once it has run.
+- A new bucket key works at once even at a cut-off site. A node's thief could make up such keys, so once any node has been revoked, a site answers 503 until it has heard of a key.

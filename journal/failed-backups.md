@@ -53,3 +53,8 @@ On loopback on a busy machine, a failing script took 98 ms without the report an
 ## Left out
 
 A script's output is not sent, since it may hold passwords and every viewer reads the report.
+
+## Details that the manual leaves out
+
+- The host waits at most two seconds for a site, and does not try again. A site takes 128 reports from a host in an hour. Dry runs and imports report nothing.
+- If a job's paths have changed since it failed, the failure ends with the dataset's first snapshot more than 26 hours later, or as long as `expect` allows.

@@ -39,3 +39,11 @@ With two sites of 320 MiB a node, a backup of 400 MiB was refused at both, and a
 ## What a host would free
 
 The exact figure needs a mark of the whole store. `usage` gives a bound from what the host's snapshots added, and says so.
+
+## Details that the manual leaves out
+
+- A backup that breaks off and moves to another site is not charged for what had already arrived there. What a site loses and asks for again is charged once. Snapshots that have been freed still count.
+- Under a quota, a backup ends a round trip later, because its site asks the others about backups that end at the same time.
+- The twentieth that a site reserves for its own hosts may all go to snapshots that it has lost to damage, or to a rebuild that seems to fit as a whole.
+  Half may go to snapshots for which a policy would expire at least as many bytes, and one such snapshot at a time may take more.
+- A mesh's only host must leave that twentieth for a second host.

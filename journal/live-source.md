@@ -183,3 +183,10 @@ Carrying 400,000 files took 44 MiB, and restoring them 220 MiB.
 | `TestAFolderThatIsReplacedIsSavedWhole` | It no longer checks the time of a folder that only leads to a source, which nothing promises |
 | `TestFileChangesWhileItIsRead`, `TestFailOverHalfWay`, `restore-unread.sh` | As strict |
 | `restore-late-failure.sh`, `restic.sh`, `TestWithoutMarksDeleteEntersOnlyADiskThatIsASource` | Stricter |
+
+## Details that the manual leaves out
+
+- Without its cache, a backup can't tell a new unreadable file from a renamed one. Retention then keeps that snapshot and the one before, until a backup reads everything.
+- New exclude patterns and size limits apply inside a carried folder. If they take out more than about 20,000 entries at once, the folder is no longer carried.
+- `ls` and `find` give a carried file's date, and `diff` shows `?`. A mount and an archive have it, with a warning. `dump` refuses it by name.
+- Moved folders are recognised among the first million files and folders, and are otherwise read again.

@@ -113,3 +113,11 @@ Checking only each run's last signature, as the hash chain allows, would let a r
 Two later drills, seeds 93551 and 60102, each left one snapshot pending for good. I first took that for a call that hung, and gave checks a time limit (cf549d5, since reverted).
 The histories showed otherwise: each was one of two snapshots that a single backup had made, after a failover or a rollback. The scheduler found transfers by the backup's key, so
 when both became pending together the second took the first's place.
+
+## Details that the manual leaves out
+
+- If one set of node folders is started twice, once on empty disks, the set that started last is the site.
+- A site that is started on its old data keeps all its snapshots if parity covers the lost disks, and either most voters or no nodes have their data folders.
+- An empty site waits for every node that it last had, since any of them may still have the data. A mesh's only site refuses to start empty until the operator deletes the files that `status` names.
+- If disks from before a rollback return, either history may have backups that the other lacks, so the nodes keep both. A node sets its data folder aside by itself in three cases: the site never restarted as a whole between the copy and that disk's last use, the node is no member, or all other members answer with the site's data.
+- If a node or disk was away when a site found a snapshot lost, the rebuild of any other site waits until that node or disk is back or removed.

@@ -44,3 +44,11 @@ Treating `dump-2027-01-05.sql` and the next night's as one source would keep dat
 What is usual travels in each record as a bit for each backup, since a policy may have thinned the history. Once flagged,
 a series does not become usual by repeating itself, or noise that is written thrice would clear the flag. A rewrite that
 happened between two snapshots of version 1 is not found afterwards.
+
+## Details that the manual leaves out
+
+- The site whose name sorts first runs the policies. Unchanged datasets take turns, which lasts some hours for thousands.
+- If one site expires snapshots while another changes a policy or the zone, they are judged again when the sites meet. A change that is made after its site has heard of an expiry undoes nothing.
+- A retired site that returns late may no longer know why snapshots expired, and then brings back all that it has of them. If it is taken back, it keeps its own trash.
+- If a snapshot is dated before one that it builds on, a policy keeps what it would keep under either date. If the clocks of all sites jump ahead together, a rule such as `--keep-daily` loses one period.
+- A snapshot that has yet to be compared with the one before replaces no other. Commands wait up to eight seconds for that comparison.

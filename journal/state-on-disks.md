@@ -65,3 +65,8 @@ A site of 19,900 packs had copies of 3.0 to 3.5 MB.
 
 `--world flash` finds each of six planted bugs: `unsettled-commit`, `unsettled-command`, `unsettled-list`, `left-on-flash`, `unsynced-copy` and `any-copy`.
 No seed of 30 noticed shards that were deleted before their position was settled, probably because dropped shards rest for a while. `TestNoShardGoesWhileTheCopiesNameIt` covers that rule.
+
+## Details that the manual leaves out
+
+- A backup waits for its shards and three copies of the state to reach the disks. One that was being confirmed when the data folders were lost may be listed twice afterwards.
+- After a node starts, it needs about 3 s for each million packs to begin its copy. Backups wait for that for 5 s at most, and the copy covers them once it is written.

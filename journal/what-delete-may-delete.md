@@ -35,3 +35,10 @@ A block-for-block clone has its original's identity, and passes for it.
 
 An entry that a backup could not read, and carried forward, says nothing of what is there now. So `--delete` does not enter it, and a restore writes it only where the target has nothing.
 `dump` can't know what its output replaces, so it refuses such an entry by name. Where two jobs overlap in `restore-hosts`, the one that read a file last wins.
+
+## Details that the manual leaves out
+
+- A target that is named differently from the saved folder is taken for a copy of it, whichever disk it is on.
+- Even with `--trust-mounts`, `--delete` enters no disk where the backup saw none. Snapshots from before 0.3 record no mount points, so only a disk that they name as a source counts. A plain copy of a host, as with `--map-path /snap=/`, shows none of its disks.
+- A pattern may spell out a whole path in the snapshot or in the target. If it could be either, it means the one in the snapshot, and `--delete` refuses it.
+- If an interrupted restore goes on with another snapshot, only `--delete` removes the `.meshvault-*.part` files of the first.
