@@ -22,9 +22,9 @@ func (k *Keeper) changeDisk(_ context.Context, req *DiskChange) (*rpc.Empty, err
 	if !filepath.IsAbs(req.Path) {
 		return nil, rpc.Errorf(rpc.Invalid, "%q is not an absolute path on the node", req.Path)
 	}
-	change := k.Shards.AddDisk
+	change := k.Shards.Registry.AddDisk
 	if req.Remove {
-		change = k.Shards.RemoveDisk
+		change = k.Shards.Registry.RemoveDisk
 	}
 	if err := change(filepath.Clean(req.Path)); errors.Is(err, shard.ErrStarting) {
 		return nil, rpc.Errorf(rpc.Unavailable, "%w", err)

@@ -94,7 +94,7 @@ func (r *Repair) endLoss(ctx context.Context) {
 	case r.whole.IsZero():
 		r.whole = time.Now()
 	case time.Since(r.whole) >= blip || accepted: // Other nodes may be about to miss their disks too.
-		if err := r.store.Keeper.Shards.Adopt(); err != nil {
+		if err := r.store.Keeper.Shards.Registry.Adopt(); err != nil {
 			r.store.Log.Warn("can't use a new disk", "error", err)
 		}
 	}

@@ -493,7 +493,7 @@ func TestADeadDiskHaltsRepairOnlyWhileAPackHasAShardOnIt(t *testing.T) {
 			s.awaitHealth()
 			p := s.Whole(1)
 			if rebuilt {
-				if err := s.Store(0).Keeper.Shards.AddDisk("/b/shards"); err != nil {
+				if err := s.Store(0).Keeper.Shards.Registry.AddDisk("/b/shards"); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -27,7 +27,6 @@ const (
 // appender adds records to the end of one volume after another. Records that
 // arrive during a write share the next one, and its sync.
 type appender struct {
-	s       *Store
 	disk    *disk
 	content content
 	// turn holds a token while a caller writes, and guards current.
@@ -111,7 +110,7 @@ func (a *appender) writeWaiting() {
 }
 
 func (a *appender) write(records []*record) error {
-	s := a.s
+	vs := a.disk.volumes
 	v, start, err := a.begin()
 	if err != nil {
 		return err
@@ -130,11 +129,11 @@ func (a *appender) write(records []*record) error {
 		}
 	}
 	direct := !a.disk.flash && cold > (end-start)*3/4
-	err = s.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct, a.disk.queue.slow()) })
-	return errors.Join(err, s.edit(func(e *edit) {
+	err = vs.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct, a.disk.queue.slow()) })
+	return errors.Join(err, vs.edit(func(e *edit) {
 		v.appending, v.Length, e.changed[v] = false, end, true
 		if v.Flash {
-			s.flashUsed.Add(end - start)
+			vs.flashUsed.Add(end - start)
 		}
 		if err != nil {
 			v.sealed = true
@@ -149,33 +148,33 @@ func (a *appender) write(records []*record) error {
 
 // begin returns the volume to write to, and where.
 func (a *appender) begin() (*volume, int64, error) {
-	s, limit := a.s, a.volumeSize()
-	s.mu.Lock()
+	vs, limit := a.disk.volumes, a.volumeSize()
+	vs.mu.Lock()
 	if v := a.current; v != nil {
 		if v.sealed = v.sealed || v.Length >= limit || v.disk != a.disk; !v.sealed {
-			defer s.mu.Unlock()
+			defer vs.mu.Unlock()
 			v.appending = true
 			return v, v.Length, nil
 		}
 	}
-	s.mu.Unlock()
+	vs.mu.Unlock()
 	if err := a.disk.prepare(); err != nil {
 		return nil, 0, err
 	}
 	v := &volume{id: rand.Uint64(), disk: a.disk, appending: true}
 	v.Flash, v.Content, v.Created = a.disk.flash, a.content, time.Now().UnixNano()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.volumes[v.id], a.current = v, v
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.byID[v.id], a.current = v, v
 	return v, 0, nil
 }
 
 func (a *appender) volumeSize() int64 {
 	switch {
-	case !a.s.native:
+	case !a.disk.env.native:
 		return inMemoryVolume
 	case a.disk.flash:
-		return min(max(a.s.flashLimit.Load()/(4*volumeShare), inMemoryVolume), 4*runSize)
+		return min(max(a.disk.limit.Load()/(4*volumeShare), inMemoryVolume), 4*runSize)
 	}
 	return min(max(a.disk.live.Load()/volumeShare, leastVolume), mostVolume)
 }

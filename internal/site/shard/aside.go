@@ -88,15 +88,15 @@ func (s *Store) linkSetAside() error {
 
 // linkShards links the volumes of this lineage, and the files of the first release, which name none.
 func (s *Store) linkShards(aside string) error {
-	lineage, old := s.fs.PathBase(s.flash.dir), s.fs.PathJoin(aside, defaultDir)
+	lineage, old := s.fs.PathBase(s.flash.disk.dir), s.fs.PathJoin(aside, defaultDir)
 	volumes := s.fs.PathJoin(old, labelPrefix+s.cfg.Owner, lineage)
-	err := linkFiles(s.fs, s.fs.PathJoin(aside, flashDir, lineage), s.flash.dir)
-	first := s.diskAt(s.defaultDisk())
+	err := linkFiles(s.fs, s.fs.PathJoin(aside, flashDir, lineage), s.flash.disk.dir)
+	first := s.disks.at(s.defaultDisk())
 	if first == nil || !first.present() { // Shards leave flash for the other disks, as they would have left that one.
-		return errors.Join(err, linkFiles(s.fs, volumes, s.flash.dir))
+		return errors.Join(err, linkFiles(s.fs, volumes, s.flash.disk.dir))
 	}
 	for bucket := range Buckets {
-		err = cmp.Or(err, linkFiles(s.fs, s.legacyFolder(old, bucket), s.legacyFolder(first.path, bucket)))
+		err = cmp.Or(err, linkFiles(s.fs, s.legacy.folder(old, bucket), s.legacy.folder(first.path, bucket)))
 	}
 	return errors.Join(err, linkFiles(s.fs, volumes, first.dir))
 }

@@ -27,7 +27,7 @@ func (n *node) startAfresh() {
 
 func TestANodeThatStartsAfreshKeepsTheDisksThatWereAdded(t *testing.T) {
 	n := start(t, vfs.NewMem())
-	check(t, n.AddDisk("/disks/a"))
+	check(t, n.Registry.AddDisk("/disks/a"))
 	n.startAfresh()
 	expect(t, "the added disk", n.stateOf("/disks/a"), Working)
 	expect(t, "the first disk", n.stateOf("/data/shards"), Working)
@@ -35,7 +35,7 @@ func TestANodeThatStartsAfreshKeepsTheDisksThatWereAdded(t *testing.T) {
 
 func TestANodeThatStartsAfreshDoesNotGoBackToItsFirstDisk(t *testing.T) {
 	n := start(t, vfs.NewMem())
-	check(t, errors.Join(n.AddDisk("/disks/a"), n.RemoveDisk("/data/shards")))
+	check(t, errors.Join(n.Registry.AddDisk("/disks/a"), n.Registry.RemoveDisk("/data/shards")))
 	n.put(10_000)
 	check(t, n.settle())
 	n.startAfresh()
@@ -46,7 +46,7 @@ func TestANodeThatStartsAfreshDoesNotGoBackToItsFirstDisk(t *testing.T) {
 func TestANodeThatStartsAfreshGoesOnRemovingADisk(t *testing.T) {
 	for _, given := range [][]string{{"/disks/a", "/disks/b"}, {"/disks/b"}} {
 		n, files := filled(t)
-		check(t, errors.Join(n.RemoveDisk("/disks/a"), files.Rename("/disks/a", "/away")))
+		check(t, errors.Join(n.Registry.RemoveDisk("/disks/a"), files.Rename("/disks/a", "/away")))
 		n.config.Disks = given
 		n.startAfresh()
 		expect(t, "the disk while it is away", n.stateOf("/disks/a"), Missing)
@@ -56,16 +56,16 @@ func TestANodeThatStartsAfreshGoesOnRemovingADisk(t *testing.T) {
 		check(t, errors.Join(n.settle(), files.RemoveAll("/disks/a")))
 		n.touched()
 		n.expectAll()
-		expect(t, "the disks", len(n.diskList()), len(given))
+		expect(t, "the disks", len(n.disks.all()), len(given))
 	}
 }
 
 func TestANodeThatStartsAfreshForgetsARemovedDiskOnceNoPackNeedsIt(t *testing.T) {
 	n, files := filled(t)
-	check(t, errors.Join(n.RemoveDisk("/disks/a"), files.RemoveAll("/disks/a")))
+	check(t, errors.Join(n.Registry.RemoveDisk("/disks/a"), files.RemoveAll("/disks/a")))
 	n.config.Disks = []string{"/disks/b"}
 	n.startAfresh()
-	n.NoteNeed(false)
+	n.Registry.NoteNeed(false)
 	n.touched()
 	expect(t, "the disk", n.stateOf("/disks/a"), "")
 }
@@ -78,7 +78,7 @@ func TestANodeThatStartsAfreshHasTheShardsThatItSetAside(t *testing.T) {
 		"on a first disk that is being removed": func(t *testing.T) *node {
 			n := start(t, vfs.NewMem())
 			n.put(10_000)
-			check(t, errors.Join(n.AddDisk("/disks/a"), n.RemoveDisk("/data/shards")))
+			check(t, errors.Join(n.Registry.AddDisk("/disks/a"), n.Registry.RemoveDisk("/data/shards")))
 			return n
 		},
 	} {
@@ -90,7 +90,7 @@ func TestANodeThatStartsAfreshHasTheShardsThatItSetAside(t *testing.T) {
 			check(t, errors.Join(n.settle(), n.config.FS.RemoveAll(n.aside())))
 			n.restartOn(n.config.FS)
 			n.expectAll()
-			expect(t, "bytes that wait for a disk", n.flash.live.Load(), 0)
+			expect(t, "bytes that wait for a disk", n.flash.disk.live.Load(), 0)
 		})
 	}
 }

@@ -33,20 +33,20 @@ func (s *Store) List(bucket int) (sizes map[Name]uint32, away []Name, err error)
 		return nil, nil, ErrStarting
 	}
 	// A shard that is being converted is in the map before its file goes.
-	if sizes, err = s.listLegacy(bucket); err != nil {
+	if sizes, err = s.legacy.list(bucket); err != nil {
 		return nil, nil, err
 	}
 	var mapped []resident
-	err = s.locations.inBucket(bucket, func(n Name, found *entry) {
+	err = s.volumes.locations.inBucket(bucket, func(n Name, found *entry) {
 		if found.Dropped == 0 {
 			mapped = append(mapped, resident{n, found.Size, found.Home})
 		}
 	})
 	for i := 0; i < len(mapped) && err == nil; i++ {
 		r := mapped[i]
-		if s.diskOf(r.at) == nil {
+		if s.volumes.diskOf(r.at) == nil {
 			var found *entry // It may have moved since the scan began.
-			if found, err = s.locations.find(r.name); found == nil || s.diskOf(found.Home) == nil {
+			if found, err = s.volumes.locations.find(r.name); found == nil || s.volumes.diskOf(found.Home) == nil {
 				away = append(away, r.name)
 				continue
 			}
@@ -61,11 +61,11 @@ func (s *Store) Locate(n Name) (path string, offset int64, err error) {
 	if !s.isLoaded() {
 		return "", 0, ErrStarting
 	}
-	found, err := s.locations.find(n)
+	found, err := s.volumes.locations.find(n)
 	if found == nil {
 		return "", 0, cmp.Or(err, fs.ErrNotExist)
 	}
-	d := s.diskOf(found.Home)
+	d := s.volumes.diskOf(found.Home)
 	if d == nil {
 		return "", 0, fs.ErrNotExist
 	}
@@ -89,7 +89,7 @@ func (s *Store) Inspect(ctx context.Context, wants []Want, background bool) (goo
 	}
 	good, failures := make([]bool, len(wants)), make([]error, len(wants))
 	checkers := min(max(checkAhead/int(largest), leastCheckers), mostCheckers)
-	s.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
+	s.reader.readEach(ctx, wants, priority{background: background, checking: true}, checkers, func(i int, r Reading) {
 		good[i] = r.Good()
 		if vfsutil.IsShortage(r.Err) || errors.Is(r.Err, errClosed) {
 			failures[i] = r.Err // It says nothing of the shard.
@@ -104,9 +104,9 @@ func (s *Store) Inspect(ctx context.Context, wants []Want, background bool) (goo
 // Volumes returns, for each volume in one of Buckets parts, a function that lists its shards in
 // the order in which they lie. A shard that moves between two parts is checked by the move.
 func (s *Store) Volumes(part int) (lists []func() ([]Held, error)) {
-	for _, v := range s.volumesWhere(func(v *volume) bool { return v.disk != nil && v.Live > 0 && v.id%Buckets == uint64(part) }) {
+	for _, v := range s.volumes.where(func(v *volume) bool { return v.disk != nil && v.Live > 0 && v.id%Buckets == uint64(part) }) {
 		lists = append(lists, func() (held []Held, err error) {
-			residents, err := s.locations.residents(v.id)
+			residents, err := s.volumes.locations.residents(v.id)
 			for _, r := range residents {
 				held = append(held, Held{r.name, r.size})
 			}
@@ -114,20 +114,12 @@ func (s *Store) Volumes(part int) (lists []func() ([]Held, error)) {
 		})
 	}
 	return append(lists, func() (held []Held, err error) {
-		sizes, err := s.listLegacy(part)
+		sizes, err := s.legacy.list(part)
 		for n, size := range sizes {
 			held = append(held, Held{n, size})
 		}
 		return held, err
 	})
-}
-
-func (s *Store) suspect(n Name) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.suspects) < maxSuspects {
-		s.suspects = append(s.suspects, n)
-	}
 }
 
 // Touched returns the shards that may have been damaged since it was last called,
@@ -136,26 +128,26 @@ func (s *Store) suspect(n Name) {
 //
 // Where the kernel doesn't report changes, it looks for them only if thorough is set.
 func (s *Store) Touched(thorough bool) (names []Name, regrouped bool, err error) {
-	s.looking.Lock()
-	defer s.looking.Unlock()
-	files, complete := s.watch.take()
-	relist := !complete && (thorough || s.watch.active())
+	s.Registry.looking.Lock()
+	defer s.Registry.looking.Unlock()
+	files, complete := s.volumes.watch.take()
+	relist := !complete && (thorough || s.volumes.watch.active())
 	for file, certain := range files {
-		relist = s.noteEvent(file, certain) || relist
+		relist = s.volumes.noteEvent(file, certain) || relist
 	}
-	for _, d := range append(slices.Clone(s.diskList()), s.flash) {
-		err = errors.Join(err, s.look(d, relist))
+	for _, d := range append(slices.Clone(s.disks.all()), s.flash.disk) {
+		err = errors.Join(err, s.Registry.look(d, relist))
 	}
-	if err = errors.Join(err, s.forgetSpentDisks()); err != nil {
+	if err = errors.Join(err, s.Registry.forgetSpentDisks()); err != nil {
 		s.log.Warn("can't note which disks the node has", "error", err)
 	}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	names = s.suspects
-	volumes := slices.DeleteFunc(slices.Collect(maps.Keys(s.altered)), func(v *volume) bool { return v.alteration != unreported })
+	s.volumes.mu.Lock()
+	defer s.volumes.mu.Unlock()
+	names = s.volumes.suspects
+	volumes := slices.DeleteFunc(slices.Collect(maps.Keys(s.volumes.altered)), func(v *volume) bool { return v.alteration != unreported })
 	for i := 0; i < len(volumes) && len(names) < maxSuspects; i++ {
-		residents, err := s.locations.residents(volumes[i].id)
+		residents, err := s.volumes.locations.residents(volumes[i].id)
 		if err != nil {
 			return nil, false, err
 		}
@@ -166,45 +158,23 @@ func (s *Store) Touched(thorough bool) (names []Name, regrouped bool, err error)
 	for _, v := range volumes {
 		v.alteration = reported
 	}
-	regrouped, s.suspects, s.regrouped = s.regrouped, nil, false
+	regrouped, s.volumes.suspects, s.volumes.regrouped = s.volumes.regrouped, nil, false
 	return names, regrouped, nil
-}
-
-// noteEvent looks into one of the kernel's events, and reports whether files may have come or gone.
-func (s *Store) noteEvent(file string, certain bool) (relist bool) {
-	if n, ok := parseName(file); ok && certain {
-		s.suspect(n)
-	}
-	id, ok := parseVolumeFile(file)
-	if !ok {
-		return false
-	}
-	s.mu.Lock()
-	v := s.volumes[id]
-	s.mu.Unlock()
-	switch d := s.diskOf(place{Volume: id}); {
-	case d == nil:
-	case certain:
-		s.distrust(v)
-	default:
-		s.verifyStamp(v, d, v.changing.TryLock) // A writer has just compared the stamp itself.
-	}
-	return certain
 }
 
 // Reviewed says that all which Touched has named has been looked into, so that a restart need not.
 func (s *Store) Reviewed() error {
-	s.mu.Lock()
-	none := len(s.altered) == 0
-	s.mu.Unlock()
+	s.volumes.mu.Lock()
+	none := len(s.volumes.altered) == 0
+	s.volumes.mu.Unlock()
 	if none {
 		return nil
 	}
-	return s.edit(func(e *edit) {
-		for v := range s.altered {
+	return s.volumes.edit(func(e *edit) {
+		for v := range s.volumes.altered {
 			if v.alteration == reported {
 				v.alteration, e.changed[v] = trusted, true
-				delete(s.altered, v)
+				delete(s.volumes.altered, v)
 			}
 		}
 	})

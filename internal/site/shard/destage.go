@@ -16,15 +16,15 @@ type destaging struct {
 
 // Destage returns once every shard that was stored before the call is on a disk, unless it is damaged.
 func (s *Store) Destage(ctx context.Context) error {
-	if err := s.awaitLoad(ctx); err != nil || s.flash.live.Load() == 0 {
+	if err := s.awaitLoad(ctx); err != nil || s.flash.disk.live.Load() == 0 {
 		return err
 	}
-	s.mu.Lock()
+	s.destageMu.Lock()
 	if s.destaging == nil {
 		s.destaging = &destaging{done: make(chan struct{})}
 	}
 	shared := s.destaging
-	s.mu.Unlock()
+	s.destageMu.Unlock()
 	wait.Wake(s.wake)
 	select {
 	case <-shared.done:
@@ -36,11 +36,11 @@ func (s *Store) Destage(ctx context.Context) error {
 
 // takeDestaging takes up the next callers' wait, unless the mover is still working for earlier ones.
 func (m *mover) takeDestaging() {
-	m.s.mu.Lock()
-	defer m.s.mu.Unlock()
+	m.s.destageMu.Lock()
+	defer m.s.destageMu.Unlock()
 	if m.destaging == nil && m.s.destaging != nil {
 		m.destaging, m.s.destaging = m.s.destaging, nil
-		m.destaging.owed = m.s.flash.live.Load()
+		m.destaging.owed = m.s.flash.disk.live.Load()
 	}
 }
 

@@ -2,9 +2,7 @@ package shard
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"sync"
@@ -47,8 +45,9 @@ func (s State) Away() bool { return s != Working && s != Draining && s != Failin
 
 // disk is one folder of volumes.
 type disk struct {
-	s    *Store
-	path string
+	env     *env
+	volumes *volumeSet
+	path    string
 	// dir holds the volumes. Load sets it.
 	dir   string
 	flash bool
@@ -76,11 +75,31 @@ type disk struct {
 	// live is the bytes of shards, and writing those that are on their way.
 	live, writing atomic.Int64
 	legacy        legacyFiles
+	// earlier has, by lineage, the folders of the site's other lineages.
+	earlier atomic.Pointer[map[uint64]string]
+	// limit is how much of flash the shards may take. It is zero for any other disk, and without a flash tier.
+	limit atomic.Int64
 
 	queue     queue
 	debts     debts
 	appenders [contents]appender
 	gatherer  gatherer
+}
+
+// diskSet is the disks that a node has now, but for flash. Only the Registry changes it.
+type diskSet struct {
+	*env
+	list atomic.Pointer[[]*disk]
+}
+
+func (ds *diskSet) all() []*disk { return *ds.list.Load() }
+
+func (ds *diskSet) at(path string) *disk {
+	disks := ds.all()
+	if i := slices.IndexFunc(disks, func(d *disk) bool { return d.path == path }); i >= 0 {
+		return disks[i]
+	}
+	return nil
 }
 
 // condition is what a look at a disk's folder has shown.
@@ -99,22 +118,23 @@ type failure struct {
 	when time.Time
 }
 
-func (s *Store) newDisk(path string) *disk {
-	d := &disk{s: s, path: path, reads: newWatchdog(hungRead), writes: newWatchdog(hungWrite)}
-	d.fs = folders{s.fs, d.reads, d.writes}
+func newDisk(e *env, volumes *volumeSet, path string) *disk {
+	d := &disk{env: e, volumes: volumes, path: path, reads: newWatchdog(hungRead), writes: newWatchdog(hungWrite)}
+	d.fs = folders{e.fs, d.reads, d.writes}
 	d.queue.reads, d.queue.writes = d.reads, d.writes
 	d.condition.Store(&condition{state: Missing})
+	d.earlier.Store(new(map[uint64]string))
 	d.queue.read, d.queue.wake = d.read, make(chan struct{}, 1)
-	d.queue.spindle = path != s.defaultDisk()
+	d.queue.spindle = path != e.defaultDisk()
 	for c := range contents {
-		d.appenders[c] = appender{s: s, disk: d, content: c, turn: make(chan struct{}, 1)}
+		d.appenders[c] = appender{disk: d, content: c, turn: make(chan struct{}, 1)}
 	}
 	return d
 }
 
-func (d *disk) label() string { return d.s.fs.PathJoin(d.path, labelPrefix+d.s.cfg.Owner) }
+func (d *disk) label() string { return d.env.fs.PathJoin(d.path, labelPrefix+d.env.cfg.Owner) }
 
-func (d *disk) volumePath(id uint64) string { return d.s.fs.PathJoin(d.dir, volumeFile(id)) }
+func (d *disk) volumePath(id uint64) string { return d.env.fs.PathJoin(d.dir, volumeFile(id)) }
 
 func (d *disk) present() bool { return d.condition.Load().state == Working }
 
@@ -146,51 +166,11 @@ func (d *disk) state() (State, string) {
 // without that, this may be the empty mount point of a disk.
 func (d *disk) prepare() error {
 	if !d.flash {
-		if _, err := d.s.fs.Stat(d.label()); err != nil {
+		if _, err := d.env.fs.Stat(d.label()); err != nil {
 			return err
 		}
 	}
-	return vfsutil.MakeDir(d.s.fs, d.dir)
-}
-
-// examine finds out what is in the disk's folder. mount is where its file system was last mounted. The caller holds s.looking.
-func (d *disk) examine(mount string) (c condition) {
-	if d.folderMoved.Load() {
-		return condition{state: Missing, problem: "the data folder has moved or was copied; if the disk belongs with it, name it with --disk"}
-	}
-	if d.reads.hangs() {
-		return condition{state: Failed, problem: hungReads}
-	}
-	files := d.fs
-	if info, err := files.Stat(d.path); err == nil {
-		defer func() { c.root = inode(info) }()
-	}
-	if info, err := files.Stat(d.label()); err == nil {
-		return condition{state: Working, device: info.DeviceID()}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return condition{state: Failed, problem: err.Error()}
-	}
-	names, err := files.List(d.path)
-	switch other := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, labelPrefix) }); {
-	case errors.Is(err, fs.ErrNotExist):
-		return condition{state: Missing, problem: "the folder does not exist; mount the disk, or make the folder on a new one"}
-	case err != nil:
-		return condition{state: Failed, problem: err.Error()}
-	case other >= 0:
-		return condition{state: Foreign, problem: "it belongs to another node, as its folder " + names[other] + " says"}
-	case slices.ContainsFunc(names, isLegacyFolder):
-		return condition{state: Empty, problem: "it has shards of the first release, and is about to be used", unlabelled: true}
-	case d.s.registry[d.path].Legacy && !slices.Contains(d.s.given, d.path):
-		return condition{state: Missing, problem: "the first release's shards should be here; mount their disk, or run disk remove if it is gone for good"}
-	case isUnmounted(files, d.path, mount):
-		return condition{state: Missing, problem: "nothing is mounted at " + mount + "; mount the disk or a new one, or run disk add if the folder is where it should be"}
-	}
-	return condition{state: Empty, problem: "the folder is empty; it is used as a new disk as soon as no data depends on the old one"}
-}
-
-// isUnmounted reports whether nothing is mounted at mount, which held path.
-func isUnmounted(files vfs.FS, path, mount string) bool {
-	return mount != "" && len(vfsutil.MountPoint(files, path)) < len(mount)
+	return vfsutil.MakeDir(d.env.fs, d.dir)
 }
 
 // IsLabelled reports whether the folder at path is a disk of that owner.
@@ -224,7 +204,7 @@ func (d *disk) read(r *request) (bad []int64, err error) {
 }
 
 func (d *disk) readFile(path string, r *request) (bad []int64, err error) {
-	f, err := d.s.fs.Open(path)
+	f, err := d.env.fs.Open(path)
 	if err == nil {
 		defer f.Close()
 		bad, err = readAt(f, r.buf, r.at.Offset, r.direct)
@@ -245,52 +225,6 @@ func (d *disk) readFile(path string, r *request) (bad []int64, err error) {
 // change does some writing in its turn. It gives up, but can't call that off, if the disk's writes hang.
 func (d *disk) change(ctx context.Context, background bool, work func() error) error {
 	return d.queue.do(ctx, &request{background: background, writes: true, work: work})
-}
-
-// DiskStatus describes one of a node's disks.
-type DiskStatus struct {
-	Path  string
-	State State
-	// Problem says what is wrong, and what to do. A disk that works may have one too.
-	Problem    string
-	Used, Free int64
-	// Flash marks the tier under the data folder. Used is its cache and what waits for a disk.
-	Flash bool
-	// Spindle says that the disk is taken to be slow to seek.
-	Spindle bool
-	// Unneeded says of a disk that is away that no pack has a shard on it any more, so that its return would mend nothing.
-	Unneeded bool
-	// Earlier has, by lineage, the folders with shards from the site's other lineages.
-	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
-}
-
-// Disks describes each disk.
-func (s *Store) Disks() (status []DiskStatus) {
-	rooms := s.rooms()
-	for _, d := range s.diskList() {
-		state, problem := d.state()
-		if last := d.unread.Load(); problem == "" && last != nil {
-			problem = fmt.Sprintf("a file of shards cannot be read: %v", last.err)
-		}
-		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
-			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
-		}
-		if last := s.lastStateWrite.Load(); problem == "" && last != nil && last.disk == d && last.err != nil {
-			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
-		}
-		earlier := s.earlierOn(d)
-		if others := firstFolder(earlier); problem == "" && others != "" {
-			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
-				"if you miss no backup from that time, delete it to get the room back", others)
-		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), Earlier: earlier})
-	}
-	if s.flashLimit.Load() > 0 {
-		state, problem := s.flash.state()
-		used := s.flashUsed.Load()
-		status = append(status, DiskStatus{Path: s.flash.path, State: state, Problem: problem, Used: used, Free: max(s.flashLimit.Load()-used, 0), Flash: true})
-	}
-	return status
 }
 
 func (d *disk) used() int64 { return d.live.Load() + d.legacy.used() }

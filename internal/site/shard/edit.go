@@ -14,26 +14,26 @@ import (
 
 // edit is one atomic change to the map, and to the volumes' counts in memory.
 type edit struct {
-	s     *Store
-	batch *pebble.Batch
+	volumes *volumeSet
+	batch   *pebble.Batch
 	// changed is the volumes whose rows must be written.
 	changed map[*volume]bool
 	err     error
 }
 
-// edit runs change under the store's lock.
-func (s *Store) edit(change func(*edit)) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.locations.with(func(db *pebble.DB) error {
-		e := &edit{s: s, batch: db.NewIndexedBatch(), changed: map[*volume]bool{}}
+// edit runs change under the lock.
+func (vs *volumeSet) edit(change func(*edit)) error {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return vs.locations.with(func(db *pebble.DB) error {
+		e := &edit{volumes: vs, batch: db.NewIndexedBatch(), changed: map[*volume]bool{}}
 		change(e)
 		for v := range e.changed {
-			if s.volumes[v.id] == v {
+			if vs.byID[v.id] == v {
 				e.set(key(keyVolume, v.id), kv.Encode(v.row()))
 			}
 		}
-		defer s.locations.unsaved.Store(true)
+		defer vs.locations.unsaved.Store(true)
 		// What went before an error is whole, and the counts in memory include it.
 		return errors.Join(e.err, e.batch.Commit(pebble.NoSync), e.batch.Close())
 	})
@@ -65,8 +65,8 @@ func (e *edit) enter(r *record, v *volume, at place) {
 		found = &entry{Size: r.size, Label: r.label, Metadata: r.metadata}
 	case r.replaces != nil && found != nil && found.Home == *r.replaces:
 		e.vacate(found)
-		e.s.moved = true
-		if old := e.s.volumes[found.Home.Volume]; old != nil && old.Flash && !v.Flash {
+		e.volumes.moved = true
+		if old := e.volumes.byID[found.Home.Volume]; old != nil && old.Flash && !v.Flash {
 			e.cache(found, nil, found.Home)
 		}
 	default: // The shard was deleted on the way, or is stored already.
@@ -89,7 +89,7 @@ func (e *edit) cache(found *entry, part *pack.Range, at place) {
 		e.countCached(at, FileSize(found.Size))
 		return
 	}
-	found.Excerpts = slices.DeleteFunc(found.Excerpts, func(c cached) bool { return !e.s.caches(c.At) })
+	found.Excerpts = slices.DeleteFunc(found.Excerpts, func(c cached) bool { return !e.volumes.caches(c.At) })
 	found.Excerpts = append(found.Excerpts, cached{Part: *part, At: at})
 	e.countCached(at, int64(part.Length))
 }
@@ -102,7 +102,7 @@ func (e *edit) countLive(v *volume, bytes int64) {
 }
 
 func (e *edit) countCached(at place, bytes int64) {
-	if v := e.s.volumes[at.Volume]; v != nil {
+	if v := e.volumes.byID[at.Volume]; v != nil {
 		v.Cached, e.changed[v] = v.Cached+bytes, true
 	}
 }
@@ -110,7 +110,7 @@ func (e *edit) countCached(at place, bytes int64) {
 // vacate gives up a shard's Home.
 func (e *edit) vacate(found *entry) {
 	e.delete(placeKey(found.Home))
-	if v := e.s.volumes[found.Home.Volume]; v != nil {
+	if v := e.volumes.byID[found.Home.Volume]; v != nil {
 		e.countLive(v, -FileSize(found.Size))
 		v.free(found.Home.Offset, FileSize(found.Size))
 	}
@@ -140,6 +140,6 @@ func (e *edit) undrop(n Name, found *entry) {
 	if found.Dropped != 0 {
 		e.delete(droppedKey(n, found))
 		found.Dropped = 0
-		e.s.resting.Add(-FileSize(found.Size))
+		e.volumes.resting.Add(-FileSize(found.Size))
 	}
 }

@@ -14,7 +14,7 @@ import (
 func startOnDisk(t *testing.T) *node {
 	t.Parallel()
 	n := startWith(t, Config{FS: vfs.Default, Dir: t.TempDir()})
-	if !n.watch.active() {
+	if !n.volumes.watch.active() {
 		t.Skip("the kernel has no inotify instance to spare")
 	}
 	return n
@@ -81,7 +81,7 @@ func TestHolesFreeSpaceAndDontStopAScan(t *testing.T) {
 	path, _ := n.locate(first)
 	var stat syscall.Stat_t
 	check(t, syscall.Stat(path, &stat))
-	if len(n.noHoles) == 0 && stat.Blocks*512 > 4<<20+100_000 {
+	if len(n.volumes.noHoles) == 0 && stat.Blocks*512 > 4<<20+100_000 {
 		t.Fatalf("the volume takes %d bytes", stat.Blocks*512)
 	}
 	check(t, n.Close())
@@ -92,8 +92,8 @@ func TestHolesFreeSpaceAndDontStopAScan(t *testing.T) {
 
 func TestAFolderThatHasJustGoneDoesNotEndTheWatch(t *testing.T) {
 	n := startOnDisk(t)
-	check(t, n.watch.add(filepath.Join(n.config.Dir, "gone")))
-	expect(t, "watching", n.watch.active(), true)
+	check(t, n.volumes.watch.add(filepath.Join(n.config.Dir, "gone")))
+	expect(t, "watching", n.volumes.watch.active(), true)
 }
 
 func TestAHistoryThatWasSetAsideKeepsTheShardsThatTheNodeDrops(t *testing.T) {

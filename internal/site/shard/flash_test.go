@@ -22,7 +22,7 @@ func startTiered(t *testing.T) *node {
 func (n *node) flood() {
 	for range 12 {
 		n.put(1 << 20)
-		if size := n.sizeOf("/data"); size > 8e6 {
+		if size := n.flash.sizeOf("/data"); size > 8e6 {
 			n.t.Fatalf("the data folder holds %d bytes", size)
 		}
 		check(n.t, n.settle())
@@ -98,10 +98,10 @@ func TestATrailerThatHasLeftFlashIsReadWithoutItsPacksData(t *testing.T) {
 	n := startTiered(t)
 	name := n.put(900_000)
 	check(t, n.settle())
-	n.forgetCopies(name, true)
+	n.volumes.forgetCopies(name, true)
 	n.expectRanges(name, pack.Range{Offset: 850_000, Length: 1000})
-	for _, section := range n.windows.held {
+	for _, section := range n.reader.windows.held {
 		expect(t, "the window", section[0].part, pack.Range{Offset: 810_000, Length: 90_000})
 	}
-	expect(t, "windows", len(n.windows.held), 1)
+	expect(t, "windows", len(n.reader.windows.held), 1)
 }

@@ -46,15 +46,15 @@ func (d *debts) beside(w *window) *debt {
 }
 
 // guessAround returns w and the windows that one operation should read with it, in the order in which they lie.
-func (s *Store) guessAround(d *disk, w *window) []*window {
-	ws, account, run := &s.windows, d.debts.beside(w), []*window{w}
+func (rd *reader) guessAround(d *disk, w *window) []*window {
+	ws, account, run := &rd.windows, d.debts.beside(w), []*window{w}
 	ws.mu.Lock()
 	solvent := account.add(0) < buffer.Budget[int64](mostDebt)
 	ws.mu.Unlock()
 	if !solvent || d.queue.length() < longQueue {
 		return run
 	}
-	before, after := s.neighbours(w)
+	before, after := rd.neighbours(w)
 	slices.Reverse(before)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -77,15 +77,15 @@ func (s *Store) guessAround(d *disk, w *window) []*window {
 }
 
 // neighbours returns a window for each whole shard near w that a restore would have to seek for.
-func (s *Store) neighbours(w *window) (before, after []*window) {
-	near, _ := s.locations.residentsIn(w.at.Volume, span{max(w.span().to-sectionSize, 0), w.span().from + sectionSize}, sectionSize/PageSize) // The map reports its own faults.
+func (rd *reader) neighbours(w *window) (before, after []*window) {
+	near, _ := rd.volumes.locations.residentsIn(w.at.Volume, span{max(w.span().to-sectionSize, 0), w.span().from + sectionSize}, sectionSize/PageSize) // The map reports its own faults.
 	for _, r := range near {
-		found, _ := s.locations.find(r.name)
+		found, _ := rd.volumes.locations.find(r.name)
 		if found == nil || r.name == w.name || found.Dropped != 0 || found.Label.Index >= found.Label.Code.Data {
 			continue
 		}
 		whole := pack.Range{Length: r.size}
-		if first := pieces([]pack.Range{{Length: 1}}, s.liveCopies(found), 0)[0]; !first.home {
+		if first := pieces([]pack.Range{{Length: 1}}, rd.volumes.liveCopies(found), 0)[0]; !first.home {
 			continue // Flash has it.
 		}
 		at := place{Volume: r.at.Volume, Offset: r.at.Offset + dataOffset(r.size)}

@@ -22,7 +22,9 @@ func withNeighbours(t *testing.T) (n *node, names []Name) {
 	return n, names
 }
 
-func (n *node) spindleOf(name Name) *disk { return n.diskOf(must(n.locations.find(name))(n.t).Home) }
+func (n *node) spindleOf(name Name) *disk {
+	return n.volumes.diskOf(must(n.volumes.locations.find(name))(n.t).Home)
+}
 
 // fallBehind fills a queue with requests that have been given up, which stay until it next serves one.
 func fallBehind(q *queue) {

@@ -35,13 +35,13 @@ func upgradedAt(t *testing.T, folder string, cfg Config) (n *node, names []Name)
 	cfg.FS, cfg.Dir = fs, "/data"
 	check(t, vfsutil.MakeDir(fs, "/data"))
 	n = &node{t: t, held: map[Name][]byte{}}
-	paths := &Store{fs: fs}
+	paths := &legacyShards{env: &env{fs: fs}}
 	for bucket := range Buckets {
-		check(t, vfsutil.MakeDir(fs, paths.legacyFolder(folder, bucket)))
+		check(t, vfsutil.MakeDir(fs, paths.folder(folder, bucket)))
 	}
 	for _, size := range []int{1, PageSize - footerSize - sumSize, PageSize, PageSize + 1, 100_000} {
 		name, data := n.newShard(size)
-		check(t, vfsutil.WriteFile(fs, paths.legacyPath(&disk{path: folder}, name), legacyFile(name, data)))
+		check(t, vfsutil.WriteFile(fs, paths.path(&disk{path: folder}, name), legacyFile(name, data)))
 		n.held[name] = data
 		names = append(names, name)
 	}
@@ -70,7 +70,7 @@ func TestTheFirstReleasesFilesSurviveAPowerCutAtAnyPointOfTheirMove(t *testing.T
 func TestARottenFileOfTheFirstReleaseStaysUntilItIsDropped(t *testing.T) {
 	n, names := upgraded(t)
 	rotten := names[4]
-	n.rewrite(n.legacyPath(n.diskList()[0], rotten), func(file []byte) []byte { file[5000]++; return file })
+	n.rewrite(n.legacy.path(n.disks.all()[0], rotten), func(file []byte) []byte { file[5000]++; return file })
 	check(t, n.settle())
 	if r := n.read(rotten); len(r.Rotten) != 1 || r.Rotten[0] != 1 {
 		t.Fatalf("rotten: %v (%v)", r.Rotten, r.Err)
@@ -122,9 +122,9 @@ func TestOnlyADropDuringItsMoveTakesTheCopyOfAFileOfTheFirstRelease(t *testing.T
 		records = append(records, must(m.lift(t.Context(), l, make([]byte, FileSize(l.size)), false, false))(t))
 	}
 	n.drop(names[0])
-	check(t, n.diskAt("/disks/a").appenders[shards].append(records...))
+	check(t, n.disks.at("/disks/a").appenders[shards].append(records...))
 	check(t, n.config.FS.Rename("/data/shards", "/away"))
-	check(t, n.removeMovedLegacy(runs[0]))
+	check(t, (&mover{s: n.Store}).removeMovedLegacy(runs[0]))
 	expect(t, "listed", len(n.listed()), len(names)-1)
 	n.expectAll()
 }
@@ -148,7 +148,7 @@ func TestAnUpgradeWaitsForTheFirstReleasesDisk(t *testing.T) {
 			fs := n.config.FS
 			check(t, fs.MkdirAll(mountPoint, 0o700))
 			n.touched()
-			check(t, n.Adopt())
+			check(t, n.Registry.Adopt())
 			for _, path := range []string{"/data/shards", "/disks/old", "/disks/new"} {
 				expect(t, path, n.stateOf(path), Missing)
 			}
@@ -174,7 +174,7 @@ func TestADiskThatGoesDuringItsConversionIsNotForgotten(t *testing.T) {
 	n.restartOn(n.config.FS)
 	n.touched()
 	expect(t, "state", n.stateOf("/data/shards"), Missing)
-	check(t, n.RemoveDisk("/data/shards"))
+	check(t, n.Registry.RemoveDisk("/data/shards"))
 	n.touched()
 	expect(t, "state once it is given up", n.stateOf("/data/shards"), "")
 }

@@ -33,15 +33,4 @@ func firstFolder(folders map[uint64]string) string {
 	return slices.Min(slices.Collect(maps.Values(folders)))
 }
 
-func (s *Store) noteEarlier(d *disk) {
-	found := otherLineages(d.fs, s.fs.PathDir(d.dir), d.dir)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.earlier[d] = found
-}
-
-func (s *Store) earlierOn(d *disk) map[uint64]string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.earlier[d]
-}
+func (d *disk) noteEarlier() { d.earlier.Store(new(otherLineages(d.fs, d.fs.PathDir(d.dir), d.dir))) }

@@ -37,6 +37,13 @@ const (
 	reviewedFile, reviewedFormat = "shards.reviewed", "meshvault reviewed 1 %020d\n"
 )
 
+// legacyShards finds, reads and deletes such files on all of a node's disks.
+type legacyShards struct {
+	*env
+	disks   *diskSet
+	volumes *volumeSet
+}
+
 // legacyFiles is what is known of such files on one disk.
 type legacyFiles struct {
 	exist atomic.Bool
@@ -79,12 +86,12 @@ func legacySize(length int64) uint32 {
 	return uint32(min(max(body-(body+PageSize+sumSize-1)/(PageSize+sumSize)*sumSize, 0), maxShard))
 }
 
-func (s *Store) legacyFolder(path string, bucket int) string {
-	return s.fs.PathJoin(path, fmt.Sprintf("%02x", bucket))
+func (ls *legacyShards) folder(path string, bucket int) string {
+	return ls.fs.PathJoin(path, fmt.Sprintf("%02x", bucket))
 }
 
-func (s *Store) legacyPath(d *disk, n Name) string {
-	return s.fs.PathJoin(s.legacyFolder(d.path, BucketOf(n.Pack)), n.String())
+func (ls *legacyShards) path(d *disk, n Name) string {
+	return ls.fs.PathJoin(ls.folder(d.path, BucketOf(n.Pack)), n.String())
 }
 
 // hasLegacy reports whether a folder has such files, or may have.
@@ -95,49 +102,49 @@ func hasLegacy(files vfs.FS, path string) bool {
 
 func isLegacyFolder(name string) bool { return len(name) == 2 && name >= "00" && name <= "3f" }
 
-// findLegacy notices that a disk has such files, and watches them.
-func (s *Store) findLegacy(d *disk, there bool) {
+// find notices that a disk has such files, and watches them.
+func (ls *legacyShards) find(d *disk, there bool) {
 	exist := there && !d.flash && hasLegacy(d.fs, d.path)
 	if d.legacy.exist.Swap(exist) == exist {
 		return
 	} else if exist {
-		s.log.Info("found shard files of the first release, which move into volumes in the background", "disk", d.path)
+		ls.log.Info("found shard files of the first release, which move into volumes in the background", "disk", d.path)
 	}
 	var seconds int64
-	text, _ := vfsutil.ReadFile(s.fs, s.fs.PathJoin(s.cfg.Dir, reviewedFile))
+	text, _ := vfsutil.ReadFile(ls.fs, ls.fs.PathJoin(ls.cfg.Dir, reviewedFile))
 	if _, err := fmt.Sscanf(string(text), reviewedFormat, &seconds); err != nil || seconds > time.Now().Unix() {
 		seconds = 0
 	}
 	for bucket := 0; bucket < Buckets && exist; bucket++ {
-		if _, err := d.fs.Stat(s.legacyFolder(d.path, bucket)); err == nil {
-			s.warnIfUnwatched(s.watch.add(s.legacyFolder(d.path, bucket)))
+		if _, err := d.fs.Stat(ls.folder(d.path, bucket)); err == nil {
+			ls.volumes.warnIfUnwatched(ls.volumes.watch.add(ls.folder(d.path, bucket)))
 		}
-		_ = s.eachLegacyFile(d, bucket, func(n Name, info fs.FileInfo) { // List reports the error.
+		_ = ls.eachFile(d, bucket, func(n Name, info fs.FileInfo) { // List reports the error.
 			if changeTime(info).Unix() >= seconds-1 {
-				s.suspect(n)
+				ls.volumes.suspect(n)
 			}
 		})
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.regrouped = true
+	ls.volumes.mu.Lock()
+	defer ls.volumes.mu.Unlock()
+	ls.volumes.regrouped = true
 }
 
-func (s *Store) eachLegacyFile(d *disk, bucket int, each func(Name, fs.FileInfo)) error {
-	files, err := d.fs.List(s.legacyFolder(d.path, bucket))
+func (ls *legacyShards) eachFile(d *disk, bucket int, each func(Name, fs.FileInfo)) error {
+	files, err := d.fs.List(ls.folder(d.path, bucket))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var bytes int64
 	for _, file := range files {
 		if n, ok := parseName(file); ok && BucketOf(n.Pack) == bucket {
-			if info, err := d.fs.Stat(s.legacyPath(d, n)); err == nil {
+			if info, err := d.fs.Stat(ls.path(d, n)); err == nil {
 				bytes += info.Size()
 				each(n, info)
 			} else if vfsutil.IsShortage(err) || errors.Is(err, errHung) {
 				return err
 			} else {
-				d.noteUnread(s.legacyPath(d, n), err)
+				d.noteUnread(ls.path(d, n), err)
 			}
 		}
 	}
@@ -145,36 +152,36 @@ func (s *Store) eachLegacyFile(d *disk, bucket int, each func(Name, fs.FileInfo)
 	return nil
 }
 
-func (s *Store) legacyDisks() []*disk {
-	return slices.DeleteFunc(slices.Clone(s.diskList()), func(d *disk) bool { return !d.legacy.exist.Load() })
+func (ds *diskSet) withLegacy() []*disk {
+	return slices.DeleteFunc(slices.Clone(ds.all()), func(d *disk) bool { return !d.legacy.exist.Load() })
 }
 
-func (s *Store) hasLegacyFile(n Name) bool {
-	return slices.ContainsFunc(s.legacyDisks(), func(d *disk) bool { return s.hasLegacyFileOn(d, n) })
+func (ls *legacyShards) hasFile(n Name) bool {
+	return slices.ContainsFunc(ls.disks.withLegacy(), func(d *disk) bool { return ls.hasFileOn(d, n) })
 }
 
-func (s *Store) hasLegacyFileOn(d *disk, n Name) bool {
-	_, err := d.fs.Stat(s.legacyPath(d, n))
+func (ls *legacyShards) hasFileOn(d *disk, n Name) bool {
+	_, err := d.fs.Stat(ls.path(d, n))
 	return err == nil
 }
 
-func (s *Store) listLegacy(bucket int) (sizes map[Name]uint32, err error) {
+func (ls *legacyShards) list(bucket int) (sizes map[Name]uint32, err error) {
 	sizes = map[Name]uint32{}
-	for _, d := range s.legacyDisks() {
-		err = errors.Join(err, s.eachLegacyFile(d, bucket, func(n Name, info fs.FileInfo) { sizes[n] = legacySize(info.Size()) }))
+	for _, d := range ls.disks.withLegacy() {
+		err = errors.Join(err, ls.eachFile(d, bucket, func(n Name, info fs.FileInfo) { sizes[n] = legacySize(info.Size()) }))
 	}
 	return sizes, err
 }
 
-// readLegacyFile reads part of a shard's file, in its turn.
-func (s *Store) readLegacyFile(ctx context.Context, d *disk, n Name, want span, p priority) (x extent, err error) {
+// readFile reads part of a shard's file, in its turn.
+func (ls *legacyShards) readFile(ctx context.Context, d *disk, n Name, want span, p priority) (x extent, err error) {
 	var read extent
 	read.data, read.whole = alignedBuffer(want.pages().size())
 	read.from = want.pages().from
 	err = d.queue.do(ctx, &request{background: p.background, work: func() error {
-		f, err := s.fs.Open(s.legacyPath(d, n))
+		f, err := ls.fs.Open(ls.path(d, n))
 		if err != nil {
-			d.noteUnread(s.legacyPath(d, n), err)
+			d.noteUnread(ls.path(d, n), err)
 			return err
 		}
 		defer f.Close()
@@ -194,8 +201,8 @@ func (s *Store) readLegacyFile(ctx context.Context, d *disk, n Name, want span, 
 	return read, nil
 }
 
-func (s *Store) readLegacy(ctx context.Context, w Want, p priority) Reading {
-	for _, d := range s.legacyDisks() {
+func (ls *legacyShards) read(ctx context.Context, w Want, p priority) Reading {
+	for _, d := range ls.disks.withLegacy() {
 		if len(w.Ranges) == 0 {
 			return Reading{}
 		}
@@ -203,7 +210,7 @@ func (s *Store) readLegacy(ctx context.Context, w Want, p priority) Reading {
 		if w.whole() {
 			want.to = legacyLength(w.Size)
 		}
-		x, err := s.readLegacyFile(ctx, d, w.Name, want, p)
+		x, err := ls.readFile(ctx, d, w.Name, want, p)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
@@ -229,22 +236,22 @@ func decodeFooter(footer []byte) (Label, bool) {
 	return label, number(footerSize-sumSize) == crc32.Checksum(footer[:footerSize-sumSize], castagnoli)
 }
 
-// eachLegacy offers the mover files until it has enough, and reports whether there were any.
+// offer offers the mover files until it has enough, and reports whether there were any.
 // It removes each folder that it finds empty, and after the last one the disk has none.
-func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
+func (ls *legacyShards) offer(d *disk, take func(load) bool) (found bool) {
 	l := &d.legacy
 	for tried := 0; l.exist.Load() && !l.unclaimed.Load() && tried < Buckets; tried++ {
 		if len(l.left) == 0 {
 			l.bucket = (l.bucket + 1) % Buckets
-			_ = s.eachLegacyFile(d, l.bucket, func(n Name, info fs.FileInfo) { // It is tried again in the next round.
+			_ = ls.eachFile(d, l.bucket, func(n Name, info fs.FileInfo) { // It is tried again in the next round.
 				l.left = append(l.left, load{resident{name: n, size: legacySize(info.Size())}, d})
 			})
 			slices.SortFunc(l.left, func(a, b load) int { return int(int64(a.name.Stamp - b.name.Stamp)) })
 		}
-		if len(l.left) == 0 && s.fs.Remove(s.legacyFolder(d.path, l.bucket)) == nil && !hasLegacy(d.fs, d.path) {
+		if len(l.left) == 0 && ls.fs.Remove(ls.folder(d.path, l.bucket)) == nil && !hasLegacy(d.fs, d.path) {
 			l.exist.Store(false)
-			_ = s.fs.Remove(s.fs.PathJoin(s.cfg.Dir, reviewedFile)) // It does no harm if it stays.
-			s.log.Info("all shard files of the first release are in volumes now", "disk", d.path)
+			_ = ls.fs.Remove(ls.fs.PathJoin(ls.cfg.Dir, reviewedFile)) // It does no harm if it stays.
+			ls.log.Info("all shard files of the first release are in volumes now", "disk", d.path)
 		}
 		for ; len(l.left) > 0; l.left = l.left[1:] {
 			found = true
@@ -256,11 +263,11 @@ func (s *Store) eachLegacy(d *disk, take func(load) bool) (found bool) {
 	return found
 }
 
-// liftLegacy fills buf with the record for a file's shard, with the sums that the file has.
-func (s *Store) liftLegacy(ctx context.Context, l load, buf []byte) (h header, intact bool, err error) {
+// lift fills buf with the record for a file's shard, with the sums that the file has.
+func (ls *legacyShards) lift(ctx context.Context, l load, buf []byte) (h header, intact bool, err error) {
 	l.legacy.legacy.moving.Store(l.name, false)
 	length := legacyLength(l.size)
-	x, err := s.readLegacyFile(ctx, l.legacy, l.name, span{0, length}, priority{background: true})
+	x, err := ls.readFile(ctx, l.legacy, l.name, span{0, length}, priority{background: true})
 	if errors.Is(err, fs.ErrNotExist) {
 		return h, false, nil
 	} else if err != nil {
@@ -276,25 +283,26 @@ func (s *Store) liftLegacy(ctx context.Context, l load, buf []byte) (h header, i
 
 // removeMovedLegacy deletes the files of a run that are in volumes now. One that was dropped
 // on the way is dropped again. That a file is not there is no sign of it, since its disk may have gone.
-func (s *Store) removeMovedLegacy(run []load) error {
+func (m *mover) removeMovedLegacy(run []load) error {
+	s := m.s
 	var dropped []Name
 	for _, l := range run {
 		if l.legacy == nil {
 			continue
 		}
 		wasDropped, _ := l.legacy.legacy.moving.LoadAndDelete(l.name)
-		if found, err := s.locations.find(l.name); err != nil {
+		if found, err := s.volumes.locations.find(l.name); err != nil {
 			return err
 		} else if found == nil {
 			continue
-		} else if s.diskOf(found.Home) == nil {
+		} else if s.volumes.diskOf(found.Home) == nil {
 			// Its record is away, so the file is the better copy, and is moved again.
-			if err := s.edit(func(e *edit) { e.remove(l.name, found) }); err != nil {
+			if err := s.volumes.edit(func(e *edit) { e.remove(l.name, found) }); err != nil {
 				return err
 			}
 			continue
 		}
-		if err := s.removeLegacyFile(l.legacy, l.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.legacy.removeFile(l.legacy, l.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if wasDropped == true {
@@ -304,14 +312,14 @@ func (s *Store) removeMovedLegacy(run []load) error {
 	return s.Drop(dropped)
 }
 
-func (s *Store) removeLegacy(names []Name) error {
-	for _, d := range s.legacyDisks() {
+func (ls *legacyShards) remove(names []Name) error {
+	for _, d := range ls.disks.withLegacy() {
 		if d.legacy.unclaimed.Load() {
 			continue
 		}
 		for _, n := range names {
 			d.legacy.moving.CompareAndSwap(n, false, true)
-			if err := s.removeLegacyFile(d, n); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := ls.removeFile(d, n); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -319,11 +327,11 @@ func (s *Store) removeLegacy(names []Name) error {
 	return nil
 }
 
-func (s *Store) removeLegacyFile(d *disk, n Name) error {
-	info, err := s.fs.Stat(s.legacyPath(d, n))
+func (ls *legacyShards) removeFile(d *disk, n Name) error {
+	info, err := ls.fs.Stat(ls.path(d, n))
 	if err != nil {
 		return err
 	}
 	d.legacy.bytes[BucketOf(n.Pack)].Add(-info.Size())
-	return s.watch.ignoring(n.String(), func() error { return s.fs.Remove(s.legacyPath(d, n)) })
+	return ls.volumes.watch.ignoring(n.String(), func() error { return ls.fs.Remove(ls.path(d, n)) })
 }

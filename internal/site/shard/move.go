@@ -54,7 +54,7 @@ func (s *Store) moveForever(ctx context.Context) {
 		runs, urgent, err := m.plan()
 		var moved int64
 		var moves errgroup.Group
-		rooms := s.rooms()
+		rooms := s.disks.rooms()
 		for i, run := range runs {
 			d := choose(rooms, sizeOfRun(run))
 			if d == nil {
@@ -85,7 +85,7 @@ func (s *Store) moveForever(ctx context.Context) {
 // plan returns the next runs, and whether they must go ahead of reads.
 func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 	s := m.s
-	width := min(len(s.rooms()), movers)
+	width := min(len(s.disks.rooms()), movers)
 	volumes, urgent, whole := m.sources()
 	var run []load
 	var size int64
@@ -101,7 +101,7 @@ func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 		run, size = append(run, l), size+FileSize(l.size)
 	}
 	for i := 0; i < len(volumes) && len(runs) < width; i++ {
-		residents, err := s.locations.residents(volumes[i].id)
+		residents, err := s.volumes.locations.residents(volumes[i].id)
 		if err != nil {
 			return nil, false, err
 		}
@@ -109,9 +109,9 @@ func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 			add(load{resident: r})
 		}
 	}
-	for _, d := range s.diskList() {
+	for _, d := range s.disks.all() {
 		if len(runs) < width && d.present() {
-			whole = s.eachLegacy(d, func(l load) bool { add(l); return len(runs) < width }) || whole
+			whole = s.legacy.offer(d, func(l load) bool { add(l); return len(runs) < width }) || whole
 		}
 	}
 	if len(run) > 0 && len(runs) < width && whole {
@@ -126,7 +126,7 @@ func (m *mover) stays(n Name) bool {
 	if !damaged {
 		return false
 	}
-	if found, _ := m.s.locations.find(n); time.Now().Before(retryAt.(time.Time)) && (found == nil || found.Dropped == 0) {
+	if found, _ := m.s.volumes.locations.find(n); time.Now().Before(retryAt.(time.Time)) && (found == nil || found.Dropped == 0) {
 		return true
 	}
 	m.damaged.Delete(n)
@@ -136,19 +136,19 @@ func (m *mover) stays(n Name) bool {
 // sources returns the volumes to empty, in order. Unless whole is set, only full runs are due.
 func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 	s := m.s
-	limit := s.flashLimit.Load()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	limit := s.flash.disk.limit.Load()
+	s.volumes.mu.Lock()
+	defer s.volumes.mu.Unlock()
 	var pinned, waiting int64
 	var others []*volume
-	for _, v := range s.volumes {
+	for _, v := range s.volumes.byID {
 		switch {
 		case v.disk == nil || v.Live == 0 || v.scanning:
 		case v.Flash:
 			volumes = append(volumes, v)
 			pinned += v.Length
 			waiting += v.Live
-		case v.disk.draining.Load() || !v.appending && s.isSparse(v):
+		case v.disk.draining.Load() || !v.appending && s.volumes.isSparse(v):
 			v.sealed, others = true, append(others, v)
 		}
 	}
@@ -173,9 +173,9 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 	return append(volumes, others...), urgent, whole
 }
 
-// isSparse reports whether a volume on a disk is worth emptying. The caller holds s.mu.
-func (s *Store) isSparse(v *volume) bool {
-	if s.noHoles[v.disk] {
+// isSparse reports whether a volume on a disk is worth emptying. The caller holds vs.mu.
+func (vs *volumeSet) isSparse(v *volume) bool {
+	if vs.noHoles[v.disk] {
 		return v.Live*sparseWithoutHoles <= v.Length
 	}
 	return v.Live*sparse <= v.Length && v.Length >= inMemoryVolume
@@ -232,9 +232,9 @@ func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) erro
 		return note(err)
 	}
 	for _, r := range records {
-		s.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
+		s.flash.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
 	}
-	return s.removeMovedLegacy(run)
+	return m.removeMovedLegacy(run)
 }
 
 // lift reads a shard's record into buf and checks it, unless buf is filled already.
@@ -245,14 +245,14 @@ func (m *mover) lift(ctx context.Context, l load, buf []byte, filled, background
 	var intact bool
 	var err error
 	if l.legacy != nil {
-		r.header, intact, err = s.liftLegacy(ctx, l, buf)
+		r.header, intact, err = s.legacy.lift(ctx, l, buf)
 	} else {
 		var found *entry
-		if found, err = s.locations.find(l.name); found == nil || found.Home != l.at {
+		if found, err = s.volumes.locations.find(l.name); found == nil || found.Home != l.at {
 			return nil, err
 		}
 		if found.Dropped != 0 {
-			return nil, s.removeDropped([]Name{l.name})
+			return nil, s.reclaimer.removeDropped([]Name{l.name})
 		}
 		r.header, r.replaces = found.header(l.name), &l.at
 		if filled {
@@ -266,14 +266,14 @@ func (m *mover) lift(ctx context.Context, l load, buf []byte, filled, background
 	// What can't be read must not hold up the rest of its run.
 	if err != nil || !intact || len(l.name.rottenPages(buf[headerSize:], buf[dataOffset(l.size):][:l.size])) > 0 {
 		m.damaged.Store(l.name, time.Now().Add(damagedFor))
-		s.suspect(l.name)
+		s.volumes.suspect(l.name)
 		return nil, nil
 	}
 	return r, nil
 }
 
 func (s *Store) liftRecord(ctx context.Context, at place, buf []byte, background bool) (intact bool, err error) {
-	d := s.diskOf(at)
+	d := s.volumes.diskOf(at)
 	if d == nil {
 		return false, errors.New("a volume has gone")
 	}

@@ -185,14 +185,14 @@ func (n *node) settle() error {
 	ctx := context.Background()
 	for m := (&mover{s: n.Store}); ; {
 		n.lastPut.Store(0)
-		for _, d := range n.diskList() {
+		for _, d := range n.disks.all() {
 			d.queue.served.Store(0)
 		}
 		runs, _, err := m.plan()
 		for _, run := range runs {
-			err = errors.Join(err, m.move(ctx, run, choose(n.rooms(), sizeOfRun(run)), false))
+			err = errors.Join(err, m.move(ctx, run, choose(n.disks.rooms(), sizeOfRun(run)), false))
 		}
-		n.cacheWaiting(nil)
+		n.flash.cacheWaiting(nil)
 		if err = errors.Join(err, n.Reclaim(ctx, false)); err != nil || len(runs) == 0 {
 			return err
 		}
@@ -201,12 +201,12 @@ func (n *node) settle() error {
 
 // forgetWindows lets the windows in memory grow old.
 func (n *node) forgetWindows() {
-	for n.expireWindows(); len(n.windows.held) > 0; n.expireWindows() {
-		n.windows.mu.Lock()
-		n.windows.used = time.Time{}
-		n.windows.mu.Unlock()
+	for n.reader.expireWindows(); len(n.reader.windows.held) > 0; n.reader.expireWindows() {
+		n.reader.windows.mu.Lock()
+		n.reader.windows.used = time.Time{}
+		n.reader.windows.mu.Unlock()
 	}
-	n.cacheWaiting(nil)
+	n.flash.cacheWaiting(nil)
 }
 
 func (n *node) touched() (names []Name, regrouped bool) {

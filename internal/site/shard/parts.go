@@ -60,17 +60,17 @@ func (p piece) span() span {
 
 func (p piece) section() uint32 { return p.ranges[0].Offset / sectionSize }
 
-func (s *Store) readParts(ctx context.Context, w Want, found *entry, p priority) (reading Reading) {
+func (rd *reader) readParts(ctx context.Context, w Want, found *entry, p priority) (reading Reading) {
 	gap := int64(fastGap)
-	if d := s.diskOf(found.Home); d != nil && !d.flash {
+	if d := rd.volumes.diskOf(found.Home); d != nil && !d.flash {
 		gap = d.queue.gap()
 	}
-	for _, piece := range pieces(w.Ranges, s.liveCopies(found), gap) {
+	for _, piece := range pieces(w.Ranges, rd.volumes.liveCopies(found), gap) {
 		faults := len(reading.Rotten)
-		switch err := s.readPiece(ctx, found.header(w.Name), piece, p, &reading); {
+		switch err := rd.readPiece(ctx, found.header(w.Name), piece, p, &reading); {
 		case !piece.home && ctx.Err() == nil && (err != nil || len(reading.Rotten) > faults):
-			s.forgetCopies(w.Name, true)
-			return s.readParts(ctx, w, &entry{Size: found.Size, Label: found.Label, Metadata: found.Metadata, Home: found.Home}, p)
+			rd.volumes.forgetCopies(w.Name, true)
+			return rd.readParts(ctx, w, &entry{Size: found.Size, Label: found.Label, Metadata: found.Metadata, Home: found.Home}, p)
 		case err != nil:
 			return failed(err)
 		}
@@ -79,17 +79,17 @@ func (s *Store) readParts(ctx context.Context, w Want, found *entry, p priority)
 	return reading
 }
 
-func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority, into *Reading) error {
-	d := s.diskOf(place{Volume: piece.volume})
+func (rd *reader) readPiece(ctx context.Context, h header, piece piece, p priority, into *Reading) error {
+	d := rd.volumes.diskOf(place{Volume: piece.volume})
 	if d == nil {
 		return fs.ErrNotExist
 	}
 	need := span{piece.start + piece.span().from, piece.start + piece.span().to}
-	x, ok, err := s.fetchCheaply(d, piece.volume, need)
+	x, ok, err := rd.fetchCheaply(d, piece.volume, need)
 	if !ok && !p.background && d.queue.slow() {
-		return s.readThroughWindows(ctx, d, h, piece, p.exact, into)
+		return rd.readThroughWindows(ctx, d, h, piece, p.exact, into)
 	} else if !ok {
-		x, err = s.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
+		x, err = rd.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
 	}
 	if err == nil {
 		into.take(x, piece)
@@ -98,9 +98,9 @@ func (s *Store) readPiece(ctx context.Context, h header, piece piece, p priority
 }
 
 // excerptsMatch reports whether a shard's excerpts are what its bytes say.
-func (s *Store) excerptsMatch(ctx context.Context, found *entry, data []byte) bool {
+func (rd *reader) excerptsMatch(ctx context.Context, found *entry, data []byte) bool {
 	for _, c := range found.Excerpts {
-		x, err := s.fetch(ctx, c.At.Volume, span{c.At.Offset, c.At.Offset + int64(c.Part.Length)}, priority{})
+		x, err := rd.fetch(ctx, c.At.Volume, span{c.At.Offset, c.At.Offset + int64(c.Part.Length)}, priority{})
 		same := err == nil && bytes.Equal(x.data[:c.Part.Length], data[c.Part.Offset:c.Part.End()])
 		buffer.Put(x.whole)
 		if !same {

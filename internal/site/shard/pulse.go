@@ -32,7 +32,7 @@ type unread struct {
 // site is idle: the kernel goes on describing their files from its cache.
 func (s *Store) pulseForever(ctx context.Context) {
 	for beats := 0; wait.Sleep(ctx, beatEvery); beats++ {
-		for _, d := range s.diskList() {
+		for _, d := range s.disks.all() {
 			d.beat()
 			if state := d.condition.Load().state; s.native && beats%beatsPerPulse == 0 && (state == Working || state == Failed) {
 				go d.tryReading()
@@ -57,10 +57,10 @@ func meanwhile(ctx context.Context, loop func(context.Context)) (stop func()) {
 
 // sound returns a disk for each path, once each has answered or counts as hung, so that
 // stalled mounts are waited for together. They are watched until stop is called.
-func (s *Store) sound(paths []string) (disks map[string]*disk, stop func()) {
+func (reg *Registry) sound(paths []string) (disks map[string]*disk, stop func()) {
 	disks = map[string]*disk{}
 	for _, path := range paths {
-		disks[path] = s.newDisk(path)
+		disks[path] = reg.newDisk(path)
 	}
 	stop = meanwhile(context.Background(), func(ctx context.Context) {
 		for wait.Sleep(ctx, beatEvery) {
@@ -91,19 +91,19 @@ func (d *disk) tryReading() {
 				d.unread.CompareAndSwap(last, nil)
 			}
 		}
-		volumes := d.s.volumesWhere(func(v *volume) bool { return v.disk == d && v.Live > 0 })
+		volumes := d.volumes.where(func(v *volume) bool { return v.disk == d && v.Live > 0 })
 		if len(volumes) == 0 {
 			return nil
 		}
 		id := volumes[rand.IntN(len(volumes))].id
-		residents, _ := d.s.locations.firstResidents(id, 1) // The map reports its own faults.
+		residents, _ := d.volumes.locations.firstResidents(id, 1) // The map reports its own faults.
 		if len(residents) == 0 {
 			return nil
 		}
 		if bad, err := d.read(&request{at: residents[0].at, buf: buf, direct: true}); err != nil || len(bad) > 0 {
-			residents, _ = d.s.locations.residents(id)
+			residents, _ = d.volumes.locations.residents(id)
 			for _, r := range residents {
-				d.s.suspect(r.name)
+				d.volumes.suspect(r.name)
 			}
 		}
 		return nil
@@ -123,7 +123,7 @@ func (d *disk) tryWriting() {
 
 // refusesWrites returns why no file can be made on the disk, unless that is for lack of room or can't be told.
 func (d *disk) refusesWrites() error {
-	if !d.s.native {
+	if !d.env.native {
 		return nil
 	}
 	err := d.writes.watch(func() error { return makeNamelessFile(d.label()) })
@@ -151,7 +151,7 @@ func (d *disk) unreadable() bool {
 		return false
 	}
 	var samples []place
-	for _, v := range d.s.volumesWhere(func(v *volume) bool { return v.Live > 0 && (v.disk == d || v.disk == nil && !v.Flash) }) {
+	for _, v := range d.volumes.where(func(v *volume) bool { return v.Live > 0 && (v.disk == d || v.disk == nil && !v.Flash) }) {
 		if len(samples) < mostTries {
 			samples = append(samples, d.samples(v, leastTries)...)
 		}
@@ -181,7 +181,7 @@ func (d *disk) samples(v *volume, count int) (samples []place) {
 	} else if err == nil {
 		size = info.Size()
 	}
-	residents, _ := d.s.locations.firstResidents(v.id, count) // The map reports its own faults.
+	residents, _ := d.volumes.locations.firstResidents(v.id, count) // The map reports its own faults.
 	for _, r := range residents {
 		end := min(r.at.Offset+FileSize(r.size), size)
 		step := max(FileSize(r.size)/PageSize*int64(len(residents))/int64(count), 1) * PageSize

@@ -41,7 +41,7 @@ func (n *node) problemOf(path string) string {
 func TestADeadFileSystemIsFoundWhileNobodyUsesIt(t *testing.T) {
 	n, _ := filled(t)
 	n.failUnder("/disks/a", syscall.EIO, errorfs.OpOpen)
-	for _, d := range n.diskList() {
+	for _, d := range n.disks.all() {
 		d.tryReading()
 	}
 	n.touched()
@@ -57,7 +57,7 @@ func TestShardsThatFailForAnUnknownReasonAreDoubtedButNeverGone(t *testing.T) {
 	n := start(t, vfs.NewMem())
 	name := n.put(40 * PageSize)
 	n.failUnder("/data/shards", syscall.ESTALE, errorfs.OpFileReadAt)
-	n.diskList()[0].tryReading()
+	n.disks.all()[0].tryReading()
 	names, _ := n.touched()
 	expect(t, "doubted", len(names), 1)
 	expect(t, "unknown", errors.Is(n.read(name).Err, syscall.ESTALE), true)
@@ -67,7 +67,7 @@ func TestADiskWhoseFilesWereCutShortHasNotFailed(t *testing.T) {
 	n := start(t, vfs.NewMem())
 	path, _ := n.locate(n.put(40 * PageSize))
 	n.rewrite(path, func(file []byte) []byte { return file[:100] })
-	n.diskList()[0].tryReading()
+	n.disks.all()[0].tryReading()
 	n.touched()
 	expect(t, "state", n.stateOf("/data/shards"), Working)
 }
@@ -89,7 +89,7 @@ func TestAFileThatCannotBeOpenedIsRottenOrElseReported(t *testing.T) {
 	n.touched()
 	expect(t, "reported", n.stateOf("/data/shards") == Working && strings.Contains(n.problemOf("/data/shards"), "cannot be read"), true)
 	n.setFault(nil)
-	n.diskList()[0].tryReading()
+	n.disks.all()[0].tryReading()
 	expect(t, "the problem afterwards", n.problemOf("/data/shards"), "")
 }
 
@@ -108,7 +108,7 @@ func holdUp(path string, kind errorfs.OpKind) (fs vfs.FS, hang, release func()) 
 func TestADiskWhoseWritesHangIsReadButNotWaitedFor(t *testing.T) {
 	fs, hang, release := holdUp("/disks/a", errorfs.OpFileWriteAt)
 	n := start(t, fs, "/disks/a")
-	a, old := n.diskList()[0], n.put(10_000)
+	a, old := n.disks.all()[0], n.put(10_000)
 	check(t, n.settle())
 	hang()
 	ended := make(chan error)
@@ -137,7 +137,7 @@ func TestADiskWhoseReadsHangStopsCounting(t *testing.T) {
 	fs, hang, release := holdUp("/data/shards", errorfs.OpFileReadAt)
 	n := start(t, fs)
 	n.put(10_000)
-	d := n.diskList()[0]
+	d := n.disks.all()[0]
 	hang()
 	var pulse sync.WaitGroup
 	pulse.Go(d.tryReading)
@@ -163,7 +163,7 @@ func (n *node) moveWith(m *mover) {
 			return
 		}
 		for _, run := range runs {
-			check(n.t, m.move(n.t.(*testing.T).Context(), run, choose(n.rooms(), sizeOfRun(run)), true))
+			check(n.t, m.move(n.t.(*testing.T).Context(), run, choose(n.disks.rooms(), sizeOfRun(run)), true))
 		}
 	}
 }
@@ -181,13 +181,13 @@ func TestADiskWithDamageDrainsOnceThatIsRebuilt(t *testing.T) {
 		} else {
 			n.failUnder(path, syscall.EACCES, errorfs.OpOpen)
 		}
-		check(t, errors.Join(n.AddDisk("/disks/b"), n.RemoveDisk("/disks/a")))
+		check(t, errors.Join(n.Registry.AddDisk("/disks/b"), n.Registry.RemoveDisk("/disks/a")))
 		m := &mover{s: n.Store}
 		n.moveWith(m)
-		expect(t, "left", n.diskAt("/disks/a").used(), FileSize(10_000))
+		expect(t, "left", n.disks.at("/disks/a").used(), FileSize(10_000))
 		n.drop(name)
 		n.moveWith(m)
-		expect(t, "left after the repair", n.diskAt("/disks/a").used(), 0)
+		expect(t, "left after the repair", n.disks.at("/disks/a").used(), 0)
 		n.expectAll()
 	}
 }
@@ -215,7 +215,7 @@ func TestADiskWhoseMountHasStalledStopsCounting(t *testing.T) {
 			check(t, n.settle())
 		}
 		n.touched()
-		a := n.diskAt("/disks/a")
+		a := n.disks.at("/disks/a")
 		armed.Store(true)
 		var work sync.WaitGroup
 		work.Go(func() {
@@ -231,8 +231,8 @@ func TestADiskWhoseMountHasStalledStopsCounting(t *testing.T) {
 		expect(t, "state", n.stateOf("/disks/a"), Failed)
 		expect(t, "listed", len(n.listed()), 3)
 		n.put(10_000)
-		check(t, n.RemoveDisk("/disks/a"))
-		expect(t, "adding it fails", errors.Is(n.AddDisk("/disks/a"), errHung), true)
+		check(t, n.Registry.RemoveDisk("/disks/a"))
+		expect(t, "adding it fails", errors.Is(n.Registry.AddDisk("/disks/a"), errHung), true)
 		close(released)
 		work.Wait()
 		for a.reads.hangs() {

@@ -70,30 +70,40 @@ type priority struct {
 	checking bool
 }
 
+// reader reads shards from wherever that is cheapest: memory, flash or a disk.
+type reader struct {
+	*env
+	volumes *volumeSet
+	flash   *flashTier
+	legacy  *legacyShards
+	windows windows
+	traffic trafficMeter
+}
+
 // Read reads parts of shards. A background read gives way to others, and is not cached.
 // For any other, a spindle also reads what lies around them.
 func (s *Store) Read(ctx context.Context, wants []Want, background bool) []Reading {
-	return s.readAll(ctx, wants, priority{background: background})
+	return s.reader.readAll(ctx, wants, priority{background: background})
 }
 
 // ReadExactly is Read for one who waits, and will not want what lies around the parts.
 func (s *Store) ReadExactly(ctx context.Context, wants []Want) []Reading {
-	return s.readAll(ctx, wants, priority{exact: true})
+	return s.reader.readAll(ctx, wants, priority{exact: true})
 }
 
-func (s *Store) readAll(ctx context.Context, wants []Want, p priority) []Reading {
+func (rd *reader) readAll(ctx context.Context, wants []Want, p priority) []Reading {
 	readings := make([]Reading, len(wants))
-	s.readEach(ctx, wants, p, readers, func(i int, r Reading) { readings[i] = r })
+	rd.readEach(ctx, wants, p, readers, func(i int, r Reading) { readings[i] = r })
 	return readings
 }
 
 // readEach reads some shards at a time, in the order in which they lie.
-func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit int, done func(int, Reading)) {
+func (rd *reader) readEach(ctx context.Context, wants []Want, p priority, limit int, done func(int, Reading)) {
 	entries, order := make([]*entry, len(wants)), make([]int, 0, len(wants))
 	for i, w := range wants {
-		err := errors.Join(w.check(), s.awaitLoad(ctx))
+		err := errors.Join(w.check(), rd.awaitLoad(ctx))
 		if err == nil {
-			entries[i], err = s.locations.find(w.Name)
+			entries[i], err = rd.volumes.locations.find(w.Name)
 		}
 		if err != nil {
 			done(i, Reading{Err: err})
@@ -101,7 +111,7 @@ func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit in
 			order = append(order, i)
 		}
 		if !p.checking {
-			s.traffic.count(w, entries[i], p.background)
+			rd.traffic.count(w, entries[i], p.background)
 		}
 	}
 	home := func(i int) place {
@@ -114,7 +124,7 @@ func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit in
 	var reads errgroup.Group
 	reads.SetLimit(limit)
 	for n, i := range order {
-		read := func() error { done(i, s.follow(ctx, wants[i], entries[i], p)); return nil }
+		read := func() error { done(i, rd.follow(ctx, wants[i], entries[i], p)); return nil }
 		if n == len(order)-1 {
 			_ = read()
 		} else {
@@ -125,24 +135,24 @@ func (s *Store) readEach(ctx context.Context, wants []Want, p priority, limit in
 }
 
 // follow reads a shard, and again if it has moved meanwhile, since its old place may be a hole by now.
-func (s *Store) follow(ctx context.Context, w Want, found *entry, p priority) Reading {
+func (rd *reader) follow(ctx context.Context, w Want, found *entry, p priority) Reading {
 	for {
 		var reading Reading
 		switch {
 		case found == nil && p.checking:
-			reading = s.readLegacy(ctx, Want{Name: w.Name, Size: w.Size, Ranges: []pack.Range{{Length: w.Size}}}, p)
+			reading = rd.legacy.read(ctx, Want{Name: w.Name, Size: w.Size, Ranges: []pack.Range{{Length: w.Size}}}, p)
 		case found == nil:
-			reading = s.readLegacy(ctx, w, p)
+			reading = rd.legacy.read(ctx, w, p)
 		case found.Size != w.Size:
 			return Reading{Gone: true}
 		case w.whole():
-			reading = s.readWhole(ctx, w, found, p)
+			reading = rd.readWhole(ctx, w, found, p)
 		case p.checking && len(w.Ranges) > 0:
-			reading = s.checkPages(ctx, w, found.Home, p)
+			reading = rd.checkPages(ctx, w, found.Home, p)
 		default:
-			reading = s.readParts(ctx, w, found, p)
+			reading = rd.readParts(ctx, w, found, p)
 		}
-		now, err := s.locations.find(w.Name)
+		now, err := rd.volumes.locations.find(w.Name)
 		if err != nil {
 			return Reading{Err: err}
 		}
@@ -173,11 +183,11 @@ func (s span) pages() span { return span{s.from / PageSize * PageSize, roundUp(s
 func (s span) size() int64 { return s.to - s.from }
 
 // fetchCheaply reads pages if they are on flash or in memory, and reports whether they were.
-func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bool, err error) {
+func (rd *reader) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bool, err error) {
 	if d.reads.hangs() {
 		return x, true, errHung
 	}
-	f, err := s.fs.Open(d.volumePath(volume))
+	f, err := rd.fs.Open(d.volumePath(volume))
 	if err != nil {
 		return x, errors.Is(err, fs.ErrNotExist), err // Any other fault is judged when it is met in turn.
 	}
@@ -192,9 +202,9 @@ func (s *Store) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok bo
 }
 
 // fetchInTurn reads pages through the disk's queue.
-func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
+func (rd *reader) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
 	need, x.sought = need.pages(), d.queue.slow()
-	x.data, x.whole = bufferFor(s.native && direct && x.sought, need.size())
+	x.data, x.whole = bufferFor(rd.native && direct && x.sought, need.size())
 	r := &request{at: place{Volume: volume, Offset: need.from}, buf: x.data, direct: direct, background: background}
 	if err := d.queue.do(ctx, r); err != nil {
 		return extent{}, err
@@ -204,17 +214,17 @@ func (s *Store) fetchInTurn(ctx context.Context, d *disk, volume uint64, need sp
 }
 
 // fetch reads pages, and no others.
-func (s *Store) fetch(ctx context.Context, volume uint64, need span, p priority) (extent, error) {
-	d := s.diskOf(place{Volume: volume})
+func (rd *reader) fetch(ctx context.Context, volume uint64, need span, p priority) (extent, error) {
+	d := rd.volumes.diskOf(place{Volume: volume})
 	if d == nil {
 		return extent{}, fs.ErrNotExist
 	}
 	if !p.checking {
-		if x, ok, err := s.fetchCheaply(d, volume, need); ok {
+		if x, ok, err := rd.fetchCheaply(d, volume, need); ok {
 			return x, err
 		}
 	}
-	return s.fetchInTurn(ctx, d, volume, need, p.background, p.checking || p.background || need.size() >= directFrom)
+	return rd.fetchInTurn(ctx, d, volume, need, p.background, p.checking || p.background || need.size() >= directFrom)
 }
 
 func failed(err error) Reading {
@@ -225,27 +235,27 @@ func failed(err error) Reading {
 }
 
 // readWhole reads and checks a shard, from its copy on flash if that is good.
-func (s *Store) readWhole(ctx context.Context, w Want, found *entry, p priority) Reading {
-	live := s.liveCopies(found)
+func (rd *reader) readWhole(ctx context.Context, w Want, found *entry, p priority) Reading {
+	live := rd.volumes.liveCopies(found)
 	if live.Copy != nil && !p.checking {
-		if reading, _ := s.readRecord(ctx, w, *live.Copy, p); reading.Good() {
+		if reading, _ := rd.readRecord(ctx, w, *live.Copy, p); reading.Good() {
 			return reading
 		}
-		s.forgetCopies(w.Name, true)
+		rd.volumes.forgetCopies(w.Name, true)
 	}
-	reading, x := s.readRecord(ctx, w, found.Home, p)
-	if reading.Good() && len(live.Excerpts) > 0 && !s.excerptsMatch(ctx, live, reading.Parts[0]) {
-		s.forgetCopies(w.Name, false) // That may be why the reader wants it all.
+	reading, x := rd.readRecord(ctx, w, found.Home, p)
+	if reading.Good() && len(live.Excerpts) > 0 && !rd.excerptsMatch(ctx, live, reading.Parts[0]) {
+		rd.volumes.forgetCopies(w.Name, false) // That may be why the reader wants it all.
 	}
 	if x.sought && reading.Good() && !p.background && !p.checking && w.Size < directFrom {
-		s.cacheOnFlash(&record{header: found.header(w.Name), cacheOnly: true}, wasRead, x.data)
+		rd.flash.cache(&record{header: found.header(w.Name), cacheOnly: true}, wasRead, x.data)
 	}
 	return reading
 }
 
-func (s *Store) readRecord(ctx context.Context, w Want, at place, p priority) (Reading, extent) {
+func (rd *reader) readRecord(ctx context.Context, w Want, at place, p priority) (Reading, extent) {
 	all := span{at.Offset, at.Offset + FileSize(w.Size)}
-	x, err := s.fetch(ctx, at.Volume, all, p)
+	x, err := rd.fetch(ctx, at.Volume, all, p)
 	if err != nil {
 		return failed(err), x
 	}
@@ -260,7 +270,7 @@ func (s *Store) readRecord(ctx context.Context, w Want, at place, p priority) (R
 }
 
 // checkPages is readRecord for only the pages around some ranges, and returns no bytes.
-func (s *Store) checkPages(ctx context.Context, w Want, at place, p priority) (reading Reading) {
+func (rd *reader) checkPages(ctx context.Context, w Want, at place, p priority) (reading Reading) {
 	wanted, start := piece{ranges: w.Ranges}.span().pages(), at.Offset+dataOffset(w.Size)
 	wanted.to = min(wanted.to, int64(w.Size))
 	need := span{start + wanted.from, start + wanted.to}
@@ -268,11 +278,11 @@ func (s *Store) checkPages(ctx context.Context, w Want, at place, p priority) (r
 	if wanted.from < directFrom { // It is quicker to read what lies between than to seek.
 		front.to = need.to
 	}
-	sums, err := s.fetch(ctx, at.Volume, front, p)
+	sums, err := rd.fetch(ctx, at.Volume, front, p)
 	x := sums
 	if err == nil && front.to < need.to {
 		defer buffer.Put(sums.whole)
-		x, err = s.fetch(ctx, at.Volume, need, p)
+		x, err = rd.fetch(ctx, at.Volume, need, p)
 	}
 	if err != nil {
 		return failed(err)

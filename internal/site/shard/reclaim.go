@@ -31,21 +31,21 @@ func (s *Store) Drop(names []Name) error {
 	now := max(time.Now().UnixNano(), 1)
 	defer s.wakeTidier()
 	for part := range slices.Chunk(names, removeBatch) {
-		err := s.edit(func(e *edit) {
+		err := s.volumes.edit(func(e *edit) {
 			for _, n := range part {
 				switch found := e.find(n); {
 				case found == nil || found.Dropped != 0:
-				case !s.has(found.Home):
+				case !s.volumes.has(found.Home):
 					e.remove(n, found)
 				default:
 					found.Dropped = now
 					e.store(n, found)
 					e.set(droppedKey(n, found), binary.LittleEndian.AppendUint32(nil, found.Size))
-					s.resting.Add(FileSize(found.Size))
+					s.volumes.resting.Add(FileSize(found.Size))
 				}
 			}
 		})
-		if err = errors.Join(err, s.removeLegacy(part)); err != nil {
+		if err = errors.Join(err, s.legacy.remove(part)); err != nil {
 			return err
 		}
 	}
@@ -61,7 +61,7 @@ type Labelled struct {
 
 // LabelOf returns a shard's label. It is zero for a file of the first release, and for a shard that has gone.
 func (s *Store) LabelOf(n Name) (Label, error) {
-	found, err := s.locations.find(n)
+	found, err := s.volumes.locations.find(n)
 	if found == nil {
 		return Label{}, err
 	}
@@ -73,7 +73,7 @@ func (s *Store) Resting(ctx context.Context, bucket int) (resting []Labelled, er
 	if err := s.awaitLoad(ctx); err != nil {
 		return nil, err
 	}
-	err = s.locations.inBucket(bucket, func(n Name, found *entry) {
+	err = s.volumes.locations.inBucket(bucket, func(n Name, found *entry) {
 		if found.Dropped != 0 {
 			resting = append(resting, Labelled{Name: n, Label: found.Label})
 		}
@@ -81,9 +81,18 @@ func (s *Store) Resting(ctx context.Context, bucket int) (resting []Labelled, er
 	return resting, err
 }
 
+// reclaimer frees the space of dropped shards and of dead records.
+type reclaimer struct {
+	*env
+	volumes *volumeSet
+	flash   *flashTier
+	// turn holds a token while space is freed.
+	turn chan struct{}
+}
+
 // oldestDropped returns dropped shards while due, given each one's time and bytes, says so.
-func (s *Store) oldestDropped(due func(when, size int64) bool) (names []Name, err error) {
-	err = s.locations.scan(key(keyDropped), key(keyDropped+1), func(k, size []byte) bool {
+func (rc *reclaimer) oldestDropped(due func(when, size int64) bool) (names []Name, err error) {
+	err = rc.volumes.locations.scan(key(keyDropped), key(keyDropped+1), func(k, size []byte) bool {
 		if !due(int64(binary.BigEndian.Uint64(k[1:])), FileSize(binary.LittleEndian.Uint32(size))) {
 			return false
 		}
@@ -93,8 +102,8 @@ func (s *Store) oldestDropped(due func(when, size int64) bool) (names []Name, er
 	return names, err
 }
 
-func (s *Store) removeDropped(names []Name) error {
-	return s.edit(func(e *edit) {
+func (rc *reclaimer) removeDropped(names []Name) error {
+	return rc.volumes.edit(func(e *edit) {
 		for _, n := range names {
 			if found := e.find(n); found != nil && found.Dropped != 0 {
 				e.remove(n, found)
@@ -109,15 +118,15 @@ func (s *Store) Reclaim(ctx context.Context, all bool) error {
 		return err
 	}
 	if all {
-		return s.reclaim(ctx, 0, false)
+		return s.reclaimer.reclaim(ctx, 0, false)
 	}
-	return s.reclaim(ctx, s.mayRest(), false)
+	return s.reclaimer.reclaim(ctx, s.mayRest(), false)
 }
 
 // mayRest returns how many bytes may rest.
 func (s *Store) mayRest() int64 {
 	space := s.Space()
-	return min((space.Used-s.resting.Load())/restOfUsed, space.Free/restOfFree)
+	return min((space.Used-s.volumes.resting.Load())/restOfUsed, space.Free/restOfFree)
 }
 
 func (s *Store) wakeTidier() { wait.Wake(s.wakeTidy) }
@@ -127,16 +136,16 @@ func (s *Store) tidyForever(ctx context.Context) {
 	for wait.Nap(ctx, tidyEvery, s.wakeTidy) {
 		idle := time.Since(time.Unix(0, s.lastPut.Load()))
 		if since := time.Since(measured); since > measureEvery && idle < since || since > 6*measureEvery {
-			s.sizeFlash()
+			s.flash.resize()
 			measured = time.Now()
 		}
-		s.expireWindows()
+		s.reader.expireWindows()
 		s.staging.expire(2 * lingering)
-		err := errors.Join(s.reclaim(ctx, s.mayRest(), true), s.noteSpells())
-		if !s.locations.unsaved.Load() {
+		err := errors.Join(s.reclaimer.reclaim(ctx, s.mayRest(), true), s.noteSpells())
+		if !s.volumes.locations.unsaved.Load() {
 			saved = time.Now()
 		} else if since := time.Since(saved); min(idle, since) > saveWhenIdle || since > saveWhenBusy {
-			err, saved = errors.Join(err, s.locations.save(ctx)), time.Now()
+			err, saved = errors.Join(err, s.volumes.locations.save(ctx)), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			s.log.Warn("can't free the space of dropped shards yet", "error", err)
@@ -146,21 +155,21 @@ func (s *Store) tidyForever(ctx context.Context) {
 }
 
 // reclaim leaves at most keep bytes resting, and frees the space of all dead records.
-func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error {
+func (rc *reclaimer) reclaim(ctx context.Context, keep int64, background bool) error {
 	select {
-	case s.reclaiming <- struct{}{}:
-		defer func() { <-s.reclaiming }()
+	case rc.turn <- struct{}{}:
+		defer func() { <-rc.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for s.resting.Load() > 0 && ctx.Err() == nil {
-		left, expired := s.resting.Load(), time.Now().Add(-restFor).UnixNano()
-		names, err := s.oldestDropped(func(when, size int64) bool {
+	for rc.volumes.resting.Load() > 0 && ctx.Err() == nil {
+		left, expired := rc.volumes.resting.Load(), time.Now().Add(-restFor).UnixNano()
+		names, err := rc.oldestDropped(func(when, size int64) bool {
 			left -= size
 			return left+size > keep || when < expired
 		})
 		if err == nil && len(names) > 0 {
-			err = s.removeDropped(names)
+			err = rc.removeDropped(names)
 		}
 		if err != nil {
 			return err
@@ -169,27 +178,27 @@ func (s *Store) reclaim(ctx context.Context, keep int64, background bool) error 
 		}
 	}
 	for {
-		if more, err := s.freeSome(ctx, background); err != nil || !more {
+		if more, err := rc.freeSome(ctx, background); err != nil || !more {
 			return err
 		}
 	}
 }
 
-func (s *Store) freeSome(ctx context.Context, background bool) (more bool, err error) {
-	onFlash, onDisks, moved, err := s.planFreeing()
+func (rc *reclaimer) freeSome(ctx context.Context, background bool) (more bool, err error) {
+	onFlash, onDisks, moved, err := rc.planFreeing()
 	if err == nil && moved {
-		if err = s.locations.save(ctx); err != nil {
-			s.mu.Lock()
-			s.moved = true
-			s.mu.Unlock()
+		if err = rc.volumes.locations.save(ctx); err != nil {
+			rc.volumes.mu.Lock()
+			rc.volumes.moved = true
+			rc.volumes.mu.Unlock()
 		}
 	}
 	for i := 0; i < len(onFlash) && err == nil; i++ {
-		s.free(onFlash[i])
+		rc.free(onFlash[i])
 	}
 	for i := 0; i < len(onDisks) && err == nil; i++ {
 		d := onDisks[i].disk
-		err = d.change(ctx, background, func() error { return d.writes.watch(func() error { s.free(onDisks[i]); return nil }) })
+		err = d.change(ctx, background, func() error { return d.writes.watch(func() error { rc.free(onDisks[i]); return nil }) })
 	}
 	return len(onDisks) == freeBatch, err
 }
@@ -209,14 +218,14 @@ func (v *volume) spent() bool { return v.Live == 0 && !v.appending && !v.scannin
 
 // planFreeing returns what can be freed once the map is saved, and whether it must be.
 // The first list also has the volumes that are away, which need only be forgotten.
-func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (rc *reclaimer) planFreeing() (onFlash, onDisks []freeing, moved bool, err error) {
+	rc.volumes.mu.Lock()
+	defer rc.volumes.mu.Unlock()
 	evicted, now := map[*volume]bool{}, time.Now()
-	for _, v := range s.evictions() {
+	for _, v := range rc.flash.evictions() {
 		evicted[v] = true
 	}
-	for _, v := range s.volumes {
+	for _, v := range rc.volumes.byID {
 		task := freeing{v: v, disk: v.disk, frees: v.frees}
 		onDisk := v.disk != nil && !v.Flash
 		switch {
@@ -224,10 +233,10 @@ func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error
 			continue
 		case v.spent() && (v.Cached <= 0 || v.Spoiled || v.disk == nil || evicted[v]) || v.deleting:
 			task.delete, v.sealed = true, true
-		case v.disk == nil || v.Flash || v.FreedTo == 0 || v.scanning || s.noHoles[v.disk]:
+		case v.disk == nil || v.Flash || v.FreedTo == 0 || v.scanning || rc.volumes.noHoles[v.disk]:
 			continue
 		default:
-			if task.holes, err = s.holes(v); err != nil {
+			if task.holes, err = rc.holes(v); err != nil {
 				return nil, nil, false, err
 			}
 		}
@@ -237,15 +246,15 @@ func (s *Store) planFreeing() (onFlash, onDisks []freeing, moved bool, err error
 			onFlash = append(onFlash, task)
 		}
 	}
-	if moved = s.moved && len(onFlash)+len(onDisks) > 0; moved {
-		s.moved = false
+	if moved = rc.volumes.moved && len(onFlash)+len(onDisks) > 0; moved {
+		rc.volumes.moved = false
 	}
 	return onFlash, onDisks, moved, nil
 }
 
 // holes returns the gaps between a volume's live records that are not known to be holes yet.
-func (s *Store) holes(v *volume) (holes []span, err error) {
-	residents, err := s.locations.residents(v.id)
+func (rc *reclaimer) holes(v *volume) (holes []span, err error) {
+	residents, err := rc.volumes.locations.residents(v.id)
 	var from int64
 	for _, r := range append(residents, resident{at: place{Offset: v.Length}}) {
 		if gap := (span{max(from, v.FreedFrom), min(r.at.Offset, v.FreedTo)}); gap.size() > 0 {
@@ -260,12 +269,12 @@ func (s *Store) holes(v *volume) (holes []span, err error) {
 var errShared = errors.New("the volume has another hard link")
 
 // free does a task. One that fails is put off, and the others go on.
-func (s *Store) free(task freeing) {
+func (rc *reclaimer) free(task freeing) {
 	var err error
 	if task.delete {
-		err = s.deleteVolume(task.v, task.disk)
+		err = rc.deleteVolume(task.v, task.disk)
 	} else {
-		err = s.punchHoles(task)
+		err = rc.punchHoles(task)
 	}
 	if err == nil {
 		return
@@ -274,43 +283,43 @@ func (s *Store) free(task freeing) {
 	if errors.Is(err, errShared) {
 		pause = time.Minute
 	} else if !errors.Is(err, errTampered) && !errors.Is(err, errClosed) {
-		s.log.Warn("can't free the space of dropped shards yet", "error", err)
+		rc.log.Warn("can't free the space of dropped shards yet", "error", err)
 		pause = time.Minute
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	rc.volumes.mu.Lock()
+	defer rc.volumes.mu.Unlock()
 	task.v.retryAt = time.Now().Add(pause)
 }
 
-func (s *Store) deleteVolume(v *volume, d *disk) error {
+func (rc *reclaimer) deleteVolume(v *volume, d *disk) error {
 	v.changing.Lock()
 	defer v.changing.Unlock()
-	s.mu.Lock()
+	rc.volumes.mu.Lock()
 	v.deleting = v.disk == d && v.spent() // It may have come back meanwhile.
 	deleting := v.deleting
-	s.mu.Unlock()
+	rc.volumes.mu.Unlock()
 	if !deleting {
 		return nil
 	}
 	if d != nil {
-		err := s.watch.ignoring(volumeFile(v.id), func() error { return s.fs.Remove(d.volumePath(v.id)) })
+		err := rc.volumes.watch.ignoring(volumeFile(v.id), func() error { return rc.fs.Remove(d.volumePath(v.id)) })
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return s.edit(func(e *edit) {
+	return rc.volumes.edit(func(e *edit) {
 		e.delete(key(keyVolume, v.id))
 		if v.Flash {
-			s.flashUsed.Add(-v.Length)
+			rc.volumes.flashUsed.Add(-v.Length)
 		}
-		delete(s.volumes, v.id)
-		delete(s.altered, v)
+		delete(rc.volumes.byID, v.id)
+		delete(rc.volumes.altered, v)
 	})
 }
 
-func (s *Store) punchHoles(task freeing) (err error) {
+func (rc *reclaimer) punchHoles(task freeing) (err error) {
 	if len(task.holes) > 0 {
-		err = s.change(task.v, task.disk, false, func(f vfs.File) (err error) {
+		err = rc.volumes.change(task.v, task.disk, false, func(f vfs.File) (err error) {
 			for i := 0; i < len(task.holes) && err == nil; i++ {
 				err = punch(f, task.holes[i].from, task.holes[i].size())
 			}
@@ -320,11 +329,11 @@ func (s *Store) punchHoles(task freeing) (err error) {
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	return s.edit(func(e *edit) {
+	return rc.volumes.edit(func(e *edit) {
 		v := task.v
 		e.changed[v] = true
 		if err != nil {
-			s.noHoles[task.disk] = true
+			rc.volumes.noHoles[task.disk] = true
 		} else if v.frees == task.frees {
 			v.FreedFrom, v.FreedTo = 0, 0
 		}

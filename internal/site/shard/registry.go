@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
@@ -38,93 +41,109 @@ type registered struct {
 	Unmapped bool `json:"unmapped,omitempty"`
 }
 
-func (s *Store) defaultDisk() string { return s.fs.PathJoin(s.cfg.Dir, defaultDir) }
+// Registry says which disks a node has, notices when they come and go, and remembers them between runs.
+type Registry struct {
+	*env
+	disks    *diskSet
+	newDisk  func(path string) *disk
+	contents diskContents
+	// lineage is set before the store counts as loaded.
+	lineage        uint64
+	lastStateWrite atomic.Pointer[stateWrite]
 
-// openDisks finds the disks that the node was given and those that it had.
-func (s *Store) openDisks() error {
-	text, err := vfsutil.ReadFile(s.fs, s.fs.PathJoin(s.cfg.Dir, registryFile))
+	// looking is held to examine or change the set of disks, and guards the rest.
+	looking sync.Mutex
+	given   []string
+	known   map[string]registered
+	saved   string
+}
+
+// diskContents is what the registry needs to know of the volumes.
+type diskContents interface {
+	// relist matches a disk's files with the volumes, and returns the slow rest of that job.
+	relist(d *disk, there bool) func(context.Context) error
+	holdsVolumes(d *disk) bool
+	// missesVolumes reports whether a volume with shards is on no disk that is there.
+	missesVolumes() bool
+	// hasRegrouped reports whether shards have come or gone since Touched last said so.
+	hasRegrouped() bool
+}
+
+// open finds the disks that the node was given and those that it had.
+func (reg *Registry) open() error {
+	text, err := vfsutil.ReadFile(reg.fs, reg.fs.PathJoin(reg.cfg.Dir, registryFile))
 	if err == nil {
-		err = json.Unmarshal(text, &s.registry)
+		err = json.Unmarshal(text, &reg.known)
 	} else if !errors.Is(err, fs.ErrNotExist) && !vfsutil.IsDiskFault(err) {
 		return fmt.Errorf("read which disks the node has: %w", err)
 	}
-	_, unmapped := s.fs.Stat(s.fs.PathJoin(s.cfg.Dir, mapDir)) // The list is older than the map.
+	_, unmapped := reg.fs.Stat(reg.fs.PathJoin(reg.cfg.Dir, mapDir)) // The list is older than the map.
 	lost := err != nil && (unmapped == nil || !errors.Is(err, fs.ErrNotExist))
 	if lost {
-		s.log.Warn("can't read which disks this node had, and goes by those that it is given", "error", err)
+		reg.log.Warn("can't read which disks this node had, and goes by those that it is given", "error", err)
 	}
-	disks, stop := s.sound(slices.Concat([]string{s.defaultDisk()}, s.cfg.Disks, slices.Collect(maps.Keys(s.registry))))
+	disks, stop := reg.sound(slices.Concat([]string{reg.defaultDisk()}, reg.cfg.Disks, slices.Collect(maps.Keys(reg.known))))
 	defer stop()
-	if err != nil || s.registry == nil {
-		s.registry = map[string]registered{}
-		if s.cfg.Used && !lost {
-			s.awaitLegacy(disks)
-		} else if s.cfg.Used {
-			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir} // It may be unmounted.
+	if err != nil || reg.known == nil {
+		reg.known = map[string]registered{}
+		if reg.cfg.Used && !lost {
+			reg.awaitLegacy(disks)
+		} else if reg.cfg.Used {
+			reg.known[reg.defaultDisk()] = registered{Data: reg.cfg.Dir} // It may be unmounted.
 		}
 	}
-	for i := 0; lost && i < len(s.cfg.Disks); i++ {
+	for i := 0; lost && i < len(reg.cfg.Disks); i++ {
 		// None can be taken for new, and only a mount point for one that is mounted.
-		s.registry[s.cfg.Disks[i]] = registered{Data: s.cfg.Dir, Mount: s.cfg.Disks[i]}
+		reg.known[reg.cfg.Disks[i]] = registered{Data: reg.cfg.Dir, Mount: reg.cfg.Disks[i]}
 	}
-	for _, path := range s.cfg.Disks {
+	for _, path := range reg.cfg.Disks {
 		// The list has gone with the data folder. A disk that is not mounted is no new one.
-		if _, known := s.registry[path]; !known && isUnmounted(disks[path].fs, path, s.cfg.Mounts[path]) {
-			s.registry[path] = registered{Data: s.cfg.Dir, Mount: s.cfg.Mounts[path], Unclaimed: !s.cfg.Used}
+		if _, known := reg.known[path]; !known && isUnmounted(disks[path].fs, path, reg.cfg.Mounts[path]) {
+			reg.known[path] = registered{Data: reg.cfg.Dir, Mount: reg.cfg.Mounts[path], Unclaimed: !reg.cfg.Used}
 		}
 	}
-	for path, was := range maps.Clone(s.registry) {
-		if was.Data != s.cfg.Dir && path == s.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
-			delete(s.registry, path)
-			s.registry[s.defaultDisk()] = registered{Data: s.cfg.Dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
+	for path, was := range maps.Clone(reg.known) {
+		if was.Data != reg.cfg.Dir && path == reg.fs.PathJoin(was.Data, defaultDir) { // It has moved with the data folder.
+			delete(reg.known, path)
+			reg.known[reg.defaultDisk()] = registered{Data: reg.cfg.Dir, Legacy: was.Legacy, Unclaimed: was.Unclaimed, Awaited: was.Awaited}
 		}
 	}
-	if _, err := disks[s.defaultDisk()].fs.Stat(s.defaultDisk()); err == nil || errors.Is(err, errHung) || len(s.cfg.Disks) == 0 && len(s.registry) == 0 {
-		s.given = append(s.given, s.defaultDisk())
+	if _, err := disks[reg.defaultDisk()].fs.Stat(reg.defaultDisk()); err == nil || errors.Is(err, errHung) || len(reg.cfg.Disks) == 0 && len(reg.known) == 0 {
+		reg.given = append(reg.given, reg.defaultDisk())
 	}
-	s.given = append(s.given, s.cfg.Disks...)
-	s.disks.Store(new([]*disk))
-	for _, path := range slices.Concat(s.given, slices.Sorted(maps.Keys(s.registry))) {
-		if s.diskAt(path) == nil {
-			if err := s.addDisk(disks[path]); err != nil {
+	reg.given = append(reg.given, reg.cfg.Disks...)
+	reg.disks.list.Store(new([]*disk))
+	for _, path := range slices.Concat(reg.given, slices.Sorted(maps.Keys(reg.known))) {
+		if reg.disks.at(path) == nil {
+			if err := reg.add(disks[path]); err != nil {
 				return err
 			}
 		}
 	}
 	// Disks that the node is started with take the default one's place, but one that was added to it stays an addition.
-	if slices.ContainsFunc(s.cfg.Disks, func(path string) bool { return !s.registry[path].Added }) && !slices.Contains(s.cfg.Disks, s.defaultDisk()) {
-		s.given = s.cfg.Disks
-		if d := s.diskAt(s.defaultDisk()); d != nil {
+	if slices.ContainsFunc(reg.cfg.Disks, func(path string) bool { return !reg.known[path].Added }) && !slices.Contains(reg.cfg.Disks, reg.defaultDisk()) {
+		reg.given = reg.cfg.Disks
+		if d := reg.disks.at(reg.defaultDisk()); d != nil {
 			d.draining.Store(true)
 		}
 	}
-	return s.saveRegistry()
+	return reg.save()
 }
 
-func (s *Store) diskList() []*disk { return *s.disks.Load() }
-
-func (s *Store) diskAt(path string) *disk {
-	disks := s.diskList()
-	if i := slices.IndexFunc(disks, func(d *disk) bool { return d.path == path }); i >= 0 {
-		return disks[i]
-	}
-	return nil
-}
-
-// addDisk puts a folder to use. It makes and labels one that the node has never
-// had, and changes nothing in any other. The caller holds s.looking.
-func (s *Store) addDisk(d *disk) error {
+// add puts a folder to use. It makes and labels one that the node has never
+// had, and changes nothing in any other. The caller holds reg.looking.
+func (reg *Registry) add(d *disk) error {
 	path := d.path
-	was, known := s.registry[path]
-	if known && was.Data != s.cfg.Dir && !slices.Contains(s.given, path) {
+	was, known := reg.known[path]
+	if known && was.Data != reg.cfg.Dir && !slices.Contains(reg.given, path) {
 		d.folderMoved.Store(true)
 		was.Added = false
 	} else {
-		was.Data = s.cfg.Dir
+		was.Data = reg.cfg.Dir
 	}
-	was.Unclaimed = was.Unclaimed || !known && !s.cfg.Used && hasLegacy(d.fs, path)
+	was.Unclaimed = was.Unclaimed || !known && !reg.cfg.Used && hasLegacy(d.fs, path)
 	d.legacy.unclaimed.Store(was.Unclaimed)
-	c := d.examine(was.Mount)
+	c := reg.examine(d, was.Mount)
 	if c.state == Foreign || c.state == Failed && !known {
 		return fmt.Errorf("disk %s: %s", path, c.problem)
 	}
@@ -132,13 +151,13 @@ func (s *Store) addDisk(d *disk) error {
 		if err := vfsutil.MakeDir(d.fs, d.label()); err != nil {
 			return fmt.Errorf("disk %s: %w", path, err)
 		}
-		c = d.examine("")
+		c = reg.examine(d, "")
 	}
 	if info, err := d.fs.Stat(d.label()); err == nil && c.state == Working {
-		for _, other := range s.diskList() {
+		for _, other := range reg.disks.all() {
 			if twin, err := other.fs.Stat(other.label()); err == nil && inode(info) != [2]uint64{} && inode(info) == inode(twin) {
-				if known && !slices.Contains(s.given, path) {
-					delete(s.registry, path) // It is an earlier name of that disk.
+				if known && !slices.Contains(reg.given, path) {
+					delete(reg.known, path) // It is an earlier name of that disk.
 					return nil
 				}
 				return fmt.Errorf("disks %s and %s are the same folder", other.path, path)
@@ -148,72 +167,72 @@ func (s *Store) addDisk(d *disk) error {
 			was.Mount = mount
 		}
 	} else {
-		s.log.Error("a disk is out of use", "disk", path, "state", c.state, "reason", c.problem)
+		reg.log.Error("a disk is out of use", "disk", path, "state", c.state, "reason", c.problem)
 	}
 	d.condition.Store(&c)
 	d.draining.Store(was.Draining)
-	s.registry[path] = was
-	s.disks.Store(new(append(slices.Clone(s.diskList()), d)))
+	reg.known[path] = was
+	reg.disks.list.Store(new(append(slices.Clone(reg.disks.all()), d)))
 	return nil
 }
 
-func (s *Store) saveRegistry() error {
-	text, err := json.MarshalIndent(s.registry, "", "  ")
-	if err != nil || string(text) == s.savedRegistry {
+func (reg *Registry) save() error {
+	text, err := json.MarshalIndent(reg.known, "", "  ")
+	if err != nil || string(text) == reg.saved {
 		return err
 	}
-	path := s.fs.PathJoin(s.cfg.Dir, registryFile)
-	if found, _ := vfsutil.ReadFile(s.fs, path); string(found) != string(text) {
-		if err := vfsutil.WriteFile(s.cfg.MapFS, path, text); err != nil {
+	path := reg.fs.PathJoin(reg.cfg.Dir, registryFile)
+	if found, _ := vfsutil.ReadFile(reg.fs, path); string(found) != string(text) {
+		if err := vfsutil.WriteFile(reg.cfg.MapFS, path, text); err != nil {
 			return err
 		}
 	}
-	s.savedRegistry = string(text)
+	reg.saved = string(text)
 	return nil
 }
 
 // AddDisk puts a folder to use while the node runs, and for good. It also calls
 // off the removal of a disk, and takes an empty folder in place of a missing one.
-func (s *Store) AddDisk(path string) error {
-	if s.diskAt(path) == nil {
-		_, _ = s.fs.GetDiskUsage(path) // Nothing watches it yet, so if it hangs, it must do so without the lock.
+func (reg *Registry) AddDisk(path string) error {
+	if reg.disks.at(path) == nil {
+		_, _ = reg.fs.GetDiskUsage(path) // Nothing watches it yet, so if it hangs, it must do so without the lock.
 	}
-	s.looking.Lock()
-	defer s.looking.Unlock()
-	if !s.isLoaded() {
+	reg.looking.Lock()
+	defer reg.looking.Unlock()
+	if !reg.isLoaded() {
 		return ErrStarting
 	}
-	d := s.diskAt(path)
+	d := reg.disks.at(path)
 	if d == nil {
-		if err := s.addDisk(s.newDisk(path)); err != nil {
+		if err := reg.add(reg.newDisk(path)); err != nil {
 			return err
 		}
-		d = s.diskAt(path)
-		s.place(d)
-	} else if d.folderMoved.Store(false); d.examine("").state == Foreign {
-		return fmt.Errorf("disk %s: %s", path, d.examine("").problem)
+		d = reg.disks.at(path)
+		reg.place(d)
+	} else if d.folderMoved.Store(false); reg.examine(d, "").state == Foreign {
+		return fmt.Errorf("disk %s: %s", path, reg.examine(d, "").problem)
 	} else if err := vfsutil.MakeDir(d.fs, d.label()); err != nil {
 		return fmt.Errorf("disk %s: %w", path, err)
 	}
 	d.draining.Store(false)
-	was := s.registry[path]
-	was.Data, was.Mount, was.Draining = s.cfg.Dir, vfsutil.MountPoint(d.fs, path), false
-	was.Added = was.Added || !slices.Contains(s.given, path)
-	s.registry[path] = was
-	return errors.Join(s.saveRegistry(), s.look(d, true))
+	was := reg.known[path]
+	was.Data, was.Mount, was.Draining = reg.cfg.Dir, vfsutil.MountPoint(d.fs, path), false
+	was.Added = was.Added || !slices.Contains(reg.given, path)
+	reg.known[path] = was
+	return errors.Join(reg.save(), reg.look(d, true))
 }
 
 // RemoveDisk has a disk's shards moved to the node's other disks, after which
 // the node forgets it. One that is away is forgotten once its shards are reconstructed.
-func (s *Store) RemoveDisk(path string) error {
-	s.looking.Lock()
-	defer s.looking.Unlock()
-	d := s.diskAt(path)
+func (reg *Registry) RemoveDisk(path string) error {
+	reg.looking.Lock()
+	defer reg.looking.Unlock()
+	d := reg.disks.at(path)
 	if d == nil {
 		return fmt.Errorf("the node has no disk %s", path)
 	}
 	var free int64
-	for other, room := range s.rooms() {
+	for other, room := range reg.disks.rooms() {
 		if other != d {
 			free += room.free
 		}
@@ -222,19 +241,19 @@ func (s *Store) RemoveDisk(path string) error {
 		return fmt.Errorf("the node's other disks have no room for the shards of %s; add a disk first, or drain the node", path)
 	}
 	d.draining.Store(true)
-	was := s.registry[path]
+	was := reg.known[path]
 	was.Draining, was.Legacy = true, false
-	s.registry[path] = was
-	return s.saveRegistry()
+	reg.known[path] = was
+	return reg.save()
 }
 
 // Adopt takes each Empty folder for a new disk. The removal of the old one ends with that, if the node is still given its path.
-func (s *Store) Adopt() (err error) {
-	s.looking.Lock()
-	defer s.looking.Unlock()
-	for _, d := range s.diskList() {
-		was := s.registry[d.path]
-		if d.condition.Load().state != Empty || d.draining.Load() && !slices.Contains(s.given, d.path) || d.examine(was.Mount).state != Empty {
+func (reg *Registry) Adopt() (err error) {
+	reg.looking.Lock()
+	defer reg.looking.Unlock()
+	for _, d := range reg.disks.all() {
+		was := reg.known[d.path]
+		if d.condition.Load().state != Empty || d.draining.Load() && !slices.Contains(reg.given, d.path) || reg.examine(d, was.Mount).state != Empty {
 			continue
 		}
 		if refusal := vfsutil.MakeDir(d.fs, d.label()); refusal != nil {
@@ -243,53 +262,52 @@ func (s *Store) Adopt() (err error) {
 			}
 			continue
 		}
-		s.log.Warn("taking an empty folder for a new disk", "disk", d.path)
+		reg.log.Warn("taking an empty folder for a new disk", "disk", d.path)
 		d.draining.Store(false)
 		was.Draining = false
-		s.registry[d.path] = was
-		err = errors.Join(err, s.look(d, true), s.saveRegistry())
+		reg.known[d.path] = was
+		err = errors.Join(err, reg.look(d, true), reg.save())
 	}
 	return err
 }
 
 // forgetSpentDisks forgets the disks that hold nothing and are not wanted any more.
 // One that is still on the command line stays, as draining, so that the next
-// start doesn't take it for new. The caller holds s.looking.
-func (s *Store) forgetSpentDisks() error {
-	err := s.noteLegacy()
+// start doesn't take it for new. The caller holds reg.looking.
+func (reg *Registry) forgetSpentDisks() error {
+	err := reg.noteLegacy()
 	spent := func(d *disk) bool {
 		switch {
-		case slices.Contains(s.given, d.path), len(s.diskList()) == 1:
+		case slices.Contains(reg.given, d.path), len(reg.disks.all()) == 1:
 			return false
-		case s.registry[d.path].Legacy: // The map doesn't know of such files.
+		case reg.known[d.path].Legacy: // The map doesn't know of such files.
 			return false
 		case d.present():
-			return d.draining.Load() && !d.legacy.exist.Load() && len(s.volumesWhere(func(v *volume) bool { return v.disk == d })) == 0
-		case s.registry[d.path].Unmapped && !d.unneeded.Load():
+			return d.draining.Load() && !d.legacy.exist.Load() && !reg.contents.holdsVolumes(d)
+		case reg.known[d.path].Unmapped && !d.unneeded.Load():
 			return false
 		}
-		return len(s.volumesWhere(func(v *volume) bool { return v.disk == nil && v.Live > 0 && !v.Flash })) == 0 &&
-			(d.draining.Load() || !s.registry[d.path].Added)
+		return !reg.contents.missesVolumes() && (d.draining.Load() || !reg.known[d.path].Added)
 	}
-	for _, d := range s.diskList() {
-		if was := s.registry[d.path]; was.Unmapped && d.present() {
+	for _, d := range reg.disks.all() {
+		if was := reg.known[d.path]; was.Unmapped && d.present() {
 			was.Unmapped = false
-			s.registry[d.path] = was
+			reg.known[d.path] = was
 		}
 		if !spent(d) {
 			continue
 		}
 		if d.present() {
-			_ = d.pruneState(func(string) bool { return false })
+			_ = reg.pruneState(d, func(string) bool { return false })
 			// Only empty folders go, so anything else stays.
-			_, _, _ = d.fs.Remove(d.stateDir()), d.fs.Remove(d.dir), d.fs.Remove(d.label())
-			if d.path == s.defaultDisk() {
+			_, _, _ = d.fs.Remove(reg.stateDirOn(d)), d.fs.Remove(d.dir), d.fs.Remove(d.label())
+			if d.path == reg.defaultDisk() {
 				_ = d.fs.Remove(d.path)
 			}
 		}
-		s.log.Info("a disk holds nothing that the node needs, and is forgotten", "disk", d.path)
-		delete(s.registry, d.path)
-		s.disks.Store(new(slices.DeleteFunc(slices.Clone(s.diskList()), func(other *disk) bool { return other == d })))
+		reg.log.Info("a disk holds nothing that the node needs, and is forgotten", "disk", d.path)
+		delete(reg.known, d.path)
+		reg.disks.list.Store(new(slices.DeleteFunc(slices.Clone(reg.disks.all()), func(other *disk) bool { return other == d })))
 	}
-	return errors.Join(err, s.saveRegistry())
+	return errors.Join(err, reg.save())
 }

@@ -84,7 +84,7 @@ func TestAnEmptyFolderIsUsedOnlyOnceItIsAdopted(t *testing.T) {
 	check(t, n.settle())
 	expect(t, "state", n.stateOf("/disks/a"), Empty)
 	expect(t, "entries", len(must(fs.List("/disks/a"))(t)), 0)
-	check(t, n.Adopt())
+	check(t, n.Registry.Adopt())
 	expect(t, "state", n.stateOf("/disks/a"), Working)
 }
 
@@ -108,8 +108,8 @@ func TestDisksMayChangePlaces(t *testing.T) {
 
 func TestADiskIsAddedAndAnotherRemovedWhileTheNodeRuns(t *testing.T) {
 	n, fs := filled(t)
-	check(t, n.AddDisk("/disks/c"))
-	check(t, n.RemoveDisk("/disks/a"))
+	check(t, n.Registry.AddDisk("/disks/c"))
+	check(t, n.Registry.RemoveDisk("/disks/a"))
 	check(t, n.settle())
 	check(t, fs.RemoveAll("/disks/a"))
 	n.config.Disks = []string{"/disks/b"}
@@ -172,7 +172,7 @@ func TestACopyOfANodeLeavesTheOriginalsDisksAlone(t *testing.T) {
 		expect(t, "the copy's shards", len(twin.listed()), 1)
 		twin.drop(name)
 		check(t, twin.Reclaim(t.Context(), true))
-		expect(t, "the copy's disks", len(twin.diskList()), 1)
+		expect(t, "the copy's disks", len(twin.disks.all()), 1)
 		n.expectAll()
 	}
 }
@@ -187,21 +187,21 @@ func TestANewDiskThatCannotBeWrittenToSaysSo(t *testing.T) {
 		}
 		return nil
 	})
-	expect(t, "refused", n.Adopt() != nil, true)
+	expect(t, "refused", n.Registry.Adopt() != nil, true)
 	n.touched()
 	expect(t, "reported", strings.Contains(n.problemOf("/disks/a"), "cannot write"), true)
 	n.setFault(nil)
-	check(t, n.Adopt())
+	check(t, n.Registry.Adopt())
 	expect(t, "state", n.stateOf("/disks/a"), Working)
 }
 
 func TestANewDiskInPlaceOfOneThatWasRemovedIsUsed(t *testing.T) {
 	n, fs := filled(t)
-	check(t, errors.Join(n.RemoveDisk("/disks/a"), n.settle(), n.Adopt()))
+	check(t, errors.Join(n.Registry.RemoveDisk("/disks/a"), n.settle(), n.Registry.Adopt()))
 	expect(t, "the old disk", n.stateOf("/disks/a"), Draining)
 	check(t, errors.Join(fs.RemoveAll("/disks/a"), fs.MkdirAll("/disks/a", 0o700)))
 	n.restartOn(fs)
-	check(t, n.Adopt())
+	check(t, n.Registry.Adopt())
 	n.restartOn(fs)
 	expect(t, "the new disk", n.stateOf("/disks/a"), Working)
 }
@@ -218,7 +218,7 @@ func TestWithTheListOfDisksLostNoneIsTakenForNew(t *testing.T) {
 		expect(t, "without its folder", n.stateOf("/disks/a"), Missing)
 		check(t, fs.MkdirAll("/disks/a", 0o700))
 		n.touched()
-		check(t, n.Adopt())
+		check(t, n.Registry.Adopt())
 		expect(t, "with an empty folder", n.stateOf("/disks/a"), Missing)
 		check(t, errors.Join(fs.Remove("/disks/a"), fs.Rename("/away", "/disks/a")))
 		n.touched()
@@ -252,7 +252,7 @@ func TestALackOfOpenFilesDiscardsNeitherTheMapNorTheListOfDisks(t *testing.T) {
 
 func TestADiskThatWasAddedStaysAnAdditionOnceItIsGiven(t *testing.T) {
 	n := start(t, vfs.NewMem())
-	check(t, n.AddDisk("/disks/a"))
+	check(t, n.Registry.AddDisk("/disks/a"))
 	n.config.Disks = []string{"/disks/a"}
 	n.restartOn(n.config.FS)
 	expect(t, "the first disk", n.stateOf("/data/shards"), Working)
@@ -264,7 +264,7 @@ func TestWithTheDataFolderLostADiskThatIsNotMountedIsNotMade(t *testing.T) {
 	n.config.Disks = append(n.config.Disks, "/disks/new")
 	n.config.Mounts = map[string]string{"/disks/a": "/disks/a", "/disks/new": "/"}
 	n.open()
-	check(t, n.Adopt())
+	check(t, n.Registry.Adopt())
 	expect(t, "the disk that is not mounted", n.stateOf("/disks/a"), Missing)
 	expect(t, "a new one where the last was mounted", n.stateOf("/disks/new"), Working)
 	if _, err := fs.Stat("/disks/a"); err == nil {
@@ -279,7 +279,7 @@ func TestADiskDrainsAlthoughWritesNeverPause(t *testing.T) {
 	n := start(t, vfs.NewMem(), "/disks/a")
 	n.put(10_000)
 	check(t, n.settle())
-	check(t, errors.Join(n.AddDisk("/disks/b"), n.RemoveDisk("/disks/a")))
+	check(t, errors.Join(n.Registry.AddDisk("/disks/b"), n.Registry.RemoveDisk("/disks/a")))
 	n.lastPut.Store(time.Now().Add(time.Hour).UnixNano())
 	m := &mover{s: n.Store, emptied: time.Now().Add(-2 * lingering)}
 	runs, _, err := m.plan()

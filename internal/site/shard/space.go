@@ -44,9 +44,9 @@ type room struct {
 // rooms measures the disks that take new shards. New data stops short of a reserve,
 // without which a full site could not be collected. The reserve in turn leaves
 // half of itself to the node's log and index, without which it could not be read.
-func (s *Store) rooms() map[*disk]room {
+func (ds *diskSet) rooms() map[*disk]room {
 	devices := map[vfs.DeviceID][]*disk{}
-	for _, d := range s.diskList() {
+	for _, d := range ds.all() {
 		if state, _ := d.state(); state == Working {
 			device := d.condition.Load().device
 			devices[device] = append(devices[device], d)
@@ -67,7 +67,7 @@ func (s *Store) rooms() map[*disk]room {
 				reserve := reserveOf(total)
 				r = room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing}
 				d.noteOverrun(usage, r.free)
-				if s.isLoaded() {
+				if ds.isLoaded() {
 					r.squeezed = d.spell.squeezed(r, d.used())
 				}
 			}
@@ -95,13 +95,13 @@ func (d *disk) noteOverrun(usage vfs.DiskUsage, free int64) {
 }
 
 // Space measures the node's disks together.
-func (s *Store) Space() Space { return s.space(s.rooms()) }
+func (s *Store) Space() Space { return s.space(s.disks.rooms()) }
 
 func (s *Store) space(rooms map[*disk]room) Space {
 	// What waits on flash has been promised a place on a disk.
-	space, writing := Space{Used: s.flash.live.Load()}, s.flash.writing.Load()
+	space, writing := Space{Used: s.flash.disk.live.Load()}, s.flash.disk.writing.Load()
 	space.Free, space.Reserve = -space.Used-writing, -space.Used-writing
-	for _, d := range s.diskList() {
+	for _, d := range s.disks.all() {
 		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()
 		space.Free, space.Reserve = space.Free+rooms[d].free, space.Reserve+rooms[d].reserve
 		if r, takes := rooms[d]; takes && (r.squeezed || d.overrun.Load()) {
@@ -118,7 +118,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 		space.Free, space.Reserve = min(space.Free, left-ReserveWithin(limit)), min(space.Reserve, left)
 	}
 	space.Free, space.Reserve = max(space.Free, 0), max(space.Reserve, 0)
-	if s.isLoaded() && s.locations.corrupt.Load() {
+	if s.isLoaded() && s.volumes.locations.corrupt.Load() {
 		space.Failure = "the map of its shards is corrupt; restart the node, which rebuilds it"
 	}
 	return space

@@ -29,7 +29,7 @@ func TestADiskThatSomethingElseFilledIsOverrunUntilItHasRoomAgain(t *testing.T) 
 		{2 * reserve, false}, {reserve, false},
 	} {
 		if !step.overrun { // Shards have taken what has gone.
-			n.diskList()[0].live.Add(int64(fs.left) - int64(step.left))
+			n.disks.all()[0].live.Add(int64(fs.left) - int64(step.left))
 		}
 		if fs.left = step.left; n.Space().Overrun != step.overrun {
 			t.Errorf("step %d: the space is %+v", i, n.Space())
@@ -56,7 +56,7 @@ func TestADiskIsOverrunIfOtherFilesHaveTakenItsRoomAndLeftItsReserve(t *testing.
 		fs := &measured{FS: vfs.NewMem(), total: total, left: uint64(steps[0].left)}
 		n := start(t, fs)
 		for i, step := range steps {
-			n.diskList()[0].live.Store(step.shards)
+			n.disks.all()[0].live.Store(step.shards)
 			if fs.left = uint64(step.left); n.Space().Overrun != step.overrun {
 				t.Errorf("%s, step %d: the space is %+v", name, i, n.Space())
 			}
@@ -76,7 +76,7 @@ func TestARestartRemembersWhatFilledADisk(t *testing.T) {
 		fs := &measured{FS: vfs.NewMem(), total: total, left: uint64(c.leftBefore)}
 		n := start(t, fs)
 		overrun := func(shards int64) bool {
-			n.diskList()[0].live.Store(shards)
+			n.disks.all()[0].live.Store(shards)
 			return n.Space().Overrun
 		}
 		overrun(c.shardsBefore)

@@ -46,18 +46,18 @@ func (p *spell) news() (row spellRow, due bool) {
 
 // noteSpells writes the spells to the map as they change, and so while there is still room for that.
 func (s *Store) noteSpells() (err error) {
-	for _, d := range s.diskList() {
+	for _, d := range s.disks.all() {
 		if row, due := d.spell.news(); due {
-			err = errors.Join(err, s.edit(func(e *edit) { e.set(append(key(keySpell), d.path...), kv.Encode(row)) }))
+			err = errors.Join(err, s.volumes.edit(func(e *edit) { e.set(append(key(keySpell), d.path...), kv.Encode(row)) }))
 		}
 	}
 	return err
 }
 
-func (s *Store) loadSpells(m *locations) error {
+func (ds *diskSet) loadSpells(m *locations) error {
 	return m.scan(key(keySpell), key(keySpell+1), func(k, value []byte) bool {
 		var row spellRow
-		if d := s.diskAt(string(k[1:])); d != nil && kv.Unmarshal(value, &row) == nil {
+		if d := ds.at(string(k[1:])); d != nil && kv.Unmarshal(value, &row) == nil {
 			d.spell.now, d.spell.noted = row, row // Nothing reads them until the store is loaded.
 		}
 		return true

@@ -34,9 +34,9 @@ type staging struct {
 
 // stage returns the memory for a shard's record, or the zero value if there is none.
 // The caller must release it, and so must whoever takes it.
-func (s *Store) stage(n Name, size int64) staged {
-	g, capacity := &s.staging, int64(arenaSize)
-	if !s.native {
+func (g *staging) stage(n Name, size int64, native bool) staged {
+	capacity := int64(arenaSize)
+	if !native {
 		capacity = inMemoryVolume / 4
 	}
 	g.mu.Lock()
@@ -50,7 +50,7 @@ func (s *Store) stage(n Name, size int64) staged {
 			return staged{}
 		}
 		g.open, g.arenas = &arena{users: 1}, g.arenas+1
-		g.open.free, g.open.whole = bufferFor(s.native, capacity)
+		g.open.free, g.open.whole = bufferFor(native, capacity)
 	}
 	own := staged{record: g.open.free[:size:size], arena: g.open, since: time.Now()}
 	g.open.free, g.open.users, g.held[n] = g.open.free[size:], g.open.users+2, own

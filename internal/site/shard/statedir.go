@@ -36,33 +36,33 @@ func StateDirs(files vfs.FS, disks []string, owner string) (dirs []string) {
 	return dirs
 }
 
-func (d *disk) stateDir() string {
-	return d.s.fs.PathJoin(d.label(), lineageDir(d.s.lineage), stateDir)
+func (reg *Registry) stateDirOn(d *disk) string {
+	return reg.fs.PathJoin(d.label(), lineageDir(reg.lineage), stateDir)
 }
 
 // outlastsData reports whether the disk is one that the node was given, and not the default one in its data folder.
 func (d *disk) outlastsData() bool {
-	return d.path != d.s.defaultDisk() || slices.Contains(d.s.cfg.Disks, d.path)
+	return d.path != d.env.defaultDisk() || slices.Contains(d.env.cfg.Disks, d.path)
 }
 
 // HasOwnDisk reports whether a disk that would outlast the data folder takes shards.
-func (s *Store) HasOwnDisk() bool { return len(s.ownDisks()) > 0 }
+func (reg *Registry) HasOwnDisk() bool { return len(reg.ownDisks()) > 0 }
 
 // ownDisks returns those disks. The ones on the command line come first, and are all that a node with an empty data folder knows of.
-func (s *Store) ownDisks() []*disk {
-	return slices.DeleteFunc(slices.Clone(s.diskList()), func(d *disk) bool {
+func (reg *Registry) ownDisks() []*disk {
+	return slices.DeleteFunc(slices.Clone(reg.disks.all()), func(d *disk) bool {
 		state, _ := d.state()
 		return state != Working || !d.outlastsData()
 	})
 }
 
 // StateHomes returns the folders in which the node can keep its copy of the site's state now, the best first.
-func (s *Store) StateHomes(ctx context.Context) (dirs []string) {
-	if s.awaitLoad(ctx) != nil {
+func (reg *Registry) StateHomes(ctx context.Context) (dirs []string) {
+	if reg.awaitLoad(ctx) != nil {
 		return nil
 	}
-	for _, d := range s.ownDisks() {
-		dirs = append(dirs, d.stateDir())
+	for _, d := range reg.ownDisks() {
+		dirs = append(dirs, reg.stateDirOn(d))
 	}
 	return dirs
 }
@@ -75,11 +75,11 @@ type stateWrite struct {
 
 // WriteState does some writing in one of the StateHomes, in its disk's turn. It gives up,
 // but can't call that off, if the disk's writes hang. The disk's status shows a failure.
-func (s *Store) WriteState(ctx context.Context, dir string, background bool, work func() error) error {
-	for _, d := range s.diskList() {
+func (reg *Registry) WriteState(ctx context.Context, dir string, background bool, work func() error) error {
+	for _, d := range reg.disks.all() {
 		if d.present() && strings.HasPrefix(dir, d.label()) {
 			err := d.change(ctx, background, work)
-			s.lastStateWrite.Store(&stateWrite{d, err})
+			reg.lastStateWrite.Store(&stateWrite{d, err})
 			return err
 		}
 	}
@@ -87,22 +87,22 @@ func (s *Store) WriteState(ctx context.Context, dir string, background bool, wor
 }
 
 // PruneState deletes this lineage's files of the site's state, on all disks, but for those to keep.
-func (s *Store) PruneState(keep func(path string) bool) (err error) {
-	for _, d := range s.diskList() {
+func (reg *Registry) PruneState(keep func(path string) bool) (err error) {
+	for _, d := range reg.disks.all() {
 		if state, _ := d.state(); state == Working || state == Draining {
-			err = errors.Join(err, d.pruneState(keep))
+			err = errors.Join(err, reg.pruneState(d, keep))
 		}
 	}
 	return err
 }
 
-func (d *disk) pruneState(keep func(path string) bool) error {
-	names, err := d.fs.List(d.stateDir())
+func (reg *Registry) pruneState(d *disk, keep func(path string) bool) error {
+	names, err := d.fs.List(reg.stateDirOn(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, name := range names {
-		if path := d.fs.PathJoin(d.stateDir(), name); !keep(path) {
+		if path := d.fs.PathJoin(reg.stateDirOn(d), name); !keep(path) {
 			err = errors.Join(err, d.fs.Remove(path))
 		}
 	}

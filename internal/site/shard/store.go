@@ -41,79 +41,84 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Store is a node's shards.
-type Store struct {
+// env is what all parts of a store are given. It has no state of theirs.
+type env struct {
 	cfg Config
 	fs  vfs.FS
 	log *slog.Logger
 	// native says that files are the operating system's, and not simulated.
 	native bool
+	// loaded is closed once Load has succeeded.
+	loaded chan struct{}
+}
 
-	disks atomic.Pointer[[]*disk]
-	flash *disk
-	// flashLimit is how much of flash the shards may take, and is zero without a flash tier.
-	flashLimit, flashUsed atomic.Int64
-	// resting is the bytes of the shards that are Dropped.
-	resting atomic.Int64
-	traffic trafficMeter
+func (e *env) defaultDisk() string { return e.fs.PathJoin(e.cfg.Dir, defaultDir) }
+
+func (e *env) isLoaded() bool {
+	select {
+	case <-e.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *env) awaitLoad(ctx context.Context) error {
+	select {
+	case <-e.loaded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Store is a node's shards.
+type Store struct {
+	*env
+	Registry *Registry
+
+	// Each of these parts uses only those above it.
+	volumes   *volumeSet
+	disks     *diskSet
+	legacy    *legacyShards
+	flash     *flashTier
+	reader    *reader
+	scanner   *scanner
+	reclaimer *reclaimer
+
 	// lastPut is in Unix nanoseconds.
-	lastPut        atomic.Int64
-	lastStateWrite atomic.Pointer[stateWrite]
-
-	// loaded is closed once locations and lineage are set.
-	loaded    chan struct{}
-	locations *locations
-	lineage   uint64
-	puts      singleflight.Group
-	watch     watch
-	windows   windows
-	staging   staging
-	// toCache holds what was read and waits to be written to flash. What doesn't fit is not cached.
-	toCache chan cacheable
-	caching atomic.Int64
+	lastPut atomic.Int64
+	puts    singleflight.Group
+	staging staging
 	// wake has the mover look for work, and wakeTidy has space freed.
 	wake, wakeTidy chan struct{}
-
-	// looking is held to examine or change the set of disks, and guards the next three.
-	looking       sync.Mutex
-	given         []string
-	registry      map[string]registered
-	savedRegistry string
-	// reclaiming is held to free space.
-	reclaiming chan struct{}
-
-	// mu is held to edit the map, and guards the rest. It is locked last.
-	mu      sync.Mutex
-	volumes map[uint64]*volume
-	altered map[*volume]bool
-	// suspects are single shards that Touched has yet to name.
-	suspects []Name
-	// regrouped says that shards have appeared or gone since Touched last said so.
-	regrouped bool
-	// moved says that a shard has moved since the map was last saved.
-	moved bool
-	// destaging is the wait that the mover has yet to take up.
+	// destageMu guards destaging, which is the wait that the mover has yet to take up.
+	destageMu sync.Mutex
 	destaging *destaging
-	// noHoles has the disks whose file systems can't punch holes.
-	noHoles map[*disk]bool
-	// earlier has, for each disk, the folders of other lineages.
-	earlier map[*disk]map[uint64]string
 }
 
 // Open finds the node's disks. It refuses one that is another node's. The store
 // takes and serves shards once Load has succeeded.
 func Open(cfg Config) (*Store, error) {
 	cfg.MapFS = cmp.Or(cfg.MapFS, cfg.FS)
+	e := &env{cfg: cfg, fs: cfg.FS, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), loaded: make(chan struct{})}
+	volumes := &volumeSet{env: e, byID: map[uint64]*volume{}, altered: map[*volume]bool{}, noHoles: map[*disk]bool{}}
+	diskAt := func(path string) *disk { return newDisk(e, volumes, path) }
 	s := &Store{
-		cfg: cfg, fs: cfg.FS, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		loaded: make(chan struct{}), toCache: make(chan cacheable, cacheBacklog), wake: make(chan struct{}, 1),
-		wakeTidy: make(chan struct{}, 1), reclaiming: make(chan struct{}, 1),
-		volumes: map[uint64]*volume{}, altered: map[*volume]bool{}, noHoles: map[*disk]bool{}, earlier: map[*disk]map[uint64]string{},
+		env: e, volumes: volumes, disks: &diskSet{env: e}, staging: staging{held: map[Name]staged{}},
+		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1),
 	}
-	s.windows.held, s.staging.held = map[place][]*window{}, map[Name]staged{}
-	s.flash = s.newDisk(s.fs.PathJoin(cfg.Dir, flashDir))
-	s.flash.flash = true
-	if err := s.openDisks(); err != nil {
+	s.legacy = &legacyShards{env: e, disks: s.disks, volumes: volumes}
+	s.flash = &flashTier{
+		env: e, disk: diskAt(e.fs.PathJoin(cfg.Dir, flashDir)), disks: s.disks, volumes: volumes,
+		wakeTidier: s.wakeTidier, toCache: make(chan cacheable, cacheBacklog),
+	}
+	s.flash.disk.flash = true
+	s.reader = &reader{env: e, volumes: volumes, flash: s.flash, legacy: s.legacy, windows: windows{held: map[place][]*window{}}}
+	s.scanner = &scanner{env: e, volumes: volumes, legacy: s.legacy, reader: s.reader}
+	s.reclaimer = &reclaimer{env: e, volumes: volumes, flash: s.flash, turn: make(chan struct{}, 1)}
+	s.Registry = &Registry{env: e, disks: s.disks, newDisk: diskAt, contents: s.scanner}
+	if err := s.Registry.open(); err != nil {
 		return nil, err
 	}
 	dir, err := s.fs.OpenDir(cfg.Dir)
@@ -124,24 +129,6 @@ func Open(cfg Config) (*Store, error) {
 	return s, dir.Close()
 }
 
-func (s *Store) isLoaded() bool {
-	select {
-	case <-s.loaded:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *Store) awaitLoad(ctx context.Context) error {
-	select {
-	case <-s.loaded:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // Run moves shards to where they belong and frees space, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	if s.awaitLoad(ctx) != nil {
@@ -149,7 +136,7 @@ func (s *Store) Run(ctx context.Context) {
 	}
 	var loops sync.WaitGroup
 	loops.Go(func() { s.moveForever(ctx) })
-	loops.Go(func() { s.cacheForever(ctx) })
+	loops.Go(func() { s.flash.cacheForever(ctx) })
 	loops.Go(func() { s.tidyForever(ctx) })
 	loops.Go(func() { s.pulseForever(ctx) })
 	loops.Wait()
@@ -157,17 +144,17 @@ func (s *Store) Run(ctx context.Context) {
 
 // Close releases the store's files. Run and Load must have returned.
 func (s *Store) Close() error {
-	s.watch.stop()
-	if s.locations == nil {
+	s.volumes.watch.stop()
+	if s.volumes.locations == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
 	_ = s.noteSpells() // The next start can do with an older note.
-	if s.locations.unsaved.Load() {
-		_ = s.locations.save(ctx) // It only spares the next start some reading.
+	if s.volumes.locations.unsaved.Load() {
+		_ = s.volumes.locations.save(ctx) // It only spares the next start some reading.
 	}
-	return s.locations.close()
+	return s.volumes.locations.close()
 }
 
 // Put stores a shard, and returns once it would survive a power cut. A request
@@ -184,14 +171,14 @@ func (s *Store) Put(n Name, label Label, data []byte, how Handling) error {
 }
 
 func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
-	if found, err := s.locations.find(n); err != nil {
+	if found, err := s.volumes.locations.find(n); err != nil {
 		return fmt.Errorf("%w: %w", ErrFull, err)
-	} else if found != nil && s.diskOf(found.Home) != nil {
+	} else if found != nil && s.volumes.diskOf(found.Home) != nil {
 		return nil
 	} else if found != nil {
 		return fmt.Errorf("shard %s is stored already, on a disk that is away", n)
 	}
-	size, rooms := uint32(len(data)), s.rooms()
+	size, rooms := uint32(len(data)), s.disks.rooms()
 	if space := s.space(rooms); !space.Takes(size, how.Reserve) || how.StandIn && !space.FitsBesideKept(size) {
 		return fmt.Errorf("%w: %s", ErrFull, cmp.Or(space.Failure, "it is full"))
 	}
@@ -199,13 +186,13 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 	n.sumPages(sums, data)
 	r.cold = how.Cold || how.Background
 	s.lastPut.Store(time.Now().UnixNano())
-	if !how.Background && s.flashTakes(FileSize(size)) && s.putOnFlash(r) == nil {
+	if !how.Background && s.flash.takes(FileSize(size)) && s.putOnFlash(r) == nil {
 		return nil
 	}
 	err := errors.New("it is full")
 	for d := choose(rooms, FileSize(size)); d != nil; d = choose(rooms, FileSize(size)) {
 		if err = d.put(r, how); err == nil {
-			s.cacheMetadata(r.header, data)
+			s.flash.cacheMetadata(r.header, data)
 			return nil
 		}
 		delete(rooms, d)
@@ -224,39 +211,17 @@ func (d *disk) put(r *record, how Handling) error {
 }
 
 func (s *Store) putOnFlash(r *record) error {
-	if own := s.stage(r.name, FileSize(r.size)); own.arena != nil {
+	if own := s.staging.stage(r.name, FileSize(r.size), s.native); own.arena != nil {
 		defer s.staging.release(own)
 		join(own.record, r.parts)
 		r = &record{header: r.header, parts: [][]byte{own.record}}
 	}
-	if err := s.flash.appenders[shards].append(r); err != nil {
+	if err := s.flash.disk.appenders[shards].append(r); err != nil {
 		s.staging.release(s.staging.take(r.name))
 		return err
 	}
-	if s.flash.live.Load() >= min(runSize, s.flashLimit.Load()/2) {
+	if s.flash.disk.live.Load() >= min(runSize, s.flash.disk.limit.Load()/2) {
 		wait.Wake(s.wake)
 	}
 	return nil
-}
-
-// diskOf returns the disk that has a place, or nil.
-func (s *Store) diskOf(at place) *disk {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if v := s.volumes[at.Volume]; v != nil {
-		return v.disk
-	}
-	return nil
-}
-
-// volumesWhere calls match under the store's lock.
-func (s *Store) volumesWhere(match func(*volume) bool) (found []*volume) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, v := range s.volumes {
-		if match(v) {
-			found = append(found, v)
-		}
-	}
-	return found
 }

@@ -110,7 +110,7 @@ func TestAStartReadsNothingFromVolumesThatTheMapKnows(t *testing.T) {
 
 func TestShardsThatArriveDuringASyncShareTheNext(t *testing.T) {
 	n := start(t, vfs.NewMem(), "/disks/a")
-	a := &n.diskList()[0].appenders[shards]
+	a := &n.disks.all()[0].appenders[shards]
 	a.turn <- struct{}{}
 	var puts sync.WaitGroup
 	for range 20 {
@@ -253,7 +253,7 @@ func TestDroppedShardsRestUntilTheyTakeTooMuchOrAreCalledIn(t *testing.T) {
 	expect(t, "used", n.Space().Used, 41*FileSize(10_000))
 	n.drop(names...)
 	check(t, n.Reclaim(t.Context(), true))
-	expect(t, "files", len(must(n.fs.List(n.diskList()[0].dir))(t)), 0)
+	expect(t, "files", len(must(n.fs.List(n.disks.all()[0].dir))(t)), 0)
 }
 
 func TestAFailedWriteGoesToAnotherDisk(t *testing.T) {

@@ -41,7 +41,7 @@ func (m *trafficMeter) count(w Want, found *entry, background bool) {
 
 // Traffic returns the reads that someone waited for, and the others. It leaves out checks for rot.
 func (s *Store) Traffic() (requests, upkeep Traffic) {
-	s.traffic.mu.Lock()
-	defer s.traffic.mu.Unlock()
-	return s.traffic.requests, s.traffic.upkeep
+	s.reader.traffic.mu.Lock()
+	defer s.reader.traffic.mu.Unlock()
+	return s.reader.traffic.requests, s.reader.traffic.upkeep
 }

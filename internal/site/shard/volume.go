@@ -16,7 +16,7 @@ import (
 
 const volumeSuffix = ".vol"
 
-// volume is one file of records. Store.mu guards its fields.
+// volume is one file of records. volumeSet.mu guards its fields.
 type volume struct {
 	id uint64
 	volumeRow
@@ -34,7 +34,7 @@ type volume struct {
 	alteration alteration
 
 	// changing is held while this process changes the file and takes its new stamp.
-	// It is locked before Store.mu.
+	// It is locked before volumeSet.mu.
 	changing sync.Mutex
 }
 
@@ -111,10 +111,10 @@ func stampOf(info fs.FileInfo) fileStamp {
 }
 
 // distrust has v's shards read before anything more relies on them.
-func (s *Store) distrust(v *volume) {
-	_ = s.edit(func(e *edit) { // If the map can't be written, the stamp in it is wrong anyway.
+func (vs *volumeSet) distrust(v *volume) {
+	_ = vs.edit(func(e *edit) { // If the map can't be written, the stamp in it is wrong anyway.
 		v.alteration, v.sealed, v.Spoiled, e.changed[v] = unreported, true, true, true
-		s.altered[v] = true
+		vs.altered[v] = true
 	})
 }
 
@@ -122,18 +122,18 @@ func (s *Store) distrust(v *volume) {
 var errTampered = errors.New("someone else has changed the volume")
 
 // compare distrusts v unless its file on d is as this node left it. The caller holds v.changing.
-func (s *Store) compare(v *volume, d *disk) error {
-	info, err := s.fs.Stat(d.volumePath(v.id))
-	s.mu.Lock()
+func (vs *volumeSet) compare(v *volume, d *disk) error {
+	info, err := vs.fs.Stat(d.volumePath(v.id))
+	vs.mu.Lock()
 	same := err == nil && stampOf(info) == v.Stamp
 	if err == nil {
 		v.Stamp = stampOf(info)
 	}
-	s.mu.Unlock()
+	vs.mu.Unlock()
 	if same {
 		return nil
 	}
-	s.distrust(v)
+	vs.distrust(v)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errTampered, err)
 	}
@@ -142,18 +142,18 @@ func (s *Store) compare(v *volume, d *disk) error {
 
 // change runs f on v's file, and takes what it does for this node's own work.
 // Then it syncs the file, if asked to.
-func (s *Store) change(v *volume, d *disk, sync bool, f func(vfs.File) error) error {
+func (vs *volumeSet) change(v *volume, d *disk, sync bool, f func(vfs.File) error) error {
 	v.changing.Lock()
-	s.mu.Lock()
+	vs.mu.Lock()
 	isNew := v.appending && v.Length == 0
-	s.mu.Unlock()
+	vs.mu.Unlock()
 	var file vfs.File
 	var err error
 	if !isNew {
-		err = s.compare(v, d)
+		err = vs.compare(v, d)
 	}
 	if err == nil {
-		file, err = s.fs.OpenReadWrite(d.volumePath(v.id), vfs.WriteCategoryUnspecified)
+		file, err = vs.fs.OpenReadWrite(d.volumePath(v.id), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {
 		v.changing.Unlock()
@@ -162,16 +162,16 @@ func (s *Store) change(v *volume, d *disk, sync bool, f func(vfs.File) error) er
 	err = f(file)
 	info, statErr := file.Stat()
 	if statErr == nil {
-		s.mu.Lock()
+		vs.mu.Lock()
 		v.Stamp = stampOf(info)
-		s.mu.Unlock()
+		vs.mu.Unlock()
 	}
 	v.changing.Unlock()
 	if err = errors.Join(err, statErr); err == nil && sync {
 		err = file.SyncData()
 	}
 	if err == nil && isNew {
-		err = vfsutil.SyncDir(s.fs, d.dir)
+		err = vfsutil.SyncDir(vs.fs, d.dir)
 	}
-	return errors.Join(err, s.watch.ignoring(volumeFile(v.id), file.Close))
+	return errors.Join(err, vs.watch.ignoring(volumeFile(v.id), file.Close))
 }

@@ -59,9 +59,9 @@ func (w *window) span() span { return span{w.at.Offset, w.at.Offset + int64(w.pa
 func (w *window) has(r pack.Range) bool { return w.part.Offset <= r.Offset && r.End() <= w.part.End() }
 
 // readThroughWindows serves a piece from windows, with at most one read. Those who want the same bytes share it.
-func (s *Store) readThroughWindows(ctx context.Context, d *disk, h header, p piece, exact bool, into *Reading) error {
-	sources := s.openWindows(d, h, p, exact)
-	defer s.release(sources...)
+func (rd *reader) readThroughWindows(ctx context.Context, d *disk, h header, p piece, exact bool, into *Reading) error {
+	sources := rd.openWindows(d, h, p, exact)
+	defer rd.release(sources...)
 	for first, last := 0, 0; first < len(sources); first = last {
 		w := sources[first]
 		for last < len(sources) && sources[last] == w {
@@ -81,8 +81,8 @@ func (s *Store) readThroughWindows(ctx context.Context, d *disk, h header, p pie
 }
 
 // openWindows returns a window for each range of a piece, and starts to read one for those that none has.
-func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
-	ws, section := &s.windows, place{Volume: p.volume, Offset: p.start + int64(p.section())*sectionSize}
+func (rd *reader) openWindows(d *disk, h header, p piece, exact bool) []*window {
+	ws, section := &rd.windows, place{Volume: p.volume, Offset: p.start + int64(p.section())*sectionSize}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	sources, fresh := make([]*window, len(p.ranges)), &window{name: h.name, section: section, readers: 1}
@@ -109,7 +109,7 @@ func (s *Store) openWindows(d *disk, h header, p piece, exact bool) []*window {
 		fresh.part, fresh.content = windowFor(h, lacking, exact, frames)
 		fresh.at, fresh.ready = place{Volume: p.volume, Offset: p.start + int64(fresh.part.Offset)}, make(chan struct{})
 		ws.held[section] = append(ws.held[section], fresh)
-		go s.fill(d, fresh, exact)
+		go rd.fill(d, fresh, exact)
 	}
 	return sources
 }
@@ -136,13 +136,13 @@ func (ws *windows) forget(w *window) {
 }
 
 // fill reads a window, whether or not its first reader goes on waiting.
-func (s *Store) fill(d *disk, wanted *window, exact bool) {
+func (rd *reader) fill(d *disk, wanted *window, exact bool) {
 	run := []*window{wanted}
 	if !exact && wanted.content == wasRead {
-		run = s.guessAround(d, wanted)
+		run = rd.guessAround(d, wanted)
 	}
-	defer s.release(run...)
-	x, err := s.fetchInTurn(context.Background(), d, wanted.at.Volume, span{run[0].span().from, run[len(run)-1].span().to}, false, true)
+	defer rd.release(run...)
+	x, err := rd.fetchInTurn(context.Background(), d, wanted.at.Volume, span{run[0].span().from, run[len(run)-1].span().to}, false, true)
 	if err != nil || len(run) == 1 && cap(x.whole) <= len(x.data)*5/4 {
 		for _, w := range run {
 			w.extent, w.err = x, err
@@ -153,7 +153,7 @@ func (s *Store) fill(d *disk, wanted *window, exact bool) {
 		}
 		buffer.Put(x.whole)
 	}
-	ws := &s.windows
+	ws := &rd.windows
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	for _, w := range run {
@@ -173,8 +173,8 @@ func (x extent) copyOf(pages span) extent {
 	return extent{data: own, whole: own, from: pages.from, bad: bad, sought: x.sought}
 }
 
-func (s *Store) release(used ...*window) {
-	ws := &s.windows
+func (rd *reader) release(used ...*window) {
+	ws := &rd.windows
 	ws.mu.Lock()
 	ws.used = time.Now()
 	for _, w := range used {
@@ -184,13 +184,13 @@ func (s *Store) release(used ...*window) {
 	crowded := ws.size > buffer.Budget[int64](windowMemory)
 	ws.mu.Unlock()
 	if crowded {
-		s.expireWindows()
+		rd.expireWindows()
 	}
 }
 
 // expireWindows gives up the windows that have not been used lately, and those that don't fit.
-func (s *Store) expireWindows() {
-	ws := &s.windows
+func (rd *reader) expireWindows() {
+	ws := &rd.windows
 	var idle []*window
 	ws.mu.Lock()
 	for _, section := range ws.held {
@@ -213,7 +213,7 @@ func (s *Store) expireWindows() {
 	ws.mu.Unlock()
 	for _, w := range expired {
 		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {
-			s.cacheOnFlash(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
+			rd.flash.cache(&record{header: header{name: w.name}, part: &w.part}, w.content, w.cut(w.at.Offset, int64(w.part.Length)))
 		}
 		buffer.Put(w.whole)
 	}

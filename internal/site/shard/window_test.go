@@ -24,9 +24,9 @@ func (n *node) readsExactly(name Name, ranges ...pack.Range) bool {
 }
 
 func (n *node) windowBytes() (total uint32) {
-	n.windows.mu.Lock()
-	defer n.windows.mu.Unlock()
-	for _, section := range n.windows.held {
+	n.reader.windows.mu.Lock()
+	defer n.reader.windows.mu.Unlock()
+	for _, section := range n.reader.windows.held {
 		for _, w := range section {
 			total += w.part.Length
 		}
@@ -68,7 +68,7 @@ func TestOverlappingWindowsAndExcerptsGiveTheShardsBytes(t *testing.T) {
 		n := start(t, vfs.NewMem(), "/disks/a")
 		name := n.put(rapid.SampledFrom([]int{3 * PageSize, 200_000, sectionSize + 100_000}).Draw(t, "size"))
 		check(t, n.settle())
-		n.forgetCopies(name, true)
+		n.volumes.forgetCopies(name, true)
 		for range 6 {
 			var reads sync.WaitGroup
 			var right [3]bool

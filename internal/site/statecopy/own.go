@@ -98,7 +98,7 @@ func (o *ownCopy) giveUp(f *file) {
 }
 
 func (o *ownCopy) readiness(at consensus.Position) readiness {
-	if !o.Shards.HasOwnDisk() {
+	if !o.Shards.Registry.HasOwnDisk() {
 		return unable
 	}
 	o.mu.Lock()
@@ -158,7 +158,7 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 		o.changes.saved(at, first)
 	}
 	if err == nil && first {
-		o.complain("can't delete an old copy of the site's state", o.Shards.PruneState(func(path string) bool { return path == f.Path() || statefile.IsDraft(path) }))
+		o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool { return path == f.Path() || statefile.IsDraft(path) }))
 	}
 	o.complain("can't add to the copy of the site's state on a disk", err)
 	return err
@@ -178,7 +178,7 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 	var retry time.Time
 	var tried string
 	for ok := true; ok; ok = wait.Nap(ctx, lag, o.wake) {
-		homes := o.Shards.StateHomes(ctx)
+		homes := o.Shards.Registry.StateHomes(ctx)
 		o.mu.Lock()
 		if o.expected.IsZero() {
 			o.expected = time.Now().Add(basePatience)
@@ -209,13 +209,13 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 
 // begin writes a base. It returns nil if it can't.
 func (o *ownCopy) begin(dir string) *file {
-	o.complain("can't delete an old copy of the site's state", o.Shards.PruneState(func(path string) bool { return !statefile.IsDraft(path) }))
+	o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool { return !statefile.IsDraft(path) }))
 	o.changes.hold()
 	f := &file{dir: dir, begun: time.Now()}
 	var err error
 	o.Group.Look(func(r kv.Reader) {
 		turn := func(background bool, work func() error) error {
-			return o.Shards.WriteState(o.life, dir, background, work)
+			return o.Shards.Registry.WriteState(o.life, dir, background, work)
 		}
 		f.at = consensus.StampOf(r)
 		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, r.Scan(nil, nil))

@@ -76,7 +76,7 @@ func (c *Copies) Settle(ctx context.Context) error { return c.SettleUpTo(ctx, c.
 // SettleUpTo is Settle for a position that this node has applied.
 func (c *Copies) SettleUpTo(ctx context.Context, at consensus.Position) error {
 	view := c.Roster.View()
-	if c.settled.Load() >= at || !c.Shards.HasOwnDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
+	if c.settled.Load() >= at || !c.Shards.Registry.HasOwnDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
 		return nil
 	}
 	// Any node can lead a round. They all ask the site's leader, so that they share its rounds.

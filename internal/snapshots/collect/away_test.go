@@ -45,7 +45,7 @@ func (s *site) addDisks() {
 	s.tb.Helper()
 	for _, n := range s.Nodes {
 		meshtest.Must(s.tb, vfsutil.MakeDir(n.FS, "/second"))
-		meshtest.Must(s.tb, s.node(n).Store.Keeper.Shards.AddDisk("/second"))
+		meshtest.Must(s.tb, s.node(n).Store.Keeper.Shards.Registry.AddDisk("/second"))
 	}
 }
 

@@ -1,0 +1,54 @@
+package shard
+
+import "fmt"
+
+// DiskStatus describes one of a node's disks.
+type DiskStatus struct {
+	Path  string
+	State State
+	// Problem says what is wrong, and what to do. A disk that works may have one too.
+	Problem    string
+	Used, Free int64
+	// Flash marks the tier under the data folder. Used is its cache and what waits for a disk.
+	Flash bool
+	// Spindle says that the disk is taken to be slow to seek.
+	Spindle bool
+	// Unneeded says of a disk that is away that no pack has a shard on it any more, so that its return would mend nothing.
+	Unneeded bool
+	// Earlier has, by lineage, the folders with shards from the site's other lineages.
+	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
+}
+
+func (reg *Registry) describe() (status []DiskStatus) {
+	rooms := reg.disks.rooms()
+	for _, d := range reg.disks.all() {
+		state, problem := d.state()
+		if last := d.unread.Load(); problem == "" && last != nil {
+			problem = fmt.Sprintf("a file of shards cannot be read: %v", last.err)
+		}
+		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
+			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
+		}
+		if last := reg.lastStateWrite.Load(); problem == "" && last != nil && last.disk == d && last.err != nil {
+			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
+		}
+		earlier := *d.earlier.Load()
+		if others := firstFolder(earlier); problem == "" && others != "" {
+			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
+				"if you miss no backup from that time, delete it to get the room back", others)
+		}
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), Earlier: earlier})
+	}
+	return status
+}
+
+// Disks describes each disk.
+func (s *Store) Disks() []DiskStatus {
+	status := s.Registry.describe()
+	if s.flash.disk.limit.Load() > 0 {
+		state, problem := s.flash.disk.state()
+		used := s.volumes.flashUsed.Load()
+		status = append(status, DiskStatus{Path: s.flash.disk.path, State: state, Problem: problem, Used: used, Free: max(s.flash.disk.limit.Load()-used, 0), Flash: true})
+	}
+	return status
+}
