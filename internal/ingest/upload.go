@@ -55,7 +55,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 		return nil, err
 	}
 	began := time.Now()
-	lacking, err := in.Store.LackingFor(ctx, req.Key, blocks)
+	lacking, kept, err := in.Store.LackingFor(ctx, req.Key, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	}
 	endExpansion()
 	in.Meter.ChargeOffers(ctx, size.Backup)
-	if err := cmp.Or(staged.Wait(ctx), bill.wait()); err != nil {
+	if err := cmp.Or(staged.Wait(ctx), bill.wait(), kept()); err != nil {
 		return nil, err
 	}
 	times := &in.uploadTimes

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -45,6 +46,10 @@ func (h *hardware) watch() {
 	point.Named = func(name [32]byte, data []byte) { h.watcher.Named(name, data) }
 	point.Sealed = func(id [16]byte, entries any) { h.watcher.Sealed(id, entries.([]pack.Entry)) }
 	point.Opened = func(group any) { h.running[process.Current()].group = group.(*consensus.Group) }
+	point.Uploading = func(key [16]byte) func(any) {
+		receipt := h.watcher.Uploading(h.running[process.Current()].site.index, key)
+		return func(names any) { receipt(names.([]chunk.Name)) }
+	}
 	point.Applied = func(state any, position, term uint64, data []byte, kind string) {
 		if at := h.running[process.Current()].site; !at.twin {
 			h.watcher.Applied(at.index, state.(kv.Reader), position, term, data, kind)
@@ -116,7 +121,7 @@ func (h *hardware) Files(dir string) (files []drill.File) {
 
 func (h *hardware) Limit(dir string, free int64) error {
 	volume := h.Volume(dir)
-	volume.Capacity = volume.Used() + free
+	volume.Capacity, h.watcher.Filled = volume.Used()+free, true
 	return nil
 }
 

@@ -35,6 +35,7 @@ func profiles() []profile {
 		{"grey", 0, grey},
 		{"parity", 0, parity},
 		{"latecomers", 0, latecomers},
+		{"reliance", 0, reliance},
 		{"flash", 0, flash},
 		{"locks", 0, locks},
 		{"failures", 0, failures},
@@ -131,6 +132,15 @@ func latecomers(d dice, p *Plan) {
 	p.Focus = []string{"collect"}
 	p.Operations, p.Moves = []string{"revive", "revive-elsewhere", "forget", "gc"}, []string{"status"}
 	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(40, "pause-host", "late-messages", "overtake", "starve"), "lag", "keep-pending")
+}
+
+// reliance has backups reuse garbage and stand still, while collections pass them and nodes are away.
+func reliance(d dice, p *Plan) {
+	small(d, p, 1)
+	p.Nodes, p.Trash, p.Slowness, p.Disturbers = pick(d, 3, 4), []time.Duration{0}, 1, 2
+	p.Focus = []string{"front"}
+	p.Operations, p.Moves = []string{"revive", "rotate", "forget", "gc"}, []string{"status"}
+	p.Faults, p.Disturbances = d.some(50, "kill"), append(d.some(40, "pause-host", "freeze", "crash", "late-messages"), "lag")
 }
 
 // flash has sites lose every data folder, while they confirm, hold, forget and collect.

@@ -27,6 +27,7 @@ const (
 	byKey      = "gp" // key -> Pin
 	bySnapshot = "gs" // snapshot, key -> nothing
 	traces     = "gt" // key -> Trace
+	reliances  = "gr" // key, pack / rowPacks -> packtable.Bits
 )
 
 // Pin is one lease.
@@ -36,9 +37,9 @@ type Pin struct {
 	Snapshot record.ID
 	// Since is where the pin began. A renewal moves Renewed, and Since only if it asks to.
 	Since, Renewed consensus.Position
-	// Nodes is set for a backup that relies only on its base and its own uploads. It is how many nodes the site had
-	// at its start. As long as those can say which packs it relies on, it keeps no others.
-	Nodes int `cbor:",omitempty"`
+	// Accounted is set for a backup that relies only on its base and its own uploads.
+	// Of the packs from before its start, it keeps only those that Rely has recorded.
+	Accounted bool `cbor:",omitempty"`
 }
 
 func pinKey(key record.Key) []byte { return slices.Concat([]byte(byKey), key[:]) }
@@ -50,9 +51,9 @@ func Set(tx kv.Tx, at consensus.Position, key record.Key, snapshot record.ID) {
 	renew(tx, at, &Pin{Key: key, Snapshot: snapshot})
 }
 
-// SetAccounted is Set for a pin that has Nodes, unless it is open already.
+// SetAccounted is Set for a pin that is Accounted, unless it is open already.
 func SetAccounted(tx kv.Tx, at consensus.Position, key record.Key, snapshot record.ID) {
-	renew(tx, at, &Pin{Key: key, Snapshot: snapshot, Nodes: len(consensus.MembersOf(tx))})
+	renew(tx, at, &Pin{Key: key, Snapshot: snapshot, Accounted: true})
 }
 
 // IsOpen reports whether the pin is open.
@@ -64,7 +65,7 @@ func IsOpen(r kv.Reader, key record.Key) bool {
 func renew(tx kv.Tx, at consensus.Position, asked *Pin) {
 	p, open := kv.Load[Pin](tx, pinKey(asked.Key))
 	if !open {
-		p = Pin{Key: asked.Key, Since: at, Nodes: asked.Nodes}
+		p = Pin{Key: asked.Key, Since: at, Accounted: asked.Accounted}
 	}
 	if !asked.Snapshot.IsZero() {
 		tx.Delete(p.snapshotKey())
@@ -80,6 +81,9 @@ func Clear(tx kv.Tx, key record.Key) {
 	if p, open := kv.Load[Pin](tx, pinKey(key)); open {
 		tx.Delete(p.snapshotKey())
 		tx.Delete(pinKey(key))
+		for row := range kv.Prefix(tx, rowsOf(key)) {
+			tx.Delete(row)
+		}
 	}
 }
 
@@ -145,7 +149,9 @@ func ending(kind string, leave tracer) consensus.Command[[]Pin, rpc.Empty] {
 }
 
 // Commands returns what the Raft group must know to apply.
-func Commands() []consensus.AnyCommand { return []consensus.AnyCommand{Renew, End, Extend, Finish} }
+func Commands() []consensus.AnyCommand {
+	return []consensus.AnyCommand{Renew, End, Extend, Finish, Rely}
+}
 
 // Expire revokes abandoned pins whenever this node leads, until ctx ends.
 func Expire(ctx context.Context, group *consensus.Group) {

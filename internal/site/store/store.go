@@ -69,13 +69,12 @@ type Store struct {
 	// Scheduler is shared by all that computes on the store's chunks.
 	*cpu.Scheduler
 
-	writer   writer
-	written  writeMeter
-	nodes    nodeCache
-	places   places
-	shapes   atomic.Pointer[shapeList]
-	reliance reliance
-	wanted   chan chunk.Name
+	writer  writer
+	written writeMeter
+	nodes   nodeCache
+	places  places
+	shapes  atomic.Pointer[shapeList]
+	wanted  chan chunk.Name
 	// Patient reviews wait for every node.
 	quickReviews, patientReviews reviews
 	// busy is when a caller last wrote or read, in Unix nanoseconds.
@@ -150,7 +149,6 @@ func Open(cfg Config) (*Store, error) {
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.SettleUpTo, Log: cfg.Log,
 	})
 	s.life, s.end = context.WithCancel(context.Background())
-	askReliance.Handle(cfg.Mux, s.reportReliance)
 	tellPlaces.Handle(cfg.Mux, s.places.noteTold)
 	opened.Store(true)
 	return s, nil

@@ -112,8 +112,10 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	}
 	pinned, relied := sentence, map[packtable.Number]bool(nil)
 	if !c.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
-		c.Group.Look(func(r kv.Reader) { pinned = oldestPin(r, sentence) })
-		sentence, relied = c.passPins(ctx, sentence)
+		c.Group.Look(func(r kv.Reader) {
+			pinned = oldestPin(r, sentence)
+			sentence, relied = passPins(r, sentence)
+		})
 	}
 	goes := map[packtable.Number]bool{}
 	c.Group.View(func(r kv.Reader, _ consensus.Position) {
@@ -143,13 +145,15 @@ func oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
 }
 
 // passPins returns the position up to which the pins let condemned packs go, apart from those that are relied on.
-func (c *Collector) passPins(ctx context.Context, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
-	var pins []pin.Pin
-	c.Group.Look(func(r kv.Reader) { pins = pin.All(r) })
-	relied, pins = c.Store.Reliance(ctx, condemned, slices.DeleteFunc(pins, func(p pin.Pin) bool { return p.Since >= condemned }))
-	sentence = condemned
-	for _, p := range pins {
-		sentence = min(sentence, p.Since)
+func passPins(r kv.Reader, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
+	sentence, relied = condemned, map[packtable.Number]bool{}
+	for _, p := range pin.All(r) {
+		if !p.Accounted {
+			sentence = min(sentence, p.Since)
+		}
+	}
+	for n := range pin.ReliedOn(r) {
+		relied[n] = true
 	}
 	return sentence, relied
 }

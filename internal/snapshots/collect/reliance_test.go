@@ -1,11 +1,15 @@
 package collect
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -13,8 +17,14 @@ import (
 
 func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ afresh, restart bool }{
-		"every node knows": {afresh: true}, "a node has forgotten": {afresh: true, restart: true}, "it resumes": {},
+	for name, c := range map[string]struct {
+		resumes bool
+		fault   func(s *site, node int)
+	}{
+		"all nodes are up":       {},
+		"its node is down":       {fault: func(s *site, node int) { s.Kill(node) }},
+		"its node has restarted": {fault: func(s *site, node int) { s.Restart(node); s.awaitHealth() }},
+		"it resumes":             {resumes: true},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
@@ -22,22 +32,49 @@ func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 			s.forget(s.backup(reused), s.backup(other))
 			s.awaitHealth()
 			key, uploader := record.NewKey(), s.Follower()
-			_, err := uploader.Gate.Begin(t.Context(), gate.Opening{Host: "hung", Dataset: "d", Key: key, Afresh: c.afresh})
+			_, err := uploader.Gate.Begin(t.Context(), gate.Opening{Host: "hung", Dataset: "d", Key: key, Afresh: !c.resumes})
 			meshtest.Must(t, err)
 			s.Eventually("an upload that stores nothing", func() bool {
-				lacking, err := uploader.Store.LackingFor(t.Context(), key, block.Build(reused))
-				return err == nil && len(lacking) == 0
+				lacking, kept, err := uploader.Store.LackingFor(t.Context(), key, block.Build(reused))
+				return err == nil && len(lacking) == 0 && kept() == nil
 			})
-			if c.restart {
-				s.Restart(uploader.Index)
-				s.awaitHealth()
+			if c.fault != nil {
+				c.fault(s, uploader.Index)
 			}
 			s.gc()
-			if known := c.afresh && !c.restart; s.stored(reused) < len(reused) || (s.stored(other) == 0) != known {
+			if s.stored(reused) < len(reused) || (s.stored(other) > 0) != c.resumes {
 				t.Errorf("%d chunks that it relies on are left, and %d others", s.stored(reused), s.stored(other))
 			}
 		})
 	}
+}
+
+func TestNoBackupComesToRelyOnACondemnedPack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, early, late, key := startSite(t, options{}), fresh(8), fresh(8), record.NewKey()
+		s.forget(s.backup(early), s.backup(late))
+		_, err := s.Follower().Gate.Begin(t.Context(), gate.Opening{Host: "db", Dataset: "d", Key: key, Afresh: true})
+		meshtest.Must(t, err)
+		rely := func(on []chunk.Chunk) error {
+			_, err := pin.Rely.Propose(t.Context(), s.Leader().Group, &pin.Reliance{Key: key, Packs: []packtable.Number{s.packOf(on[0].Name).Number}})
+			return err
+		}
+		meshtest.Must(t, rely(early))
+		_, err = s.gcAround(stepDrop, func() {
+			meshtest.Must(t, rely(early))
+			if err := rely(late); !errors.Is(err, pin.ErrCondemned) {
+				t.Errorf("just before the drop: %v", err)
+			}
+		})
+		meshtest.Must(t, err)
+		if s.stored(early) < len(early) || s.stored(late) > 0 {
+			t.Errorf("%d chunks that it relies on are left, and %d others", s.stored(early), s.stored(late))
+		}
+		_, err = pin.End.Propose(t.Context(), s.Leader().Group, &[]pin.Pin{{Key: key}})
+		meshtest.Must(t, err)
+		s.gc()
+		s.expectOnly()
+	})
 }
 
 func TestARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t *testing.T) {

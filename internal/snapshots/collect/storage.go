@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
@@ -40,7 +39,6 @@ type packStore interface {
 	ReportMiss(ctx context.Context, root chunk.Name) error
 
 	Condemn(ctx context.Context, packs []packtable.Number) (consensus.Position, error)
-	Reliance(ctx context.Context, condemned consensus.Position, pins []pin.Pin) (map[packtable.Number]bool, []pin.Pin)
 	Pardon(ctx context.Context, packs []packtable.Number, condemned consensus.Position) error
 	Rewrite(ctx context.Context, packs []store.Contents, keep func(chunk.Name) bool, pace func(bytes int)) (uint64, error)
 	ProveEmptied(ctx context.Context, packs []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]store.Emptied, error)

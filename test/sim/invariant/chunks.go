@@ -75,6 +75,7 @@ func (w *Watcher) judgePacks(s *site, packs map[packtable.Number]*packtable.Pack
 	if len(gone) > 0 && kind != packtable.Declare.Kind {
 		w.judgeLoss(s, gone, "has dropped")
 		w.judgeBucketLoss(s, gone, "has dropped")
+		w.judgeUploads(s, gone)
 	}
 }
 

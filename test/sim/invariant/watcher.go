@@ -41,6 +41,8 @@ type Watcher struct {
 
 	// Broken is called at each of them.
 	Broken func()
+	// Filled says that a fault has taken the room of some disk.
+	Filled bool
 
 	machines Machines
 	began    time.Time
@@ -73,6 +75,8 @@ type era struct {
 	begun map[record.Key]time.Time
 	// guards holds the pins that began before their snapshots' release.
 	guards map[record.Key]record.ID
+	// uploads holds what the backups with open pins have uploaded.
+	uploads map[record.Key]*uploads
 	// freed holds the snapshots that have left the catalog, and not come back.
 	freed map[record.ID]bool
 	// left holds when each disk ceased to be a member's.
@@ -166,6 +170,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 		return
 	}
 	s.state, s.judged = after, position
+	s.noteUploaders(kind)
 	w.judgePacks(s, packs, kind)
 	s.noteNodes(before)
 	if after.listing != before.listing {

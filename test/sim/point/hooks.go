@@ -11,6 +11,8 @@ var (
 	Named = func([32]byte, []byte) {}
 	// Sealed is given a pack's ID and its []pack.Entry.
 	Sealed = func([16]byte, any) {}
+	// Uploading is given a backup's key as one of its uploads begins. What it returns is given the []chunk.Name of the receipt.
+	Uploading = func([16]byte) func(any) { return func(any) {} }
 )
 
 // AlwaysIdle keeps the nodes' heartbeats, probes and polling at their idle rates. What waits for a change still wakes at once.
