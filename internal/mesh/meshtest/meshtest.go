@@ -39,6 +39,8 @@ type Options struct {
 	Sites, Nodes int
 	Capacity     int64
 	Commands     func(*catalog.Catalog) []consensus.AnyCommand
+	// Configure is as in consensustest.Options.
+	Configure func(i int, cfg *consensus.Config)
 	// Replacements is as in datapath.Config.
 	Replacements func(context.Context) ([]catalog.Replacement, error)
 	// LockClock is too.
@@ -86,7 +88,7 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 	defer close(started)
 	m := gossiptest.Start(tb, gossiptest.Options{
 		Sites: []string{"a", "b", "c"}[:cmp.Or(o.Sites, 1)], Nodes: o.Nodes,
-		Rules: datapath.WithRules, Commands: o.Commands,
+		Rules: datapath.WithRules, Commands: o.Commands, Configure: o.Configure,
 		Wire: func(gs *gossiptest.Site, n *consensustest.Node) *gossip.Gossip {
 			at := slices.IndexFunc(sites, func(s *Site) bool { return s.Site == gs })
 			if at < 0 {

@@ -86,13 +86,14 @@ func (s *Store) AllDurable(r kv.Reader, packs []packtable.Number) bool {
 // position, and returns the bytes that they took on all disks. It fails with
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
 func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
+	defer s.FreeDropped(ctx)
 	return s.DropBy(ctx, proofs, condemned, func(req *packtable.Dropping) (*uint64, error) { return packtable.Drop.Propose(ctx, s.Group, req) })
 }
 
 // Dropper proposes packtable.Drop, or a command that applies it on further conditions.
 type Dropper func(*packtable.Dropping) (*uint64, error)
 
-// DropBy is Drop with the caller's own command.
+// DropBy is Drop with the caller's own command. It does not wait for the nodes to free the space.
 func (s *Store) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
 	// A pack must outlast the newer ones that depend on it.
@@ -103,9 +104,6 @@ func (s *Store) DropBy(ctx context.Context, proofs []Emptied, condemned consensu
 			return freed, err
 		}
 		freed += bytes
-	}
-	if len(proofs) > 0 {
-		s.sweep(ctx, false)
 	}
 	return freed, nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // sweepPatience is how long the nodes get to free the space of dropped packs. They go on by themselves.
@@ -135,14 +136,21 @@ func (s *Store) Purge(ctx context.Context) { s.sweep(ctx, true) }
 // FreeDropped is Purge for the shards that the nodes have no room to let rest.
 func (s *Store) FreeDropped(ctx context.Context) { s.sweep(ctx, false) }
 
-// sweep gives the nodes that are up some time to catch up with what has been dropped.
 func (s *Store) sweep(ctx context.Context, all bool) {
+	s.SweepUnless(ctx, all, func(uint64) bool { return false })
+}
+
+// SweepUnless is Purge, or without all FreeDropped. It gives the nodes that are up some time to
+// catch up with what has been dropped, and waits for none once lags holds for its ID.
+func (s *Store) SweepUnless(ctx context.Context, all bool, lags func(id uint64) bool) {
 	var calls sync.WaitGroup
 	req := &keeper.SweepRequest{At: s.Group.Applied(), All: all}
-	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up && !lags(n.ID) }) {
 		calls.Go(func() {
 			ctx, cancel := n.BindFor(ctx, sweepPatience)
 			defer cancel()
+			ctx, stop := wait.Unless(ctx, time.Second/4, func() bool { return lags(n.ID) })
+			defer stop()
 			_, _ = keeper.Sweep.Call(ctx, s.Client, n.Addr, req) // One that fails gets there later.
 		})
 	}

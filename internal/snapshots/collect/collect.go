@@ -1,5 +1,5 @@
 // Package collect reclaims a site's space. The site's leader spreads the work over
-// the nodes that are up (workers.go), and it goes on if any one of them stops.
+// the nodes that are up (workers.go), and it goes on if any one of them stops or lags (laggards.go).
 //
 // A collection has seven steps, and may be killed at any of them:
 //
@@ -72,6 +72,7 @@ type Collector struct {
 	Config
 	Store    storage
 	sessions sessions
+	laggards laggards
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
 	// sweeping says that the collection which this node leads has chosen packs to empty.

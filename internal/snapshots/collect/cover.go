@@ -180,7 +180,7 @@ func (u *sweeper) revive(ctx context.Context, c *cohort, sites []string) (map[ch
 	var mu sync.Mutex
 	broken := map[chunk.Name]bool{}
 	return broken, treewalk.Spread(ctx, u.workers, treewalk.Batches(c.roots, len(u.workers)), func(ctx context.Context, w consensus.Member, batch []treewalk.Root) error {
-		found, err := consensus.CallMember(ctx, u.Group, u.Client, w, doFindNeeded, new(c.orderFor(batch, rand.Uint32()|1, sites)))
+		found, err := assign(ctx, u, w, doFindNeeded, new(c.orderFor(batch, rand.Uint32()|1, sites)))
 		if err != nil {
 			return err
 		}

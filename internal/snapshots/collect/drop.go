@@ -155,5 +155,8 @@ func (u *sweeper) tryDrop(ctx context.Context) (int, error) {
 	_, err = u.Store.DropBy(ctx, proofs, u.sentence, func(d *packtable.Dropping) (*uint64, error) {
 		return dropCommand(u.Catalog).Propose(ctx, u.Group, &coveredDrop{claim, *d})
 	})
+	if err == nil && len(proofs) > 0 {
+		u.Store.SweepUnless(ctx, false, u.laggards.has)
+	}
 	return came, err
 }

@@ -39,6 +39,11 @@ func (c *Collector) lead(ctx context.Context) {
 
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	loops.Go(func() {
+		for c.findLaggards(); c.Group.Rest(ctx, tick); {
+			c.findLaggards()
+		}
+	})
 	look := make(chan struct{}, 1)
 	loops.Go(func() {
 		for c.Group.Rest(ctx, tick) {

@@ -33,7 +33,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome 
 		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) && !t.hasUnsealed(r) })
 	}
 	if asked { // An operator who asks expects the space now.
-		t.Store.Purge(ctx)
+		t.Store.SweepUnless(ctx, true, t.laggards.has)
 	}
 	if ctx.Err() != nil {
 		return outcome{err: consensus.ErrNotLeading}

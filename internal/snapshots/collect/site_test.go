@@ -77,6 +77,9 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
 			return slices.Concat(Commands(c), verify.Commands(c))
 		},
+		Configure: func(i int, cfg *consensus.Config) {
+			cfg.Commands = append(slices.Clone(cfg.Commands), delayCommand(tb.Context(), i))
+		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
 			if !slices.ContainsFunc(sites, func(s *site) bool { return s.Site == ms }) {
 				sites = append(sites, &site{Site: ms, tb: tb})

@@ -44,7 +44,7 @@ type packStore interface {
 	ProveEmptied(ctx context.Context, packs []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]store.Emptied, error)
 	DropBy(ctx context.Context, proofs []store.Emptied, condemned consensus.Position, propose store.Dropper) (uint64, error)
 	AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error
-	Purge(ctx context.Context)
+	SweepUnless(ctx context.Context, all bool, lags func(id uint64) bool)
 }
 
 func storageOf(s *store.Store, log *slog.Logger) storage {

@@ -62,9 +62,7 @@ func (u *sweeper) drain(ctx context.Context) error {
 	if err := u.mayFree(); err != nil {
 		return err
 	}
-	outside := u.outsiders(ctx, u.Group.Live())
-	u.workers = slices.DeleteFunc(slices.Clone(u.Group.Live()), func(m consensus.Member) bool { return outside[m.ID] })
-	if len(u.workers) == 0 {
+	if u.workers = u.able(ctx); len(u.workers) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "the nodes can't reach each other")
 	}
 	u.sentence, u.marked, u.dropped = sentence, markedThrough(packs), time.Now()
@@ -90,7 +88,7 @@ func (u *sweeper) drain(ctx context.Context) error {
 func spread[Order, Result any](ctx context.Context, u *sweeper, m rpc.Method[Order, Result], orders iter.Seq[Order], done func(Order, *Result)) error {
 	var mu sync.Mutex
 	return treewalk.Spread(ctx, u.workers, orders, func(ctx context.Context, w consensus.Member, order Order) error {
-		result, err := consensus.CallMember(ctx, u.Group, u.Client, w, m, &order)
+		result, err := assign(ctx, u, w, m, &order)
 		if err == nil {
 			mu.Lock()
 			defer mu.Unlock()
@@ -167,7 +165,7 @@ func (u *sweeper) dropCopied(ctx context.Context, batches [][]packtable.Number, 
 
 // intact reports whether the sweep can go on after an error. Otherwise the next attempt reads the queue again.
 func (u *sweeper) intact(err error) bool {
-	stopped := slices.ContainsFunc(u.workers, func(m consensus.Member) bool { return !u.Group.Up(m.ID) })
+	stopped := errors.Is(err, context.Canceled) || slices.ContainsFunc(u.workers, func(m consensus.Member) bool { return !u.Group.Up(m.ID) })
 	waits := errors.Is(err, errWaiting) || errors.Is(err, packtable.ErrMissed)
 	return !stopped && !waits && rpc.CodeOf(err) != rpc.NotFound && !errors.Is(err, consensus.ErrStale)
 }

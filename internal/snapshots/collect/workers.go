@@ -107,13 +107,15 @@ type coordinator struct {
 	workerSet
 }
 
-// openSessions opens a new session on each node that is up, and that reaches the others.
+// openSessions opens a new session on each node that is able.
 func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 	k := &coordinator{Collector: c}
 	var most int
 	for began := time.Now(); ; {
-		outside := c.outsiders(ctx, c.Group.Live())
-		k.workerSet, most = newWorkerSet(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool { return n.Up && !outside[n.ID] }))
+		able := c.able(ctx)
+		k.workerSet, most = newWorkerSet(c.Store.Roster.Refresh(ctx).Where(func(n *roster.Node) bool {
+			return n.Up && slices.ContainsFunc(able, func(m consensus.Member) bool { return m.ID == n.ID })
+		}))
 		if most > 0 {
 			break
 		}
@@ -136,7 +138,7 @@ func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 }
 
 // takeOver returns the coordinator of an unfinished collection, less the nodes that have
-// stopped or been cut off, or nil if there is none or its marks are no longer complete.
+// stopped, lag or are cut off, or nil if there is none or its marks are no longer complete.
 //
 // A node that has walked, or noted progress, without some worker knows that worker
 // to be lost. So whatever is taken over comes with the losses that it depends on.
@@ -171,6 +173,9 @@ func (c *Collector) takeOver(ctx context.Context) *coordinator {
 	for i, w := range k.Workers {
 		k.Workers[i].Lost = w.Lost || outside[w.Member.ID]
 	}
+	for i, w := range k.Workers {
+		k.Workers[i].Lost = w.Lost || k.leavesBehind(w)
+	}
 	if _, complete := k.shares(); !complete {
 		return nil
 	}
@@ -190,5 +195,6 @@ func (k *coordinator) closeSessions(ctx context.Context) {
 
 // send gives one worker an order.
 func send[Order, Result any](ctx context.Context, k *coordinator, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
-	return consensus.CallMember(ctx, k.Group, k.Client, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order})
+	lags := func() bool { return k.leavesBehind(w) }
+	return callUnless(ctx, k.Collector, lags, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order})
 }
