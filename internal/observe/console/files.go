@@ -185,7 +185,7 @@ func (c *console) download(v *visit) error {
 	h := v.w.Header()
 	h.Set("Content-Type", "application/octet-stream")
 	h.Set("Content-Security-Policy", contentPolicy+"; sandbox allow-downloads")
-	name, write := cmp.Or(p.entry.Name, p.Snapshot.ID.Short())+".tar", p.writeFolder
+	name, write := cmp.Or(p.entry.Name, p.Snapshot.ID.Short())+".tar.gz", p.writeFolder
 	if p.entry.Type == manifest.File {
 		name, write = p.entry.Name, p.writeFile
 		h.Set("Content-Length", strconv.FormatUint(p.entry.Size, 10))
