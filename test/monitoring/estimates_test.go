@@ -4,6 +4,7 @@ package monitoring_test
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -33,6 +34,11 @@ type trial struct {
 func BenchmarkEstimates(b *testing.B) {
 	b.Run("uneven", func(b *testing.B) {
 		t := newTrial(b, "exports", 0.15, 2, 0)
+		t.shape(100, 10, 2)
+		t.watch(t.night)
+	})
+	b.Run("long", func(b *testing.B) {
+		t := newTrial(b, "exports", 0.8, 2, 0)
 		t.shape(100, 10, 2)
 		t.watch(t.night)
 	})
@@ -211,25 +217,26 @@ func (t *trial) watch(begin func()) {
 	all.Store(int64(len(ids)))
 	watching.Wait()
 
-	const lastSeconds = 5 // in which the half second between two answers would be much of the error
-	last, asked := answers[len(answers)-1], 0.0
+	last, missed := answers[len(answers)-1], 0.0
 	var times, sizes []float64
 	for _, a := range answers {
 		if os.Getenv("TRACE") != "" {
 			fmt.Printf("%5.1f s left, estimate %5.1f; %6d KiB left, estimate %6d (%t), queued %6d; %d snapshots\n", last.at-a.at, a.ETASeconds,
 				(last.Night.ArrivedBytes-a.Night.ArrivedBytes)>>10, a.Night.LeftBytes>>10, a.Night.Sized, a.QueuedBytes>>10, a.Fresh+a.Backlog)
 		}
-		if last.at-a.at < lastSeconds {
-			continue
-		}
-		if asked++; a.ETASeconds > 0 {
+		if a.ETASeconds > 0 {
+			if math.Abs(a.at+a.ETASeconds-last.at) > (last.at-a.at)/3 {
+				missed++
+			}
 			times = append(times, a.ETASeconds/(last.at-a.at))
 			sizes = append(sizes, float64(a.Night.LeftBytes)/float64(last.Night.ArrivedBytes-a.Night.ArrivedBytes))
 		}
 	}
 	t.b.ReportMetric(0, "ns/op")
 	t.b.ReportMetric(last.at, "s")
-	t.b.ReportMetric(100*float64(len(times))/asked, "%shown")
+	t.b.ReportMetric(float64(len(answers)), "answers")
+	t.b.ReportMetric(float64(len(times)), "shown")
+	t.b.ReportMetric(missed, "missed")
 	if len(times) > 0 {
 		t.b.ReportMetric(slices.Min(times), "time-least")
 		t.b.ReportMetric(slices.Max(times), "time-most")

@@ -7,7 +7,7 @@ import (
 )
 
 // The estimator works out the least and the most that is left, in bytes and then in time.
-// It gives a figure only if the two are close. journal/progress.md has the measurements.
+// It gives a figure only if the two are close, and the time is long beside its resolution. journal/progress.md has the measurements.
 const (
 	// widest is the greatest ratio of the two. Their harmonic mean is then within a quarter of each.
 	widest = 5.0 / 3
@@ -15,6 +15,10 @@ const (
 	leastWindow, mostWindow = 3 * time.Second, time.Hour
 	// A window must have the bytes of leastSegments large ones, since a segment counts only once all of it has come.
 	leastSegments = 8
+	// usualSegment is the size of a large one until a larger has come.
+	usualSegment = 1 << 20
+	// lastSegments is how many a slow link may still be bringing when the others have finished.
+	lastSegments = 2
 	// listingTime is the most that a snapshot is taken to need beside its bytes, while many overlap.
 	listingTime = 10 * time.Millisecond
 )
@@ -31,6 +35,25 @@ func (b bounds) estimate() (value float64, known bool) {
 		return 0, true
 	}
 	return 2 / (1/b.least + 1/b.most), !math.IsInf(b.least, 1)
+}
+
+// eta returns the time that the work will take, or zero unless that is known to within a third.
+func (s *Scheduler) eta(now time.Time, w *work) time.Duration {
+	seconds, known := s.timeLeft(now, w).estimate()
+	if !known || w.none() || seconds < 3*s.resolution() {
+		return 0
+	}
+	return time.Duration(min(seconds, 1e9) * float64(time.Second))
+}
+
+// resolution is the seconds by which any estimate may miss, since data comes in whole segments.
+func (s *Scheduler) resolution() (seconds float64) {
+	for _, l := range s.links {
+		if l.load > 0 {
+			seconds = max(seconds, lastSegments*float64(s.night.largest)/l.speed())
+		}
+	}
+	return seconds + sampleEvery.Seconds()
 }
 
 // timeLeft bounds the seconds that the work will take.
@@ -64,9 +87,12 @@ func (s *Scheduler) timeAtRatesOf(now time.Time, window time.Duration, w *work) 
 			used, best = used.with(i), best+max(rates[i], float64(n.byLink[l.Site]-first.byLink[l.Site])/now.Sub(first.at).Seconds())
 		}
 	}
-	// Where too little has come to measure, a cap is the only rate that is known.
+	// Where too little has come to measure, a cap is the only rate that is known, unless it would have brought enough.
 	capped := func(sources linkSet, rate float64) float64 {
-		if limit := s.capOf(sources | used); !measured || limit > 0 && limit < rate {
+		switch limit := s.capOf(sources | used); {
+		case !measured && limit*now.Sub(n.steady).Seconds() > float64(leastSegments*max(n.largest, usualSegment)):
+			return 0
+		case !measured || limit > 0 && limit < rate:
 			return limit
 		}
 		return max(rate, 0)

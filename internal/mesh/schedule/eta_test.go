@@ -45,6 +45,8 @@ func TestEstimatesAreWithinAThirdOfTheEnd(t *testing.T) {
 		"lopsided": {[3]float64{0, 40, 8}, [2]int{700, 700}, 0, 0.3},
 		"relay":    {[3]float64{10, 10, 100}, [2]int{1500, 0}, 0, 0.8},
 		"cap":      {[3]float64{100, 100, 100}, [2]int{1000, 500}, 3e6, 0.8},
+		"short":    {[3]float64{100, 10, 2}, [2]int{60, 30}, 0, 0.2},
+		"idle cap": {[3]float64{100, 2, 2}, [2]int{200, 100}, 1e7, 0.8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +58,7 @@ func TestEstimatesAreWithinAThirdOfTheEnd(t *testing.T) {
 			first, second := m.backUp(0, "a", m.data(c.mib[0]*mib)), m.backUp(1, "b", m.data(c.mib[1]*mib+1))
 			estimates := map[time.Duration]time.Duration{}
 			for first.listed[2] == 0 || second.listed[2] == 0 {
-				m.runFor(5 * time.Second)
+				m.runFor(time.Second)
 				estimates[m.since()] = m.sites[2].Progress(m.now).ETA
 			}
 			shown, end := 0.0, max(first.listed[2], second.listed[2])
@@ -64,7 +66,7 @@ func TestEstimatesAreWithinAThirdOfTheEnd(t *testing.T) {
 				if eta == 0 {
 					continue
 				}
-				if shown++; (eta - (end - at)).Abs() > (end-at)/3+2*time.Second {
+				if shown++; (eta - (end - at)).Abs() > (end-at)/3 {
 					t.Errorf("with %v to go the estimate was %v", end-at, eta)
 				}
 			}

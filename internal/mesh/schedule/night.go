@@ -171,8 +171,7 @@ func (s *Scheduler) Progress(now time.Time) Progress {
 	for _, at := range samples {
 		p.Points = append(p.Points, Point{at.at, at.arrived - samples[0].arrived, at.left})
 	}
-	if seconds, known := s.timeLeft(now, w).estimate(); known && !w.none() {
-		p.Sized, p.ETA = true, time.Duration(min(seconds, 1e9)*float64(time.Second))
-	}
+	p.ETA = s.eta(now, w)
+	p.Sized = p.Sized || p.ETA > 0
 	return p
 }
