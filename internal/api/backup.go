@@ -197,6 +197,7 @@ type CommitRequest struct {
 	// These become the snapshot's.
 	Dropped, Unread uint64 `cbor:",omitempty"`
 	Busy            bool   `cbor:",omitempty"`
+	Recipe          uint64 `cbor:"Recipe?,omitempty"`
 	// LastPack is that of Begin, or zero. Later packs have had no time to rot, and are not read back.
 	LastPack uint64
 	// Began is that of Begin, from a host that marks mount points in its manifests, or zero.

@@ -40,8 +40,9 @@ type FailureRequest struct {
 	Host string
 	// Dataset is empty if the host could not find out which jobs it has.
 	Dataset string
-	// Job is zero if the host could not find out which paths the snapshot would have had.
+	// Job is zero if the host could not find out which paths the snapshot would have had. Recipe is then the one that it would have had.
 	Job     record.Job
+	Recipe  uint64 `cbor:"Recipe?,omitempty"`
 	Cause   Cause
 	Message string
 }

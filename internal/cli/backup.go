@@ -65,12 +65,13 @@ type savedBackup struct {
 	took  time.Duration
 }
 
-func (a *app) backup(ctx context.Context, flags *backupFlags, args []string) (*savedBackup, error) {
+func (a *app) backup(ctx context.Context, flags *backupFlags, args []string, recipe uint64) (*savedBackup, error) {
 	started := time.Now()
 	options, err := flags.options(a, args)
 	if err != nil {
 		return nil, withCause(api.CauseConfig, err)
 	}
+	options.Recipe = recipe
 	var firstOmitted atomic.Pointer[backup.Event]
 	options.Notify = func(e backup.Event) {
 		if e.Kind == backup.Omitted {

@@ -2,14 +2,19 @@ package cli
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
@@ -50,14 +55,45 @@ func causeOf(ctx context.Context, flags *backupFlags, err error) api.Cause {
 	return api.CauseOther
 }
 
-// identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
-func (j *backupJob) identity() (unknown record.Job) {
-	isStream := func(list string) bool {
+func (j *backupJob) lists() []string { return slices.Concat(j.globbed, j.verbatim, j.raw) }
+
+// listsAreFiles reports whether each list of paths exists, and can be read twice.
+func (j *backupJob) listsAreFiles() bool {
+	return !slices.ContainsFunc(j.lists(), func(list string) bool {
 		info, err := os.Stat(list)
 		return list == "-" || list == "/dev/stdin" || err != nil || !info.Mode().IsRegular()
+	})
+}
+
+// recipe hashes the options that name the job's sources, without looking at any file.
+// A stream has none, since its path is always known and its command may hold a password.
+func (j *backupJob) recipe() uint64 {
+	if j.fromStdin || j.fromCommand {
+		return 0
 	}
+	names := fmt.Appendf(nil, "%q", [][]string{j.paths, j.storing.Mappings, j.machine.Disks, {j.name, j.as}})
+	for _, file := range slices.Concat([]string{j.config, j.machine.Monitor, j.qcow2}, j.lists(), []string{""}, j.args) {
+		if whole, err := filepath.Abs(file); file != "" && err == nil {
+			file = whole
+		}
+		names = strconv.AppendQuote(names, file)
+	}
+	sum := chunk.Sum(names)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// recipeOfSuccess is zero if a list comes from a pipe, which may carry the paths of any job.
+func (j *backupJob) recipeOfSuccess() uint64 {
+	if !j.listsAreFiles() {
+		return 0
+	}
+	return j.recipe()
+}
+
+// identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
+func (j *backupJob) identity() (unknown record.Job) {
 	args, err := j.expand()
-	if err != nil || j.machine.Monitor != "" || slices.ContainsFunc(slices.Concat(j.globbed, j.verbatim, j.raw), isStream) {
+	if err != nil || j.machine.Monitor != "" || !j.listsAreFiles() {
 		return unknown
 	}
 	sources, err := j.sources(new(app), args)
@@ -97,6 +133,9 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	sites, _ := a.loaded.Choose(a.siteName) // There are none if the name is wrong.
 	req := &api.FailureRequest{
 		Host: host, Dataset: job.dataset, Job: job.promptIdentity(), Cause: causeOf(ctx, flags, failure), Message: api.FailureMessage(failure.Error()),
+	}
+	if req.Job == (record.Job{}) {
+		req.Recipe = job.recipe()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportPatience)
 	defer cancel()

@@ -126,7 +126,7 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 	if err != nil {
 		return nil, err
 	}
-	return a.backup(ctx, &job.backupFlags, args)
+	return a.backup(ctx, &job.backupFlags, args, job.recipeOfSuccess())
 }
 
 // expand returns the job's arguments, and what its paths match.

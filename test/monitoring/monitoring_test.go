@@ -33,6 +33,7 @@ func TestWhatOperatorsSee(t *testing.T) {
 	t.Run("a folder", func(t *testing.T) { testFolder(t, a) })
 	t.Run("failures", func(t *testing.T) { testFailures(t, a, b) })
 	t.Run("jobs that share a dataset", func(t *testing.T) { testSharedDataset(t, a, b) })
+	t.Run("jobs that can't tell their paths", func(t *testing.T) { testUnknownPaths(t, a) })
 	t.Run("a host's text", func(t *testing.T) { testHostsText(t, a) })
 	t.Run("a site that is down", func(t *testing.T) { testSiteDown(t, a, b) })
 }
@@ -62,7 +63,7 @@ func testFolder(t *testing.T, a *mesh.Site) {
 	for folder, unpacked := range map[string]string{source: "a folder", "/": source} {
 		target := t.TempDir()
 		check := exec.CommandContext(t.Context(), "sh", "-ec",
-			`tar -x; diff -r --no-dereference -x socket "$0" "./$1"; test "./$1/file" -ef "./$1/below/hard"; grep "socket: tar has no" meshvault-*-warnings.txt`, source, unpacked)
+			`tar -xz; diff -r --no-dereference -x socket "$0" "./$1"; test "./$1/file" -ef "./$1/below/hard"; grep "socket: tar has no" meshvault-*-warnings.txt`, source, unpacked)
 		check.Dir, check.Stdin = target, strings.NewReader(get("/download?id="+saved.ID+"&path="+url.QueryEscape(folder)))
 		if out, err := check.CombinedOutput(); err != nil {
 			t.Errorf("the archive of %s: %v: %s", folder, err, out)
@@ -178,6 +179,35 @@ func testSharedDataset(t *testing.T, a, b *mesh.Site) {
 		job(0)
 		say(t, a, "backup", "--host", host, other)
 		harness.Eventually(t, "the failure of "+host+" to end", func() bool { return len(failed(t, a, host))+len(failed(t, b, host)) == 0 })
+	}
+}
+
+func testUnknownPaths(t *testing.T, a *mesh.Site) {
+	dir, source := t.TempDir(), writeNoise(t, t.TempDir(), "file", 10, 100)
+	list, otherList, pipe := filepath.Join(dir, "list"), filepath.Join(dir, "other"), filepath.Join(dir, "pipe")
+	harness.Check(t, os.WriteFile(otherList, []byte(source), 0o600))
+	harness.Check(t, unix.Mkfifo(pipe, 0o600))
+	stands := func(host string, args ...string) bool {
+		say(t, a, append([]string{"backup", "--host", host}, args...)...)
+		return len(failed(t, a, host)) > 0
+	}
+	for host, args := range map[string][]string{
+		"machine": {"--qemu", filepath.Join(dir, "monitor")},
+		"listed":  {"--files-from", list},
+		"piped":   {"--files-from", pipe, "--stdin-filename", "refused"},
+	} {
+		failUntilSeen(t, a, host, "default", func() { harness.Exits(t, 1, a, nil, append([]string{"backup", "--host", host}, args...)...) })
+		if !stands(host, source) || !stands(host, "--files-from", otherList) {
+			t.Errorf("another job's backup ended the failure of %s", host)
+		}
+	}
+	go func() { _ = os.WriteFile(pipe, []byte(source), 0o600) }() // The backup fails without it.
+	if !stands("piped", "--files-from", pipe) {
+		t.Error("the failure has ended, though a pipe may carry any job's list")
+	}
+	harness.Check(t, os.Rename(otherList, list))
+	if stands("listed", "--files-from", list) {
+		t.Error("the job's own backup has not ended its failure")
 	}
 }
 

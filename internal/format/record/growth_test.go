@@ -42,6 +42,9 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 	if got := must(record.DecodeSnapshot(s.Encode())); fieldsOf(got) != fieldsOf(s) || string(recordtest.WithKey(recordtest.WithKey(s.Encode(), 26, true), 27, 9)) != string(s.Encode()) {
 		t.Errorf("with keys 26 and 27, the fields are %s", fieldsOf(got))
 	}
+	if got := must(record.DecodeSnapshot(recordtest.WithKey(s.Encode(), 28, 7))); got.Recipe != 7 || string(got.Reencode()) != string(got.Encode()) {
+		t.Errorf("with key 28, the recipe is %d", got.Recipe)
+	}
 	cleared := must(record.DecodeSnapshot(s.Encode()))
 	cleared.Annotations = nil
 	if got := must(record.DecodeSnapshot(cleared.Reencode())); got.Annotations != nil {

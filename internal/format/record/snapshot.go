@@ -127,6 +127,8 @@ type Snapshot struct {
 	Unread uint64 `json:"unread,omitzero"`
 	// Busy says that folders were still changing as the backup ended, so that a file which kept moving may be missing.
 	Busy bool `json:"busy,omitzero"`
+	// Recipe is a hash of how the backup was told its sources, or zero. A host knows it even when it can't find out the Job.
+	Recipe uint64 `json:"-"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
 	// LockedUntil is the end of the lock that it was committed with, or zero.

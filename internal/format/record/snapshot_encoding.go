@@ -47,10 +47,11 @@ type snapshotMap struct {
 	Annotations map[string]string `cbor:"25,keyasint,omitempty"`
 	Busy        bool              `cbor:"26,keyasint,omitempty"`
 	Unread      uint64            `cbor:"27,keyasint,omitempty"`
+	Recipe      uint64            `cbor:"28,keyasint,omitempty"`
 }
 
 // lastSnapshotKey is the highest key of snapshotMap.
-const lastSnapshotKey = 27
+const lastSnapshotKey = 28
 
 // ID returns the hash of the snapshot's bytes.
 func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
@@ -75,7 +76,7 @@ func (s *Snapshot) Reencode() []byte {
 		Order: s.Order, Parents: s.Parents, Root: s.Root, Key: s.Key, Paths: s.Paths, Tags: s.Tags,
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
 		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
-		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations, Busy: s.Busy, Unread: s.Unread,
+		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations, Busy: s.Busy, Unread: s.Unread, Recipe: s.Recipe,
 	})
 	var was, fields map[any]cbor.RawMessage
 	if s.encoded == "" || decoding.Unmarshal([]byte(s.encoded), &was) != nil || decoding.Unmarshal(known, &fields) != nil {
@@ -120,7 +121,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Order: m.Order, Parents: m.Parents, Root: m.Root, Key: m.Key, Paths: m.Paths, Tags: m.Tags,
 		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
 		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
-		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, encoded: string(data),
+		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, Recipe: m.Recipe, encoded: string(data),
 	}, nil
 }
 

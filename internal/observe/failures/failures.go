@@ -1,9 +1,10 @@
 // Package failures keeps the failed backups that hosts report, as settings that reach every site.
 //
 //   - A failure stands until its job has a later snapshot. So a commit does no work for it.
-//   - Its site removes it before releasing that snapshot, so it does not come back where the snapshot is freed.
+//   - Each site ends it for good before releasing that snapshot, so it does not come back, even if its own site is gone.
 //   - A host has a fixed number of keys at each site, and a number of changes to them for each hour.
 //   - Only the site that took a report changes its key, so sites that are apart overwrite nothing of each other's.
+//     Another site ends it with a tombstone: the hash of its value, under a key of that site's own.
 package failures
 
 import (
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/follow"
@@ -23,7 +25,7 @@ import (
 )
 
 const (
-	topic = "report/1/failed" // host/site/slot -> Record
+	topic = "report/1/failed" // host/site/slot -> Record, and host/site/slot/other site -> tombstone
 	// spentPrefix and a host's name are the key of what it has spent.
 	spentPrefix = "u2"
 
@@ -38,30 +40,35 @@ type Record struct {
 	// After is the Order of the dataset's newest snapshot that the site knew.
 	After uint64 `json:"after"`
 	// Only a snapshot of Job ends the failure before Until. Later any does, since the job may have other paths by now.
-	// Both are zero if the job is not known.
-	Job   record.Job `json:"job"`
-	Until time.Time  `json:"until"`
+	// Recipe stands in for a Job that the host could not tell.
+	Job    record.Job `json:"job"`
+	Recipe uint64     `json:"recipe,omitempty"`
+	Until  time.Time  `json:"until"`
 
 	key string
+	sum chunk.Name
 }
 
 // Success is what a failure is compared with, of a snapshot.
 type Success struct {
-	Order uint64
-	Site  string
-	Time  time.Time
-	Job   record.Job
+	Order  uint64
+	Site   string
+	Time   time.Time
+	Job    record.Job
+	Recipe uint64
 }
 
 // SuccessOf describes a snapshot.
-func SuccessOf(s *record.Snapshot) Success { return Success{s.Order, s.Origin, s.Time, s.Job()} }
+func SuccessOf(s *record.Snapshot) Success {
+	return Success{s.Order, s.Origin, s.Time, s.Job(), s.Recipe}
+}
 
 // Stands reports whether none of the snapshots ends the failure. They must include the newest of each recent job.
 func (f Record) Stands(snapshots iter.Seq[Success]) bool {
 	for s := range snapshots {
 		// Only the clocks can place a snapshot of another site that the failure's own had yet to hear of.
 		later := s.Order > f.After && (s.Site == f.Site || !s.Time.Before(f.Time))
-		if later && (s.Job == f.Job || s.Time.After(f.Until)) {
+		if later && (s.Job == f.Job || f.Recipe != 0 && s.Recipe == f.Recipe || s.Time.After(f.Until)) {
 			return false
 		}
 	}
@@ -86,13 +93,18 @@ func Records(r kv.Reader) follow.Source[string, []Record] {
 	}
 }
 
+// under returns the failures that have no tombstone.
 func under(r kv.Reader, prefix string) (all []Record) {
+	tombstones := map[string]bool{}
 	for setting := range settings.Under(r, topic, prefix, "") {
-		if f := (Record{key: setting.Key}); kv.Unmarshal(setting.Value, &f) == nil {
+		if strings.Count(setting.Key, "/") > 2 {
+			tombstones[string(setting.Value)] = true
+		} else if f := (Record{key: setting.Key, sum: chunk.Sum(setting.Value)}); kv.Unmarshal(setting.Value, &f) == nil {
 			f.Cause = known(f.Cause) // A later release may have more.
 			all = append(all, f)
 		}
 	}
+	all = slices.DeleteFunc(all, func(f Record) bool { return tombstones[string(f.sum[:])] })
 	slices.SortStableFunc(all, func(a, b Record) int { return a.Time.Compare(b.Time) })
 	return all
 }
@@ -181,7 +193,10 @@ func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
 // keyFor returns the key that a report should get, or "" if it only repeats one of the last hour.
 func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
 	own := under(r, b.prefix(report.Host))
-	if i := slices.IndexFunc(own, func(f Record) bool { return f.Dataset == report.Dataset && f.Job == report.Job }); i >= 0 {
+	sameJob := func(f Record) bool {
+		return f.Dataset == report.Dataset && f.Job == report.Job && f.Recipe == report.Recipe
+	}
+	if i := slices.IndexFunc(own, sameJob); i >= 0 {
 		f := own[i]
 		if f.Cause == report.Cause && f.Message == report.Message && report.Time.Sub(f.Time).Abs() < time.Hour && b.stands(r, report.Host, f) {
 			return "", nil
@@ -215,13 +230,13 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 		Failure: api.Failure{Cause: report.Cause, Message: report.Message, Site: b.Catalog.Site, Time: report.Time},
 		Dataset: report.Dataset, After: b.lastOrder(tx, report.Host, report.Dataset),
 	}
-	if report.Job != (record.Job{}) {
-		f.Job, f.Until = report.Job, report.Time.Add(report.LateAfter)
+	if report.Dataset != "" {
+		f.Job, f.Recipe, f.Until = report.Job, report.Recipe, report.Time.Add(report.LateAfter)
 	}
 	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&f))
 }
 
-// Tidy removes this site's failures of some hosts that no longer stand, which frees their keys.
+// Tidy removes the failures of some hosts that no longer stand, which frees their keys.
 func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	for _, host := range *hosts {
 		b.keepOnly(tx, host, func(f Record) bool { return b.stands(tx, host, f) })
@@ -229,7 +244,7 @@ func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	return nil
 }
 
-// RemoveEndedBy removes this site's failures that a snapshot ends. It is the catalog's BeforeRelease.
+// RemoveEndedBy removes the failures that a snapshot ends. It is the catalog's BeforeRelease.
 func (b Book) RemoveEndedBy(tx kv.Tx, s *record.Snapshot) {
 	if s.OfBucket() {
 		return
@@ -240,9 +255,13 @@ func (b Book) RemoveEndedBy(tx kv.Tx, s *record.Snapshot) {
 }
 
 func (b Book) keepOnly(tx kv.Tx, host string, keep func(Record) bool) {
-	for _, f := range under(tx, b.prefix(host)) {
-		if !keep(f) {
-			_ = settings.Set(b.Catalog, tx, topic, f.key, nil) // It refuses no key that it has stored.
+	for _, f := range under(tx, host+"/") {
+		switch { // Set refuses no key that is as short as these.
+		case keep(f):
+		case strings.HasPrefix(f.key, b.prefix(host)):
+			_ = settings.Set(b.Catalog, tx, topic, f.key, nil)
+		default:
+			_ = settings.Set(b.Catalog, tx, topic, f.key+"/"+b.Catalog.Site, f.sum[:])
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// sortFailures returns each dataset's last failure that stands, and the hosts with one at this site that does not. It needs an update.
+// sortFailures returns each dataset's last failure that stands, and the hosts with one that does not. It needs an update.
 func (f *figures) sortFailures() (standing map[catalog.DatasetName]*api.Failure, ended []string) {
 	newest := map[catalog.DatasetName][]failures.Success{}
 	for name, d := range f.datasets.Values {
@@ -28,7 +28,7 @@ func (f *figures) sortFailures() (standing map[catalog.DatasetName]*api.Failure,
 		for _, failure := range records {
 			if name := (catalog.DatasetName{Host: host, Dataset: failure.Dataset}); failure.Stands(slices.Values(newest[name])) {
 				standing[name] = &failure.Failure
-			} else if failure.Site == f.cat.Site {
+			} else {
 				ended = append(ended, host)
 			}
 		}
@@ -78,7 +78,7 @@ func byCause(rows []api.DatasetReport) []api.FailureGroup {
 	return groups
 }
 
-// endedFailures returns the hosts that have backed up since they reported a failure to this site.
+// endedFailures returns the hosts that have backed up since they reported a failure.
 func (f *figures) endedFailures(r kv.Reader, now time.Time) (hosts []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 func (s *site) report(host, dataset string, cause api.Cause, message string) error {
-	req := api.FailureRequest{Host: host, Dataset: dataset, Cause: cause, Message: message}
+	req := api.FailureRequest{Host: host, Dataset: dataset, Job: new(record.Snapshot).Job(), Cause: cause, Message: message}
 	return failures.Book{Catalog: s.Catalog}.Add(s.tx, &failures.Report{FailureRequest: req, Time: morning.Add(-time.Hour)})
 }
 
@@ -116,6 +117,50 @@ func TestAFailureStaysEndedOnceItsJobsSuccessIsFreed(t *testing.T) {
 	if rows := s.shows("db[failed]").Datasets; len(rows) != 1 || rows[0].Dataset != "other" {
 		t.Errorf("the report has %+v", rows)
 	}
+}
+
+func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
+	for _, order := range []string{"hear retire release", "hear release retire", "release hear tidy retire"} {
+		t.Run(order, func(t *testing.T) {
+			s, gone := newSite(t, "a", "b"), newSite(t, "b", "a")
+			book := failures.Book{Catalog: s.Catalog}
+			s.BeforeRelease = book.RemoveEndedBy
+			for range 3 {
+				gone.hear(s)
+				s.hear(gone)
+			}
+			gone.fail("db", "default", api.CauseOther, "mended")
+			gone.fail("db", "other", api.CauseOther, "never mended")
+			id := s.commit("db", 0, record.Snapshot{})
+			s.check(s.Forget(s.tx, id))
+			for step := range strings.FieldsSeq(order) {
+				map[string]func(){
+					"hear":    func() { s.hear(gone) },
+					"retire":  func() { s.check(s.Mesh.Retire(s, s.tx, "b")) },
+					"release": func() { s.Release(s.tx, s.Due(s.tx, 0), 0) },
+					"tidy":    func() { s.check(book.Tidy(s.tx, new(s.kept.endedFailures(s.tx, morning)))) },
+				}[step]()
+			}
+			if s.Tidy(s.tx); s.Counts(s.tx).Trashed > 0 {
+				t.Fatal("the snapshot is not freed")
+			}
+			if rows := s.shows("db[failed]").Datasets; rows[0].Dataset != "other" {
+				t.Errorf("the report has %+v", rows)
+			}
+		})
+	}
+}
+
+func TestEndingAFailureHidesNoLaterOneOfASiteThatIsCutOff(t *testing.T) {
+	s, apart := newSite(t, "a", "b"), newSite(t, "b", "a")
+	apart.fail("db", "default", api.CauseOther, "first")
+	s.hear(apart)
+	s.commit("db", 0, record.Snapshot{})
+	s.check(failures.Book{Catalog: s.Catalog}.Tidy(s.tx, &[]string{"db"}))
+	again := &failures.Report{FailureRequest: api.FailureRequest{Host: "db", Dataset: "default"}, Time: morning.Add(time.Minute)}
+	s.check(failures.Book{Catalog: apart.Catalog}.Add(apart.tx, again))
+	s.hear(apart)
+	s.shows("db[failed one_site]")
 }
 
 func TestFailuresAreGroupedByCause(t *testing.T) {
