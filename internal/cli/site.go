@@ -117,8 +117,11 @@ Without addresses, this adds a site that the kit already has, such as a retired 
 					return err
 				}
 			}
-			return a.result(map[string]any{"site": site.Name, "nodes": nodes},
-				"Added site %s. Start its nodes with the folders %s.", site.Name, filepath.Join(dir, "nodes", site.Name+"-*"))
+			folders := "that they have"
+			if len(site.Nodes) > 0 {
+				folders = filepath.Join(dir, "nodes", site.Name+"-*")
+			}
+			return a.result(map[string]any{"site": site.Name, "nodes": nodes}, "Added site %s. Run its nodes with the folders %s.", site.Name, folders)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "kit", "", "the `folder` that init wrote, with its recovery/")

@@ -35,7 +35,9 @@ func TestARetiredSiteIsForgottenUntilItReturns(t *testing.T) {
 	w.refused(b, "is retired", "report")
 	w.verify(b)
 
-	w.run(a, "site", "add", b.Name, "--kit", w.Kit)
+	if out, _ := w.say(0, "site", "add", b.Name, "--kit", w.Kit, "--site", a.Name); !strings.Contains(out, "the folders that they have") {
+		t.Errorf("taking a site back writes no folders, but said %q", out)
+	}
 	w.heal(b)
 	w.backup(a, "--wait-for", "all")
 	w.backup(b)
