@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/base64"
 	"encoding/xml"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/checksum"
@@ -88,6 +89,10 @@ func listObjects(r *request) error {
 	page, common, err := readPage(r, "max-keys", bucket.Position{Key: marker}, bucket.ListObjects)
 	if err != nil {
 		return err
+	}
+	// In this version Amazon's Java client decodes the prefix, and its Python client does not. Where one spelling suits both, they get that.
+	if prefix := r.query.Get("prefix"); !strings.ContainsAny(prefix, "%+") && text(prefix).fitsXML() {
+		common.Prefix = text(prefix)
 	}
 	return r.sendXML("ListBucketResult", struct {
 		Name       string

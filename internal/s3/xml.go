@@ -129,6 +129,13 @@ type text string
 
 var entities = map[rune]string{'<': "&lt;", '>': "&gt;", '&': "&amp;", '"': "&quot;"}
 
+// fitsXML reports whether XML 1.0 allows all of its characters.
+func (t text) fitsXML() bool {
+	return !strings.ContainsFunc(string(t), func(c rune) bool {
+		return c < ' ' && !strings.ContainsRune("\t\n\r", c) || c == 0xfffe || c == 0xffff
+	})
+}
+
 func (t text) MarshalXML(e *xml.Encoder, start xml.StartElement) error {
 	var escaped strings.Builder
 	for _, c := range t {

@@ -104,6 +104,7 @@ type CompleteUpload struct {
 }
 
 func (c CompleteUpload) decide(s State) (Edit, error) {
+	c.Parts = lastOfEachNumber(c.Parts)
 	u, err := LookupUpload(s, c.Key, c.UploadID)
 	if errors.Is(err, s3err.NoSuchUpload) {
 		return c.repeat(s)
@@ -133,6 +134,17 @@ func (c CompleteUpload) decide(s State) (Edit, error) {
 	}
 	edit.Join, edit.End = parts, &u
 	return edit, nil
+}
+
+// lastOfEachNumber drops each part that the next one replaces, as a client may list every time that it has sent a part.
+func lastOfEachNumber(listed []Part) []Part {
+	last := make([]Part, 0, len(listed))
+	for i, p := range listed {
+		if i+1 == len(listed) || listed[i+1].Number != p.Number {
+			last = append(last, p)
+		}
+	}
+	return last
 }
 
 func (c CompleteUpload) repeat(s State) (Edit, error) {

@@ -48,6 +48,11 @@ func testKeysAreText(w world) {
 	w.ok(out, err)
 	w.equal(len(out.Contents), 1)
 	w.equal(*out.Contents[0].Key, "%00%01%20%2B")
+	for prefix, want := range map[string]string{"a=ü \n": "a=ü \n", "a+ ": "a%2B%20", "%41": "%2541", "\x01": "%01", "\uffff": "%EF%BF%BF"} {
+		out, err := w.s3.ListObjects(w.ctx, &sdk.ListObjectsInput{Bucket: w.bucket, EncodingType: "url", Prefix: &prefix})
+		w.ok(out, err)
+		w.equal(*out.Prefix, want)
+	}
 	if out, err := w.s3.ListObjectsV2(w.ctx, &sdk.ListObjectsV2Input{Bucket: w.bucket}); err == nil {
 		w.equal(*out.Contents[0].Key, "\x00\x01 +") // A parser may refuse the key, but must not be given another.
 	}

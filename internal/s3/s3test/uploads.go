@@ -80,7 +80,7 @@ func testCompletionRefusals(w world) {
 	w.refused("MalformedXML")(u.complete())
 	w.refused("EntityTooSmall")(u.complete(one, two))
 	w.refused("InvalidPartOrder")(u.complete(two, one))
-	w.refused("InvalidPartOrder")(u.complete(one, one))
+	w.refused("InvalidPartOrder")(u.complete(one, two, one))
 	w.refused("InvalidPart")(u.complete(types.CompletedPart{PartNumber: new(int32(3)), ETag: two.ETag}))
 	w.refused("InvalidPart")(u.complete(types.CompletedPart{PartNumber: one.PartNumber, ETag: two.ETag}))
 	w.refused("InvalidPart")(u.complete(types.CompletedPart{PartNumber: one.PartNumber, ETag: one.ETag, ChecksumCRC32: two.ChecksumCRC32}))
@@ -89,6 +89,13 @@ func testCompletionRefusals(w world) {
 	w.refused("BadDigest")(u.completeWith(sdk.CompleteMultipartUploadInput{ChecksumCRC32: two.ChecksumCRC32, ChecksumType: "FULL_OBJECT"}, one))
 	w.ok(u.completeWith(sdk.CompleteMultipartUploadInput{IfMatch: w.has("k", "old").ETag, ChecksumCRC32: one.ChecksumCRC32, ChecksumType: "FULL_OBJECT"}, one))
 	w.equal(*w.has("k", "abc").ETag, `"af5da9f45af7a300e3aded972f8ff687-1"`)
+
+	u = w.begin("k")
+	one, resent := u.part(1, "replaced"), u.part(1, "resent")
+	w.refused("InvalidPart")(u.complete(resent, one))
+	w.ok(u.complete(one, resent))
+	w.ok(u.complete(one, resent))
+	w.has("k", "resent")
 
 	u = w.begin("k")
 	one = u.part(1, "aborted")
