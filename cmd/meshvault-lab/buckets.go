@@ -13,10 +13,10 @@ import (
 
 func newBuckets(o *options) *cobra.Command {
 	var (
-		run              objects.Options
-		tools            []string
-		sites, nodes     int
-		mebibytes, speed float64
+		run                     objects.Options
+		tools                   []string
+		sites, nodes            int
+		mebibytes, night, speed float64
 	)
 	cmd := &cobra.Command{
 		Use:   "buckets",
@@ -26,7 +26,7 @@ func newBuckets(o *options) *cobra.Command {
   meshvault-lab buckets --workload noise --size 128 --count 12 --sites 1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			run.Bytes, run.Seed = int(mebibytes*(1<<20)), o.seed
+			run.Bytes, run.Night, run.Seed = int(mebibytes*(1<<20)), int(night*(1<<20)), o.seed
 			topology := links.Standard(max(sites, 1)).With(func(_, _ int, s *links.Shape) { s.Mbit *= speed })
 			for _, run.Tool = range tools {
 				err = errors.Join(err, o.inLab(links.Config{Topology: topology, Congestion: "bbr"}, func(cfg mesh.Config) error {
@@ -48,6 +48,7 @@ func newBuckets(o *options) *cobra.Command {
 	f.Float64Var(&mebibytes, "size", 16, "`MiB` of the database, or of each segment or object")
 	f.IntVar(&run.Count, "count", 40, "number of segments or objects")
 	f.DurationVar(&run.Every, "every", time.Second, "mean time between segments")
+	f.Float64Var(&night, "night", 0, "`MiB` that hosts back up at each site as the segments begin")
 	f.BoolVar(&run.Cut, "cut", false, "cut the first site off during the second full backup")
 	f.BoolVar(&run.Gzip, "gzip", false, "compress the files of full backups")
 	f.Float64Var(&speed, "link-speed", 1, "multiply the links' rates by this")

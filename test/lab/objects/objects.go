@@ -34,7 +34,9 @@ type Options struct {
 	Cut bool
 	// Gzip compresses each file of a full backup, as pgBackRest does by default.
 	Gzip bool
-	Seed uint64
+	// Night is how many bytes the hosts of each site back up as the log segments begin.
+	Night int
+	Seed  uint64
 }
 
 // Report holds the figures of a run.
@@ -180,8 +182,12 @@ func (r *run) logs(ctx context.Context) error {
 	for i := range objects {
 		objects[i] = object{fmt.Sprintf("archive/db/15-1/0000000100000000/0000000100000000%08X-%016x", i, r.rng.Uint64()), pages(r.rng, r.Bytes)}
 	}
+	nightEnds, err := r.night(ctx)
+	if err != nil {
+		return err
+	}
 	saved, second, all := make([]float64, r.Count), make([]float64, r.Count), make([]float64, r.Count)
-	err := r.measure("logs", func() error {
+	err = r.measure("logs", func() error {
 		var writes errgroup.Group
 		for i, o := range objects {
 			time.Sleep(time.Duration(2 * r.rng.Float64() * float64(r.Every)))
@@ -202,7 +208,7 @@ func (r *run) logs(ctx context.Context) error {
 		slices.Sort(times)
 		r.figures[name+"_p50_s"], r.figures[name+"_p99_s"] = times[r.Count/2], times[int(math.Ceil(0.99*float64(r.Count)))-1]
 	}
-	return errors.Join(err, r.verify(ctx, objects))
+	return errors.Join(err, nightEnds(), r.verify(ctx, objects))
 }
 
 // noise writes objects that don't compress, each in one request, and reads them.

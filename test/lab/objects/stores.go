@@ -27,6 +27,8 @@ type store struct {
 	CA        string              `json:"ca"`
 	Endpoints map[string][]string `json:"endpoints"`
 
+	// sites are Meshvault's.
+	sites     []*mesh.Site
 	processes []interface {
 		Usage() proc.Usage
 		Kill()
@@ -51,6 +53,7 @@ func (s *store) startMeshvault(ctx context.Context, cfg mesh.Config) error {
 	if err != nil {
 		return err
 	}
+	s.sites = m.Sites
 	for _, n := range m.Nodes() {
 		s.processes = append(s.processes, n)
 	}
