@@ -51,6 +51,17 @@ Four of those megabytes are bodies. The guess was that the deeper tree cost the 
 - Seed 11 showed that [a site whose transfers hang held up the others' history](bugs/hung-site-holds-up-history.md).
 - Porcupine did not finish one history in two minutes. Requests pile up at a paused node, so the load now moves to new keys once eight operations are open.
 
-## What is left
+## Deleted buckets
 
-- A deleted bucket keeps its last seal. Only that seal's vector says that the objects were deleted. Without it, a site that is rolled back would seal its old state anew, and a merge would put the old objects into a new bucket of that name. We prefer the leak.
+A deleted bucket used to keep its last seal and three rows for good, so a key could grow the catalog without bound. Only that seal's vector says that the objects were deleted. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Keep the vector in a smaller row | The same leak in another table. |
+| One vector for all of a host's deleted buckets | Numbers would have to be comparable across buckets, and a write that is stuck unsealed could then pass for deleted. |
+| Free the restore points with the bucket | A stolen key could then undo the floor. They stay, and `bucket list --deleted` finds them. |
+| The seal goes after the last restore point | Chosen. No policy expires that point, so for a bucket that ever had an object this takes a `forget` and then the trash period. |
+
+The price: a site that is later rolled back to before the deletion brings its old bucket back, and merges it into a new one of that name. The other sites have nothing left to tell that from lost writes, so they keep the data.
+
+A dropped row leaves its numbers in one row for all names. Otherwise a bucket that is made again in the same log would reuse numbers, and a site that still showed the old seal would take the new writes for deleted.

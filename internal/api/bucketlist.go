@@ -18,6 +18,8 @@ type BucketsRequest struct {
 	Host string
 	// After is empty, or the Next of the page before.
 	After string `cbor:",omitzero"`
+	// Deleted asks instead for the deleted buckets that still have restore points.
+	Deleted bool `cbor:",omitzero"`
 }
 
 // BucketsResponse is one page. Next is empty on the last.

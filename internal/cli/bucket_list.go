@@ -36,6 +36,7 @@ site's oldest write that it does not show yet. So ask the site to which the host
 		},
 	}
 	cmd.Flags().StringVar(&req.Host, "host", "", "only the buckets of the host with this `name`")
+	cmd.Flags().BoolVar(&req.Deleted, "deleted", false, "list the deleted buckets that still have restore points")
 	return cmd
 }
 

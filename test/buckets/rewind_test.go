@@ -40,6 +40,23 @@ func TestABucketOpensAsItWasBeforeRansomware(t *testing.T) {
 	at[1].has("good", "log", []byte("log"))
 }
 
+func TestADeletedBucketIsFoundByItsRestorePoints(t *testing.T) {
+	t.Parallel()
+	w, host := shared(t), newHost()
+	c := w.atEachSite(t, host)[0]
+	for _, name := range []string{"gone", "kept"} {
+		c.create(name)
+		c.put(name, "base", []byte("base"))
+		pointsAt(t, w.Sites[0], host, name, "--make")
+	}
+	c.remove("gone", "base")
+	_, err := c.DeleteBucket(t.Context(), &sdk.DeleteBucketInput{Bucket: new("gone")})
+	harness.Check(t, err)
+	if deleted := ask[[]struct{ Name string }](t, w.Sites[0], "bucket", "list", "--deleted", "--host", host); len(deleted) != 1 || deleted[0].Name != "gone" {
+		t.Errorf("the deleted buckets are %v", deleted)
+	}
+}
+
 func TestRestorePointsHaveAPolicyThoughNoneIsSet(t *testing.T) {
 	t.Parallel()
 	site := start(t, mesh.Config{Sites: 1}).Sites[0]

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -54,6 +55,7 @@ type commands struct {
 	expire  consensus.Command[[]catalog.Displacement, rpc.Empty]
 	point   consensus.Command[catalog.Point, rpc.Empty]
 	dismiss consensus.Command[[]record.ID, rpc.Empty]
+	clear   consensus.Command[bucket.ID, rpc.Empty]
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -64,11 +66,17 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *catalog.Point) error { return c.CommitPoint(tx, *p) }),
 		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Unhold(tx, *points...) }),
+		clear: consensus.Change("bucket.clear", func(tx kv.Tx, id *bucket.ID) error {
+			if step := nextClearing(tx, c, *id); step != nil {
+				step(tx)
+			}
+			return nil
+		}),
 	}
 }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.expire, all.point, all.dismiss}
+	return []consensus.AnyCommand{all.expire, all.point, all.dismiss, all.clear}
 }

@@ -36,10 +36,21 @@ func (c Census) Serve(mux *rpc.Mux, links *gossip.Gossip) {
 
 // All yields the buckets of a host in order, or those of all hosts if it is empty.
 func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
+	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
+		return exists || len(c.Catalog.ClashPoints(r, name.Host, name.Bucket)) > 0 // A clash needs a look even if it removed the bucket.
+	})
+}
+
+// deleted is All for the buckets of which only restore points are left.
+func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
+	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool { return !exists && c.Catalog.HasPoints(r, name) })
+}
+
+func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(name catalog.BucketName, exists bool) bool) iter.Seq[api.Bucket] {
 	return func(yield func(api.Bucket) bool) {
 		for id, head := range journal.Heads(r, host) {
 			info, exists := c.Journal.Info(r, id, head.Setup)
-			if !exists && len(c.Catalog.ClashPoints(r, id.Owner, id.Name)) == 0 { // A clash needs a look even if it removed the bucket.
+			if !wanted(catalog.BucketName{Host: id.Owner, Bucket: id.Name}, exists) {
 				continue
 			}
 			standing := across.Standing(r, c.Catalog, id, now)
@@ -67,9 +78,12 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 	if caller := rpc.Caller(ctx); caller.Role == trust.Host && caller.Name != req.Host {
 		return nil, rpc.Errorf(rpc.Denied, "%s may list only its own buckets", caller)
 	}
-	resp := &api.BucketsResponse{}
+	resp, buckets := &api.BucketsResponse{}, c.All
+	if req.Deleted {
+		buckets = c.deleted
+	}
 	return resp, c.Group.Read(ctx, func(r kv.Reader) error {
-		for b := range c.All(r, req.Host, clock.Now()) {
+		for b := range buckets(r, req.Host, clock.Now()) {
 			if n := len(resp.Buckets); n >= pageSize && resp.Buckets[n-1].Host != b.Host {
 				resp.Next = resp.Buckets[n-1].Host
 				break
