@@ -59,3 +59,7 @@ Forty scrapes at once took 105 s, and held up uploads. Each added up the costs o
 ## Must the pack table be partitioned?
 
 Not at this size. It and the catalog take 3.3 GB on each node, and a night's 240,000 packs cost each node about a minute of one core. [Scale](../docs/scale.md#what-breaks-first-at-ten-times-that) has the design for when it must.
+
+## The second run
+
+**At 2.7 billion chunks, 12 million packs and 660,000 snapshots, do nights of 50 million chunks with nightly expiry and collection keep up?** The first run's only sweep did not end. The store takes 1.3 TB, and forty machines are the fewest that hold it.

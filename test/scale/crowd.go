@@ -78,7 +78,7 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 		return err
 	})
 	var mu sync.Mutex
-	turns := make(chan struct{}, m.atOnce)
+	turns, firsts := make(chan struct{}, m.atOnce), make(chan struct{}, m.firsts)
 	for i, h := range m.crowd.hosts {
 		if turns <- struct{}{}; i == len(m.crowd.hosts)/3 {
 			close(peak)
@@ -86,9 +86,18 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 		m.progress("night %d has reached host %d of %d", night, i+1, len(m.crowd.hosts))
 		group.Go(func() (err error) {
 			defer func() { <-turns }()
-			for step := m.firstStep(night); step <= night && err == nil; step++ {
+			site, disconnect := m.connect(h.credentials, 0)
+			defer disconnect()
+			if night == m.Fill { // An earlier phase may have made some of them.
+				err = persist(ctx, func() error { return m.locate(ctx, h) })
+			}
+			for step := max(m.firstStep(night), h.saved); step <= night && err == nil; step++ {
 				err = persist(ctx, func() error {
-					took, err := h.backUp(ctx, step, func() {})
+					if step == 0 {
+						firsts <- struct{}{}
+						defer func() { <-firsts }()
+					}
+					took, err := h.backUp(ctx, site, step, func() {})
 					mu.Lock()
 					defer mu.Unlock()
 					return t.count(h, step, took, err)
@@ -152,8 +161,10 @@ func (m *machine) relay(ctx context.Context) (live int64, err error) {
 		}
 	})
 	go func() {
+		site, disconnect := m.connect(h.credentials, 0)
+		defer disconnect()
 		ended <- persist(ctx, func() error {
-			_, err := h.backUp(ctx, h.saved, linger)
+			_, err := h.backUp(ctx, site, h.saved, linger)
 			return err
 		})
 	}()

@@ -43,7 +43,7 @@ type folder struct {
 	id int
 	// change is the mean number of runs that a step replaces.
 	change float64
-	lulls
+	past
 	// versions has, for each run, the step that last replaced it.
 	versions []uint16
 	// levels has the files, then the directories above them, up to the top one.
@@ -61,9 +61,9 @@ type branch struct {
 // census counts chunks, manifest nodes included: all of one step's, and those that the step before lacked.
 type census struct{ all, added int64 }
 
-func newFolder(id int, chunks, change float64, l lulls) *folder {
+func newFolder(id int, chunks, change float64, p past) *folder {
 	files := max(int(chunks/fileChunks+0.5), 1)
-	f := &folder{id: id, change: change / runChunks, lulls: l, versions: make([]uint16, files*fileRuns), levels: [][]branch{make([]branch, files)}}
+	f := &folder{id: id, change: change / runChunks, past: p, versions: make([]uint16, files*fileRuns), levels: [][]branch{make([]branch, files)}}
 	for count := files; len(f.levels) == 1 || count > 1; {
 		count = (count + dirEntries - 1) / dirEntries
 		f.levels = append(f.levels, make([]branch, count))
@@ -88,14 +88,11 @@ func (f *folder) mutate(step int) []int {
 		}
 		return slices.Sorted(maps.Keys(touched))
 	}
-	random, change := rand.New(rand.NewPCG(uint64(f.id), uint64(step))), f.change
+	random := rand.New(rand.NewPCG(uint64(f.id), uint64(step)))
 	if f.Still.has(step) {
 		return nil
 	}
-	if f.Quiet.has(step) {
-		change /= 3
-	}
-	for left := min(int(change+random.Float64()), len(f.versions)/4); left > 0; {
+	for left := min(int(f.change+random.Float64()), len(f.versions)/4); left > 0; {
 		file, first, end := random.IntN(f.files()), 0, fileRuns
 		if random.Float64() < hotShare {
 			file /= 10
@@ -109,6 +106,11 @@ func (f *folder) mutate(step int) []int {
 				f.versions[run], touched[file] = uint16(step), true
 				left--
 			}
+		}
+	}
+	for run := 0; step == 1 && run < len(f.versions); run++ {
+		if random.Float64() < f.Wear {
+			f.versions[run], touched[run/fileRuns] = 1, true
 		}
 	}
 	return slices.Sorted(maps.Keys(touched))

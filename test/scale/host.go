@@ -62,16 +62,14 @@ func (h *host) replay(steps int) error {
 }
 
 // backUp saves a step, and calls linger just before the commit. It returns how long the commit took, or zero if the site had the step.
-func (h *host) backUp(ctx context.Context, step int, linger func()) (time.Duration, error) {
-	site, disconnect := h.plan.connect(h.credentials, 0)
-	defer disconnect()
+func (h *host) backUp(ctx context.Context, site *client.Site, step int, linger func()) (time.Duration, error) {
 	b, err := beginBackup(ctx, site, hostName(h.number), dataset, &h.uploaded)
 	if err != nil {
 		return 0, err
 	}
 	defer b.end()
 	switch last := numberOf(b.base); {
-	case last == step || last > step && h.plan.Still.has(last):
+	case last == step:
 		return 0, h.replay(step + 1)
 	case last != step-1:
 		return 0, fmt.Errorf("%w: step %d for step %d", errWrongBase, last, step)

@@ -96,7 +96,7 @@ func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
 			return err
 		}
 	}
-	for ; night <= m.until; night = m.after(night) {
+	for ; night <= m.until; night++ {
 		if err := m.playNight(ctx, night, o); err != nil {
 			return fmt.Errorf("machine %d, night %d: %w", m.index, night, err)
 		}
@@ -111,11 +111,18 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 		return 0, err
 	}
 	if m.site == 0 {
-		if err := errors.Join(m.node.start(m.dayOf(0), m.options), m.enrol()); err != nil {
+		began := time.Now()
+		if err := errors.Join(m.node.start(m.dayOf(m.until), m.options), m.enrol()); err != nil {
 			return 0, err
 		}
+		if err := m.post(ctx, "phases", began); err != nil {
+			return 0, err
+		}
+		if m.only >= 0 {
+			log.Printf("machine %d: its first commit came after %.1f s", m.index, time.Since(began).Seconds())
+		}
 	}
-	for ; ; night = m.after(night) {
+	for night = m.Fill; ; night++ {
 		notes, err := m.posted(ctx, 0, topicOf(night, "end"))
 		if err != nil {
 			return 0, err

@@ -66,12 +66,12 @@ type options struct {
 	kit, work string
 	disks     []string
 	// only is the one machine to play, or negative for all.
-	only               int
-	until, atOnce      int
-	day, down          time.Duration
-	killNode, killSite int
-	away               nights
-	gc, json           bool
+	only                  int
+	until, atOnce, firsts int
+	day, down             time.Duration
+	killNode, killSite    int
+	away                  nights
+	gc, json              bool
 }
 
 func (o *options) addPlaces(flags *flag.FlagSet) {
@@ -109,6 +109,7 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	o.addPlaces(flags)
 	flags.IntVar(&o.until, "until", 70, "the last `night` to play; night 0 has the first backups")
 	flags.IntVar(&o.atOnce, "at-once", 4, "backups that each machine runs at a time")
+	flags.IntVar(&o.firsts, "firsts", 4, "how many of those may be a host's first")
 	flags.DurationVar(&o.day, "day", 10*time.Second, "the least time between nights once snapshots expire; unless it is 0, nodes restart to shorten their waits to suit")
 	flags.IntVar(&o.killNode, "kill-node", -1, "kill the leader in the middle of this `night`")
 	flags.IntVar(&o.killSite, "kill-site", -1, "kill every node of the first site in the middle of this `night`")
@@ -123,8 +124,8 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if o.day < 0 || o.atOnce < 1 {
-		return errors.New("--at-once must be positive, and --day not negative")
+	if o.day < 0 || min(o.atOnce, o.firsts) < 1 {
+		return errors.New("--at-once and --firsts must be positive, and --day not negative")
 	}
 	machines, err := o.machines()
 	if err != nil {

@@ -37,14 +37,14 @@ type operator struct {
 func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*operator, error) {
 	o := &operator{machine: m, out: out}
 	status, err := o.status(ctx, 0)
-	if err == nil && night == 0 { // Later nights go on beside a rebuild.
+	if err == nil && night == m.Fill { // Later nights go on beside a rebuild.
 		status, err = o.awaitHealth(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
 	o.before = status.Storage
-	if night > 0 {
+	if night > m.Fill {
 		return o, nil
 	}
 	// The floor goes by real days, so here it would keep every first backup for good.

@@ -31,26 +31,26 @@ type plan struct {
 	// These are means for a host, in chunks.
 	Own, Shared, Change int
 	Keep                int
-	lulls
+	past
 	// Cache is each node's, in bytes.
 	Cache int64
 }
 
-// lulls are the nights with a third of the change, and with none. They give a store its history sooner.
-type lulls struct{ Quiet, Still nights }
-
-// after returns the next night to play. Still nights are played as one, which has the number of the last.
-func (l lulls) after(night int) int {
-	if l.Still.has(night + 1) {
-		return l.Still.End - 1
-	}
-	return night + 1
+// past says how a store gets its history sooner than by living through it.
+type past struct {
+	// Fill is the last of the nights that are played as one, in which each host makes all its backups in a row.
+	Fill int
+	// Still nights have no change.
+	Still nights
+	// Wear is the share of each host's own runs that night 1 also replaces, at random. Once
+	// night 0 has expired, they stand for the scattered garbage that years of collections leave.
+	Wear float64
 }
 
 // firstStep returns the first of the backups that each host makes in a night.
-func (l lulls) firstStep(night int) int {
-	if l.Still.has(night) {
-		return l.Still.From
+func (p past) firstStep(night int) int {
+	if night == p.Fill {
+		return 0
 	}
 	return night
 }
@@ -87,8 +87,8 @@ func (p *plan) folders(host int) [2]*folder {
 	size, churn := skew(host, math.Phi), skew(host, math.Sqrt2)
 	families := max(p.Hosts/familySize, 1)
 	return [2]*folder{
-		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.lulls),
-		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, p.lulls),
+		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.past),
+		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, past{Still: p.Still}),
 	}
 }
 
@@ -116,13 +116,14 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	flags.IntVar(&p.Keep, "keep", 55, "snapshots that the policy keeps of each host")
 	cache := config.Size(config.DefaultCache)
 	flags.Var(&cache, "cache", "each node's cache, as a `size`")
-	flags.Var(&p.Quiet, "quiet", "`nights`, such as 13-54, with a third of the change")
-	flags.Var(&p.Still, "still", "`nights` with no change")
+	flags.IntVar(&p.Fill, "fill", 0, "the last `night` of those that are played as one, host by host")
+	flags.Var(&p.Still, "still", "`nights`, such as 9-54, with no change")
+	flags.Float64Var(&p.Wear, "wear", 0, "the `share` of each host that night 1 also replaces, in scattered edits")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if *kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || *second < 0 || p.Hosts > mostFolders/2 {
-		return fmt.Errorf("init needs --kit, positive counts and at most %d hosts", mostFolders/2)
+	if *kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || *second < 0 || p.Hosts > mostFolders/2 || p.Fill < 0 || p.Fill >= p.Keep {
+		return fmt.Errorf("init needs --kit, positive counts, --fill below --keep and at most %d hosts", mostFolders/2)
 	}
 	if p.Cache = int64(cache); *pattern == "" {
 		if p.Addresses, err = proc.Here().FreeAddresses(p.Nodes + *second); err != nil {

@@ -67,7 +67,7 @@ func TestLife(t *testing.T) {
 // TestLiveCountsDistinctChunks compares a folder's arithmetic with the names themselves.
 func TestLiveCountsDistinctChunks(t *testing.T) {
 	const first, last = 3, 9
-	f, names := newFolder(7, 20_000, 900, lulls{Quiet: nights{5, 7}, Still: nights{3, 4}}), map[chunk.Name]bool{}
+	f, names := newFolder(7, 20_000, 900, past{Wear: 0.1, Still: nights{3, 4}}), map[chunk.Name]bool{}
 	for step := range last + 1 {
 		_, err := f.advance(discard{})
 		harness.Check(t, err)
@@ -92,7 +92,7 @@ func TestLiveCountsDistinctChunks(t *testing.T) {
 
 // TestPackStandsForRealOne holds package miniature's sizes, on which the prices rest, to the format.
 func TestPackStandsForRealOne(t *testing.T) {
-	f, chunks := newFolder(0, fileChunks, 0, lulls{}), make([]chunk.Chunk, miniature.PackChunks)
+	f, chunks := newFolder(0, fileChunks, 0, past{}), make([]chunk.Chunk, miniature.PackChunks)
 	for i := range chunks {
 		chunks[i] = chunk.New(f.content(i))
 	}
