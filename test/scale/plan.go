@@ -106,7 +106,7 @@ func skew(host int, step float64) float64 {
 func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err error) {
 	p := &plan{}
 	kit := flags.String("kit", "", "the `folder` to write, which every machine needs")
-	pattern := flags.String("addresses", "", "the machines' addresses, with %d for the index, such as m%d.example:7401 (default: loopback)")
+	pattern := flags.String("addresses", "", "the machines' addresses, between commas or with %d for the index, such as m%d.example:7401 (default: loopback)")
 	second := flags.Int("second-site", 0, "further machines, which form a second site")
 	flags.IntVar(&p.Nodes, "machines", 6, "machines of the first site, each with a node and a share of the hosts")
 	flags.IntVar(&p.Hosts, "hosts", 60, "hosts")
@@ -128,6 +128,10 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	if p.Cache = int64(cache); *pattern == "" {
 		if p.Addresses, err = proc.Here().FreeAddresses(p.Nodes + *second); err != nil {
 			return err
+		}
+	} else if !strings.Contains(*pattern, "%d") {
+		if p.Addresses = strings.Split(*pattern, ","); len(p.Addresses) != p.Nodes+*second {
+			return fmt.Errorf("--addresses lists %d machines of %d", len(p.Addresses), p.Nodes+*second)
 		}
 	}
 	for i := len(p.Addresses); i < p.Nodes+*second; i++ {
