@@ -16,7 +16,8 @@ import (
 
 // allDisturbances lists the faults that may cost time, but never data.
 func (h *hardware) allDisturbances() []drill.Disturbance {
-	return append(h.commonDisturbances(), h.greyDisturbances()...)
+	overtaken := drill.Disturbance{Name: "late-reliance", Effect: checker.Stalled, Run: atSite(h.lateReliance)}
+	return append(append(h.commonDisturbances(), h.greyDisturbances()...), overtaken)
 }
 
 func (h *hardware) commonDisturbances() []drill.Disturbance {

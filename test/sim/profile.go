@@ -140,7 +140,7 @@ func reliance(d dice, p *Plan) {
 	p.Nodes, p.Trash, p.Slowness, p.Disturbers = pick(d, 3, 4), []time.Duration{0}, 1, 2
 	p.Focus = []string{"front"}
 	p.Operations, p.Moves = []string{"revive", "rotate", "forget", "gc"}, []string{"status"}
-	p.Faults, p.Disturbances = d.some(50, "kill"), append(d.some(40, "pause-host", "freeze", "crash", "late-messages"), "lag")
+	p.Faults, p.Disturbances = d.some(50, "kill"), append(d.some(40, "pause-host", "freeze", "crash", "late-messages", "late-reliance"), "lag")
 }
 
 // flash has sites lose every data folder, while they confirm, hold, forget and collect.

@@ -133,6 +133,17 @@ func (h *hardware) keepPending(ctx context.Context, _ int) {
 	wait.Sleep(ctx, time.Until(h.loadEnds))
 }
 
+// lateReliance holds uploads up between finding chunks in the site's packs and recording that they rely on those.
+func (h *hardware) lateReliance(ctx context.Context, site int) {
+	until := time.Now().Add(aWhile() + 10*time.Second)
+	defer h.lay(site, func(_ *program, at *tally) {
+		if strings.HasSuffix(at.File, "/reliance.go") && at.Effect == "Propose" {
+			time.Sleep(time.Until(until))
+		}
+	})()
+	wait.Sleep(ctx, time.Until(until))
+}
+
 // awaitOthers demands that two sites of three get each other's snapshots without the third.
 func (h *hardware) awaitOthers(ctx context.Context, site int) {
 	for deadline := time.Now().Add(2 * settle); wait.Sleep(ctx, time.Second); {

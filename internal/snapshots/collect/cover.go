@@ -23,6 +23,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // The gate keeps a verdict true of the snapshots that are listed later. But a snapshot of another site can refer to
@@ -92,7 +93,7 @@ func (u *sweeper) cover(ctx context.Context) (claim heard, count int, err error)
 	}
 	if len(todo) > 0 {
 		u.enter(ctx, stepCover)
-		if err := u.walkLate(ctx, todo); err != nil {
+		if err := u.walkInTime(ctx, todo); err != nil {
 			return claim, 0, err
 		}
 	}
@@ -101,6 +102,22 @@ func (u *sweeper) cover(ctx context.Context) (claim heard, count int, err error)
 	}
 	u.covered.through = claim.Through
 	return claim, len(todo), nil
+}
+
+// walkInTime is walkLate, but gives up if an operator waits and the collection is out of patience.
+// A backlog can take hours, which the next automatic sweep has.
+func (u *sweeper) walkInTime(ctx context.Context, todo []catalog.Entry) error {
+	deadline := time.Now().Add(u.patienceLeft())
+	limited, stop := wait.Unless(ctx, tick, func() bool { return u.operators.Load() > 0 && time.Now().After(deadline) })
+	defer stop()
+	if err := u.walkLate(limited, todo); err == nil || limited.Err() == nil || ctx.Err() != nil {
+		return err
+	}
+	for _, e := range todo {
+		u.block(e)
+	}
+	u.behind = true
+	return errWaiting
 }
 
 // walkLate revives what some unlisted snapshots need. It gets their manifests as a mark does.
@@ -114,9 +131,6 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	}
 	for left := len(ids) + 1; len(ids) > 0 && len(ids) < left && !u.needsRoom(); { // as long as any arrive
 		left, ids = len(ids), u.fetchManifests(ctx, ids, fetchPatience)
-		if u.operators.Load() > 0 { // A backlog can take hours, which the next automatic sweep has.
-			break
-		}
 	}
 	if !u.needsRoom() {
 		sites = nil

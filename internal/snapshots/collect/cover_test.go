@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -166,6 +167,37 @@ func TestAnOperatorDoesNotWaitForABacklogOfManifestsAndTheNextSweepDoes(t *testi
 		time.Sleep(10 * fetchPatience)
 		if kept, all := a.stored(garbage[:8]), a.stored(garbage); kept != 8 || all != 8 {
 			t.Errorf("%d chunks are left, with %d of the 8 that are needed", all, kept)
+		}
+	})
+}
+
+// Each round of covering takes nearly its limit, and brings half as many snapshots as the one before.
+func TestAnOperatorsWaitForOtherSitesIsBoundedInAll(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, garbage := startWithGarbage(t, 16)
+		fetch := a.leader().FetchManifest
+		a.leader().FetchManifest = func(ctx context.Context, id record.ID) error {
+			wait.Sleep(ctx, fetchPatience-time.Second)
+			return fetch(ctx, id)
+		}
+		a.Intercept(meshtest.Refuse(settlePath))
+		coming := 16
+		night := func() {
+			for range coming {
+				a.awaitPending(b.backup(garbage[:1], fresh(1)))
+			}
+			coming /= 2
+		}
+		a.beforeDrop.Store(&night)
+		began := time.Now()
+		got, err := a.gcAround(stepProve, night)
+		meshtest.Must(t, err)
+		if time.Since(began) > 2*fetchPatience || got.DeferredBytes == 0 || !slices.Equal(got.WaitingFor, []string{"b"}) {
+			t.Errorf("after %v the operator got %+v", time.Since(began), got)
+		}
+		time.Sleep(10 * fetchPatience)
+		if kept, all := a.stored(garbage[:1]), a.stored(garbage); kept != 1 || all != 1 {
+			t.Errorf("%d chunks are left, with %d of the 1 that is needed", all, kept)
 		}
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,10 +26,6 @@ import (
 
 // manifestFetches is how many manifests are fetched at once, to hide the WAN's round trips.
 const manifestFetches = 32
-
-// fetchPatience is how long a collection waits for manifests in all, or else as long as the
-// marking that it would have to repeat. Replication goes on to fetch them.
-const fetchPatience = 10 * time.Second
 
 // marker marks the roots of one collection.
 type marker struct {
@@ -343,7 +338,7 @@ func (m *marker) askForManifests(ctx context.Context, ids []record.ID) {
 	for _, id := range ids {
 		m.asked[id] = true
 	}
-	m.fetchManifests(ctx, ids, max(fetchPatience, m.spent[stepMark])-m.spent[stepFetch])
+	m.fetchManifests(ctx, ids, m.patienceLeft())
 }
 
 // needsManifest reports whether the collection can't go on without all of an unlisted

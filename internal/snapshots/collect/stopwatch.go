@@ -29,6 +29,14 @@ func (w *stopwatch) turnTo(next step) (ended step) {
 	return ended
 }
 
+// fetchPatience is the least time that a collection has for the snapshots which other sites have yet to send.
+const fetchPatience = 10 * time.Second
+
+// patienceLeft returns what is left of that time, which is otherwise as long as the collection's own work. Replication goes on to fetch the manifests.
+func (w *stopwatch) patienceLeft() time.Duration {
+	return max(fetchPatience, w.spent[stepMark]+w.spent[stepCopy]) - w.spent[stepFetch] - w.spent[stepCover]
+}
+
 // stop describes the steps for the log.
 func (w *stopwatch) stop() string {
 	w.turnTo("")
