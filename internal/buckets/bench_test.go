@@ -52,7 +52,7 @@ func BenchmarkReads(b *testing.B) {
 	for _, size := range sizes {
 		fill(b, lead, bucket.ID{Owner: s3test.Owner, Name: fmt.Sprint(size)}, size, refs)
 	}
-	b.Logf("the site stores %d bytes", sites[0].Lead().Store.Summary().Bytes)
+	b.Logf("the site stores %d bytes", sites[0].Lead().Store.Table.Summary().Bytes)
 	client := s3test.Client(s3test.Serve(b, s3.Config{Store: sites[0].Follower().Buckets}), s3test.Owner)
 	compare := func(name string, read func(b *testing.B, bucket *string, i int)) {
 		b.Run(name, func(b *testing.B) {

@@ -51,7 +51,7 @@ func TestCollectionNamesALostUpload(t *testing.T) {
 				nodes = append(nodes, ref.Name)
 			}
 		})
-		found, err := s.Lead().Store.Get(t.Context(), nodes)
+		found, err := s.Lead().Store.Lenient.Get(t.Context(), nodes)
 		s.must(err)
 		s.lose(found[0])
 		time.Sleep(time.Minute)
@@ -72,9 +72,9 @@ func TestWriteIsNotConfirmedOnACondemnedPack(t *testing.T) {
 			data, chunks := noise(1, 9000), s.Lead().Store
 			s.aroundNextRequest(func(decide func() error) error {
 				pack := s.presence(data).Pack
-				at, err := chunks.Condemn(t.Context(), []packtable.Number{pack})
+				at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{pack})
 				if err == nil && dropped {
-					_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
+					_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
 				}
 				if err != nil {
 					t.Error(err)
@@ -150,9 +150,9 @@ func TestLostWriteHoldsSealsUpUntilItsBytesReturn(t *testing.T) {
 		s.put("data", data)
 		s.put("index", nil)
 		pack := s.presence(data).Pack
-		at, err := chunks.Condemn(t.Context(), []packtable.Number{pack})
+		at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{pack})
 		s.must(err)
-		_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
+		_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: pack}}, at)
 		s.must(err)
 		release()
 		if time.Sleep(5 * time.Second); s.head().State.Totals.Objects > 0 {

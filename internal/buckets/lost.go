@@ -53,7 +53,7 @@ func (s *Store) mend(ctx context.Context, nodes *nodes, step journal.Step, state
 // lostAmong fetches chunks from the other members, and returns those that no site has.
 func (s *Store) lostAmong(ctx context.Context, missing []chunk.Name) (map[chunk.Name]bool, error) {
 	lost, err := s.Replicator.Recover(ctx, missing)
-	if len(lost) > 0 && !s.Chunks.AllPresent(ctx) {
+	if len(lost) > 0 && !s.Chunks.Health.AllPresent(ctx) {
 		return nil, rpc.Errorf(rpc.Unavailable, "the site lacks part of the bucket, but a node or disk that is away may have it")
 	}
 	return lost, err

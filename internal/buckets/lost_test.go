@@ -21,7 +21,7 @@ import (
 // lose erases every shard of the pack of an object that is one chunk, and has the site notice.
 func (s site) lose(data []byte) {
 	time.Sleep(time.Second) // The last shard lands.
-	p := s.Lead().Store.Pack(s.presence(data).Pack)
+	p := s.Lead().Store.Table.Pack(s.presence(data).Pack)
 	for i, shard := range p.Shards {
 		for _, n := range s.Nodes {
 			if n.Group.Self().ID == shard.Node {
@@ -164,7 +164,7 @@ func TestAnAcceptedLossOfKeysKeepsWhatAnotherSiteHas(t *testing.T) {
 		m.Cut(m.Sites[0], m.Sites[1])
 		a.put("doomed", noise(2, 100))
 		a.awaitSeal()
-		top, err := a.Lead().Store.Nodes().Get(t.Context(), []chunk.Name{a.head().State.Root})
+		top, err := a.Lead().Store.Lenient.Nodes().Get(t.Context(), []chunk.Name{a.head().State.Root})
 		a.must(err)
 		a.lose(top[0])
 		a.Restart(0, 1, 2) // They have the tree in memory.

@@ -32,7 +32,7 @@ type nodes struct {
 }
 
 func (s *Store) newNodes(ctx context.Context) *nodes {
-	return &nodes{Source: s.Chunks.Nodes(), store: s, ctx: ctx, key: record.NewKey(), like: map[chunk.Name][]chunk.Name{}}
+	return &nodes{Source: s.Chunks.Lenient.Nodes(), store: s, ctx: ctx, key: record.NewKey(), like: map[chunk.Name][]chunk.Name{}}
 }
 
 func (n *nodes) close() {
@@ -61,16 +61,16 @@ func (n *nodes) Flush(ctx context.Context) error {
 	}
 	chunks := n.store.Chunks
 	var blocks []block.Block
-	chunks.Compute(cpu.Local, n.size, func() {
+	chunks.CPU.Compute(cpu.Local, n.size, func() {
 		for one := range slices.Chunk(n.waiting, 1) { // A read of one key must expand the whole block of its leaf.
 			blocks = append(blocks, block.Build(one)...)
 		}
 	})
 	blocks = n.store.Replicator.Offer(ctx, n.key, blocks, n.like)
 	n.waiting, n.like, n.size = nil, map[chunk.Name][]chunk.Name{}, 0
-	err := chunks.Write(ctx, blocks)
+	err := chunks.Writer.Write(ctx, blocks)
 	if rpc.CodeOf(err) == rpc.Full { // A delete frees nothing until it is sealed.
-		err = chunks.WriteReserved(ctx, blocks)
+		err = chunks.Writer.WriteReserved(ctx, blocks)
 	}
 	return err
 }

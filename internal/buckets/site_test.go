@@ -61,7 +61,7 @@ func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest
 				Group: n.Group, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client,
 				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: n.Buckets.Journal.Roots,
 			}).Run, verify.New(verify.Config{
-				Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Unsealable,
+				Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Unsealable,
 			}).Run)
 		},
 	})
@@ -176,7 +176,7 @@ func (s site) collect() {
 // presence is that of an object which is one chunk.
 func (s site) presence(data []byte) store.Presence {
 	n := s.Lead()
-	presence, err := n.Store.Have(s.t.Context(), []chunk.Name{chunk.Sum(data)}, n.Group.Applied())
+	presence, err := n.Store.Locator.Have(s.t.Context(), []chunk.Name{chunk.Sum(data)}, n.Group.Applied())
 	s.must(err)
 	return presence[0]
 }

@@ -34,7 +34,7 @@ import (
 type Config struct {
 	// Group must know Commands.
 	Group      *consensus.Group
-	Chunks     *store.Store
+	Chunks     *store.Chunks
 	Catalog    *catalog.Catalog
 	Gate       *gate.Gate
 	Replicator *replicate.Replicator
@@ -82,7 +82,7 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly, firstHold: firstHold,
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly, firstHold: firstHold,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.

@@ -29,7 +29,7 @@ func (f *front) ahead(ctx context.Context, req *api.AheadRequest) (*api.ReadResp
 		return nil, rpc.Errorf(rpc.Invalid, "there is no part %d of %d", req.Part, parts)
 	}
 	nodes, err := f.aheads.get(fmt.Sprintf("%s %d %s", e.Snapshot.Root, req.Depth, req.Path), parts > 1, func() ([]chunk.Chunk, error) {
-		return manifest.ReadAhead(ctx, f.Store.Nodes(), e.Snapshot.Root, string(req.Path), req.Depth, api.AheadBytes)
+		return manifest.ReadAhead(ctx, f.Store.Conclusive.Nodes(), e.Snapshot.Root, string(req.Path), req.Depth, api.AheadBytes)
 	})
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ type coldNodes struct {
 func (c *coldNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	c.mu.Lock()
 	if c.backup != c.judging {
-		c.backup, c.nodes = c.judging, c.store.FreshNodes()
+		c.backup, c.nodes = c.judging, c.store.Lenient.FreshNodes()
 	}
 	nodes := c.nodes
 	c.mu.Unlock()

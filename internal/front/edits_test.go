@@ -66,7 +66,7 @@ func testRawEditsArePatchedOnlyOnTheHostsOwnChunks(t *testing.T) {
 
 		_, err := s.Lead().Group.Barrier(t.Context())
 		meshtest.Must(t, err)
-		found, err := s.Lead().Store.GetBases(t.Context(), cpu.Local, req.Names, nil)
+		found, err := s.Lead().Store.Lenient.GetBases(t.Context(), cpu.Local, req.Names, nil)
 		meshtest.Must(t, err)
 		for i, got := range found {
 			if got == nil || !bytes.Equal(got.Data, edited[i].Data) || (got.Bases != nil) != c.patched {

@@ -23,7 +23,7 @@ import (
 // Config is what a node gives its front.
 type Config struct {
 	Group       *consensus.Group
-	Store       *store.Store
+	Store       *store.Chunks
 	Catalog     *catalog.Catalog
 	Detector    *detect.Detector
 	Ingest      *ingest.Service

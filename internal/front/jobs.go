@@ -31,7 +31,7 @@ func (f *front) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 		settled := true
 		for _, job := range resp.Jobs {
 			if slices.Contains(job.Sites, f.Catalog.Site) {
-				named, err := lists.Check(ctx, f.Store.Nodes(), &job.Snapshot)
+				named, err := lists.Check(ctx, f.Store.Lenient.Nodes(), &job.Snapshot)
 				if err != nil {
 					return nil, err
 				}

@@ -39,7 +39,7 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 		if err != nil || resp.Listed == nil {
 			return resp, err
 		}
-		if named, err := lists.Check(ctx, f.Store.Nodes(), &resp.Listed.Snapshot); named || err != nil {
+		if named, err := lists.Check(ctx, f.Store.Lenient.Nodes(), &resp.Listed.Snapshot); named || err != nil {
 			return resp, err
 		}
 	}

@@ -17,7 +17,7 @@ func explainOutage[Req, Resp any](f *front, read func(context.Context, *Req) (*R
 	return func(ctx context.Context, req *Req) (*Resp, error) {
 		why, total := f.Outage()
 		if !total {
-			if resp, err := read(store.Conclusive(ctx), req); why == "" || rpc.CodeOf(err) != rpc.Unavailable && rpc.CodeOf(err) != rpc.DisksAway {
+			if resp, err := read(ctx, req); why == "" || rpc.CodeOf(err) != rpc.Unavailable && rpc.CodeOf(err) != rpc.DisksAway {
 				return resp, err
 			}
 		}
@@ -30,7 +30,7 @@ func explainOutage[Req, Resp any](f *front, read func(context.Context, *Req) (*R
 func explainNodesDown[Req, Resp any](f *front, serve func(context.Context, *Req) (*Resp, error)) func(context.Context, *Req) (*Resp, error) {
 	return func(ctx context.Context, req *Req) (*Resp, error) {
 		resp, err := serve(ctx, req)
-		if rpc.CodeOf(err) == rpc.Unavailable && f.Store.TooManyDown() {
+		if rpc.CodeOf(err) == rpc.Unavailable && f.Store.Health.TooManyDown() {
 			err = rpc.Errorf(rpc.NodesDown, "more of its nodes are down than parity covers: %v", err)
 		}
 		return resp, err
@@ -40,7 +40,7 @@ func explainNodesDown[Req, Resp any](f *front, serve func(context.Context, *Req)
 // vouchedSnapshots refuses a listing with snapshots that the site may be unable to restore. To leave
 // them out would say that they don't exist. It goes by a state from before the listing, which an audit may overtake.
 func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest) (resp *api.SnapshotsResponse, err error) {
-	nodes := f.Store.Roster.View()
+	nodes := f.Store.Health.View()
 	f.Group.View(func(r kv.Reader, _ consensus.Position) {
 		if resp, err = f.snapshots(ctx, req); err != nil {
 			return

@@ -23,7 +23,7 @@ func (f *front) prepare(ctx context.Context, req *api.PrepareRequest) (*api.Prep
 			return nil, err
 		}
 	}
-	holders, err := f.Store.Prepare(ctx, names)
+	holders, err := f.Store.Prefetcher.Prepare(ctx, names)
 	if role == trust.Host {
 		holders = nil
 	}

@@ -33,7 +33,7 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 	names := req.Names
 	var nodes []chunk.Chunk
 	if req.Place != nil {
-		nodes, names, err = atPlace(ctx, f.Store.Nodes(), root, req.Place, names)
+		nodes, names, err = atPlace(ctx, f.Store.Conclusive.Nodes(), root, req.Place, names)
 		if req.Place.To-req.Place.From < leastReadAhead {
 			ctx = keeper.Exactly(ctx)
 		}
@@ -44,14 +44,14 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 		return nil, err
 	}
 	var loan buffer.Loan
-	blocks, err := f.Store.LendBlocks(ctx, names, req.Near, &loan)
+	blocks, err := f.Store.Conclusive.LendBlocks(ctx, names, req.Near, &loan)
 	blocks = append(blocks, block.Encodings(block.BuildRaw(nodes, &loan))...) // Lists of hashes don't compress.
 	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks, Lent: loan.Pass()}}, err
 }
 
 // inTree returns those of names that are anywhere in a tree. It is cheap only for a reader who walks that in order.
 func (f *front) inTree(ctx context.Context, root chunk.Name, names []chunk.Name) (own []chunk.Name, err error) {
-	tree := f.Trees.Of(f.Store.Nodes(), root, f.Scratch)
+	tree := f.Trees.Of(f.Store.Conclusive.Nodes(), root, f.Scratch)
 	for _, name := range names {
 		if has, err := tree.Has(ctx, name); err != nil {
 			return nil, err

@@ -35,7 +35,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 		return nil, err
 	}
 	if req.OnePass { // It must learn now of a full site, and not have its uploads dropped as copies of what is damaged.
-		if err := cmp.Or(in.Store.Room(ctx), in.Store.Review(ctx)); err != nil {
+		if err := cmp.Or(in.Store.Capacity.Room(ctx), in.Store.Health.Review(ctx)); err != nil {
 			return nil, err
 		}
 	}
@@ -60,9 +60,9 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 			begun.Began = in.Catalog.FirstOrder(r, req.Host, started, clock.Now())
 		}
 	})
-	begun.LastPack = in.Store.Summary().Last
+	begun.LastPack = in.Store.Table.Summary().Last
 	begun.TakesRaw = in.takesRaw(req.Host)
-	begun.Repairing = in.Store.LongRepairFor(ctx, req.Host)
+	begun.Repairing = in.Store.Health.LongRepairFor(ctx, req.Host)
 	return begun, nil
 }
 
@@ -71,13 +71,13 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 func (in *Service) mayBuildOn(ctx context.Context, id record.ID, onePass bool) (may bool) {
 	var base catalog.Entry
 	in.Group.View(func(r kv.Reader, _ consensus.Position) { base, may = in.Catalog.Lookup(r, id) })
-	if may = may && in.Store.ReadableFor(ctx, base.Snapshot.Host); !may || !onePass {
+	if may = may && in.Store.Health.ReadableFor(ctx, base.Snapshot.Host); !may || !onePass {
 		return may
 	}
 	// The commit must not ask for any of it again.
 	if in.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID}) != nil {
 		return false
 	}
-	in.Group.Look(func(r kv.Reader) { may = in.Store.SoundFor(r, base.Snapshot.Host) })
+	in.Group.Look(func(r kv.Reader) { may = in.Store.Health.SoundFor(r, base.Snapshot.Host) })
 	return may
 }

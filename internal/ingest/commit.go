@@ -40,7 +40,7 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 	}
 	for tries := 1; ; tries++ {
 		outcome, err := in.tryCommit(ctx, req, approve)
-		if errors.Is(err, gate.ErrBaseGone) || rpc.CodeOf(err) == rpc.Unavailable && !req.Base.IsZero() && !in.Store.ReadableFor(ctx, req.Host) {
+		if errors.Is(err, gate.ErrBaseGone) || rpc.CodeOf(err) == rpc.Unavailable && !req.Base.IsZero() && !in.Store.Health.ReadableFor(ctx, req.Host) {
 			return &Outcome{BaseGone: true}, nil
 		}
 		if err == nil && len(outcome.Missing) > 0 {
@@ -79,9 +79,9 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	if err != nil || len(missing) > 0 {
 		return &Outcome{Missing: missing}, err
 	}
-	inBase := nameset.NewTree(in.Store.Nodes(), baseRoot, in.Scratch)
+	inBase := nameset.NewTree(in.Store.Lenient.Nodes(), baseRoot, in.Scratch)
 	defer inBase.Close()
-	own := &ownNames{nodes: in.Store.Nodes(), sent: sent, inBase: inBase, base: baseRoot, root: req.Root}
+	own := &ownNames{nodes: in.Store.Lenient.Nodes(), sent: sent, inBase: inBase, base: baseRoot, root: req.Root}
 	var changed uint64
 	proof, err := in.checkInTurn(ctx, gate.Check{
 		Root: req.Root, Base: req.Base, FromHost: true, After: in.Group.Applied(), // Read has just caught up

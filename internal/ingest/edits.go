@@ -60,7 +60,7 @@ func (in *Service) chunksIn(ctx context.Context, root chunk.Name, edits []api.St
 		path := string(edit.Path)
 		if files[path] == nil {
 			files[path] = sync.OnceValues(func() (*manifest.Entry, error) {
-				return manifest.Lookup(ctx, in.Store.Nodes(), root, path)
+				return manifest.Lookup(ctx, in.Store.Lenient.Nodes(), root, path)
 			})
 		}
 		lookUp := files[path]
@@ -70,7 +70,7 @@ func (in *Service) chunksIn(ctx context.Context, root chunk.Name, edits []api.St
 				return err
 			}
 			count := 0
-			for span, err := range manifest.Extents(ctx, in.Store.Nodes(), file, edit.Offset, edit.Offset+edit.Length) {
+			for span, err := range manifest.Extents(ctx, in.Store.Lenient.Nodes(), file, edit.Offset, edit.Offset+edit.Length) {
 				if count++; err != nil || count > api.MaxEditLength/chunk.MinCut+2 {
 					return err
 				}

@@ -30,7 +30,7 @@ import (
 // Config is what a node gives a Service.
 type Config struct {
 	Group       *consensus.Group
-	Store       *store.Store
+	Store       *store.Chunks
 	Catalog     *catalog.Catalog
 	Gate        *gate.Gate
 	Replicator  *replicate.Replicator

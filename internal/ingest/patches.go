@@ -26,7 +26,7 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 	edited := in.chunksIn(ctx, root, edits)
 	owns := func(_ context.Context, name chunk.Name) (bool, error) { return edited[name], nil }
 	if len(edits) == 0 {
-		owns = in.Trees.Of(in.Store.Nodes(), root, in.Scratch).Has
+		owns = in.Trees.Of(in.Store.Lenient.Nodes(), root, in.Scratch).Has
 	}
 	var own []chunk.Name
 	found = chunk.Map{}
@@ -47,7 +47,7 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 	release = func() { in.expanded.Release(api.MaxBaseBytes) }
 	const batch = 64
 	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
-		chunks, err := in.Store.Get(keeper.Exactly(ctx), own[:min(batch, len(own))])
+		chunks, err := in.Store.Lenient.Get(keeper.Exactly(ctx), own[:min(batch, len(own))])
 		if err != nil {
 			release()
 			return nil, nil, err
@@ -114,7 +114,7 @@ func (in *Service) applyPatches(ctx context.Context, req *api.UploadRequest) (*a
 		return nil, invalid
 	}
 	rebuilt, takesRaw := make([][][]byte, len(blocks)), len(req.Edits) > 0 && in.takesRaw(req.Host)
-	err = in.Store.InParallel(cpu.Local, len(blocks), plain, func(i int) error {
+	err = in.Store.CPU.InParallel(cpu.Local, len(blocks), plain, func(i int) error {
 		sizes, like := req.Patched[firsts[i]:firsts[i+1]], req.Like[firsts[i]:]
 		if rebuilt[i] = blocks[i : i+1]; !slices.ContainsFunc(sizes, func(size int) bool { return size > 0 }) {
 			return nil

@@ -51,7 +51,7 @@ func (in *Service) receipts(ctx context.Context, req *api.CommitRequest, sent *n
 		return nil, err
 	}
 	for batch := range slices.Chunk(req.Spilled, spillBatch) {
-		spilled, err := in.Store.Get(ctx, batch)
+		spilled, err := in.Store.Lenient.Get(ctx, batch)
 		if err != nil {
 			return nil, err
 		}

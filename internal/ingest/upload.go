@@ -38,7 +38,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	if err != nil {
 		return nil, err
 	}
-	if err := in.Store.Index.Pace(ctx); err != nil {
+	if err := in.Store.Writer.Pace(ctx); err != nil {
 		return nil, err
 	}
 	if err := in.expanded.Acquire(ctx, int64(growth)); err != nil {
@@ -55,7 +55,7 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 		return nil, err
 	}
 	began := time.Now()
-	lacking, kept, err := in.Store.LackingFor(ctx, req.Key, blocks)
+	lacking, kept, err := in.Store.Locator.LackingFor(ctx, req.Key, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (in *Service) store(ctx context.Context, req *api.UploadRequest, bill *bill
 			return nil, err
 		}
 	}
-	return in.Store.Submit(ctx, slices.Concat(ready, edits), req.Memory())
+	return in.Store.Writer.Submit(ctx, slices.Concat(ready, edits), req.Memory())
 }
 
 func sumOf(names []chunk.Name) chunk.Name {
@@ -174,7 +174,7 @@ func measureUpload(req *api.UploadRequest) (growth int, err error) {
 func (in *Service) verifyUpload(req *api.UploadRequest, growth int, loan *buffer.Loan) (blocks []block.Block, err error) {
 	runs := cutRuns(req.Bytes(), 1+growth/runGrowth)
 	decoded := make([][]block.Block, len(runs))
-	err = in.Store.InParallel(cpu.Local, len(runs), growth, func(i int) (err error) {
+	err = in.Store.CPU.InParallel(cpu.Local, len(runs), growth, func(i int) (err error) {
 		decoded[i], err = block.DecodeLent(runs[i], loan)
 		return err
 	})

@@ -89,12 +89,12 @@ func (n *node) wire() error {
 	if err != nil {
 		return err
 	}
-	chunks, upkeep, links, meter, replicator, trash := parts.Store, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
-	n.onClose(chunks.Close)
+	chunks, upkeep, links, meter, replicator, trash := parts.Store.Chunks, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
+	n.onClose(parts.Store.Close)
 	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 
 	// Their upkeep.
-	collector := collect.New(chunks, collect.Config{
+	collector := collect.New(parts.Store, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, Unsealed: parts.Buckets.Journal.Roots,
 	})
@@ -113,7 +113,7 @@ func (n *node) wire() error {
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, creds.Sealer(), log)
 	trail.Settle = chunks.Copies.Settle
-	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks, Idle: chunks.Idle, Mux: mux, Log: log}).Run)
+	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks.Lenient, Idle: chunks.Activity.Idle, Mux: mux, Log: log}).Run)
 	trees := new(nameset.Cache)
 	intake := ingest.New(ingest.Config{
 		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
@@ -133,7 +133,7 @@ func (n *node) wire() error {
 		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
 		status.Unexplained(parts.Unexplained),
-		status.Room(chunks),
+		status.Room(chunks.Capacity),
 		status.Replication(replicator.Report),
 		status.Collection(collector, verifier),
 		status.Settings(group),
@@ -146,17 +146,17 @@ func (n *node) wire() error {
 	sites.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
-		StoredBytes: func() uint64 { return chunks.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All,
+		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All,
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{
-		Catalog: cat, Group: group, Store: chunks, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
+		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
 	})
 	if err != nil {
 		return err
 	}
 	n.run(recordSignOuts)
-	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts, S3: s3Requests, Traffic: chunks.Traffic})
+	metrics.Serve(metrics.Config{Site: cfg.Site, Mux: mux, Status: reporter.ForCaller, Hosts: morning.Hosts, S3: s3Requests, Traffic: parts.Store.Traffic})
 	mux.HandlePage("GET /healthz", http.HandlerFunc(n.serveHealth))
 	return nil
 }

@@ -34,7 +34,7 @@ type Config struct {
 	Group  *consensus.Group
 	Gossip *gossip.Gossip
 	Space  func(context.Context) store.Space
-	// Have is store.Store.Have.
+	// Have is store.Locator.Have.
 	Have func(context.Context, []chunk.Name, consensus.Position) ([]store.Presence, error)
 	Mux  *rpc.Mux
 	// Client reaches the nodes of this site.

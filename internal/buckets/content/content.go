@@ -31,7 +31,7 @@ type Ref = manifest.Content
 // Config is what a node gives a Store.
 type Config struct {
 	Group      *consensus.Group
-	Store      *store.Store
+	Store      *store.Chunks
 	Gate       *gate.Gate
 	Replicator *replicate.Replicator
 }
@@ -39,7 +39,7 @@ type Config struct {
 // Store is one node's handle on the bytes of the site's objects.
 type Store struct {
 	group            *consensus.Group
-	chunks           *store.Store
+	chunks           *store.Chunks
 	gate             *gate.Gate
 	replicator       *replicate.Replicator
 	pins             pins

@@ -67,8 +67,8 @@ func TestAnObjectHasTheChunksOfAFileAndIsStoredOnce(t *testing.T) {
 			meshtest.Must(t, file.Add(manifest.Extent{Name: chunk.Sum(part), Size: uint64(len(part)), Cut: manifest.CutOf(part)}))
 		}
 		want, _ := file.Finish()
-		if ref, added := s.stage(data); !ref.Equal(want) || added < 5<<20 || s.node.Store.Summary().Packs != 1 {
-			t.Errorf("it became %v and not %v, with %d bytes in %d packs", ref, want, added, s.node.Store.Summary().Packs)
+		if ref, added := s.stage(data); !ref.Equal(want) || added < 5<<20 || s.node.Store.Table.Summary().Packs != 1 {
+			t.Errorf("it became %v and not %v, with %d bytes in %d packs", ref, want, added, s.node.Store.Table.Summary().Packs)
 		}
 		meshtest.Must(t, s.commit(want))
 		if _, added := s.stage(data); added != 0 {
@@ -88,7 +88,7 @@ func TestSmallObjectsSharePacks(t *testing.T) {
 			clients.Go(func() { s.stage(sample.Noise(i, 1000)) })
 		}
 		clients.Wait()
-		if packs := s.node.Store.Summary().Packs; packs > 100 {
+		if packs := s.node.Store.Table.Summary().Packs; packs > 100 {
 			t.Errorf("500 objects took %d packs", packs)
 		}
 	})
@@ -115,7 +115,7 @@ func TestACommitNeverRestsOnACondemnedPack(t *testing.T) {
 		ref, _ := s.stage(data)
 		var last gate.Claim
 		condemn := sync.OnceFunc(func() {
-			_, err := s.Lead().Store.Condemn(t.Context(), []packtable.Number{1})
+			_, err := s.Lead().Store.Reclaimer.Condemn(t.Context(), []packtable.Number{1})
 			meshtest.Must(t, err)
 		})
 		meshtest.Must(t, s.objects.Commit(t.Context(), "h", []content.Ref{ref}, func(c gate.Claim) error {
@@ -172,7 +172,7 @@ func TestALoneSiteStoresAgainWhatHasRotted(t *testing.T) {
 // rot flips the same bit in every copy of a pack.
 func (s *site) rot(pack packtable.Number) {
 	time.Sleep(time.Second) // for the last shard
-	p := s.node.Store.Pack(pack)
+	p := s.node.Store.Table.Pack(pack)
 	for i, shard := range p.Shards {
 		for _, n := range s.Nodes {
 			if keeper := s.Parts(n).Store.Keeper; n.Group.Self().ID == shard.Node {

@@ -53,7 +53,7 @@ func (s *Store) eachCut(ctx context.Context, span Span, visit func(cut) error) e
 	if from == to {
 		return nil
 	}
-	for x, err := range manifest.Extents(ctx, s.chunks.Nodes(), &manifest.Entry{Type: manifest.File, Content: span.Ref}, from, to) {
+	for x, err := range manifest.Extents(ctx, s.chunks.Lenient.Nodes(), &manifest.Entry{Type: manifest.File, Content: span.Ref}, from, to) {
 		if err == nil {
 			err = visit(cut{x.Extent, max(from, x.Offset) - x.Offset, min(to-x.Offset, x.Size)})
 		}
@@ -70,7 +70,7 @@ func (w *writer) extentFor(c cut) (manifest.Extent, error) {
 		c.Size = c.to - c.from
 		return c.Extent, nil
 	}
-	found, err := w.chunks.Get(w.ctx, []chunk.Name{c.Name})
+	found, err := w.chunks.Lenient.Get(w.ctx, []chunk.Name{c.Name})
 	if err != nil {
 		return manifest.Extent{}, err
 	}

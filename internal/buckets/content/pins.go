@@ -82,7 +82,7 @@ func (p *pins) due() (renew []*sharedPin, end []pin.Pin, idle bool) {
 func (s *Store) Run(ctx context.Context) {
 	var condemned consensus.Position
 	for pause := time.Duration(0); wait.Nap(ctx, pause, s.pins.wake); {
-		if last := s.chunks.Summary().Disturbed; last != condemned { // Collection waits only briefly for the pins from before.
+		if last := s.chunks.Table.Summary().Disturbed; last != condemned { // Collection waits only briefly for the pins from before.
 			condemned = last
 			s.pins.closeAll()
 		}

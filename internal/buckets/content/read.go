@@ -93,7 +93,7 @@ func (r *reader) fetchNext() (err error) {
 			}
 		}
 		if len(names) > 0 {
-			b.chunks, b.err = r.chunks.Lend(r.ctx, names, &b.loan)
+			b.chunks, b.err = r.chunks.Lenient.Lend(r.ctx, names, &b.loan)
 		}
 	}()
 	return nil

@@ -34,7 +34,7 @@ func start(t *testing.T, o meshtest.Options) (*gossiptest.Mesh, []*site) {
 	var stores sync.Map
 	o.Commands = func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{accept(c)} }
 	o.Setup = func(_ *meshtest.Site, n *meshtest.Node) {
-		s := content.New(content.Config{Group: n.Group, Store: n.Store, Gate: n.Gate, Replicator: n.Replicator})
+		s := content.New(content.Config{Group: n.Group, Store: n.Store.Chunks, Gate: n.Gate, Replicator: n.Replicator})
 		stores.Store(n.Store, s)
 		n.Run(s.Run)
 	}

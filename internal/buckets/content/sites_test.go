@@ -62,7 +62,7 @@ func (r *repository) seal(ref content.Ref, keys ...string) {
 		writes = append(writes, w)
 	}
 	nodes := chunk.Map{}
-	state, err := tree.Apply(r.t.Context(), r.node.Store.Nodes(), r.state, writes, func(n manifest.Node) error { nodes.Add(n.Data); return nil })
+	state, err := tree.Apply(r.t.Context(), r.node.Store.Lenient.Nodes(), r.state, writes, func(n manifest.Node) error { nodes.Add(n.Data); return nil })
 	meshtest.Must(r.t, err)
 	seal := state.Seal(backups)
 	seal.Key, seal.Time, r.state = record.NewKey(), time.Now(), state

@@ -76,7 +76,7 @@ type stream struct {
 
 // follow finds the stream's base.
 func (st *stream) follow(src *Source) {
-	nodes := st.chunks.Nodes()
+	nodes := st.chunks.Lenient.Nodes()
 	size := src.Size
 	if src.At.Part > 0 {
 		size = 0
@@ -159,7 +159,7 @@ func isCompressed(at bucket.Place, start []byte) bool {
 
 func (st *stream) name(parts [][]byte, size int) []piece {
 	pieces := make([]piece, len(parts))
-	st.chunks.Compute(cpu.Local, size, func() {
+	st.chunks.CPU.Compute(cpu.Local, size, func() {
 		for i, part := range parts {
 			pieces[i].Chunk = chunk.New(part)
 		}

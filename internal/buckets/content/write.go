@@ -73,7 +73,7 @@ func (s *Store) write(ctx context.Context, build func(*writer) (Ref, error)) (_ 
 		err = w.putNodes()
 	}
 	err = cmp.Or(w.work.Wait(), err)
-	s.chunks.Flush(w.run)
+	s.chunks.Writer.Flush(w.run)
 	w.writes.Wait()
 	if err = cmp.Or(context.Cause(w.ctx), err); err != nil {
 		held.Release()
@@ -105,14 +105,14 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 	if pieces, err = w.lacking(w.unseen(pieces)); err != nil || len(pieces) == 0 {
 		return err
 	}
-	if err := w.chunks.Index.Pace(w.ctx); err != nil {
+	if err := w.chunks.Writer.Pace(w.ctx); err != nil {
 		return err
 	}
 	var loan buffer.Loan
 	defer loan.End()
 	blocks, like, later := w.encode(pieces, &loan)
 	blocks = w.replicator.Offer(w.ctx, w.backup, blocks, like, later...)
-	staged, err := w.chunks.Append(w.ctx, store.Run{ID: w.run, Position: position}, blocks)
+	staged, err := w.chunks.Writer.Append(w.ctx, store.Run{ID: w.run, Position: position}, blocks)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (w *writer) lacking(pieces []piece) (lacking []piece, err error) {
 	for i, p := range pieces {
 		names[i] = p.Name
 	}
-	presence, err := w.chunks.HaveInReach(w.ctx, names, 0)
+	presence, err := w.chunks.Locator.HaveInReach(w.ctx, names, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (w *writer) inspect(names []chunk.Name) error {
 	if len(names) == 0 {
 		return nil
 	}
-	in := w.chunks.NewInspection(0)
+	in := w.chunks.Lenient.NewInspection(0)
 	if err := in.Add(w.ctx, names, nil); err != nil {
 		return err
 	}
@@ -203,6 +203,6 @@ func (w *writer) encode(pieces []piece, loan *buffer.Loan) (blocks []block.Block
 	if !slices.ContainsFunc(pieces, func(p piece) bool { return !p.guessed }) { // It shares nothing with its base, like a log.
 		build = block.BuildLong
 	}
-	w.chunks.Compute(cpu.Local, size, func() { blocks = append(blocks, build(whole, loan)...) })
+	w.chunks.CPU.Compute(cpu.Local, size, func() { blocks = append(blocks, build(whole, loan)...) })
 	return blocks, like, later
 }

@@ -214,8 +214,8 @@ func (s *Site) Upload(snap *Snapshot) *Snapshot {
 	s.Eventually("the site to take an upload", func() bool { // On a busy machine its nodes may seem down for a moment.
 		n := s.Lead()
 		var presence []store.Presence
-		if presence, err = n.Store.Have(s.tb.Context(), block.Names(blocks), n.Group.Applied()); err == nil {
-			err = n.Store.Write(s.tb.Context(), block.Keep(blocks, func(i int) bool { return presence[i].State != store.Durable }))
+		if presence, err = n.Store.Locator.Have(s.tb.Context(), block.Names(blocks), n.Group.Applied()); err == nil {
+			err = n.Store.Writer.Write(s.tb.Context(), block.Keep(blocks, func(i int) bool { return presence[i].State != store.Durable }))
 		}
 		return rpc.CodeOf(err) != rpc.Unavailable && rpc.CodeOf(err) != rpc.Busy
 	})
@@ -277,7 +277,7 @@ func (s *Site) Restore(snapshots ...*Snapshot) {
 	Must(s.tb, err)
 	for _, snap := range snapshots {
 		names := slices.Collect(maps.Keys(snap.Chunks))
-		found, err := n.Store.Get(s.tb.Context(), names)
+		found, err := n.Store.Lenient.Get(s.tb.Context(), names)
 		Must(s.tb, err)
 		for i, name := range names {
 			if !bytes.Equal(found[i], snap.Chunks[name]) {

@@ -107,7 +107,7 @@ func (r *Replicator) mostSimilar(ctx context.Context, root chunk.Name, candidate
 	most := 0
 	for _, candidate := range candidates {
 		seen, edited := 0, 0
-		_ = manifest.Diff(ctx, r.Store.Nodes(), candidate, root, func(item manifest.Item) error { // A failure only costs bytes.
+		_ = manifest.Diff(ctx, r.Store.Lenient.Nodes(), candidate, root, func(item manifest.Item) error { // A failure only costs bytes.
 			if item.Node {
 				return nil
 			}

@@ -37,7 +37,7 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 		}
 		defer turns.Release(cost)
 	}
-	return b.decode(ctx, r.Store, loan)
+	return b.decode(ctx, r.Store.Lenient, r.Store.CPU, loan)
 }
 
 // decodeOpened returns the chunks of compressed files that a body holds.
@@ -56,13 +56,12 @@ func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) (
 type decodingStore interface {
 	chunk.Source
 	GetBasesUnhashed(context.Context, []chunk.Name, *buffer.Loan) ([]*patch.Chunk, error)
-	Compute(from cpu.Origin, bytes int, work func())
 }
 
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
 // one of the segment's names, is Invalid. The chunks are valid until loan ends.
-func (b *body) decode(ctx context.Context, st decodingStore, loan *buffer.Loan) ([]block.Block, error) {
+func (b *body) decode(ctx context.Context, st decodingStore, processors *cpu.Scheduler, loan *buffer.Loan) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -74,7 +73,7 @@ func (b *body) decode(ctx context.Context, st decodingStore, loan *buffer.Loan) 
 		return nil, err
 	}
 	var blocks []block.Block
-	st.Compute(cpu.Remote, parsed.Work(), func() {
+	processors.Compute(cpu.Remote, parsed.Work(), func() {
 		var patched store.Condenser
 		if blocks, err = parsed.Decode(bases, loan, patched.Add); err == nil {
 			blocks = append(blocks, patched.Blocks()...)

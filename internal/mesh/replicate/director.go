@@ -67,7 +67,7 @@ func (r *Replicator) direct(ctx context.Context) {
 		queue: schedule.New(rand.Uint64()), claims: newClaims(), meters: map[string]*meter{}, avoided: map[string]string{}, told: map[string]toldCap{},
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
-	d.full = d.Store.DownToKept() && d.Store.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments
+	d.full = d.Store.Capacity.DownToKept() && d.Store.Capacity.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments
 	d.tune()
 	r.director.Store(d)
 	defer d.wg.Wait()

@@ -71,13 +71,13 @@ func (r *Replicator) withBases(ctx context.Context, s segment.Segment, blocks []
 	var loan buffer.Loan
 	defer loan.End()
 	bases := make([]*patch.Chunk, len(s.Bases))
-	found, _ := r.Store.GetBases(ctx, rank, s.Bases, &loan) // A base that can't be read now only costs bytes.
+	found, _ := r.Store.Lenient.GetBases(ctx, rank, s.Bases, &loan) // A base that can't be read now only costs bytes.
 	copy(bases, found)
 	work := 0
 	for i := 0; i < len(blocks) && laborious; i++ {
 		work += blocks[i].Size()
 	}
-	r.Store.Compute(rank, work, func() { encode(bases) })
+	r.Store.CPU.Compute(rank, work, func() { encode(bases) })
 	return nil
 }
 
@@ -137,7 +137,7 @@ func (r *Replicator) recode(ctx context.Context, b *body) *body {
 			return nil, err
 		}
 		var data []byte
-		r.Store.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
+		r.Store.CPU.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
 		return &body{segment: b.segment, data: data}, err
 	})
 	if err != nil || better.opened() != b.opened() {
@@ -170,7 +170,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *s
 func (r *Replicator) storedBlocks(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
 	distinct := len(slices.Compact(slices.SortedFunc(slices.Values(names), chunk.Name.Compare)))
 	for start := time.Now(); ; {
-		encoded, err := r.Store.GetBlocks(ctx, names)
+		encoded, err := r.Store.Lenient.GetBlocks(ctx, names)
 		if err != nil {
 			return nil, err
 		}

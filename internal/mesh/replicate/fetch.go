@@ -72,7 +72,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	result.Opened, result.Recoded, result.Needed = b.opened(), b.recoded(), nearlyAll(needed, len(s.Names))
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
 	// What takes only a moment spares the leader a second call. If it fails, that call says why.
-	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.HasRoom(len(b.data)) {
+	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.Writer.HasRoom(len(b.data)) {
 		result.Unpacked = r.stage(ctx, b, &unpackOrder{Run: *o.Run}) == nil
 	}
 	if result.Unpacked && !result.Relayable {
@@ -89,7 +89,7 @@ func (r *Replicator) presence(ctx context.Context, o *fetchOrder) ([]store.Prese
 	if o.LookedUp {
 		return make([]store.Presence, len(names)), nil
 	}
-	return r.Store.Have(ctx, names, o.After)
+	return r.Store.Locator.Have(ctx, names, o.After)
 }
 
 // isLight reports whether decoding the body is little more than hashing it.
@@ -120,12 +120,12 @@ func (r *Replicator) stage(ctx context.Context, b *body, p *unpackOrder) error {
 	defer loan.End()
 	blocks, err := r.decode(ctx, b, &loan)
 	if err == nil && p.Surplus {
-		blocks, err = r.Store.Lacking(ctx, blocks)
+		blocks, err = r.Store.Locator.Lacking(ctx, blocks)
 	}
 	if err != nil {
 		return err
 	}
-	staged, err := r.Store.Stage(ctx, p.Run, blocks, b.memory)
+	staged, err := r.Store.Writer.Stage(ctx, p.Run, blocks, b.memory)
 	if err == nil {
 		r.open.add(p.Run.ID, staged)
 	}
@@ -135,7 +135,7 @@ func (r *Replicator) stage(ctx context.Context, b *body, p *unpackOrder) error {
 // flush returns once what this node has unpacked of those runs is durable.
 func (r *Replicator) flush(ctx context.Context, o *flushOrder) (*rpc.Empty, error) {
 	runs, staged := r.open.take(o)
-	r.Store.Flush(runs...)
+	r.Store.Writer.Flush(runs...)
 	var failure error
 	for _, s := range staged {
 		failure = cmp.Or(failure, s.Wait(ctx))

@@ -248,7 +248,7 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 
 // gains returns a number that grows when the site gains a pack or shards return.
 func (d *director) gains() uint64 {
-	table := d.Store.Summary()
+	table := d.Store.Table.Summary()
 	return table.Last + table.Regrouped
 }
 

@@ -69,5 +69,5 @@ func (d *director) runLookup() {
 	defer close(l.done)
 	ctx, cancel := context.WithTimeout(d.ctx, 4*gatherFor)
 	defer cancel()
-	l.presence, _ = d.Store.Have(ctx, l.names, d.Group.Committed()) // Otherwise each node asks for itself.
+	l.presence, _ = d.Store.Locator.Have(ctx, l.names, d.Group.Committed()) // Otherwise each node asks for itself.
 }

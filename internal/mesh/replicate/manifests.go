@@ -141,7 +141,7 @@ func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 
 // firstAbsent returns the first node by which root differs from base that is in none of the site's packs, or zero.
 func (r *Replicator) firstAbsent(ctx context.Context, base, root chunk.Name) (absent chunk.Name, err error) {
-	err = manifest.Diff(ctx, manifest.Narrow(r.Store.FreshNodes()), base, root, func(item manifest.Item) error {
+	err = manifest.Diff(ctx, manifest.Narrow(r.Store.Lenient.FreshNodes()), base, root, func(item manifest.Item) error {
 		if item.Absent {
 			absent = item.Name
 			return errNeedsPlan

@@ -47,7 +47,7 @@ func longList(host string) *meshtest.Snapshot {
 func stored(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) (size int) {
 	t.Helper()
 	names := slices.Collect(maps.Keys(snap.Chunks))
-	presence, err := s.Lead().Store.Have(t.Context(), names, 0)
+	presence, err := s.Lead().Store.Locator.Have(t.Context(), names, 0)
 	meshtest.Must(t, err)
 	for i, p := range presence {
 		if p.State != store.Absent {
@@ -145,8 +145,8 @@ func TestAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 func testAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Capacity: 64 << 20})
 	a, b := sites[0], sites[1]
-	for seed := uint64(10); b.Lead().Store.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
-		meshtest.Must(t, b.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
+	for seed := uint64(10); b.Lead().Store.Capacity.Space(t.Context()).TakesCopies(chunkSize) == nil; seed++ {
+		meshtest.Must(t, b.Lead().Store.Writer.Write(t.Context(), block.Build(storetest.Chunks(seed, 32, chunkSize))))
 	}
 	var refused atomic.Bool
 	b.Intercept(func(_ context.Context, _ rpc.Request, handle func() error) error {
@@ -163,7 +163,7 @@ func testAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 		t.Error("the site says that it has stored the list")
 	}
 	seen := 0
-	meshtest.Must(t, manifest.Diff(t.Context(), elsewhere.NodesWith(b.Follower().Store, []string{"a"}, slog.Default()), chunk.Name{}, snap.Root, func(item manifest.Item) error {
+	meshtest.Must(t, manifest.Diff(t.Context(), elsewhere.NodesWith(b.Follower().Store.Lenient.FreshNodes(), b.Follower().Group, b.Follower().Client, []string{"a"}, slog.Default()), chunk.Name{}, snap.Root, func(item manifest.Item) error {
 		if !item.Absent {
 			seen += len(snap.Chunks[item.Name])
 		}

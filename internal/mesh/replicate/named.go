@@ -30,7 +30,7 @@ func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*re
 	if len(*names) > elsewhere.NamesAtOnce {
 		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", elsewhere.NamesAtOnce)
 	}
-	encoded, err := r.Store.GetBlocks(ctx, *names)
+	encoded, err := r.Store.Lenient.GetBlocks(ctx, *names)
 	return &remainsReply{rpc.Bulk{Parts: encoded}}, err
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
 // Room is counted in stored bytes, and a manifest has only plain ones. So a full site reads a snapshot's manifest at another
@@ -77,7 +76,7 @@ func (d *director) pays(ctx context.Context, r catalog.Replacement) (bool, error
 	if !old.Listed || beside.ID.IsZero() {
 		return false, nil
 	}
-	nodes := &allNodes{elsewhere.NodesWith(d.Store, beside.Holders, d.Log)}
+	nodes := &allNodes{d.nodesWith(beside.Holders)}
 	var alone uint64
 	err := manifest.Diff(ctx, nodes, beside.Snapshot.Root, old.Snapshot.Root, func(item manifest.Item) error {
 		if !item.Node {
@@ -114,7 +113,7 @@ func (d *director) measure(ctx context.Context, id record.ID, fits func(uint64) 
 	for _, p := range v.holders {
 		sites = append(sites, p.site)
 	}
-	nodes := elsewhere.NodesWith(d.Store, sites, d.Log)
+	nodes := d.nodesWith(sites)
 	missing, err := d.missing(ctx, nodes, v.base.Snapshot.Root, v.Snapshot.Root)
 	if err != nil {
 		return 0, err
@@ -144,7 +143,7 @@ func (d *director) missing(ctx context.Context, nodes chunk.Source, base, root c
 		for i, item := range batch {
 			names[i] = item.Name
 		}
-		presence, err := d.Store.Have(ctx, names, d.Group.Applied())
+		presence, err := d.Store.Locator.Have(ctx, names, d.Group.Applied())
 		for i, p := range presence {
 			if p.State == store.Absent {
 				missing.add(batch[i])
@@ -190,7 +189,7 @@ func (d *director) tryOut(ctx context.Context, site string, items map[chunk.Name
 }
 
 func (d *director) trySegment(ctx context.Context, site string, w want, shares map[chunk.Name]float64) error {
-	presence, err := d.Store.Have(ctx, w.Segment.Bases, d.Group.Applied())
+	presence, err := d.Store.Locator.Have(ctx, w.Segment.Bases, d.Group.Applied())
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ const maxOpening = 6
 var doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
 
 func (r *Replicator) source() archive.Source {
-	return archive.Source{Nodes: r.Store.Nodes(), Data: r.Store}
+	return archive.Source{Nodes: r.Store.Lenient.Nodes(), Data: r.Store.Lenient}
 }
 
 // serveSegment returns a body that this node has at hand, or else has it encoded.

@@ -31,8 +31,8 @@ func (d *director) receiving() (since consensus.Position, active bool) {
 // packsChanged returns where a pack was last added or condemned. A pin that is past that is in
 // nobody's way. If it followed the log instead, each renewal would be the reason for the next.
 func (d *director) packsChanged() consensus.Position {
-	table := d.Store.Summary()
-	if last := d.Store.Pack(table.Last); last != nil {
+	table := d.Store.Table.Summary()
+	if last := d.Store.Table.Pack(table.Last); last != nil {
 		return max(last.Added, table.Disturbed)
 	}
 	return table.Disturbed

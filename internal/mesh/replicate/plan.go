@@ -80,7 +80,7 @@ func (p *planner) walk(ctx context.Context, base chunk.Name) error {
 	}
 	var data diffCutter
 	seen, begun := map[chunk.Name]bool{}, false
-	err := manifest.Diff(ctx, p.Store.Nodes(), base, p.req.Root, func(item manifest.Item) error {
+	err := manifest.Diff(ctx, p.Store.Lenient.Nodes(), base, p.req.Root, func(item manifest.Item) error {
 		switch {
 		case item.Absent:
 			p.reportMiss(ctx, p.req.Snapshot)
@@ -170,7 +170,7 @@ func (r *Replicator) smallBody(ctx context.Context, w want) ([]byte, error) {
 
 // readNodes returns all of the named manifest nodes, or an error.
 func (r *Replicator) readNodes(ctx context.Context, names []chunk.Name) ([]chunk.Chunk, error) {
-	found, err := r.Store.Nodes().Get(ctx, names)
+	found, err := r.Store.Lenient.Nodes().Get(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -194,7 +194,7 @@ func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
 	var e catalog.Entry
 	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Lookup(state, id) })
 	if e.Listed {
-		_ = r.Store.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
+		_ = r.Store.Table.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
 	}
 }
 

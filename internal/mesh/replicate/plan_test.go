@@ -49,7 +49,7 @@ func FuzzPlan(f *testing.F) {
 		if err == nil {
 			w := page.answerTo(schedule.Plan{}).Wants[0]
 			var blocks []block.Block
-			blocks, err = (&body{segment: w.Segment, data: w.Body}).decode(t.Context(), stored, nil)
+			blocks, err = (&body{segment: w.Segment, data: w.Body}).decode(t.Context(), stored, cpu.NewScheduler(), nil)
 			for _, b := range blocks {
 				again, err := block.Decode(b.Encoded)
 				if err != nil || !slices.EqualFunc(again.Chunks, b.Chunks, func(x, y chunk.Chunk) bool {
@@ -67,8 +67,6 @@ func FuzzPlan(f *testing.F) {
 
 // oneBase is a store that holds one chunk.
 type oneBase chunk.Chunk
-
-func (oneBase) Compute(_ cpu.Origin, _ int, work func()) { work() }
 
 func (b oneBase) GetBasesUnhashed(_ context.Context, names []chunk.Name, _ *buffer.Loan) ([]*patch.Chunk, error) {
 	found := make([]*patch.Chunk, len(names))

@@ -117,10 +117,10 @@ func (d *director) fetchRemains(site string, turn int, names []chunk.Name) (rest
 	}
 	blocks, err := block.DecodeAll(slices.Concat(encoded...))
 	if err == nil {
-		blocks, err = d.Store.Lacking(d.ctx, blocks)
+		blocks, err = d.Store.Locator.Lacking(d.ctx, blocks)
 	}
 	if err == nil {
-		err = d.Store.Write(d.ctx, blocks)
+		err = d.Store.Writer.Write(d.ctx, blocks)
 	}
 	if err != nil {
 		return names, err

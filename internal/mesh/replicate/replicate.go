@@ -46,7 +46,7 @@ const followEvery = 250 * time.Millisecond
 // Config is what a node gives its replicator.
 type Config struct {
 	Group       *consensus.Group
-	Store       *store.Store
+	Store       *store.Chunks
 	Catalog     *catalog.Catalog
 	Gate        *gate.Gate
 	Gossip      *gossip.Gossip

@@ -55,7 +55,7 @@ func (d *director) tendRoom() {
 	for wait.Nap(d.ctx, time.Hour, d.filled) {
 		tries.last = time.Now()
 		for next := (time.Time{}); d.isClosed() && wait.Sleep(d.ctx, roomEvery); {
-			space := d.Store.Space(d.ctx)
+			space := d.Store.Capacity.Space(d.ctx)
 			if d.hasRoom() || space.TakesCopies(0) == nil && tries.due(time.Now(), space.Free) {
 				d.reopen()
 				break
@@ -92,7 +92,7 @@ func (r *retries) due(now time.Time, free uint64) bool {
 	return true
 }
 
-func (d *director) hasRoom() bool { return d.Store.RoomForCopies(d.ctx) == nil }
+func (d *director) hasRoom() bool { return d.Store.Capacity.RoomForCopies(d.ctx) == nil }
 
 func (d *director) isFull() bool {
 	d.mu.Lock()
@@ -202,10 +202,10 @@ func (d *director) admit(ctx context.Context, a applicant, n *need) error {
 		if owed, err := d.owedBeside(ctx, a); err != nil {
 			return err
 		} else if owed {
-			leave = d.Store.Space(ctx).Kept() / 2
+			leave = d.Store.Capacity.Space(ctx).Kept() / 2
 		}
 	}
-	fits := func(bytes uint64) bool { return bytes+leave < d.Store.Space(ctx).Free }
+	fits := func(bytes uint64) bool { return bytes+leave < d.Store.Capacity.Space(ctx).Free }
 	if !fits(0) {
 		return nil
 	}

@@ -30,8 +30,8 @@ const smallCapacity = 16 << 20
 // fillToKept stores chunks until the site takes no copies.
 func fillToKept(t *testing.T, s *meshtest.Site) {
 	t.Helper()
-	for seed := uint64(1000); s.Lead().Store.Space(t.Context()).TakesCopies(0) == nil; seed++ {
-		meshtest.Must(t, s.Lead().Store.Write(t.Context(), block.Build(storetest.Chunks(seed, 8, chunkSize))))
+	for seed := uint64(1000); s.Lead().Store.Capacity.Space(t.Context()).TakesCopies(0) == nil; seed++ {
+		meshtest.Must(t, s.Lead().Store.Writer.Write(t.Context(), block.Build(storetest.Chunks(seed, 8, chunkSize))))
 	}
 }
 

@@ -89,7 +89,7 @@ func (r *Replicator) likeBeside(ctx context.Context, o *settleOrder) (like func(
 		if d.Beside.IsZero() {
 			return
 		}
-		_ = manifest.Diff(ctx, r.Store.Nodes(), d.Beside, d.Root, func(item manifest.Item) error { // A failure only costs bytes.
+		_ = manifest.Diff(ctx, r.Store.Lenient.Nodes(), d.Beside, d.Root, func(item manifest.Item) error { // A failure only costs bytes.
 			if !yield(item) {
 				return context.Canceled
 			}

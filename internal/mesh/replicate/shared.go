@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
 // A snapshot that goes frees only what no other uses. So a full site takes a sample of the chunks that a replacement
@@ -61,7 +60,7 @@ func (d *director) usedByOthers(ctx context.Context, a applicant) (bool, error) 
 	}
 	successor := d.look(r.Successor, 0)
 	base, baseHolders := successor.Snapshot.Root, successor.Holders
-	sample, err := d.sampleGoing(ctx, &allNodes{elsewhere.NodesWith(d.Store, baseHolders, d.Log)}, base, r.Goes)
+	sample, err := d.sampleGoing(ctx, &allNodes{d.nodesWith(baseHolders)}, base, r.Goes)
 	if err != nil {
 		return false, err
 	}
@@ -90,7 +89,7 @@ func (d *director) usedByOthers(ctx context.Context, a applicant) (bool, error) 
 			e := next[0]
 			sites := slices.Compact(slices.Sorted(slices.Values(slices.Concat(baseHolders, e.Holders))))
 			// What it shares with the one before has been looked at.
-			switch err := manifest.Diff(ctx, &allNodes{elsewhere.NodesWith(d.Store, sites, d.Log)}, base, e.Snapshot.Root, search); {
+			switch err := manifest.Diff(ctx, &allNodes{d.nodesWith(sites)}, base, e.Snapshot.Root, search); {
 			case err == nil:
 				base, baseHolders = e.Snapshot.Root, e.Holders
 			case errors.Is(err, errSearched):
@@ -133,7 +132,7 @@ func (d *director) sampleGoing(ctx context.Context, nodes chunk.Source, base chu
 
 // usersOf returns the hosts whose snapshots may refer to some of the chunks.
 func (d *director) usersOf(ctx context.Context, names []chunk.Name) (hosts []string, err error) {
-	presence, err := d.Store.Have(ctx, names, d.Group.Applied())
+	presence, err := d.Store.Locator.Have(ctx, names, d.Group.Applied())
 	if err != nil {
 		return nil, err
 	}

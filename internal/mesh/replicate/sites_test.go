@@ -295,7 +295,7 @@ func testADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 	b.Eventually("the offered chunks", func() bool {
 		a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
 		time.Sleep(100 * time.Millisecond)
-		found, err := b.Lead().Store.Get(t.Context(), storetest.Names(chunks))
+		found, err := b.Lead().Store.Lenient.Get(t.Context(), storetest.Names(chunks))
 		return err == nil && found[0] != nil
 	})
 	arrives(b, a.Admit(now, record.ID{}))
@@ -354,12 +354,12 @@ func testAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases(t *testing.T) {
 	old := noise(1, 1)
 	a.Upload(ofHost("h", old))
 	chunks := append(storetest.Chunks(2, 8, 64<<10), chunk.New([]byte(edited(old).Parts[0].(string))))
-	meshtest.Must(t, a.Lead().Store.Write(t.Context(), block.Build(chunks)))
+	meshtest.Must(t, a.Lead().Store.Writer.Write(t.Context(), block.Build(chunks)))
 	b.Eventually("the offered chunks", func() bool {
 		like := map[chunk.Name][]chunk.Name{chunks[8].Name: {chunk.Sum([]byte(old.Parts[0].(string)))}}
 		a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
 		time.Sleep(100 * time.Millisecond)
-		found, err := b.Lead().Store.Get(t.Context(), storetest.Names(chunks))
+		found, err := b.Lead().Store.Lenient.Get(t.Context(), storetest.Names(chunks))
 		return err == nil && found[0] != nil && found[8] != nil
 	})
 }

@@ -14,7 +14,7 @@ import (
 // supplyWanted fetches the chunks that this node's reads have found rotten, and that repair can't mend yet.
 func (r *Replicator) supplyWanted(ctx context.Context) {
 	for r.Group.Rest(ctx, followEvery) {
-		names, err := r.Store.Wanted(ctx)
+		names, err := r.Store.Locator.Wanted(ctx)
 		for batch := range slices.Chunk(names, elsewhere.NamesAtOnce) {
 			if err = r.copyHere(ctx, batch); err != nil {
 				break
@@ -35,7 +35,7 @@ func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 		}
 	}
 	slices.Sort(sites)
-	came, err := r.copyFrom(ctx, elsewhere.NodesWith(r.Store, sites, r.Log), names)
+	came, err := r.copyFrom(ctx, r.nodesWith(sites), names)
 	if len(came) > 0 {
 		r.Log.Warn("chunks have rotted while a node or disk is away, so they were fetched from another site", "chunks", len(came))
 	}
@@ -47,7 +47,7 @@ func (r *Replicator) Recover(ctx context.Context, names []chunk.Name) (lost map[
 	var others []string
 	r.Group.Look(func(state kv.Reader) { others = r.Catalog.Mesh.MemberNames(state) })
 	others = slices.DeleteFunc(slices.Clone(others), func(site string) bool { return site == r.Catalog.Site })
-	from, lost := elsewhere.NodesWith(r.Store, others, r.Log), map[chunk.Name]bool{}
+	from, lost := r.nodesWith(others), map[chunk.Name]bool{}
 	for batch := range slices.Chunk(names, elsewhere.NamesAtOnce) {
 		came, err := r.copyFrom(ctx, from, batch)
 		if err != nil {
@@ -79,5 +79,10 @@ func (r *Replicator) copyFrom(ctx context.Context, from *elsewhere.Nodes, names 
 			chunks = append(chunks, chunk.Chunk{Name: name, Data: data})
 		}
 	}
-	return came, r.Store.Write(ctx, block.Build(chunks))
+	return came, r.Store.Writer.Write(ctx, block.Build(chunks))
+}
+
+// nodesWith returns the manifest nodes of this site and of some others.
+func (r *Replicator) nodesWith(sites []string) *elsewhere.Nodes {
+	return elsewhere.NodesWith(r.Store.Lenient.FreshNodes(), r.Group, r.Client, sites, r.Log)
 }

@@ -95,24 +95,25 @@ func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
 	p, peers := &Parts{mesh: cat.Mesh}, new(replicate.Peers)
 	cfg.Store.Site, cfg.Store.Secret, cfg.Store.Log = cat.Site, cfg.Credentials.Secret("pack"), log
-	chunks, err := store.Open(cfg.Store)
+	opened, err := store.Open(cfg.Store)
 	if err != nil {
 		return nil, err
 	}
-	p.Store, p.Repair = chunks, repair.New(chunks)
+	p.Store, p.Repair = opened, repair.New(opened)
+	chunks := opened.Chunks
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
-		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Readable,
+		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
 	})
 	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {
 		p.canRefetch = func(ctx context.Context) bool { return cfg.CanRefetch(ctx, group, cat, p.Gossip.Confirm) }
 	}
 	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpare)
-	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Space, Have: chunks.Have, Mux: mux, Client: client})
-	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Nodes(), Chunks: chunks, Log: log})
+	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Capacity.Space, Have: chunks.Locator.Have, Mux: mux, Client: client})
+	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Log: log})
 	p.Retention = retention.New(retention.Config{
-		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
+		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Lenient.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
 	})
 	if cfg.Replacements == nil {
 		cfg.Replacements = p.Retention.Replacements

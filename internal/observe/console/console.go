@@ -33,7 +33,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// Group must know Commands.
 	Group  *consensus.Group
-	Store  *store.Store
+	Chunks *store.Reader
 	Report *report.Service
 	Audit  *audit.Log
 	// Check refuses a credential that was revoked.

@@ -51,7 +51,7 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 		return p, err
 	}
 	p.Path = path.Clean("/" + v.FormValue("path"))
-	p.entry, err = manifest.Lookup(p.expecting(ctx), c.Store.Nodes(), p.Snapshot.Snapshot.Root, p.Path)
+	p.entry, err = manifest.Lookup(p.expecting(ctx), c.Chunks.Nodes(), p.Snapshot.Snapshot.Root, p.Path)
 	return p, err
 }
 
@@ -129,7 +129,7 @@ func (c *console) browse(v *visit) (err error) {
 	if p.entry.Type != manifest.Dir {
 		return rpc.Errorf(rpc.Invalid, "%q is not a folder; it is listed in %q", p.Path, path.Dir(p.Path))
 	}
-	entries, err := manifest.Page(p.expecting(ctx), c.Store.Nodes(), p.entry, v.FormValue("after"), folderRows+1)
+	entries, err := manifest.Page(p.expecting(ctx), c.Chunks.Nodes(), p.entry, v.FormValue("after"), folderRows+1)
 	if err != nil {
 		return err
 	}
@@ -194,7 +194,7 @@ func (c *console) download(v *visit) error {
 	if v.Method == http.MethodHead {
 		return nil
 	}
-	if err := write(p.expecting(v.Context()), sessionWriter{c, v}, c.Store); err != nil {
+	if err := write(p.expecting(v.Context()), sessionWriter{c, v}, c.Chunks); err != nil {
 		c.Log.Warn("download cut short", "snapshot", p.Snapshot.ID.Short(), "user", v.user.String(), "error", err)
 		panic(http.ErrAbortHandler) // A broken connection, so that no browser takes a part for the whole.
 	}

@@ -6,20 +6,19 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // Room is the Section on whether the site takes backups and copies. It must follow Storage and Catalog.
-func Room(chunks *store.Store) Section {
+func Room(capacity *store.Capacity) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		st := &s.Storage
-		st.Full = rpc.CodeOf(chunks.Room(ctx)) == rpc.Full
-		if st.Full && stripe.LacksDisks(chunks.Roster.View()) {
+		st.Full = rpc.CodeOf(capacity.Room(ctx)) == rpc.Full
+		if st.Full && capacity.LacksDisks() {
 			st.Full = false
 			s.Warn("the site refuses backups and copies, since too few of its nodes have a working disk")
 			return nil
 		}
-		st.RefusesCopies = len(s.Peers) > 0 && chunks.RoomForCopies(ctx) != nil
+		st.RefusesCopies = len(s.Peers) > 0 && capacity.RoomForCopies(ctx) != nil
 		switch {
 		case st.Full:
 			s.Warn("the site is full, and refuses backups; `meshvault usage` shows who filled it")

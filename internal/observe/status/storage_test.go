@@ -34,7 +34,7 @@ func testASiteThatRefusesDataWarnsThatItIsFull(t *testing.T) {
 		t.Fatalf("an empty site warns: %q", got)
 	}
 	for seed := uint64(0); ; seed++ {
-		err := site.Store(0).Write(t.Context(), block.Build(storetest.Chunks(seed, 64, 64<<10)))
+		err := site.Store(0).Writer.Write(t.Context(), block.Build(storetest.Chunks(seed, 64, 64<<10)))
 		if rpc.CodeOf(err) == rpc.Full {
 			break
 		} else if err != nil {
@@ -57,10 +57,10 @@ func testASiteWithoutWorkingDisksIsNotCalledFull(t *testing.T) {
 	var s api.SiteStatus
 	var refusal error
 	site.Eventually("the site to know of its disks", func() bool {
-		_ = site.Store(0).Write(t.Context(), block.Build(storetest.Chunks(1, 2, 64<<10)))
+		_ = site.Store(0).Writer.Write(t.Context(), block.Build(storetest.Chunks(1, 2, 64<<10)))
 		s = api.SiteStatus{}
-		refusal = site.Store(0).Room(t.Context())
-		return status.Room(site.Store(0))(t.Context(), &s) == nil && refusal != nil && len(s.Warnings) > 0
+		refusal = site.Store(0).Capacity.Room(t.Context())
+		return status.Room(site.Store(0).Capacity)(t.Context(), &s) == nil && refusal != nil && len(s.Warnings) > 0
 	})
 	if s.Storage.Full || !strings.Contains(s.Warnings[0], "working disk") {
 		t.Errorf("full: %v, with the warnings %q", s.Storage.Full, s.Warnings)

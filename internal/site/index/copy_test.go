@@ -79,12 +79,12 @@ func TestACopyWaitsForThePacksThatReplaceThoseItsSourceHasPurged(t *testing.T) {
 		st, chunks := s.Store(0), s.Write(0, storetest.Chunks(1, 100, 100))
 		x := newcomer(t, s)
 
-		condemned, err := st.Condemn(ctx, old)
+		condemned, err := st.Reclaimer.Condemn(ctx, old)
 		check(t, err)
 		s.Write(0, chunks)
-		proofs, err := st.ProveEmptied(ctx, old, func(names []chunk.Name) ([]bool, error) { return make([]bool, len(names)), nil })
+		proofs, err := st.Reclaimer.ProveEmptied(ctx, old, func(names []chunk.Name) ([]bool, error) { return make([]bool, len(names)), nil })
 		check(t, err)
-		_, err = st.Drop(ctx, proofs, condemned)
+		_, err = st.Reclaimer.Drop(ctx, proofs, condemned)
 		check(t, err)
 		s.Eventually("the purge", func() bool {
 			_, found := scanWhole(t, s.Store(1).Index)

@@ -9,9 +9,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/miniature"
-	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/pin"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -48,28 +45,21 @@ type Pacer struct {
 	paid time.Time
 }
 
-// NewPacer returns a Pacer.
-func NewPacer(s *store.Store) *Pacer {
-	return &Pacer{busy: func() bool { return Busy(s) }}
+// NewPacer returns a Pacer that holds work back while busy says so. That is store.Activity.Busy.
+func NewPacer(busy func() bool) *Pacer {
+	return &Pacer{busy: busy}
 }
 
 // NewComputePacer is NewPacer for work that needs little but processors. It has as many as leave half of the node's idle.
-func NewComputePacer(s *store.Store) *Pacer {
+func NewComputePacer(busy func() bool) *Pacer {
 	var mu sync.Mutex
 	var idle cpu.IdleMeter
 	return &Pacer{busy: func() bool {
 		mu.Lock()
 		share := idle.Share(time.Now())
 		mu.Unlock()
-		return share <= 0.5 && Busy(s)
+		return share <= 0.5 && busy()
 	}}
-}
-
-// Busy reports whether a site serves a backup, a restore or a transfer. A full site
-// doesn't count, since there they are waiting for upkeep.
-func Busy(s *store.Store) (busy bool) {
-	s.Group.Look(func(r kv.Reader) { busy = pin.Any(r) })
-	return busy && len(s.Roster.View().Where(store.Crowded)) == 0
 }
 
 // Spend waits until the share covers n units of work at that cost. A nil Pacer never waits.

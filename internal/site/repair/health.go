@@ -84,13 +84,13 @@ type NodeHealth struct {
 
 // Health asks the nodes how they are, which takes at most a second.
 func (r *Repair) Health(ctx context.Context) Health {
-	summary := r.store.Summary()
+	summary := r.store.Table.Summary()
 	return r.health(r.store.Roster.Refresh(ctx), summary)
 }
 
 // RecentHealth is Health as of the nodes' last reports. It asks no one.
 func (r *Repair) RecentHealth() Health {
-	return r.health(r.store.Roster.View(), r.store.Summary())
+	return r.health(r.store.Roster.View(), r.store.Table.Summary())
 }
 
 // ChangeDisk has a node add a disk, or remove one.

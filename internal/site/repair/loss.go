@@ -30,7 +30,7 @@ const AcceptLossCommand = "meshvault disk accept-loss"
 // the nodes' present reports, since the table hears of a missing disk first.
 func (r *Repair) giveUp(ctx context.Context, old *packtable.Pack) error {
 	return r.store.Group.Decide(ctx, func(ctx context.Context) error {
-		s, p := r.assess(r.store.Roster.Refresh(ctx)), r.store.Pack(old.Number)
+		s, p := r.assess(r.store.Roster.Refresh(ctx)), r.store.Table.Pack(old.Number)
 		if p == nil || s.halt != "" || !s.Beyond(p.Shape()) {
 			return rpc.Errorf(rpc.Conflict, "pack %s may not be given up", old.ID)
 		}
@@ -38,10 +38,10 @@ func (r *Repair) giveUp(ctx context.Context, old *packtable.Pack) error {
 		if !errors.Is(err, stripe.ErrLost) {
 			return err
 		}
-		if err := r.store.ConfirmLoss(ctx); err != nil {
+		if err := r.store.Health.ConfirmLoss(ctx); err != nil {
 			return err
 		}
-		return r.store.Salvage(ctx, p, remains)
+		return r.store.Salvager.Salvage(ctx, p, remains)
 	})
 }
 
@@ -133,7 +133,7 @@ func (r *Repair) recoverForever(ctx context.Context) {
 		// A patch's bases are in an older pack.
 		slices.SortFunc(due, func(a, b *packtable.Pack) int { return int(int64(a.Number - b.Number)) })
 		for _, p := range due {
-			if err := r.store.Recover(keeper.InBackground(ctx), p); err != nil {
+			if err := r.store.Salvager.Recover(keeper.InBackground(ctx), p); err != nil {
 				a := attempt{p.ID, p.Layout}
 				failed[a] = failure{time.Now(), min(max(2*before[a].pause, recoverEvery), recoverAgain)}
 			}
@@ -155,7 +155,7 @@ func (r *Repair) searchDropped(ctx context.Context) {
 	}
 	// The second round finds the bases of the patches that the first had to leave.
 	for range 2 {
-		packs, err := r.store.RecoverDropped(ctx)
+		packs, err := r.store.Salvager.RecoverDropped(ctx)
 		r.store.Log.Warn("chunks are missing although no pack was damaged, so the packs that were dropped lately are stored again", "packs", packs, "error", err)
 	}
 }

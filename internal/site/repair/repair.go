@@ -74,7 +74,7 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), reconstructions: pace.NewComputePacer(s), moves: pace.NewPacer(s)}
+	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), reconstructions: pace.NewComputePacer(s.Activity.Busy), moves: pace.NewPacer(s.Activity.Busy)}
 }
 
 // Run repairs and scrubs until ctx ends.
@@ -181,7 +181,7 @@ func (r *Repair) tasksOf(backlogs []*backlog, self, workers int) (tasks []*task)
 // AddSpare repairs pack n ahead of its turn, if it has no spare and can be read.
 // It is safe for concurrent use.
 func (r *Repair) AddSpare(ctx context.Context, n packtable.Number) error {
-	v, old := r.store.Roster.View(), r.store.Pack(n)
+	v, old := r.store.Roster.View(), r.store.Table.Pack(n)
 	if old == nil || v.Spares(old) != 0 {
 		return nil
 	}
@@ -209,7 +209,7 @@ func (s *assessment) halts(p plan) bool { return p.short && (!p.beyond || s.halt
 // read returns the whole of a pack that is to be mended.
 func (r *Repair) read(ctx context.Context, loan *buffer.Loan, old *packtable.Pack, p plan, halted bool) ([]byte, error) {
 	if p.short && len(p.targets) > 0 {
-		if whole := r.store.ReadStrays(ctx, loan, old); whole != nil {
+		if whole := r.store.Salvager.ReadStrays(ctx, loan, old); whole != nil {
 			return whole, nil
 		}
 	}
@@ -237,7 +237,7 @@ func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *asses
 		return false, nil
 	}
 	if err != nil {
-		if now := r.store.Pack(old.Number); now == nil || now.Layout != old.Layout || rpc.CodeOf(err) == rpc.Conflict {
+		if now := r.store.Table.Pack(old.Number); now == nil || now.Layout != old.Layout || rpc.CodeOf(err) == rpc.Conflict {
 			return false, nil // Someone else was quicker.
 		}
 		return false, err

@@ -82,12 +82,12 @@ func (s *site) awaitHealth() {
 }
 
 func (s *site) everyPack(match func(*packtable.Pack) bool) bool {
-	return !slices.ContainsFunc(s.Store(0).Packs(0, 1<<20), func(p *packtable.Pack) bool { return !match(p) })
+	return !slices.ContainsFunc(s.Store(0).Table.Packs(0, 1<<20), func(p *packtable.Pack) bool { return !match(p) })
 }
 
 // files returns the shards that the table names.
 func (s *site) files() (paths []string) {
-	for _, p := range s.Store(0).Packs(0, 1<<20) {
+	for _, p := range s.Store(0).Table.Packs(0, 1<<20) {
 		for i := range p.Shards {
 			paths = append(paths, p.Name(i).String())
 		}
@@ -284,11 +284,11 @@ func testTheScrubFindsRotThatNoOneReads(t *testing.T) {
 	s := start(t, options{nodes: 6, scrubPeriod: 500 * time.Millisecond})
 	chunks := s.fill(1, 2)
 	s.Eventually("whole packs", func() bool { return s.everyPack(whole(6)) })
-	p := s.Store(0).Pack(1)
+	p := s.Store(0).Table.Pack(1)
 	s.Rot(p, 5, 100)
 	s.Edit(p, 2, func(file []byte) { file[len(file)-10]++ })
 	s.Eventually("new shards", func() bool {
-		now := s.Store(0).Pack(1)
+		now := s.Store(0).Table.Pack(1)
 		return now.Find(p.Name(5)) < 0 && now.Find(p.Name(2)) < 0 && whole(6)(now)
 	})
 	s.Expect(0, store.Durable, chunks)
@@ -307,8 +307,8 @@ func testRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
 		s.Disk(n.Index).Hang.Store(true) // Nothing may be repaired half way through.
 	}
 	for i := range 3 {
-		s.Rot(s.Store(0).Pack(1), i, 5000*(i+1))
-		s.Rot(s.Store(0).Pack(2), i, big/2)
+		s.Rot(s.Store(0).Table.Pack(1), i, 5000*(i+1))
+		s.Rot(s.Store(0).Table.Pack(2), i, big/2)
 	}
 	for _, n := range s.Nodes {
 		s.Disk(n.Index).Hang.Store(false)
@@ -321,11 +321,11 @@ func testRotInThreeShardsLosesOnlyWhatItOverlaps(t *testing.T) {
 	s.Expect(1, store.Durable, slices.Concat(aligned[1:4], aligned[5:8], aligned[9:]))
 
 	st := s.Store(1)
-	damage := st.Damage()
-	if len(damage) != 1 || damage[0].Lost != 3 || st.Sound() || s.repair(1).Health(t.Context()).Healthy {
+	damage := st.Table.Damage()
+	if len(damage) != 1 || damage[0].Lost != 3 || st.Health.Sound() || s.repair(1).Health(t.Context()).Healthy {
 		t.Fatalf("damage %+v must be reported until it is audited", damage)
 	}
-	if err := st.Audited(t.Context(), damage[0].At); err != nil || !st.Sound() {
+	if err := st.Table.Audited(t.Context(), damage[0].At); err != nil || !st.Health.Sound() {
 		t.Fatalf("still not sound (%v)", err)
 	}
 	s.awaitHealth()
@@ -339,7 +339,7 @@ func testChunksAreSalvagedWithoutTheTrailer(t *testing.T) {
 	s := start(t, options{nodes: 6})
 	chunks := s.Write(0, storetest.Chunks(1, 16, big))
 	s.awaitHealth()
-	p := s.Store(0).Pack(1)
+	p := s.Store(0).Table.Pack(1)
 	for _, i := range []int{0, 3, 4} {
 		s.Lose(p, i)
 	}
@@ -359,11 +359,11 @@ func testAShardThatCannotBeReadForNowIsNeverDamage(t *testing.T) {
 	for i := range s.Nodes {
 		s.Disk(i).FailReads.Store(true)
 	}
-	if _, err := s.Store(0).Get(t.Context(), storetest.Names(chunks)); err == nil {
+	if _, err := s.Store(0).Lenient.Get(t.Context(), storetest.Names(chunks)); err == nil {
 		t.Fatal("the disks should fail")
 	}
 	s.await("every shard to be marked", func(h repair.Health) bool {
-		return h.UnreadablePacks == 1 && len(s.Store(0).Pack(1).Shape().Holders) == 0
+		return h.UnreadablePacks == 1 && len(s.Store(0).Table.Pack(1).Shape().Holders) == 0
 	})
 	reads := s.Disk(0).Reads.Load()
 	s.Eventually("repair to try", func() bool { return s.Disk(0).Reads.Load() > reads })
@@ -384,10 +384,10 @@ func testAPackThatWasDroppedByMistakeComesBackFromItsRest(t *testing.T) {
 	chunks := s.fill(2, 1)
 	s.awaitHealth()
 	st := s.Store(0)
-	last := st.Summary().Last
-	at, err := st.Condemn(t.Context(), []packtable.Number{last})
+	last := st.Table.Summary().Last
+	at, err := st.Reclaimer.Condemn(t.Context(), []packtable.Number{last})
 	if err == nil {
-		_, err = st.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
+		_, err = st.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -476,7 +476,7 @@ func testAPackIsMendedFromItsGoodPagesWhileADiskIsAway(t *testing.T) {
 	if _, err := packtable.MarkBad.Propose(t.Context(), s.Store(0).Group, &[]shard.Name{p.Name(0), p.Name(1)}); err != nil {
 		t.Fatal(err)
 	}
-	s.Eventually("two good copies", func() bool { return len(s.Store(0).Pack(1).Shape().Holders) == 2 })
+	s.Eventually("two good copies", func() bool { return len(s.Store(0).Table.Pack(1).Shape().Holders) == 2 })
 	if err := s.Nodes[dead].FS.MkdirAll("/shards", 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -501,11 +501,11 @@ func TestADeadDiskHaltsRepairOnlyWhileAPackHasAShardOnIt(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.Eventually("the shard to be missed, and rebuilt if it can be", func() bool {
-				now := s.Store(0).Pack(1)
+				now := s.Store(0).Table.Pack(1)
 				return !slices.Equal(now.Shards, p.Shards) && whole(3)(now) == rebuilt
 			})
 			offsets := map[int]int{}
-			p = s.Store(0).Pack(1)
+			p = s.Store(0).Table.Pack(1)
 			for i, held := range p.Shards {
 				if !held.Bad {
 					offsets[i] = big / 2
@@ -514,12 +514,12 @@ func TestADeadDiskHaltsRepairOnlyWhileAPackHasAShardOnIt(t *testing.T) {
 			s.rotAtOnce(p, offsets)
 			s.scrub()
 			if rebuilt {
-				s.Eventually("the pack to be given up", func() bool { return len(s.Store(0).Damage()) == 1 })
+				s.Eventually("the pack to be given up", func() bool { return len(s.Store(0).Table.Damage()) == 1 })
 				s.Expect(0, store.Absent, chunks[:1])
 				return
 			}
 			s.await("a halt", func(h repair.Health) bool { return h.Halted })
-			if err := s.Store(0).ConfirmLoss(t.Context()); rpc.CodeOf(err) != rpc.DisksAway || s.Store(0).Pack(1) == nil {
+			if err := s.Store(0).Health.ConfirmLoss(t.Context()); rpc.CodeOf(err) != rpc.DisksAway || s.Store(0).Table.Pack(1) == nil {
 				t.Errorf("the pack may be whole on the disk that is away, but confirming its loss gives %v", err)
 			}
 		})

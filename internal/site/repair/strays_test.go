@@ -67,11 +67,11 @@ func (s *site) copyState() (rollBack func(emptied ...int)) {
 // rewrite stores the chunks in new packs, five to each, and drops the packs that there were.
 func (s *site) rewrite(chunks []chunk.Chunk) {
 	st := s.Store(0)
-	for i, p := range st.Packs(0, 1<<20) {
-		at, err := st.Condemn(s.tb.Context(), []packtable.Number{p.Number})
-		_, refusal := st.Drop(s.tb.Context(), []store.Emptied{{Pack: p.Number}}, at)
+	for i, p := range st.Table.Packs(0, 1<<20) {
+		at, err := st.Reclaimer.Condemn(s.tb.Context(), []packtable.Number{p.Number})
+		_, refusal := st.Reclaimer.Drop(s.tb.Context(), []store.Emptied{{Pack: p.Number}}, at)
 		s.check(errors.Join(err, refusal))
-		st.Purge(s.tb.Context())
+		st.Reclaimer.Purge(s.tb.Context())
 		st.Roster.Refresh(s.tb.Context())
 		s.Write(0, chunks[5*i:5*i+5])
 	}
@@ -80,7 +80,7 @@ func (s *site) rewrite(chunks []chunk.Chunk) {
 func (s *site) awaitDurable(chunks []chunk.Chunk) {
 	s.tb.Helper()
 	s.Eventually("the chunks to be back", func() bool {
-		found, err := s.Store(0).Get(s.tb.Context(), storetest.Names(chunks))
+		found, err := s.Store(0).Lenient.Get(s.tb.Context(), storetest.Names(chunks))
 		return err == nil && !slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) && s.States(0, chunks)[store.Durable] == len(chunks)
 	})
 }
@@ -143,7 +143,7 @@ func testASiteThatLacksNothingDropsTheShardsThatItDoesNotKnow(t *testing.T) {
 	s.Restart(1)
 	s.awaitHealth()
 	s.awaitNoOrphans()
-	if last := s.Store(0).Summary().Last; last != 1 {
+	if last := s.Store(0).Table.Summary().Last; last != 1 {
 		t.Errorf("the site has written %d packs", last)
 	}
 }
@@ -172,7 +172,7 @@ func bringStraysLate(t *testing.T, capacity int64) {
 	rollBack(1, 2, 3)
 	s.Eventually("the search to end", func() (lacks bool) {
 		s.Nodes[0].Group.Look(func(r kv.Reader) { lacks = packtable.HasRemains(r) })
-		return lacks && s.Store(0).AllPresent(t.Context())
+		return lacks && s.Store(0).Health.AllPresent(t.Context())
 	})
 	time.Sleep(time.Second) // A release would follow the shelving.
 	if !s.Store(0).Roster.Refresh(t.Context()).HasStrays() {
@@ -180,7 +180,7 @@ func bringStraysLate(t *testing.T, capacity int64) {
 	}
 	if limit = 0; capacity > 0 {
 		s.Restart(s.all()...)
-		s.Eventually("the nodes to read their disks", func() bool { return s.Store(1).AllPresent(t.Context()) })
+		s.Eventually("the nodes to read their disks", func() bool { return s.Store(1).Health.AllPresent(t.Context()) })
 	}
 	label := shard.Label{Code: p.Code(), Trailer: p.Trailer, Index: index}
 	s.check(s.Store(1).Keeper.Shards.Put(p.Name(index), label, p.Code().Encode(bytes, len(p.Shards))[index], shard.Handling{}))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
-	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
@@ -22,7 +21,7 @@ func (r *Repair) trickle(tasks []*task) []*task {
 		return tasks
 	}
 	rest := time.Duration(tasks[0].shape.Data) * thirdReadEvery
-	if pace.Busy(r.store) {
+	if r.store.Activity.Busy() {
 		rest *= busyRests
 	}
 	if time.Since(r.lastThird) < rest {

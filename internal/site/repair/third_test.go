@@ -35,7 +35,7 @@ func TestPacksGainAThirdParityShardWithASeventhNodeAndLoseItWithoutAGap(t *testi
 		s.Restart(1, 2)
 		s.awaitHealth()
 
-		p := s.Store(0).Pack(1)
+		p := s.Store(0).Table.Pack(1)
 		for i := range 3 {
 			s.Lose(p, i)
 		}

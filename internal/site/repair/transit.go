@@ -55,7 +55,7 @@ func (s *assessment) tight(backlogs []*backlog) bool {
 func (r *Repair) workTightly(ctx context.Context, s *assessment, tasks []*task) (more bool) {
 	var taken int64
 	for i, t := range tasks {
-		if p := r.store.Pack(t.number); p != nil {
+		if p := r.store.Table.Pack(t.number); p != nil {
 			taken += t.shardSize(p.Size)
 		}
 		if i > 0 && taken > s.transitRoom(t.targets...)/2 {
@@ -65,7 +65,7 @@ func (r *Repair) workTightly(ctx context.Context, s *assessment, tasks []*task) 
 	}
 	if more = r.work(ctx, s, tasks); more {
 		r.flight.drain()
-		r.store.FreeDropped(ctx)
+		r.store.Reclaimer.FreeDropped(ctx)
 		r.store.Roster.Refresh(ctx)
 	}
 	return more

@@ -16,13 +16,13 @@ func TestAFullSiteThatHasGainedRoomKeepsItWhilePacksWiden(t *testing.T) {
 		for seed := uint64(0); s.Store(0).Keeper.Shards.Space().Free > 4<<20; seed++ {
 			s.Write(0, storetest.Chunks(seed, 32, big))
 		}
-		if s.Store(0).Room(t.Context()) == nil {
+		if s.Store(0).Capacity.Room(t.Context()) == nil {
 			t.Fatal("the site is not full")
 		}
 		s.Add()
 		hadRoom := false
 		for deadline := time.Now().Add(time.Minute); !s.everyPack(whole(4)); time.Sleep(time.Millisecond) {
-			err := s.Store(0).Room(t.Context())
+			err := s.Store(0).Capacity.Room(t.Context())
 			if hadRoom && err != nil {
 				t.Fatalf("the site had room, and then: %v", err)
 			}
@@ -30,7 +30,7 @@ func TestAFullSiteThatHasGainedRoomKeepsItWhilePacksWiden(t *testing.T) {
 				t.Fatal("the packs stay narrow")
 			}
 		}
-		if err := s.Store(0).Room(t.Context()); err != nil {
+		if err := s.Store(0).Capacity.Room(t.Context()); err != nil {
 			t.Errorf("as the last pack is widened: %v", err)
 		}
 	})

@@ -56,7 +56,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 		var weight, size int64
 		for stretch := stripe.StretchOf(left[0].number); len(left) > 0 && stripe.StretchOf(left[0].number) == stretch && weight < f.window; left = left[1:] {
 			t := left[0]
-			if t.pack, t.cursor = r.store.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
+			if t.pack, t.cursor = r.store.Table.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
 				t.weight = max(int64(t.pack.Size), leastWeight)
 				batch, weight, size = append(batch, t), weight+t.weight, size+int64(t.pack.Size)
 			}

@@ -80,13 +80,13 @@ func BenchmarkIngest(b *testing.B) {
 				for _, b := range fresh {
 					names = append(names, storetest.Names(b.Chunks)...)
 				}
-				if _, err := s.Store(i%6).Have(b.Context(), names, 0); err != nil {
+				if _, err := s.Store(i%6).Locator.Have(b.Context(), names, 0); err != nil {
 					return err
 				}
-				return s.Store(i%6).Write(b.Context(), fresh)
+				return s.Store(i%6).Writer.Write(b.Context(), fresh)
 			})
 			b.ReportMetric(float64(b.N*c.chunks)/b.Elapsed().Seconds(), "chunks/s")
-			b.ReportMetric(float64(b.N)/float64(s.Store(0).Summary().Packs), "writes/pack")
+			b.ReportMetric(float64(b.N)/float64(s.Store(0).Table.Summary().Packs), "writes/pack")
 		})
 	}
 }
@@ -97,10 +97,10 @@ func BenchmarkWriteThenCheck(b *testing.B) {
 	s, blocks := benchSite(b), block.Build(storetest.Chunks(1, 32, 8000))
 	drive(b, 1, func(i int) error {
 		fresh := renamed(blocks)
-		if err := s.Store(i%6).Write(b.Context(), fresh); err != nil {
+		if err := s.Store(i%6).Writer.Write(b.Context(), fresh); err != nil {
 			return err
 		}
-		_, err := s.Store((i+1)%6).Have(b.Context(), storetest.Names(fresh[0].Chunks), s.Nodes[i%6].Group.Applied())
+		_, err := s.Store((i+1)%6).Locator.Have(b.Context(), storetest.Names(fresh[0].Chunks), s.Nodes[i%6].Group.Applied())
 		return err
 	})
 }
@@ -118,9 +118,9 @@ func BenchmarkRead(b *testing.B) {
 			drive(b, callers, func(i int) (err error) {
 				st, asked := s.Store(i%5), names[i%packs*each:][:count]
 				if blocks {
-					_, err = st.GetBlocks(b.Context(), asked)
+					_, err = st.Lenient.GetBlocks(b.Context(), asked)
 				} else {
-					_, err = st.Get(b.Context(), asked)
+					_, err = st.Lenient.Get(b.Context(), asked)
 				}
 				return err
 			})
@@ -152,7 +152,7 @@ func BenchmarkRestore(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/callers=%d", kind, callers), func(b *testing.B) {
 				b.SetBytes(each * big)
 				drive(b, callers, func(i int) error {
-					blocks, err := s.Store(i%6).GetBlocks(b.Context(), names[i%files*each:][:each])
+					blocks, err := s.Store(i%6).Lenient.GetBlocks(b.Context(), names[i%files*each:][:each])
 					if err == nil {
 						_, err = block.DecodeAll(slices.Concat(blocks...))
 					}

@@ -19,7 +19,7 @@ import (
 // expectBlocks asks for the stored and the absent chunks, and must get each of the stored ones once.
 func expectBlocks(t rapid.TB, st *store.Store, stored []chunk.Chunk, absent ...chunk.Chunk) {
 	t.Helper()
-	encoded, err := st.GetBlocks(context.Background(), storetest.Names(slices.Concat(absent, stored)))
+	encoded, err := st.Lenient.GetBlocks(context.Background(), storetest.Names(slices.Concat(absent, stored)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +99,7 @@ func testChunksThatAreFoundInBlocksCountTowardsTheLimit(t *testing.T) {
 	for i := range chunks {
 		chunks[i] = chunk.New(append(make([]byte, size-2, size), byte(i), byte(i>>8)))
 	}
-	if _, err := s.Store(0).GetBlocks(t.Context(), storetest.Names(s.Write(0, chunks))); rpc.CodeOf(err) != rpc.Invalid {
+	if _, err := s.Store(0).Lenient.GetBlocks(t.Context(), storetest.Names(s.Write(0, chunks))); rpc.CodeOf(err) != rpc.Invalid {
 		t.Fatalf("got %v", err)
 	}
 }

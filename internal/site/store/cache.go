@@ -17,14 +17,24 @@ import (
 // A backup's new manifest nodes share blocks, and whoever reads one of them soon
 // reads the rest, a level at a time. So a miss keeps all the nodes of its block.
 type nodeCache struct {
-	store *Store
-
 	mu   sync.Mutex
 	held recent.Map[chunk.Name, []byte]
 }
 
+func newNodeCache(bytes int64) *nodeCache {
+	c := new(nodeCache)
+	c.held.Limit = bytes
+	return c
+}
+
+// cachedNodes reads manifest nodes through a cache, which other readers may share.
+type cachedNodes struct {
+	*nodeCache
+	reader *Reader
+}
+
 // Get implements chunk.Source.
-func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+func (c cachedNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	found := make([][]byte, len(names))
 	var missing []chunk.Name
 	c.mu.Lock()
@@ -53,12 +63,12 @@ func (c *nodeCache) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 }
 
 // read is not bound by MaxRead. Nodes are mostly small, and whoever walks a tree can't know which are not.
-func (c *nodeCache) read(ctx context.Context, names []chunk.Name) (all [][]byte, err error) {
-	if all, err = c.store.get(ctx, names, reading{beside: c.considerUnnamed}); !errors.Is(err, errTooMuch) {
+func (c cachedNodes) read(ctx context.Context, names []chunk.Name) (all [][]byte, err error) {
+	if all, err = c.reader.get(ctx, names, reading{beside: c.considerUnnamed}); !errors.Is(err, errTooMuch) {
 		return all, err
 	}
 	for batch := range slices.Chunk(names, MaxRead/chunk.MaxSize) {
-		found, err := c.store.get(ctx, batch, reading{beside: c.considerUnnamed})
+		found, err := c.reader.get(ctx, batch, reading{beside: c.considerUnnamed})
 		if err != nil {
 			return nil, err
 		}

@@ -28,21 +28,21 @@ func testOneReadBringsAllTheNodesOfItsBlock(t *testing.T) {
 	for _, data := range nodes {
 		chunks = append(chunks, chunk.New(data))
 	}
-	if err := s.Store(0).Write(t.Context(), block.Build(chunks)); err != nil {
+	if err := s.Store(0).Writer.Write(t.Context(), block.Build(chunks)); err != nil {
 		t.Fatal(err)
 	}
 	for i := range s.Nodes { // Any trailer that the index needs has been read after this.
 		must(s.Nodes[i].Group.Barrier(t.Context()))(t)
 		s.States(i, storetest.Chunks(2, 100, 8))
 	}
-	must(s.Store(1).Nodes().Get(t.Context(), []chunk.Name{root}))(t)
+	must(s.Store(1).Lenient.Nodes().Get(t.Context(), []chunk.Name{root}))(t)
 	for i := range s.Nodes {
 		s.Disk(i).Reads.Store(0)
 	}
 
 	names := slices.Collect(maps.Keys(nodes))
 	for _, writerOrReader := range []int{0, 1} {
-		for i, data := range must(s.Store(writerOrReader).Nodes().Get(t.Context(), names))(t) {
+		for i, data := range must(s.Store(writerOrReader).Lenient.Nodes().Get(t.Context(), names))(t) {
 			if chunk.Sum(data) != names[i] {
 				t.Fatalf("node %s has the wrong bytes", names[i])
 			}

@@ -30,8 +30,8 @@ type Emptied struct {
 // ProveEmptied returns the proofs for condemned packs, or else ErrNeeded. It takes
 // nothing from whoever copied the chunks: it reads the packs' own trailers, asks live
 // about each name in them, and finds the live ones through the index and the table.
-func (s *Store) ProveEmptied(ctx context.Context, numbers []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]Emptied, error) {
-	packs, err := s.Contents(ctx, numbers)
+func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]Emptied, error) {
+	packs, err := rc.table.Contents(ctx, numbers)
 	if err != nil {
 		return nil, err
 	}
@@ -56,12 +56,12 @@ func (s *Store) ProveEmptied(ctx context.Context, numbers []packtable.Number, li
 			neededIn = append(neededIn, homes[i])
 		}
 	}
-	found, err := s.locate(ctx, needed, true)
+	found, err := rc.locator.locate(ctx, needed, true, noProof)
 	if err != nil {
 		return nil, err
 	}
 	replacements := map[packtable.Number][]packtable.Number{}
-	for i, p := range found.judge(s.steadyView(ctx, found)) {
+	for i, p := range found.judge(rc.locator.steadyView(ctx, found)) {
 		n := neededIn[i]
 		if p.State != Durable || slices.Contains(numbers, p.Pack) {
 			return nil, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
@@ -77,29 +77,29 @@ func (s *Store) ProveEmptied(ctx context.Context, numbers []packtable.Number, li
 }
 
 // AllDurable reports whether each of the packs is Durable in a state.
-func (s *Store) AllDurable(r kv.Reader, packs []packtable.Number) bool {
-	v, l := s.Roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
+func (h *Health) AllDurable(r kv.Reader, packs []packtable.Number) bool {
+	v, l := h.roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
 	return !slices.ContainsFunc(packs, func(n packtable.Number) bool { return stateOf(v, l.load(r, n), l.packs) != Durable })
 }
 
 // Drop removes those of the packs that were condemned at or before the given
 // position, and returns the bytes that they took on all disks. It fails with
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
-func (s *Store) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
-	defer s.FreeDropped(ctx)
-	return s.DropBy(ctx, proofs, condemned, func(req *packtable.Dropping) (*uint64, error) { return packtable.Drop.Propose(ctx, s.Group, req) })
+func (rc *Reclaimer) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
+	defer rc.FreeDropped(ctx)
+	return rc.DropBy(ctx, proofs, condemned, func(req *packtable.Dropping) (*uint64, error) { return packtable.Drop.Propose(ctx, rc.group, req) })
 }
 
 // Dropper proposes packtable.Drop, or a command that applies it on further conditions.
 type Dropper func(*packtable.Dropping) (*uint64, error)
 
 // DropBy is Drop with the caller's own command. It does not wait for the nodes to free the space.
-func (s *Store) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
+func (rc *Reclaimer) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
 	// A pack must outlast the newer ones that depend on it.
 	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
 	for part := range slices.Chunk(proofs, commandBatch) {
-		bytes, err := s.dropBatch(ctx, part, condemned, propose)
+		bytes, err := rc.dropBatch(ctx, part, condemned, propose)
 		if err != nil {
 			return freed, err
 		}
@@ -108,7 +108,7 @@ func (s *Store) DropBy(ctx context.Context, proofs []Emptied, condemned consensu
 	return freed, nil
 }
 
-func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (uint64, error) {
+func (rc *Reclaimer) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (uint64, error) {
 	req := &packtable.Dropping{Condemned: condemned, Replacements: map[packtable.Number][]packtable.Number{}}
 	var replacements []packtable.Number
 	for _, p := range proofs {
@@ -120,11 +120,11 @@ func (s *Store) dropBatch(ctx context.Context, proofs []Emptied, condemned conse
 	replacements = slices.Compact(slices.Sorted(slices.Values(replacements)))
 	for {
 		// Another node may have made the proofs, from packs that this one has yet to hear of.
-		if _, err := s.Group.Barrier(ctx); err != nil {
+		if _, err := rc.group.Barrier(ctx); err != nil {
 			return 0, err
 		}
 		var safe bool
-		s.Group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = s.AllDurable(r, replacements), at })
+		rc.group.View(func(r kv.Reader, at consensus.Position) { safe, req.Proven = rc.health.AllDurable(r, replacements), at })
 		if !safe {
 			return 0, ErrNeeded
 		}

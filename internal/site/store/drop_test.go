@@ -25,12 +25,12 @@ func among(live []chunk.Chunk) func([]chunk.Name) ([]bool, error) {
 }
 
 func rewrite(ctx context.Context, st *store.Store, numbers []packtable.Number, live []chunk.Chunk) (uint64, error) {
-	packs, err := st.Contents(ctx, numbers)
+	packs, err := st.Table.Contents(ctx, numbers)
 	if err != nil {
 		return 0, err
 	}
 	names := storetest.Names(live)
-	return st.Rewrite(ctx, packs, func(n chunk.Name) bool { return slices.Contains(names, n) }, func(int) {})
+	return st.Reclaimer.Rewrite(ctx, packs, func(n chunk.Name) bool { return slices.Contains(names, n) }, func(int) {})
 }
 
 func TestAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
@@ -42,31 +42,31 @@ func testAPackIsDroppedOnlyOnAProofThatStillHolds(t *testing.T) {
 	st, ctx := s.Store(0), t.Context()
 	live := s.Write(0, storetest.Chunks(1, 10, big))[:5]
 	old := []packtable.Number{1}
-	at := must(st.Condemn(ctx, old))(t)
+	at := must(st.Reclaimer.Condemn(ctx, old))(t)
 
 	must(rewrite(ctx, st, old, live[:4]))(t)
-	if _, err := st.ProveEmptied(ctx, old, among(live)); !errors.Is(err, store.ErrNeeded) {
+	if _, err := st.Reclaimer.ProveEmptied(ctx, old, among(live)); !errors.Is(err, store.ErrNeeded) {
 		t.Fatalf("with a chunk that was not copied: %v", err)
 	}
 	s.Write(0, live[4:])
-	proof := must(st.ProveEmptied(ctx, old, among(live)))(t)[0]
+	proof := must(st.Reclaimer.ProveEmptied(ctx, old, among(live)))(t)[0]
 
-	later := must(st.Condemn(ctx, proof.Replacements[:1]))(t)
-	if _, err := st.Drop(ctx, []store.Emptied{proof}, at); !errors.Is(err, store.ErrNeeded) {
+	later := must(st.Reclaimer.Condemn(ctx, proof.Replacements[:1]))(t)
+	if _, err := st.Reclaimer.Drop(ctx, []store.Emptied{proof}, at); !errors.Is(err, store.ErrNeeded) {
 		t.Fatalf("once a replacement was condemned: %v", err)
 	}
 	if _, err := packtable.Drop.Propose(ctx, st.Group, &packtable.Dropping{Packs: old, Condemned: at, Proven: at}); !errors.Is(err, packtable.ErrDisturbed) {
 		t.Fatalf("a command that was on its way meanwhile: %v", err)
 	}
 
-	if err := st.Pardon(ctx, proof.Replacements, later); err != nil {
+	if err := st.Reclaimer.Pardon(ctx, proof.Replacements, later); err != nil {
 		t.Fatal(err)
 	}
-	if must(st.Drop(ctx, []store.Emptied{proof}, at))(t) == 0 {
+	if must(st.Reclaimer.Drop(ctx, []store.Emptied{proof}, at))(t) == 0 {
 		t.Error("a sound proof freed nothing")
 	}
 	s.Expect(1, store.Durable, live)
-	if _, err := st.ProveEmptied(ctx, old, among(live)); err == nil {
+	if _, err := st.Reclaimer.ProveEmptied(ctx, old, among(live)); err == nil {
 		t.Error("a pack that is gone was proven empty")
 	}
 }
@@ -85,8 +85,8 @@ func testCopiesKeepTheirOrder(t *testing.T) {
 	}
 	s.Write(0, all)
 	order := func() (names []chunk.Name) {
-		for _, p := range st.Packs(0, 100) {
-			for _, e := range must(st.Entries(t.Context(), p.Number))(t) {
+		for _, p := range st.Table.Packs(0, 100) {
+			for _, e := range must(st.Table.Entries(t.Context(), p.Number))(t) {
 				if e.Size == big {
 					names = append(names, e.Name)
 				}

@@ -37,13 +37,13 @@ func testAChunkIsDurableOnlyWhileItHasASpare(t *testing.T) {
 	during := s.Write(0, storetest.Chunks(2, 20, big)) // before anyone has noticed
 	s.Ready()
 	s.Expect(1, store.Durable, slices.Concat(old, during))
-	if !s.Store(1).Sound() {
+	if !s.Store(1).Health.Sound() {
 		t.Fatal("every pack has a spare")
 	}
 	s.Kill(4)
 	s.Ready()
 	s.Expect(1, store.Weak, slices.Concat(old, during))
-	if s.Store(1).Sound() {
+	if s.Store(1).Health.Sound() {
 		t.Fatal("no pack has a spare")
 	}
 	s.Expect(2, store.Durable, s.Write(0, storetest.Chunks(3, 20, big)))
@@ -68,7 +68,7 @@ func testWithTwoNodesDownTheIndexComesToOutlastAThird(t *testing.T) {
 	})
 	s.Kill(3)
 	s.Ready()
-	if found := must(s.Store(0).Get(t.Context(), storetest.Names(written)))(t); slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
+	if found := must(s.Store(0).Lenient.Get(t.Context(), storetest.Names(written)))(t); slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
 		t.Error("a chunk was not found")
 	}
 }
@@ -89,7 +89,7 @@ func testAPowerCutLosesNothingThatWasConfirmed(t *testing.T) {
 			writers.Go(func() {
 				for seed := round<<32 | uint64(i)<<16; ; seed++ {
 					chunks := storetest.Chunks(seed, 3, []int{100, big}[seed%2])
-					if st.Write(t.Context(), block.Build(chunks)) != nil {
+					if st.Writer.Write(t.Context(), block.Build(chunks)) != nil {
 						return
 					}
 					mu.Lock()
@@ -105,7 +105,7 @@ func testAPowerCutLosesNothingThatWasConfirmed(t *testing.T) {
 		s.Ready()
 		s.Expect(int(round), store.Durable, confirmed)
 	}
-	for _, p := range s.Store(1).Packs(0, 10000) {
+	for _, p := range s.Store(1).Table.Packs(0, 10000) {
 		if slices.ContainsFunc(p.Shards, func(s packtable.Shard) bool { return s.Bad }) {
 			t.Fatalf("pack %d names a shard that was not synced", p.Number)
 		}
@@ -167,7 +167,7 @@ func TestWritesWaitForAnIndexThatIsStepsBehind(t *testing.T) {
 	impatient, cancel := context.WithCancel(t.Context())
 	cancel()
 	heldBack := func() bool {
-		_, err := s.Store(2).Stage(impatient, store.Run{}, nil, nil)
+		_, err := s.Store(2).Writer.Stage(impatient, store.Run{}, nil, nil)
 		return err != nil
 	}
 	s.Eventually("a write to be held back", heldBack)
@@ -214,7 +214,7 @@ func testRotIsReadAroundAndPinnedOnItsShard(t *testing.T) {
 	s.Lose(p, 3)
 	s.Expect(0, store.Durable, chunks)
 	s.Eventually("both shards to be marked", func() bool {
-		p = s.Store(0).Pack(1)
+		p = s.Store(0).Table.Pack(1)
 		return p.Shards[1].Bad && p.Shards[3].Bad && len(p.Shape().Holders) == 4
 	})
 	s.Rot(p, 0, 9*shard.PageSize) // A third shard, but in another page.
@@ -233,12 +233,12 @@ func testUnreadableShardsAreAnErrorAndLostOnesAreNot(t *testing.T) {
 	s.Lose(p, 0)
 	s.Lose(p, 1)
 	s.Disk(s.Holder(p, 2)).FailReads.Store(true)
-	if _, err := s.Store(0).Get(t.Context(), names); rpc.CodeOf(err) != rpc.Unavailable {
+	if _, err := s.Store(0).Lenient.Get(t.Context(), names); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Fatalf("got %v", err)
 	}
 	s.Lose(p, 2)
 	s.Disk(s.Holder(p, 2)).FailReads.Store(false)
-	if found := must(s.Store(0).Get(t.Context(), names))(t); found[0] != nil {
+	if found := must(s.Store(0).Lenient.Get(t.Context(), names))(t); found[0] != nil {
 		t.Fatal("read a chunk that is gone")
 	}
 }
@@ -256,7 +256,7 @@ func TestAHungDiskHoldsUpNeitherWritesNorReads(t *testing.T) {
 		s.Expect(via, store.Durable, chunks)
 	}
 	s.Disk(hung).Hang.Store(false)
-	s.Eventually("the late shard to be recorded", func() bool { return len(s.Store(0).Pack(2).Shape().Holders) == 6 })
+	s.Eventually("the late shard to be recorded", func() bool { return len(s.Store(0).Table.Pack(2).Shape().Holders) == 6 })
 }
 
 func TestTwoHungDisksMakeANarrowerPack(t *testing.T) {
@@ -276,7 +276,7 @@ func testFailingDisksAreAvoidedUntilTooFewAreLeft(t *testing.T) {
 	s.Disk(2).FailWrites.Store(true)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
 	s.Disk(1).FailWrites.Store(true)
-	err := s.Store(0).Write(t.Context(), block.Build(storetest.Chunks(2, 2, big)))
+	err := s.Store(0).Writer.Write(t.Context(), block.Build(storetest.Chunks(2, 2, big)))
 	// The words are its report's if that has arrived, and otherwise its refusal's.
 	blamed := regexp.MustCompile(`site-2( has a failing disk \(|: the disk takes no more data: )injected error`)
 	if rpc.CodeOf(err) != rpc.Full || !blamed.MatchString(err.Error()) {
@@ -296,7 +296,7 @@ func testASlowWriterCannotRecordShardsThatWereReaped(t *testing.T) {
 	s.Disk(1).Hang.Store(true)
 	s.Disk(2).Hang.Store(true)
 	chunks, done := storetest.Chunks(1, 1, big), make(chan error)
-	go func() { done <- s.Store(0).Write(t.Context(), block.Build(chunks)) }()
+	go func() { done <- s.Store(0).Writer.Write(t.Context(), block.Build(chunks)) }()
 	s.Eventually("the first shard", func() bool { return len(s.Disk(0).Shards(t)) == 1 })
 	s.Eventually("its reaping", func() bool { return len(s.Disk(0).Shards(t)) == 0 })
 	s.Disk(1).Hang.Store(false)
@@ -323,15 +323,15 @@ func TestAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
 func testAReadThatFailsHasMarkedTheDamageWhenItReturns(t *testing.T) {
 	s := start(t, 3, nil)
 	chunks := s.Write(0, storetest.Chunks(1, 2, big))
-	p, before := s.Whole(1), s.Store(0).Summary().Disturbed
+	p, before := s.Whole(1), s.Store(0).Table.Summary().Disturbed
 	s.Rot(p, 0, 5000)
 	s.Rot(p, 1, 5000)
 	s.Lose(p, 2)
-	if found := must(s.Store(0).Get(t.Context(), storetest.Names(chunks)))(t); found[0] != nil {
+	if found := must(s.Store(0).Lenient.Get(t.Context(), storetest.Names(chunks)))(t); found[0] != nil {
 		t.Fatal("the chunk is beyond parity")
 	}
-	if s.Store(0).Sound() || s.Store(0).Summary().Disturbed <= before {
-		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Pack(1).Shards)
+	if s.Store(0).Health.Sound() || s.Store(0).Table.Summary().Disturbed <= before {
+		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Table.Pack(1).Shards)
 	}
 }
 
@@ -353,12 +353,12 @@ func TestNothingIsLostForCertainWhileANewNodeIsCheckingItsDisks(t *testing.T) {
 	s.Wipe(2)
 	s.Restart(2)
 	s.Eventually("the new identity", func() bool { return s.Store(0).Roster.View().Node(old) == nil })
-	if found, err := s.Store(0).Get(t.Context(), names); rpc.CodeOf(err) != rpc.Unavailable {
+	if found, err := s.Store(0).Lenient.Get(t.Context(), names); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Fatalf("got %d chunks (%v)", len(found), err)
 	}
 	s.Disk(2).Hang.Store(false)
 	s.Eventually("the loss to be certain", func() bool {
-		found, err := s.Store(0).Get(t.Context(), names)
+		found, err := s.Store(0).Lenient.Get(t.Context(), names)
 		return err == nil && found[0] == nil
 	})
 }

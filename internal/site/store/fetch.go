@@ -29,7 +29,7 @@ type attempt struct {
 
 // fetcher is the state of one fetch. It knows names by their places in names.
 type fetcher struct {
-	*Store
+	*Reader
 	reading
 	names  []chunk.Name
 	use    func([]*frame) error
@@ -46,8 +46,8 @@ type fetcher struct {
 // use in steps. The first round trusts whatever the index has, which waits for
 // nothing. Later rounds are exact, and try another copy, or the same one where it
 // has moved, of what could not be read.
-func (s *Store) fetch(ctx context.Context, names []chunk.Name, how reading, use func([]*frame) error) (err error) {
-	f := &fetcher{Store: s, reading: how, names: names, use: use, failed: map[attempt]error{}}
+func (rd *Reader) fetch(ctx context.Context, names []chunk.Name, how reading, use func([]*frame) error) (err error) {
+	f := &fetcher{Reader: rd, reading: how, names: names, use: use, failed: map[attempt]error{}}
 	var pending []int
 	if how.sampled && len(names) >= leastSampled {
 		pending, err = f.readSample(ctx)
@@ -107,7 +107,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		var reads []*stripe.Read
 		var frames []*frame
 		reads, frames, wants = step(found, wants)
-		f.Stripes.ReadFrames(ctx, f.loan, reads)
+		f.stripes.ReadFrames(ctx, f.loan, reads)
 		frames, missed := f.sort(reads, frames)
 		unsupported, err := f.deliver(ctx, frames)
 		again = slices.Concat(again, missed, unsupported)
@@ -117,7 +117,7 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 	}
 	if len(f.failed) > failures {
 		// The shards may have been deleted by a command that this node has yet to apply.
-		_, err = f.Group.Barrier(ctx)
+		_, err = f.group.Barrier(ctx)
 	}
 	return again, err
 }
@@ -126,32 +126,32 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 func (f *fetcher) find(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
 	switch {
 	case !exact:
-		return f.locateAny(ctx, names, false)
+		return f.locator.locateAny(ctx, names, false, noProof)
 	case len(f.failed) > 0: // A copy has failed, so it needs to know them all.
-		return f.locate(ctx, names, true)
+		return f.locator.locate(ctx, names, true, f.proof)
 	default:
-		return f.locateEnough(ctx, names, true, f.anyDurable(f.whole))
+		return f.locator.locateEnough(ctx, names, true, f.proof, f.locator.anyDurable(f.whole))
 	}
 }
 
-// conclude gives up the names that have no copy left to try, with the proof that ctx asks for. It returns them if that may yet come.
+// conclude gives up the names that have no copy left to try, with the proof that the reader needs. It returns them if that may yet come.
 func (f *fetcher) conclude(ctx context.Context, found located, pending, missing []int) (again []int, err error) {
 	if len(missing) == 0 {
 		return nil, nil
 	}
-	asked, inTable := proofAsked(ctx), false
+	inTable := false
 	for j, rest := 0, missing; len(rest) > 0; j++ { // They are in the same order.
 		if pending[j] == rest[0] {
 			inTable, rest = inTable || found.hasLive(found.copies[j]), rest[1:]
 		}
 	}
-	if asked == noProof || !inTable {
-		if !inTable || f.Halted() == "" {
-			f.noteMiss(ctx)
+	if f.proof == noProof || !inTable {
+		if !inTable || f.health.Halted() == "" {
+			f.table.noteMiss(ctx)
 		}
 		return nil, nil
 	}
-	if err := f.ConfirmLoss(ctx); err != nil {
+	if err := f.health.ConfirmLoss(ctx); err != nil {
 		return nil, err
 	}
 	if f.confirmed.IsZero() { // A disk may have returned since the read, and so be missed by neither.
@@ -159,8 +159,8 @@ func (f *fetcher) conclude(ctx context.Context, found located, pending, missing 
 		clear(f.failed)
 		return missing, nil
 	}
-	if asked == nothingAway {
-		f.noteMiss(ctx)
+	if f.proof == nothingAway {
+		f.table.noteMiss(ctx)
 		return nil, nil
 	}
 	if time.Since(f.confirmed) > salvagePatience || !wait.Sleep(ctx, salvagePatience/100) {
@@ -189,7 +189,7 @@ func (f *fetcher) persist(ctx context.Context) bool {
 // choose picks, of each name's copies that have not failed, the safest. It also
 // returns the names that have none, and an error if one of those may yet exist.
 func (f *fetcher) choose(found located, names []int) (wants []want, unplaced []int, unsure error) {
-	v := f.Roster.View()
+	v := f.roster.View()
 	wants = make([]want, 0, len(names))
 	for j, copies := range found.copies {
 		var best *packtable.Pack

@@ -12,6 +12,18 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
+// Locator finds the packs that hold chunks. It checks the index's answers against the pack table.
+type Locator struct {
+	group  *consensus.Group
+	roster *roster.Roster
+	index  *index.Index
+	table  *Table
+	health *Health
+
+	places places
+	wanted chan chunk.Name
+}
+
 // State says how safely the site holds a chunk.
 type State uint8
 
@@ -39,30 +51,29 @@ type Presence struct {
 
 // Have reports how safely the site holds each chunk. The answer is exact as of
 // position after, or a later one. With zero it waits for nothing, and may call
-// a chunk Absent that was stored a moment ago. See also Conclusive.
-func (s *Store) Have(ctx context.Context, names []chunk.Name, after consensus.Position) ([]Presence, error) {
-	if err := s.Group.Wait(ctx, after); err != nil {
+// a chunk Absent that was stored a moment ago. See also ConclusiveReader.
+func (lc *Locator) Have(ctx context.Context, names []chunk.Name, after consensus.Position) ([]Presence, error) {
+	return lc.have(ctx, names, after, noProof)
+}
+
+func (lc *Locator) have(ctx context.Context, names []chunk.Name, after consensus.Position, asked proof) ([]Presence, error) {
+	if err := lc.group.Wait(ctx, after); err != nil {
 		return nil, err
 	}
-	found, err := s.locateAny(ctx, names, after > 0)
+	found, err := lc.locateAny(ctx, names, after > 0, asked)
 	if err != nil {
 		return nil, err
 	}
-	return found.judge(s.steadyView(ctx, found)), nil
-}
-
-// Steady returns a picture of the nodes once those that are about to count have done so.
-func (s *Store) Steady(ctx context.Context) *roster.View {
-	return s.Roster.Steady(ctx, s.Summary().Packs)
+	return found.judge(lc.steadyView(ctx, found)), nil
 }
 
 // steadyView returns the nodes by which to judge packs. Weak has the caller
 // store a chunk again, so it is worth being sure of.
-func (s *Store) steadyView(ctx context.Context, found located) *roster.View {
-	v := s.Roster.View()
+func (lc *Locator) steadyView(ctx context.Context, found located) *roster.View {
+	v := lc.roster.View()
 	for _, p := range found.packs {
 		if p != nil && v.Spares(p) < 1 {
-			return s.Steady(ctx)
+			return lc.health.Steady(ctx)
 		}
 	}
 	return v
@@ -128,17 +139,17 @@ func (l located) load(r kv.Reader, n packtable.Number) *packtable.Pack {
 }
 
 // locate looks names up and checks the answer against the table. If exact, a
-// name without a live copy had none at some moment during the call. Unless
-// ctx asks for proof, that leaves aside the packs that are beyond parity.
-func (s *Store) locate(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
-	return s.locateEnough(ctx, names, exact, nil)
+// name without a live copy had none at some moment during the call. With
+// noProof, that leaves aside the packs that are beyond parity.
+func (lc *Locator) locate(ctx context.Context, names []chunk.Name, exact bool, asked proof) (located, error) {
+	return lc.locateEnough(ctx, names, exact, asked, nil)
 }
 
 // anyDurable returns a test of whether one of a chunk's copies is Durable and, with whole, no patch. No other copy could be better.
-func (s *Store) anyDurable(whole bool) func([]index.Location) bool {
+func (lc *Locator) anyDurable(whole bool) func([]index.Location) bool {
 	return func(copies []index.Location) (durable bool) {
-		v := s.Roster.View()
-		s.Group.Look(func(r kv.Reader) {
+		v := lc.roster.View()
+		lc.group.Look(func(r kv.Reader) {
 			durable = slices.ContainsFunc(copies, func(c index.Location) bool {
 				return StateOf(r, v, c.Pack) == Durable && (!whole || packtable.Get(r, c.Pack).Dependencies == nil)
 			})
@@ -148,14 +159,14 @@ func (s *Store) anyDurable(whole bool) func([]index.Location) bool {
 }
 
 // locateEnough is locate, but takes from an incomplete index the copies that enough accepts.
-func (s *Store) locateEnough(ctx context.Context, names []chunk.Name, exact bool, enough func([]index.Location) bool) (located, error) {
+func (lc *Locator) locateEnough(ctx context.Context, names []chunk.Name, exact bool, asked proof, enough func([]index.Location) bool) (located, error) {
 	lookUp := func(ctx context.Context, names []chunk.Name, upTo packtable.Number) ([][]index.Location, error) {
-		return s.Index.LookupReadable(ctx, names, upTo, enough)
+		return lc.index.LookupReadable(ctx, names, upTo, enough)
 	}
 	for complete := false; ; {
 		var before, after packtable.Summary
 		if exact {
-			if before = s.Summary(); before.Packs == 0 {
+			if before = lc.table.Summary(); before.Packs == 0 {
 				return located{copies: make([][]index.Location, len(names))}, nil
 			}
 		}
@@ -164,18 +175,18 @@ func (s *Store) locateEnough(ctx context.Context, names []chunk.Name, exact bool
 			return located{}, err
 		}
 		l := located{copies: copies, packs: map[packtable.Number]*packtable.Pack{}}
-		s.Group.View(func(r kv.Reader, _ consensus.Position) {
+		lc.group.View(func(r kv.Reader, _ consensus.Position) {
 			after = packtable.Summarize(r)
 			l.resolve(r)
 		})
-		if exact && !complete && proofAsked(ctx) != noProof && l.lacksAny() {
-			lookUp, complete = s.Index.Lookup, true
+		if exact && !complete && asked != noProof && l.lacksAny() {
+			lookUp, complete = lc.index.Lookup, true
 			continue
 		}
 		if !exact || !l.overtaken(before, after) {
 			return l, nil
 		}
-		if _, err := s.Group.Barrier(ctx); err != nil {
+		if _, err := lc.group.Barrier(ctx); err != nil {
 			return located{}, err
 		}
 	}

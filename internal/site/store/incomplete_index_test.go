@@ -45,7 +45,7 @@ func onlyOn(t *testing.T, s *storetest.Site, nodes []int, chunks []chunk.Chunk) 
 func writeWithTrailerOn(s *storetest.Site, nodes []int) []chunk.Chunk {
 	for seed := uint64(100); ; seed++ {
 		chunks := s.Write(0, storetest.Chunks(seed, 500, 8<<10))
-		p := s.Whole(s.Store(0).Summary().Last)
+		p := s.Whole(s.Store(0).Table.Summary().Last)
 		theirs := 0
 		for i := range p.Shards {
 			if slices.Contains(nodes, s.Holder(p, i)) {
@@ -73,7 +73,7 @@ func testAnIncompleteIndexFindsChunksButProvesNoneAbsent(t *testing.T) {
 	for _, c := range onlyOn(t, s, down, storetest.Chunks(3, 20000, 50))[:300] {
 		small = append(small, s.Write(0, []chunk.Chunk{c})...)
 	}
-	homes := must(s.Store(0).Have(t.Context(), storetest.Names(small), 0))(t)
+	homes := must(s.Store(0).Locator.Have(t.Context(), storetest.Names(small), 0))(t)
 	s.Kill(down...)
 	time.Sleep(15 * time.Second)
 
@@ -81,14 +81,14 @@ func testAnIncompleteIndexFindsChunksButProvesNoneAbsent(t *testing.T) {
 	st := s.Store(reader)
 	s.Expect(reader, store.Durable, s.Write(writer, storetest.Chunks(4, 500, 100)))
 	for i, c := range small {
-		if st.Roster.View().Spares(st.Pack(homes[i].Pack)) > 0 {
+		if st.Roster.View().Spares(st.Table.Pack(homes[i].Pack)) > 0 {
 			s.Expect(reader, store.Durable, []chunk.Chunk{c})
 		}
 	}
 	for _, chunks := range [][]chunk.Chunk{away, never} {
 		began := time.Now()
-		_, haveErr := st.Have(t.Context(), storetest.Names(chunks), st.Group.Applied())
-		_, getErr := st.Get(t.Context(), storetest.Names(chunks))
+		_, haveErr := st.Locator.Have(t.Context(), storetest.Names(chunks), st.Group.Applied())
+		_, getErr := st.Lenient.Get(t.Context(), storetest.Names(chunks))
 		if rpc.CodeOf(haveErr) != rpc.Unavailable || rpc.CodeOf(getErr) != rpc.Unavailable || time.Since(began) > 10*time.Second {
 			t.Errorf("after %v, Have gives %v, and Get gives %v", time.Since(began), haveErr, getErr)
 		}
@@ -114,7 +114,7 @@ func testAnIndexThatIsBehindMovesPastPacksWhoseNodesAreDown(t *testing.T) {
 	}
 	s.Expect(up[1], store.Durable, s.Write(up[2], storetest.Chunks(2, 500, 100)))
 	st := s.Store(up[1])
-	if _, err := st.Have(t.Context(), storetest.Names(old), st.Group.Applied()); rpc.CodeOf(err) != rpc.Unavailable {
+	if _, err := st.Locator.Have(t.Context(), storetest.Names(old), st.Group.Applied()); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Errorf("asked for chunks of a pack that it has not read, the index gives %v", err)
 	}
 }

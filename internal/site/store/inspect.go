@@ -23,7 +23,7 @@ const leastInspected = 4 << 10
 
 // Inspection is a look for silent rot under some chunks: in them, in their parity, and in the bases of those that are patches.
 type Inspection struct {
-	store   *Store
+	reader  *Reader
 	lastOld packtable.Number
 	// names are the chunks to look at, in order, and frames where those are.
 	names  []chunk.Name
@@ -42,15 +42,15 @@ type frameID struct {
 }
 
 // NewInspection returns an empty Inspection. Unless lastOld is zero it trusts the later packs, which have only just been written.
-func (s *Store) NewInspection(lastOld packtable.Number) *Inspection {
-	return &Inspection{store: s, lastOld: lastOld, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
+func (rd *Reader) NewInspection(lastOld packtable.Number) *Inspection {
+	return &Inspection{reader: rd, lastOld: lastOld, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
 }
 
 func (in *Inspection) isOld(n packtable.Number) bool { return in.lastOld == 0 || n <= in.lastOld }
 
 // Concerns reports whether a chunk in pack n may be old data, or a patch on such.
 func (in *Inspection) Concerns(n packtable.Number) bool {
-	p := in.store.Pack(n)
+	p := in.reader.table.Pack(n)
 	return in.isOld(n) || p == nil || p.Dependencies != nil
 }
 
@@ -64,7 +64,7 @@ func (in *Inspection) Add(ctx context.Context, names []chunk.Name, except map[ch
 	if err != nil {
 		return err
 	}
-	bases, err := in.store.basesOf(ctx, patches.reads())
+	bases, err := in.reader.basesOf(ctx, patches.reads())
 	if err == nil {
 		_, err = in.add(ctx, slices.DeleteFunc(bases, func(name chunk.Name) bool { return except[name] }), true)
 	}
@@ -77,13 +77,13 @@ func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (
 		return nil, nil
 	}
 	names, _ = distinct(names)
-	found, err := in.store.locateEnough(ctx, names, true, in.store.anyDurable(whole))
+	found, err := in.reader.locator.locateEnough(ctx, names, true, in.reader.proof, in.reader.locator.anyDurable(whole))
 	if err != nil {
 		return nil, err
 	}
-	wants, unplaced, _ := (&fetcher{Store: in.store, reading: reading{whole: whole}}).choose(found, make([]int, len(names)))
+	wants, unplaced, _ := (&fetcher{Reader: in.reader, reading: reading{whole: whole}}).choose(found, make([]int, len(names)))
 	if len(wants) < len(names) {
-		in.store.noteMiss(ctx)
+		in.reader.table.noteMiss(ctx)
 		return nil, rpc.Errorf(rpc.Busy, "%d chunks have gone", len(unplaced))
 	}
 	patches = frameSet{}
@@ -114,7 +114,7 @@ func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (
 
 // Authenticate reads the chunks, and so finds the bytes that were wrong before they were summed, which no node can tell by itself.
 func (in *Inspection) Authenticate(ctx context.Context) {
-	_ = in.store.ReadBack(ctx, in.names) // Nodes that are out of reach are the gate's to judge.
+	_ = in.reader.ReadBack(ctx, in.names) // Nodes that are out of reach are the gate's to judge.
 }
 
 // Run has the nodes look on their disks. It returns nil if each chunk would survive the loss of one more
@@ -122,21 +122,21 @@ func (in *Inspection) Authenticate(ctx context.Context) {
 func (in *Inspection) Run(ctx context.Context) error {
 	reads := in.frames.reads()
 	for _, r := range reads { // Shards may have moved, or been found bad, since Add.
-		if r.Pack = in.store.Pack(r.Pack.Number); r.Pack == nil {
+		if r.Pack = in.reader.table.Pack(r.Pack.Number); r.Pack == nil {
 			return rpc.Errorf(rpc.Busy, "a pack has gone during the check of the snapshot")
 		}
 	}
-	return in.store.Stripes.Inspect(ctx, reads)
+	return in.reader.stripes.Inspect(ctx, reads)
 }
 
 // ScrubFirst asks the nodes to scrub a host's data out of turn. One that does not hear of it reads that data in its turn.
-func (s *Store) ScrubFirst(ctx context.Context, host string) {
+func (h *Health) ScrubFirst(ctx context.Context, host string) {
 	var calls sync.WaitGroup
-	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
+	for _, n := range h.roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
 		calls.Go(func() {
 			ctx, cancel := n.BindFor(ctx, time.Second)
 			defer cancel()
-			_, _ = keeper.ScrubFirst.Call(ctx, s.Client, n.Addr, new(packtable.HostOf(host)))
+			_, _ = keeper.ScrubFirst.Call(ctx, h.client, n.Addr, new(packtable.HostOf(host)))
 		})
 	}
 	calls.Wait()
@@ -161,7 +161,7 @@ func (set frameSet) reads() (reads []*stripe.Read) {
 }
 
 // basesOf reads patches, and returns their bases.
-func (s *Store) basesOf(ctx context.Context, reads []*stripe.Read) (bases []chunk.Name, err error) {
+func (rd *Reader) basesOf(ctx context.Context, reads []*stripe.Read) (bases []chunk.Name, err error) {
 	for len(reads) > 0 {
 		count := 0
 		for size := uint32(0); count < len(reads) && size < readStep; count++ {
@@ -170,7 +170,7 @@ func (s *Store) basesOf(ctx context.Context, reads []*stripe.Read) (bases []chun
 			}
 		}
 		var loan buffer.Loan
-		s.Stripes.ReadFrames(ctx, &loan, reads[:count])
+		rd.stripes.ReadFrames(ctx, &loan, reads[:count])
 		for _, r := range reads[:count] {
 			if r.Err != nil {
 				return nil, rpc.Errorf(rpc.Busy, "%v", r.Err)

@@ -22,11 +22,11 @@ func TestAnInspectionFindsRotInParityAndUnderPatches(t *testing.T) {
 		t.Fatal("the edited chunks are no patches")
 	}
 	inspect := func(node int, names []chunk.Name) error {
-		in := s.Store(node).NewInspection(1)
+		in := s.Store(node).Lenient.NewInspection(1)
 		must(0, in.Add(t.Context(), names, nil))(t)
 		return in.Run(t.Context())
 	}
-	except, in := map[chunk.Name]bool{}, s.Store(0).NewInspection(1)
+	except, in := map[chunk.Name]bool{}, s.Store(0).Lenient.NewInspection(1)
 	for _, name := range storetest.Names(bases)[1:] {
 		except[name] = true
 	}
@@ -43,7 +43,7 @@ func TestAnInspectionFindsRotInParityAndUnderPatches(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	must(s.Nodes[0].Group.Barrier(t.Context()))(t)
-	if p = s.Store(0).Pack(1); !p.Shards[4].Bad || !p.Shards[5].Bad {
+	if p = s.Store(0).Table.Pack(1); !p.Shards[4].Bad || !p.Shards[5].Bad {
 		t.Fatalf("the rotten shards are 4 and 5: %+v", p.Shards)
 	}
 }
@@ -61,11 +61,11 @@ func testPatchesOnLargerBasesCountForNoMoreThanTheirOwnSize(t *testing.T) {
 		halves.Add(&patch.Chunk{Chunk: c, Bases: []*patch.Chunk{{Chunk: pair[0]}, {Chunk: pair[1]}}, Copies: []delta.Copy{{N: big / 2, From: big / 2}, {At: big / 2, N: big / 2, Base: 1}}})
 		names = append(names, c.Name)
 	}
-	must(0, s.Store(0).Write(t.Context(), halves.Blocks()))(t)
+	must(0, s.Store(0).Writer.Write(t.Context(), halves.Blocks()))(t)
 	if s.Whole(2).Dependencies == nil {
 		t.Fatal("the new chunks are no patches")
 	}
-	in := s.Store(0).NewInspection(1)
+	in := s.Store(0).Lenient.NewInspection(1)
 	if must(0, in.Add(t.Context(), names, nil))(t); in.Bytes() != 20*big {
 		t.Errorf("chunks of %d bytes count for %d", 20*big, in.Bytes())
 	}

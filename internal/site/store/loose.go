@@ -19,11 +19,11 @@ type looseShard struct {
 }
 
 // listLoose asks nodes for such shards, and sorts them by pack. With an error it returns what the others have.
-func listLoose[Req any](ctx context.Context, s *Store, nodes []*roster.Node, list rpc.Method[Req, []shard.Labelled], req *Req) (found map[pack.ID][]looseShard, err error) {
+func listLoose[Req any](ctx context.Context, client *rpc.Client, nodes []*roster.Node, list rpc.Method[Req, []shard.Labelled], req *Req) (found map[pack.ID][]looseShard, err error) {
 	found = map[pack.ID][]looseShard{}
 	for _, n := range nodes {
 		bound, cancel := n.Bind(ctx)
-		listed, failure := list.Call(bound, s.Client, n.Addr, req)
+		listed, failure := list.Call(bound, client, n.Addr, req)
 		cancel()
 		if failure != nil {
 			err = cmp.Or(err, failure)

@@ -18,20 +18,20 @@ func Expecting(ctx context.Context, root chunk.Name) context.Context {
 }
 
 // noteMiss is for a read that has not found a chunk. The audit will look for the proof.
-func (s *Store) noteMiss(ctx context.Context) {
+func (tb *Table) noteMiss(ctx context.Context) {
 	if root, _ := ctx.Value(expectedKey{}).(chunk.Name); !root.IsZero() {
-		_ = s.ReportMiss(ctx, root) // The next read would miss it again.
+		_ = tb.ReportMiss(ctx, root) // The next read would miss it again.
 	}
 }
 
 // ReportMiss records that a tree lacks a chunk. The zero root stands for any tree.
-func (s *Store) ReportMiss(ctx context.Context, root chunk.Name) error {
+func (tb *Table) ReportMiss(ctx context.Context, root chunk.Name) error {
 	var known bool
-	s.Group.Look(func(r kv.Reader) { known = packtable.HasMiss(r, root) })
+	tb.group.Look(func(r kv.Reader) { known = packtable.HasMiss(r, root) })
 	if known {
 		return nil
 	}
-	s.Log.Error("a read has missed a chunk of a listed snapshot; the site will audit it", "root", root.String())
-	_, err := packtable.Miss.Propose(ctx, s.Group, &root)
+	tb.log.Error("a read has missed a chunk of a listed snapshot; the site will audit it", "root", root.String())
+	_, err := packtable.Miss.Propose(ctx, tb.group, &root)
 	return err
 }

@@ -20,7 +20,7 @@ func testAWalkMayAskForMoreLargeNodesThanOneReadHolds(t *testing.T) {
 	for i := range chunks {
 		chunks[i] = chunk.New(append(make([]byte, chunk.MaxSize-1, chunk.MaxSize), byte(i)))
 	}
-	for i, data := range must(s.Store(0).FreshNodes().Get(t.Context(), storetest.Names(s.Write(0, chunks))))(t) {
+	for i, data := range must(s.Store(0).Lenient.FreshNodes().Get(t.Context(), storetest.Names(s.Write(0, chunks))))(t) {
 		if !bytes.Equal(data, chunks[i].Data) {
 			t.Fatalf("node %d has %d bytes", i, len(data))
 		}

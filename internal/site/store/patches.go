@@ -88,7 +88,7 @@ func parsePatches(encoded [][]byte) (patches []*patch.Patch, bases []chunk.Name,
 }
 
 // apply returns the chunk that each patch makes, or nil if read finds a base lost for certain.
-func (s *Store) apply(encoded [][]byte, how reading, read func(bases []chunk.Name) ([]*patch.Chunk, error)) ([]*patch.Chunk, error) {
+func (rd *Reader) apply(encoded [][]byte, how reading, read func(bases []chunk.Name) ([]*patch.Chunk, error)) ([]*patch.Chunk, error) {
 	patches, names, err := parsePatches(encoded)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (s *Store) apply(encoded [][]byte, how reading, read func(bases []chunk.Nam
 	for i, p := range patches {
 		bases[i], found = found[:len(p.Bases)], found[len(p.Bases):]
 	}
-	return chunks, s.InParallel(how.from, len(patches), len(patches)*leastPatched, func(i int) (err error) {
+	return chunks, rd.cpu.InParallel(how.from, len(patches), len(patches)*leastPatched, func(i int) (err error) {
 		if !slices.Contains(bases[i], nil) {
 			chunks[i], err = patches[i].Apply(bases[i], how.loan)
 		}
@@ -115,7 +115,7 @@ type support struct {
 	patches, whole []block.Block
 }
 
-func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support, err error) {
+func (w *Writer) support(ctx context.Context, blocks []block.Block) (sup support, err error) {
 	var given []block.Block
 	for _, b := range blocks {
 		if patch.Is(b.Encoded) {
@@ -124,7 +124,7 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 			sup.whole = append(sup.whole, b)
 		}
 	}
-	supported, _, err := s.dependencies(ctx, block.Encodings(given))
+	supported, _, err := w.dependencies(ctx, block.Encodings(given))
 	if err != nil {
 		return support{}, err
 	}
@@ -141,12 +141,12 @@ func (s *Store) support(ctx context.Context, blocks []block.Block) (sup support,
 }
 
 // dependencies says which patches have all their bases Durable, and in which packs.
-func (s *Store) dependencies(ctx context.Context, encoded [][]byte) (supported []bool, dependencies []packtable.Dependency, err error) {
+func (w *Writer) dependencies(ctx context.Context, encoded [][]byte) (supported []bool, dependencies []packtable.Dependency, err error) {
 	patches, names, err := parsePatches(encoded)
 	if err != nil {
 		return nil, nil, err
 	}
-	homes, err := s.homes(ctx, names)
+	homes, err := w.locator.homes(ctx, names)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -169,12 +169,12 @@ func (s *Store) dependencies(ctx context.Context, encoded [][]byte) (supported [
 
 // keepSupported returns the patches that a pack can take now. The bases of the
 // others have been condemned or weakened since they were staged, so it stores those whole.
-func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how shard.Handling) (kept []pack.Block, dependencies []packtable.Dependency, err error) {
+func (w *Writer) keepSupported(ctx context.Context, patches []pack.Block, how shard.Handling) (kept []pack.Block, dependencies []packtable.Dependency, err error) {
 	var all, loose [][]byte
 	for _, b := range patches {
 		all = append(all, b.Encoded)
 	}
-	supported, dependencies, err := s.dependencies(ctx, all)
+	supported, dependencies, err := w.dependencies(ctx, all)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -186,16 +186,16 @@ func (s *Store) keepSupported(ctx context.Context, patches []pack.Block, how sha
 		}
 	}
 	for some := range slices.Chunk(loose, applyBatch) {
-		if err := s.writeApplied(ctx, some, how); err != nil {
+		if err := w.writeApplied(ctx, some, how); err != nil {
 			return nil, nil, err
 		}
 	}
 	return kept, dependencies, nil
 }
 
-func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Handling) error {
-	made, err := s.apply(patches, reading{from: cpu.Remote}, func(bases []chunk.Name) ([]*patch.Chunk, error) {
-		return s.read(ctx, bases, reading{whole: true, from: cpu.Remote})
+func (w *Writer) writeApplied(ctx context.Context, patches [][]byte, how shard.Handling) error {
+	made, err := w.reader.apply(patches, reading{from: cpu.Remote}, func(bases []chunk.Name) ([]*patch.Chunk, error) {
+		return w.reader.read(ctx, bases, reading{whole: true, from: cpu.Remote})
 	})
 	if err != nil {
 		return err
@@ -207,8 +207,8 @@ func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Ha
 		}
 		chunks = append(chunks, c.Chunk)
 	}
-	for _, run := range s.writer.split(block.BuildQuick(chunks)) {
-		if err := s.writePack(ctx, pack.DescribeAll(run), how); err != nil {
+	for _, run := range w.split(block.BuildQuick(chunks)) {
+		if err := w.writePack(ctx, pack.DescribeAll(run), how); err != nil {
 			return err
 		}
 	}
@@ -216,9 +216,9 @@ func (s *Store) writeApplied(ctx context.Context, patches [][]byte, how shard.Ha
 }
 
 // homes returns for each name a pack in which it is whole and Durable, or zero if it finds none.
-func (s *Store) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
-	v, homes := s.Roster.View(), make([]packtable.Number, len(names))
-	found, err := s.locateAny(ctx, names, false)
+func (lc *Locator) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
+	v, homes := lc.roster.View(), make([]packtable.Number, len(names))
+	found, err := lc.locateAny(ctx, names, false, noProof)
 	if err != nil {
 		return nil, err
 	}

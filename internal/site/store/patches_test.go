@@ -25,7 +25,7 @@ func testEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
 	chunks := s.Write(0, storetest.Chunks(1, 80, patchable))
 	for night := range 4 {
 		chunks = storetest.Edit(t, s.Store(night), chunks)
-		if p := s.Store(night).Pack(packtable.Number(night + 2)); p.Size > 80*400 || len(p.Dependencies) != 1 || p.Dependencies[0].Pack != 1 {
+		if p := s.Store(night).Table.Pack(packtable.Number(night + 2)); p.Size > 80*400 || len(p.Dependencies) != 1 || p.Dependencies[0].Pack != 1 {
 			t.Fatalf("night %d is in %+v", night, p)
 		}
 	}
@@ -36,7 +36,7 @@ func testEditedChunksTakeLittleSpaceAndDependOnlyOnWholeOnes(t *testing.T) {
 	s.Expect(5, store.Durable, chunks)
 
 	for _, raw := range []bool{false, true} {
-		encoded := must(s.Store(4).LendBlocks(t.Context(), storetest.Names(chunks), raw, nil))(t)
+		encoded := must(s.Store(4).Lenient.LendBlocks(t.Context(), storetest.Names(chunks), raw, nil))(t)
 		blocks, err := block.DecodeAll(slices.Concat(encoded...))
 		if err != nil || !slices.Equal(block.Names(blocks), storetest.Names(chunks)) {
 			t.Errorf("a reader is not given the chunks as blocks (raw: %v): %v", raw, err)
@@ -57,15 +57,15 @@ func testAPatchIsOnlyAsSafeAsItsBase(t *testing.T) {
 		s.Expect(0, state, edited) // from its memory of places
 		s.Expect(1, state, edited)
 	}
-	at, err := st.Condemn(t.Context(), []packtable.Number{1})
+	at, err := st.Reclaimer.Condemn(t.Context(), []packtable.Number{1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if freed, err := st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at); freed != 0 || err != nil {
+	if freed, err := st.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at); freed != 0 || err != nil {
 		t.Fatalf("dropping the base freed %d bytes: %v", freed, err)
 	}
 	expect(store.Weak)
-	if err := st.Pardon(t.Context(), []packtable.Number{1}, at); err != nil {
+	if err := st.Reclaimer.Pardon(t.Context(), []packtable.Number{1}, at); err != nil {
 		t.Fatal(err)
 	}
 	expect(store.Durable)
@@ -88,18 +88,18 @@ func testAPatchWhoseBaseGoesBeforeItIsWrittenIsStoredWhole(t *testing.T) {
 	st := s.Store(0)
 	old := slices.Concat(s.Write(0, storetest.Chunks(1, 10, patchable)), s.Write(0, storetest.Chunks(2, 10, patchable)))
 	edited, blocks := storetest.Deltas(t, st, old)
-	at, err := st.Condemn(t.Context(), []packtable.Number{1})
+	at, err := st.Reclaimer.Condemn(t.Context(), []packtable.Number{1})
 	if err == nil {
-		_, err = st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at)
+		_, err = st.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: 1}}, at)
 	}
 	if err == nil {
-		err = st.Write(t.Context(), blocks)
+		err = st.Writer.Write(t.Context(), blocks)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	s.Expect(1, store.Durable, edited)
-	if got := st.Summary().Bytes; got > 21*patchable {
+	if got := st.Table.Summary().Bytes; got > 21*patchable {
 		t.Errorf("the site holds %d bytes, so it gave up patches whose bases are sound", got)
 	}
 }
@@ -112,7 +112,7 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 			st := s.Store(0)
 			edited := storetest.Edit(t, st, s.Write(0, storetest.Chunks(1, 80, patchable)))
 			base := s.Whole(1)
-			entries, err := st.Entries(t.Context(), 1)
+			entries, err := st.Table.Entries(t.Context(), 1)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -123,7 +123,7 @@ func TestSalvageKeepsThePatchesWhoseBasesSurviveInADamagedPack(t *testing.T) {
 				}
 			}
 			remains, _ := st.Stripes.ReadPack(t.Context(), nil, base) // It is lost.
-			if err := st.Salvage(t.Context(), base, remains); err != nil {
+			if err := st.Salvager.Salvage(t.Context(), base, remains); err != nil {
 				t.Fatal(err)
 			}
 			lost := slices.IndexFunc(entries, func(e pack.Entry) bool { return e.Frame != entries[0].Frame })
@@ -143,7 +143,7 @@ func testUnhashedBasesAreTheChunksAskedFor(t *testing.T) {
 	whole := s.Write(0, storetest.Chunks(1, 10, patchable))
 	want := slices.Concat(whole, storetest.Edit(t, st, whole))
 	absent := storetest.Chunks(2, 1, patchable)
-	got := must(st.GetBasesUnhashed(t.Context(), storetest.Names(slices.Concat(want, absent)), nil))(t)
+	got := must(st.Lenient.GetBasesUnhashed(t.Context(), storetest.Names(slices.Concat(want, absent)), nil))(t)
 	for i, c := range want {
 		if patched := i >= len(whole); got[i].Name != c.Name || !slices.Equal(got[i].Data, c.Data) || (got[i].Bases != nil) != patched {
 			t.Errorf("base %d is not what was stored", i)

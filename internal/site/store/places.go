@@ -67,8 +67,8 @@ func (ps *places) recall(names []chunk.Name) map[int]place {
 }
 
 // locateAny is locate for a caller to whom one durable copy is as good as all.
-func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (located, error) {
-	l := s.remembered(names)
+func (lc *Locator) locateAny(ctx context.Context, names []chunk.Name, exact bool, asked proof) (located, error) {
+	l := lc.remembered(names)
 	var rest []chunk.Name
 	relied := map[packtable.Number]bool{}
 	for i, copies := range l.copies {
@@ -84,12 +84,12 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 	if len(rest) == 0 {
 		return l, nil
 	}
-	found, err := s.locateEnough(ctx, rest, exact, s.anyDurable(false))
+	found, err := lc.locateEnough(ctx, rest, exact, asked, lc.anyDurable(false))
 	if err != nil {
 		return located{}, err
 	}
 	if len(rest) <= maxPlaces/8 { // More would only push each other out.
-		s.places.noteFound(rest, found)
+		lc.places.noteFound(rest, found)
 	}
 	for i := range l.copies {
 		if l.copies[i] == nil {
@@ -105,14 +105,14 @@ func (s *Store) locateAny(ctx context.Context, names []chunk.Name, exact bool) (
 }
 
 // remembered locates the names whose remembered copy is Durable.
-func (s *Store) remembered(names []chunk.Name) located {
+func (lc *Locator) remembered(names []chunk.Name) located {
 	l := located{copies: make([][]index.Location, len(names)), packs: map[packtable.Number]*packtable.Pack{}}
-	known := s.places.recall(names)
+	known := lc.places.recall(names)
 	if len(known) == 0 {
 		return l
 	}
-	v := s.Roster.View()
-	s.Group.View(func(r kv.Reader, _ consensus.Position) {
+	v := lc.roster.View()
+	lc.group.View(func(r kv.Reader, _ consensus.Position) {
 		states := map[packtable.Number]State{}
 		for i, at := range known {
 			p := l.load(r, at.Pack)

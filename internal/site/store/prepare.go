@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -22,7 +23,7 @@ const mostWarming, warmPatience = 16, 2 * time.Second
 // Fewer go with the chunk before them, whose holder fetches them.
 const leastHeld = 4
 
-// tellPlaces spares a node the lookups for reads that are about to reach it.
+// tellPlaces saves a node the lookups for reads that are about to reach it.
 var tellPlaces = rpc.Method[[]toldPlace, rpc.Empty]{Path: "/store/places", Allow: rpc.SiteNodes, MaxBytes: 1 << 20}
 
 type toldPlace struct {
@@ -41,19 +42,36 @@ func (ps *places) noteTold(_ context.Context, told *[]toldPlace) (*rpc.Empty, er
 	return nil, nil
 }
 
+// Prefetcher gets the nodes ready for the reads that a restore has announced.
+type Prefetcher struct {
+	client  *rpc.Client
+	roster  *roster.Roster
+	stripes *stripe.Stripes
+	locator *Locator
+	reader  *Reader
+
+	// warming counts the calls of Prepare for which spindles are still reading.
+	warming atomic.Int64
+	// life bounds those reads, which outlive their callers. mu orders their start with its end.
+	mu   sync.Mutex
+	life context.Context
+	end  context.CancelFunc
+	work sync.WaitGroup
+}
+
 // Prepare starts the spindles on chunks that are about to be read in this order, and doesn't wait for them.
 // It returns, by address, the chunks that each node can read without a lookup, and mostly from its own disks.
 // Any node can still read any of them. See journal/restore-speed.md.
-func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]chunk.Name, error) {
+func (pf *Prefetcher) Prepare(ctx context.Context, names []chunk.Name) (map[string][]chunk.Name, error) {
 	names, _ = distinct(names)
-	found, err := s.locateAny(ctx, names, false)
+	found, err := pf.locator.locateAny(ctx, names, false, noProof)
 	if err != nil {
 		return nil, err
 	}
-	wants, _, _ := (&fetcher{Store: s}).choose(found, upTo(len(names)))
-	v, holders, told := s.Roster.View(), map[string][]chunk.Name{}, map[uint64][]toldPlace{}
+	wants, _, _ := (&fetcher{Reader: pf.reader}).choose(found, upTo(len(names)))
+	v, holders, told := pf.roster.View(), map[string][]chunk.Name{}, map[uint64][]toldPlace{}
 	for i, guide := range guides(found, wants) {
-		w, holder := wants[i], s.Stripes.Holder(v, found.packs[guide.Pack], guide.Frame)
+		w, holder := wants[i], pf.stripes.Holder(v, found.packs[guide.Pack], guide.Frame)
 		if holder != nil {
 			holders[holder.Addr] = append(holders[holder.Addr], names[w.name])
 			told[holder.ID] = append(told[holder.ID], toldPlace{Name: names[w.name], At: w.Location, Pack: found.packs[w.Pack].ID})
@@ -61,14 +79,14 @@ func (s *Store) Prepare(ctx context.Context, names []chunk.Name) (map[string][]c
 	}
 	slices.SortFunc(wants, compareWants)
 	reads, _, _ := step(found, wants) // One step is all that a caller may occupy the disks with.
-	s.startWarming(reads)
+	pf.startWarming(reads)
 
 	ctx, cancel := context.WithTimeout(ctx, roster.Patience)
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, n := range v.Nodes {
 		if places := told[n.ID]; len(places) > 0 {
-			calls.Go(func() { _, _ = tellPlaces.Call(ctx, s.Client, n.Addr, &places) }) // One that has not heard looks them up.
+			calls.Go(func() { _, _ = tellPlaces.Call(ctx, pf.client, n.Addr, &places) }) // One that has not heard looks them up.
 		}
 	}
 	calls.Wait()
@@ -100,17 +118,24 @@ func guides(found located, wants []want) []want {
 	return all
 }
 
-func (s *Store) startWarming(reads []*stripe.Read) {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	if s.life.Err() != nil || s.warming.Load() >= mostWarming {
+func (pf *Prefetcher) startWarming(reads []*stripe.Read) {
+	pf.mu.Lock()
+	defer pf.mu.Unlock()
+	if pf.life.Err() != nil || pf.warming.Load() >= mostWarming {
 		return
 	}
-	s.warming.Add(1)
-	s.work.Go(func() {
-		defer s.warming.Add(-1)
-		ctx, cancel := context.WithTimeout(s.life, warmPatience)
+	pf.warming.Add(1)
+	pf.work.Go(func() {
+		defer pf.warming.Add(-1)
+		ctx, cancel := context.WithTimeout(pf.life, warmPatience)
 		defer cancel()
-		s.Stripes.Warm(ctx, reads)
+		pf.stripes.Warm(ctx, reads)
 	})
+}
+
+func (pf *Prefetcher) stop() {
+	pf.mu.Lock()
+	pf.end()
+	pf.mu.Unlock()
+	pf.work.Wait()
 }

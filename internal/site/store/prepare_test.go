@@ -21,7 +21,7 @@ func TestAHolderReadsPreparedChunksByItself(t *testing.T) {
 		s := start(t, nodes, nil)
 		chunks := s.Write(0, storetest.Chunks(1, 120, 64<<10))
 		time.Sleep(time.Second) // Prepare waits for no node to hear of a pack.
-		holders, err := s.Store(1).Prepare(t.Context(), append(storetest.Names(chunks), chunk.Sum([]byte("absent"))))
+		holders, err := s.Store(1).Prefetcher.Prepare(t.Context(), append(storetest.Names(chunks), chunk.Sum([]byte("absent"))))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -61,7 +61,7 @@ func TestScatteredChunksCostAHostNoFurtherRequests(t *testing.T) {
 			file[2*i] = edit
 		}
 		time.Sleep(time.Second)
-		holders, err := s.Store(1).Prepare(t.Context(), storetest.Names(file))
+		holders, err := s.Store(1).Prefetcher.Prepare(t.Context(), storetest.Names(file))
 		if err != nil || len(holders) != 1 {
 			t.Fatalf("%d holders: %v", len(holders), err)
 		}
@@ -92,7 +92,7 @@ func TestPrepareStartsEachSpindleThatIsNeeded(t *testing.T) {
 				return handle()
 			})
 		}
-		_, err := s.Store(1).Prepare(t.Context(), storetest.Names(chunks[40:]))
+		_, err := s.Store(1).Prefetcher.Prepare(t.Context(), storetest.Names(chunks[40:]))
 		if time.Sleep(time.Second); err != nil || touched.Load() != 3 {
 			t.Errorf("%d of the four data shards were touched for the last two thirds: %v", touched.Load(), err)
 		}

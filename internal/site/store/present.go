@@ -11,17 +11,17 @@ import (
 
 // AllPresent asks the nodes, and reports whether each is up, has all its disks and has checked
 // them, and whether all that they have found of lost packs is in use again.
-func (s *Store) AllPresent(ctx context.Context) bool {
-	v := s.Roster.Refresh(ctx)
+func (h *Health) AllPresent(ctx context.Context) bool {
+	v := h.roster.Refresh(ctx)
 	// A disk that no pack needs may still have the remains of a lost one.
 	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool {
 		return !n.Up || !n.Report.Counted || n.Report.Readmitting || slices.ContainsFunc(n.Report.Disks, isAway)
 	}) {
 		return false
 	}
-	_, err := s.Group.Barrier(ctx) // It brings what they have just told the table.
+	_, err := h.group.Barrier(ctx) // It brings what they have just told the table.
 	returning := false
-	s.Group.Look(func(r kv.Reader) { returning = RemainsReturn(r, v) || v.HasNewStrays() && packtable.HasRemains(r) })
+	h.group.Look(func(r kv.Reader) { returning = RemainsReturn(r, v) || v.HasNewStrays() && packtable.HasRemains(r) })
 	return err == nil && !returning
 }
 

@@ -12,8 +12,8 @@ const repeatedShare = 16
 
 // Lacking returns blocks with the chunks that the site does not hold durably, each once. It may
 // keep one that the site has just stored, and a few small ones among those that it lacks.
-func (s *Store) Lacking(ctx context.Context, blocks []block.Block) ([]block.Block, error) {
-	presence, err := s.Have(ctx, block.Names(blocks), 0)
+func (lc *Locator) Lacking(ctx context.Context, blocks []block.Block) ([]block.Block, error) {
+	presence, err := lc.Have(ctx, block.Names(blocks), 0)
 	if err != nil {
 		return nil, err
 	}

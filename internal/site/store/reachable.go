@@ -13,22 +13,22 @@ import (
 )
 
 // TooManyDown reports whether more nodes are down than parity covers.
-func (s *Store) TooManyDown() bool {
-	return len(s.Roster.View().Where(func(n *roster.Node) bool { return !n.Up })) > pack.Spares
+func (h *Health) TooManyDown() bool {
+	return len(h.roster.View().Where(func(n *roster.Node) bool { return !n.Up })) > pack.Spares
 }
 
 // HaveInReach is Have for a caller who can be sent any chunk again, and concludes nothing from Absent.
 // While too many nodes are down, it also calls a chunk Absent that can't be found or read without them.
-func (s *Store) HaveInReach(ctx context.Context, names []chunk.Name, after consensus.Position) ([]Presence, error) {
-	presence, err := s.Have(ctx, names, after)
-	if !s.TooManyDown() {
+func (lc *Locator) HaveInReach(ctx context.Context, names []chunk.Name, after consensus.Position) ([]Presence, error) {
+	presence, err := lc.Have(ctx, names, after)
+	if !lc.health.TooManyDown() {
 		return presence, err
 	}
 	if rpc.CodeOf(err) == rpc.Unavailable {
-		presence, err = s.Have(ctx, names, 0)
+		presence, err = lc.Have(ctx, names, 0)
 	}
-	v, l := s.Roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
-	s.Group.Look(func(r kv.Reader) {
+	v, l := lc.roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
+	lc.group.Look(func(r kv.Reader) {
 		for i, p := range presence {
 			if p.State == Weak && !l.readable(v, l.load(r, p.Pack)) {
 				presence[i] = Presence{}

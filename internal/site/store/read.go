@@ -11,9 +11,12 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const (
@@ -24,21 +27,36 @@ const (
 	readStep = 32 << 20
 )
 
+// Reader reads chunks from whichever nodes hold them.
+type Reader struct {
+	group    *consensus.Group
+	roster   *roster.Roster
+	stripes  *stripe.Stripes
+	cpu      *cpu.Scheduler
+	activity *Activity
+	table    *Table
+	health   *Health
+	locator  *Locator
+
+	nodes *nodeCache
+	proof proof
+}
+
 // Get implements chunk.Source. It is exact as of this node's applied position,
 // and reads condemned packs too. A chunk is nil if no pack has it, or if the nodes have too
-// little of it. Nodes that cannot be reached cause an error instead. See also Conclusive.
-func (s *Store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return s.get(ctx, names, reading{})
+// little of it. Nodes that cannot be reached cause an error instead. See also ConclusiveReader.
+func (rd *Reader) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return rd.get(ctx, names, reading{})
 }
 
 // Lend is Get for a stretch of a file, whose bytes are valid until loan ends.
-func (s *Store) Lend(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([][]byte, error) {
-	return s.get(ctx, names, reading{loan: loan})
+func (rd *Reader) Lend(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([][]byte, error) {
+	return rd.get(ctx, names, reading{loan: loan})
 }
 
-func (s *Store) get(ctx context.Context, names []chunk.Name, how reading) ([][]byte, error) {
-	s.noteBusy()
-	chunks, err := s.read(ctx, names, how)
+func (rd *Reader) get(ctx context.Context, names []chunk.Name, how reading) ([][]byte, error) {
+	rd.activity.noteBusy()
+	chunks, err := rd.read(ctx, names, how)
 	if err != nil {
 		return nil, err
 	}
@@ -53,16 +71,16 @@ func (s *Store) get(ctx context.Context, names []chunk.Name, how reading) ([][]b
 
 // GetBases is Get for chunks from which others are about to be made. One that is
 // stored as a patch comes with its own bases. Their bytes are valid until loan ends.
-func (s *Store) GetBases(ctx context.Context, from cpu.Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
-	s.noteBusy()
-	return s.read(keeper.Exactly(ctx), names, reading{withBases: true, from: from, loan: loan})
+func (rd *Reader) GetBases(ctx context.Context, from cpu.Origin, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
+	rd.activity.noteBusy()
+	return rd.read(keeper.Exactly(ctx), names, reading{withBases: true, from: from, loan: loan})
 }
 
 // GetBasesUnhashed is GetBases for a delta that another site made from hashed bases, and whose result
 // will be checked against its name. That check covers every byte that is used of them.
-func (s *Store) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
-	s.noteBusy()
-	return s.read(keeper.Exactly(ctx), names, reading{withBases: true, unhashed: true, from: cpu.Remote, loan: loan})
+func (rd *Reader) GetBasesUnhashed(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([]*patch.Chunk, error) {
+	rd.activity.noteBusy()
+	return rd.read(keeper.Exactly(ctx), names, reading{withBases: true, unhashed: true, from: cpu.Remote, loan: loan})
 }
 
 // reading says how chunks are to be read.
@@ -82,11 +100,11 @@ type reading struct {
 	loan *buffer.Loan
 }
 
-func (s *Store) read(ctx context.Context, names []chunk.Name, how reading) ([]*patch.Chunk, error) {
+func (rd *Reader) read(ctx context.Context, names []chunk.Name, how reading) ([]*patch.Chunk, error) {
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
-	err := s.fetch(ctx, unique, how, func(frames []*frame) error {
-		return s.InParallel(how.from, len(frames), plainSize(frames), func(i int) error {
+	err := rd.fetch(ctx, unique, how, func(frames []*frame) error {
+		return rd.cpu.InParallel(how.from, len(frames), plainSize(frames), func(i int) error {
 			f := frames[i]
 			chunks, err := f.chunks(unique, how)
 			for j, c := range chunks {
@@ -94,7 +112,7 @@ func (s *Store) read(ctx context.Context, names []chunk.Name, how reading) ([]*p
 				if how.withBases && f.patched != nil {
 					read[f.wants[j].name] = *f.patched
 				}
-				s.nodes.consider(c) // A node that was a delta's base is about to be compared at the gate.
+				rd.nodes.consider(c) // A node that was a delta's base is about to be compared at the gate.
 			}
 			f.patched = nil // Its bases may take several times the memory of what is returned.
 			return err
@@ -127,24 +145,24 @@ func distinct(names []chunk.Name) ([]chunk.Name, map[chunk.Name]int) {
 // GetBlocks returns encoded blocks that hold those of the chunks that Get would
 // find, each once, and no other chunk. A block that is wanted whole is returned
 // as it was stored, and is not even decompressed.
-func (s *Store) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return s.LendBlocks(ctx, names, false, nil)
+func (rd *Reader) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return rd.LendBlocks(ctx, names, false, nil)
 }
 
 // LendBlocks is GetBlocks for blocks that are valid until loan ends. If raw, the chunks that
 // must be encoded anew are not compressed, which would take longer than a LAN does.
-func (s *Store) LendBlocks(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
-	s.noteBusy()
-	return s.blocks(ctx, names, reading{sampled: true, raw: raw, loan: loan})
+func (rd *Reader) LendBlocks(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
+	rd.activity.noteBusy()
+	return rd.blocks(ctx, names, reading{sampled: true, raw: raw, loan: loan})
 }
 
-func (s *Store) blocksOf(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return s.blocks(ctx, names, reading{sampled: true})
+func (rd *Reader) blocksOf(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	return rd.blocks(ctx, names, reading{sampled: true})
 }
 
-func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (encoded [][]byte, err error) {
+func (rd *Reader) blocks(ctx context.Context, names []chunk.Name, how reading) (encoded [][]byte, err error) {
 	names, _ = distinct(names)
-	err = s.fetch(ctx, names, how, func(frames []*frame) error {
+	err = rd.fetch(ctx, names, how, func(frames []*frame) error {
 		var partial []*frame
 		for _, f := range frames {
 			if count, _, err := block.Measure(f.encoded); err == nil && count == len(f.wants) {
@@ -153,7 +171,7 @@ func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (en
 				partial = append(partial, f)
 			}
 		}
-		reencoded, err := s.reencode(partial, names, how)
+		reencoded, err := rd.reencode(partial, names, how)
 		encoded = append(encoded, reencoded...)
 		return err
 	})
@@ -162,10 +180,10 @@ func (s *Store) blocks(ctx context.Context, names []chunk.Name, how reading) (en
 
 // reencode encodes the wanted chunks of frames that hold others too. Remnants of
 // several blocks compress better together than each alone.
-func (s *Store) reencode(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
+func (rd *Reader) reencode(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	reencoded := make([][][]byte, len(runs))
-	err := s.InParallel(cpu.Local, len(runs), plainSize(frames), func(i int) error {
+	err := rd.cpu.InParallel(cpu.Local, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {

@@ -47,7 +47,7 @@ func expectWholeIndex(t *testing.T, s *storetest.Site, chunks []chunk.Chunk) {
 			if !whole.Has(p) {
 				continue
 			}
-			err := s.Store(n.Index).Index.Scan(t.Context(), p, s.Store(0).Summary().Last, func(name *chunk.Name, at []index.Location) { copies[*name] += len(at) })
+			err := s.Store(n.Index).Index.Scan(t.Context(), p, s.Store(0).Table.Summary().Last, func(name *chunk.Name, at []index.Location) { copies[*name] += len(at) })
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -14,8 +14,8 @@ import (
 
 // LackingFor is Lacking for an upload of the backup with that pin, which relies on the site to keep the rest.
 // The pin does keep it once kept has returned nil. That may take an entry of the log, so store what is lacking meanwhile.
-func (s *Store) LackingFor(ctx context.Context, key record.Key, blocks []block.Block) (_ []block.Block, kept func() error, _ error) {
-	presence, err := s.Have(ctx, block.Names(blocks), 0)
+func (lc *Locator) LackingFor(ctx context.Context, key record.Key, blocks []block.Block) (_ []block.Block, kept func() error, _ error) {
+	presence, err := lc.Have(ctx, block.Names(blocks), 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -27,11 +27,11 @@ func (s *Store) LackingFor(ctx context.Context, key record.Key, blocks []block.B
 	}
 	slices.Sort(reliance.Packs)
 	reliance.Packs = slices.Compact(reliance.Packs)
-	s.Group.Look(func(r kv.Reader) { reliance.Packs = reliance.Unkept(r) })
+	lc.group.Look(func(r kv.Reader) { reliance.Packs = reliance.Unkept(r) })
 	var recording errgroup.Group
 	if len(reliance.Packs) > 0 {
 		recording.Go(func() error {
-			_, err := pin.Rely.Propose(ctx, s.Group, reliance)
+			_, err := pin.Rely.Propose(ctx, lc.group, reliance)
 			return err
 		})
 	}

@@ -26,19 +26,19 @@ const sweepPatience = 30 * time.Second
 
 // Recover stores again the chunks of a pack that was given up, and then abandons its
 // remains. It fails unless it can have them all.
-func (s *Store) Recover(ctx context.Context, p *packtable.Pack) error {
+func (s *Salvager) Recover(ctx context.Context, p *packtable.Pack) error {
 	if err := s.restore(ctx, p); err != nil {
 		return err
 	}
-	s.Log.Info("a pack that was given up has returned", "pack", p.ID.String())
-	_, err := packtable.Abandon.Propose(ctx, s.Group, &[]pack.ID{p.ID})
+	s.log.Info("a pack that was given up has returned", "pack", p.ID.String())
+	_, err := packtable.Abandon.Propose(ctx, s.group, &[]pack.ID{p.ID})
 	return err
 }
 
 // RecoverDropped stores again the chunks of the dropped packs whose shards are still
 // resting, and returns how many packs those were. It undoes a drop that was a mistake.
-func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
-	s.sweep(ctx, false) // A slow node has yet to put its shards to rest.
+func (s *Salvager) RecoverDropped(ctx context.Context) (recovered int, err error) {
+	s.reclaimer.sweep(ctx, false) // A slow node has yet to put its shards to rest.
 	for bucket := range shard.Buckets {
 		packs, failure := s.restingPacks(ctx, bucket)
 		for _, p := range packs {
@@ -55,10 +55,10 @@ func (s *Store) RecoverDropped(ctx context.Context) (recovered int, err error) {
 }
 
 // restingPacks puts together, from their shards' labels, the packs of a bucket that have left the table.
-func (s *Store) restingPacks(ctx context.Context, bucket int) (packs []*packtable.Pack, err error) {
-	v := s.Roster.View()
-	found, err := listLoose(ctx, s, v.Where(func(n *roster.Node) bool { return n.Up }), keeper.ListResting, &bucket)
-	s.Group.Look(func(r kv.Reader) {
+func (s *Salvager) restingPacks(ctx context.Context, bucket int) (packs []*packtable.Pack, err error) {
+	v := s.roster.View()
+	found, err := listLoose(ctx, s.client, v.Where(func(n *roster.Node) bool { return n.Up }), keeper.ListResting, &bucket)
+	s.group.Look(func(r kv.Reader) {
 		for id, resting := range found {
 			for _, p := range layouts(v, resting, nil) {
 				if packtable.ByID(r, id) == nil && shortfall(p) <= 0 {
@@ -73,20 +73,20 @@ func (s *Store) restingPacks(ctx context.Context, bucket int) (packs []*packtabl
 var errBaseless = errors.New("holds patches whose bases are missing")
 
 // restore makes Durable every chunk of a pack that is not in the table.
-func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
-	whole, err := s.Stripes.ReadPack(ctx, nil, p)
+func (s *Salvager) restore(ctx context.Context, p *packtable.Pack) error {
+	whole, err := s.stripes.ReadPack(ctx, nil, p)
 	if err != nil {
 		return err
 	}
-	w, complete := rewriter{store: s}, true
-	for frames := range slices.Chunk(slices.Collect(s.Stripes.Cipher(p.ID).Salvage(whole)), applyBatch) {
+	w, complete := rewriter{reader: s.reader, writer: s.writer}, true
+	for frames := range slices.Chunk(slices.Collect(s.stripes.Cipher(p.ID).Salvage(whole)), applyBatch) {
 		blocks, err := s.revive(frames, func(names []chunk.Name) ([]*patch.Chunk, error) {
-			bases, err := s.read(ctx, names, reading{})
+			bases, err := s.reader.read(ctx, names, reading{})
 			complete = complete && !slices.Contains(bases, nil)
 			return bases, err
 		})
 		if err == nil {
-			err = w.addUnlessDurable(ctx, blocks)
+			err = s.addUnlessDurable(ctx, &w, blocks)
 		}
 		if err != nil {
 			return err
@@ -98,8 +98,8 @@ func (s *Store) restore(ctx context.Context, p *packtable.Pack) error {
 	return rpc.Errorf(rpc.Unavailable, "pack %s %w", p.ID, errBaseless)
 }
 
-func (r *rewriter) addUnlessDurable(ctx context.Context, blocks []block.Block) error {
-	presence, err := r.store.Have(ctx, block.Names(blocks), r.store.Group.Applied())
+func (s *Salvager) addUnlessDurable(ctx context.Context, r *rewriter, blocks []block.Block) error {
+	presence, err := s.locator.Have(ctx, block.Names(blocks), s.group.Applied())
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		count := len(blocks[i].Chunks)
 		if slices.ContainsFunc(presence[:count], func(p Presence) bool { return p.State != Durable }) {
@@ -112,9 +112,9 @@ func (r *rewriter) addUnlessDurable(ctx context.Context, blocks []block.Block) e
 
 // AbandonRemains has the shards of the packs that were given up deleted, if needless
 // says of the same state that no snapshot lacks their chunks.
-func (s *Store) AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error {
+func (rc *Reclaimer) AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error {
 	var ids []pack.ID
-	s.Group.Look(func(r kv.Reader) {
+	rc.group.Look(func(r kv.Reader) {
 		for p := range packtable.Remains(r) {
 			ids = append(ids, p.ID)
 		}
@@ -123,7 +123,7 @@ func (s *Store) AbandonRemains(ctx context.Context, needless func(kv.Reader) boo
 		}
 	})
 	for part := range slices.Chunk(ids, commandBatch) {
-		if _, err := packtable.Abandon.Propose(ctx, s.Group, &part); err != nil {
+		if _, err := packtable.Abandon.Propose(ctx, rc.group, &part); err != nil {
 			return err
 		}
 	}
@@ -131,27 +131,27 @@ func (s *Store) AbandonRemains(ctx context.Context, needless func(kv.Reader) boo
 }
 
 // Purge has the nodes that are up free the space of all dropped shards now, without their rest.
-func (s *Store) Purge(ctx context.Context) { s.sweep(ctx, true) }
+func (rc *Reclaimer) Purge(ctx context.Context) { rc.sweep(ctx, true) }
 
 // FreeDropped is Purge for the shards that the nodes have no room to let rest.
-func (s *Store) FreeDropped(ctx context.Context) { s.sweep(ctx, false) }
+func (rc *Reclaimer) FreeDropped(ctx context.Context) { rc.sweep(ctx, false) }
 
-func (s *Store) sweep(ctx context.Context, all bool) {
-	s.SweepUnless(ctx, all, func(uint64) bool { return false })
+func (rc *Reclaimer) sweep(ctx context.Context, all bool) {
+	rc.SweepUnless(ctx, all, func(uint64) bool { return false })
 }
 
 // SweepUnless is Purge, or without all FreeDropped. It gives the nodes that are up some time to
 // catch up with what has been dropped, and waits for none once lags holds for its ID.
-func (s *Store) SweepUnless(ctx context.Context, all bool, lags func(id uint64) bool) {
+func (rc *Reclaimer) SweepUnless(ctx context.Context, all bool, lags func(id uint64) bool) {
 	var calls sync.WaitGroup
-	req := &keeper.SweepRequest{At: s.Group.Applied(), All: all}
-	for _, n := range s.Roster.View().Where(func(n *roster.Node) bool { return n.Up && !lags(n.ID) }) {
+	req := &keeper.SweepRequest{At: rc.group.Applied(), All: all}
+	for _, n := range rc.roster.View().Where(func(n *roster.Node) bool { return n.Up && !lags(n.ID) }) {
 		calls.Go(func() {
 			ctx, cancel := n.BindFor(ctx, sweepPatience)
 			defer cancel()
 			ctx, stop := wait.Unless(ctx, time.Second/4, func() bool { return lags(n.ID) })
 			defer stop()
-			_, _ = keeper.Sweep.Call(ctx, s.Client, n.Addr, req) // One that fails gets there later.
+			_, _ = keeper.Sweep.Call(ctx, rc.client, n.Addr, req) // One that fails gets there later.
 		})
 	}
 	calls.Wait()

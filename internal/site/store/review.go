@@ -26,24 +26,24 @@ type reviews struct {
 //
 // One node may fail to answer in time. Whatever it hides, a pack that still
 // seems to have a spare can be read.
-func (s *Store) Review(ctx context.Context) error {
-	_, err := s.review(ctx, &s.quickReviews, roster.Patience)
+func (h *Health) Review(ctx context.Context) error {
+	_, err := h.review(ctx, &h.quickReviews, roster.Patience)
 	return err
 }
 
 // Witnesses is Review for one who will rely on the nodes. It returns a picture in which only those
 // that answered are up. It waits for a slow one if the picture would be enough only with it.
-func (s *Store) Witnesses(ctx context.Context, enough func(*roster.View) bool) (*roster.View, error) {
-	v, err := s.review(ctx, &s.quickReviews, roster.Patience)
-	if err != nil || enough(v) || !enough(s.Roster.View()) {
+func (h *Health) Witnesses(ctx context.Context, enough func(*roster.View) bool) (*roster.View, error) {
+	v, err := h.review(ctx, &h.quickReviews, roster.Patience)
+	if err != nil || enough(v) || !enough(h.roster.View()) {
 		return v, err
 	}
-	return s.review(ctx, &s.patientReviews, 2*keeper.ReviewLimit)
+	return h.review(ctx, &h.patientReviews, 2*keeper.ReviewLimit)
 }
 
-func (s *Store) review(ctx context.Context, shared *reviews, patience time.Duration) (*roster.View, error) {
+func (h *Health) review(ctx context.Context, shared *reviews, patience time.Duration) (*roster.View, error) {
 	err := shared.rounds.Do(ctx, func() error {
-		heard, err := s.askForReviews(ctx, patience)
+		heard, err := h.askForReviews(ctx, patience)
 		if err == nil {
 			shared.heard.Store(&heard)
 		}
@@ -52,24 +52,24 @@ func (s *Store) review(ctx context.Context, shared *reviews, patience time.Durat
 	if err != nil {
 		return nil, err
 	}
-	return s.Roster.View().Only(*shared.heard.Load()), nil
+	return h.roster.View().Only(*shared.heard.Load()), nil
 }
 
 // askForReviews returns the nodes that have made theirs. The last one gets only so much patience.
-func (s *Store) askForReviews(ctx context.Context, patience time.Duration) (heard map[uint64]bool, failure error) {
+func (h *Health) askForReviews(ctx context.Context, patience time.Duration) (heard map[uint64]bool, failure error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		node uint64
 		err  error
 	}
-	nodes := s.Roster.View().Where(func(n *roster.Node) bool { return n.Up })
+	nodes := h.roster.View().Where(func(n *roster.Node) bool { return n.Up })
 	answers := make(chan answer, len(nodes))
 	for _, n := range nodes {
 		go func() {
 			ctx, cancel := n.BindFor(ctx, 2*keeper.ReviewLimit)
 			defer cancel()
-			_, err := keeper.Review.Call(ctx, s.Client, n.Addr, &rpc.Empty{})
+			_, err := keeper.Review.Call(ctx, h.client, n.Addr, &rpc.Empty{})
 			answers <- answer{n.ID, err}
 		}()
 	}
@@ -87,7 +87,7 @@ func (s *Store) askForReviews(ctx context.Context, patience time.Duration) (hear
 			case a.err == nil:
 				heard[a.node] = true
 			case rpc.CodeOf(a.err) == rpc.Unavailable: // It has died or is starting.
-				s.Roster.PollNow(a.node)
+				h.roster.PollNow(a.node)
 			case failure != nil:
 				return nil, rpc.Errorf(rpc.Busy, "two nodes could not vouch for their shards: %w", a.err)
 			default:
@@ -100,9 +100,9 @@ func (s *Store) askForReviews(ctx context.Context, patience time.Duration) (hear
 
 // ReadBack reads and authenticates the stored form of chunks, without expanding
 // it. Like any read, it has reported the damage that it met when it returns.
-func (s *Store) ReadBack(ctx context.Context, names []chunk.Name) error {
+func (rd *Reader) ReadBack(ctx context.Context, names []chunk.Name) error {
 	names, _ = distinct(names)
 	var loan buffer.Loan
 	defer loan.End()
-	return s.fetch(ctx, names, reading{loan: &loan}, func([]*frame) error { return nil })
+	return rd.fetch(ctx, names, reading{loan: &loan}, func([]*frame) error { return nil })
 }

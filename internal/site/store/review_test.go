@@ -27,9 +27,9 @@ func testAReviewFindsDamageThatNobodyHasRead(t *testing.T) {
 	s.Rot(p, 0, 5000)
 	s.Rot(p, 5, 5000)
 	s.Lose(p, 2)
-	must(0, s.Store(0).Review(t.Context()))(t)
+	must(0, s.Store(0).Health.Review(t.Context()))(t)
 	must(s.Nodes[0].Group.Barrier(t.Context()))(t)
-	if p = s.Store(0).Pack(1); len(p.Shape().Holders) > 4 || s.Store(0).Sound() {
+	if p = s.Store(0).Table.Pack(1); len(p.Shape().Holders) > 4 || s.Store(0).Health.Sound() {
 		t.Fatalf("the table knows too little of the damage: %+v", p.Shards)
 	}
 }
@@ -38,7 +38,7 @@ func TestAReviewGoesOnWithoutOneHungDisk(t *testing.T) {
 	t.Parallel()
 	s := start(t, 3, nil)
 	s.Disk(2).Hang.Store(true)
-	must(0, s.Store(0).Review(t.Context()))(t)
+	must(0, s.Store(0).Health.Review(t.Context()))(t)
 }
 
 func TestTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
@@ -51,8 +51,8 @@ func testTwoShardsThatPassTheirChecksButAreWrongAreReadAround(t *testing.T) {
 	p := s.Whole(1)
 	s.Edit(p, 0, miswrite)
 	s.Edit(p, 3, miswrite)
-	must(0, s.Store(0).ReadBack(t.Context(), storetest.Names(chunks)))(t)
-	if p = s.Store(0).Pack(1); !p.Shards[0].Bad || !p.Shards[3].Bad || len(p.Shape().Holders) != 4 {
+	must(0, s.Store(0).Lenient.ReadBack(t.Context(), storetest.Names(chunks)))(t)
+	if p = s.Store(0).Table.Pack(1); !p.Shards[0].Bad || !p.Shards[3].Bad || len(p.Shape().Holders) != 4 {
 		t.Fatalf("the wrong shards are 0 and 3: %+v", p.Shards)
 	}
 	s.Expect(0, store.Weak, chunks)
@@ -69,7 +69,7 @@ func testAPackThatWasWrongBeforeItWasSummedIsMarkedByARead(t *testing.T) {
 	for i := range p.Shards {
 		s.Edit(p, i, miswrite)
 	}
-	if found := must(s.Store(0).Get(t.Context(), storetest.Names(chunks)))(t); found[0] != nil || s.Store(0).Sound() {
-		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Pack(1).Shards)
+	if found := must(s.Store(0).Lenient.Get(t.Context(), storetest.Names(chunks)))(t); found[0] != nil || s.Store(0).Health.Sound() {
+		t.Fatalf("the table knows nothing of the damage: %+v", s.Store(0).Table.Pack(1).Shards)
 	}
 }

@@ -22,9 +22,9 @@ const (
 // full packs, and returns the bytes of those before coding. It may use the disks'
 // reserve. Before each step it tells pace how many plain bytes it is about to copy.
 // Its round trips follow those bytes, however many packs they lie in.
-func (s *Store) Rewrite(ctx context.Context, packs []Contents, keep func(chunk.Name) bool, pace func(bytes int)) (written uint64, err error) {
-	moves, err := s.planMoves(ctx, packs, keep)
-	r := rewriter{store: s}
+func (rc *Reclaimer) Rewrite(ctx context.Context, packs []Contents, keep func(chunk.Name) bool, pace func(bytes int)) (written uint64, err error) {
+	moves, err := rc.planMoves(ctx, packs, keep)
+	r := rewriter{reader: rc.reader, writer: rc.writer}
 	for len(moves) > 0 && err == nil {
 		n, plain := 0, 0
 		for ; n < len(moves) && (plain < rewriteStep || moves[n].frame == moves[n-1].frame); n++ {
@@ -54,7 +54,7 @@ type sourceFrame struct {
 	left int
 }
 
-func (s *Store) planMoves(ctx context.Context, packs []Contents, keep func(chunk.Name) bool) ([]move, error) {
+func (rc *Reclaimer) planMoves(ctx context.Context, packs []Contents, keep func(chunk.Name) bool) ([]move, error) {
 	var kept []move
 	seen := map[chunk.Name]bool{}
 	for _, p := range packs {
@@ -70,7 +70,7 @@ func (s *Store) planMoves(ctx context.Context, packs []Contents, keep func(chunk
 			}
 		}
 	}
-	presence, err := s.Have(ctx, namesOfMoves(kept), s.Group.Applied())
+	presence, err := rc.locator.Have(ctx, namesOfMoves(kept), rc.group.Applied())
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +94,8 @@ func namesOfMoves(moves []move) []chunk.Name {
 
 // rewriter fills one pack at a time.
 type rewriter struct {
-	store  *Store
+	reader *Reader
+	writer *Writer
 	blocks []block.Block
 	// load is what blocks take in a pack, and plain what they take in memory.
 	load    load
@@ -134,7 +135,7 @@ func (r *rewriter) copy(ctx context.Context, moves []move) error {
 }
 
 func (r *rewriter) readIntact(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
-	encoded, err := r.store.blocksOf(ctx, names)
+	encoded, err := r.reader.blocksOf(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +152,7 @@ func decodeEach(encoded [][]byte) (blocks []block.Block, err error) {
 
 // readRemnants compresses together the chunks that it finds of each run.
 func (r *rewriter) readRemnants(ctx context.Context, runs [][]chunk.Name) (blocks []block.Block, err error) {
-	found, err := r.store.read(ctx, slices.Concat(runs...), reading{})
+	found, err := r.reader.read(ctx, slices.Concat(runs...), reading{})
 	if err != nil {
 		return nil, err
 	}
@@ -169,11 +170,11 @@ func (r *rewriter) readRemnants(ctx context.Context, runs [][]chunk.Name) (block
 }
 
 func (r *rewriter) readPatches(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
-	chunks, err := r.store.read(ctx, names, reading{withBases: true})
+	chunks, err := r.reader.read(ctx, names, reading{withBases: true})
 	if err != nil {
 		return nil, err
 	}
-	support, err := r.store.support(ctx, condense(chunks))
+	support, err := r.writer.support(ctx, condense(chunks))
 	return append(support.whole, support.patches...), err
 }
 
@@ -200,7 +201,7 @@ func (r *rewriter) addInOrder(ctx context.Context, blocks []block.Block, names [
 }
 
 func (r *rewriter) add(ctx context.Context, b block.Block) error {
-	for r.plain > mostPlain || !r.load.add(load{size: pack.MaxSealedSize(b), chunks: len(b.Chunks)}, r.store.writer.packSize) {
+	for r.plain > mostPlain || !r.load.add(load{size: pack.MaxSealedSize(b), chunks: len(b.Chunks)}, r.writer.packSize) {
 		if err := r.flush(ctx); err != nil {
 			return err
 		}
@@ -210,7 +211,7 @@ func (r *rewriter) add(ctx context.Context, b block.Block) error {
 }
 
 func (r *rewriter) flush(ctx context.Context) error {
-	if err := r.store.WriteReserved(ctx, r.blocks); err != nil {
+	if err := r.writer.WriteReserved(ctx, r.blocks); err != nil {
 		return err
 	}
 	r.blocks, r.load, r.plain, r.written = nil, load{}, 0, r.written+uint64(r.load.size)

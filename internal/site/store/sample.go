@@ -53,7 +53,7 @@ func (f *fetcher) adopt(frames []*frame, waiting map[chunk.Name]int) error {
 		}
 	}
 	found := make([][]want, len(shared))
-	err := f.InParallel(f.from, len(shared), work, func(i int) error {
+	err := f.cpu.InParallel(f.from, len(shared), work, func(i int) error {
 		parts, err := block.Expand(shared[i].encoded, f.loan)
 		shared[i].parts, shared[i].sums = parts, make([]chunk.Name, len(parts))
 		for ordinal, data := range parts {

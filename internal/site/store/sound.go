@@ -12,17 +12,17 @@ import (
 
 // SoundFor is Sound for the packs that one host's snapshots use, as of a state:
 // a listed snapshot of that host is then whole, and would survive the loss of a node.
-func (s *Store) SoundFor(r kv.Reader, host string) bool {
+func (h *Health) SoundFor(r kv.Reader, host string) bool {
 	summary, user := packtable.Summarize(r), packtable.HostOf(host)
 	if summary.Unaudited > 0 && (len(packtable.Misses(r)) > 0 || mayHaveLost(r, user)) {
 		return false
 	}
-	return !usesAny(r, user, s.weakGroups(r, s.Roster.View()))
+	return !usesAny(r, user, h.weakGroups(r, h.roster.View()))
 }
 
 // HaveSpares reports whether some packs, and all that a host uses unless that is "", have a spare on the nodes that are up in v.
-func (s *Store) HaveSpares(r kv.Reader, v *roster.View, host string, packs []packtable.Number) bool {
-	weak := s.weakGroups(r, v)
+func (h *Health) HaveSpares(r kv.Reader, v *roster.View, host string, packs []packtable.Number) bool {
+	weak := h.weakGroups(r, v)
 	if len(weak) == 0 {
 		return true
 	}
@@ -39,24 +39,24 @@ func (s *Store) HaveSpares(r kv.Reader, v *roster.View, host string, packs []pac
 }
 
 // ReadableFor reports whether enough nodes and disks are there to read every pack that a host's snapshots use.
-func (s *Store) ReadableFor(ctx context.Context, host string) (readable bool) {
+func (h *Health) ReadableFor(ctx context.Context, host string) (readable bool) {
 	judge := func(v *roster.View) bool {
-		s.Group.Look(func(r kv.Reader) {
-			readable = !usesAny(r, packtable.HostOf(host), s.unreadableGroups(r, v))
+		h.group.Look(func(r kv.Reader) {
+			readable = !usesAny(r, packtable.HostOf(host), h.unreadableGroups(r, v))
 		})
 		return readable
 	}
-	return judge(s.Roster.View()) || judge(s.Steady(ctx))
+	return judge(h.roster.View()) || judge(h.Steady(ctx))
 }
 
 // shortRepair is the bytes of packs that a site repairs in about a second.
 const shortRepair = 4 * PackSize
 
 // LongRepairFor reports whether a host uses packs without a spare, while the site has more of those than it can repair in a moment.
-func (s *Store) LongRepairFor(ctx context.Context, host string) (long bool) {
+func (h *Health) LongRepairFor(ctx context.Context, host string) (long bool) {
 	judge := func(v *roster.View) bool {
-		s.Group.Look(func(r kv.Reader) {
-			weak, bytes := s.weakGroups(r, v), uint64(0)
+		h.group.Look(func(r kv.Reader) {
+			weak, bytes := h.weakGroups(r, v), uint64(0)
 			for _, g := range weak {
 				bytes += g.Bytes
 			}
@@ -64,22 +64,22 @@ func (s *Store) LongRepairFor(ctx context.Context, host string) (long bool) {
 		})
 		return long
 	}
-	return judge(s.Roster.View()) && judge(s.Steady(ctx))
+	return judge(h.roster.View()) && judge(h.Steady(ctx))
 }
 
 // Readable reports whether enough nodes and disks are there to read every pack, and no
 // damage awaits its audit. Otherwise the site may list snapshots that it has lost.
-func (s *Store) Readable() (readable bool) {
-	v := s.Roster.View()
-	s.Group.Look(func(r kv.Reader) {
-		readable = packtable.Summarize(r).Unaudited == 0 && len(s.unreadableGroups(r, v)) == 0
+func (h *Health) Readable() (readable bool) {
+	v := h.roster.View()
+	h.group.Look(func(r kv.Reader) {
+		readable = packtable.Summarize(r).Unaudited == 0 && len(h.unreadableGroups(r, v)) == 0
 	})
 	return readable
 }
 
 // unreadableGroups returns the groups that have too few good shards on the nodes that are up.
-func (s *Store) unreadableGroups(r kv.Reader, v *roster.View) []packtable.Group {
-	return slices.DeleteFunc(s.weakGroups(r, v), func(g packtable.Group) bool {
+func (h *Health) unreadableGroups(r kv.Reader, v *roster.View) []packtable.Group {
+	return slices.DeleteFunc(h.weakGroups(r, v), func(g packtable.Group) bool {
 		down := slices.DeleteFunc(slices.Clone(g.Shape.Holders), func(id uint64) bool { return v.Node(id) != nil && v.Node(id).Up })
 		return len(g.Shape.Holders)-len(down) >= g.Shape.Data
 	})
@@ -92,11 +92,11 @@ type shapeList struct {
 }
 
 // weakGroups returns the groups whose packs have no spare on the nodes that are up.
-func (s *Store) weakGroups(r kv.Reader, v *roster.View) []packtable.Group {
-	shapes, summary := s.shapes.Load(), packtable.Summarize(r)
+func (h *Health) weakGroups(r kv.Reader, v *roster.View) []packtable.Group {
+	shapes, summary := h.shapes.Load(), packtable.Summarize(r)
 	if shapes == nil || shapes.regrouped != summary.Regrouped {
 		shapes = &shapeList{regrouped: summary.Regrouped, groups: packtable.Groups(r)}
-		s.shapes.Store(shapes)
+		h.shapes.Store(shapes)
 	}
 	strong := func(g packtable.Group) bool { return v.ShapeSpares(g.Shape) >= 1 }
 	if !slices.ContainsFunc(shapes.groups, func(g packtable.Group) bool { return !strong(g) }) {
@@ -107,10 +107,10 @@ func (s *Store) weakGroups(r kv.Reader, v *roster.View) []packtable.Group {
 
 // Sound reports whether every pack has a spare on the nodes that are up, and no
 // damage awaits its audit. Its cost does not grow with the store.
-func (s *Store) Sound() (sound bool) {
-	s.Group.Look(func(r kv.Reader) {
+func (h *Health) Sound() (sound bool) {
+	h.group.Look(func(r kv.Reader) {
 		summary := packtable.Summarize(r)
-		sound = summary.Unaudited == 0 && len(s.weakGroups(r, s.Roster.View())) == 0
+		sound = summary.Unaudited == 0 && len(h.weakGroups(r, h.roster.View())) == 0
 	})
 	return sound
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -13,6 +14,32 @@ import (
 
 // ample is free space that can't run out between two of the nodes' reports.
 const ample = 1 << 30
+
+// Capacity says how much room the site has, and for whom.
+type Capacity struct {
+	roster  *roster.Roster
+	stripes *stripe.Stripes
+	table   *Table
+}
+
+// Room returns the error that a write of a whole pack would meet now, if any.
+func (c *Capacity) Room(ctx context.Context) error {
+	v := c.roster.View()
+	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && n.Report.Space.Free < ample }) {
+		v = c.roster.Refresh(ctx) // It may have run out since its last report.
+	}
+	_, _, err := c.stripes.Place(v, PackSize, false, nil)
+	return err
+}
+
+// LacksDisks reports whether too few nodes have a working disk for the site to store a pack.
+func (c *Capacity) LacksDisks() bool { return stripe.LacksDisks(c.roster.View()) }
+
+// Crowded reports whether a node may have to refuse the next pack for lack of room. Its free space seldom
+// reaches zero, since a shard must fit whole. One that is starting, drains or has no working disk is not full.
+func Crowded(n *roster.Node) bool {
+	return n.ReportsRoom() && !n.Takes(PackSize, false)
+}
 
 // Space is a site's room, in bytes of data before coding.
 type Space struct {
@@ -27,15 +54,15 @@ func (s Space) Kept() uint64 { return shard.Kept(s.Size) }
 func (s Space) Low() uint64 { return max(s.Size/5, s.Kept()) }
 
 // Space returns the site's room. Nodes that are away count as they last reported.
-func (s *Store) Space(ctx context.Context) Space {
-	v := s.Roster.View()
-	if space := s.spaceIn(v); space.Free >= ample {
+func (c *Capacity) Space(ctx context.Context) Space {
+	v := c.roster.View()
+	if space := c.spaceIn(v); space.Free >= ample {
 		return space
 	}
-	return s.spaceIn(s.Roster.Refresh(ctx))
+	return c.spaceIn(c.roster.Refresh(ctx))
 }
 
-func (s *Store) spaceIn(v *roster.View) Space {
+func (c *Capacity) spaceIn(v *roster.View) Space {
 	var used, free uint64
 	nodes := v.Where(func(n *roster.Node) bool { return !n.Draining })
 	for _, n := range nodes {
@@ -43,22 +70,22 @@ func (s *Store) spaceIn(v *roster.View) Space {
 	}
 	data := stripe.DataShards(len(nodes))
 	width := uint64(pack.Width(data, stripe.Room{Soon: len(nodes)}.Third()))
-	return Space{Stored: s.Summary().Bytes, Free: free / width * uint64(data), Size: (used + free) / width * uint64(data)}
+	return Space{Stored: c.table.Summary().Bytes, Free: free / width * uint64(data), Size: (used + free) / width * uint64(data)}
 }
 
 // RoomForCopies refuses if the site is full, or keeps the rest of its room for its own hosts.
-func (s *Store) RoomForCopies(ctx context.Context) error {
-	if err := s.Room(ctx); rpc.CodeOf(err) == rpc.Full {
+func (c *Capacity) RoomForCopies(ctx context.Context) error {
+	if err := c.Room(ctx); rpc.CodeOf(err) == rpc.Full {
 		return err
 	}
-	return s.Space(ctx).TakesCopies(PackSize)
+	return c.Space(ctx).TakesCopies(PackSize)
 }
 
 // DownToKept reports whether the site had no room for copies as of its nodes' last reports.
 // One whose nodes are all starting, or have no working disk, is not full.
-func (s *Store) DownToKept() bool {
-	v := s.Roster.View()
-	return s.spaceIn(v).TakesCopies(PackSize) != nil && len(v.Where((*roster.Node).ReportsRoom)) > 0
+func (c *Capacity) DownToKept() bool {
+	v := c.roster.View()
+	return c.spaceIn(v).TakesCopies(PackSize) != nil && len(v.Where((*roster.Node).ReportsRoom)) > 0
 }
 
 // TakesCopies refuses so many bytes of copies if they would cut into the room that is Kept.
@@ -70,7 +97,7 @@ func (s Space) TakesCopies(bytes uint64) error {
 }
 
 // admitCopies refuses blocks from another site for which there is no room.
-func (s *Store) admitCopies(ctx context.Context, run Run, blocks []block.Block) error {
+func (w *Writer) admitCopies(ctx context.Context, run Run, blocks []block.Block) error {
 	var size int64
 	for _, b := range blocks {
 		size += int64(len(b.Encoded))
@@ -79,7 +106,7 @@ func (s *Store) admitCopies(ctx context.Context, run Run, blocks []block.Block) 
 		return nil
 	}
 	// The other nodes have about as much on its way as this one.
-	coming, space := uint64(s.copying.Load()*int64(len(s.Roster.View().Nodes))+size), s.Space(ctx)
+	coming, space := uint64(w.copying.Load()*int64(len(w.roster.View().Nodes))+size), w.capacity.Space(ctx)
 	if run.Admitted && space.Free >= run.Leave+coming {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,7 +16,10 @@ import (
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/index"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 const (
@@ -47,8 +51,8 @@ type Run struct {
 
 // Staged is blocks on their way into packs.
 type Staged struct {
-	store *Store
-	parts []*part
+	writer *Writer
+	parts  []*part
 }
 
 // part is as much of one call's blocks as fits in a pack. Their bytes are in shared, or else copied.
@@ -111,8 +115,25 @@ type openKey struct {
 	patches bool
 }
 
-// writer holds the blocks that wait for a pack.
-type writer struct {
+// Writer gathers blocks into packs, and stores those on the site's nodes.
+type Writer struct {
+	roster   *roster.Roster
+	stripes  *stripe.Stripes
+	index    *index.Index
+	activity *Activity
+	capacity *Capacity
+	locator  *Locator
+	reader   *Reader
+	nodes    *nodeCache
+
+	// life bounds the writes, which outlive their callers because they are shared.
+	life context.Context
+	end  context.CancelFunc
+	work sync.WaitGroup
+
+	written writeMeter
+	// copying is the bytes from other sites that are staged here.
+	copying  atomic.Int64
 	memory   *semaphore.Weighted
 	packSize int
 
@@ -127,49 +148,52 @@ type writer struct {
 	inFlightSize int
 }
 
+// Pace holds a source of new blocks back while the index is behind with the packs that have been written.
+func (w *Writer) Pace(ctx context.Context) error { return w.index.Pace(ctx) }
+
 // Stage adds blocks from another site to their run's open pack, without looking for duplicates.
 // It copies those that are not in shared, which may be nil, and waits only for memory. Nobody can find them
 // until the pack is written: when it is full, at Flush, or after openFor. So runs are long on the disks, and packs few.
-func (s *Store) Stage(ctx context.Context, run Run, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
-	if err := s.Index.Pace(ctx); err != nil {
+func (w *Writer) Stage(ctx context.Context, run Run, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
+	if err := w.Pace(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.admitCopies(ctx, run, blocks); err != nil {
+	if err := w.admitCopies(ctx, run, blocks); err != nil {
 		return nil, err
 	}
-	return s.stage(ctx, blocks, shared, func(p *part) {
+	return w.stage(ctx, blocks, shared, func(p *part) {
 		p.position, p.counted = run.Position, int64(p.size)
-		s.copying.Add(p.counted)
-		s.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Remote)
+		w.copying.Add(p.counted)
+		w.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Remote)
 	})
 }
 
 // Append is Stage for blocks of a stream that one of the site's own hosts is sending.
-func (s *Store) Append(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
-	return s.stage(ctx, blocks, nil, func(p *part) {
+func (w *Writer) Append(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
+	return w.stage(ctx, blocks, nil, func(p *part) {
 		p.position = run.Position
-		s.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Local)
+		w.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Local)
 	})
 }
 
 // HasRoom reports whether Stage would probably take that many bytes without waiting.
-func (s *Store) HasRoom(bytes int) bool {
-	if !s.writer.memory.TryAcquire(2 * int64(bytes)) {
+func (w *Writer) HasRoom(bytes int) bool {
+	if !w.memory.TryAcquire(2 * int64(bytes)) {
 		return false
 	}
-	s.writer.memory.Release(2 * int64(bytes))
+	w.memory.Release(2 * int64(bytes))
 	return true
 }
 
 // Flush sends the open packs of runs on their way. Small ones are joined.
-func (s *Store) Flush(runs ...RunID) {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
+func (w *Writer) Flush(runs ...RunID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, run := range runs {
-		s.closeRun(openKey{run, false})
-		s.closeRun(openKey{run, true})
+		w.closeRun(openKey{run, false})
+		w.closeRun(openKey{run, true})
 	}
-	s.dispatch()
+	w.dispatch()
 }
 
 // Wait returns once the blocks are fsynced with a spare and in the pack table, so a Have as
@@ -183,7 +207,7 @@ func (st *Staged) Wait(ctx context.Context) error {
 			}
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-st.store.life.Done():
+		case <-st.writer.life.Done():
 			return errStopping
 		}
 	}
@@ -191,64 +215,64 @@ func (st *Staged) Wait(ctx context.Context) error {
 }
 
 // Submit is Stage for a host's blocks, which leave at once. Small ones that arrive together share a pack.
-func (s *Store) Submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
-	return s.submit(ctx, blocks, shared, batch{from: cpu.Local})
+func (w *Writer) Submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared) (*Staged, error) {
+	return w.submit(ctx, blocks, shared, batch{from: cpu.Local})
 }
 
 // Write submits blocks and waits for them.
-func (s *Store) Write(ctx context.Context, blocks []block.Block) error {
-	return s.write(ctx, blocks, batch{from: cpu.Local})
+func (w *Writer) Write(ctx context.Context, blocks []block.Block) error {
+	return w.write(ctx, blocks, batch{from: cpu.Local})
 }
 
 // WriteReserved is Write for what a full site must still be able to store, in
 // order to be collected or repaired. It may use the disks' reserve.
-func (s *Store) WriteReserved(ctx context.Context, blocks []block.Block) error {
-	return s.write(ctx, blocks, batch{from: cpu.Remote, reserve: true})
+func (w *Writer) WriteReserved(ctx context.Context, blocks []block.Block) error {
+	return w.write(ctx, blocks, batch{from: cpu.Remote, reserve: true})
 }
 
-func (s *Store) write(ctx context.Context, blocks []block.Block, how batch) error {
-	staged, err := s.submit(ctx, blocks, nil, how)
+func (w *Writer) write(ctx context.Context, blocks []block.Block, how batch) error {
+	staged, err := w.submit(ctx, blocks, nil, how)
 	if err != nil {
 		return err
 	}
 	return staged.Wait(ctx)
 }
 
-func (s *Store) submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared, how batch) (*Staged, error) {
-	return s.stage(ctx, blocks, shared, func(p *part) {
+func (w *Writer) submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared, how batch) (*Staged, error) {
+	return w.stage(ctx, blocks, shared, func(p *part) {
 		b := how
 		b.parts, b.load = []*part{p}, p.load
-		s.writer.enqueue(&b)
+		w.enqueue(&b)
 	})
 }
 
 // stage cuts blocks into parts, and calls place for each under the writer's lock.
-func (s *Store) stage(ctx context.Context, blocks []block.Block, shared *buffer.Shared, place func(*part)) (*Staged, error) {
-	s.noteBusy()
+func (w *Writer) stage(ctx context.Context, blocks []block.Block, shared *buffer.Shared, place func(*part)) (*Staged, error) {
+	w.activity.noteBusy()
 	if slices.ContainsFunc(blocks, func(b block.Block) bool { return patch.Is(b.Encoded) }) {
-		support, err := s.support(ctx, blocks) // now, while a patch's chunk is at hand
+		support, err := w.support(ctx, blocks) // now, while a patch's chunk is at hand
 		if err != nil {
 			return nil, err
 		}
 		blocks = slices.Concat(support.whole, support.patches)
 	}
-	staged := &Staged{store: s}
-	for _, run := range s.writer.split(blocks) {
+	staged := &Staged{writer: w}
+	for _, run := range w.split(blocks) {
 		size := pack.MaxSealedSize(run...)
-		if err := s.writer.memory.Acquire(ctx, int64(size)); err != nil {
+		if err := w.memory.Acquire(ctx, int64(size)); err != nil {
 			return nil, err
 		}
-		p := s.newPart(run, size, shared)
+		p := w.newPart(run, size, shared)
 		staged.parts = append(staged.parts, p)
-		s.writer.mu.Lock()
+		w.mu.Lock()
 		place(p)
-		s.dispatch()
-		s.writer.mu.Unlock()
+		w.dispatch()
+		w.mu.Unlock()
 	}
 	return staged, nil
 }
 
-func (s *Store) newPart(blocks []block.Block, size int, shared *buffer.Shared) *part {
+func (w *Writer) newPart(blocks []block.Block, size int, shared *buffer.Shared) *part {
 	p, inside := &part{load: load{size: size}, done: make(chan struct{})}, 0
 	for _, b := range blocks {
 		if shared.Contains(b.Encoded) {
@@ -270,24 +294,24 @@ func (s *Store) newPart(blocks []block.Block, size int, shared *buffer.Shared) *
 		p.patches += loadOf(b).patches
 		p.chunks += len(b.Chunks)
 		for _, c := range b.Chunks {
-			s.nodes.consider(c) // The gate is about to read it.
+			w.nodes.consider(c) // The gate is about to read it.
 		}
 	}
 	return p
 }
 
 // finish tells a part's caller what became of it.
-func (s *Store) finish(p *part, err error) {
+func (w *Writer) finish(p *part, err error) {
 	buffer.Put(p.copied)
 	p.shared.Release()
 	p.blocks, p.shared, p.copied, p.err = nil, nil, nil, err
-	s.copying.Add(-p.counted)
-	s.writer.memory.Release(int64(p.size))
+	w.copying.Add(-p.counted)
+	w.memory.Release(int64(p.size))
 	close(p.done)
 }
 
 // split cuts blocks and patches into runs that each fit in a pack.
-func (w *writer) split(blocks []block.Block) (runs [][]block.Block) {
+func (w *Writer) split(blocks []block.Block) (runs [][]block.Block) {
 	var open [2]struct { // by the patches in a block's load
 		index int
 		load
@@ -305,24 +329,22 @@ func (w *writer) split(blocks []block.Block) (runs [][]block.Block) {
 }
 
 // addToRun and closeRun need the writer's lock.
-func (s *Store) addToRun(key openKey, p *part, from cpu.Origin) {
-	w := &s.writer
+func (w *Writer) addToRun(key openKey, p *part, from cpu.Origin) {
 	b := w.open[key]
 	if b == nil || !b.add(p.load, w.packSize) {
-		s.closeRun(key)
+		w.closeRun(key)
 		b = &batch{load: p.load, from: from}
-		b.expiry = time.AfterFunc(openFor, func() { s.Flush(key.run) })
+		b.expiry = time.AfterFunc(openFor, func() { w.Flush(key.run) })
 		w.open[key] = b
 	}
 	b.parts = append(b.parts, p)
 	w.openSize += p.size
 	for w.openSize > maxOpen {
-		s.closeRun(w.largest())
+		w.closeRun(w.largest())
 	}
 }
 
-func (s *Store) closeRun(key openKey) {
-	w := &s.writer
+func (w *Writer) closeRun(key openKey) {
 	if b := w.open[key]; b != nil {
 		b.expiry.Stop()
 		delete(w.open, key)
@@ -331,7 +353,7 @@ func (s *Store) closeRun(key openKey) {
 	}
 }
 
-func (w *writer) largest() (key openKey) {
+func (w *Writer) largest() (key openKey) {
 	most := 0
 	for k, b := range w.open {
 		if b.size > most {
@@ -342,7 +364,7 @@ func (w *writer) largest() (key openKey) {
 }
 
 // enqueue lets a host's batch pass those from other sites, of which there may be a backlog.
-func (w *writer) enqueue(b *batch) {
+func (w *Writer) enqueue(b *batch) {
 	at := slices.IndexFunc(w.ready, func(other *batch) bool { return other.from == cpu.Remote })
 	if at < 0 || b.from == cpu.Remote {
 		at = len(w.ready)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
-	w := &writer{inFlight: eagerPacks, packSize: PackSize}
+	w := &Writer{inFlight: eagerPacks, packSize: PackSize}
 	add := func(from cpu.Origin, size int) *part {
 		p := &part{load: load{size: size}}
 		w.enqueue(&batch{parts: []*part{p}, load: p.load, from: from})
@@ -27,8 +27,8 @@ func TestAHostsWritePassesABacklogAndSmallWritesShareAPack(t *testing.T) {
 }
 
 // Queued counts the writes that wait for a pack.
-func (s *Store) Queued() int {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	return len(s.writer.ready)
+func (w *Writer) Queued() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.ready)
 }

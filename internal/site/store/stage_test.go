@@ -15,7 +15,7 @@ import (
 func stage(t *testing.T, s *store.Store, run store.Run, chunks []chunk.Chunk) *store.Staged {
 	t.Helper()
 	blocks := block.Build(chunks)
-	staged := must(s.Stage(t.Context(), run, blocks, nil))(t)
+	staged := must(s.Writer.Stage(t.Context(), run, blocks, nil))(t)
 	for _, b := range blocks {
 		clear(b.Encoded) // They are the caller's again.
 	}
@@ -38,7 +38,7 @@ func testRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
 	}
 	for i, chunks := range runs {
 		s.Expect(0, store.Absent, chunks)
-		s.Store(0).Flush(store.RunID{byte(i)})
+		s.Store(0).Writer.Flush(store.RunID{byte(i)})
 		for _, part := range staged[i] {
 			if err := part.Wait(t.Context()); err != nil {
 				t.Fatal(err)
@@ -46,7 +46,7 @@ func testRunsThatArriveMixedAndOutOfOrderEachGetAPackInOrder(t *testing.T) {
 		}
 		s.Expect(1, store.Durable, chunks)
 		var stored []chunk.Name
-		for _, e := range must(s.Store(0).Entries(t.Context(), uint64(i+1)))(t) {
+		for _, e := range must(s.Store(0).Table.Entries(t.Context(), uint64(i+1)))(t) {
 			stored = append(stored, e.Name)
 		}
 		if !slices.Equal(stored, block.Names(block.Build(chunks))) {
@@ -88,18 +88,18 @@ func testStagedBlocksKeepTheirSharedBufferUntilTheyAreWritten(t *testing.T) {
 		n := len(blocks[1+i].Encoded)
 		blocks[1+i].Encoded, inside = inside[:n], inside[n:]
 	}
-	staged := must(s.Store(0).Stage(t.Context(), store.Run{}, blocks, shared))(t)
+	staged := must(s.Store(0).Writer.Stage(t.Context(), store.Run{}, blocks, shared))(t)
 	shared.Release()
 	clear(blocks[0].Encoded)
 	for range 64 { // One of these would be the buffer, if it had gone back.
 		clear(buffer.Get(size))
 	}
-	s.Store(0).Flush(store.RunID{})
+	s.Store(0).Writer.Flush(store.RunID{})
 	if err := staged.Wait(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	s.Expect(1, store.Durable, chunks)
-	for i, data := range must(s.Store(1).Get(t.Context(), storetest.Names(chunks)))(t) {
+	for i, data := range must(s.Store(1).Lenient.Get(t.Context(), storetest.Names(chunks)))(t) {
 		if !slices.Equal(data, chunks[i].Data) {
 			t.Errorf("chunk %d has changed", i)
 		}

@@ -3,6 +3,9 @@
 // A write seals blocks into a pack, codes it over the nodes, waits for their
 // fsyncs and enters it in the pack table. A read asks the index where chunks
 // are, checks that against the table, and fetches only their frames.
+//
+// [Chunks] has the parts that serve backups, restores and transfers. [Store] adds those for upkeep,
+// which can drop packs or give them up, and which only collection and repair are given.
 package store
 
 import (
@@ -23,7 +26,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/keeper"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -62,43 +64,38 @@ type Config struct {
 	Log       *slog.Logger
 }
 
-// Store is one node's handle on the site's chunks.
-type Store struct {
-	// Parts is for the store's maintenance.
-	Parts
-	// Scheduler is shared by all that computes on the store's chunks.
-	*cpu.Scheduler
-
-	writer  writer
-	written writeMeter
-	nodes   nodeCache
-	places  places
-	shapes  atomic.Pointer[shapeList]
-	wanted  chan chunk.Name
-	// Patient reviews wait for every node.
-	quickReviews, patientReviews reviews
-	// busy is when a caller last wrote or read, in Unix nanoseconds.
-	busy atomic.Int64
-	// copying is the bytes from other sites that are staged here.
-	copying atomic.Int64
-	// warming counts the calls of Prepare for which spindles are still reading.
-	warming atomic.Int64
-
-	// life bounds the writes, which outlive their callers because they are shared.
-	life context.Context
-	end  context.CancelFunc
-	work sync.WaitGroup
+// Chunks is one node's means to read and write the site's chunks. Each part uses only those above it.
+type Chunks struct {
+	// CPU is shared by all that computes on chunks.
+	CPU *cpu.Scheduler
+	// Copies says when a change of the site's state would outlast the data folders.
+	Copies   *statecopy.Copies
+	Activity *Activity
+	Table    *Table
+	Health   *Health
+	Capacity *Capacity
+	Locator  *Locator
+	// Lenient is for a caller who would do without a missing chunk, or store it again. It takes a chunk for
+	// absent even if its disks may only be away. A caller who would conclude that it is lost needs Conclusive.
+	Lenient    *Reader
+	Conclusive ConclusiveReader
+	Prefetcher *Prefetcher
+	Writer     *Writer
 }
 
-// Parts are the pieces that a Store is made of.
-type Parts struct {
+// Store is all of one node's share of the store: it opens, runs and closes the parts.
+type Store struct {
+	*Chunks
+	Reclaimer *Reclaimer
+	Salvager  *Salvager
+
+	// The rest are the layers below the chunks. Repair works on them, since it moves shards and not chunks.
 	Group   *consensus.Group
 	Client  *rpc.Client
 	Roster  *roster.Roster
 	Keeper  *keeper.Keeper
 	Stripes *stripe.Stripes
 	Index   *index.Index
-	Copies  *statecopy.Copies
 	Log     *slog.Logger
 }
 
@@ -118,12 +115,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Parts: Parts{Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}, Scheduler: cpu.NewScheduler()}
-	s.nodes.store, s.nodes.held.Limit = s, cfg.CacheSize/4
-	s.writer.memory, s.writer.open = semaphore.NewWeighted(maxStaged), map[openKey]*batch{}
-	s.writer.packSize = packSizeWithin(cfg.Capacity)
-	s.places.known.Limit = maxPlaces
-	s.wanted = make(chan chunk.Name, mostWanted)
+	s := &Store{Chunks: new(Chunks), Group: cfg.Group, Client: cfg.Client, Log: cfg.Log}
 	var opened atomic.Bool // The mux may be serving already.
 	s.Roster = roster.New(cfg.Group, cfg.Client, cfg.Mux, cmp.Or(cfg.Grace, time.Minute), func() (r roster.Report) {
 		if opened.Load() {
@@ -136,7 +128,7 @@ func Open(cfg Config) (*Store, error) {
 	s.Stripes = stripe.New(cfg.Group, cfg.Client, s.Roster, cfg.Secret)
 	s.Index, err = index.Open(index.Config{
 		Group: cfg.Group, Client: cfg.Client, Mux: cfg.Mux, Roster: s.Roster, Trailers: s.Stripes.Trailers,
-		FS: cmp.Or(cfg.IndexFS, cfg.FS), Dir: cfg.FS.PathJoin(cfg.Dir, "index"), CacheSize: cfg.CacheSize - s.nodes.held.Limit, Log: cfg.Log,
+		FS: cmp.Or(cfg.IndexFS, cfg.FS), Dir: cfg.FS.PathJoin(cfg.Dir, "index"), CacheSize: cfg.CacheSize - cfg.nodeCacheSize(), Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -148,54 +140,69 @@ func Open(cfg Config) (*Store, error) {
 		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
 		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.SettleUpTo, Log: cfg.Log,
 	})
-	s.life, s.end = context.WithCancel(context.Background())
-	tellPlaces.Handle(cfg.Mux, s.places.noteTold)
+	s.assemble(cfg)
 	opened.Store(true)
 	return s, nil
+}
+
+// nodeCacheSize is the share of CacheSize that is for manifest nodes. The index has the rest.
+func (cfg Config) nodeCacheSize() int64 { return cfg.CacheSize / 4 }
+
+// assemble builds the parts on the layers below them.
+func (s *Store) assemble(cfg Config) {
+	group, client, nodes, stripes, cache := s.Group, s.Client, s.Roster, s.Stripes, newNodeCache(cfg.nodeCacheSize())
+	s.CPU = cpu.NewScheduler()
+	s.Activity = &Activity{group: group, roster: nodes}
+	s.Table = &Table{group: group, stripes: stripes, log: s.Log}
+	s.Health = &Health{group: group, client: client, roster: nodes, table: s.Table}
+	s.Capacity = &Capacity{roster: nodes, stripes: stripes, table: s.Table}
+	s.Locator = &Locator{group: group, roster: nodes, index: s.Index, table: s.Table, health: s.Health, wanted: make(chan chunk.Name, mostWanted)}
+	s.Locator.places.known.Limit = maxPlaces
+	tellPlaces.Handle(cfg.Mux, s.Locator.places.noteTold)
+
+	s.Lenient = &Reader{
+		group: group, roster: nodes, stripes: stripes, cpu: s.CPU,
+		activity: s.Activity, table: s.Table, health: s.Health, locator: s.Locator, nodes: cache, proof: noProof,
+	}
+	s.Conclusive = ConclusiveReader{s.Lenient.asking(nothingAway)}
+	s.Prefetcher = &Prefetcher{client: client, roster: nodes, stripes: stripes, locator: s.Locator, reader: s.Lenient}
+	s.Prefetcher.life, s.Prefetcher.end = context.WithCancel(context.Background())
+	s.Writer = &Writer{
+		roster: nodes, stripes: stripes, index: s.Index, activity: s.Activity, capacity: s.Capacity, locator: s.Locator, reader: s.Lenient, nodes: cache,
+		memory: semaphore.NewWeighted(maxStaged), packSize: packSizeWithin(cfg.Capacity), open: map[openKey]*batch{},
+	}
+	s.Writer.life, s.Writer.end = context.WithCancel(context.Background())
+
+	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer}
+	s.Salvager = &Salvager{
+		group: group, client: client, roster: nodes, stripes: stripes, log: s.Log,
+		table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, reclaimer: s.Reclaimer,
+	}
 }
 
 // Run does the node's share of the store's work until ctx ends. It returns once
 // nothing of the store's uses the group any more.
 // canRefetch asks whether other sites have all that this one has lost and still needs. Nil means that there are none.
 func (s *Store) Run(ctx context.Context, canRefetch func(context.Context) bool) {
-	sortStrays := func(ctx context.Context) { s.sortStraysForever(ctx, canRefetch) }
-	sortUsers := func(ctx context.Context) { s.Group.WhileLeader(ctx, s.sortUsers) }
+	sortStrays := func(ctx context.Context) { s.Salvager.sortStraysForever(ctx, canRefetch) }
+	sortUsers := func(ctx context.Context) { s.Group.WhileLeader(ctx, s.Table.sortUsers) }
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, sortStrays, sortUsers} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
-	s.stopWriting()
+	s.stop()
 }
 
 // Close releases the node's files. Run must have returned.
 func (s *Store) Close() error {
-	s.stopWriting()
+	s.stop()
 	return errors.Join(s.Index.Close(), s.Keeper.Shards.Close())
 }
 
-// Nodes returns Get behind a bounded cache, for manifest nodes. That a node is
-// cached proves nothing about its being stored.
-func (s *Store) Nodes() chunk.Source { return &s.nodes }
-
-// Idle returns how long ago this node last wrote or read for a caller.
-func (s *Store) Idle() time.Duration { return time.Since(time.Unix(0, s.busy.Load())) }
-
-func (s *Store) noteBusy() { s.busy.Store(time.Now().UnixNano()) }
-
-// Summary returns the pack table's totals.
-func (s *Store) Summary() (summary packtable.Summary) {
-	s.Group.View(func(r kv.Reader, _ consensus.Position) { summary = packtable.Summarize(r) })
-	return summary
-}
-
-// Disturbed returns the last position at which a pack was condemned, declared
-// damaged, or found to have a bad shard. A chunk that was Durable as of a later
-// position has not been weakened by anything in the log.
-func Disturbed(r kv.Reader) consensus.Position { return packtable.Summarize(r).Disturbed }
-
-// Crowded reports whether a node may have to refuse the next pack for lack of room. Its free space seldom
-// reaches zero, since a shard must fit whole. One that is starting, drains or has no working disk is not full.
-func Crowded(n *roster.Node) bool {
-	return n.ReportsRoom() && !n.Takes(PackSize, false)
+// stop ends the work that has outlived its callers, and waits for it.
+func (s *Store) stop() {
+	s.Prefetcher.stop()
+	s.Writer.stop()
+	s.Stripes.Wait()
 }

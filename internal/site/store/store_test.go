@@ -59,7 +59,7 @@ func testWhatOneNodeWritesEveryNodeReads(t *testing.T) {
 	}
 	s.Expect(0, store.Durable, slices.Repeat(chunks[19:22], 3))
 	var widths []int
-	for _, p := range s.Store(0).Packs(0, 100) {
+	for _, p := range s.Store(0).Table.Packs(0, 100) {
 		widths = append(widths, len(p.Shards))
 	}
 	slices.Sort(widths)
@@ -86,7 +86,7 @@ func testAHealthyReadTouchesOneShardAndTheCacheNone(t *testing.T) {
 	}
 	touched()
 	for _, want := range []int{1, 0} {
-		must(s.Store(0).Nodes().Get(t.Context(), names[2:5]))(t)
+		must(s.Store(0).Lenient.Nodes().Get(t.Context(), names[2:5]))(t)
 		if touched() != want {
 			t.Fatalf("the read should have touched %d nodes", want)
 		}
@@ -109,16 +109,16 @@ func testSmallWritesSharePacks(t *testing.T) {
 	var writes sync.WaitGroup
 	for i := range chunks {
 		writes.Go(func() {
-			if err := s.Store(0).Write(t.Context(), block.Build(chunks[i:i+1])); err != nil {
+			if err := s.Store(0).Writer.Write(t.Context(), block.Build(chunks[i:i+1])); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	s.Eventually("the writes to queue", func() bool { return s.Store(0).Queued() >= len(chunks)-4 })
+	s.Eventually("the writes to queue", func() bool { return s.Store(0).Writer.Queued() >= len(chunks)-4 })
 	hang(false)
 	writes.Wait()
 	s.Expect(1, store.Durable, chunks)
-	if packs := s.Store(1).Summary().Packs; packs > 10 {
+	if packs := s.Store(1).Table.Summary().Packs; packs > 10 {
 		t.Fatalf("200 writes at once made %d packs", packs)
 	}
 }
@@ -135,7 +135,7 @@ func testAReadPastTheLimitIsRefused(t *testing.T) {
 		data[0] = byte(i)
 		names = append(names, s.Write(0, []chunk.Chunk{chunk.New(data)})[0].Name)
 	}
-	if _, err := s.Store(0).Get(t.Context(), names); rpc.CodeOf(err) != rpc.Invalid {
+	if _, err := s.Store(0).Lenient.Get(t.Context(), names); rpc.CodeOf(err) != rpc.Invalid {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -143,21 +143,21 @@ func testAReadPastTheLimitIsRefused(t *testing.T) {
 // collect rewrites the live chunks of every pack, and drops the packs.
 func collect(ctx context.Context, st *store.Store, live []chunk.Chunk) (freed uint64, err error) {
 	var numbers []uint64
-	for _, p := range st.Packs(0, 1000) {
+	for _, p := range st.Table.Packs(0, 1000) {
 		numbers = append(numbers, p.Number)
 	}
-	at, err := st.Condemn(ctx, numbers)
+	at, err := st.Reclaimer.Condemn(ctx, numbers)
 	if err != nil {
 		return 0, err
 	}
 	if _, err := rewrite(ctx, st, numbers, live); err != nil {
 		return 0, err
 	}
-	proofs, err := st.ProveEmptied(ctx, numbers, among(live))
+	proofs, err := st.Reclaimer.ProveEmptied(ctx, numbers, among(live))
 	if err != nil {
 		return 0, err
 	}
-	return st.Drop(ctx, proofs, at)
+	return st.Reclaimer.Drop(ctx, proofs, at)
 }
 
 func TestCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
@@ -174,15 +174,15 @@ func testCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	}
 	live, dead := slices.Concat(small[:30], large[3:]), slices.Concat(small[30:], large[:3])
 
-	if freed := must(st.Drop(t.Context(), []store.Emptied{{Pack: 1}}, st.Group.Applied()))(t); freed != 0 {
+	if freed := must(st.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: 1}}, st.Group.Applied()))(t); freed != 0 {
 		t.Fatal("a pack was dropped without being condemned")
 	}
-	at := must(st.Condemn(t.Context(), []uint64{1}))(t)
+	at := must(st.Reclaimer.Condemn(t.Context(), []uint64{1}))(t)
 	s.Expect(1, store.Weak, small)
-	if st.Summary().Disturbed != at {
+	if st.Table.Summary().Disturbed != at {
 		t.Fatal("a condemnation must disturb the gate")
 	}
-	if err := st.Pardon(t.Context(), []uint64{1}, at); err != nil {
+	if err := st.Reclaimer.Pardon(t.Context(), []uint64{1}, at); err != nil {
 		t.Fatal(err)
 	}
 	s.Expect(1, store.Durable, small)
@@ -190,12 +190,12 @@ func testCollectionKeepsLiveChunksOnceAndFreesTheRest(t *testing.T) {
 	must(collect(t.Context(), st, live))(t)
 	s.Expect(2, store.Durable, live)
 	s.Expect(2, store.Absent, dead)
-	s.Whole(st.Summary().Last)
-	if summary := st.Summary(); summary.Packs != 1 || summary.Chunks != uint64(len(live)) || len(s.Disk(1).Shards(t)) != 1 {
+	s.Whole(st.Table.Summary().Last)
+	if summary := st.Table.Summary(); summary.Packs != 1 || summary.Chunks != uint64(len(live)) || len(s.Disk(1).Shards(t)) != 1 {
 		t.Fatalf("left %+v, and files %v", summary, s.Disk(1).Shards(t))
 	}
 	s.Eventually("the index to forget dropped packs", func() bool {
-		return len(slices.Concat(must(st.Index.Lookup(t.Context(), storetest.Names(dead), st.Summary().Last))(t)...)) == 0
+		return len(slices.Concat(must(st.Index.Lookup(t.Context(), storetest.Names(dead), st.Table.Summary().Last))(t)...)) == 0
 	})
 }
 
@@ -214,11 +214,11 @@ func testChunksNeverSeemAbsentWhileCollectionMovesThem(t *testing.T) {
 		at := must(s.Nodes[i].Group.Barrier(ctx))(t)
 		readers.Go(func() {
 			for ctx.Err() == nil {
-				found, err := s.Store(i).Get(t.Context(), storetest.Names(live))
+				found, err := s.Store(i).Lenient.Get(t.Context(), storetest.Names(live))
 				if err != nil || slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
 					t.Errorf("a live chunk could not be read: %v", err)
 				}
-				presence, err := s.Store(i).Have(t.Context(), storetest.Names(live), at)
+				presence, err := s.Store(i).Locator.Have(t.Context(), storetest.Names(live), at)
 				if err != nil || slices.Contains(presence, store.Presence{}) {
 					t.Errorf("a live chunk seemed absent: %v", err)
 				}
@@ -240,7 +240,7 @@ func testAFullSiteRefusesClearlyAndCanStillBeReadAndCollected(t *testing.T) {
 	var err error
 	for seed := uint64(0); err == nil; seed++ {
 		chunks := storetest.Chunks(seed, 4, big)
-		if err = s.Store(0).Write(t.Context(), block.Build(chunks)); err == nil {
+		if err = s.Store(0).Writer.Write(t.Context(), block.Build(chunks)); err == nil {
 			written[seed] = chunks
 		}
 	}

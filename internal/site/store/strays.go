@@ -26,15 +26,15 @@ const sortShelvedEvery = 10 * time.Minute
 
 // ReadStrays returns a pack of the table that it has put together with the help of
 // strays, or nil. The bytes are valid until loan ends.
-func (s *Store) ReadStrays(ctx context.Context, loan *buffer.Loan, row *packtable.Pack) []byte {
-	v := s.Roster.View()
+func (s *Salvager) ReadStrays(ctx context.Context, loan *buffer.Loan, row *packtable.Pack) []byte {
+	v := s.roster.View()
 	// Strays that can't be had now are kept, and tried again.
-	found, _ := listLoose(ctx, s, v.Where((*roster.Node).HasStrays), keeper.ListStrays, &keeper.StrayQuery{Pack: &row.ID})
+	found, _ := listLoose(ctx, s.client, v.Where((*roster.Node).HasStrays), keeper.ListStrays, &keeper.StrayQuery{Pack: &row.ID})
 	for _, p := range layouts(v, found[row.ID], row) {
 		if shortfall(p) > 0 {
 			continue
 		}
-		if whole, err := s.Stripes.ReadPack(ctx, loan, p); err == nil {
+		if whole, err := s.stripes.ReadPack(ctx, loan, p); err == nil {
 			return whole
 		}
 	}
@@ -42,25 +42,25 @@ func (s *Store) ReadStrays(ctx context.Context, loan *buffer.Loan, row *packtabl
 }
 
 // sortStraysForever has the leader release the strays that the site can do without, and store again what it may need of the rest.
-func (s *Store) sortStraysForever(ctx context.Context, canRefetch func(context.Context) bool) {
+func (s *Salvager) sortStraysForever(ctx context.Context, canRefetch func(context.Context) bool) {
 	var fruitless time.Time // when the last look ended, if it found nothing to store
-	for s.Group.Rest(ctx, sortEvery) {
-		if leader, ok := s.Group.Leader(); !ok || leader.ID != s.Group.Self().ID || !s.Roster.View().HasStrays() {
+	for s.group.Rest(ctx, sortEvery) {
+		if leader, ok := s.group.Leader(); !ok || leader.ID != s.group.Self().ID || !s.roster.View().HasStrays() {
 			fruitless = time.Time{}
 			continue
 		}
-		t, began := &sorting{Store: s, canRefetch: canRefetch, view: s.Roster.View()}, time.Now()
+		t, began := &sorting{Salvager: s, canRefetch: canRefetch, view: s.roster.View()}, time.Now()
 		if time.Since(fruitless) < sortShelvedEvery && t.allStayShelved(ctx) {
 			continue
 		}
 		fruitless = time.Time{}
 		if err := t.run(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Warn("can't tell yet whether some shards that the site does not know are needed", "error", err)
+			s.log.Warn("can't tell yet whether some shards that the site does not know are needed", "error", err)
 		} else if t.restored == 0 {
 			fruitless = time.Now()
 		}
 		if t.restored > 0 {
-			s.Log.Warn("data is missing, so packs that the disks have and the site did not know were stored again", "packs", t.restored)
+			s.log.Warn("data is missing, so packs that the disks have and the site did not know were stored again", "packs", t.restored)
 		}
 		if t.released == 0 {
 			wait.Sleep(ctx, min(sortRest*time.Since(began), time.Minute))
@@ -70,7 +70,7 @@ func (s *Store) sortStraysForever(ctx context.Context, canRefetch func(context.C
 
 // sorting is one look at all the strays.
 type sorting struct {
-	*Store
+	*Salvager
 	canRefetch func(context.Context) bool
 	// view has as up only nodes whose losses the table has heard of.
 	view               *roster.View
@@ -92,10 +92,10 @@ func (t *sorting) mayMakeRoom(ctx context.Context) bool {
 }
 
 func (t *sorting) run(ctx context.Context) (err error) {
-	before := t.Roster.Refresh(ctx)
-	heard, err := t.askForReviews(ctx, roster.Patience)
+	before := t.roster.Refresh(ctx)
+	heard, err := t.health.askForReviews(ctx, roster.Patience)
 	if err == nil {
-		_, err = t.Group.Barrier(ctx)
+		_, err = t.group.Barrier(ctx)
 	}
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (t *sorting) run(ctx context.Context) (err error) {
 	t.view = before.Only(heard)
 	kept := 0
 	for bucket := range shard.Buckets {
-		found, failure := listLoose(ctx, t.Store, t.view.Where((*roster.Node).HasStrays), keeper.ListStrays, &keeper.StrayQuery{Bucket: bucket})
+		found, failure := listLoose(ctx, t.client, t.view.Where((*roster.Node).HasStrays), keeper.ListStrays, &keeper.StrayQuery{Bucket: bucket})
 		if failure != nil {
 			return failure
 		}
@@ -149,7 +149,7 @@ const (
 
 func (t *sorting) need() need {
 	n := lacksNothing
-	t.Group.Look(func(r kv.Reader) {
+	t.group.Look(func(r kv.Reader) {
 		if slices.ContainsFunc(packtable.Groups(r), func(g packtable.Group) bool { return t.view.ShapeSpares(g.Shape) < 0 }) {
 			n = mayLack
 		} else if packtable.HasRemains(r) {
@@ -163,7 +163,7 @@ func (t *sorting) need() need {
 func (t *sorting) settle(ctx context.Context, strays []looseShard, n need) (done bool, err error) {
 	var row, remains *packtable.Pack
 	id := strays[0].Name.Pack
-	t.Group.Look(func(r kv.Reader) { row, remains = packtable.ByID(r, id), packtable.RemainsOf(r, id) })
+	t.group.Look(func(r kv.Reader) { row, remains = packtable.ByID(r, id), packtable.RemainsOf(r, id) })
 	newest := slices.MaxFunc(strays, func(a, b looseShard) int { return cmp.Compare(a.Name.Stamp, b.Name.Stamp) }).Name.Stamp
 	switch {
 	case row != nil && t.view.Spares(row) < 0:
@@ -171,7 +171,7 @@ func (t *sorting) settle(ctx context.Context, strays []looseShard, n need) (done
 	case row != nil && slices.ContainsFunc(row.Shards, func(held packtable.Shard) bool { return held.Stamp >= newest }):
 		return true, nil
 	case row != nil: // They may have taken the place of the shards that the table names.
-		_, err := t.Stripes.ReadPack(keeper.InBackground(ctx), nil, row)
+		_, err := t.stripes.ReadPack(keeper.InBackground(ctx), nil, row)
 		return err == nil, err
 	case n == lacks:
 		return t.restoreStrays(keeper.InBackground(ctx), strays, remains)
@@ -179,7 +179,7 @@ func (t *sorting) settle(ctx context.Context, strays []looseShard, n need) (done
 		return false, nil
 	}
 	// A stamp from the future shows a rollback, whose damage a scrub may have yet to find.
-	return newest <= t.Group.Applied() || slices.ContainsFunc(strays, isInTheWay), nil
+	return newest <= t.group.Applied() || slices.ContainsFunc(strays, isInTheWay), nil
 }
 
 // restoreStrays stores the chunks of a pack that is not in the table.
@@ -243,7 +243,7 @@ func (t *sorting) tell(ctx context.Context, verdict rpc.Method[[]shard.Name, rpc
 	for n, ofNode := range names {
 		for part := range slices.Chunk(ofNode, commandBatch) {
 			bound, cancel := n.Bind(ctx)
-			_, failure := verdict.Call(bound, t.Client, n.Addr, &part)
+			_, failure := verdict.Call(bound, t.client, n.Addr, &part)
 			cancel()
 			if err = cmp.Or(err, failure); failure != nil {
 				break

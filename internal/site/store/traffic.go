@@ -41,8 +41,8 @@ func (m *writeMeter) count(blocks []pack.Block, upkeep bool) {
 // Traffic returns this node's work for hosts and other sites, and its work for collection and repair.
 func (s *Store) Traffic() (requests, upkeep Traffic) {
 	requests.Reads, upkeep.Reads = s.Keeper.Shards.Traffic()
-	s.written.mu.Lock()
-	defer s.written.mu.Unlock()
-	requests.Writes, upkeep.Writes = s.written.requests, s.written.upkeep
+	s.Writer.written.mu.Lock()
+	defer s.Writer.written.mu.Unlock()
+	requests.Writes, upkeep.Writes = s.Writer.written.requests, s.Writer.written.upkeep
 	return requests, upkeep
 }

@@ -22,9 +22,9 @@ const (
 
 // WeakFor returns the packs without a spare that a host's snapshots may need.
 // It returns none if they have more than limit bytes, or if one can't be read.
-func (s *Store) WeakFor(r kv.Reader, host string, limit uint64) map[packtable.Number]bool {
-	v, weak, bytes := s.Roster.View(), map[packtable.Number]bool{}, uint64(0)
-	for n := range usedAmong(r, packtable.HostOf(host), s.weakGroups(r, v)) {
+func (h *Health) WeakFor(r kv.Reader, host string, limit uint64) map[packtable.Number]bool {
+	v, weak, bytes := h.roster.View(), map[packtable.Number]bool{}, uint64(0)
+	for n := range usedAmong(r, packtable.HostOf(host), h.weakGroups(r, v)) {
 		if weak[n] {
 			continue
 		}
@@ -110,12 +110,12 @@ func searchPacks(r kv.Reader, own []packtable.Number, groups []packtable.Group) 
 }
 
 // sortUsers has the leader sort the table's users by host, once there are any.
-func (s *Store) sortUsers(ctx context.Context) {
-	for sorted := false; !sorted && s.Group.Rest(ctx, sortUsersEvery); {
+func (tb *Table) sortUsers(ctx context.Context) {
+	for sorted := false; !sorted && tb.group.Rest(ctx, sortUsersEvery); {
 		var tracking bool
-		s.Group.Look(func(r kv.Reader) { sorted, tracking = packtable.UsersSorted(r), packtable.Tracking(r) })
+		tb.group.Look(func(r kv.Reader) { sorted, tracking = packtable.UsersSorted(r), packtable.Tracking(r) })
 		if tracking && !sorted {
-			_, _ = packtable.SortUsers.Propose(ctx, s.Group, &rpc.Empty{}) // or next time
+			_, _ = packtable.SortUsers.Propose(ctx, tb.group, &rpc.Empty{}) // or next time
 		}
 	}
 }

@@ -43,6 +43,6 @@ func testASiteVouchesOnlyForWhatItsNodesHaveFound(t *testing.T) {
 	if err := vouch(3, true); rpc.CodeOf(err) != rpc.Unavailable {
 		t.Errorf("before a loss is audited: %v", err)
 	}
-	must(0, st.Audited(t.Context(), st.Group.Applied()))(t)
+	must(0, st.Table.Audited(t.Context(), st.Group.Applied()))(t)
 	must(0, vouch(3, true))(t)
 }

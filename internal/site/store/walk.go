@@ -11,27 +11,25 @@ import (
 // Those of collection are few at a time, and have provenCache.
 const walkCache, provenCache = 16 << 20, 64 << 20
 
+// Nodes returns Get behind a bounded cache, for manifest nodes. That a node is
+// cached proves nothing about its being stored.
+func (rd *Reader) Nodes() chunk.Source { return cachedNodes{rd.nodes, rd} }
+
 // FreshNodes is like Nodes, but begins with nothing. So each node that it returns was in a pack after this call.
-func (s *Store) FreshNodes() chunk.Source {
-	c := &nodeCache{store: s}
-	c.held.Limit = walkCache
-	return c
-}
+func (rd *Reader) FreshNodes() chunk.Source { return cachedNodes{newNodeCache(walkCache), rd} }
 
 // ProvenNodes is FreshNodes for reads on whose word data is freed, which can't be taken back. A node is
 // absent only if no pack has it. A read fails if it may only be away, or repair does not soon give up its pack.
-func (s *Store) ProvenNodes() *ProvenNodes {
-	p := &ProvenNodes{fresh: nodeCache{store: s}}
-	p.fresh.held.Limit = provenCache
-	return p
+func (rc *Reclaimer) ProvenNodes() *ProvenNodes {
+	return &ProvenNodes{cachedNodes{newNodeCache(provenCache), rc.reader.asking(inNoPack)}}
 }
 
 // ProvenNodes is a source of manifest nodes that also says where they lie.
-type ProvenNodes struct{ fresh nodeCache }
+type ProvenNodes struct{ fresh cachedNodes }
 
 // Get implements chunk.Source.
 func (p *ProvenNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return p.fresh.Get(context.WithValue(ctx, proofKey{}, inNoPack), names)
+	return p.fresh.Get(ctx, names)
 }
 
 // Holds reports whether a node has been read lately, or has come with one that was.
@@ -50,7 +48,7 @@ type BlockPlace struct {
 
 // Blocks returns for each node a block that has it, or zero if it finds none at once.
 func (p *ProvenNodes) Blocks(ctx context.Context, names []chunk.Name) ([]BlockPlace, error) {
-	found, err := p.fresh.store.locateAny(ctx, names, false)
+	found, err := p.fresh.reader.locator.locateAny(ctx, names, false, noProof)
 	if err != nil {
 		return nil, err
 	}

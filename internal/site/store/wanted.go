@@ -22,7 +22,7 @@ func (f *fetcher) noteWanted(found located, pending, unread []int) {
 	if len(unread) == 0 || len(f.failed) == 0 {
 		return
 	}
-	v, halted := f.Roster.View(), f.Halted() != ""
+	v, halted := f.roster.View(), f.health.Halted() != ""
 	waits := func(c index.Location) bool {
 		p := found.packs[c.Pack]
 		return p != nil && shortForDamage(v, p) && (halted || !v.Beyond(p.Shape()))
@@ -33,7 +33,7 @@ func (f *fetcher) noteWanted(found located, pending, unread []int) {
 		}
 		if unread = unread[1:]; slices.ContainsFunc(found.copies[j], waits) {
 			select {
-			case f.wanted <- f.names[pending[j]]:
+			case f.locator.wanted <- f.names[pending[j]]:
 			default:
 			}
 		}
@@ -53,20 +53,20 @@ func shortForDamage(v *roster.View, p *packtable.Pack) bool {
 }
 
 // Wanted waits for chunks that should be fetched from another site and written. It has one caller at a time.
-func (s *Store) Wanted(ctx context.Context) (lacking []chunk.Name, err error) {
+func (lc *Locator) Wanted(ctx context.Context) (lacking []chunk.Name, err error) {
 	for len(lacking) == 0 {
 		var names []chunk.Name
 		select {
-		case name := <-s.wanted:
+		case name := <-lc.wanted:
 			names = append(names, name)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		for range len(s.wanted) {
-			names = append(names, <-s.wanted)
+		for range len(lc.wanted) {
+			names = append(names, <-lc.wanted)
 		}
 		names, _ = distinct(names)
-		homes, err := s.homes(ctx, names) // Another node may have been quicker.
+		homes, err := lc.homes(ctx, names) // Another node may have been quicker.
 		if err != nil {
 			return nil, err
 		}

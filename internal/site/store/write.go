@@ -33,31 +33,30 @@ const (
 )
 
 // dispatch starts as many packs as it may. The caller holds the writer's lock.
-func (s *Store) dispatch() {
-	w := &s.writer
-	for w.inFlight < miniature.PacksInFlight(maxPacks) && s.life.Err() == nil {
+func (w *Writer) dispatch() {
+	for w.inFlight < miniature.PacksInFlight(maxPacks) && w.life.Err() == nil {
 		parts, size, reserve := w.nextPack()
 		if parts == nil {
 			return
 		}
 		w.inFlight++
 		w.inFlightSize += size
-		s.work.Go(func() {
-			err := s.writePack(s.life, layOut(parts), shard.Handling{Reserve: reserve})
+		w.work.Go(func() {
+			err := w.writePack(w.life, layOut(parts), shard.Handling{Reserve: reserve})
 			for _, p := range parts {
-				s.finish(p, err)
+				w.finish(p, err)
 			}
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.inFlight--
 			w.inFlightSize -= size
-			s.dispatch()
+			w.dispatch()
 		})
 	}
 }
 
 // nextPack takes the first ready batch that may start, with the later ones that fit beside it.
-func (w *writer) nextPack() (parts []*part, size int, reserve bool) {
+func (w *Writer) nextPack() (parts []*part, size int, reserve bool) {
 	type kind struct{ patches, reserve bool }
 	kindOf := func(b *batch) kind { return kind{b.patches > 0, b.reserve} }
 	tried := map[kind]bool{}
@@ -125,24 +124,23 @@ func isCold(blocks []pack.Block) bool {
 	return all >= fullEnough && raw > all*3/4
 }
 
-func (s *Store) stopWriting() {
-	s.writer.mu.Lock()
-	s.end()
-	for _, b := range s.writer.open {
+func (w *Writer) stop() {
+	w.mu.Lock()
+	w.end()
+	for _, b := range w.open {
 		b.expiry.Stop()
 	}
-	s.writer.mu.Unlock()
-	s.work.Wait()
-	s.Stripes.Wait()
+	w.mu.Unlock()
+	w.work.Wait()
 }
 
 // writePack stores one pack, trying again with the nodes as they then are until
 // it succeeds, the site proves full, or too long has passed.
-func (s *Store) writePack(ctx context.Context, blocks []pack.Block, how shard.Handling) error {
+func (w *Writer) writePack(ctx context.Context, blocks []pack.Block, how shard.Handling) error {
 	refused, began := map[uint64]error{}, time.Now()
-	v := s.Roster.Settled(ctx)
+	v := w.roster.Settled(ctx)
 	for tries := 1; ; tries++ {
-		err := s.tryPack(ctx, v, blocks, how, refused)
+		err := w.tryPack(ctx, v, blocks, how, refused)
 		// The first try may have gone by old reports.
 		if err == nil || rpc.CodeOf(err) == rpc.Full && tries > 1 || rpc.CodeOf(err) == rpc.NotFound {
 			return err
@@ -150,25 +148,25 @@ func (s *Store) writePack(ctx context.Context, blocks []pack.Block, how shard.Ha
 		if tries > 2 && time.Since(began) > persistFor || tries > 1 && !wait.Sleep(ctx, 50*time.Millisecond) {
 			return rpc.Errorf(rpc.Unavailable, "the site can't store data just now: %v", err)
 		}
-		v = s.Roster.Refresh(ctx)
+		v = w.roster.Refresh(ctx)
 	}
 }
 
 // tryPack makes one attempt. Each has a pack ID of its own, so that nothing an
 // earlier one left behind can be mistaken for it.
-func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block, how shard.Handling, refused map[uint64]error) (err error) {
+func (w *Writer) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block, how shard.Handling, refused map[uint64]error) (err error) {
 	var dependencies []packtable.Dependency
 	if patch.Is(blocks[0].Encoded) {
-		if blocks, dependencies, err = s.keepSupported(ctx, blocks, how); err != nil || len(blocks) == 0 {
+		if blocks, dependencies, err = w.keepSupported(ctx, blocks, how); err != nil || len(blocks) == 0 {
 			return err
 		}
 	}
-	code, nodes, err := s.Stripes.Place(v, uint32(pack.SealedSize(blocks)), how.Reserve, refused)
+	code, nodes, err := w.stripes.Place(v, uint32(pack.SealedSize(blocks)), how.Reserve, refused)
 	if err != nil {
 		return err
 	}
 	id, room := pack.NewID(), buffer.Get(code.Room(len(nodes)))
-	sealed := s.Stripes.Cipher(id).Seal(room, blocks)
+	sealed := w.stripes.Cipher(id).Seal(room, blocks)
 	how.Metadata, how.Cold = max(sealed.Metadata, 1), isCold(blocks)
 	update := func(n *roster.Node) []byte { return index.Update(id, sealed.Entries, n.Report.Held) }
 	shipment := &stripe.Shipment{
@@ -181,14 +179,14 @@ func (s *Store) tryPack(ctx context.Context, v *roster.View, blocks []pack.Block
 	updateTheRest := func() {
 		for _, n := range v.Nodes {
 			if n.Up && !slices.Contains(shipment.Nodes, n) {
-				s.Index.Send(s.life, n, update(n))
+				w.index.Send(w.life, n, update(n))
 			}
 		}
 	}
-	if err := s.Stripes.Add(ctx, shipment, updateTheRest, func() { buffer.Put(room) }); err != nil {
+	if err := w.stripes.Add(ctx, shipment, updateTheRest, func() { buffer.Put(room) }); err != nil {
 		return err
 	}
-	s.places.noteWritten(&shipment.Pack, sealed.Entries)
-	s.written.count(blocks, how.Reserve)
+	w.locator.places.noteWritten(&shipment.Pack, sealed.Entries)
+	w.written.count(blocks, how.Reserve)
 	return nil
 }

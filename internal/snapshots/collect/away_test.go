@@ -136,14 +136,14 @@ func testAChunkThatIsAwayIsAbsentOnlyToThoseWhoCanDoWithoutIt(t *testing.T) {
 	}
 	// Nothing waits for the nodes to notice.
 	chunks, names := s.leader().Store, storetest.Names(file)
-	if _, err := chunks.Get(store.Conclusive(t.Context()), names); rpc.CodeOf(err) != rpc.DisksAway {
+	if _, err := chunks.Conclusive.Get(t.Context(), names); rpc.CodeOf(err) != rpc.DisksAway {
 		t.Errorf("a read that needs proof: %v", err)
 	}
 	nodes, _ := s.leader().Collector.Store.nodes(nil)
 	if _, err := nodes.Get(t.Context(), names); rpc.CodeOf(err) != rpc.DisksAway {
 		t.Errorf("collection's read: %v", err)
 	}
-	if found, err := chunks.Get(store.Expecting(t.Context(), snap.Root), names); err != nil || found[0] != nil {
+	if found, err := chunks.Lenient.Get(store.Expecting(t.Context(), snap.Root), names); err != nil || found[0] != nil {
 		t.Errorf("a read that needs none: %v", err)
 	}
 	if _, err := api.Check.Call(t.Context(), s.Admin, s.Leader().Addr, &api.CheckRequest{}); !namesTheDisks(err) || !s.listed(snap) {
@@ -169,9 +169,9 @@ func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 	s.Restore(here, s.backup(fresh(1)))
 
 	n := s.leader()
-	ctx, cancel := context.WithTimeout(store.Conclusive(t.Context()), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if presence, err := n.Store.Have(ctx, storetest.Names(away), n.Group.Applied()); err == nil {
+	if presence, err := n.Store.Conclusive.Have(ctx, storetest.Names(away), n.Group.Applied()); err == nil {
 		t.Errorf("the site is sure of chunks that it could not index: %v", presence)
 	}
 	vouch := func(hosts ...string) (err error) {
@@ -185,7 +185,7 @@ func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 
 	s.mountSecondDisks()
 	s.Eventually("the index to have the pack", func() bool {
-		presence, err := n.Store.Have(store.Conclusive(t.Context()), storetest.Names(away), n.Group.Applied())
+		presence, err := n.Store.Conclusive.Have(t.Context(), storetest.Names(away), n.Group.Applied())
 		return err == nil && !slices.ContainsFunc(presence, func(p store.Presence) bool { return p.State != store.Durable })
 	})
 	meshtest.Must(t, vouch(here.Host, other.Host))

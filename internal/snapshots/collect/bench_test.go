@@ -76,7 +76,7 @@ func history(ctx context.Context, n *node, host, chunks, snapshots int) error {
 			sent[c.Name] = true
 		}
 		for part := range slices.Chunk(unsent, 4096) {
-			if err := n.Store.Write(ctx, block.Build(part)); err != nil {
+			if err := n.Store.Writer.Write(ctx, block.Build(part)); err != nil {
 				return err
 			}
 		}

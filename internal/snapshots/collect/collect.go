@@ -92,7 +92,7 @@ var askCollect = rpc.Method[rpc.Empty, api.Collection]{Path: "/collect/run", All
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: pace.NewPacer(chunks)}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, req *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, req)
 	})

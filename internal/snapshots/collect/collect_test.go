@@ -52,11 +52,11 @@ func testSmallPacksAreMergedAndDuplicatesDropped(t *testing.T) {
 	for range 12 {
 		file := fresh(3)
 		snapshots = append(snapshots, s.backup(file))
-		meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, file[:1]))))
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, file[:1]))))
 	}
 	s.gc()
 	s.expectOnly(snapshots...)
-	if got := s.leader().Store.Summary(); got.Packs != 1 || got.Bytes > 12*3*chunkSize*11/10 {
+	if got := s.leader().Store.Table.Summary(); got.Packs != 1 || got.Bytes > 12*3*chunkSize*11/10 {
 		t.Errorf("the site has %d packs of %d bytes", got.Packs, got.Bytes)
 	}
 }
@@ -73,7 +73,7 @@ func testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		s := startSite(t, options{})
 		file := fresh(20)
 		for range 3 {
-			meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(20)))))
+			meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, fresh(20)))))
 		}
 		snap := s.backup(file)
 		k, err := s.leader().openSessions(t.Context())
@@ -107,7 +107,7 @@ func testAFullSiteCanBeCollected(t *testing.T) {
 	for {
 		file := fresh(24)
 		snap := treeOf(file)
-		err := s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(24), nodesOf(snap))))
+		err := s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, fresh(24), nodesOf(snap))))
 		if rpc.CodeOf(err) == rpc.Full {
 			break
 		}
@@ -156,12 +156,12 @@ func testAFullSiteWithASmallReserveCollectsWhatWasWrittenAtOnce(t *testing.T) {
 		kept, all = append(kept, three[:2]...), append(all, three...)
 	}
 	snap := treeOf(kept)
-	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(all, nodesOf(snap)))))
+	meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(all, nodesOf(snap)))))
 	live := []*snapshot{s.Admit(snap, record.ID{})}
 	for {
 		file := fresh(12)
 		snap := treeOf(file)
-		err := s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, nodesOf(snap))))
+		err := s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, nodesOf(snap))))
 		if rpc.CodeOf(err) == rpc.Full {
 			break
 		}
@@ -216,13 +216,13 @@ func TestALostManifestNodeStopsTheMark(t *testing.T) {
 func testALostManifestNodeStopsTheMark(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(10)
-	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(file)))
+	meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
 	snap := s.backup(file)
 	// The pack goes in a way that leaves no record of damage, so the snapshot stays listed.
 	chunks, manifest := s.leader().Store, []packtable.Number{s.packOf(snap.Root).Number}
-	at, err := chunks.Condemn(t.Context(), manifest)
+	at, err := chunks.Reclaimer.Condemn(t.Context(), manifest)
 	meshtest.Must(t, err)
-	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest[0]}}, at)
+	_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: manifest[0]}}, at)
 	meshtest.Must(t, err)
 
 	k, err := s.leader().openSessions(t.Context())

@@ -22,7 +22,7 @@ type contents struct {
 
 // inspect returns the contents of those of the packs that can be read.
 func (c *Collector) inspect(ctx context.Context, numbers []packtable.Number) ([]contents, error) {
-	read, err := c.Store.Contents(ctx, numbers)
+	read, err := c.Store.Table.Contents(ctx, numbers)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (c *Collector) fatesOf(ctx context.Context, names []chunk.Name, homes []pac
 			live = append(live, name)
 		}
 	}
-	copies, err := c.Store.Index.Lookup(ctx, live, c.Store.Summary().Last)
+	copies, err := c.Store.Index.Lookup(ctx, live, c.Store.Table.Summary().Last)
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (h *largeHost) backUp() {
 	root := folder(manifest.Dir, h.folders).Tree
 	for part := range slices.Chunk(nodes, 256) {
 		blocks := block.Build(part)
-		meshtest.Must(tb, leader.Store.Write(tb.Context(), blocks))
+		meshtest.Must(tb, leader.Store.Writer.Write(tb.Context(), blocks))
 	}
 	_, err := leader.gate.Commit(tb.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey()}, &gate.Proof{Root: root, At: leader.Group.Applied()}, record.Added{})
 	meshtest.Must(tb, err)
@@ -102,7 +102,7 @@ func (s *site) readsOf(work func()) float64 {
 	}
 	before := total()
 	work()
-	return float64(total()-before) / float64(s.leader().Store.Summary().Bytes)
+	return float64(total()-before) / float64(s.leader().Store.Table.Summary().Bytes)
 }
 
 func TestAMarkReadsTheManifestsOnceAndTheNextOnlyWhatChanged(t *testing.T) {
@@ -145,7 +145,7 @@ func BenchmarkMarkAHost(b *testing.B) {
 					meshtest.Must(b, err)
 				}), "reads/stored")
 			}
-			b.ReportMetric(float64(s.leader().Store.Summary().Bytes)/1e6, "stored-MB")
+			b.ReportMetric(float64(s.leader().Store.Table.Summary().Bytes)/1e6, "stored-MB")
 		})
 	}
 }
@@ -160,7 +160,7 @@ func BenchmarkTinyPacks(b *testing.B) {
 		for i, n := range s.Nodes {
 			g.Go(func() (err error) {
 				for j := i; j < packs && err == nil; j += len(s.Nodes) {
-					err = s.node(n).Store.Write(b.Context(), block.Build(chunks[j:j+1]))
+					err = s.node(n).Store.Writer.Write(b.Context(), block.Build(chunks[j:j+1]))
 				}
 				return err
 			})

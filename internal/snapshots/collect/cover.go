@@ -244,7 +244,7 @@ func (c *Collector) findNeeded(ctx context.Context, o *walkOrder) (*neededGarbag
 
 // findDead adds to found the entries of queued packs that have one of the names, and are not live.
 func (c *Collector) findDead(ctx context.Context, names []chunk.Name, found map[packtable.Number]packtable.Bits) error {
-	copies, err := c.Store.Index.Lookup(ctx, names, c.Store.Summary().Last)
+	copies, err := c.Store.Index.Lookup(ctx, names, c.Store.Table.Summary().Last)
 	if err != nil {
 		return err
 	}
@@ -261,7 +261,7 @@ func (c *Collector) findDead(ctx context.Context, names []chunk.Name, found map[
 	})
 	maps.DeleteFunc(verdicts, func(_ packtable.Number, v *packtable.Verdict) bool { return v == nil })
 	for numbers := range slices.Chunk(slices.Sorted(maps.Keys(verdicts)), orderPacks) {
-		packs, err := c.Store.Contents(ctx, numbers)
+		packs, err := c.Store.Table.Contents(ctx, numbers)
 		if err != nil {
 			return err
 		}

@@ -21,8 +21,8 @@ func TestASnapshotThatIsHeardOfAtAnyStepKeepsItsChunks(t *testing.T) {
 		virtual.Run(t, string(at), func(t *testing.T) {
 			_, sites := start(t, options{sites: 2})
 			a, b, live, garbage := sites[0], sites[1], fresh(2), fresh(16)
-			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage[:8])))
-			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(slices.Concat(garbage[8:], live))))
+			meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage[:8])))
+			meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(garbage[8:], live))))
 			base := everywhere(sites, a.backup(live))
 			a.Intercept(meshtest.Refuse(settlePath))
 			var late *snapshot
@@ -44,7 +44,7 @@ func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		_, sites := start(t, options{sites: 2})
 		a, b, garbage := sites[0], sites[1], fresh(8)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 		sweep := a.queueGarbage()
 		a.Intercept(meshtest.Refuse(settlePath))
 		late := b.backup(garbage[:4], fresh(1))
@@ -64,7 +64,7 @@ func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
 func startWithGarbage(t *testing.T, chunks int) (a, b *site, garbage []chunk.Chunk) {
 	_, sites := start(t, options{sites: 2, timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
 	a, b, garbage = sites[0], sites[1], fresh(chunks)
-	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 	return a, b, garbage
 }
 
@@ -95,7 +95,7 @@ func TestASweepEndsBesideANightThatNeverStops(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		_, sites := start(t, options{sites: 2})
 		a, b, garbage := sites[0], sites[1], fresh(16)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 		a.Intercept(meshtest.Refuse(settlePath))
 		var night []*snapshot
 		heardOf := 0

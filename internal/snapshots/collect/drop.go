@@ -87,7 +87,7 @@ func (u *sweeper) prove(ctx context.Context, garbage map[packtable.Number]uint64
 func (u *sweeper) batches(numbers []packtable.Number) [][]packtable.Number {
 	var packs []weight
 	for _, n := range numbers {
-		if p := u.Store.Pack(n); p != nil {
+		if p := u.Store.Table.Pack(n); p != nil {
 			packs = append(packs, weight{Pack: n, Chunks: p.Chunks})
 		}
 	}
@@ -102,7 +102,7 @@ func (u *sweeper) dropEmptied(ctx context.Context) error {
 	}
 	defer func() {
 		for n, e := range u.emptied {
-			if u.Store.Pack(n) == nil {
+			if u.Store.Table.Pack(n) == nil {
 				u.freed += e.garbage - min(e.garbage, u.growth[n])
 			}
 		}
@@ -147,7 +147,7 @@ func (u *sweeper) tryDrop(ctx context.Context) (int, error) {
 	}
 	var proofs []store.Emptied
 	for n, e := range u.emptied {
-		if !u.revived[n] && u.Store.Pack(n) != nil {
+		if !u.revived[n] && u.Store.Table.Pack(n) != nil {
 			proofs = append(proofs, e.proof)
 		}
 	}

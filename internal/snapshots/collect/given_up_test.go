@@ -25,9 +25,9 @@ func testNoRebuildWaitsForWhatItsHolderHasLostWithAllDisksPresent(t *testing.T) 
 	a.awaitPending(snap)
 	b.awaitHealth()
 	chunks, manifest := b.leader().Store, b.packOf(snap.Root).Number
-	at, err := chunks.Condemn(t.Context(), []packtable.Number{manifest})
+	at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{manifest})
 	meshtest.Must(t, err)
-	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
+	_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
 	meshtest.Must(t, err)
 	meshtest.Ask(b.Site, api.Check, api.CheckRequest{})
 	for i := range a.Nodes {
@@ -56,15 +56,15 @@ func testARebuildStopsWaitingOnceTheHoldersNodeIsBackWithoutTheSnapshot(t *testi
 	a.awaitPending(snap)
 	b.awaitHealth()
 	chunks, manifest := b.leader().Store, b.packOf(snap.Root).Number
-	at, err := chunks.Condemn(t.Context(), []packtable.Number{manifest})
+	at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{manifest})
 	meshtest.Must(t, err)
 	away := slices.Index(b.Nodes, b.Follower().Node)
 	b.Kill(away)
-	b.Eventually("the node to count as down", func() bool { return !b.leader().Store.AllPresent(t.Context()) })
-	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
+	b.Eventually("the node to count as down", func() bool { return !b.leader().Store.Health.AllPresent(t.Context()) })
+	_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
 	meshtest.Must(t, err)
-	b.leader().Store.Purge(t.Context())
-	meshtest.Must(t, b.leader().Store.ReportMiss(t.Context(), snap.Root))
+	b.leader().Store.Reclaimer.Purge(t.Context())
+	meshtest.Must(t, b.leader().Store.Table.ReportMiss(t.Context(), snap.Root))
 	for i := range a.Nodes {
 		a.Wipe(i)
 	}

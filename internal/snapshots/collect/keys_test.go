@@ -33,7 +33,7 @@ func testAKeyListIsCopiedAndCollectedLikeADirectory(t *testing.T) {
 	for _, s := range sites {
 		s.Eventually("the deleted objects to be freed", func() bool {
 			s.gc()
-			got, err := s.Lead().Store.Have(t.Context(), []chunk.Name{data[0].Name}, s.Lead().Group.Applied())
+			got, err := s.Lead().Store.Locator.Have(t.Context(), []chunk.Name{data[0].Name}, s.Lead().Group.Applied())
 			return err == nil && got[0].State != store.Durable
 		})
 		s.Restore(half)

@@ -143,7 +143,7 @@ func (c *Collector) nearlyFull() bool {
 
 // starved reports whether the site lacks snapshots for which it has no room. Only a collection lets it catch up.
 func (c *Collector) starved(r kv.Reader) bool {
-	return c.Store.DownToKept() && c.Catalog.Counts(r).Pending > 0
+	return c.Store.Capacity.DownToKept() && c.Catalog.Counts(r).Pending > 0
 }
 
 // needsRoom reports whether backups or copies wait for a collection.
@@ -154,12 +154,12 @@ func (c *Collector) needsRoom() (needs bool) {
 
 // refusesData reports whether the site stores nothing more for lack of room.
 func (c *Collector) refusesData(ctx context.Context) bool {
-	return c.nearlyFull() && rpc.CodeOf(c.Store.Room(ctx)) == rpc.Full
+	return c.nearlyFull() && rpc.CodeOf(c.Store.Capacity.Room(ctx)) == rpc.Full
 }
 
 // mayFree fails while disks are away that may hold what a collection has to read.
 func (c *Collector) mayFree() error {
-	if why := c.Store.Halted(); why != "" {
+	if why := c.Store.Health.Halted(); why != "" {
 		return rpc.Errorf(rpc.DisksAway, "nothing is freed while %s", why)
 	}
 	return nil

@@ -289,7 +289,7 @@ func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root
 	for _, root := range partial {
 		if root.Listed {
 			err := fmt.Errorf("part of the manifest of snapshot %s can't be read, so nothing was freed", root.ID.Short())
-			return nil, errors.Join(err, m.Store.ReportMiss(ctx, root.Tree))
+			return nil, errors.Join(err, m.Store.Table.ReportMiss(ctx, root.Tree))
 		}
 	}
 	return partial, nil

@@ -20,15 +20,15 @@ const auditPath = "/verify/walk"
 func (s *site) dropUnnoticed(name chunk.Name) {
 	s.tb.Helper()
 	chunks, n := s.leader().Store, s.packOf(name).Number
-	at, err := chunks.Condemn(s.tb.Context(), []packtable.Number{n})
+	at, err := chunks.Reclaimer.Condemn(s.tb.Context(), []packtable.Number{n})
 	meshtest.Must(s.tb, err)
-	_, err = chunks.Drop(s.tb.Context(), []store.Emptied{{Pack: n}}, at)
+	_, err = chunks.Reclaimer.Drop(s.tb.Context(), []store.Emptied{{Pack: n}}, at)
 	meshtest.Must(s.tb, err)
 }
 
 func (s *site) readFor(snap *snapshot, chunks []chunk.Chunk) {
 	s.tb.Helper()
-	_, err := s.leader().Store.GetBlocks(store.Expecting(s.tb.Context(), snap.Root), storetest.Names(chunks))
+	_, err := s.leader().Store.Lenient.GetBlocks(store.Expecting(s.tb.Context(), snap.Root), storetest.Names(chunks))
 	meshtest.Must(s.tb, err)
 }
 
@@ -39,7 +39,7 @@ func (s *site) listed(snap *snapshot) bool {
 
 func (s *site) awaitAudit() {
 	s.tb.Helper()
-	s.Eventually("the audit", func() bool { return s.leader().Store.Summary().Unaudited == 0 })
+	s.Eventually("the audit", func() bool { return s.leader().Store.Table.Summary().Unaudited == 0 })
 }
 
 func TestOneReadThatMissesHidesEverySnapshotThatLacksTheChunk(t *testing.T) {
@@ -105,10 +105,10 @@ func testNothingIsDroppedWhoseCopyHasVanished(t *testing.T) {
 		sc := s.scene()
 		_, err := s.gcAround(at, func() {
 			chunks := s.leader().Store
-			last := chunks.Summary().Last
-			at, err := chunks.Condemn(t.Context(), []packtable.Number{last})
+			last := chunks.Table.Summary().Last
+			at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{last})
 			meshtest.Must(t, err)
-			_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
+			_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: last}}, at)
 			meshtest.Must(t, err)
 		})
 		meshtest.Must(t, err)
@@ -131,8 +131,8 @@ func TestAMissHoldsTheQueueUpUntilItsAuditAndVoidsItOnlyIfDataIsLost(t *testing.
 				s.dropUnnoticed(file[0].Name)
 			}
 			s.Intercept(meshtest.Refuse(auditPath))
-			meshtest.Must(t, leader.Store.ReportMiss(t.Context(), snap.Root))
-			if _, err := leader.Store.Drop(t.Context(), *proofs, leader.Group.Applied()); !errors.Is(err, packtable.ErrMissed) {
+			meshtest.Must(t, leader.Store.Table.ReportMiss(t.Context(), snap.Root))
+			if _, err := leader.Store.Reclaimer.Drop(t.Context(), *proofs, leader.Group.Applied()); !errors.Is(err, packtable.ErrMissed) {
 				t.Errorf("a drop before the audit got %v", err)
 			}
 			if sweep(); s.stored(garbage) != len(garbage) {

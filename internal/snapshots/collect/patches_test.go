@@ -28,7 +28,7 @@ func (s *site) original(count int) ([]chunk.Chunk, *snapshot) {
 
 func (s *site) write(chunks []chunk.Chunk) {
 	s.tb.Helper()
-	meshtest.Must(s.tb, s.leader().Store.Write(s.tb.Context(), block.Build(chunks)))
+	meshtest.Must(s.tb, s.leader().Store.Writer.Write(s.tb.Context(), block.Build(chunks)))
 }
 
 func (s *site) edit(file []chunk.Chunk) []chunk.Chunk {
@@ -51,7 +51,7 @@ func testAnExpiredBaseStaysWhileThatSavesSpaceAndGoesWithItsLastPatch(t *testing
 	s.forget(first, nights[0])
 	s.gc()
 	s.Restore(nights[1:]...)
-	if got := s.leader().Store.Summary().Bytes; got > 21*patchable {
+	if got := s.leader().Store.Table.Summary().Bytes; got > 21*patchable {
 		t.Errorf("two versions of 20 chunks take %d bytes", got)
 	}
 	if got := s.gc(); got.FreedBytes+got.CopiedBytes != 0 {
@@ -78,7 +78,7 @@ func testAFewPatchesDoNotKeepMuchGarbage(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 	s.expectOnly(second, third)
-	if got := s.leader().Store.Summary().Bytes; got > 26*patchable {
+	if got := s.leader().Store.Table.Summary().Bytes; got > 26*patchable {
 		t.Errorf("25 whole chunks and 20 patches take %d bytes", got)
 	}
 }
@@ -94,7 +94,7 @@ func TestPatchesThatArriveDuringACollectionKeepTheirBases(t *testing.T) {
 			var second *snapshot
 			_, err := s.gcAround(at, func() {
 				defer s.pin(record.ID{})()
-				meshtest.Must(t, s.leader().Store.Write(t.Context(), blocks))
+				meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), blocks))
 				second = s.backup(edited)
 			})
 			meshtest.Must(t, err)
@@ -176,7 +176,7 @@ func testALostBaseIsSalvagedWhileTheIndexWaitsForItsTrailer(t *testing.T) {
 		s.SetDisk(i, disk)
 	}
 	s.Restart(0, 1, 2)
-	s.Eventually("the loss to be declared", func() bool { return s.leader().Store.Pack(base.Number) == nil })
+	s.Eventually("the loss to be declared", func() bool { return s.leader().Store.Table.Pack(base.Number) == nil })
 	s.awaitHealth()
 	s.Restore(second, whole)
 }
@@ -196,14 +196,14 @@ func testAFullSiteFreesBasesAFewAtATime(t *testing.T) {
 		old = append(old, snap)
 	}
 	kept := s.backup(s.edit(used))
-	for filler := treeOf(fresh(8)); s.leader().Store.Write(t.Context(), block.Build(chunksOf(filler.Chunks))) == nil; filler = treeOf(fresh(8)) {
+	for filler := treeOf(fresh(8)); s.leader().Store.Writer.Write(t.Context(), block.Build(chunksOf(filler.Chunks))) == nil; filler = treeOf(fresh(8)) {
 		s.Save(filler)
 	}
 	s.forget(old...)
 	for range 4 {
 		s.gc()
 	}
-	if got := s.leader().Store.Summary().Bytes; got > 10<<20 {
+	if got := s.leader().Store.Table.Summary().Bytes; got > 10<<20 {
 		t.Errorf("the site still holds %d bytes", got)
 	}
 	s.Restore(kept)

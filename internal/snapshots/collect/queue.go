@@ -42,7 +42,7 @@ var doJudge = orderMethod[[]packtable.Number, []packtable.Verdict]("judge")
 
 // findLive says which chunks are marked in those of the packs that can be read.
 func (t *task) findLive(ctx context.Context, numbers []packtable.Number) (*[]packtable.Verdict, error) {
-	packs, err := t.Store.Contents(ctx, numbers)
+	packs, err := t.Store.Table.Contents(ctx, numbers)
 	if err != nil {
 		return nil, err
 	}

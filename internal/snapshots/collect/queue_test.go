@@ -61,15 +61,15 @@ func testALossVoidsTheVerdictsSinceGarbageMayNowBeTheLastCopy(t *testing.T) {
 	old, end := s.packOf(file[0].Name).Number, s.pin(record.ID{})
 	s.gc()
 	end()
-	meshtest.Must(t, leader.Store.Write(t.Context(), block.Build(file)))
-	second := leader.Store.Pack(leader.Store.Summary().Last)
+	meshtest.Must(t, leader.Store.Writer.Write(t.Context(), block.Build(file)))
+	second := leader.Store.Table.Pack(leader.Store.Table.Summary().Last)
 	revived := s.backup(file)
 	proofs, err := leader.proveEmptied(t.Context(), &[]packtable.Number{old})
 	meshtest.Must(t, err)
 
 	_, err = packtable.Declare.Propose(t.Context(), leader.Group, &packtable.Loss{Number: second.Number, Layout: second.Layout, Lost: second.Chunks})
 	meshtest.Must(t, err)
-	if _, err := leader.Store.Drop(t.Context(), *proofs, leader.Group.Applied()); !errors.Is(err, packtable.ErrVoid) {
+	if _, err := leader.Store.Reclaimer.Drop(t.Context(), *proofs, leader.Group.Applied()); !errors.Is(err, packtable.ErrVoid) {
 		t.Errorf("a drop that was under way got %v", err)
 	}
 	meshtest.Must(t, (&sweeper{Collector: leader.Collector, stopwatch: new(stopwatch)}).drain(t.Context()))
@@ -92,9 +92,9 @@ func testAVerdictEndsWithItsCondemnation(t *testing.T) {
 	var verdict packtable.Verdict
 	s.View(func(r kv.Reader) { verdict = *packtable.VerdictOn(r, packs[0]) })
 
-	meshtest.Must(t, leader.Store.Pardon(t.Context(), packs, leader.Group.Applied()))
+	meshtest.Must(t, leader.Store.Reclaimer.Pardon(t.Context(), packs, leader.Group.Applied()))
 	revived := s.backup(file)
-	_, err := leader.Store.Condemn(t.Context(), packs)
+	_, err := leader.Store.Reclaimer.Condemn(t.Context(), packs)
 	meshtest.Must(t, err)
 	_, err = packtable.Judge.Propose(t.Context(), leader.Group, &[]packtable.Verdict{verdict}) // as if it came twice, and late
 	meshtest.Must(t, err)
@@ -113,11 +113,11 @@ func testWhatASweepCopiesStaysTogetherByHost(t *testing.T) {
 		live := fresh(2)
 		snap := treeOf(live)
 		snap.Host, kept[i%2] = fmt.Sprint("host-", i%2), append(kept[i%2], live...)
-		meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(live, fresh(2), nodesOf(snap)))))
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(live, fresh(2), nodesOf(snap)))))
 		s.Admit(snap, record.ID{})
 	}
 	s.gc()
-	entries, err := s.leader().Store.Entries(t.Context(), s.packOf(kept[0][0].Name).Number)
+	entries, err := s.leader().Store.Table.Entries(t.Context(), s.packOf(kept[0][0].Name).Number)
 	meshtest.Must(t, err)
 	var got []chunk.Name
 	for _, e := range entries {
@@ -140,7 +140,7 @@ func testACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
 	_, sites := start(t, options{sites: 2, backlog: 1})
 	a, b := sites[0], sites[1]
 	garbage := fresh(8)
-	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 	a.Intercept(meshtest.Refuse(settlePath))
 	lead := &term{Collector: a.leader().Collector}
 	plan := newSchedule(lead.Timing, time.Now())

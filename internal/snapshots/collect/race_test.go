@@ -159,7 +159,7 @@ func TestReadsFollowChunksThatAreMoving(t *testing.T) {
 	go func() {
 		defer close(failure)
 		for {
-			found, err := reader.Store.Get(t.Context(), []chunk.Name{kept.Root})
+			found, err := reader.Store.Lenient.Get(t.Context(), []chunk.Name{kept.Root})
 			if err != nil || found[0] == nil {
 				failure <- rpc.Errorf(rpc.NotFound, "a read failed: %v", err)
 				return
@@ -195,11 +195,11 @@ func testRepairMovesAPackAtEveryStep(t *testing.T) {
 		// A read may find the loss before the scrub does, so it is the table that must know.
 		scrubbed, err := leader.Repair.Scrub(t.Context())
 		meshtest.Must(t, err)
-		if p := leader.Store.Pack(old.Number); p.Shards[0] == old.Shards[0] {
+		if p := leader.Store.Table.Pack(old.Number); p.Shards[0] == old.Shards[0] {
 			t.Errorf("the scrub found %+v, and left %+v", scrubbed, p)
 		}
 		s.Eventually("one new shard", func() bool {
-			p := leader.Store.Pack(old.Number)
+			p := leader.Store.Table.Pack(old.Number)
 			return p.Find(old.Name(0)) < 0 && len(p.Shape().Holders) == len(old.Shards) && slices.Equal(p.Shards[1:], old.Shards[1:])
 		})
 		return nil

@@ -17,13 +17,13 @@ import (
 func loseManifest(t *testing.T, s *site, snap *snapshot) {
 	s.awaitHealth()
 	chunks, manifest := s.leader().Store, s.packOf(snap.Root).Number
-	at, err := chunks.Condemn(t.Context(), []packtable.Number{manifest})
+	at, err := chunks.Reclaimer.Condemn(t.Context(), []packtable.Number{manifest})
 	meshtest.Must(t, err)
-	_, err = chunks.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
+	_, err = chunks.Reclaimer.Drop(t.Context(), []store.Emptied{{Pack: manifest}}, at)
 	meshtest.Must(t, err)
-	chunks.Purge(t.Context())
+	chunks.Reclaimer.Purge(t.Context())
 	meshtest.Ask(s.Site, api.Check, api.CheckRequest{})
-	s.Eventually("the audit", func() bool { return chunks.Summary().Unaudited == 0 })
+	s.Eventually("the audit", func() bool { return chunks.Table.Summary().Unaudited == 0 })
 	if e, _ := s.Lookup(snap.ID); e.Listed {
 		t.Fatal("the snapshot is still listed")
 	}

@@ -35,7 +35,7 @@ func TestABackupThatHangsKeepsOnlyTheGarbageThatItReliesOn(t *testing.T) {
 			_, err := uploader.Gate.Begin(t.Context(), gate.Opening{Host: "hung", Dataset: "d", Key: key, Afresh: !c.resumes})
 			meshtest.Must(t, err)
 			s.Eventually("an upload that stores nothing", func() bool {
-				lacking, kept, err := uploader.Store.LackingFor(t.Context(), key, block.Build(reused))
+				lacking, kept, err := uploader.Store.Locator.LackingFor(t.Context(), key, block.Build(reused))
 				return err == nil && len(lacking) == 0 && kept() == nil
 			})
 			if c.fault != nil {
@@ -90,7 +90,7 @@ func testARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t
 	_, err := s.gcAround(stepCondemn, func() {
 		_, err := s.Follower().Gate.Begin(t.Context(), gate.Opening{Host: "db", Dataset: "d", Key: record.NewKey(), Afresh: true})
 		meshtest.Must(t, err)
-		meshtest.Must(t, s.leader().Store.Write(t.Context(), blocks))
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), blocks))
 	})
 	meshtest.Must(t, err)
 	s.gc()

@@ -115,7 +115,7 @@ func testWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
 
 	s.Intercept(meshtest.Refuse("/index/lookup", keeper.Read.Path))
 	var weights []weight
-	meshtest.Must(t, k.weighAll(t.Context(), k.Store.Summary().Last, func(_ kv.Reader, w weight) { weights = append(weights, w) }))
+	meshtest.Must(t, k.weighAll(t.Context(), k.Store.Table.Summary().Last, func(_ kv.Reader, w weight) { weights = append(weights, w) }))
 	if len(weights) != 2 || weights[0].Dead < weights[0].Size*99/100 || weights[0].Unused || weights[1].Dead != 0 {
 		t.Errorf("got %+v", weights)
 	}

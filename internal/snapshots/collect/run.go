@@ -62,7 +62,7 @@ func (u *run) fillQueue(ctx context.Context) error {
 	if chosen == nil { // An earlier attempt has chosen.
 		u.enter(ctx, stepWeigh)
 		var l chooser
-		err := u.weighAll(ctx, u.Store.Summary().Last, func(_ kv.Reader, w weight) {
+		err := u.weighAll(ctx, u.Store.Table.Summary().Last, func(_ kv.Reader, w weight) {
 			l.claim(w)
 			if w = l.discount(w); w.Condemned != 0 && w.Condemned <= u.Halt.Condemned {
 				chosen = append(chosen, w)

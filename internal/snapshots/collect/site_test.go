@@ -105,7 +105,7 @@ func (s *site) wire(n *meshtest.Node, o options) {
 		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: o.unsealed, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
-	v := verify.New(verify.Config{Group: n.Group, Store: n.Store, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
+	v := verify.New(verify.Config{Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
 	s.parts.Store(n.Node, &node{c, n.Store, n.Gate, n.Repair, v})
 	n.Run(c.Run, v.Run)
 }
@@ -196,7 +196,7 @@ func (s *site) backup(files ...[]chunk.Chunk) *snapshot {
 func (s *site) presence(chunks ...chunk.Chunk) []store.Presence {
 	s.tb.Helper()
 	n := s.leader()
-	presence, err := n.Store.Have(s.tb.Context(), storetest.Names(chunks), n.Group.Applied())
+	presence, err := n.Store.Locator.Have(s.tb.Context(), storetest.Names(chunks), n.Group.Applied())
 	meshtest.Must(s.tb, err)
 	return presence
 }
@@ -220,7 +220,7 @@ func (s *site) expectOnly(snapshots ...*snapshot) {
 	for _, snap := range snapshots {
 		maps.Copy(all, snap.Chunks)
 	}
-	if got := s.leader().Store.Summary().Chunks; got != uint64(len(all)) {
+	if got := s.leader().Store.Table.Summary().Chunks; got != uint64(len(all)) {
 		s.tb.Fatalf("site %s stores %d chunks, and %d are live", s.Catalog.Site, got, len(all))
 	}
 	s.View(func(r kv.Reader) {
@@ -254,10 +254,10 @@ func (s *site) awaitQuiet() {
 func (s *site) packOf(name chunk.Name) *packtable.Pack {
 	s.tb.Helper()
 	chunks := s.leader().Store
-	copies, err := chunks.Index.Lookup(s.tb.Context(), []chunk.Name{name}, chunks.Summary().Last)
+	copies, err := chunks.Index.Lookup(s.tb.Context(), []chunk.Name{name}, chunks.Table.Summary().Last)
 	meshtest.Must(s.tb, err)
 	for _, c := range copies[0] {
-		if p := chunks.Pack(c.Pack); p != nil {
+		if p := chunks.Table.Pack(c.Pack); p != nil {
 			return p
 		}
 	}

@@ -124,7 +124,7 @@ func testSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 		b.offer(snap.Key, data)
 		a.Eventually("the offer arrives", func() bool {
 			for _, n := range a.Nodes { // Its pack would stay open for longer than the collection waits.
-				a.node(n).Store.Flush(store.RunID(snap.Key))
+				a.node(n).Store.Writer.Flush(store.RunID(snap.Key))
 			}
 			return a.stored(data) == len(data)
 		})
@@ -207,7 +207,7 @@ func TestASnapshotThatNoOneCanSupplyBlocksUntilAnOperatorDecides(t *testing.T) {
 			unreplicated := b.backup(fresh(2))
 			a.awaitPending(unreplicated)
 			m.Cut(a.Site.Site, b.Site.Site)
-			meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+			meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 			if got := a.gc(); len(got.Blocked) != 1 || a.stored(garbage) != len(garbage) {
 				t.Fatalf("got %+v", got)
 			}
@@ -227,9 +227,9 @@ func testAFullSiteReadsTheManifestsThatItLacks(t *testing.T) {
 	_, sites := start(t, options{sites: 2, capacity: 4 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
-	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(shared)))
+	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(shared)))
 	for _, size := range []int{1 << 20, 1 << 16, 1 << 12, 1} {
-		for a.leader().Store.Write(t.Context(), block.Build(storetest.Chunks(seeds.Add(1), 1, size))) == nil {
+		for a.leader().Store.Writer.Write(t.Context(), block.Build(storetest.Chunks(seeds.Add(1), 1, size))) == nil {
 			continue
 		}
 	}
@@ -259,8 +259,8 @@ func listOf(file []chunk.Chunk, bytes int) *snapshot {
 
 // fillToKept stores garbage until the site takes no copies.
 func (s *site) fillToKept() {
-	for s.leader().Store.Space(s.tb.Context()).TakesCopies(0) == nil {
-		meshtest.Must(s.tb, s.leader().Store.Write(s.tb.Context(), block.Build(fresh(8))))
+	for s.leader().Store.Capacity.Space(s.tb.Context()).TakesCopies(0) == nil {
+		meshtest.Must(s.tb, s.leader().Store.Writer.Write(s.tb.Context(), block.Build(fresh(8))))
 	}
 }
 
@@ -272,7 +272,7 @@ func testAFullSiteCollectsAlthoughTheManifestsThatItLacksDoNotFit(t *testing.T) 
 	_, sites := start(t, options{sites: 2, capacity: 8 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
-	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(shared)))
+	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(shared)))
 	a.fillToKept()
 	snap := b.Save(listOf(shared, 4<<20))
 	a.awaitPending(snap)
@@ -295,8 +295,8 @@ func testASiteThatTakesNoCopiesDropsDuplicatesUnaskedAndSparesAnInterruptedBacku
 	sent := a.Upload(treeOf(fresh(5)))
 	file := fresh(2 * smallPack / chunkSize)
 	kept := a.backup(file)
-	for a.leader().Store.Space(t.Context()).TakesCopies(0) == nil { // as when a node stalls, and writes what has since been fetched again
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(file)))
+	for a.leader().Store.Capacity.Space(t.Context()).TakesCopies(0) == nil { // as when a node stalls, and writes what has since been fetched again
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(file)))
 	}
 	end()
 	a.AwaitListed(b.backup(fresh(8)), 2)
@@ -330,9 +330,9 @@ func testASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
 	_, sites := start(t, options{sites: 2, backlog: 3, capacity: 100 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
-	meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(shared)))
-	for a.leader().Store.Space(t.Context()).TakesCopies(chunkSize) == nil {
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(fresh(64))))
+	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(shared)))
+	for a.leader().Store.Capacity.Space(t.Context()).TakesCopies(chunkSize) == nil {
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(fresh(64))))
 	}
 	a.Intercept(meshtest.Refuse(settlePath))
 	var missed []*snapshot
@@ -364,7 +364,7 @@ func testATransferRevivesGarbageAtEveryStep(t *testing.T) {
 	a, b := sites[0], sites[1]
 	for _, at := range steps() {
 		live, garbage := fresh(4), fresh(4)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(slices.Concat(live, garbage))))
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(live, garbage))))
 		kept := everywhere(sites, a.backup(live))
 		var arrived *snapshot
 		_, err := a.gcAround(at, func() { arrived = everywhere(sites, b.backup(garbage[:2], fresh(1))) })
@@ -381,7 +381,7 @@ func (s *site) check(readData bool) *api.CheckResponse {
 // spoil stores a file in a pack of its own, makes two snapshots with it and one without, and returns them.
 func (s *site) spoil() (file []chunk.Chunk, with []*snapshot, without *snapshot) {
 	file, other := fresh(5), fresh(5)
-	meshtest.Must(s.tb, s.leader().Store.Write(s.tb.Context(), block.Build(file)))
+	meshtest.Must(s.tb, s.leader().Store.Writer.Write(s.tb.Context(), block.Build(file)))
 	return file, []*snapshot{s.backup(other, file), s.backup(other, file, fresh(1))}, s.backup(other)
 }
 
@@ -401,7 +401,7 @@ func testDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 	_, err := a.leader().Repair.Scrub(t.Context())
 	meshtest.Must(t, err)
 
-	a.Eventually("the audit", func() bool { return a.leader().Store.Sound() })
+	a.Eventually("the audit", func() bool { return a.leader().Store.Health.Sound() })
 	damage := a.leader().verifier.Damage(true)
 	if damage.DamagedSnapshots != 2 || !slices.Equal(damage.Damaged[1].Files, []string{"/d/1"}) || !slices.Equal(damage.Damaged[1].Sites, []string{"b"}) {
 		t.Fatalf("status has %+v", damage)
@@ -464,7 +464,7 @@ func TestTheRemainsOfADamagedManifestAreKept(t *testing.T) {
 func testTheRemainsOfADamagedManifestAreKept(t *testing.T) {
 	s := startSite(t, options{})
 	file := fresh(5)
-	meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(file)))
+	meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
 	snap := s.backup(file)
 	s.destroy(snap.Root, 3)
 	if got := s.check(false); got.DamagedSnapshots != 1 || !slices.Equal(got.Damaged[0].Files, []string{"/"}) {

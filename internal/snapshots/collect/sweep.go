@@ -76,7 +76,7 @@ func (u *sweeper) drain(ctx context.Context) error {
 		return err
 	}
 	for _, w := range ready {
-		if u.Store.Pack(w.Pack) != nil {
+		if u.Store.Table.Pack(w.Pack) != nil {
 			u.deferred += w.garbage()
 		}
 	}
@@ -173,7 +173,7 @@ func (u *sweeper) intact(err error) bool {
 // sweepSingly is for a site that has no room for a wave, or has a pack that
 // can't be read. Each pack that it drops makes room for a larger one.
 func (u *sweeper) sweepSingly(ctx context.Context, packs []weight) (first error) {
-	packs = slices.DeleteFunc(packs, func(w weight) bool { return u.Store.Pack(w.Pack) == nil })
+	packs = slices.DeleteFunc(packs, func(w weight) bool { return u.Store.Table.Pack(w.Pack) == nil })
 	slices.SortFunc(packs, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(min(b.Dead, 1), min(a.Dead, 1)), cmp.Compare(a.live(), b.live()), cmp.Compare(b.Pack, a.Pack))
 	})
@@ -245,7 +245,7 @@ func (u *sweeper) dropUnused(ctx context.Context, batches [][]packtable.Number) 
 	u.enter(ctx, stepCopy)
 	garbage := map[packtable.Number]uint64{}
 	for _, n := range slices.Concat(batches...) {
-		if p := u.Store.Pack(n); p != nil {
+		if p := u.Store.Table.Pack(n); p != nil {
 			garbage[n] = p.Stored()
 		}
 	}

@@ -59,7 +59,7 @@ func testWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy(t *te
 	file := fresh(64)
 	snap := s.backup(file)
 	s.awaitHealth()
-	before := s.leader().Store.Summary()
+	before := s.leader().Store.Table.Summary()
 	var down []int
 	for _, n := range s.Nodes {
 		if n != s.Leader() && len(down) < 2 {
@@ -72,7 +72,7 @@ func testWithTwoNodesOfSixDownAnUnchangedSnapshotGetsASpareAndNoSecondCopy(t *te
 	})
 
 	s.Admit(new(*snap), snap.ID)
-	if after := s.leader().Store.Summary(); after.Last != before.Last {
+	if after := s.leader().Store.Table.Summary(); after.Last != before.Last {
 		t.Errorf("%d chunks were stored again", after.Chunks-before.Chunks)
 	}
 	if got := s.presence(file[0])[0]; got.State != store.Durable {

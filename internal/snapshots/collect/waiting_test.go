@@ -57,7 +57,7 @@ func TestPatchesOnQueuedGarbageOutlastTheSweep(t *testing.T) {
 		edited, blocks := storetest.Deltas(t, s.leader().Store, file)
 		s.forget(first)
 		sweep := s.queueGarbage()
-		meshtest.Must(t, s.leader().Store.Write(t.Context(), blocks))
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), blocks))
 		second := s.backup(edited)
 		sweep()
 		s.expectOnly(second)
@@ -70,7 +70,7 @@ func TestASnapshotFromACutOffSiteRevivesQueuedGarbage(t *testing.T) {
 		a, b, garbage := sites[0], sites[1], fresh(8)
 		m.Cut(a.Site.Site, b.Site.Site)
 		late := b.backup(garbage[:4])
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(garbage)))
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 		sweep := a.queueGarbage()
 		m.Heal()
 		a.AwaitListed(late, 2)
@@ -83,7 +83,7 @@ func TestASnapshotIsUndeletedWhileItsPackIsQueued(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		_, sites := start(t, options{sites: 2})
 		a, b, file := sites[0], sites[1], fresh(4)
-		meshtest.Must(t, a.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(8)))))
+		meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, fresh(8)))))
 		snap := everywhere(sites, a.backup(file))
 		end := b.pin(snap.ID) // That keeps it in the trash.
 		a.forget(snap)
@@ -123,8 +123,8 @@ func TestCondemnedPacksWithoutVerdictsAreMarkedBeforeTheyGo(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startSite(t, options{timing: Timing{Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
 		sc := s.scene()
-		for _, p := range s.leader().Store.Packs(0, 1000) {
-			_, err := s.leader().Store.Condemn(t.Context(), []packtable.Number{p.Number})
+		for _, p := range s.leader().Store.Table.Packs(0, 1000) {
+			_, err := s.leader().Store.Reclaimer.Condemn(t.Context(), []packtable.Number{p.Number})
 			meshtest.Must(t, err)
 		}
 		s.Restart(0, 1, 2)
@@ -150,7 +150,7 @@ func TestQueuedGarbageStaysIfItIsTheLastCopyOfWhatAnotherSiteHasLost(t *testing.
 			_, sites := start(t, options{sites: 2})
 			a, b, file := sites[0], sites[1], fresh(8)
 			for _, s := range sites {
-				meshtest.Must(t, s.leader().Store.Write(t.Context(), block.Build(slices.Concat(file, fresh(2)))))
+				meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(slices.Concat(file, fresh(2)))))
 			}
 			var late *snapshot
 			collectAround(a, func() {

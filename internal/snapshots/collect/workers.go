@@ -123,7 +123,7 @@ func (c *Collector) openSessions(ctx context.Context) (*coordinator, error) {
 			return nil, rpc.Errorf(rpc.Unavailable, "the nodes that are up lack part of the site's index")
 		}
 	}
-	shape := shapeFor(c.Store.Summary().Chunks, most, rand.Uint64())
+	shape := shapeFor(c.Store.Table.Summary().Chunks, most, rand.Uint64())
 	var g errgroup.Group
 	for i, w := range k.Workers {
 		g.Go(func() error {

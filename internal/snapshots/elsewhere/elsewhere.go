@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -40,7 +39,7 @@ type ChunksResult struct {
 	Failure string
 }
 
-// Nodes is the store's FreshNodes, but reads the manifest nodes that are not here from other
+// Nodes is a source of manifest nodes that reads those that are not here from other
 // sites. It stores none, and so needs no room. A node that none of them supplies is absent.
 type Nodes struct {
 	here   chunk.Source
@@ -54,16 +53,9 @@ type Nodes struct {
 	moved uint64
 }
 
-// NodesWith returns the nodes of this site and of those others. It works at any node.
-func NodesWith(st *store.Store, sites []string, log *slog.Logger) *Nodes {
-	return &Nodes{here: st.FreshNodes(), group: st.Group, client: st.Client, log: log, sites: slices.Clone(sites)}
-}
-
-// ProvenNodesWith is NodesWith on the store's ProvenNodes.
-func ProvenNodesWith(st *store.Store, here *store.ProvenNodes, sites []string, log *slog.Logger) *Nodes {
-	nodes := NodesWith(st, sites, log)
-	nodes.here = here
-	return nodes
+// NodesWith returns the nodes that are here, at the site of group, and those of some other sites. It works at any node.
+func NodesWith(here chunk.Source, group *consensus.Group, client *rpc.Client, sites []string, log *slog.Logger) *Nodes {
+	return &Nodes{here: here, group: group, client: client, log: log, sites: slices.Clone(sites)}
 }
 
 // Moved returns the bytes that have come from other sites, as they are stored.

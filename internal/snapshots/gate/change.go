@@ -34,7 +34,7 @@ func (c *change) with(item manifest.Item) *change {
 // eachChanged visits what the tree at root has and the one at base lacks. proof may be nil.
 func (g *Gate) eachChanged(ctx context.Context, proof *Proof, base, root chunk.Name, visit func(changed) error) error {
 	if proof == nil || proof.change == nil || proof.change.base != base || proof.change.root != root {
-		return manifest.Diff(ctx, g.store.Nodes(), base, root, func(item manifest.Item) error { return visit(changed{item.Name, item.Like}) })
+		return manifest.Diff(ctx, g.store.Lenient.Nodes(), base, root, func(item manifest.Item) error { return visit(changed{item.Name, item.Like}) })
 	}
 	for _, item := range proof.change.items {
 		if err := visit(item); err != nil {

@@ -77,7 +77,7 @@ func (g *Gate) Present(ctx context.Context, host string, proof *Proof, propose f
 		return err
 	}
 	return g.present(ctx, host, proof, func(c Claim) error {
-		v, err := g.store.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
+		v, err := g.store.Health.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
 		if err != nil {
 			return err
 		}

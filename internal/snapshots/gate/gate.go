@@ -36,7 +36,7 @@ var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here
 // Gate checks and lists snapshots on one node.
 type Gate struct {
 	group    *consensus.Group
-	store    *store.Store
+	store    *store.Chunks
 	rules    Rules
 	listings listings
 	shown    atomic.Pointer[shown]
@@ -48,7 +48,7 @@ type Gate struct {
 
 // New returns the gate of a node whose group was opened with rules.Commands.
 // counted returns the sites whose copies count, without asking any of them. addSpare gives a pack a spare shard now.
-func New(group *consensus.Group, chunks *store.Store, rules Rules,
+func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
 	counted func(context.Context) catalog.Counted, addSpare func(context.Context, packtable.Number) error,
 ) *Gate {
 	return &Gate{
@@ -83,8 +83,8 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	if err := g.catchUp(ctx, c.After); err != nil {
 		return nil, err
 	}
-	if !g.store.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
-		g.store.Steady(ctx)
+	if !g.store.Health.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
+		g.store.Health.Steady(ctx)
 		g.repairBase(ctx, c.Base)
 	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
@@ -94,7 +94,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 		proof.At = at
 		base, _ = g.rules.Catalog.Lookup(r, c.Base)
 		// Otherwise the base itself may need a pack that is lost, or one failure from it.
-		if base.Listed && g.store.SoundFor(r, base.Snapshot.Host) {
+		if base.Listed && g.store.Health.SoundFor(r, base.Snapshot.Host) {
 			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
 		}
 	})
@@ -171,12 +171,12 @@ func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error
 	if err != nil {
 		return nil, err
 	}
-	if c.FromHost && c.store.TooManyDown() {
+	if c.FromHost && c.store.Health.TooManyDown() {
 		if names, places, err = c.inReach(ctx, names, places); err != nil {
 			return nil, err
 		}
 	}
-	found, err := c.store.Nodes().Get(ctx, names)
+	found, err := c.store.Lenient.Nodes().Get(ctx, names)
 	if err != nil {
 		return nil, err
 	}
@@ -189,9 +189,9 @@ func (c *checker) Get(ctx context.Context, wanted []chunk.Name) ([][]byte, error
 
 func (c *checker) have(ctx context.Context, names []chunk.Name, after consensus.Position) ([]store.Presence, error) {
 	if c.FromHost {
-		return c.store.HaveInReach(ctx, names, after)
+		return c.store.Locator.HaveInReach(ctx, names, after)
 	}
-	return c.store.Have(ctx, names, after)
+	return c.store.Locator.Have(ctx, names, after)
 }
 
 // inReach keeps the names that can be read now, and their places.

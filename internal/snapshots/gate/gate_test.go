@@ -136,7 +136,7 @@ func testAnUnsoundStoreGetsNoShortcut(t *testing.T) {
 	next := s.Upload(meshtest.Build(manifesttest.Tree{"/dir/old": manifesttest.File("lost"), "/new": manifesttest.File("new")}))
 	early := s.Prove(next, base.ID)
 
-	first := s.Lead().Store.Packs(0, 1)[0]
+	first := s.Lead().Store.Table.Packs(0, 1)[0]
 	_, err := packtable.Declare.Propose(t.Context(), s.Leader().Group, &packtable.Loss{Number: first.Number, Layout: first.Layout, Lost: 1})
 	meshtest.Must(t, err)
 	if proof, missing, err := check(t, s, next.Root, base.ID); proof != nil || err != nil || !slices.Equal(missing, []chunk.Name{lost.Name}) {

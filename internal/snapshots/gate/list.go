@@ -94,7 +94,7 @@ func (g *Gate) listWaiting(ctx context.Context) {
 	if len(taken) == 0 {
 		return
 	}
-	v, err := g.store.Witnesses(ctx, func(v *roster.View) bool {
+	v, err := g.store.Health.Witnesses(ctx, func(v *roster.View) bool {
 		return !slices.ContainsFunc(taken, func(w *waiter) bool { return !g.keepsSpares(v, w.proof) })
 	})
 	var batch []listing

@@ -82,7 +82,7 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(C
 		var holds bool
 		g.group.View(func(r kv.Reader, at consensus.Position) {
 			c.At = at
-			holds = g.rules.stands(r, c) && (p.Trusted == "" || g.store.SoundFor(r, p.Trusted)) && g.store.AllDurable(r, p.Packs)
+			holds = g.rules.stands(r, c) && (p.Trusted == "" || g.store.Health.SoundFor(r, p.Trusted)) && g.store.Health.AllDurable(r, p.Packs)
 		})
 		if !holds {
 			break
@@ -94,7 +94,7 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(C
 // keepsSpares reports whether all that a proof relied on has a spare on the nodes that are up in v.
 // The log can't tell, since it knows nothing of nodes that have only just failed.
 func (g *Gate) keepsSpares(v *roster.View, p *Proof) (kept bool) {
-	g.group.Look(func(r kv.Reader) { kept = g.store.HaveSpares(r, v, p.Trusted, p.Packs) })
+	g.group.Look(func(r kv.Reader) { kept = g.store.Health.HaveSpares(r, v, p.Trusted, p.Packs) })
 	return kept
 }
 

@@ -21,9 +21,9 @@ func save(s *meshtest.Site, host string) (*meshtest.Snapshot, *packtable.Pack) {
 	snap.Host = host
 	s.Save(snap)
 	chunks := s.Lead().Store
-	n := chunks.Summary().Last
-	s.Eventually("all its shards", func() bool { return len(chunks.Pack(n).Shape().Holders) == 3 })
-	return snap, chunks.Pack(n)
+	n := chunks.Table.Summary().Last
+	s.Eventually("all its shards", func() bool { return len(chunks.Table.Pack(n).Shape().Holders) == 3 })
+	return snap, chunks.Table.Pack(n)
 }
 
 // lookups counts the chunks that the gate looks for to prove a snapshot unchanged.
@@ -53,7 +53,7 @@ func testACondemnationVoidsOnlyTheChecksThatItTouches(t *testing.T) {
 	first := s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("first")}))
 	second := s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("second")}))
 	touched, untouched := s.Prove(first, record.ID{}), s.Prove(second, record.ID{})
-	_, err := s.Lead().Store.Condemn(t.Context(), []packtable.Number{1})
+	_, err := s.Lead().Store.Reclaimer.Condemn(t.Context(), []packtable.Number{1})
 	meshtest.Must(t, err)
 	if err := s.Present(first, touched); rpc.CodeOf(err) != rpc.Busy {
 		t.Errorf("a check that relied on the pack: %v", err)

@@ -55,7 +55,7 @@ func testAHostIsAskedAgainForWhatThreeDeadNodesHold(t *testing.T) {
 			s.Restore(snap)
 			return
 		}
-		meshtest.Must(t, n.Store.Write(t.Context(), block.Build(missing)))
+		meshtest.Must(t, n.Store.Writer.Write(t.Context(), block.Build(missing)))
 	}
 	t.Error("the gate keeps asking for chunks")
 }

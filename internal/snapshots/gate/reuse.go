@@ -44,14 +44,14 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 		return nil
 	}
 	copiedID, copiedRoot := g.copiedElsewhere(ctx, u)
-	in := g.store.NewInspection(u.LastOld)
+	in := g.store.Lenient.NewInspection(u.LastOld)
 	if p := u.Proof; p != nil && p.Base == copiedID && !slices.ContainsFunc(p.Packs, in.Concerns) {
 		return nil
 	}
 	ctx = store.Expecting(ctx, u.Snapshot.Root)
 	switch err := g.findReused(ctx, in, u.Proof, copiedRoot, u.Snapshot.Root); {
 	case errors.Is(err, errTooMuchReused):
-		g.store.ScrubFirst(ctx, u.Snapshot.Host)
+		g.store.Health.ScrubFirst(ctx, u.Snapshot.Host)
 		return nil
 	case err != nil:
 		return err

@@ -35,7 +35,7 @@ func adding(tree manifesttest.Tree, seed uint64) manifesttest.Tree {
 // commitReads commits a tree, and returns how many MiB each node was asked to check, and how often the scrub was called on.
 func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base record.ID) (snap *meshtest.Snapshot, inspected, scrubs int64) {
 	t.Helper()
-	lastOld := s.Lead().Store.Summary().Last
+	lastOld := s.Lead().Store.Table.Summary().Last
 	snap = s.Upload(meshtest.Build(tree))
 	var bytes, calls atomic.Int64
 	s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {

@@ -45,7 +45,7 @@ func archive(t *testing.T, s *meshtest.Site, host string, files uint64) (base, n
 	next = meshtest.Build(tree)
 	base.Host, next.Host = host, host
 	commit(t, s, base, files, record.ID{})
-	return base, next, s.Lead().Store.Summary().Last
+	return base, next, s.Lead().Store.Table.Summary().Last
 }
 
 // killHolder kills a follower that has a shard of p. It spares the voters if it can.
@@ -70,8 +70,8 @@ func TestWithTwoNodesDownACommitLooksUpOnlyWhatIsNew(t *testing.T) {
 			small, _, _ := archive(t, s, "other", 1)
 			_, _, unneeded := archive(t, s, "other", archiveFiles)
 			time.Sleep(10 * time.Second) // The site chooses its voters.
-			before := s.Lead().Store.Packs(0, 10)
-			repaired := func(n packtable.Number) bool { return s.Lead().Store.Pack(n).Layout != before[n-1].Layout }
+			before := s.Lead().Store.Table.Packs(0, 10)
+			repaired := func(n packtable.Number) bool { return s.Lead().Store.Table.Pack(n).Layout != before[n-1].Layout }
 			killHolder(s, before[own-1])
 			killHolder(s, before[own-1])
 

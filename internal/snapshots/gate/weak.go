@@ -32,7 +32,7 @@ func (g *Gate) repairBase(ctx context.Context, id record.ID) {
 	var weak map[packtable.Number]bool
 	g.group.Look(func(r kv.Reader) {
 		if base, _ := g.rules.Catalog.Lookup(r, id); base.Listed {
-			weak = g.store.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
+			weak = g.store.Health.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
 		}
 	})
 	g.addSpares(ctx, maps.Keys(weak))
@@ -107,7 +107,7 @@ func (c *checker) strengthen(ctx context.Context, names []chunk.Name, presence [
 // repairPacks is given the bytes that are needed of each weak pack. It reports whether it tried to repair any.
 func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]uint64) (tried bool) {
 	maps.DeleteFunc(needed, func(n packtable.Number, bytes uint64) bool {
-		p := c.store.Pack(n)
+		p := c.store.Table.Pack(n)
 		return p == nil || p.Condemned != 0 || bytes*worthRepair < uint64(p.Size)
 	})
 	c.addSpares(ctx, maps.Keys(needed))
@@ -118,7 +118,7 @@ func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]u
 func (c *checker) copyChunks(ctx context.Context, names []chunk.Name) (lost map[chunk.Name]bool, err error) {
 	lost = map[chunk.Name]bool{}
 	for batch := range slices.Chunk(names, copyBatch) {
-		found, err := c.store.Get(ctx, batch)
+		found, err := c.store.Lenient.Get(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -130,7 +130,7 @@ func (c *checker) copyChunks(ctx context.Context, names []chunk.Name) (lost map[
 				chunks = append(chunks, chunk.Chunk{Name: batch[i], Data: data})
 			}
 		}
-		if err := c.store.Write(ctx, block.Build(chunks)); err != nil {
+		if err := c.store.Writer.Write(ctx, block.Build(chunks)); err != nil {
 			return nil, err
 		}
 	}

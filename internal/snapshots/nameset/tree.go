@@ -30,6 +30,11 @@ const (
 // who follows the tree down pays only for what it visits.
 type Tree struct {
 	nodes chunk.Source
+	*progress
+}
+
+// progress is what has been read of a tree. Readers share it through a Cache, each with its own source of nodes.
+type progress struct {
 	// dir is where its files go.
 	dir   string
 	limit int
@@ -60,7 +65,7 @@ const (
 
 // NewTree returns the Tree of the tree at root, which is empty if root is zero.
 func NewTree(nodes chunk.Source, root chunk.Name, dir string) *Tree {
-	r := &Tree{nodes: nodes, dir: dir, limit: treeInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}
+	r := &Tree{nodes, &progress{dir: dir, limit: treeInMemory, seed: maphash.MakeSeed(), marks: map[uint64]mark{}}}
 	if !root.IsZero() {
 		r.add(manifest.Ref{Name: root, Node: true})
 	}
@@ -181,11 +186,11 @@ type Cache struct {
 }
 
 type cachedTree struct {
-	*Tree
+	*progress
 	used time.Time
 }
 
-// Of returns the cached Tree for root, or else NewTree.
+// Of is NewTree, but goes on from what others have read of the same tree.
 func (c *Cache) Of(nodes chunk.Source, root chunk.Name, dir string) *Tree {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -195,11 +200,11 @@ func (c *Cache) Of(nodes chunk.Source, root chunk.Name, dir string) *Tree {
 	}
 	k := c.byRoot[root]
 	if k == nil || k.holed.Load() {
-		k = &cachedTree{Tree: NewTree(nodes, root, dir)}
+		k = &cachedTree{progress: NewTree(nodes, root, dir).progress}
 		c.byRoot[root] = k
 	}
 	k.used = now
-	return k.Tree
+	return &Tree{nodes, k.progress}
 }
 
 func (c *Cache) sweep(now time.Time, inUse chunk.Name) {

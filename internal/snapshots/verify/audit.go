@@ -28,7 +28,7 @@ func (v *Verifier) watchDamage(ctx context.Context) {
 	for tidied, hoped, traced := time.Now(), time.Now(), (time.Time{}); v.Group.Rest(ctx, lookEvery); {
 		var err error
 		switch {
-		case v.Store.Summary().Unaudited > 0:
+		case v.Store.Table.Summary().Unaudited > 0:
 			err = v.audit(ctx)
 		case time.Since(traced) > retryAfter && v.looks(needsRetracing):
 			if traced = time.Now(); v.looks(mayRetrace) {
@@ -67,7 +67,7 @@ func (v *Verifier) audit(ctx context.Context) error {
 		if !damaged {
 			// A loss that no damaged pack explains may have hit any snapshot. Until the
 			// next audit has looked at them all, this record keeps the gate from trusting them.
-			in.beforeHiding = func() error { return v.Store.ReportMiss(ctx, chunk.Name{}) }
+			in.beforeHiding = func() error { return v.Store.Table.ReportMiss(ctx, chunk.Name{}) }
 		}
 		failure = v.inspect(ctx, &in)
 	}
@@ -83,7 +83,7 @@ func (v *Verifier) audit(ctx context.Context) error {
 	if failure != nil {
 		return failure
 	}
-	return v.Store.Audited(ctx, upTo)
+	return v.Store.Table.Audited(ctx, upTo)
 }
 
 func (v *Verifier) tidy(ctx context.Context) error {

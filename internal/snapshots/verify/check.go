@@ -88,7 +88,7 @@ func (v *Verifier) hide(ctx context.Context, in *inspection, roots []treewalk.Ro
 	}
 	v.Log.Error("snapshots have lost data, and are hidden until it is fetched again", "snapshots", len(lost), "first", lost[0].ID.Short())
 	command := unlist(v.Catalog)
-	if v.Store.AllPresent(ctx) {
+	if v.Store.Health.AllPresent(ctx) {
 		command = giveUp(v.Catalog)
 	}
 	for batch := range slices.Chunk(lost, lossBatch) {

@@ -33,13 +33,13 @@ func (v *Verifier) giveUpHope(ctx context.Context) error {
 			}
 		}
 	})
-	if len(roots) == 0 || !v.Store.AllPresent(ctx) {
+	if len(roots) == 0 || !v.Store.Health.AllPresent(ctx) {
 		return nil
 	}
 	order := walkOrder{Session: rand.Uint64(), Depth: readWeak, Pass: 1}
 	defer v.forgetAll(ctx, order.Session)
 	result, err := v.walkAll(ctx, roots, order)
-	if err != nil || !v.Store.AllPresent(ctx) {
+	if err != nil || !v.Store.Health.AllPresent(ctx) {
 		return err
 	}
 	var ids []record.ID

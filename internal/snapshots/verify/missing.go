@@ -37,7 +37,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 	})
 	missing, toRead := nameSet{}, []manifest.Ref(nil)
 	for batch := range slices.Chunk(refs, lookupBatch) {
-		presence, err := t.Store.Have(ctx, treewalk.Names(batch), t.Group.Applied())
+		presence, err := t.Store.Conclusive.Have(ctx, treewalk.Names(batch), t.Group.Applied())
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +56,7 @@ func (t *task) missing(ctx context.Context, refs []manifest.Ref) (nameSet, error
 			size += toRead[n].Size
 		}
 		t.pacer.Spend(ctx, int(size), pace.PerByteRead)
-		found, err := t.Store.Get(ctx, treewalk.Names(toRead[:n]))
+		found, err := t.Store.Conclusive.Get(ctx, treewalk.Names(toRead[:n]))
 		if err != nil {
 			return nil, err
 		}

@@ -68,7 +68,7 @@ func (v *Verifier) survey(ctx context.Context) error {
 	}
 	hosts = slices.Compact(hosts)
 	stands := func(_ *catalog.Catalog, r kv.Reader) bool { return ctx.Err() == nil && packtable.Surveying(r, *name) }
-	pacer := pace.NewPacer(v.Store)
+	pacer := pace.NewPacer(v.Store.Activity.Busy)
 	for rest := lookEvery; ; rest = min(2*rest, longestSurveyRest) {
 		hosts = slices.DeleteFunc(hosts, func(host string) bool {
 			if !v.looks(stands) {
@@ -106,7 +106,7 @@ func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *pace.Pace
 	packs := map[packtable.Number]bool{}
 	lookUp := func() error {
 		pacer.Spend(ctx, len(batch), pace.PerName)
-		presence, err := v.Store.Have(ctx, batch, v.Group.Applied())
+		presence, err := v.Store.Locator.Have(ctx, batch, v.Group.Applied())
 		if slices.ContainsFunc(presence, func(p store.Presence) bool { return p.State == store.Absent }) {
 			return errNotFound
 		}
@@ -118,7 +118,7 @@ func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *pace.Pace
 	}
 	var before chunk.Name
 	for _, root := range roots {
-		if err := manifest.Diff(ctx, v.Store.Nodes(), before, root, func(item manifest.Item) error {
+		if err := manifest.Diff(ctx, v.Store.Lenient.Nodes(), before, root, func(item manifest.Item) error {
 			if item.Absent {
 				return errNotFound
 			}

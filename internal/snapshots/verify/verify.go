@@ -23,7 +23,7 @@ import (
 type Config struct {
 	// Group must know Commands.
 	Group   *consensus.Group
-	Store   *store.Store
+	Store   *store.Chunks
 	Repair  *repair.Repair
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux

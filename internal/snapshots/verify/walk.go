@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/pace"
-	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
 )
 
@@ -112,7 +111,7 @@ func (v *Verifier) sessionOf(o *walkOrder) *session {
 	if s := v.sessions[o.Depth]; s == nil || s.id != o.Session {
 		v.sessions[o.Depth] = &session{id: o.Session, memo: treewalk.NewMemo()}
 		if !o.Urgent {
-			v.sessions[o.Depth].pacer = pace.NewPacer(v.Store)
+			v.sessions[o.Depth].pacer = pace.NewPacer(v.Store.Activity.Busy)
 		}
 	}
 	return v.sessions[o.Depth]
@@ -135,10 +134,10 @@ func (v *Verifier) walk(ctx context.Context, o *walkOrder) (*walkResult, error) 
 		return nil, err
 	}
 	t := &task{Verifier: v, session: v.sessionOf(o), depth: o.Depth, result: walkResult{Broken: map[chunk.Name]casualties{}}}
-	if ctx = store.Conclusive(ctx); !o.Urgent {
+	if !o.Urgent {
 		ctx = keeper.InBackground(ctx)
 	}
-	w := &treewalk.Walker{Source: v.Store.FreshNodes(), Memo: t.memo, Pass: o.Pass, Visit: t.missing, Pacer: t.pacer}
+	w := &treewalk.Walker{Source: v.Store.Conclusive.FreshNodes(), Memo: t.memo, Pass: o.Pass, Visit: t.missing, Pacer: t.pacer}
 	broken, err := w.Broken(ctx, o.Trees)
 	if err != nil {
 		return nil, err

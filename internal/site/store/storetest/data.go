@@ -36,7 +36,7 @@ func Names(chunks []chunk.Chunk) []chunk.Name {
 // Write stores chunks through node i, and returns them.
 func (s *Site) Write(i int, chunks []chunk.Chunk) []chunk.Chunk {
 	s.tb.Helper()
-	must(s.tb, s.Store(i).Write(s.tb.Context(), block.Build(chunks)))
+	must(s.tb, s.Store(i).Writer.Write(s.tb.Context(), block.Build(chunks)))
 	return chunks
 }
 
@@ -45,7 +45,7 @@ func (s *Site) Write(i int, chunks []chunk.Chunk) []chunk.Chunk {
 func Edit(tb testing.TB, st *store.Store, old []chunk.Chunk) []chunk.Chunk {
 	tb.Helper()
 	edited, blocks := Deltas(tb, st, old)
-	must(tb, st.Write(tb.Context(), blocks))
+	must(tb, st.Writer.Write(tb.Context(), blocks))
 	return edited
 }
 
@@ -54,7 +54,7 @@ func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.C
 	tb.Helper()
 	_, err := st.Group.Barrier(tb.Context())
 	must(tb, err)
-	bases, err := st.GetBases(tb.Context(), cpu.Remote, Names(old), nil)
+	bases, err := st.Lenient.GetBases(tb.Context(), cpu.Remote, Names(old), nil)
 	must(tb, err)
 	var derived store.Condenser
 	for i, base := range bases {
@@ -74,7 +74,7 @@ func (s *Site) States(i int, chunks []chunk.Chunk) map[store.State]int {
 	s.tb.Helper()
 	at, err := s.Nodes[i].Group.Barrier(s.tb.Context())
 	must(s.tb, err)
-	presence, err := s.Store(i).Have(s.tb.Context(), Names(chunks), at)
+	presence, err := s.Store(i).Locator.Have(s.tb.Context(), Names(chunks), at)
 	must(s.tb, err)
 	states := map[store.State]int{}
 	for _, p := range presence {
@@ -90,7 +90,7 @@ func (s *Site) Expect(i int, state store.State, chunks []chunk.Chunk) {
 	if states := s.States(i, chunks); states[state] != len(chunks) {
 		s.tb.Fatalf("node %d finds %v, and all should be %v", i, states, state)
 	}
-	found, err := s.Store(i).Get(s.tb.Context(), Names(chunks))
+	found, err := s.Store(i).Lenient.Get(s.tb.Context(), Names(chunks))
 	must(s.tb, err)
 	for j, c := range chunks {
 		if state == store.Absent && found[j] != nil || state != store.Absent && !bytes.Equal(found[j], c.Data) {

@@ -87,7 +87,7 @@ func (s *Site) Whole(n packtable.Number) (p *packtable.Pack) {
 	s.tb.Helper()
 	s.Eventually("every shard of a pack", func() bool {
 		for _, node := range s.Running() {
-			if p = s.Store(node.Index).Pack(n); p == nil || len(p.Shape().Holders) < len(p.Shards) {
+			if p = s.Store(node.Index).Table.Pack(n); p == nil || len(p.Shape().Holders) < len(p.Shards) {
 				return false
 			}
 		}

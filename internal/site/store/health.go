@@ -4,37 +4,34 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
-// A chunk is present, or absent with proof, or else nobody knows: its disks may only be unmounted.
-// A caller that would just do without it, or store it again, need not tell the last two apart, and gets
-// nil or Absent for both. One that concludes anything reads under a context that asks for proof.
-type proof uint8
+// Health judges the packs by the nodes and disks that are there now: which have a spare, which can be read, and which are lost.
+type Health struct {
+	group  *consensus.Group
+	client *rpc.Client
+	roster *roster.Roster
+	table  *Table
 
-const (
-	noProof proof = iota
-	// nothingAway: no pack has the chunk, or it is beyond parity while nothing is away that could explain that.
-	nothingAway
-	// inNoPack: no pack has the chunk. So repair has given up any that had it, and the log says so.
-	inNoPack
-)
-
-type proofKey struct{}
-
-// Conclusive returns the context for reads that call a chunk lost. They fail if it may only be away.
-func Conclusive(ctx context.Context) context.Context {
-	return context.WithValue(ctx, proofKey{}, nothingAway)
+	shapes atomic.Pointer[shapeList]
+	// Patient reviews wait for every node.
+	quickReviews, patientReviews reviews
 }
 
-func proofAsked(ctx context.Context) proof {
-	asked, _ := ctx.Value(proofKey{}).(proof)
-	return asked
+// View returns the nodes as of their last reports.
+func (h *Health) View() *roster.View { return h.roster.View() }
+
+// Steady returns a picture of the nodes once those that are about to count have done so.
+func (h *Health) Steady(ctx context.Context) *roster.View {
+	return h.roster.Steady(ctx, h.table.Summary().Packs)
 }
 
 // massBytes is more than rot takes beyond parity at once. Such a loss has a common cause.
@@ -98,9 +95,9 @@ func Halt(v *roster.View, groups []packtable.Group) string {
 }
 
 // Halted is Halt as of the nodes' last reports.
-func (s *Store) Halted() (why string) {
-	v := s.Roster.View()
-	s.Group.Look(func(r kv.Reader) {
+func (h *Health) Halted() (why string) {
+	v := h.roster.View()
+	h.group.Look(func(r kv.Reader) {
 		if !packtable.LossAccepted(r) {
 			why = Halt(v, packtable.Groups(r))
 		}
@@ -110,18 +107,18 @@ func (s *Store) Halted() (why string) {
 
 // ConfirmLoss is for one who has just found bytes to be beyond parity. It has the
 // nodes look at their disks afresh, and fails if those bytes may only be away.
-func (s *Store) ConfirmLoss(ctx context.Context) error {
-	if err := s.mayBeAway(s.Roster.View()); err != nil && s.Halted() != "" {
+func (h *Health) ConfirmLoss(ctx context.Context) error {
+	if err := h.mayBeAway(h.roster.View()); err != nil && h.Halted() != "" {
 		return err
 	}
-	if err := s.Review(ctx); err != nil {
+	if err := h.Review(ctx); err != nil {
 		return err
 	}
-	return s.mayBeAway(s.Roster.Refresh(ctx))
+	return h.mayBeAway(h.roster.Refresh(ctx))
 }
 
-func (s *Store) mayBeAway(v *roster.View) (err error) {
-	s.Group.Look(func(r kv.Reader) {
+func (h *Health) mayBeAway(v *roster.View) (err error) {
+	h.group.Look(func(r kv.Reader) {
 		if _, causes := whyAway(v, packtable.Groups(r)); len(causes) > 0 && !packtable.LossAccepted(r) {
 			err = rpc.Errorf(rpc.DisksAway, "some data is out of reach: %s", strings.Join(causes, ", and "))
 		}
