@@ -65,7 +65,7 @@ func TestConformance(t *testing.T) {
 						}))
 						var point record.ID
 						lead.Group.Look(func(r kv.Reader) {
-							for e := range sites[0].Catalog.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
+							for e := range sites[0].Catalog.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
 								point = e.ID
 							}
 						})

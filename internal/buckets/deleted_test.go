@@ -18,8 +18,8 @@ import (
 // cleared reports whether the site has no row and no snapshot of any bucket.
 func (s site) cleared() (cleared bool) {
 	s.Lead().Group.Look(func(r kv.Reader) {
-		names, _ := s.Catalog.ChangedBuckets(r, 0)
-		counts := s.Catalog.BucketCounts(r)
+		names, _ := s.Catalog.Buckets.Changed(r, 0)
+		counts := s.Catalog.Buckets.Counts(r)
 		cleared = len(names) == 0 && counts.Visible+counts.Trashed == 0
 		for range journal.Heads(r, "") {
 			cleared = false

@@ -65,8 +65,8 @@ func TestWritesDuringAClashAreInARestorePoint(t *testing.T) {
 		}
 		var kept []int64
 		a.Lead().Group.Look(func(r kv.Reader) {
-			for _, point := range a.Catalog.ClashPoints(r, id.Owner, id.Name) {
-				e, _ := a.Catalog.Lookup(r, point)
+			for _, point := range a.Catalog.Buckets.ClashPoints(r, id.Owner, id.Name) {
+				e, _ := a.Catalog.Snapshots.Lookup(r, point)
 				if state, err := tree.StateOf(&e.Snapshot); err == nil && !state.Covers(pruned) {
 					kept = append(kept, state.Totals.Objects)
 				}

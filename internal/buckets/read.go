@@ -41,7 +41,7 @@ func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View) (*view, error) 
 
 // awaits reports whether a rebuilding site has yet to get a bucket, or with no name any of an owner's.
 func (s *Store) awaits(r kv.Reader, id bucket.ID, seal record.ID) bool {
-	return s.Catalog.AwaitsBucket(r, id.Owner, id.Name, seal)
+	return s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, seal)
 }
 
 func (v *view) Info() bucket.Info { return v.info }

@@ -88,7 +88,7 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 	var sealed catalog.Entry
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
-		sealed, _ = s.Catalog.ByKey(r, nodes.key)
+		sealed, _ = s.Catalog.Snapshots.ByKey(r, nodes.key)
 	})
 	if sealed.ID == h.Seal {
 		return nil, nil
@@ -120,7 +120,7 @@ func (s *Store) arrivals(ctx context.Context, nodes *nodes, id bucket.ID, next N
 		state = *next.State
 	} else {
 		s.Group.Look(func(r kv.Reader) {
-			if e, known := s.Catalog.Lookup(r, next.Switch); known {
+			if e, known := s.Catalog.Snapshots.Lookup(r, next.Switch); known {
 				state, err = tree.StateOf(&e.Snapshot)
 			}
 		})

@@ -33,8 +33,8 @@ func (s *Store) AcceptLoss(ctx context.Context, id bucket.ID) (before, after int
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
 		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
-		if salvage.Seals, err = statesOf(s.Catalog.Seals(r, id.Owner, id.Name)); err == nil {
-			salvage.Points, err = statesOf(s.Catalog.Dataset(r, id.Owner, record.PointsDataset(id.Name)))
+		if salvage.Seals, err = statesOf(s.Catalog.Buckets.Seals(r, id.Owner, id.Name)); err == nil {
+			salvage.Points, err = statesOf(s.Catalog.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)))
 		}
 	})
 	var state tree.State

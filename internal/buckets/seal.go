@@ -34,7 +34,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
 		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
-		last, known := s.Catalog.Lookup(r, h.Seal)
+		last, known := s.Catalog.Snapshots.Lookup(r, h.Seal)
 		replaceLost = replaceLost && known && !last.Listed && last.Lost()
 	})
 	if len(writes) == 0 && !replaceLost {
@@ -105,7 +105,7 @@ func (s *Store) check(ctx context.Context, nodes tree.Nodes, state tree.State, b
 func (s *Store) Show(ctx context.Context, id bucket.ID, point record.ID, how journal.Rewinding) error {
 	shown := &journal.Shown{ID: point, Rewinding: how}
 	err := s.Group.Read(ctx, func(r kv.Reader) (err error) {
-		e, _ := s.Catalog.Lookup(r, point)
+		e, _ := s.Catalog.Snapshots.Lookup(r, point)
 		if !e.Listed || e.Snapshot.Host != id.Owner {
 			return rpc.Errorf(rpc.NotFound, "site %s lists no restore point %s of host %s", s.Catalog.Site, point.Short(), id.Owner)
 		}

@@ -66,7 +66,7 @@ func (s *Store) sealAndRest(ctx context.Context, id bucket.ID, slots chan struct
 func (s *Store) mayLag(id bucket.ID) (may bool) {
 	s.Group.Look(func(r kv.Reader) {
 		h := journal.Load(r, id)
-		may = h.Fullness(r) < urgentFullness && s.Catalog.UnfreedSeals(r, id.Owner, id.Name) > s.manySeals
+		may = h.Fullness(r) < urgentFullness && s.Catalog.Buckets.UnfreedSeals(r, id.Owner, id.Name) > s.manySeals
 	})
 	return may
 }

@@ -148,7 +148,7 @@ func TestRestorePointsThatWereMadeApartGetACommonSuccessor(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, m := startTwo(t)
 		heads := func(s site) (heads []catalog.Entry) {
-			s.Lead().Group.Look(func(r kv.Reader) { heads = s.Catalog.Heads(r, id.Owner, record.PointsDataset(id.Name)) })
+			s.Lead().Group.Look(func(r kv.Reader) { heads = s.Catalog.Snapshots.Heads(r, id.Owner, record.PointsDataset(id.Name)) })
 			return heads
 		}
 		a.put("k", []byte("data"))

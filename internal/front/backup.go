@@ -101,7 +101,7 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
 			if v := ledger.Version(r); v != version || replaying {
-				e, _ := f.Catalog.Lookup(r, req.ID)
+				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
 				version, resp.Sites, members = v, e.Sites, f.Catalog.Mesh.MemberNames(r)
 				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
 					members = append(members, f.Catalog.Site)

@@ -51,7 +51,7 @@ func anyName(context.Context, string) error { return nil }
 func serve(s *meshtest.Site, n *meshtest.Node, meter ingest.Meter, claimName func(context.Context, string) error) {
 	trees := new(nameset.Cache)
 	intake := ingest.New(ingest.Config{
-		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: meter, Credentials: n.Creds, Trees: trees,
+		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Gate: n.Gate, Replicator: n.Replicator, Meter: meter, Credentials: n.Creds, Trees: trees,
 	})
 	front.Serve(front.Config{
 		ClaimName: claimName,

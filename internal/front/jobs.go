@@ -48,14 +48,14 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 	resp, datasets, host := &api.JobsResponse{}, 0, req.Among.Host
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		resp.Sites = f.Catalog.Mesh.Addresses(r)
-		for name := range f.Catalog.Datasets(r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
+		for name := range f.Catalog.Snapshots.Datasets(r, catalog.DatasetName{Host: cmp.Or(req.After[0], host), Dataset: req.After[1]}) {
 			if host != "" && name.Host != host {
 				break
 			}
 			if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			jobs := f.Catalog.JobsAt(r, name, req.Now, req.Among.Before, lists.Matches)
+			jobs := f.Catalog.Snapshots.JobsAt(r, name, req.Now, req.Among.Before, lists.Matches)
 			resp.Jobs, resp.Replaced, resp.Idle = appendJobs(resp.Jobs, jobs.Current), appendJobs(resp.Replaced, jobs.Replaced), appendJobs(resp.Idle, jobs.Idle)
 			datasets++
 			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle) >= 10*jobsPage {

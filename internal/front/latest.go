@@ -59,14 +59,14 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 			found.search(f.Catalog, r)
 		}
 		addLives := func(e *catalog.Entry) {
-			for born, expired := range f.Catalog.Lives(r, e.ID) {
+			for born, expired := range f.Catalog.Snapshots.Lives(r, e.ID) {
 				resp.Lives = append(resp.Lives, api.Life{Of: e.ID, Born: born, Expired: expired})
 			}
 		}
 		if e := found.listed; e != nil {
 			resp.Listed = new(f.describe(r, *e))
 			addLives(e)
-			resp.Siblings = f.Catalog.Siblings(r, e)
+			resp.Siblings = f.Catalog.Snapshots.Siblings(r, e)
 		}
 		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
 			resp.Pending = new(f.describe(r, *e))
@@ -94,19 +94,19 @@ func later(e, other *catalog.Entry) bool {
 }
 
 func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
-	for name := range c.Datasets(r, catalog.DatasetName{Host: l.req.Host}) {
+	for name := range c.Snapshots.Datasets(r, catalog.DatasetName{Host: l.req.Host}) {
 		if l.req.Host != "" && name.Host != l.req.Host {
 			break
 		}
 		if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !l.req.Covers(name.Host, name.Dataset) {
 			continue
 		}
-		for e := range c.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history
+		for e := range c.Snapshots.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history
 			if l.consider(&e) {
 				break
 			}
 		}
-		for e := range c.Imports(r, name) {
+		for e := range c.Snapshots.Imports(r, name) {
 			if l.consider(&e) {
 				break
 			}

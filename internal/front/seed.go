@@ -24,7 +24,7 @@ func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.Seed
 func (f *front) seedTrash(ctx context.Context, req *api.SeedTrashRequest) (*api.SnapshotsResponse, error) {
 	page := snapshotPage{}
 	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
-		for t := range f.Catalog.TrashHadBy(r, req.For, req.After) {
+		for t := range f.Catalog.Trash.HadBy(r, req.For, req.After) {
 			if full := page.add(f.describe(r, t.Entry)); full {
 				page.Next = t.Position
 				break
@@ -38,11 +38,11 @@ func (f *front) seedOmitted(ctx context.Context, req *api.SeedOmittedRequest) (*
 	omitted := &api.Omitted{}
 	return omitted, f.Group.Read(ctx, func(r kv.Reader) error {
 		holders := map[string]bool{}
-		for _, lacking := range []iter.Seq[catalog.Entry]{f.Catalog.Pending(r, 0), f.Catalog.TrashElsewhere(r)} {
+		for _, lacking := range []iter.Seq[catalog.Entry]{f.Catalog.Snapshots.Pending(r, 0), f.Catalog.Trash.Elsewhere(r)} {
 			for e := range lacking {
 				had := slices.Contains(e.Sites, req.For)
 				third := slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return site == req.For })
-				if len(third) == 0 || had && !req.All || e.Expired && !f.Catalog.HasHad(r, req.For, e.ID) {
+				if len(third) == 0 || had && !req.All || e.Expired && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
 					continue
 				}
 				omitted.Snapshots++

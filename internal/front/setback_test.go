@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -114,7 +115,7 @@ func (h limited) expectCharged(pieces uint64) {
 	h.t.Helper()
 	var bytes uint64
 	meshtest.Must(h.t, h.site.Lead().Group.Read(h.t.Context(), func(r kv.Reader) error {
-		for cost := range h.site.Catalog.Costs(r, "web") {
+		for cost := range catalog.Costs(r, "web") {
 			bytes += cost.Bytes
 		}
 		return nil

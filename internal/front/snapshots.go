@@ -18,14 +18,14 @@ const pageSize, pageBytes = 5000, 4 << 20
 func (f *front) describe(r kv.Reader, e catalog.Entry) api.SnapshotInfo {
 	return api.SnapshotInfo{
 		ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Held: e.Held, LockedUntil: e.LockedUntil, Head: e.Head,
-		Sibling: len(f.Catalog.Siblings(r, &e)) > 0,
+		Sibling: len(f.Catalog.Snapshots.Siblings(r, &e)) > 0,
 	}
 }
 
 // describeID returns nil if the catalog does not know the snapshot.
 func (f *front) describeID(id record.ID) (info *api.SnapshotInfo) {
 	f.Group.View(func(r kv.Reader, _ consensus.Position) {
-		if e, known := f.Catalog.Lookup(r, id); known {
+		if e, known := f.Catalog.Snapshots.Lookup(r, id); known {
 			info = new(f.describe(r, e))
 		}
 	})
@@ -54,7 +54,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		if caveat := f.caveat(r).Rebuilding; req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
-		for e := range f.Catalog.Visible(r, host, req.Dataset, req.After) {
+		for e := range f.Catalog.Snapshots.Visible(r, host, req.Dataset, req.After) {
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
 			}
@@ -89,7 +89,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 
 func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {
 	why, matched := "does not list", false
-	for e := range f.Catalog.ByPrefix(r, req.Spec) {
+	for e := range f.Catalog.Snapshots.ByPrefix(r, req.Spec) {
 		switch s := e.Snapshot; {
 		case req.Spec == "":
 			return found, rpc.Errorf(rpc.Invalid, "name a snapshot by its ID, or as %q", api.Latest)

@@ -32,7 +32,7 @@ func TestAHostsCommitIsJudgedAtOnceThoughNobodyAsks(t *testing.T) {
 		saved := h.backup("content", 1)
 		time.Sleep(3 * time.Second)
 		s.View(func(r kv.Reader) {
-			if e, _ := s.Catalog.Lookup(r, saved.ID); !e.Verdict.Judged {
+			if e, _ := s.Catalog.Snapshots.Lookup(r, saved.ID); !e.Verdict.Judged {
 				t.Error("it has no verdict")
 			}
 		})

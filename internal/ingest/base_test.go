@@ -21,7 +21,7 @@ func testOmissionsAreDropped(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 	s, n, ctx := sites[0], sites[0].Lead(), t.Context()
 	in := ingest.New(ingest.Config{
-		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds, Trees: new(nameset.Cache),
+		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds, Trees: new(nameset.Cache),
 	})
 	snap := meshtest.Build(nil)
 	var unread uint64

@@ -38,7 +38,7 @@ func TestOnlyAnUploadThatMayBeRefusedWaitsToBeStoredAndEveryReceiptWaitsForItsCh
 		check := func(t *testing.T) {
 			_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 			s, n, ctx := sites[0], sites[0].Lead(), t.Context()
-			in := ingest.New(ingest.Config{Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Replicator: n.Replicator, Meter: failingMeter{mayRefuse: mayRefuse}, Credentials: n.Creds})
+			in := ingest.New(ingest.Config{Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Replicator: n.Replicator, Meter: failingMeter{mayRefuse: mayRefuse}, Credentials: n.Creds})
 			snap := meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("content")})
 			_, err := in.Upload(ctx, &api.UploadRequest{Host: "web", Key: record.NewKey(), Names: block.Names(snap.Blocks()), Bulk: rpc.Bulk{Parts: block.Encodings(snap.Blocks())}})
 			if !errors.Is(err, errNotCounted) {

@@ -31,7 +31,7 @@ import (
 type Config struct {
 	Group       *consensus.Group
 	Store       *store.Chunks
-	Catalog     *catalog.Catalog
+	Catalog     *catalog.Snapshots
 	Gate        *gate.Gate
 	Replicator  *replicate.Replicator
 	Meter       Meter

@@ -26,7 +26,7 @@ func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 	_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 	s, n, ctx := sites[0], sites[0].Follower(), t.Context()
 	in := ingest.New(ingest.Config{
-		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds, Trees: new(nameset.Cache),
+		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds, Trees: new(nameset.Cache),
 	})
 	snap, key, approve := meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("content")}), record.NewKey(), func() error { return nil }
 	_, err := in.Begin(ctx, &api.BeginRequest{Host: "web", Dataset: "d", Key: key})

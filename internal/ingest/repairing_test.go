@@ -25,7 +25,7 @@ func TestAHostLearnsOfALongRepairOfItsOwnData(t *testing.T) {
 			snap := s.Save(meshtest.Build(tree))
 			time.Sleep(10 * time.Second) // The site chooses its voters.
 			n := s.Lead()
-			in := ingest.New(ingest.Config{Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds})
+			in := ingest.New(ingest.Config{Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Gate: n.Gate, Replicator: n.Replicator, Meter: unmetered{}, Credentials: n.Creds})
 			warns := func(host string) bool {
 				begun, err := in.Begin(t.Context(), &api.BeginRequest{Host: host, Dataset: "d", Key: record.NewKey()})
 				meshtest.Must(t, err)

@@ -39,24 +39,24 @@ import (
 // Commands returns those that only the logs of earlier releases hold.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
-		always("catalog.introduce", func(tx kv.Tx, sites []record.Site) { members.Introduce(c, tx, sites) }),
+		always("catalog.introduce", func(tx kv.Tx, sites []record.Site) { members.Introduce(c.Log, tx, sites) }),
 
 		// Up to the first release.
-		always("catalog.tidy", func(tx kv.Tx, _ rpc.Empty) { c.TidyAsFirstRelease(tx) }),
+		always("catalog.tidy", func(tx kv.Tx, _ rpc.Empty) { c.Log.TidyAsFirstRelease(tx) }),
 
 		// Up to the second.
-		always("catalog.tidy.2", func(tx kv.Tx, _ rpc.Empty) { c.TidyAsSecondRelease(tx) }),
-		always("catalog.tick", c.TickAsSecondRelease),
-		always("catalog.displace", func(tx kv.Tx, all []catalog.Displacement) { c.Displace(tx, all) }),
-		gossip.ReceiveCommand("catalog.receive", c.ReceiveAsSecondRelease),
-		expiry.UnlessOvertaken(c, "catalog.forget", c.ForgetAsSecondRelease),
-		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, false) }),
-		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.ReviveAsSecondRelease(tx, req.IDs, true) }),
-		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Mesh.RetireAsSecondRelease(c, tx, *sites...) }),
+		always("catalog.tidy.2", func(tx kv.Tx, _ rpc.Empty) { c.Log.TidyAsSecondRelease(tx) }),
+		always("catalog.tick", c.Trash.TickAsSecondRelease),
+		always("catalog.displace", func(tx kv.Tx, all []catalog.Displacement) { c.Lives.Displace(tx, all) }),
+		gossip.ReceiveCommand("catalog.receive", c.Log.ReceiveAsSecondRelease),
+		expiry.UnlessOvertaken(c, "catalog.forget", c.Lives.ForgetAsSecondRelease),
+		consensus.Change("catalog.undelete", func(tx kv.Tx, req *api.IDs) error { return c.Lives.ReviveAsSecondRelease(tx, req.IDs, false) }),
+		consensus.Change("catalog.hold", func(tx kv.Tx, req *api.IDs) error { return c.Lives.ReviveAsSecondRelease(tx, req.IDs, true) }),
+		consensus.Change("catalog.retire", func(tx kv.Tx, sites *[]string) error { return c.Mesh.RetireAsSecondRelease(c.Log, tx, *sites...) }),
 
 		// Up to the third.
-		always("catalog.tidy.3", func(tx kv.Tx, _ rpc.Empty) { c.TidyAsThirdRelease(tx) }),
-		always("catalog.alone", func(tx kv.Tx, _ rpc.Empty) { rebuild.GoOnAloneAsThirdRelease(c, tx) }),
+		always("catalog.tidy.3", func(tx kv.Tx, _ rpc.Empty) { c.Log.TidyAsThirdRelease(tx) }),
+		always("catalog.alone", func(tx kv.Tx, _ rpc.Empty) { rebuild.GoOnAloneAsThirdRelease(c.Log, tx) }),
 		always("catalog.has-run", func(tx kv.Tx, now time.Time) { rebuild.HasRunAsThirdRelease(c.Mesh, tx, now) }),
 
 		// Early builds of 0.4. Nothing reads these rows, but all nodes must have the same.

@@ -49,8 +49,7 @@ func (n *node) wire() error {
 	cfg, creds, log, mux := n.cfg, n.cfg.Credentials, n.log, n.mux
 
 	// The site's state, and the rules that may change it.
-	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds)
-	cat.BeforeRelease = failures.Book{Catalog: cat}.RemoveEndedBy
+	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds, failures.RemoveEndedBy)
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,
@@ -65,7 +64,7 @@ func (n *node) wire() error {
 			register.Commands(),
 			report.Commands(cat),
 			console.Commands(),
-			[]consensus.AnyCommand{audit.Command(cat)},
+			[]consensus.AnyCommand{audit.Command(cat.Log)},
 		),
 	}, cat))
 	if err != nil {
@@ -111,12 +110,11 @@ func (n *node) wire() error {
 		return err
 	}
 	n.run(guard.Run)
-	trail := audit.New(group, cat, mux, creds.Sealer(), log)
-	trail.Settle = chunks.Copies.Settle
-	n.run(testrestore.New(testrestore.Config{Catalog: cat, Group: group, Gossip: links, Chunks: chunks.Lenient, Idle: chunks.Activity.Idle, Mux: mux, Log: log}).Run)
+	trail := audit.New(group, cat, mux, creds.Sealer(), chunks.Copies.Settle, log)
+	n.run(testrestore.New(testrestore.Config{Catalog: cat.Snapshots, Group: group, Gossip: links, Chunks: chunks.Lenient, Idle: chunks.Activity.Idle, Mux: mux, Log: log}).Run)
 	trees := new(nameset.Cache)
 	intake := ingest.New(ingest.Config{
-		Group: group, Store: chunks, Catalog: cat, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
+		Group: group, Store: chunks, Catalog: cat.Snapshots, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
 	})
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,

@@ -61,7 +61,7 @@ func (reg Register) issueBucketKey() consensus.Command[entering, rpc.Empty] {
 				return err
 			}
 		}
-		if err := req.Event.Write(tx, reg.Catalog); err != nil {
+		if err := req.Event.Write(tx, reg.Catalog.Log); err != nil {
 			return err
 		}
 		return reg.store(tx, keyOf(c), c)

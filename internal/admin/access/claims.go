@@ -71,7 +71,7 @@ func (reg Register) claim(tx kv.Tx, c api.Credential) error {
 	}
 	value := kv.Encode(cl)
 	digest := sha256.Sum256(value)
-	return settings.Set(reg.Catalog, tx, claimsTopic, fmt.Sprintf("%s/%x", c.Name, digest[:16]), value)
+	return settings.Set(reg.Catalog.Log, tx, claimsTopic, fmt.Sprintf("%s/%x", c.Name, digest[:16]), value)
 }
 
 // checkUnused refuses a name that has ever had a credential, even a revoked one, or a snapshot.
@@ -79,7 +79,7 @@ func (reg Register) checkUnused(r kv.Reader, name string) error {
 	if rebuild.IsReplaying(r) {
 		return rebuild.StatusOf(reg.Catalog.Mesh, r).Refusal()
 	}
-	if !isEmpty(reg.Credentials(r, trust.Host, name, "")) || !isEmpty(reg.Catalog.Dataset(r, name, "")) || len(reg.claims(r, name)) > 0 {
+	if !isEmpty(reg.Credentials(r, trust.Host, name, "")) || !isEmpty(reg.Catalog.Snapshots.Dataset(r, name, "")) || len(reg.claims(r, name)) > 0 {
 		return errNameUsed(name)
 	}
 	return nil

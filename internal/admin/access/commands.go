@@ -69,7 +69,7 @@ func (reg Register) enter() consensus.Command[entering, rpc.Empty] {
 			}
 		}
 		if err == nil && req.Event != nil {
-			err = req.Event.Write(tx, reg.Catalog)
+			err = req.Event.Write(tx, reg.Catalog.Log)
 		}
 		if err != nil {
 			return err
@@ -127,7 +127,7 @@ func (reg Register) see() consensus.Command[api.Credential, rpc.Empty] {
 
 // handOut has the register and the audit log follow a certificate.
 func (reg Register) handOut(tx kv.Tx, c api.Credential, event *audit.Event) error {
-	if err := event.Write(tx, reg.Catalog); err != nil {
+	if err := event.Write(tx, reg.Catalog.Log); err != nil {
 		return err
 	}
 	return reg.storeCertificate(tx, c)
@@ -141,7 +141,7 @@ func (reg Register) recordIssuer(tx kv.Tx, key trust.Fingerprint, by api.Issuer)
 	if _, known := reg.issuerOf(tx, key); known {
 		return nil
 	}
-	return settings.Set(reg.Catalog, tx, issuersTopic, string(key), kv.Encode(by))
+	return settings.Set(reg.Catalog.Log, tx, issuersTopic, string(key), kv.Encode(by))
 }
 
 func describe(c api.Credential) string {

@@ -106,7 +106,7 @@ func (reg Register) entered(r kv.Reader, c api.Credential) bool {
 }
 
 func (reg Register) store(tx kv.Tx, key string, c api.Credential) error {
-	return settings.Set(reg.Catalog, tx, credentialsTopic, key, kv.Encode(c))
+	return settings.Set(reg.Catalog.Log, tx, credentialsTopic, key, kv.Encode(c))
 }
 
 // storeCertificate records c as later than every certificate of its credential that the site knows.

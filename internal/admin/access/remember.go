@@ -112,7 +112,7 @@ func (reg Register) revokeAgain() consensus.Command[[]revocation, rpc.Empty] {
 			if reg.recorded(tx, rev) {
 				continue
 			}
-			if err := settings.Set(reg.Catalog, tx, rev.Topic, string(rev.Key), []byte{1}); err != nil {
+			if err := settings.Set(reg.Catalog.Log, tx, rev.Topic, string(rev.Key), []byte{1}); err != nil {
 				return err
 			}
 		}

@@ -74,16 +74,16 @@ func (reg Register) revoke() consensus.Command[revoking, rpc.Empty] {
 			}
 			event := req.Event
 			event.Entry.Detail = describe(c)
-			if err := event.Write(tx, reg.Catalog); err != nil {
+			if err := event.Write(tx, reg.Catalog.Log); err != nil {
 				return err
 			}
 			for _, topic := range topics {
-				if err := settings.Set(reg.Catalog, tx, topic, string(c.Key), []byte{1}); err != nil {
+				if err := settings.Set(reg.Catalog.Log, tx, topic, string(c.Key), []byte{1}); err != nil {
 					return err
 				}
 			}
 			for _, pair := range overruled {
-				if err := settings.Set(reg.Catalog, tx, overruledTopic, string(pair), []byte{1}); err != nil {
+				if err := settings.Set(reg.Catalog.Log, tx, overruledTopic, string(pair), []byte{1}); err != nil {
 					return err
 				}
 			}
@@ -112,7 +112,7 @@ func (reg Register) revokeSigned(tx kv.Tx, node trust.Fingerprint) error {
 		if c.Role != trust.Host {
 			continue
 		}
-		if err := settings.Set(reg.Catalog, tx, revokedWithSignerTopic, string(c.Key), []byte{1}); err != nil {
+		if err := settings.Set(reg.Catalog.Log, tx, revokedWithSignerTopic, string(c.Key), []byte{1}); err != nil {
 			return err
 		}
 	}

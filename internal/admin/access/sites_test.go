@@ -40,8 +40,8 @@ func newSites(t *testing.T, names ...string) (sites []*site) {
 	}
 	for i, name := range names {
 		s := &site{Register{Catalog: catalog.New(members.Mesh{Site: name, Founders: founders}, siteKey(name), pin.Holds)}, t, kv.NewMemory()}
-		s.Catalog.OpenLog(s.disk, [16]byte{byte(i + 1)})
-		members.Introduce(s.Catalog, s.disk, founders)
+		s.Catalog.Log.Open(s.disk, [16]byte{byte(i + 1)})
+		members.Introduce(s.Catalog.Log, s.disk, founders)
 		sites = append(sites, s)
 	}
 	return sites
@@ -50,8 +50,8 @@ func newSites(t *testing.T, names ...string) (sites []*site) {
 // wipe gives the site empty disks.
 func (s *site) wipe() {
 	s.disk = kv.NewMemory()
-	s.Catalog.OpenLog(s.disk, [16]byte{99})
-	rebuild.Start(s.Catalog.Mesh, s.Catalog, s.disk, rebuild.Beginning{Founders: s.Catalog.Mesh.Unintroduced(s.disk)})
+	s.Catalog.Log.Open(s.disk, [16]byte{99})
+	rebuild.Start(s.Catalog.Mesh, s.Catalog.Log, s.disk, rebuild.Beginning{Founders: s.Catalog.Mesh.Unintroduced(s.disk)})
 }
 
 // hear takes all the records that another site has.
@@ -62,7 +62,7 @@ func (s *site) hear(from *site) {
 		if len(batch.Steps) == 0 {
 			return
 		}
-		s.must(s.Catalog.Receive(s.disk, batch))
+		s.must(s.Catalog.Log.Receive(s.disk, batch))
 	}
 }
 

@@ -113,8 +113,8 @@ func Command(w ledger.Appender) consensus.Command[Event, rpc.Empty] {
 
 // Log is one node's access to the audit log.
 type Log struct {
-	// Settle returns once what an operator has changed would outlast the data folders. It may be set before the mux serves.
-	Settle func(context.Context) error
+	// settle returns once what an operator has changed would outlast the data folders.
+	settle func(context.Context) error
 
 	group   *consensus.Group
 	catalog *catalog.Catalog
@@ -126,8 +126,8 @@ type Log struct {
 }
 
 // New serves the log on mux, and records the calls that mux serves.
-func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, sealer trust.Sealer, log *slog.Logger) *Log {
-	l := &Log{group: group, catalog: cat, mux: mux, sealer: sealer, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
+func New(group *consensus.Group, cat *catalog.Catalog, mux *rpc.Mux, sealer trust.Sealer, settle func(context.Context) error, log *slog.Logger) *Log {
+	l := &Log{group: group, catalog: cat, mux: mux, sealer: sealer, settle: settle, log: log, denials: rate.Sometimes{First: 100, Interval: time.Second}}
 	api.Audit.Handle(mux, l.List)
 	mux.Intercept(l.intercept)
 	mux.Observe(l.logDenial)
@@ -141,7 +141,7 @@ func (l *Log) Record(ctx context.Context, e Event) error {
 	if repeats {
 		return nil
 	}
-	_, err := Command(l.catalog).Propose(ctx, l.group, &e)
+	_, err := Command(l.catalog.Log).Propose(ctx, l.group, &e)
 	return err
 }
 

@@ -84,8 +84,8 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	if result, checked := call.Reply().(*api.CheckResponse); checked && err == nil {
 		return l.Record(ctx, NewEvent(ctx, "check/result", describeCheck(result)))
 	}
-	if err == nil && l.Settle != nil {
-		return l.Settle(ctx)
+	if err == nil {
+		return l.settle(ctx)
 	}
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Unavailable && code != rpc.Busy {
 		e.Entry.Error = fmt.Sprintf("%.*s", maxError, strings.ToValidUTF8(err.Error(), "?"))

@@ -47,7 +47,7 @@ func (l *Log) RecordRead(ctx context.Context, id record.ID) error {
 	}
 	detail, command := id.String(), cmp.Or(purpose.Command, "unnamed")
 	l.group.Look(func(r kv.Reader) {
-		if entry, ok := l.catalog.Lookup(r, id); ok {
+		if entry, ok := l.catalog.Snapshots.Lookup(r, id); ok {
 			detail += fmt.Sprintf(" of %s/%s", entry.Snapshot.Host, entry.Snapshot.Dataset)
 		}
 	})

@@ -154,12 +154,12 @@ func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *atte
 		}
 	}
 	told, _ := toldCosts(r, host+"/")
-	for _, cost := range slices.AppendSeq(told, c.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
+	for _, cost := range slices.AppendSeq(told, catalog.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}
-	total := addedSince(c.Costs(r, host), now, api.Night)
+	total := addedSince(catalog.Costs(r, host), now, api.Night)
 	for key, bytes := range byBackup {
-		if _, listed := c.ByKey(r, key); !listed && key != own.ID.Key {
+		if _, listed := c.Snapshots.ByKey(r, key); !listed && key != own.ID.Key {
 			total += bytes
 		}
 	}

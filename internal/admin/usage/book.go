@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -105,9 +106,9 @@ func (l *book) own(r kv.Reader, host string) account {
 // noteOutcome looks in the catalog for what became of an attempt's commit. Only a snapshot that this site made has its cost.
 // If another site's has taken its place, the attempt counts as abandoned, so a backup that reuses its uploads pays for them.
 func (l *book) noteOutcome(r kv.Reader, a *attempt) {
-	if l.Catalog.CommittedHere(r, a.ID.Key) {
+	if l.Catalog.Snapshots.CommittedHere(r, a.ID.Key) {
 		a.Saved, a.Settled, a.Tries = true, true, nil
-	} else if e, _ := l.Catalog.ByKey(r, a.ID.Key); e.Listed {
+	} else if e, _ := l.Catalog.Snapshots.ByKey(r, a.ID.Key); e.Listed {
 		a.Withdrawn, a.Settled, a.Tries = true, false, nil
 	}
 }
@@ -144,7 +145,7 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	}
 	late := false
 	err := l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
-		e, _ := l.Catalog.ByKey(r, u.Key)
+		e, _ := l.Catalog.Snapshots.ByKey(r, u.Key)
 		if late = !u.Key.IsZero() && (own.Settled || e.Listed); late {
 			return nil
 		}
@@ -219,8 +220,8 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 	inCatalog, now := map[record.Key]bool{}, clock.Now()
 	l.Group.Look(func(r kv.Reader) { // These may be many, and uploads wait for the book.
 		told, _ := toldCosts(r, "")
-		for _, cost := range slices.AppendSeq(told, l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night))) {
-			if _, listed := l.Catalog.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
+		for _, cost := range slices.AppendSeq(told, catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night))) {
+			if _, listed := l.Catalog.Snapshots.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
 				sum := byHost[cost.Host]
 				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
 			}
@@ -232,7 +233,7 @@ func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error
 			all := l.account(r, host)
 			for _, a := range all {
 				sum := byHost[host]
-				switch _, listed := l.Catalog.ByKey(r, a.ID.Key); {
+				switch _, listed := l.Catalog.Snapshots.ByKey(r, a.ID.Key); {
 				case inCatalog[a.ID.Key] && a.Settled:
 					continue
 				case l.isUnsavedHere(a):

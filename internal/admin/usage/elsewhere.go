@@ -51,10 +51,10 @@ func (a *arrears) largestUnheard(answers map[string]*[]bool) (bytes uint64) {
 func (s *Service) arrears(host string) (a arrears) {
 	s.Group.Look(func(r kv.Reader) {
 		a.stage = rebuild.StatusOf(s.Catalog.Mesh, r).Stage
-		if a.stage == rebuild.Whole && s.Catalog.Counts(r).Pending == 0 || loadQuotas(r).of(host) == nil {
+		if a.stage == rebuild.Whole && s.Catalog.Snapshots.Counts(r).Pending == 0 || loadQuotas(r).of(host) == nil {
 			return
 		}
-		for e := range s.Catalog.Dataset(r, host, "") {
+		for e := range s.Catalog.Snapshots.Dataset(r, host, "") {
 			if !e.Listed && !e.Expired && len(e.Sites) > 0 {
 				a.sites, a.snapshots = append(a.sites, e.Sites...), append(a.snapshots, e)
 			}

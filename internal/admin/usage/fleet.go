@@ -42,14 +42,14 @@ func (f *Fleet) update(c *catalog.Catalog, r kv.Reader, now time.Time, leeway in
 		Stale: func(_ string, h hostCosts) bool { return now.Before(h.since) },
 	})
 	f.inherited.Update(r, leeway, follow.Source[catalog.DatasetName, uint64]{
-		Topic: catalog.DatasetChanges, All: c.Datasets(r, catalog.DatasetName{}),
+		Topic: catalog.DatasetChanges, All: c.Snapshots.Datasets(r, catalog.DatasetName{}),
 		Read: func(name catalog.DatasetName) (uint64, bool) { return inherited(c, r, name) },
 	})
 }
 
 func readCosts(c *catalog.Catalog, r kv.Reader, host string, now time.Time) (h hostCosts, found bool) {
 	older := 0
-	for cost := range c.Costs(r, host) {
+	for cost := range catalog.Costs(r, host) {
 		if !found {
 			h.since, found = slices.MinFunc([]time.Time{cost.Time, now.Round(0)}, time.Time.Compare), true
 		}
@@ -66,7 +66,7 @@ func readCosts(c *catalog.Catalog, r kv.Reader, host string, now time.Time) (h h
 
 // inherited makes a dataset's oldest snapshot count in full. It may also hold what freed ones added, or was made before that was counted.
 func inherited(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (bytes uint64, found bool) {
-	oldest, cost := c.Oldest(r, name)
+	oldest, cost := catalog.Oldest(r, name)
 	if !cost.First && oldest.Kind != record.KindPoint { // A bucket counts once, by its seals.
 		bytes = oldest.Bytes - min(oldest.Bytes, cost.Bytes)
 	}

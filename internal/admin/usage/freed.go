@@ -43,7 +43,7 @@ func toldCosts(r kv.Reader, prefix string) (costs []catalog.FreedCost, over []st
 
 func (l *book) watchFrees(ctx context.Context) {
 	for done, begun := uint64(0), false; wait.Sleep(ctx, freesEvery); {
-		if freed := l.Catalog.Freed(); (!begun || freed != done) && l.tellFreed(ctx) == nil {
+		if freed := l.Catalog.Snapshots.Freed(); (!begun || freed != done) && l.tellFreed(ctx) == nil {
 			done, begun = freed, true
 		}
 	}
@@ -54,7 +54,7 @@ func (l *book) tellFreed(ctx context.Context) error {
 	// Freed grows before the change can be seen, and Read waits for that.
 	err := l.Group.Read(ctx, func(r kv.Reader) error {
 		now := clock.Now()
-		for cost := range l.Catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night)) {
+		for cost := range catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night)) {
 			key := fmt.Sprintf("%s/%x", cost.Host, cost.Key[:])
 			if _, told := settings.Get(r, freedTopic, key); !told {
 				untold = append(untold, settings.Setting{Key: key, Value: kv.Encode(toldCost{cost, cost.Time})})

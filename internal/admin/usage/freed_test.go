@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -89,8 +90,8 @@ func testANewLeaderCountsAFreedSnapshot(t *testing.T) {
 		commit("other", c.later)
 		s.Eventually("the cost to stay or go", func() (right bool) {
 			s.Lead().Group.Look(func(r kv.Reader) {
-				right = len(slices.Collect(s.Catalog.FreedCosts(r, time.Time{}, time.Now()))) == c.rows &&
-					len(slices.Collect(s.Catalog.FreedCostsOf(r, "h", time.Time{}, time.Now()))) == c.rows
+				right = len(slices.Collect(catalog.FreedCosts(r, time.Time{}, time.Now()))) == c.rows &&
+					len(slices.Collect(catalog.FreedCostsOf(r, "h", time.Time{}, time.Now()))) == c.rows
 			})
 			return right
 		})

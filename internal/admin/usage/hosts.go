@@ -30,7 +30,7 @@ const (
 func hosts(c *catalog.Catalog, r kv.Reader) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		last := ""
-		for name := range c.Datasets(r, catalog.DatasetName{}) {
+		for name := range c.Snapshots.Datasets(r, catalog.DatasetName{}) {
 			if name.Host != last && !yield(name.Host) {
 				return
 			}
@@ -106,7 +106,7 @@ func (f *Fleet) GrownIn(c *catalog.Catalog, r kv.Reader, host string, now time.T
 	f.mu.Unlock()
 	datasets := map[string]bool{}
 	for _, id := range snapshots {
-		e, _ := c.Lookup(r, id)
+		e, _ := c.Snapshots.Lookup(r, id)
 		datasets[e.Snapshot.Dataset] = true
 	}
 	return func(dataset string) bool { return len(datasets) == 0 || datasets[dataset] }

@@ -46,7 +46,7 @@ func (l *book) touchChanged(r kv.Reader) {
 func (l *book) sortOut(r kv.Reader, host string) {
 	delete(l.open.hosts, host)
 	for _, a := range l.account(r, host) {
-		if _, listed := l.Catalog.ByKey(r, a.ID.Key); !listed || l.isUnsavedHere(a) {
+		if _, listed := l.Catalog.Snapshots.ByKey(r, a.ID.Key); !listed || l.isUnsavedHere(a) {
 			l.open.hosts[host] = true
 		}
 	}

@@ -17,8 +17,8 @@ func TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	founders := []record.Site{{Name: "a", Nodes: []string{"a:1"}, Key: []byte(key[32:])}}
 	c, state := catalog.New(members.Mesh{Site: "a", Founders: founders}, key, pin.Holds), followtest.New()
-	c.OpenLog(state, [16]byte{1})
-	members.Introduce(c, state, founders)
+	c.Log.Open(state, [16]byte{1})
+	members.Introduce(c.Log, state, founders)
 	l := newBook(t.Context(), Config{Catalog: c}, nil, new(Fleet))
 	expect := func(when string, want ...string) {
 		t.Helper()
@@ -35,15 +35,15 @@ func TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged(t *testing.T) {
 		own.Added, own.Settled, own.told = 1, true, 1 // One that was told stays in the book.
 		expect("before a commit", b.Host)
 		var err error
-		if id, err = c.Commit(state, record.Snapshot{Host: b.Host, Dataset: "default", Key: b.Key}); err != nil {
+		if id, err = c.Listings.Commit(state, record.Snapshot{Host: b.Host, Dataset: "default", Key: b.Key}); err != nil {
 			t.Fatal(err)
 		}
 		expect("after a commit")
 	}
-	if err := c.Forget(state, id); err != nil {
+	if err := c.Lives.Forget(state, id); err != nil {
 		t.Fatal(err)
 	}
-	c.Tick(state, 1)
-	c.Release(state, c.Due(state, 0), 0)
+	c.Trash.Tick(state, 1)
+	c.Trash.Release(state, c.Trash.Due(state, 0), 0)
 	expect("after a snapshot was freed", "host-49")
 }

@@ -109,7 +109,7 @@ func Commands(w ledger.Appender) []consensus.AnyCommand {
 
 func (s *Service) serveQuotas() {
 	api.SetQuota.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, func(ctx context.Context, q *api.Quota) (*rpc.Empty, error) {
-		return setCommand(s.Catalog).Propose(ctx, s.Group, &quotaChange{*q, gossip.TryOf(ctx)})
+		return setCommand(s.Catalog.Log).Propose(ctx, s.Group, &quotaChange{*q, gossip.TryOf(ctx)})
 	})))
 	api.RemoveQuota.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, s.removeQuota)))
 	api.ListQuotas.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*[]api.Quota, error) {

@@ -60,7 +60,7 @@ func (l *book) checkShare(r kv.Reader, space store.Space, u *Upload, unsaved uin
 			f.count(l.fleet.addedThisWeek(l.Catalog, r, clock.Now()))
 			f.recount = time.Now().Add(wait.Times(30, began, 5*time.Minute))
 		}
-		taken := addedSince(l.Catalog.Costs(r, u.Host), clock.Now(), week) + unsaved
+		taken := addedSince(catalog.Costs(r, u.Host), clock.Now(), week) + unsaved
 		others := len(f.fleet)
 		if _, known := f.fleet[u.Host]; known {
 			others--

@@ -61,11 +61,11 @@ type commands struct {
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
 		expire: consensus.Change("bucket.expire", func(tx kv.Tx, spent *[]catalog.Displacement) error {
-			c.ExpireSeals(tx, *spent)
+			c.Buckets.ExpireSeals(tx, *spent)
 			return nil
 		}),
-		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *catalog.Point) error { return c.CommitPoint(tx, *p) }),
-		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Unhold(tx, *points...) }),
+		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *catalog.Point) error { return c.Buckets.CommitPoint(tx, *p) }),
+		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Lives.Unhold(tx, *points...) }),
 		clear: consensus.Change("bucket.clear", func(tx kv.Tx, id *bucket.ID) error {
 			if step := nextClearing(tx, c, *id); step != nil {
 				step(tx)

@@ -70,12 +70,12 @@ func (a *agenda) follow(r kv.Reader, c *catalog.Catalog) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	changed, next := c.ChangedBuckets(r, a.change)
+	changed, next := c.Buckets.Changed(r, a.change)
 	if next == 0 {
 		return
 	}
 	if members := c.Mesh.MemberNames(r); !slices.Equal(members, a.members) {
-		changed, _ = c.ChangedBuckets(r, 0)
+		changed, _ = c.Buckets.Changed(r, 0)
 		a.members = members
 	}
 	for _, name := range changed {

@@ -52,7 +52,7 @@ func (s *Service) known(ctx context.Context, b api.NamedBucket) (bucket.ID, erro
 		return id, rpc.Errorf(rpc.Denied, "a host can name only its own buckets")
 	}
 	return id, s.Group.Read(ctx, func(r kv.Reader) error {
-		if bucket.CheckName(b.Name) != nil || s.Catalog.UnfreedSeals(r, b.Host, b.Name) == 0 && !journal.Load(r, id).Exists {
+		if bucket.CheckName(b.Name) != nil || s.Catalog.Buckets.UnfreedSeals(r, b.Host, b.Name) == 0 && !journal.Load(r, id).Exists {
 			return rpc.Errorf(rpc.NotFound, "site %s knows of no bucket %q of host %q", s.Catalog.Site, b.Name, b.Host)
 		}
 		return nil
@@ -66,8 +66,8 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 	}
 	resp := &api.BucketPointsResponse{}
 	err = s.Group.Read(ctx, func(r kv.Reader) error {
-		for e := range s.Catalog.Visible(r, id.Owner, record.PointsDataset(id.Name), req.After) {
-			if first, _ := s.Catalog.ByKey(r, e.Snapshot.Key); first.Visible() && first.ID != e.ID && first.Held == e.Held {
+		for e := range s.Catalog.Snapshots.Visible(r, id.Owner, record.PointsDataset(id.Name), req.After) {
+			if first, _ := s.Catalog.Snapshots.ByKey(r, e.Snapshot.Key); first.Visible() && first.ID != e.ID && first.Held == e.Held {
 				continue // Two sites have found the same clash.
 			}
 			state, err := tree.StateOf(&e.Snapshot)
@@ -95,7 +95,7 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 		if len(req.Point) < minPrefix {
 			return rpc.Errorf(rpc.Invalid, "name a restore point by at least %d digits of its ID", minPrefix)
 		}
-		for e := range s.Catalog.ByPrefix(r, req.Point) {
+		for e := range s.Catalog.Snapshots.ByPrefix(r, req.Point) {
 			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) {
 				found = append(found, e)
 			}
@@ -144,7 +144,7 @@ func (s *Service) dismiss(ctx context.Context, req *api.NamedBucket) (*api.IDs, 
 		return nil, err
 	}
 	points := &api.IDs{}
-	s.Group.Look(func(r kv.Reader) { points.IDs = s.Catalog.ClashPoints(r, id.Owner, id.Name) })
+	s.Group.Look(func(r kv.Reader) { points.IDs = s.Catalog.Buckets.ClashPoints(r, id.Owner, id.Name) })
 	_, err = s.commands.dismiss.Propose(ctx, s.Group, &points.IDs)
 	return points, err
 }

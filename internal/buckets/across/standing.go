@@ -27,7 +27,7 @@ type Figures struct {
 // Standing returns the figures of a bucket. It reads a few seals for each site, however many a cut has left.
 func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figures {
 	name, unsealed := catalog.BucketName{Host: id.Owner, Bucket: id.Name}, journal.Load(r, id).Unsealed
-	f := Figures{Clashes: c.Clashes(r, name)[name], Behind: map[string]time.Duration{}}
+	f := Figures{Clashes: c.Buckets.Clashes(r, name)[name], Behind: map[string]time.Duration{}}
 	for _, site := range c.Mesh.MemberNames(r) {
 		if site == c.Site {
 			continue
@@ -47,7 +47,7 @@ func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figu
 // Each of them covers those before it, so the search starts beside that site's newest.
 func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (oldest time.Time) {
 	has, newest, read := record.Vector{}, uint64(0), 0
-	for e := range c.SealsAt(r, id.Owner, id.Name, site) {
+	for e := range c.Buckets.SealsAt(r, id.Owner, id.Name, site) {
 		if state, err := tree.StateOf(&e.Snapshot); err == nil && slices.Contains(e.Sites, site) {
 			has.Merge(state.Writes.Vector())
 			newest = max(newest, e.Snapshot.Order)
@@ -60,7 +60,7 @@ func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (
 		state, err := tree.StateOf(&e.Snapshot)
 		return err != nil || !state.Writes.Within(has)
 	}
-	before, from := c.OwnSeals(r, id.Owner, id.Name, newest)
+	before, from := c.Buckets.OwnSeals(r, id.Owner, id.Name, newest)
 	for e := range before {
 		if !lacks(&e) {
 			break

@@ -127,7 +127,7 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 	if m.clashed && err == nil {
 		name := catalog.BucketName{Host: id.Owner, Bucket: id.Name}
 		t.Group.Look(func(r kv.Reader) {
-			rest += min(time.Duration(t.Catalog.Clashes(r, name)[name])*clashRest, longestClashRest)
+			rest += min(time.Duration(t.Catalog.Buckets.Clashes(r, name)[name])*clashRest, longestClashRest)
 		})
 		t.Log.Warn("sites changed a bucket while apart, and both of its states are now restore points", "host", id.Owner, "bucket", id.Name)
 	}

@@ -24,9 +24,9 @@ type view struct {
 
 func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.MemberNames(r)}}
-	v.PointsForked = c.Forked(r, id.Owner, record.PointsDataset(id.Name))
+	v.PointsForked = c.Snapshots.Forked(r, id.Owner, record.PointsDataset(id.Name))
 	head := journal.Load(r, id)
-	for e := range c.Seals(r, id.Owner, id.Name) {
+	for e := range c.Buckets.Seals(r, id.Owner, id.Name) {
 		if s := v.seal(&e); s != nil {
 			if v.Seals = append(v.Seals, s); s.ID == head.Seal {
 				v.Head = s
@@ -34,7 +34,7 @@ func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 		}
 	}
 	if v.Head == nil && !head.Seal.IsZero() {
-		if e, known := c.Lookup(r, head.Seal); known {
+		if e, known := c.Snapshots.Lookup(r, head.Seal); known {
 			v.Head = v.seal(&e)
 		}
 		if v.Head == nil {
@@ -43,7 +43,7 @@ func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 		v.Head.Expired, v.Seals = true, append(v.Seals, v.Head)
 	}
 	v.points = func(yield func(*seals.Seal) bool) {
-		for e := range c.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
+		for e := range c.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
 			if p := v.seal(&e); p != nil && !e.Expired && !yield(p) {
 				return
 			}

@@ -37,13 +37,13 @@ func (c Census) Serve(mux *rpc.Mux, links *gossip.Gossip) {
 // All yields the buckets of a host in order, or those of all hosts if it is empty.
 func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
-		return exists || len(c.Catalog.ClashPoints(r, name.Host, name.Bucket)) > 0 // A clash needs a look even if it removed the bucket.
+		return exists || len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0 // A clash needs a look even if it removed the bucket.
 	})
 }
 
 // deleted is All for the buckets of which only restore points are left.
 func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
-	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool { return !exists && c.Catalog.HasPoints(r, name) })
+	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool { return !exists && c.Catalog.Buckets.HasPoints(r, name) })
 }
 
 func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(name catalog.BucketName, exists bool) bool) iter.Seq[api.Bucket] {
@@ -64,7 +64,7 @@ func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(na
 			if point := head.Shown; point != nil {
 				shown, b.Objects, b.Bytes = point.ID, point.State.Totals.Objects, point.State.Totals.Bytes
 			}
-			if e, known := c.Catalog.Lookup(r, shown); known && b.Changed.IsZero() {
+			if e, known := c.Catalog.Snapshots.Lookup(r, shown); known && b.Changed.IsZero() {
 				b.Changed = e.Snapshot.Time
 			}
 			if !yield(b) {
@@ -100,7 +100,7 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	totals := api.BucketTotals{BucketFigures: api.BucketFigures{Behind: api.Lags{}}}
 	c.Group.Look(func(r kv.Reader) {
-		counts := c.Catalog.BucketCounts(r)
+		counts := c.Catalog.Buckets.Counts(r)
 		totals.Listed, totals.Expired = counts.Visible, counts.Trashed
 		for _, site := range c.Catalog.Mesh.MemberNames(r) {
 			totals.Behind[site] = 0

@@ -60,7 +60,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 			return ErrMoved
 		}
 		for _, p := range s.Points {
-			if err := u.catalog.CommitPoint(tx, p); err != nil {
+			if err := u.catalog.Buckets.CommitPoint(tx, p); err != nil {
 				return err
 			}
 		}
@@ -75,7 +75,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 		if err != nil || next.IsZero() {
 			return err
 		}
-		e, _ := u.catalog.Lookup(tx, next)
+		e, _ := u.catalog.Snapshots.Lookup(tx, next)
 		if !e.Listed || e.Released || e.Snapshot.Host != s.Bucket.Owner || e.Snapshot.Dataset != record.SealsDataset(s.Bucket.Name) {
 			return rpc.Errorf(rpc.Conflict, "this site lists no seal %s of bucket %s", next.Short(), s.Bucket.Name)
 		}
@@ -105,7 +105,7 @@ func (u rules) nextSeal(tx kv.Tx, s *step) (record.ID, error) {
 	if err != nil {
 		return record.ID{}, err
 	}
-	return u.catalog.Commit(tx, seal)
+	return u.catalog.Listings.Commit(tx, seal)
 }
 
 func (h *Head) dropPages(tx kv.Tx, id bucket.ID, upTo uint64) {

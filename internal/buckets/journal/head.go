@@ -172,7 +172,7 @@ func (j *Journal) Info(r kv.Reader, id bucket.ID, s Setup) (info bucket.Info, ex
 		return info, s.Exists
 	}
 	info.ReadOnly = true
-	_, listed := j.catalog.Tree(r, s.Shown.ID)
+	_, listed := j.catalog.Snapshots.Tree(r, s.Shown.ID)
 	return info, listed
 }
 

@@ -17,7 +17,7 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
 	return func(yield func(manifest.Ref, gate.Holder) bool) {
 		for id, h := range Heads(r, "") {
 			holder := gate.Holder{Name: describe(id)}
-			if root, _ := j.catalog.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
+			if root, _ := j.catalog.Snapshots.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
 				return
 			}
 			for w := range Writes(r, id, h.SealedPage, h.LastPage) {

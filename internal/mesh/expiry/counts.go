@@ -15,7 +15,7 @@ import (
 // site is among them while its own period runs.
 func (e *Expiry) Holdbacks(r kv.Reader) []api.Holdback {
 	held := map[string]api.Holdback{}
-	for t := range e.config.Catalog.TrashTallies(r) {
+	for t := range e.config.Catalog.Trash.Tallies(r) {
 		for _, site := range t.WaitingFor {
 			held[site] = api.Holdback{Site: site, Snapshots: held[site].Snapshots + int(t.Snapshots), Bytes: held[site].Bytes + t.Bytes}
 		}
@@ -71,7 +71,7 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 	if rebuild.Halfway(r) { // Any snapshot may have been freed since.
 		return counts
 	}
-	for t := range e.config.Catalog.PendingTallies(r) {
+	for t := range e.config.Catalog.Tallies.Pending(r) {
 		if len(t.Sites) == 0 {
 			counts.Lost += t.Snapshots
 		}
@@ -80,7 +80,7 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 			counts.Damaged[site] += t.Snapshots
 		}
 	}
-	for t := range e.config.Catalog.TrashTallies(r) {
+	for t := range e.config.Catalog.Trash.Tallies(r) {
 		if t.Refetched && !t.Salvaged {
 			counts.Refetched += t.Snapshots
 		}

@@ -94,7 +94,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 // UnlessOvertaken returns a command that is refused if its snapshots have other lives than its proposer saw.
 func UnlessOvertaken(c *catalog.Catalog, kind string, apply func(kv.Tx, ...record.ID) error) consensus.Command[api.IDs, rpc.Empty] {
 	return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error {
-		if err := c.CheckLives(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
+		if err := c.Lives.Check(tx, req.IDs, req.Lives); err != nil && len(req.Lives) > 0 {
 			return err
 		}
 		return apply(tx, req.IDs...)
@@ -106,40 +106,40 @@ func newCommands(c *catalog.Catalog) commands {
 		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
 	}
 	return commands{
-		forget:   UnlessOvertaken(c, "catalog.forget.2", c.Forget),
-		undelete: byID("catalog.undelete.2", c.Undelete),
+		forget:   UnlessOvertaken(c, "catalog.forget.2", c.Lives.Forget),
+		undelete: byID("catalog.undelete.2", c.Lives.Undelete),
 		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),
-		unhold:   UnlessOvertaken(c, "catalog.unhold", c.Unhold),
-		rescue:   byID("catalog.rescue", c.Rescue),
-		lock:     consensus.Change("catalog.lock", func(tx kv.Tx, l *locking) error { return c.Lock(tx, l.Lock, l.IDs...) }),
+		unhold:   UnlessOvertaken(c, "catalog.unhold", c.Lives.Unhold),
+		rescue:   byID("catalog.rescue", c.Retrials.Rescue),
+		lock:     consensus.Change("catalog.lock", func(tx kv.Tx, l *locking) error { return c.Lives.Lock(tx, l.Lock, l.IDs...) }),
 		advanceLocks: consensus.Change("catalog.advance-locks", func(tx kv.Tx, now *catalog.LockTime) error {
-			c.Tick(tx, now.Running) // A new leader counts on from there.
-			c.AdvanceLocks(tx, *now)
+			c.Trash.Tick(tx, now.Running) // A new leader counts on from there.
+			c.Lives.AdvanceLocks(tx, *now)
 			return nil
 		}),
 		tick: consensus.Change("catalog.tick.2", func(tx kv.Tx, now *time.Duration) error {
-			c.Tick(tx, *now)
+			c.Trash.Tick(tx, *now)
 			return nil
 		}),
 		release: consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
-			c.Release(tx, req.Lives, req.Trash)
+			c.Trash.Release(tx, req.Lives, req.Trash)
 			return nil
 		}),
 		restate: consensus.Change("catalog.restate", func(tx kv.Tx, expiries *[]record.Expiry) error {
-			c.Restate(tx, *expiries)
+			c.Retrials.Restate(tx, *expiries)
 			return nil
 		}),
 		tidy: consensus.Change("catalog.tidy.4", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.Tidy(tx)
+			c.Log.Tidy(tx)
 			return nil
 		}),
 		tally: consensus.Change("catalog.tally", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.ExtendTallies(tx)
+			c.Tallies.Extend(tx)
 			return nil
 		}),
-		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return rebuild.DeclareNew(c.Mesh, c, tx) }),
-		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Mesh.Join(c, tx, *site) }),
-		retire: consensus.Change("catalog.retire.2", func(tx kv.Tx, sites *[]string) error { return c.Mesh.Retire(c, tx, *sites...) }),
+		fresh:  consensus.Change("catalog.new", func(tx kv.Tx, _ *rpc.Empty) error { return rebuild.DeclareNew(c.Mesh, c.Log, tx) }),
+		join:   consensus.Change("catalog.join", func(tx kv.Tx, site *record.Site) error { return c.Mesh.Join(c.Log, tx, *site) }),
+		retire: consensus.Change("catalog.retire.2", func(tx kv.Tx, sites *[]string) error { return c.Mesh.Retire(c.Log, tx, *sites...) }),
 		intend: consensus.Change("catalog.intend", func(tx kv.Tx, intent *members.Intent) error {
 			members.Intend(tx, *intent)
 			return nil
@@ -148,6 +148,6 @@ func newCommands(c *catalog.Catalog) commands {
 			members.DropIntent(tx, *key)
 			return nil
 		}),
-		retireIntended: consensus.Change("catalog.retire-intended", func(tx kv.Tx, key *record.Key) error { return c.Mesh.RetireAsIntended(c, tx, *key) }),
+		retireIntended: consensus.Change("catalog.retire-intended", func(tx kv.Tx, key *record.Key) error { return c.Mesh.RetireAsIntended(c.Log, tx, *key) }),
 	}
 }

@@ -33,10 +33,10 @@ func (e *Expiry) keeper(command consensus.Command[api.IDs, rpc.Empty]) func(cont
 // Both are one change, since a call that is repeated would no longer find it in the trash.
 func hold(c *catalog.Catalog, tx kv.Tx, ids []record.ID) error {
 	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired })
-	if err := c.Hold(tx, ids...); err != nil || len(trashed) == 0 {
+	if err := c.Lives.Hold(tx, ids...); err != nil || len(trashed) == 0 {
 		return err
 	}
-	return c.Undelete(tx, trashed...)
+	return c.Lives.Undelete(tx, trashed...)
 }
 
 func (e *Expiry) unhold(ctx context.Context, req *api.IDs) (*api.Unheld, error) {
@@ -110,7 +110,7 @@ func (e *Expiry) those(ctx context.Context, ids []record.ID, match func(*catalog
 
 func matching(c *catalog.Catalog, r kv.Reader, ids []record.ID, match func(*catalog.Entry) bool) []record.ID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id record.ID) bool {
-		entry, known := c.Lookup(r, id)
+		entry, known := c.Snapshots.Lookup(r, id)
 		return !known || !match(&entry)
 	})
 }

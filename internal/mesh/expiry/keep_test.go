@@ -129,7 +129,7 @@ func testASnapshotComesBackIfItsSuccessorIsLost(t *testing.T) {
 // displace stands in for a policy.
 func displace(c *catalog.Catalog) consensus.Command[catalog.Displacement, rpc.Empty] {
 	return consensus.Change("test.displace", func(tx kv.Tx, d *catalog.Displacement) error {
-		c.Displace(tx, []catalog.Displacement{*d})
+		c.Lives.Displace(tx, []catalog.Displacement{*d})
 		return nil
 	})
 }

@@ -30,7 +30,7 @@ func (e *Expiry) lock(ctx context.Context, req *api.LockRequest) (*api.Locked, e
 	ends := make([]int64, len(req.IDs))
 	err := e.config.Group.Read(ctx, func(r kv.Reader) error {
 		for i, id := range req.IDs {
-			entry, _ := e.config.Catalog.Lookup(r, id)
+			entry, _ := e.config.Catalog.Snapshots.Lookup(r, id)
 			ends[i] = max(lock.UntilMillis, entry.LockedUntil.UnixMilli())
 		}
 		return nil
@@ -52,7 +52,7 @@ func (e *Expiry) advanceLocks(ctx context.Context) (idle time.Duration, err erro
 		now.Version = ledger.Version(r)
 		reading, notLeading := e.config.Clock.Now()
 		now.Running, now.Clock = reading.Running, reading.Clock
-		idle, err = e.config.Catalog.UntilLocksAreDue(r, now), notLeading
+		idle, err = e.config.Catalog.Lives.UntilLocksAreDue(r, now), notLeading
 	})
 	if err == nil && idle == 0 {
 		_, err = e.commands.advanceLocks.Propose(ctx, e.config.Group, &now)

@@ -18,7 +18,7 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 	return preview, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		going, datasets := map[record.ID]bool{}, map[catalog.DatasetName]bool{}
 		for _, id := range req.IDs {
-			entry, known := c.Lookup(r, id)
+			entry, known := c.Snapshots.Lookup(r, id)
 			if err := entry.CheckUnlocked(); err != nil {
 				return err
 			}
@@ -32,7 +32,7 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 		}
 		for name := range datasets {
 			kept := false
-			for entry := range c.Dataset(r, name.Host, name.Dataset) {
+			for entry := range c.Snapshots.Dataset(r, name.Host, name.Dataset) {
 				if kept = !entry.Expired && !going[entry.ID]; kept {
 					break
 				}

@@ -39,7 +39,7 @@ func (e *Expiry) lead(ctx context.Context) {
 	defer rescue.Wait()
 	rescue.Go(func() { e.rescueStranded(ctx) })
 
-	e.config.Group.Look(func(r kv.Reader) { e.config.Clock.Lead(ctx, e.config.Catalog.Elapsed(r)) })
+	e.config.Group.Look(func(r kv.Reader) { e.config.Clock.Lead(ctx, e.config.Catalog.Trash.Elapsed(r)) })
 	for {
 		changed, step := e.config.Group.Changed(), time.Now()
 		now, err := e.config.Clock.Now()
@@ -65,9 +65,9 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 	var nextTick time.Duration
 	var tallied bool
 	e.config.Group.Look(func(r kv.Reader) {
-		last := c.Elapsed(r)
-		nextTick, tallied = last+maxTick, c.Tallied(r)
-		if due, waiting := c.NextTick(r, trash); waiting {
+		last := c.Trash.Elapsed(r)
+		nextTick, tallied = last+maxTick, c.Tallies.Tallied(r)
+		if due, waiting := c.Trash.NextTick(r, trash); waiting {
 			nextTick = min(nextTick, due, last+trash/8)
 		}
 	})
@@ -100,12 +100,12 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
-		due, untidy = c.Due(r, e.config.Trash), c.Untidy(r)
+		due, untidy = c.Trash.Due(r, e.config.Trash), c.Log.Untidy(r)
 		var next time.Duration
-		orphans, next = c.Orphaned(r, due, time.Duration(e.examined.Load()))
+		orphans, next = c.Retrials.Orphaned(r, due, time.Duration(e.examined.Load()))
 		e.examined.Store(int64(next))
 		if len(due) == 0 {
-			successors = c.NewSuccessors(r, e.config.Trash)
+			successors = c.Retrials.NewSuccessors(r, e.config.Trash)
 		}
 	})
 	var err error
@@ -178,7 +178,7 @@ func (e *Expiry) catchUp(ctx context.Context, sites []string) []string {
 // trash waits for one of the given sites.
 func (e *Expiry) expects(sites []string) (expected bool) {
 	e.config.Group.Look(func(r kv.Reader) {
-		for t := range e.config.Catalog.Trash(r, e.config.Trash, nil) {
+		for t := range e.config.Catalog.Trash.All(r, e.config.Trash, nil) {
 			if (t.Obstacle == "" || t.Obstacle == catalog.NotSynced) &&
 				slices.ContainsFunc(t.WaitingFor, func(site string) bool { return slices.Contains(sites, site) }) {
 				expected = true

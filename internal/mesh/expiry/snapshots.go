@@ -84,7 +84,7 @@ func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
 func (e *Expiry) requireKnown(ids []record.ID) (err error) {
 	e.config.Group.Look(func(r kv.Reader) {
 		for _, id := range ids {
-			if _, known := e.config.Catalog.Lookup(r, id); !known {
+			if _, known := e.config.Catalog.Snapshots.Lookup(r, id); !known {
 				err = rpc.Errorf(rpc.NotFound, "site %s has not heard of snapshot %s, or has freed it", e.config.Catalog.Site, id.Short())
 			}
 		}
@@ -129,7 +129,7 @@ func (e *Expiry) identify(ctx context.Context, req *api.IdentifyRequest) (*api.I
 		for i := 0; i < len(req.Prefixes) && err == nil; i++ {
 			found.IDs[i], err = e.identifyOne(r, req.Prefixes[i])
 		}
-		found.Lives = e.config.Catalog.LivesOf(r, found.IDs)
+		found.Lives = e.config.Catalog.Lives.Of(r, found.IDs)
 		return err
 	})
 }
@@ -142,7 +142,7 @@ func (e *Expiry) identifyOne(r kv.Reader, prefix string) (record.ID, error) {
 	if len(prefix) < minPrefix {
 		return id, rpc.Errorf(rpc.Invalid, "%q is too short for a snapshot ID: give at least %d digits", prefix, minPrefix)
 	}
-	for entry := range e.config.Catalog.ByPrefix(r, prefix) {
+	for entry := range e.config.Catalog.Snapshots.ByPrefix(r, prefix) {
 		if !id.IsZero() {
 			return id, rpc.Errorf(rpc.Invalid, "several snapshot IDs start with %s: give more digits", prefix)
 		}
@@ -161,12 +161,12 @@ func (e *Expiry) trash(ctx context.Context, req *api.SnapshotsRequest) (*api.Tra
 	}
 	resp := &api.TrashResponse{}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		for t := range e.config.Catalog.Trash(r, e.config.Trash, req.After) {
+		for t := range e.config.Catalog.Trash.All(r, e.config.Trash, req.After) {
 			if req.Host != "" && req.Host != t.Snapshot.Host || req.Dataset != "" && req.Dataset != t.Snapshot.Dataset {
 				continue
 			}
 			item := describe(t)
-			item.Lives = e.config.Catalog.LivesOf(r, []record.ID{t.ID})
+			item.Lives = e.config.Catalog.Lives.Of(r, []record.ID{t.ID})
 			resp.Snapshots = append(resp.Snapshots, item)
 			if len(resp.Snapshots) == page {
 				resp.Next = t.Position
@@ -195,7 +195,7 @@ func (e *Expiry) stillMeant(r kv.Reader, req *api.IDs) []record.ID {
 		known[born] = true
 	}
 	return slices.DeleteFunc(slices.Clone(req.IDs), func(id record.ID) bool {
-		return slices.ContainsFunc(e.config.Catalog.LivesOf(r, []record.ID{id}), func(born record.Dot) bool { return !known[born] })
+		return slices.ContainsFunc(e.config.Catalog.Lives.Of(r, []record.ID{id}), func(born record.Dot) bool { return !known[born] })
 	})
 }
 
@@ -215,7 +215,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	}
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		var lives []record.Dot
-		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Expiries(r, e.stillMeant(r, req)) })
+		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Trash.Expiries(r, e.stillMeant(r, req)) })
 		if err == nil {
 			_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives})
 		}
@@ -228,7 +228,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 		asked[id] = true
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
-		for t := range c.Trash(r, 0, nil) {
+		for t := range c.Trash.All(r, 0, nil) {
 			if asked[t.ID] && !t.Released {
 				t.Obstacle = cmp.Or(t.Obstacle, "its state has changed since this command began")
 				resp.Kept = append(resp.Kept, describe(t))

@@ -18,7 +18,7 @@ func (e *Expiry) rescueStranded(ctx context.Context) {
 	for {
 		changed, began := e.config.Group.Changed(), time.Now()
 		var stranded []record.ID
-		e.config.Group.Look(func(r kv.Reader) { stranded = e.config.Catalog.Stranded(r) })
+		e.config.Group.Look(func(r kv.Reader) { stranded = e.config.Catalog.Retrials.Stranded(r) })
 		rest, idle := searchRest+wait.Times(searchFactor, began, maxTick), maxTick
 		if len(stranded) > 0 {
 			e.config.Log.Warn("undeleting snapshots that a policy expired for successors which are now lost", "snapshots", len(stranded), "first", stranded[0].Short())

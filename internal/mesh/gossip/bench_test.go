@@ -28,7 +28,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		return consensus.Command[int, int]{Kind: "commits", Apply: func(tx kv.Tx, at consensus.Position, first *int) (*int, error) {
 			for i := range batch {
 				s := record.Snapshot{Host: fmt.Sprint("host-", *first+i), Dataset: "default", Files: at, Paths: [][]byte{[]byte("/srv")}}
-				if _, err := c.Commit(tx, s); err != nil {
+				if _, err := c.Listings.Commit(tx, s); err != nil {
 					return nil, err
 				}
 			}
@@ -99,7 +99,7 @@ func BenchmarkRebuild(b *testing.B) {
 	sites.Wait()
 	first, late := m.Sites[0], m.Sites[3]
 	records := func() (n int64) {
-		first.View(func(r kv.Reader) { n = first.Catalog.Counts(r).Records })
+		first.View(func(r kv.Reader) { n = first.Catalog.Snapshots.Counts(r).Records })
 		return n
 	}
 	m.Spread(late.Commit("last", time.Now()))

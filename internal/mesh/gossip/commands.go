@@ -65,33 +65,33 @@ func ReceiveCommand(kind string, receive func(kv.Tx, ledger.Batch) error) consen
 
 func newCommands(c *catalog.Catalog) commands {
 	return commands{
-		receive: ReceiveCommand("catalog.receive.2", c.Receive),
+		receive: ReceiveCommand("catalog.receive.2", c.Log.Receive),
 		start: consensus.Change("catalog.start", func(tx kv.Tx, b *rebuild.Beginning) error {
-			rebuild.Start(c.Mesh, c, tx, *b)
+			rebuild.Start(c.Mesh, c.Log, tx, *b)
 			return nil
 		}),
 		learn: consensus.Change("catalog.learn", func(tx kv.Tx, s *rebuild.Summary) error {
-			rebuild.Learn(c, tx, s)
+			rebuild.Learn(c.Log, tx, s)
 			return nil
 		}),
 		alone: consensus.Change("catalog.alone.2", func(tx kv.Tx, _ *rpc.Empty) error {
-			rebuild.GoOnAlone(c, tx)
+			rebuild.GoOnAlone(c.Log, tx)
 			return nil
 		}),
 		endRebuild: consensus.Change("catalog.end-rebuild", func(tx kv.Tx, _ *rpc.Empty) error {
-			c.EndRebuild(tx)
+			c.Log.EndRebuild(tx)
 			return nil
 		}),
 		succeed: consensus.Command[machines.Succession, rpc.Empty]{
 			Kind: "catalog.succeed",
 			Apply: func(tx kv.Tx, at consensus.Position, s *machines.Succession) (*rpc.Empty, error) {
-				c.Succeed(tx, s, at)
+				c.Log.Succeed(tx, s, at)
 				return &rpc.Empty{}, nil
 			},
 		},
-		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *settings.Assignment) error { return settings.Assign(c, tx, *a) }),
+		assign: consensus.Change("catalog.assign", func(tx kv.Tx, a *settings.Assignment) error { return settings.Assign(c.Log, tx, *a) }),
 		set: consensus.Change("catalog.set", func(tx kv.Tx, s *record.Setting) error {
-			return settings.Set(c, tx, s.Topic, s.Key, s.Value)
+			return settings.Set(c.Log, tx, s.Topic, s.Key, s.Value)
 		}),
 	}
 }

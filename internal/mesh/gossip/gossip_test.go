@@ -56,7 +56,7 @@ func testBothSidesOfAPartitionAreKept(t *testing.T) {
 	m.Spread(left, right)
 	for _, s := range m.Sites {
 		s.View(func(r kv.Reader) {
-			if heads := s.Catalog.Heads(r, "web", "default"); len(heads) != 2 {
+			if heads := s.Catalog.Snapshots.Heads(r, "web", "default"); len(heads) != 2 {
 				t.Errorf("site %s has %d heads, want two siblings", s.Catalog.Site, len(heads))
 			}
 		})

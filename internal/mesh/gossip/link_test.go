@@ -16,9 +16,9 @@ import (
 
 func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
 	c, state := catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), kv.NewMemory()
-	c.OpenLog(state, [16]byte{1})
+	c.Log.Open(state, [16]byte{1})
 	for i := range 2 * farBehind {
-		if err := settings.Set(c, state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
+		if err := settings.Set(c.Log, state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
 			t.Fatal(err)
 		}
 	}

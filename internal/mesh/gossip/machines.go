@@ -53,7 +53,7 @@ func (g *Gossip) offerLeftovers(ctx context.Context) {
 	for g.config.Group.Rest(ctx, leftoverRest) {
 		began := time.Now()
 		inContact := CountedOn(g.Contacts())
-		leftovers := func(r kv.Reader) *machines.Succession { return g.config.Catalog.Leftovers(r, inContact) }
+		leftovers := func(r kv.Reader) *machines.Succession { return g.config.Catalog.Log.Leftovers(r, inContact) }
 		if err := g.record(ctx, leftovers); err != nil && ctx.Err() == nil {
 			g.config.Log.Warn("cannot offer these machines' snapshots yet", "error", err)
 		}

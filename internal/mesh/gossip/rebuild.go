@@ -17,7 +17,7 @@ func (g *Gossip) endRebuilds(ctx context.Context) {
 	for patience := dialTimeout; ; {
 		changed, began := g.config.Group.Changed(), time.Now()
 		var fetched, eventful bool
-		g.config.Group.Look(func(r kv.Reader) { fetched, eventful = c.Fetched(r), c.LastPending(r) > 0 })
+		g.config.Group.Look(func(r kv.Reader) { fetched, eventful = c.Snapshots.Fetched(r), c.Snapshots.LastPending(r) > 0 })
 		switch {
 		case !fetched:
 		case eventful && !g.hasNewestRecords(ctx, patience):

@@ -52,7 +52,7 @@ func (r *Replicator) refreshCandidates() (all []baseCandidate, sources map[chunk
 			return
 		}
 		l.all, l.sources = nil, map[chunk.Name]bool{}
-		for _, e := range r.Catalog.Heads(state, "", "") {
+		for _, e := range r.Catalog.Snapshots.Heads(state, "", "") {
 			if s := &e.Snapshot; s.Bytes >= minCandidateBytes {
 				l.all = append(l.all, baseCandidate{s.Root, s.SourcesHash(), s.Bytes})
 				l.sources[s.SourcesHash()] = true

@@ -128,15 +128,15 @@ func (c *check) run(ctx context.Context) (schedule.Result, error) {
 func (c *check) keepBases() {
 	if c.Resume.Skip > 0 {
 		c.Group.Look(func(r kv.Reader) {
-			c.view.base, _ = c.Catalog.Lookup(r, c.Resume.Base)
-			c.view.beside, _ = c.Catalog.Lookup(r, c.Resume.Beside)
+			c.view.base, _ = c.Catalog.Snapshots.Lookup(r, c.Resume.Base)
+			c.view.beside, _ = c.Catalog.Snapshots.Lookup(r, c.Resume.Beside)
 		})
 	}
 }
 
 func (c *check) lacking(found *settleResult) schedule.Result {
 	var now catalog.Entry // A check can take long.
-	c.Group.Look(func(r kv.Reader) { now, _ = c.Catalog.Lookup(r, c.ID) })
+	c.Group.Look(func(r kv.Reader) { now, _ = c.Catalog.Snapshots.Lookup(r, c.ID) })
 	result := schedule.Result{Outcome: schedule.Lacking, Holders: now.Holders, Wants: scheduled(found.Wants, c.Resume.Skip)}
 	if !found.Absent.IsZero() {
 		result.Plan = new(c.view.planOf(found.Absent))

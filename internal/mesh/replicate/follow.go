@@ -54,7 +54,7 @@ func (d *director) followPending() {
 func (d *director) pendingAfter(seq uint64, withCosts bool) (pending []schedule.Snapshot, last uint64) {
 	last = seq
 	d.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for e := range d.Catalog.Pending(r, seq) {
+		for e := range d.Catalog.Snapshots.Pending(r, seq) {
 			last, pending = e.Seq, append(pending, toFetch(&e))
 			if withCosts {
 				d.addCost(r, &e, &pending[len(pending)-1])
@@ -75,10 +75,10 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 
 // addCost fills in what only the estimate of the night's end needs.
 func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) {
-	cost := d.Catalog.CostOf(r, e)
+	cost := catalog.CostOf(r, e)
 	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
 	s.Unbounded = rebuild.IsUnderWay(r) || slices.ContainsFunc(s.Parents, func(id record.ID) bool {
-		parent, _ := d.Catalog.Lookup(r, id)
+		parent, _ := d.Catalog.Snapshots.Lookup(r, id)
 		return !parent.Listed && !wanted(&parent)
 	})
 }
@@ -108,7 +108,7 @@ func (d *director) followTrash() {
 	d.followCatalog(func() {
 		var lost []schedule.Snapshot
 		d.Group.View(func(r kv.Reader, _ consensus.Position) {
-			for e := range d.Catalog.LostFromTrash(r) {
+			for e := range d.Catalog.Trash.Lost(r) {
 				lost = append(lost, toFetch(&e))
 				d.addCost(r, &e, &lost[len(lost)-1])
 			}
@@ -174,7 +174,7 @@ func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot) {
 // keptSince returns a dataset's unexpired snapshots, newest first, back to the earliest of some.
 func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[record.ID]*schedule.Snapshot) (kept []catalog.Entry) {
 	left := len(some)
-	for e := range d.Catalog.Dataset(r, dataset.Host, dataset.Name) {
+	for e := range d.Catalog.Snapshots.Dataset(r, dataset.Host, dataset.Name) {
 		if some[e.ID] != nil {
 			left--
 		}
@@ -225,7 +225,7 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 	holders, unwanted, listed := make([][]string, len(transfers)), make([]bool, len(transfers)), make([]bool, len(transfers))
 	d.Group.Look(func(r kv.Reader) {
 		for i, t := range transfers {
-			e, _ := d.Catalog.Lookup(r, t.ID)
+			e, _ := d.Catalog.Snapshots.Lookup(r, t.ID)
 			holders[i], unwanted[i], listed[i] = e.Holders, !wanted(&e), e.Listed
 		}
 	})

@@ -31,10 +31,10 @@ type loan struct {
 // It leaves out those that a takes over: an earlier try at its snapshot, and any that the same snapshot repays.
 func (d *director) openLoans(ctx context.Context, a applicant) (open []loan, now time.Duration, err error) {
 	err = d.Group.Read(ctx, func(r kv.Reader) error {
-		now = d.Catalog.Elapsed(r)
+		now = d.Catalog.Trash.Elapsed(r)
 		open = slices.DeleteFunc(d.loans(r), func(l loan) bool {
-			to, _ := d.Catalog.Lookup(r, l.To)
-			old, known := d.Catalog.Lookup(r, l.RepaidBy)
+			to, _ := d.Catalog.Snapshots.Lookup(r, l.To)
+			old, known := d.Catalog.Snapshots.Lookup(r, l.RepaidBy)
 			return !known || !old.Expired && (old.Held || !old.LockedUntil.IsZero() || now-l.At > loanTerm) || !to.Listed && l.To == a.id || l.RepaidBy == a.replaces.ID
 		})
 		return nil

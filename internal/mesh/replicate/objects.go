@@ -35,7 +35,7 @@ type alignedExtent struct {
 func (r *Replicator) newObjectBases(ctx context.Context, o *settleOrder) *objectBases {
 	b := &objectBases{ctx: ctx, nodes: r.Store.Lenient.Nodes(), end: func() {}}
 	if o.Bucket {
-		r.Group.Look(func(state kv.Reader) { b.root, _ = r.Catalog.Tree(state, o.Base) })
+		r.Group.Look(func(state kv.Reader) { b.root, _ = r.Catalog.Snapshots.Tree(state, o.Base) })
 	}
 	return b
 }

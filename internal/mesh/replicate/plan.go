@@ -192,7 +192,7 @@ func (r *Replicator) errIncomplete() error {
 // The other site may be reading old records, and ask for one that is long gone.
 func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
 	var e catalog.Entry
-	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Lookup(state, id) })
+	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Snapshots.Lookup(state, id) })
 	if e.Listed {
 		_ = r.Store.Table.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
 	}

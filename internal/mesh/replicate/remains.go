@@ -69,8 +69,8 @@ func (d *director) followRemains() {
 // remainsOf returns the sites in reach that keep the remains of a snapshot, if this site does too.
 func (d *director) remainsOf(id record.ID) (e catalog.Entry, sites []string) {
 	d.Group.Look(func(r kv.Reader) {
-		if d.Catalog.KeepsRemains(r, id) {
-			e, _ = d.Catalog.Lookup(r, id)
+		if d.Catalog.Snapshots.KeepsRemains(r, id) {
+			e, _ = d.Catalog.Snapshots.Lookup(r, id)
 		}
 	})
 	return e, slices.DeleteFunc(slices.Clone(e.Damaged), func(site string) bool {

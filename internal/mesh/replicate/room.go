@@ -119,8 +119,8 @@ func (d *director) reopen() {
 func (d *director) applicants(space store.Space) (all []applicant) {
 	d.Group.Look(func(r kv.Reader) {
 		whole := rebuild.StatusOf(d.Catalog.Mesh, r).Stage == rebuild.Fetching && d.addedByPending(r).all <= space.Free
-		for e := range d.Catalog.Pending(r, 0) {
-			if !e.Lost() && (whole || d.Catalog.KeepsRemains(r, e.ID)) {
+		for e := range d.Catalog.Snapshots.Pending(r, 0) {
+			if !e.Lost() && (whole || d.Catalog.Snapshots.KeepsRemains(r, e.ID)) {
 				all = append(all, applicant{id: e.ID, entitled: true})
 			}
 		}
@@ -148,14 +148,14 @@ type arrears struct {
 // addedByPending returns what the snapshots that the site lacks have added to the sites that took them.
 func (d *director) addedByPending(r kv.Reader) arrears {
 	holders, hosts := map[record.ID][]string{}, map[string]bool{}
-	for e := range d.Catalog.Pending(r, 0) {
+	for e := range d.Catalog.Snapshots.Pending(r, 0) {
 		if !e.Lost() {
 			holders[e.ID], hosts[e.Snapshot.Host] = e.Sites, true
 		}
 	}
 	added := arrears{at: map[string]uint64{}}
 	for host := range hosts {
-		for cost := range d.Catalog.Costs(r, host) {
+		for cost := range catalog.Costs(r, host) {
 			sites, pending := holders[cost.Snapshot]
 			if pending {
 				added.all += cost.Bytes

@@ -145,7 +145,7 @@ func (d *director) usersOf(ctx context.Context, names []chunk.Name) (hosts []str
 	}
 	d.Group.Look(func(r kv.Reader) {
 		uses := packtable.UsersOf(r, maps.Keys(packs))
-		for name := range d.Catalog.Datasets(r, catalog.DatasetName{}) {
+		for name := range d.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
 			if uses(packtable.HostOf(name.Host)) {
 				hosts = append(hosts, name.Host)
 			}
@@ -157,7 +157,7 @@ func (d *director) usersOf(ctx context.Context, names []chunk.Name) (hosts []str
 // staying returns the snapshots of a host that the site would have after its replacements.
 func (d *director) staying(host string, o *outlook) (all []catalog.Entry) {
 	d.Group.Look(func(r kv.Reader) {
-		for e := range d.Catalog.Dataset(r, host, "") {
+		for e := range d.Catalog.Snapshots.Dataset(r, host, "") {
 			if o.stays(&e) {
 				all = append(all, e)
 			}

@@ -32,7 +32,7 @@ type view struct {
 // look returns the view of a snapshot. After each failure it turns to another holder, and then to other nodes.
 // It passes over holders whose links have stalled.
 func (d *director) look(id record.ID, failures int) (v view) {
-	d.Group.Look(func(r kv.Reader) { v.Entry, _ = d.Catalog.Lookup(r, id) })
+	d.Group.Look(func(r kv.Reader) { v.Entry, _ = d.Catalog.Snapshots.Lookup(r, id) })
 	for _, site := range v.Holders {
 		if p := d.Peers.get(site); p != nil && p.Reachable() {
 			v.holders = append(v.holders, p)
@@ -61,10 +61,10 @@ func (d *director) chooseBases(v *view) {
 		if v.base, v.beside = d.sharedSeal(r, v), (catalog.Entry{}); v.base.Listed {
 			return
 		}
-		older, newer := d.Catalog.Neighbours(r, &v.Entry)
+		older, newer := d.Catalog.Snapshots.Neighbours(r, &v.Entry)
 		v.base, v.beside = v.nearest(newer), catalog.Entry{}
 		for _, id := range v.Snapshot.Parents {
-			if e, _ := d.Catalog.Lookup(r, id); v.suits(&e) && e.Snapshot.Order > v.beside.Snapshot.Order {
+			if e, _ := d.Catalog.Snapshots.Lookup(r, id); v.suits(&e) && e.Snapshot.Order > v.beside.Snapshot.Order {
 				v.beside = e
 			}
 		}
@@ -83,7 +83,7 @@ func (d *director) chooseBases(v *view) {
 func (d *director) sharedSeal(r kv.Reader, v *view) catalog.Entry {
 	if bucket, ok := record.BucketOf(v.Snapshot.Dataset); ok {
 		seen := 0
-		for e := range d.Catalog.SealsAt(r, v.Snapshot.Host, bucket, d.site) {
+		for e := range d.Catalog.Buckets.SealsAt(r, v.Snapshot.Host, bucket, d.site) {
 			if v.shares(&e) {
 				return e
 			}

@@ -44,7 +44,7 @@ func TestSitesThatThinApartLeaveNoGapInTheFloor(t *testing.T) {
 	m.expectKept(0)
 	for _, s := range m.Sites {
 		s.Eventually("the trash is empty, and one of the two is listed", func() (empty bool) {
-			s.View(func(r kv.Reader) { empty = s.Catalog.Counts(r).Trashed == 0 })
+			s.View(func(r kv.Reader) { empty = s.Catalog.Snapshots.Counts(r).Trashed == 0 })
 			return empty && (lists(s, sunday) || lists(s, friday))
 		})
 	}

@@ -50,11 +50,11 @@ func (p *progress) advance(c *catalog.Catalog, r kv.Reader) datasets {
 	names, all, mark := catalog.DatasetChanges.Since(r, p.datasets)
 	p.version, p.datasets = ledger.Version(r), mark
 	if policies, members := policyChanges.Moved(r, &p.policies), catalog.MemberChanges.Moved(r, &p.members); all || policies || members {
-		return c.Datasets
+		return c.Snapshots.Datasets
 	}
 	from, full := p.rotated, len(names)+rotation
 	p.rotated = catalog.DatasetName{}
-	for name := range c.Datasets(r, from) {
+	for name := range c.Snapshots.Datasets(r, from) {
 		if names = append(names, name); len(names) == full {
 			p.rotated = name
 			break

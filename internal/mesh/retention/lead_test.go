@@ -17,9 +17,9 @@ import (
 func TestTheLeaderJudgesWhatHasChangedAndTheRestInRotation(t *testing.T) {
 	const hosts = 4*rotation + 1
 	c, state := catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), followtest.New()
-	c.OpenLog(state, [16]byte{1})
+	c.Log.Open(state, [16]byte{1})
 	backUp := func(host string) {
-		if _, err := c.Commit(state, record.Snapshot{Host: host, Dataset: "default", Key: record.NewKey()}); err != nil {
+		if _, err := c.Listings.Commit(state, record.Snapshot{Host: host, Dataset: "default", Key: record.NewKey()}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -47,7 +47,7 @@ func TestTheLeaderJudgesWhatHasChangedAndTheRestInRotation(t *testing.T) {
 		t.Errorf("the rotation has reached %d of %d datasets", len(judged), hosts)
 	}
 
-	if err := settings.Set(c, state, policyTopic, "all", []byte("{}")); err != nil {
+	if err := settings.Set(c.Log, state, policyTopic, "all", []byte("{}")); err != nil {
 		t.Fatal(err)
 	}
 	if names := turn(); len(names) != hosts {

@@ -32,7 +32,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 		if t.mayApply(r) != nil {
 			return nil
 		}
-		for e := range c.Pending(r, 0) {
+		for e := range c.Snapshots.Pending(r, 0) {
 			lacking[catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}] = true
 		}
 		p, err = t.planner(r, &api.PlanRequest{}, now)
@@ -51,7 +51,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 		var entries []catalog.Entry
 		var added map[record.ID]uint64
 		t.config.Group.Look(func(r kv.Reader) {
-			entries, added = slices.Collect(c.Dataset(r, name.Host, name.Dataset)), addedBy(c, r, name.Host)
+			entries, added = slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)), addedBy(c, r, name.Host)
 		})
 		for _, series := range p.byJob(entries) {
 			all = append(all, p.replacements(covering, series, added)...)

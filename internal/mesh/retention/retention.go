@@ -72,7 +72,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 }
 
 func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, rpc.Empty] {
-	return consensus.Change("catalog.displace.2", func(tx kv.Tx, t *catalog.Thinning) error { return c.Thin(tx, *t) })
+	return consensus.Change("catalog.displace.2", func(tx kv.Tx, t *catalog.Thinning) error { return c.Lives.Thin(tx, *t) })
 }
 
 // page is about how many snapshots are judged under one view of the state.
@@ -91,7 +91,7 @@ func (t *Retention) afterVerdicts(handle planHandler) planHandler {
 }
 
 func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	resp, _, err := t.plan(ctx, req, t.config.Catalog.Datasets, true)
+	resp, _, err := t.plan(ctx, req, t.config.Catalog.Snapshots.Datasets, true)
 	return resp, err
 }
 
@@ -99,7 +99,7 @@ func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanR
 	if req.With != nil || req.Without != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "only the policies that have been set can be applied")
 	}
-	return t.applyTo(ctx, req, t.config.Catalog.Datasets)
+	return t.applyTo(ctx, req, t.config.Catalog.Snapshots.Datasets)
 }
 
 func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
@@ -159,7 +159,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			if len(covering) == 0 || req.Dataset != "" && name.Dataset != req.Dataset {
 				continue
 			}
-			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Dataset(r, name.Host, name.Dataset)))...)
+			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)))...)
 			for _, d := range p.decisions(jobs) {
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)
 			}

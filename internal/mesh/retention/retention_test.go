@@ -99,7 +99,10 @@ func TestAPolicySetAtOneSiteThinsTheDatasetAtAll(t *testing.T) {
 		return err == nil && len(plan.Verdicts) > 0
 	})
 	b.Eventually("site b has freed three snapshots and no more", func() (done bool) {
-		b.View(func(r kv.Reader) { counts := b.Catalog.Counts(r); done = counts.Visible == 4 && counts.Trashed == 0 })
+		b.View(func(r kv.Reader) {
+			counts := b.Catalog.Snapshots.Counts(r)
+			done = counts.Visible == 4 && counts.Trashed == 0
+		})
 		return done
 	})
 	for i, id := range line {

@@ -19,7 +19,7 @@ import (
 const doubtPause, failurePause = 250 * time.Millisecond, 15 * time.Second
 
 func resolveCommand(c *catalog.Catalog) consensus.Command[catalog.Retrial, rpc.Empty] {
-	return consensus.Change("catalog.resolve", func(tx kv.Tx, retrial *catalog.Retrial) error { return c.Resolve(tx, *retrial) })
+	return consensus.Change("catalog.resolve", func(tx kv.Tx, retrial *catalog.Retrial) error { return c.Retrials.Resolve(tx, *retrial) })
 }
 
 // resolveDoubts judges again the expiries that the catalog doubts, until ctx ends.
@@ -28,7 +28,7 @@ func (t *Retention) resolveDoubts(ctx context.Context) {
 	for {
 		changed, due := t.config.Group.Changed(), false
 		t.config.Group.Look(func(r kv.Reader) {
-			due = len(c.Doubts(r)) > 0 && t.mayApply(r) == nil && c.Mesh.MaySpeak(r) == nil
+			due = len(c.Retrials.Doubts(r)) > 0 && t.mayApply(r) == nil && c.Mesh.MaySpeak(r) == nil
 		})
 		pause, idle := doubtPause, time.Minute
 		if due {
@@ -50,7 +50,7 @@ func (t *Retention) retry(ctx context.Context) error {
 	err := t.withPlanner(ctx, &api.PlanRequest{}, func(r kv.Reader, p *planner) {
 		c := t.config.Catalog
 		retrial = catalog.Retrial{Version: ledger.Version(r)}
-		for _, name := range c.Doubts(r) {
+		for _, name := range c.Retrials.Doubts(r) {
 			p.rejudge(c, r, name, &retrial)
 			if len(retrial.Kept)+len(retrial.Upheld) >= page {
 				break
@@ -70,11 +70,11 @@ func (t *Retention) retry(ctx context.Context) error {
 
 // rejudge adds to a retrial what becomes of a dataset's snapshots that are in doubt, had they not expired.
 func (p *planner) rejudge(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName, retrial *catalog.Retrial) {
-	entries := slices.Collect(c.Dataset(r, name.Host, name.Dataset))
+	entries := slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset))
 	var doubted []record.ID
 	for i := range entries {
 		switch e := &entries[i]; {
-		case !c.InDoubt(r, e.ID):
+		case !c.Retrials.InDoubt(r, e.ID):
 		case e.Expired:
 			e.Expired, doubted = false, append(doubted, e.ID)
 		default: // It is back already.
@@ -88,7 +88,7 @@ func (p *planner) rejudge(c *catalog.Catalog, r kv.Reader, name catalog.DatasetN
 		}
 	}
 	for _, id := range slices.Backward(doubted) { // Ancestors go first, for a site that has freed them all and must link them again.
-		if expires[id] && c.HasSuccessor(r, id) {
+		if expires[id] && c.Retrials.HasSuccessor(r, id) {
 			retrial.Upheld = append(retrial.Upheld, id)
 		} else {
 			retrial.Kept = append(retrial.Kept, id)

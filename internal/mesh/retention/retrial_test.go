@@ -71,7 +71,7 @@ func (m *apart) retireB() {
 		return err == nil
 	})
 	m.a.Eventually("site a has freed its trash", func() (freed bool) {
-		m.a.View(func(r kv.Reader) { freed = m.a.Catalog.Counts(r).Trashed == 0 })
+		m.a.View(func(r kv.Reader) { freed = m.a.Catalog.Snapshots.Counts(r).Trashed == 0 })
 		return freed
 	})
 }

@@ -67,7 +67,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Elapsed(r)}
+	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)
 		if err != nil {
@@ -115,13 +115,13 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	c := t.config.Catalog
 	hosts, datasets, tags := slices.Concat(p.Hosts, p.ExceptHosts), slices.Clone(p.Datasets), slices.Clone(p.Tags)
 	hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return pattern == "*" })
-	for name := range c.Datasets(r, catalog.DatasetName{}) {
+	for name := range c.Snapshots.Datasets(r, catalog.DatasetName{}) {
 		hosts = slices.DeleteFunc(hosts, func(pattern string) bool { return glob.Match(pattern, name.Host) })
 		if !p.Covers(name.Host, name.Dataset) {
 			continue
 		}
 		datasets = slices.DeleteFunc(datasets, func(pattern string) bool { return glob.Match(pattern, name.Dataset) })
-		for e := range c.Dataset(r, name.Host, name.Dataset) {
+		for e := range c.Snapshots.Dataset(r, name.Host, name.Dataset) {
 			if tags = slices.DeleteFunc(tags, func(list []string) bool { return hasAll(e.Snapshot.Tags, list) }); len(tags) == 0 {
 				break
 			}

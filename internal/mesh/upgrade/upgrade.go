@@ -28,11 +28,11 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 }
 
 func announce(c *catalog.Catalog) consensus.Command[rpc.Empty, rpc.Empty] {
-	return consensus.Change("upgrade.announce", func(tx kv.Tx, _ *rpc.Empty) error { return formats.Announce(c, tx, c.Site) })
+	return consensus.Change("upgrade.announce", func(tx kv.Tx, _ *rpc.Empty) error { return formats.Announce(c.Log, tx, c.Site) })
 }
 
 func use(c *catalog.Catalog) consensus.Command[version.Format, rpc.Empty] {
-	return consensus.Change("upgrade.use", func(tx kv.Tx, format *version.Format) error { return formats.Use(c, tx, *format) })
+	return consensus.Change("upgrade.use", func(tx kv.Tx, format *version.Format) error { return formats.Use(c.Log, tx, *format) })
 }
 
 // Progress is how far the mesh has come, as one site knows it.

@@ -32,8 +32,8 @@ import (
 
 // WithRules adds to a Raft group's configuration what the parts need of it.
 func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
-	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.OpenLog(tx, nonce) }
-	cfg.OnNewLeader = cat.ContinueLog
+	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { cat.Log.Open(tx, nonce) }
+	cfg.OnNewLeader = cat.Log.Continue
 	cfg.Commands = slices.Concat(
 		cfg.Commands,
 		store.Commands(),
@@ -45,7 +45,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		migrate.Commands(cat),
 		expiry.Commands(cat),
 		retention.Commands(cat),
-		usage.Commands(cat),
+		usage.Commands(cat.Log),
 		buckets.Commands(cat),
 		across.Commands(cat),
 	)

@@ -56,7 +56,7 @@ func (c *console) find(ctx context.Context, v *visit) (p place, err error) {
 }
 
 func (c *console) listed(id record.ID) (e catalog.Entry, err error) {
-	c.Group.Look(func(r kv.Reader) { e, _ = c.Catalog.Lookup(r, id) })
+	c.Group.Look(func(r kv.Reader) { e, _ = c.Catalog.Snapshots.Lookup(r, id) })
 	if !e.Visible() {
 		return e, rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", c.Catalog.Site, id.Short())
 	}

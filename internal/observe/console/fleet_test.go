@@ -27,10 +27,10 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now().AddDate(0, 0, *first/12_000-*nights+1), Key: record.NewKey(),
 				Paths: [][]byte{[]byte("/etc"), []byte("/srv")}, Files: 100_000, Bytes: 1 << 37,
 			}
-			for _, head := range cat.Heads(tx, s.Host, s.Dataset) {
+			for _, head := range cat.Snapshots.Heads(tx, s.Host, s.Dataset) {
 				s.Parents = append(s.Parents, head.ID)
 			}
-			id, err := cat.CommitAdding(tx, s, record.Added{Stored: 1 << 28})
+			id, err := cat.Listings.CommitAdding(tx, s, record.Added{Stored: 1 << 28})
 			if err != nil {
 				return err
 			}
@@ -38,7 +38,7 @@ func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 			if i%50 == 0 {
 				verdict.Flaws = record.Shrunken
 			}
-			cat.Judge(tx, record.Judgement{ID: id, Verdict: verdict})
+			cat.Listings.Judge(tx, record.Judgement{ID: id, Verdict: verdict})
 		}
 		return nil
 	})
@@ -81,7 +81,7 @@ func BenchmarkFleet(b *testing.B) {
 	run("every snapshot read once", func() {
 		site.View(func(r kv.Reader) {
 			n := 0
-			for range site.Catalog.Roots(r) {
+			for range site.Catalog.Snapshots.Roots(r) {
 				n++
 			}
 			if n != *nights*12_000 {

@@ -93,12 +93,12 @@ func (c *console) dataset(v *visit) error {
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
 		p.Failure = failures.Book{Catalog: c.Catalog}.Standing(r, p.DatasetName)
-		for _, head := range c.Catalog.Heads(r, p.Host, p.Dataset) {
-			if len(c.Catalog.Siblings(r, &head)) > 0 {
+		for _, head := range c.Catalog.Snapshots.Heads(r, p.Host, p.Dataset) {
+			if len(c.Catalog.Snapshots.Siblings(r, &head)) > 0 {
 				p.Heads = append(p.Heads, head)
 			}
 		}
-		for e := range c.Catalog.Dataset(r, p.Host, p.Dataset) {
+		for e := range c.Catalog.Snapshots.Dataset(r, p.Host, p.Dataset) {
 			row := lines.place(e.ID, e.Ancestors)
 			if p.shows(known) {
 				p.Rows = append(p.Rows, historyRow{&e, row})

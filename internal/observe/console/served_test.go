@@ -41,7 +41,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 		Loopback: true,
 		Sites:    sites, Nodes: 1,
 		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat), extra(cat)})
+			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat.Log), extra(cat)})
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter, log := &status.Reporter{Site: s.Catalog.Site, Group: n.Group}, slog.New(slog.DiscardHandler)
@@ -53,7 +53,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 				m.morning = morning
 			}
 			if _, err := Serve(Config{
-				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, n.Creds.Sealer(), log),
+				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, n.Creds.Sealer(), func(context.Context) error { return nil }, log),
 				Check: access.New(n.Group, access.Register{Catalog: s.Catalog}, n.Creds, n.Mux).Check, Mux: n.Mux, Dir: tb.TempDir(), Log: log,
 			}); err != nil {
 				tb.Error(err)
@@ -97,7 +97,7 @@ func (m *served) signIn() (get func(page string) string) {
 // runFor moves on the site's count of time, which no setting of the clock does.
 func runFor(cat *catalog.Catalog) consensus.Command[time.Duration, rpc.Empty] {
 	return consensus.Change("test.run", func(tx kv.Tx, d *time.Duration) error {
-		cat.Tick(tx, cat.Elapsed(tx)+*d)
+		cat.Trash.Tick(tx, cat.Trash.Elapsed(tx)+*d)
 		return nil
 	})
 }

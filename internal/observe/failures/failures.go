@@ -130,10 +130,10 @@ type Report struct {
 // spent counts a host's reports in one hour of the site's running time.
 type spent struct{ Hour, Reports int64 }
 
-func (b Book) prefix(host string) string { return host + "/" + b.Catalog.Site + "/" }
+func keyPrefix(host, site string) string { return host + "/" + site + "/" }
 
 func (b Book) spent(r kv.Reader, host string) spent {
-	hour := int64(b.Catalog.Elapsed(r) / time.Hour)
+	hour := int64(b.Catalog.Trash.Elapsed(r) / time.Hour)
 	if s, _ := kv.Load[spent](r, []byte(spentPrefix+host)); s.Hour == hour {
 		return s
 	}
@@ -146,7 +146,7 @@ func (b Book) datasets(r kv.Reader, host, dataset string) iter.Seq[string] {
 		return slices.Values([]string{dataset})
 	}
 	return func(yield func(string) bool) {
-		for name := range b.Catalog.Datasets(r, catalog.DatasetName{Host: host}) {
+		for name := range b.Catalog.Snapshots.Datasets(r, catalog.DatasetName{Host: host}) {
 			if name.Host != host || !name.OfBucket() && !yield(name.Dataset) {
 				return
 			}
@@ -156,7 +156,7 @@ func (b Book) datasets(r kv.Reader, host, dataset string) iter.Seq[string] {
 
 func (b Book) lastOrder(r kv.Reader, host, dataset string) (last uint64) {
 	for dataset := range b.datasets(r, host, dataset) {
-		for e := range b.Catalog.Dataset(r, host, dataset) {
+		for e := range b.Catalog.Snapshots.Dataset(r, host, dataset) {
 			last = max(last, e.Snapshot.Order)
 			break
 		}
@@ -168,7 +168,7 @@ func (b Book) lastOrder(r kv.Reader, host, dataset string) (last uint64) {
 func (b Book) stands(r kv.Reader, host string, f Record) bool {
 	return f.Stands(func(yield func(Success) bool) {
 		for dataset := range b.datasets(r, host, f.Dataset) {
-			for e := range b.Catalog.Dataset(r, host, dataset) {
+			for e := range b.Catalog.Snapshots.Dataset(r, host, dataset) {
 				if e.Snapshot.Order <= f.After {
 					break
 				}
@@ -192,7 +192,7 @@ func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
 
 // keyFor returns the key that a report should get, or "" if it only repeats one of the last hour.
 func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
-	own := under(r, b.prefix(report.Host))
+	own := under(r, keyPrefix(report.Host, b.Catalog.Site))
 	sameJob := func(f Record) bool {
 		return f.Dataset == report.Dataset && f.Job == report.Job && f.Recipe == report.Recipe
 	}
@@ -207,7 +207,7 @@ func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
 		return "", rpc.Errorf(rpc.Invalid, "host %s has reported %d failures within an hour, which is the limit", report.Host, reportsPerHour)
 	}
 	for slot := 0; slot < slots && key == ""; slot++ {
-		if free := b.prefix(report.Host) + strconv.Itoa(slot); !slices.ContainsFunc(own, func(f Record) bool { return f.key == free }) {
+		if free := keyPrefix(report.Host, b.Catalog.Site) + strconv.Itoa(slot); !slices.ContainsFunc(own, func(f Record) bool { return f.key == free }) {
 			key = free
 		}
 	}
@@ -233,35 +233,35 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	if report.Dataset != "" {
 		f.Job, f.Recipe, f.Until = report.Job, report.Recipe, report.Time.Add(report.LateAfter)
 	}
-	return settings.Set(b.Catalog, tx, topic, key, kv.Encode(&f))
+	return settings.Set(b.Catalog.Log, tx, topic, key, kv.Encode(&f))
 }
 
 // Tidy removes the failures of some hosts that no longer stand, which frees their keys.
 func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	for _, host := range *hosts {
-		b.keepOnly(tx, host, func(f Record) bool { return b.stands(tx, host, f) })
+		keepOnly(b.Catalog.Log, tx, host, func(f Record) bool { return b.stands(tx, host, f) })
 	}
 	return nil
 }
 
-// RemoveEndedBy removes the failures that a snapshot ends. It is the catalog's BeforeRelease.
-func (b Book) RemoveEndedBy(tx kv.Tx, s *record.Snapshot) {
+// RemoveEndedBy removes the failures that a snapshot ends. It is a catalog.BeforeRelease.
+func RemoveEndedBy(log *catalog.Log, tx kv.Tx, s *record.Snapshot) {
 	if s.OfBucket() {
 		return
 	}
-	b.keepOnly(tx, s.Host, func(f Record) bool {
+	keepOnly(log, tx, s.Host, func(f Record) bool {
 		return f.Dataset != "" && f.Dataset != s.Dataset || f.Stands(slices.Values([]Success{SuccessOf(s)}))
 	})
 }
 
-func (b Book) keepOnly(tx kv.Tx, host string, keep func(Record) bool) {
+func keepOnly(log *catalog.Log, tx kv.Tx, host string, keep func(Record) bool) {
 	for _, f := range under(tx, host+"/") {
 		switch { // Set refuses no key that is as short as these.
 		case keep(f):
-		case strings.HasPrefix(f.key, b.prefix(host)):
-			_ = settings.Set(b.Catalog, tx, topic, f.key, nil)
+		case strings.HasPrefix(f.key, keyPrefix(host, log.Site)):
+			_ = settings.Set(log, tx, topic, f.key, nil)
 		default:
-			_ = settings.Set(b.Catalog, tx, topic, f.key+"/"+b.Catalog.Site, f.sum[:])
+			_ = settings.Set(log, tx, topic, f.key+"/"+log.Site, f.sum[:])
 		}
 	}
 }

@@ -22,7 +22,7 @@ func TestPathsThatNoPolicyCanThinAreReported(t *testing.T) {
 		}
 	}
 	s.shows("dated[] many[] steady[]")
-	if err := settings.Set(s, s.tx, "policy", "all", []byte(`{"name":"all","hosts":["*"],"keep":{"last":3}}`)); err != nil {
+	if err := settings.Set(s.Log, s.tx, "policy", "all", []byte(`{"name":"all","hosts":["*"],"keep":{"last":3}}`)); err != nil {
 		t.Fatal(err)
 	}
 	s.shows("dated[piling_up] many[] steady[]")

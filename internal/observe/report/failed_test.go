@@ -47,7 +47,7 @@ func TestAFailureStandsUntilItsDatasetHasALaterSnapshot(t *testing.T) {
 	s.shows("db[failed] db[failed] db[]")
 	last = s.commitAfter(last, "db", "", 3*time.Hour) // The site's own clock has gone back.
 	s.shows("db[] db[]")
-	if err := s.Forget(s.tx, last); err != nil {
+	if err := s.Lives.Forget(s.tx, last); err != nil {
 		t.Fatal(err)
 	}
 	s.shows("db[] db[]")
@@ -100,10 +100,9 @@ func TestAnotherJobEndsAFailureOnlyOnceItsOwnWouldBeLate(t *testing.T) {
 
 func TestAFailureStaysEndedOnceItsJobsSuccessIsFreed(t *testing.T) {
 	s := newSite(t, "a")
-	s.BeforeRelease = failures.Book{Catalog: s.Catalog}.RemoveEndedBy
 	free := func(id record.ID) {
-		s.check(s.Forget(s.tx, id))
-		if s.Release(s.tx, s.Due(s.tx, 0), 0); s.Counts(s.tx).Trashed > 0 {
+		s.check(s.Lives.Forget(s.tx, id))
+		if s.Trash.Release(s.tx, s.Trash.Due(s.tx, 0), 0); s.Snapshots.Counts(s.tx).Trashed > 0 {
 			t.Fatal("the snapshot is not freed")
 		}
 	}
@@ -124,7 +123,6 @@ func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
 		t.Run(order, func(t *testing.T) {
 			s, gone := newSite(t, "a", "b"), newSite(t, "b", "a")
 			book := failures.Book{Catalog: s.Catalog}
-			s.BeforeRelease = book.RemoveEndedBy
 			for range 3 {
 				gone.hear(s)
 				s.hear(gone)
@@ -132,16 +130,16 @@ func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
 			gone.fail("db", "default", api.CauseOther, "mended")
 			gone.fail("db", "other", api.CauseOther, "never mended")
 			id := s.commit("db", 0, record.Snapshot{})
-			s.check(s.Forget(s.tx, id))
+			s.check(s.Lives.Forget(s.tx, id))
 			for step := range strings.FieldsSeq(order) {
 				map[string]func(){
 					"hear":    func() { s.hear(gone) },
-					"retire":  func() { s.check(s.Mesh.Retire(s, s.tx, "b")) },
-					"release": func() { s.Release(s.tx, s.Due(s.tx, 0), 0) },
+					"retire":  func() { s.check(s.Mesh.Retire(s.Log, s.tx, "b")) },
+					"release": func() { s.Trash.Release(s.tx, s.Trash.Due(s.tx, 0), 0) },
 					"tidy":    func() { s.check(book.Tidy(s.tx, new(s.kept.endedFailures(s.tx, morning)))) },
 				}[step]()
 			}
-			if s.Tidy(s.tx); s.Counts(s.tx).Trashed > 0 {
+			if s.Log.Tidy(s.tx); s.Snapshots.Counts(s.tx).Trashed > 0 {
 				t.Fatal("the snapshot is not freed")
 			}
 			if rows := s.shows("db[failed]").Datasets; rows[0].Dataset != "other" {
@@ -186,7 +184,7 @@ func TestAHostCannotFloodTheCatalogWithFailures(t *testing.T) {
 		t.Errorf("one failure that is repeated made %d records", added)
 	}
 	for hour := range 3 {
-		s.Tick(s.tx, time.Duration(hour)*time.Hour)
+		s.Trash.Tick(s.tx, time.Duration(hour)*time.Hour)
 		before = ledger.Version(s.tx)
 		for i := range 200 {
 			_ = s.report("flood", fmt.Sprint("d", hour, "-", i), api.CauseOther, "no") // The count below shows how many are refused.

@@ -137,13 +137,13 @@ func (f *figures) follow(r kv.Reader, now time.Time) {
 
 // update returns the hosts that are enrolled.
 func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool {
-	histories, unchanged, expected := f.cat.Histories(r), f.unchanged(r), loadExpectations(r)
+	histories, unchanged, expected := f.cat.Snapshots.Histories(r), f.unchanged(r), loadExpectations(r)
 	revised := !slices.Equal(expected, f.expected)
 	if revised {
 		leeway = 0
 	}
 	f.datasets.Update(r, leeway, follow.Source[catalog.DatasetName, *digest]{
-		Topic: catalog.DatasetChanges, All: f.cat.Datasets(r, catalog.DatasetName{}),
+		Topic: catalog.DatasetChanges, All: f.cat.Snapshots.Datasets(r, catalog.DatasetName{}),
 		Read: func(name catalog.DatasetName) (*digest, bool) {
 			if name.OfBucket() {
 				return nil, false

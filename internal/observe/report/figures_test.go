@@ -28,17 +28,17 @@ func (s *site) check(err error) {
 
 // backUp commits a snapshot that builds on its dataset's heads.
 func (s *site) backUp(snapshot record.Snapshot, added uint64) record.ID {
-	for _, head := range s.Heads(s.tx, snapshot.Host, snapshot.Dataset) {
+	for _, head := range s.Snapshots.Heads(s.tx, snapshot.Host, snapshot.Dataset) {
 		snapshot.Parents = append(snapshot.Parents, head.ID)
 	}
-	id, err := s.CommitAdding(s.tx, snapshot, record.Added{Stored: added})
+	id, err := s.Listings.CommitAdding(s.tx, snapshot, record.Added{Stored: added})
 	s.check(err)
 	return id
 }
 
 func (s *site) enroll(host, key string) {
 	credential := api.Credential{Role: trust.Host, Name: host, Key: trust.Fingerprint(key)}
-	s.check(settings.Set(s, s.tx, "access/1/credentials", "host/"+host+"/"+key, kv.Encode(credential)))
+	s.check(settings.Set(s.Log, s.tx, "access/1/credentials", "host/"+host+"/"+key, kv.Encode(credential)))
 }
 
 func (s *site) receiveAll(from *site) {
@@ -48,7 +48,7 @@ func (s *site) receiveAll(from *site) {
 		if batch.Steps == nil {
 			return
 		}
-		s.check(s.Receive(s.tx, batch))
+		s.check(s.Log.Receive(s.tx, batch))
 	}
 }
 
@@ -62,7 +62,7 @@ func (s *site) compareWithScan(when string, now time.Time, sites Conditions) []a
 		s.t.Fatalf("%s: the usage is\n%+v\nand a scan finds\n%+v", when, kept, scanned)
 	}
 	for _, row := range kept.Datasets {
-		if e, _ := s.Lookup(s.tx, row.Snapshot); !slices.Equal(row.Sites, e.Sites) {
+		if e, _ := s.Snapshots.Lookup(s.tx, row.Snapshot); !slices.Equal(row.Sites, e.Sites) {
 			s.t.Fatalf("%s: %+v is at %v", when, row, e.Sites)
 		}
 	}
@@ -74,12 +74,12 @@ func TestKeptFiguresEqualAFullScan(t *testing.T) {
 	for seed := range uint64(6) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), morning
 		a, b := newSite(t, "a", "b"), newSite(t, "b", "a")
-		a.check(settings.Set(a, a.tx, "policy", "all", []byte(`{"name":"all","hosts":["*"],"keep":{"last":3}}`)))
+		a.check(settings.Set(a.Log, a.tx, "policy", "all", []byte(`{"name":"all","hosts":["*"],"keep":{"last":3}}`)))
 		hours := func(from, to int) time.Duration { return time.Duration(from+random.IntN(to-from)) * time.Hour }
 		for step := range 400 {
 			s, host := []*site{a, a, b}[random.IntN(3)], fmt.Sprint("host-", random.IntN(3))
 			var id record.ID
-			if known := slices.Collect(s.Dataset(s.tx, host, "")); len(known) > 0 {
+			if known := slices.Collect(s.Snapshots.Dataset(s.tx, host, "")); len(known) > 0 {
 				id = known[random.IntN(min(len(known), 1+random.IntN(20)))].ID
 			}
 			switch random.IntN(22) {
@@ -91,27 +91,27 @@ func TestKeptFiguresEqualAFullScan(t *testing.T) {
 				a.receiveAll(b)
 				b.receiveAll(a)
 			case 6:
-				s.Judge(s.tx, record.Judgement{ID: id, Verdict: flawed(record.Shrunken)})
+				s.Listings.Judge(s.tx, record.Judgement{ID: id, Verdict: flawed(record.Shrunken)})
 			case 7:
-				s.List(s.tx, id)
+				s.Listings.List(s.tx, id)
 			case 8:
-				s.Unlist(s.tx, id)
+				s.Listings.Unlist(s.tx, id)
 			case 9, 10:
-				s.check(s.Forget(s.tx, id))
+				s.check(s.Lives.Forget(s.tx, id))
 			case 11:
-				_ = s.Undelete(s.tx, id) // It may be too late.
+				_ = s.Lives.Undelete(s.tx, id) // It may be too late.
 			case 12:
-				s.Release(s.tx, s.Due(s.tx, 0), 0)
+				s.Trash.Release(s.tx, s.Trash.Due(s.tx, 0), 0)
 			case 13:
 				s.check(s.expect(api.Expectation{Hosts: host, Datasets: "*", Within: hours(1, 100)}))
 			case 14:
 				n := random.IntN(5)
 				if s.enroll(fmt.Sprint("host-", n), fmt.Sprint("key-", n)); random.IntN(3) == 0 {
-					s.check(settings.Set(s, s.tx, "access/1/revoked", fmt.Sprint("key-", random.IntN(5)), []byte{1}))
+					s.check(settings.Set(s.Log, s.tx, "access/1/revoked", fmt.Sprint("key-", random.IntN(5)), []byte{1}))
 				}
 			case 15:
 				tested := []api.TestRecord{{Passed: &api.TestRestore{Time: now}}, {Failed: &api.TestRestore{Time: now}}}[random.IntN(2)]
-				s.check(settings.Set(s, s.tx, "test-restore/1/record", host+"/default", kv.Encode(tested)))
+				s.check(settings.Set(s.Log, s.tx, "test-restore/1/record", host+"/default", kv.Encode(tested)))
 			default:
 				snapshot := record.Snapshot{Host: host, Dataset: "default", Time: now, Bytes: 1 << 20, Key: record.Key{1, byte(step), byte(step >> 8)}}
 				snapshot.Paths = [][]byte{fmt.Append(nil, "/", random.IntN(map[string]int{"host-0": 1, "host-1": 3, "host-2": 99}[host]))}
@@ -124,7 +124,7 @@ func TestKeptFiguresEqualAFullScan(t *testing.T) {
 				s.backUp(snapshot, 1<<random.IntN(20))
 			}
 			if step == 350 {
-				_ = a.Mesh.Retire(a, a.tx, "b") // Only if a is synced.
+				_ = a.Mesh.Retire(a.Log, a.tx, "b") // Only if a is synced.
 			}
 
 			sites := Conditions{Unsaved: map[string]usage.Unlisted{host: {Stored: uint64(random.IntN(2)) << 15}}}
@@ -146,7 +146,7 @@ func TestKeptFiguresEqualAFullScan(t *testing.T) {
 func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 	reads := func(hosts, nights int) int64 {
 		s, now := newSite(t, "a"), morning
-		s.ExtendTallies(s.tx)
+		s.Tallies.Extend(s.tx)
 		for night := range nights {
 			now = now.Add(day)
 			for i := range hosts {
@@ -154,9 +154,9 @@ func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 				switch id := s.backUp(record.Snapshot{Host: host, Dataset: "default", Time: now, Key: record.NewKey()}, 1); night % 3 {
 				case 0:
 					s.enroll(host, host)
-					s.check(s.Forget(s.tx, id))
+					s.check(s.Lives.Forget(s.tx, id))
 				case 1:
-					s.Unlist(s.tx, id)
+					s.Listings.Unlist(s.tx, id)
 				}
 			}
 			s.kept.follow(s.tx, now)
@@ -167,7 +167,7 @@ func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 		s.kept.follow(s.tx, now)
 		now = now.Add(time.Hour)
 		tallied := 0
-		for _, tally := range slices.AppendSeq(slices.Collect[catalog.Tally](s.PendingTallies(s.tx)), s.TrashTallies(s.tx)) {
+		for _, tally := range slices.AppendSeq(slices.Collect[catalog.Tally](s.Tallies.Pending(s.tx)), s.Trash.Tallies(s.tx)) {
 			tallied += int(tally.Snapshots)
 		}
 		judged, measured := s.kept.judge(s.tx, now, Conditions{}).Hosts, len(s.kept.fleet.Measure(s.Catalog, s.tx, now, nil))

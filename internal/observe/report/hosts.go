@@ -57,7 +57,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	defer f.mu.Unlock()
 	enrolled := f.update(r, now, 0)
 	j := judge{
-		Conditions: sites, histories: cat.Histories(r), now: now, elapsed: cat.Elapsed(r), members: cat.Mesh.MemberNames(r),
+		Conditions: sites, histories: cat.Snapshots.Histories(r), now: now, elapsed: cat.Trash.Elapsed(r), members: cat.Mesh.MemberNames(r),
 		expected: f.expected, enrolled: enrolled,
 	}
 

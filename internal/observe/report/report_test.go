@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/record/recordtest"
+	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/follow/followtest"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -37,10 +38,10 @@ func newSite(t *testing.T, names ...string) *site {
 	for _, name := range names {
 		founders = append(founders, record.Site{Name: name, Nodes: []string{name + ":1"}, Key: []byte(key[32:])})
 	}
-	s := &site{catalog.New(members.Mesh{Site: names[0], Founders: founders}, key, pin.Holds), t, followtest.New(), Conditions{}, nil}
+	s := &site{catalog.New(members.Mesh{Site: names[0], Founders: founders}, key, pin.Holds, failures.RemoveEndedBy), t, followtest.New(), Conditions{}, nil}
 	s.kept = s.newFigures()
-	s.OpenLog(s.tx, [16]byte{names[0][0]})
-	members.Introduce(s, s.tx, founders)
+	s.Log.Open(s.tx, [16]byte{names[0][0]})
+	members.Introduce(s.Log, s.tx, founders)
 	return s
 }
 
@@ -58,19 +59,19 @@ func (s *site) commitAs(host string, age time.Duration, snapshot record.Snapshot
 		snapshot.Dataset = "default"
 	}
 	if own := s.Site; snapshot.Origin != "" { // as if it had been made there
-		s.Site = snapshot.Origin
-		defer func() { s.Site = own }()
+		s.Listings.Site = snapshot.Origin
+		defer func() { s.Listings.Site = own }()
 	}
-	id, err := s.Commit(s.tx, snapshot)
+	id, err := s.Listings.Commit(s.tx, snapshot)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
+	s.Listings.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
 	return id
 }
 
 func (s *site) expect(e api.Expectation) error {
-	_, err := expectCommand(s.Catalog).Apply(s.tx, 0, &expecting{e, settings.Try{Key: record.NewKey()}})
+	_, err := expectCommand(s.Catalog.Log).Apply(s.tx, 0, &expecting{e, settings.Try{Key: record.NewKey()}})
 	return err
 }
 
@@ -97,10 +98,10 @@ func TestFindings(t *testing.T) {
 	s.commit("database", 0, record.Snapshot{Changed: 1})
 	s.commit("forked", time.Hour, record.Snapshot{Origin: "b"})
 	s.commit("forked", 0, record.Snapshot{})
-	s.Unlist(s.tx, s.commit("damaged", 0, record.Snapshot{}))
+	s.Listings.Unlist(s.tx, s.commit("damaged", 0, record.Snapshot{}))
 	old := s.commit("forgot-newest", 3*day, record.Snapshot{})
 	newest := s.commit("forgot-newest", 0, record.Snapshot{Parents: []record.ID{old}})
-	if err := s.Forget(s.tx, newest, s.commit("forgot-all", 0, record.Snapshot{})); err != nil {
+	if err := s.Lives.Forget(s.tx, newest, s.commit("forgot-all", 0, record.Snapshot{})); err != nil {
 		t.Fatal(err)
 	}
 
@@ -120,7 +121,7 @@ func TestOneSiteIsAFindingOnlyAmongSeveral(t *testing.T) {
 func (s *site) hear(from *site) {
 	have := ledger.Vector(s.tx)
 	batch, _ := ledger.Missing(from.tx, ledger.Peer{Log: ledger.Now(s.tx).Log, Confirmed: have, Expected: have})
-	if err := s.Receive(s.tx, batch); err != nil {
+	if err := s.Log.Receive(s.tx, batch); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -133,7 +134,7 @@ func TestOnlyCopiesInReachCount(t *testing.T) {
 		id := a.commit(host, 0, record.Snapshot{})
 		for _, other := range others {
 			other.hear(a)
-			other.List(other.tx, id)
+			other.Listings.List(other.tx, id)
 		}
 	}
 	a.hear(b)
@@ -144,7 +145,7 @@ func TestOnlyCopiesInReachCount(t *testing.T) {
 	a.sites = Conditions{Full: []string{"b"}}
 	a.shows("c[one_site] ac[missing_copies] ab[] abc[]")
 	a.sites = Conditions{}
-	a.Tick(a.tx, 13*time.Hour)
+	a.Trash.Tick(a.tx, 13*time.Hour)
 	a.shows("c[one_site] ab[missing_copies] ac[missing_copies] abc[]")
 }
 
@@ -211,7 +212,7 @@ func stopOneOfTwoJobs(t *testing.T, old bool) {
 	// Here the trash shows that the new job began after the old one's end.
 	first := run("moved", 3*day, "/etc", 0, run("moved", 4*day, "/db", 5))
 	run("moved", 0, "/etc", 1, first)
-	if err := s.Forget(s.tx, first); err != nil {
+	if err := s.Lives.Forget(s.tx, first); err != nil {
 		t.Fatal(err)
 	}
 	run("widened", 0, "/srv", 9, run("widened", 4*day, "/srv/db", 5))
@@ -238,7 +239,7 @@ func TestADateInTheFutureExcusesNoHost(t *testing.T) {
 	s := newSite(t, "a")
 	s.commit("web", -1000*day, record.Snapshot{})
 	s.shows("web[]")
-	s.Tick(s.tx, 27*time.Hour)
+	s.Trash.Tick(s.tx, 27*time.Hour)
 	s.shows("web[late]")
 }
 

@@ -16,14 +16,14 @@ func TestOnlyTheDatasetsThatGrewAreGrown(t *testing.T) {
 			if night == 0 && dataset != "small" {
 				added.Stored = 1000
 			}
-			id, err := s.CommitAdding(s.tx, record.Snapshot{
+			id, err := s.Listings.CommitAdding(s.tx, record.Snapshot{
 				Host: "db", Dataset: dataset, Key: record.NewKey(), Parents: parents[dataset],
 				Time: morning.Add(-time.Duration(night)*day - time.Duration(3-i)*time.Minute),
 			}, added)
 			if err != nil {
 				t.Fatal(err)
 			}
-			s.Judge(s.tx, record.Judgement{ID: id, Verdict: flawed(0)})
+			s.Listings.Judge(s.tx, record.Judgement{ID: id, Verdict: flawed(0)})
 			parents[dataset] = []record.ID{id}
 		}
 	}

@@ -67,7 +67,7 @@ const surveyLife = 10 * time.Second
 
 // Commands returns what the Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return append(failures.Book{Catalog: cat}.Commands(), expectCommand(cat), sampleCommand)
+	return append(failures.Book{Catalog: cat}.Commands(), expectCommand(cat.Log), sampleCommand)
 }
 
 // New serves the report on config.Mux.
@@ -75,7 +75,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config, figures: figures{cat: config.Catalog, fleet: cmp.Or(config.Fleet, new(usage.Fleet))}}
 	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
 	api.Expect.Handle(s.Mux, gossip.Changing(s.Gossip, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
-		return expectCommand(s.Catalog).Propose(ctx, s.Group, &expecting{*e, gossip.TryOf(ctx)})
+		return expectCommand(s.Catalog.Log).Propose(ctx, s.Group, &expecting{*e, gossip.TryOf(ctx)})
 	}))
 	api.Expectations.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (all *[]api.Expectation, err error) {
 		if _, err = s.Group.Barrier(ctx); err == nil {

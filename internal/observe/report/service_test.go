@@ -51,7 +51,7 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 	m.Sites[1].Copy(id)
 	a.Eventually("the site to be whole, and know of the copy", func() (known bool) {
 		a.View(func(r kv.Reader) {
-			e, _ := a.Catalog.Lookup(r, id)
+			e, _ := a.Catalog.Snapshots.Lookup(r, id)
 			known = len(e.Sites) == 2 && len(a.Catalog.Mesh.Members(r)) == 3 && rebuild.StatusOf(a.Catalog.Mesh, r).Stage == rebuild.Whole
 		})
 		return known

@@ -43,9 +43,9 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		}
 		group.Look(func(r kv.Reader) {
 			s.Sites = cat.Mesh.Addresses(r)
-			counts, short := cat.Counts(r), trash.Shortfall(r)
+			counts, short := cat.Snapshots.Counts(r), trash.Shortfall(r)
 			s.Snapshots = api.SnapshotCounts{Pending: counts.Pending - short.Lost, Lost: short.Lost, TrashLost: short.TrashLost}
-			ofBuckets := cat.BucketCounts(r)
+			ofBuckets := cat.Buckets.Counts(r)
 			s.Snapshots.Listed, s.Snapshots.Trashed = counts.Visible-ofBuckets.Visible, counts.Trashed-ofBuckets.Trashed
 			if short.Lost > 0 {
 				s.Warn("snapshots that no site has the whole of: %d; see `meshvault site lost`", short.Lost)

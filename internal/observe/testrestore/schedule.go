@@ -126,7 +126,7 @@ func (t *Tester) overdue(r kv.Reader, name catalog.DatasetName, newest *catalog.
 		hash := fnv.New32()
 		_, _ = hash.Write([]byte(recordKey(name))) // It never fails.
 		turn = int(hash.Sum32() >> 1)
-		oldest, _ := t.Catalog.Oldest(r, name)
+		oldest, _ := catalog.Oldest(r, name)
 		since = oldest.Time
 	} else {
 		since, turn = last.Time, slices.Index(newest.Sites, last.Site)+1

@@ -36,7 +36,7 @@ const (
 
 // Config is what a node's tester is built from.
 type Config struct {
-	Catalog *catalog.Catalog
+	Catalog *catalog.Snapshots
 	Group   *consensus.Group
 	Gossip  *gossip.Gossip
 	// Chunks is the site's store, and Idle how long it has had no other work.

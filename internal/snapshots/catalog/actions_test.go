@@ -31,7 +31,7 @@ type backup struct {
 
 func (w *world) begin(s *site, host string) {
 	s.backup = &backup{host: host, binding: catalog.Synced(s.disk) && w.inGoodStanding(s)}
-	for _, head := range s.Heads(s.disk, host, "d") {
+	for _, head := range s.Snapshots.Heads(s.disk, host, "d") {
 		s.backup.parents = append(s.backup.parents, head.ID)
 		s.backup.base = head.ID
 	}
@@ -43,7 +43,7 @@ func (w *world) commit(s *site) (id record.ID) {
 	s.backup = nil
 	snapshot := record.Snapshot{Host: b.host, Dataset: "d", Parents: b.parents, Bytes: 1 + w.Uint64N(1<<40), Time: w.now}
 	var err error
-	w.apply(s, func(tx kv.Tx) { id, err = s.Commit(tx, snapshot) })
+	w.apply(s, func(tx kv.Tx) { id, err = s.Listings.Commit(tx, snapshot) })
 	if err != nil {
 		w.violate("%s refused a commit: %v", s.Site, err)
 	}
@@ -57,12 +57,12 @@ func (w *world) commit(s *site) (id record.ID) {
 
 // fetch lists the pending snapshots that a site in reach has, and judges those that are listed.
 func (w *world) fetch(s *site, chance float64) {
-	for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
+	for _, e := range slices.Collect(s.Snapshots.Pending(s.disk, 0)) {
 		if w.Float64() < chance && slices.ContainsFunc(w.sites, func(from *site) bool {
-			there, _ := from.Lookup(from.disk, e.ID)
+			there, _ := from.Snapshots.Lookup(from.disk, e.ID)
 			return there.Listed && !w.cut[[2]*site{s, from}]
 		}) {
-			w.apply(s, func(tx kv.Tx) { s.List(tx, e.ID) })
+			w.apply(s, func(tx kv.Tx) { s.Listings.List(tx, e.ID) })
 		}
 	}
 	w.judge(s, chance)
@@ -71,7 +71,7 @@ func (w *world) fetch(s *site, chance float64) {
 // judge gives some of the snapshots that a site shows a verdict, which is unlike that of any other site.
 func (w *world) judge(s *site, chance float64) {
 	var batch []record.Judgement
-	for _, id := range s.Unjudged(s.disk) {
+	for _, id := range s.Snapshots.Unjudged(s.disk) {
 		if own := s.Site[0]; w.Float64() < chance {
 			batch = append(batch, record.Judgement{ID: id, Verdict: record.Verdict{
 				Judged: true, Flaws: record.Flaws(own % 3), Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: [2][]byte{{own}},
@@ -79,12 +79,12 @@ func (w *world) judge(s *site, chance float64) {
 		}
 	}
 	w.reached["verdict"] += len(batch)
-	w.apply(s, func(tx kv.Tx) { s.Judge(tx, batch...) })
+	w.apply(s, func(tx kv.Tx) { s.Listings.Judge(tx, batch...) })
 }
 
 func (w *world) forget(s *site, id record.ID) {
 	w.apply(s, func(tx kv.Tx) {
-		if s.Forget(tx, id) == nil {
+		if s.Lives.Forget(tx, id) == nil {
 			w.note(s, "forget", id.Short())
 			w.expired[id] = true
 		}
@@ -94,7 +94,7 @@ func (w *world) forget(s *site, id record.ID) {
 // displace expires a snapshot in favour of its child.
 func (w *world) displace(s *site, id, child record.ID) {
 	w.apply(s, func(tx kv.Tx) {
-		if s.Displace(tx, []catalog.Displacement{{ID: id, Successor: child}}) > 0 {
+		if s.Lives.Displace(tx, []catalog.Displacement{{ID: id, Successor: child}}) > 0 {
 			w.note(s, "displace", id.Short(), "for", child.Short())
 			w.expired[id] = true
 		}
@@ -102,15 +102,15 @@ func (w *world) displace(s *site, id, child record.ID) {
 }
 
 func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
-	what, do := "undelete", s.Undelete
+	what, do := "undelete", s.Lives.Undelete
 	if hold {
-		what, do = "hold", s.Hold
+		what, do = "hold", s.Lives.Hold
 	}
 	next, abandoned := lastRecord(s), catalog.Abandoned(s.disk, id)
 	next.Seq++
 	// A site that may have forgotten its release, or was admitted after another's, can't bind the others. It must have the snapshot for them to fetch.
-	before, _ := s.Lookup(s.disk, id)
-	supplies := before.Listed && (!catalog.Synced(s.disk) || s.Barred(s.disk, id)) && w.mayBeBound(s, id)
+	before, _ := s.Snapshots.Lookup(s.disk, id)
+	supplies := before.Listed && (!catalog.Synced(s.disk) || s.Retrials.Barred(s.disk, id)) && w.mayBeBound(s, id)
 	w.apply(s, func(tx kv.Tx) { err = do(tx, id) })
 	if err != nil {
 		w.reached["refused revival"]++
@@ -137,45 +137,45 @@ func (w *world) mayBeBound(s *site, id record.ID) bool {
 
 // release lets time pass in a site's trash, and releases what is due.
 func (w *world) release(s *site, passed time.Duration) {
-	w.apply(s, func(tx kv.Tx) { s.Tick(tx, s.Elapsed(tx)+passed) })
-	due := s.Due(s.disk, s.trash)
+	w.apply(s, func(tx kv.Tx) { s.Trash.Tick(tx, s.Trash.Elapsed(tx)+passed) })
+	due := s.Trash.Due(s.disk, s.trash)
 	if len(due) == 0 {
 		return
 	}
-	kept := slices.DeleteFunc(slices.Collect(s.Dataset(s.disk, policyHost, "")), func(e catalog.Entry) bool {
+	kept := slices.DeleteFunc(slices.Collect(s.Snapshots.Dataset(s.disk, policyHost, "")), func(e catalog.Entry) bool {
 		return !e.Listed || e.Released || catalog.Abandoned(s.disk, e.ID)
 	})
 	w.note(s, "release", due)
 	for _, life := range due {
 		w.released[siteAndID{s, catalog.Owner(s.disk, life)}] = true
 	}
-	w.apply(s, func(tx kv.Tx) { s.Release(tx, due, s.trash) })
+	w.apply(s, func(tx kv.Tx) { s.Trash.Release(tx, due, s.trash) })
 	for _, was := range kept {
-		if e, known := s.Lookup(s.disk, was.ID); !known || e.Released {
+		if e, known := s.Snapshots.Lookup(s.disk, was.ID); !known || e.Released {
 			w.judgeRelease(s, was.ID)
 		}
 	}
 }
 
 func (w *world) tidy(s *site) {
-	for _, name := range s.Doubts(s.disk) { // This world's policy upholds every expiry.
+	for _, name := range s.Retrials.Doubts(s.disk) { // This world's policy upholds every expiry.
 		retrial := catalog.Retrial{Version: ledger.Version(s.disk)}
-		for e := range s.Dataset(s.disk, name.Host, name.Dataset) {
+		for e := range s.Snapshots.Dataset(s.disk, name.Host, name.Dataset) {
 			retrial.Upheld = append(retrial.Upheld, e.ID)
 		}
-		w.apply(s, func(tx kv.Tx) { _ = s.Resolve(tx, retrial) })
+		w.apply(s, func(tx kv.Tx) { _ = s.Retrials.Resolve(tx, retrial) })
 	}
-	if successors := s.NewSuccessors(s.disk, s.trash); len(successors) > 0 {
-		w.apply(s, func(tx kv.Tx) { s.Restate(tx, successors) })
+	if successors := s.Retrials.NewSuccessors(s.disk, s.trash); len(successors) > 0 {
+		w.apply(s, func(tx kv.Tx) { s.Retrials.Restate(tx, successors) })
 		w.reached["restate"]++
 	}
-	if s.Fetched(s.disk) {
-		w.apply(s, s.EndRebuild)
+	if s.Snapshots.Fetched(s.disk) {
+		w.apply(s, s.Log.EndRebuild)
 	}
-	if s.Untidy(s.disk) {
-		before := s.Counts(s.disk).Records
-		w.apply(s, s.Tidy)
-		if s.Counts(s.disk).Records < before {
+	if s.Log.Untidy(s.disk) {
+		before := s.Snapshots.Counts(s.disk).Records
+		w.apply(s, s.Log.Tidy)
+		if s.Snapshots.Counts(s.disk).Records < before {
 			w.reached["trim"]++
 		}
 	}
@@ -184,7 +184,7 @@ func (w *world) tidy(s *site) {
 func (w *world) retire(s, gone *site) (err error) {
 	next := lastRecord(s)
 	next.Seq++
-	w.apply(s, func(tx kv.Tx) { err = s.Mesh.Retire(s, tx, gone.Site) })
+	w.apply(s, func(tx kv.Tx) { err = s.Mesh.Retire(s.Log, tx, gone.Site) })
 	if ledger.Vector(s.disk).Has(next) {
 		w.note(s, "retire", gone.Site)
 		w.retirements[gone.Site] = append(w.retirements[gone.Site], next)
@@ -196,7 +196,7 @@ func (w *world) retire(s, gone *site) (err error) {
 // join has a sponsor add a site, which starts if it is new.
 func (w *world) join(sponsor *site, name string) *site {
 	before, standing := ledger.Version(sponsor.disk), sponsor.counts(sponsor.Site)
-	w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Mesh.Join(sponsor, tx, memberOf(name)) })
+	w.apply(sponsor, func(tx kv.Tx) { _ = sponsor.Mesh.Join(sponsor.Log, tx, memberOf(name)) })
 	if ledger.Version(sponsor.disk) == before {
 		return nil
 	}
@@ -217,7 +217,7 @@ type action struct {
 // onSnapshot acts on one of a host's snapshots, if the site knows of any.
 func onSnapshot(host string, do func(w *world, s *site, e catalog.Entry)) func(*world, *site) {
 	return func(w *world, s *site) {
-		if e, ok := pick(w, slices.Collect(s.Dataset(s.disk, host, ""))); ok {
+		if e, ok := pick(w, slices.Collect(s.Snapshots.Dataset(s.disk, host, ""))); ok {
 			do(w, s, e)
 		}
 	}
@@ -266,14 +266,14 @@ var everyday = []action{
 	{30, onSnapshot("", func(w *world, s *site, e catalog.Entry) { _ = w.revive(s, e.ID, w.IntN(2) == 0) })},
 	{100, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
 		w.unheld[e.ID] = w.unheld[e.ID] || e.Held
-		w.apply(s, func(tx kv.Tx) { _ = s.Unhold(tx, e.ID) })
+		w.apply(s, func(tx kv.Tx) { _ = s.Lives.Unhold(tx, e.ID) })
 	})},
 	{600, func(w *world, s *site) { w.release(s, time.Second) }},
 	{400, (*world).tidy},
 	{30, func(w *world, s *site) {
 		w.apply(s, func(tx kv.Tx) {
-			_ = settings.Set(s, tx, "topic", fmt.Sprint(w.IntN(3)), make([]byte, w.IntN(3)))
-			_ = events.Note(s, tx, "topic", []byte{byte(w.IntN(256))})
+			_ = settings.Set(s.Log, tx, "topic", fmt.Sprint(w.IntN(3)), make([]byte, w.IntN(3)))
+			_ = events.Note(s.Log, tx, "topic", []byte{byte(w.IntN(256))})
 		})
 	}},
 	{100, func(_ *world, s *site) { s.copies = append(s.copies, s.disk.Clone()) }},
@@ -289,7 +289,7 @@ var faults = []action{
 		}
 	}},
 	{100, func(w *world, s *site) {
-		if t, ok := pick(w, slices.Collect(s.Trash(s.disk, s.trash, nil))); ok {
+		if t, ok := pick(w, slices.Collect(s.Trash.All(s.disk, s.trash, nil))); ok {
 			_ = w.revive(s, t.ID, false)
 		}
 	}},
@@ -299,7 +299,7 @@ var faults = []action{
 	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},
 	{20, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
 		w.damaged[e.ID] = true
-		w.apply(s, func(tx kv.Tx) { s.Withdraw(tx, e.ID) })
+		w.apply(s, func(tx kv.Tx) { s.Listings.Withdraw(tx, e.ID) })
 	})},
 	{8, onOther(func(w *world, s, other *site) { _ = w.retire(s, other) })},
 	{8, func(w *world, s *site) { w.join(s, string(rune('a'+w.IntN(5)))) }},

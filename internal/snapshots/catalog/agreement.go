@@ -24,7 +24,7 @@ func (u *update) agreement() *members.Agreement {
 }
 
 // waitingFor returns the sites that keep a life from being freed, perhaps more than once.
-func (c *Catalog) waitingFor(a *members.Agreement, l *life) []string {
+func (c *rules) waitingFor(a *members.Agreement, l *life) []string {
 	var sites []string
 	if !l.releasedBy(c.Site) {
 		sites = append(sites, c.Site)
@@ -43,7 +43,7 @@ func (c *Catalog) waitingFor(a *members.Agreement, l *life) []string {
 }
 
 // waitingForAll returns the sites that keep a snapshot from being freed, in order.
-func (c *Catalog) waitingForAll(a *members.Agreement, now *table.State, s *stored) (sites []string) {
+func (c *rules) waitingForAll(a *members.Agreement, now *table.State, s *stored) (sites []string) {
 	for i := range s.Lives {
 		sites = append(sites, c.waitingFor(a, &s.Lives[i])...)
 	}
@@ -57,7 +57,7 @@ func (c *Catalog) waitingForAll(a *members.Agreement, now *table.State, s *store
 // released reports whether a site has released a life and still knows it. A
 // release in a closed log may have been on its way while the site was rolled
 // back, so it counts only once the site's current log has seen it.
-func (c *Catalog) released(a *members.Agreement, site string, l *life) bool {
+func (c *rules) released(a *members.Agreement, site string, l *life) bool {
 	return slices.ContainsFunc(l.Releases, func(r release) bool {
 		return r.Site == site && !slices.ContainsFunc(a.Acks, func(current members.Ack) bool {
 			vouches := current.Has(r.At) && (current.Seen.Synced || !c.obeys(ruleSyncFirst))

@@ -28,14 +28,14 @@ func BenchmarkCatalog(b *testing.B) {
 	founders := []record.Site{memberOf("a")}
 	c := catalog.New(members.Mesh{Site: "a", Founders: founders}, siteKey("a"), pin.Holds)
 	night := consensus.Change("night", func(tx kv.Tx, span *[2]int) error {
-		members.Introduce(c, tx, founders)
+		members.Introduce(c.Log, tx, founders)
 		for i := span[0]; i < span[1]; i++ {
 			s := record.Snapshot{
 				Host: hostName(i), Dataset: "default", Time: time.Unix(int64(i), 0), Paths: [][]byte{[]byte("/srv")},
 				Key: record.Key{1, byte(i), byte(i >> 8), byte(i >> 16), byte(i >> 24)}, Files: 50_000, Bytes: 1 << 34,
 			}
-			s.Parents = idsOf(c.Heads(tx, s.Host, s.Dataset))
-			if _, err := c.Commit(tx, s); err != nil {
+			s.Parents = idsOf(c.Snapshots.Heads(tx, s.Host, s.Dataset))
+			if _, err := c.Listings.Commit(tx, s); err != nil {
 				return err
 			}
 		}
@@ -44,22 +44,22 @@ func BenchmarkCatalog(b *testing.B) {
 	// lapse puts some hosts' seven oldest snapshots in the trash, and makes their others pending.
 	lapse := consensus.Change("lapse", func(tx kv.Tx, span *[2]int) error {
 		for i := span[0]; i < span[1]; i++ {
-			ids := idsOf(slices.Collect(c.Visible(tx, hostName(i), "", nil)))
+			ids := idsOf(slices.Collect(c.Snapshots.Visible(tx, hostName(i), "", nil)))
 			old := min(7, len(ids))
-			c.Unlist(tx, ids[old:]...)
-			if err := c.Forget(tx, ids[:old]...); err != nil {
+			c.Listings.Unlist(tx, ids[old:]...)
+			if err := c.Lives.Forget(tx, ids[:old]...); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	extend := consensus.Change("extend", func(tx kv.Tx, _ *int) error {
-		c.ExtendTallies(tx)
+		c.Tallies.Extend(tx)
 		return nil
 	})
 	group := consensustest.Start(b, consensustest.Options{
 		Nodes: 1, Commands: []consensus.AnyCommand{night, lapse, extend},
-		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) },
+		OnColdStart: func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.Log.Open(tx, nonce) },
 	}).Leader().Group
 	next := 0
 	commit := func(n int) {
@@ -79,11 +79,11 @@ func BenchmarkCatalog(b *testing.B) {
 			}
 		})
 	}
-	read("heads", func(r kv.Reader, i int) { c.Heads(r, hostName(i), "default") })
-	read("one host", func(r kv.Reader, i int) { _ = slices.Collect(c.Visible(r, hostName(i), "", nil)) })
-	read("every head", func(r kv.Reader, _ int) { c.Heads(r, "", "") })
+	read("heads", func(r kv.Reader, i int) { c.Snapshots.Heads(r, hostName(i), "default") })
+	read("one host", func(r kv.Reader, i int) { _ = slices.Collect(c.Snapshots.Visible(r, hostName(i), "", nil)) })
+	read("every head", func(r kv.Reader, _ int) { c.Snapshots.Heads(r, "", "") })
 	read("roots", func(r kv.Reader, _ int) {
-		for e := range c.Roots(r) {
+		for e := range c.Snapshots.Roots(r) {
 			_ = e
 		}
 	})
@@ -98,10 +98,12 @@ func BenchmarkCatalog(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	count := func(r kv.Reader, _ int) { _ = slices.AppendSeq(slices.Collect(c.PendingTallies(r)), c.TrashTallies(r)) }
+	count := func(r kv.Reader, _ int) {
+		_ = slices.AppendSeq(slices.Collect(c.Tallies.Pending(r)), c.Trash.Tallies(r))
+	}
 	read("count by a scan", count)
 	began := time.Now()
-	for tallied := false; !tallied; group.Look(func(r kv.Reader) { tallied = c.Tallied(r) }) {
+	for tallied := false; !tallied; group.Look(func(r kv.Reader) { tallied = c.Tallies.Tallied(r) }) {
 		if _, err := extend.Propose(b.Context(), group, new(0)); err != nil {
 			b.Fatal(err)
 		}

@@ -12,6 +12,15 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
+// Buckets keeps the snapshots of S3 buckets: their seals and their restore points.
+type Buckets struct {
+	*rules
+	snapshots *Snapshots
+	log       *Log
+	listings  *Listings
+	lives     *Lives
+}
+
 // A seal holds all that its ancestors do, so it differs from other snapshots in three ways. A site that lists
 // a descendant does not fetch it. It skips the trash when it gives way to another. And no operator can forget it while a member has it.
 
@@ -99,12 +108,12 @@ func (u *update) noteBucketChange(s *stored, counted Counts) {
 	kv.Store(u.tx, table.BucketChanges.Key().Number(row.Change), &name)
 }
 
-// BucketCounts returns how many of the Visible and the Trashed are seals or restore points.
-func (c *Catalog) BucketCounts(r kv.Reader) Counts { return table.LoadState(r).OfBuckets }
+// Counts returns how many of the Visible and the Trashed are seals or restore points.
+func (bk *Buckets) Counts(r kv.Reader) Counts { return table.LoadState(r).OfBuckets }
 
-// ChangedBuckets returns the buckets of whose seals or restore points anything has changed since a call
+// Changed returns the buckets of whose seals or restore points anything has changed since a call
 // that returned the given number, or all of them for zero. It also returns the number for the next call.
-func (c *Catalog) ChangedBuckets(r kv.Reader, since uint64) (names []BucketName, next uint64) {
+func (bk *Buckets) Changed(r kv.Reader, since uint64) (names []BucketName, next uint64) {
 	for _, name := range table.BucketChanges.Key().AllAfter(r, table.BucketChanges.Key().Number(since)) {
 		names = append(names, kv.Decode[BucketName](name))
 	}
@@ -112,9 +121,9 @@ func (c *Catalog) ChangedBuckets(r kv.Reader, since uint64) (names []BucketName,
 }
 
 // Seals yields the seals of a bucket that no site has expired, newest first.
-func (c *Catalog) Seals(r kv.Reader, host, bucket string) iter.Seq[Entry] {
+func (bk *Buckets) Seals(r kv.Reader, host, bucket string) iter.Seq[Entry] {
 	s := selection{host, record.SealsDataset(bucket)}
-	return c.entries(r, s.backwards(r, table.SealIndex), s.pick)
+	return bk.entries(r, s.backwards(r, table.SealIndex), s.pick)
 }
 
 func listingsKey(host, dataset, site string) table.Key {
@@ -124,27 +133,27 @@ func listingsKey(host, dataset, site string) table.Key {
 func idInKey(k, _ []byte) (record.ID, bool) { return table.LastID(k), true }
 
 // SealsAt yields those of Seals that a site has said that it lists.
-func (c *Catalog) SealsAt(r kv.Reader, host, bucket, site string) iter.Seq[Entry] {
+func (bk *Buckets) SealsAt(r kv.Reader, host, bucket, site string) iter.Seq[Entry] {
 	prefix := listingsKey(host, record.SealsDataset(bucket), site)
-	return c.entries(r, r.ScanBack(prefix, kv.PrefixEnd(prefix)), idInKey)
+	return bk.entries(r, r.ScanBack(prefix, kv.PrefixEnd(prefix)), idInKey)
 }
 
 // OwnSeals yields those of Seals that this site has made, apart from merges: the ones before an Order and the others, each nearest first.
-func (c *Catalog) OwnSeals(r kv.Reader, host, bucket string, order uint64) (before, from iter.Seq[Entry]) {
+func (bk *Buckets) OwnSeals(r kv.Reader, host, bucket string, order uint64) (before, from iter.Seq[Entry]) {
 	s := selection{host, record.SealsDataset(bucket)}
 	prefix, middle := s.prefix(table.OwnSealIndex), s.prefix(table.OwnSealIndex).Number(order)
-	return c.entries(r, r.ScanBack(prefix, middle), idInKey), c.entries(r, r.Scan(middle, kv.PrefixEnd(prefix)), idInKey)
+	return bk.entries(r, r.ScanBack(prefix, middle), idInKey), bk.entries(r, r.Scan(middle, kv.PrefixEnd(prefix)), idInKey)
 }
 
 // UnfreedSeals counts a bucket's seals in any state, without a scan.
-func (c *Catalog) UnfreedSeals(r kv.Reader, host, bucket string) int {
+func (bk *Buckets) UnfreedSeals(r kv.Reader, host, bucket string) int {
 	row, _ := kv.Load[bucketRow](r, BucketName{host, bucket}.key(table.Buckets))
 	return int(row.Seals)
 }
 
-// AwaitsBucket reports that the site must not answer for a bucket yet, since a program would take it for missing, and begin again.
+// Awaits reports that the site must not answer for a bucket yet, since a program would take it for missing, and begin again.
 // head is the seal that the site shows, or zero. An empty bucket stands for any of the host's.
-func (c *Catalog) AwaitsBucket(r kv.Reader, host, bucket string, head record.ID) bool {
+func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID) bool {
 	if !head.IsZero() {
 		return false
 	}
@@ -153,14 +162,14 @@ func (c *Catalog) AwaitsBucket(r kv.Reader, host, bucket string, head record.ID)
 	}
 	rebuilding := table.LoadRebuild(r) != nil
 	if bucket != "" {
-		listed, coming := c.hasSeal(r, BucketName{host, bucket})
+		listed, coming := bk.hasSeal(r, BucketName{host, bucket})
 		return listed || rebuilding && coming
 	}
 	if !rebuilding {
 		return false
 	}
 	for k := range table.Buckets.Key().Name(host).All(r) {
-		if listed, coming := c.hasSeal(r, BucketName{host, datasetOf(k).Dataset}); coming && !listed {
+		if listed, coming := bk.hasSeal(r, BucketName{host, datasetOf(k).Dataset}); coming && !listed {
 			return true
 		}
 	}
@@ -168,8 +177,8 @@ func (c *Catalog) AwaitsBucket(r kv.Reader, host, bucket string, head record.ID)
 }
 
 // hasSeal reports whether this site lists a seal of a bucket, and whether any member does.
-func (c *Catalog) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
-	for e := range c.Seals(r, name.Host, name.Bucket) {
+func (bk *Buckets) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
+	for e := range bk.Seals(r, name.Host, name.Bucket) {
 		if e.Listed {
 			return true, true
 		}
@@ -179,14 +188,14 @@ func (c *Catalog) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
 }
 
 // ExpireSeals expires seals, each for one that covers it. It passes over any that is held, locked or expired, or whose successor is not visible.
-func (c *Catalog) ExpireSeals(tx kv.Tx, spent []Displacement) {
+func (bk *Buckets) ExpireSeals(tx kv.Tx, spent []Displacement) {
 	var expiries []record.Expiry
 	for _, d := range spent {
 		if successor := load(tx, d.Successor); successor != nil && successor.visible() {
 			expiries = append(expiries, sealExpiries(tx, d.ID, d.Successor)...)
 		}
 	}
-	c.expire(tx, nil, expiries)
+	bk.lives.expire(tx, nil, expiries)
 }
 
 func sealExpiries(r kv.Reader, id, successor record.ID) (expiries []record.Expiry) {
@@ -203,23 +212,23 @@ func sealExpiries(r kv.Reader, id, successor record.ID) (expiries []record.Expir
 }
 
 // HasPoints reports whether any restore point of a bucket has yet to be freed.
-func (c *Catalog) HasPoints(r kv.Reader, name BucketName) bool {
+func (bk *Buckets) HasPoints(r kv.Reader, name BucketName) bool {
 	return len(table.Take((selection{name.Host, record.PointsDataset(name.Bucket)}).prefix(table.DatasetIndex).All(r), 1)) > 0
 }
 
 // ForgetLastSeal puts the seal of a deleted bucket in the trash, unless it is held or locked.
-func (c *Catalog) ForgetLastSeal(tx kv.Tx, id record.ID) {
-	c.expire(tx, nil, sealExpiries(tx, id, record.ID{}))
+func (bk *Buckets) ForgetLastSeal(tx kv.Tx, id record.ID) {
+	bk.lives.expire(tx, nil, sealExpiries(tx, id, record.ID{}))
 }
 
-// KnowsBucket reports whether a bucket is among the ChangedBuckets.
-func (c *Catalog) KnowsBucket(r kv.Reader, name BucketName) bool {
+// KnowsBucket reports whether a bucket is among those that Changed yields.
+func (bk *Buckets) KnowsBucket(r kv.Reader, name BucketName) bool {
 	_, known := r.Get(name.key(table.Buckets))
 	return known
 }
 
-// DropBucket takes a bucket out of ChangedBuckets. All of its seals and restore points must have been freed.
-func (c *Catalog) DropBucket(tx kv.Tx, name BucketName) {
+// DropBucket takes a bucket out of Changed. All of its seals and restore points must have been freed.
+func (bk *Buckets) DropBucket(tx kv.Tx, name BucketName) {
 	if row, known := kv.Load[bucketRow](tx, name.key(table.Buckets)); known {
 		tx.Delete(table.BucketChanges.Key().Number(row.Change))
 		tx.Delete(name.key(table.Buckets))
@@ -235,19 +244,19 @@ type Point struct {
 }
 
 // CommitPoint adds a restore point, and lists it. It needs no check, since the site lists the seal, whose tree it shares.
-func (c *Catalog) CommitPoint(tx kv.Tx, p Point) error {
+func (bk *Buckets) CommitPoint(tx kv.Tx, p Point) error {
 	seal := load(tx, p.Seal)
 	if seal == nil || !seal.isSeal() || !seal.Listed {
-		return rpc.Errorf(rpc.Overtaken, "site %s does not list seal %s", c.Site, p.Seal.Short())
+		return rpc.Errorf(rpc.Overtaken, "site %s does not list seal %s", bk.Site, p.Seal.Short())
 	}
 	point := seal.snapshot.Point(p.Time, p.Clash)
-	_, known := c.ByKey(tx, point.Key)
-	for _, head := range c.Heads(tx, point.Host, point.Dataset) {
+	_, known := bk.snapshots.ByKey(tx, point.Key)
+	for _, head := range bk.snapshots.Heads(tx, point.Host, point.Dataset) {
 		point.Parents = append(point.Parents, head.ID)
 	}
-	id, err := c.Commit(tx, point)
+	id, err := bk.listings.Commit(tx, point)
 	if err == nil && p.Clash && !known {
-		u := c.begin(tx)
+		u := bk.log.begin(tx)
 		u.giveLife(load(tx, id), true)
 		u.finish()
 	}
@@ -255,7 +264,7 @@ func (c *Catalog) CommitPoint(tx kv.Tx, p Point) error {
 }
 
 // ClashPoints returns the restore points of a bucket's clashes that have not been dismissed. Unhold dismisses them.
-func (c *Catalog) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID) {
+func (bk *Buckets) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID) {
 	for k := range (selection{host, record.PointsDataset(bucket)}).prefix(table.ClashIndex).All(r) {
 		ids = append(ids, table.LastID(k))
 	}
@@ -263,7 +272,7 @@ func (c *Catalog) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID
 }
 
 // Clashes counts the clashes that have not been dismissed, by bucket. The zero name matches all.
-func (c *Catalog) Clashes(r kv.Reader, of BucketName) map[BucketName]int {
+func (bk *Buckets) Clashes(r kv.Reader, of BucketName) map[BucketName]int {
 	seen, sides := map[record.Key]bool{}, map[BucketName]int{}
 	for k, key := range (selection{of.Host, record.PointsDataset(of.Bucket)}).prefix(table.ClashIndex).All(r) {
 		if name, _ := bucketOf(datasetOf(k)); !seen[record.Key(key)] {

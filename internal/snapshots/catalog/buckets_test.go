@@ -15,7 +15,7 @@ import (
 
 func commitSeal(t *testing.T, s *catalogtest.Site, parents ...record.ID) record.ID {
 	t.Helper()
-	id, err := s.Commit(s.Disk, record.Snapshot{Host: "h", Dataset: record.SealsDataset("repo"), Kind: record.KindSeal, Root: chunk.Name{1}, Parents: parents})
+	id, err := s.Listings.Commit(s.Disk, record.Snapshot{Host: "h", Dataset: record.SealsDataset("repo"), Kind: record.KindSeal, Root: chunk.Name{1}, Parents: parents})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,27 +27,27 @@ func TestACoveredSealIsNotFetchedAndSkipsTheTrash(t *testing.T) {
 	first := commitSeal(t, a)
 	second := commitSeal(t, a, first)
 	catalogtest.Talk(a, b, c)
-	b.List(b.Disk, second)
-	if e, _ := b.Lookup(b.Disk, first); b.Counts(b.Disk).Pending != 0 || e.Seq != 0 || e.Undeletable || c.Counts(c.Disk).Pending != 2 {
-		t.Fatalf("site b has %+v, and site c %+v", b.Counts(b.Disk), c.Counts(c.Disk))
+	b.Listings.List(b.Disk, second)
+	if e, _ := b.Snapshots.Lookup(b.Disk, first); b.Snapshots.Counts(b.Disk).Pending != 0 || e.Seq != 0 || e.Undeletable || c.Snapshots.Counts(c.Disk).Pending != 2 {
+		t.Fatalf("site b has %+v, and site c %+v", b.Snapshots.Counts(b.Disk), c.Snapshots.Counts(c.Disk))
 	}
 
-	a.ExpireSeals(a.Disk, []catalog.Displacement{{ID: first, Successor: second}})
+	a.Buckets.ExpireSeals(a.Disk, []catalog.Displacement{{ID: first, Successor: second}})
 	release := func(wantLeft int) {
 		t.Helper()
 		for _, s := range []*catalogtest.Site{a, b, c} {
 			catalogtest.Talk(a, b, c)
-			if trash := slices.Collect(s.Trash(s.Disk, time.Hour, nil)); len(trash) > 0 {
+			if trash := slices.Collect(s.Trash.All(s.Disk, time.Hour, nil)); len(trash) > 0 {
 				t.Errorf("site %s has a seal in its trash", s.Site)
 			}
-			s.Release(s.Disk, s.Due(s.Disk, time.Hour), time.Hour)
+			s.Trash.Release(s.Disk, s.Trash.Due(s.Disk, time.Hour), time.Hour)
 		}
-		if catalogtest.Talk(a, b, c); a.UnfreedSeals(a.Disk, "h", "repo") != wantLeft || c.UnfreedSeals(c.Disk, "h", "repo") != wantLeft {
-			t.Fatalf("%d seals are left, and not %d", a.UnfreedSeals(a.Disk, "h", "repo"), wantLeft)
+		if catalogtest.Talk(a, b, c); a.Buckets.UnfreedSeals(a.Disk, "h", "repo") != wantLeft || c.Buckets.UnfreedSeals(c.Disk, "h", "repo") != wantLeft {
+			t.Fatalf("%d seals are left, and not %d", a.Buckets.UnfreedSeals(a.Disk, "h", "repo"), wantLeft)
 		}
 	}
 	release(2) // Site c lacks the successor.
-	c.List(c.Disk, second)
+	c.Listings.List(c.Disk, second)
 	release(1)
 }
 
@@ -55,15 +55,15 @@ func TestOnlyALostSealCanBeForgotten(t *testing.T) {
 	a, b, c := catalogtest.Found(t)
 	seal := commitSeal(t, a)
 	catalogtest.Talk(a, b, c)
-	if err := b.Forget(b.Disk, seal); rpc.CodeOf(err) != rpc.Conflict {
+	if err := b.Lives.Forget(b.Disk, seal); rpc.CodeOf(err) != rpc.Conflict {
 		t.Fatalf("forgetting a seal that another site has: %v", err)
 	}
 	a.StartOn(kv.NewMemory())
 	catalogtest.Talk(a, b, c)
-	if a.AwaitsBucket(a.Disk, "h", "repo", record.ID{}) {
+	if a.Buckets.Awaits(a.Disk, "h", "repo", record.ID{}) {
 		t.Error("the site waits for a bucket that nobody has")
 	}
-	if err := b.Forget(b.Disk, seal); err != nil || len(b.Due(b.Disk, time.Hour)) > 0 {
+	if err := b.Lives.Forget(b.Disk, seal); err != nil || len(b.Trash.Due(b.Disk, time.Hour)) > 0 {
 		t.Errorf("a lost seal must go to the trash: %v", err)
 	}
 }
@@ -74,7 +74,7 @@ func TestARebuildingSiteAwaitsABucketUntilItShowsASeal(t *testing.T) {
 	awaits := func(when string, want ...bool) {
 		t.Helper()
 		for i, name := range []string{"repo", "other", ""} {
-			if b.AwaitsBucket(b.Disk, "h", name, record.ID{}) != want[i] {
+			if b.Buckets.Awaits(b.Disk, "h", name, record.ID{}) != want[i] {
 				t.Errorf("%s, the answer for %q is not %t", when, name, want[i])
 			}
 		}
@@ -85,9 +85,9 @@ func TestARebuildingSiteAwaitsABucketUntilItShowsASeal(t *testing.T) {
 	awaits("without a catalog", true, true, true)
 	catalogtest.Talk(a, b, c)
 	awaits("without the seal", true, false, true)
-	b.List(b.Disk, seal)
+	b.Listings.List(b.Disk, seal)
 	awaits("before the switch", true, false, false)
-	if b.AwaitsBucket(b.Disk, "h", "repo", seal) {
+	if b.Buckets.Awaits(b.Disk, "h", "repo", seal) {
 		t.Error("it waits after the switch")
 	}
 }
@@ -96,31 +96,31 @@ func TestAClashThatTwoSitesFindCountsOnceUntilItIsDismissed(t *testing.T) {
 	a, b, c := catalogtest.Found(t)
 	sides, name := []record.ID{commitSeal(t, a), commitSeal(t, b)}, catalog.BucketName{Host: "h", Bucket: "repo"}
 	find := func(s *catalogtest.Site) {
-		s.List(s.Disk, sides...)
+		s.Listings.List(s.Disk, sides...)
 		for _, seal := range sides {
-			if err := s.CommitPoint(s.Disk, catalog.Point{Seal: seal, Clash: true}); err != nil {
+			if err := s.Buckets.CommitPoint(s.Disk, catalog.Point{Seal: seal, Clash: true}); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
 	catalogtest.Talk(a, b, c)
-	_, since := c.ChangedBuckets(c.Disk, 0)
+	_, since := c.Buckets.Changed(c.Disk, 0)
 	find(a)
 	find(b)
 	catalogtest.Talk(a, b, c)
-	changed, since := c.ChangedBuckets(c.Disk, since)
-	if later, _ := c.ChangedBuckets(c.Disk, since); !slices.Equal(changed, []catalog.BucketName{name}) || len(later) > 0 {
+	changed, since := c.Buckets.Changed(c.Disk, since)
+	if later, _ := c.Buckets.Changed(c.Disk, since); !slices.Equal(changed, []catalog.BucketName{name}) || len(later) > 0 {
 		t.Errorf("%v have changed, and then %v", changed, later)
 	}
-	points := c.ClashPoints(c.Disk, "h", "repo")
-	if n := c.Clashes(c.Disk, catalog.BucketName{})[name]; n != 1 || len(points) != 4 || c.Forget(c.Disk, points[0]) == nil {
+	points := c.Buckets.ClashPoints(c.Disk, "h", "repo")
+	if n := c.Buckets.Clashes(c.Disk, catalog.BucketName{})[name]; n != 1 || len(points) != 4 || c.Lives.Forget(c.Disk, points[0]) == nil {
 		t.Fatalf("%d clashes have %d points, which must be held", n, len(points))
 	}
-	if err := c.Unhold(c.Disk, points...); err != nil {
+	if err := c.Lives.Unhold(c.Disk, points...); err != nil {
 		t.Fatal(err)
 	}
 	find(c)
-	if catalogtest.Talk(a, b, c); len(a.Clashes(a.Disk, name)) > 0 {
+	if catalogtest.Talk(a, b, c); len(a.Buckets.Clashes(a.Disk, name)) > 0 {
 		t.Error("the dismissed clash is back")
 	}
 }

@@ -11,7 +11,7 @@
 //   - rebuild: how a site that started empty or was rolled back gets the catalog again.
 //   - machines: which set of machines speaks for a site.
 //
-// They read the tables by themselves. They write records through [Catalog.Append], which hands each
+// They read the tables by themselves. They write records through [Log.Append], which hands each
 // record, this site's or another's, to the package that it concerns. A new kind of record is a case in
 // update.apply, and one in update.matters, which says when a checkpoint may drop it.
 //
@@ -27,31 +27,35 @@ package catalog
 
 import (
 	"crypto/ed25519"
-	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// Catalog applies the rules on behalf of one site. All its state is in the
-// tables that it is handed, so it is safe for concurrent use.
+// Catalog applies the rules on behalf of one site. All that its parts know of the site is in the
+// tables that they are handed, so they are safe for concurrent use. Each part uses only those above it.
 type Catalog struct {
 	Site string
 	// Mesh is the site's place in the mesh, by this node's configuration.
 	Mesh members.Mesh
-	// BeforeRelease, if set, may append records in the step in which this site releases a snapshot.
-	// So no site has the release without them. It must be deterministic, and set before any use.
-	BeforeRelease func(kv.Tx, *record.Snapshot)
 
-	key    ed25519.PrivateKey
-	pinned Pins
+	Snapshots *Snapshots
+	Log       *Log
+	Listings  *Listings
+	Lives     *Lives
+	Tallies   *Tallies
+	Trash     *Trash
+	Retrials  *Retrials
+	Buckets   *Buckets
+}
+
+// rules is the configuration that all parts share.
+type rules struct {
+	Site string
+	Mesh members.Mesh
+
 	limits limits
-	// freed is for Freed. It is no part of the state, and no rule may read it.
-	freed *atomic.Uint64
 	// without is empty, except in the tests that prove each rule necessary.
 	without rule
 }
@@ -79,12 +83,22 @@ type limits struct {
 // Pins reports whether a backup, restore or transfer at this site builds on a snapshot. It must read nothing but r.
 type Pins func(r kv.Reader, id record.ID) bool
 
+// BeforeRelease may append records in the step in which this site releases a snapshot.
+// So no site has the release without them. It must be deterministic.
+type BeforeRelease func(*Log, kv.Tx, *record.Snapshot)
+
 // New returns the catalog of a site that signs with key.
-func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins) *Catalog {
-	return &Catalog{
-		Site: mesh.Site, Mesh: mesh, key: key, pinned: pinned, freed: new(atomic.Uint64),
-		limits: limits{batch: 1000, slack: 1000, events: 1_000_000},
-	}
+func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins, beforeRelease ...BeforeRelease) *Catalog {
+	c, shared := &Catalog{Site: mesh.Site, Mesh: mesh}, &rules{Site: mesh.Site, Mesh: mesh, limits: limits{batch: 1000, slack: 1000, events: 1_000_000}}
+	c.Snapshots = &Snapshots{rules: shared}
+	c.Log = &Log{rules: shared, snapshots: c.Snapshots, key: key}
+	c.Listings = &Listings{rules: shared, snapshots: c.Snapshots, log: c.Log}
+	c.Lives = &Lives{rules: shared, log: c.Log}
+	c.Tallies = &Tallies{rules: shared, snapshots: c.Snapshots, log: c.Log}
+	c.Trash = &Trash{rules: shared, snapshots: c.Snapshots, log: c.Log, tallies: c.Tallies, pinned: pinned, beforeRelease: beforeRelease}
+	c.Retrials = &Retrials{rules: shared, snapshots: c.Snapshots, log: c.Log, lives: c.Lives, tallies: c.Tallies}
+	c.Buckets = &Buckets{rules: shared, snapshots: c.Snapshots, log: c.Log, listings: c.Listings, lives: c.Lives}
+	return c
 }
 
 // rule names one of the precautions that keep a last copy from being freed.
@@ -110,53 +124,4 @@ const (
 	ruleRestate
 )
 
-func (c *Catalog) obeys(r rule) bool { return c.without&r == 0 }
-
-// Counts are totals that the catalog keeps up to date.
-type Counts = table.Counts
-
-// Counts returns the catalog's totals, without a scan.
-func (c *Catalog) Counts(r kv.Reader) Counts { return table.LoadState(r).Counts }
-
-// Freed returns a number that grows whenever this process applies the freeing of a snapshot.
-func (c *Catalog) Freed() uint64 { return c.freed.Load() }
-
-// update is one change to the tables, from begin to finish.
-type update struct {
-	*Catalog
-	table.State
-	tx kv.Tx
-	// acknowledge is set when the other sites need a Seen record from this one.
-	acknowledge bool
-	// restate holds the snapshots of which this site must say again whether it lists them.
-	restate []record.ID
-	// revived holds those whose verdicts it must repeat.
-	revived []record.ID
-	// newcomers holds the snapshots whose commits have arrived from other logs.
-	newcomers []*stored
-	// agreed caches what the sites have acknowledged. Records that change that clear it.
-	agreed *members.Agreement
-}
-
-func (c *Catalog) begin(tx kv.Tx) *update {
-	return &update{Catalog: c, State: table.LoadState(tx), tx: tx}
-}
-
-// finish appends the records that the change has made necessary, and stores the counters.
-func (u *update) finish() {
-	u.lockNewcomers()
-	u.restateListings()
-	u.restateVerdicts()
-	if rebuild.NoteReplay(u.tx) {
-		u.reconsider()
-	}
-	if !u.Synced && !ledger.Superseded(u.tx) && u.agreement().Admits(u.Site, u.Log, nil) {
-		u.Synced, u.acknowledge = true, true
-	}
-	u.noteSync()
-	if u.acknowledge {
-		u.appendSeen()
-	}
-	u.admit()
-	u.State.Store(u.tx)
-}
+func (c *rules) obeys(r rule) bool { return c.without&r == 0 }

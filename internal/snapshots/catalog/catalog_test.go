@@ -32,7 +32,7 @@ func expectIDs(t *testing.T, what string, entries []catalog.Entry, want ...recor
 
 func mustCommit(t *testing.T, s *site, snapshot record.Snapshot) record.ID {
 	t.Helper()
-	id, err := s.Commit(s.disk, snapshot)
+	id, err := s.Listings.Commit(s.disk, snapshot)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestARepeatedCommitFindsTheFirst(t *testing.T) {
 	if mustCommit(t, s.a, snapshot) != first || mustCommit(t, s.b, snapshot) != first {
 		t.Error("the same key made a second snapshot")
 	}
-	if e, _ := s.b.ByKey(s.b.disk, snapshot.Key); !e.Listed {
+	if e, _ := s.b.Snapshots.ByKey(s.b.disk, snapshot.Key); !e.Listed {
 		t.Error("the site that the host failed over to does not list the snapshot")
 	}
 	snapshot.Root[0]++
@@ -68,7 +68,7 @@ func TestRefusesSnapshotsThatCannotBeStored(t *testing.T) {
 		{Host: "h", Dataset: "d", Paths: [][]byte{make([]byte, record.MaxSize)}},
 	} {
 		before := ledger.Version(a.disk)
-		if _, err := a.Commit(a.disk, bad); rpc.CodeOf(err) != rpc.Invalid || ledger.Version(a.disk) != before {
+		if _, err := a.Listings.Commit(a.disk, bad); rpc.CodeOf(err) != rpc.Invalid || ledger.Version(a.disk) != before {
 			t.Errorf("a commit of host %q gave %v", bad.Host, err)
 		}
 	}
@@ -81,38 +81,38 @@ func TestQueries(t *testing.T) {
 	for _, name := range [][2]string{{"h", "x"}, {"h", "x"}, {"h", "y"}, {"h-2", "x"}} {
 		ids = append(ids, mustCommit(t, a, record.Snapshot{Host: name[0], Dataset: name[1], Time: time.Unix(int64(-len(ids)), 0)}))
 	}
-	expectIDs(t, "newest first, whatever the dates", slices.Collect(a.Dataset(a.disk, "h", "x")), ids[1], ids[0])
-	expectIDs(t, "one host", slices.Collect(a.Visible(a.disk, "h", "", nil)), ids[:3]...)
-	expectIDs(t, "one dataset name", slices.Collect(a.Visible(a.disk, "", "x", nil)), ids[0], ids[1], ids[3])
-	second, _ := a.Lookup(a.disk, ids[1])
-	expectIDs(t, "after a cursor", slices.Collect(a.Visible(a.disk, "h", "", second.Cursor())), ids[2])
-	expectIDs(t, "after a wild cursor", slices.Collect(a.Visible(a.disk, "h", "", []byte("zz"))))
-	expectIDs(t, "an odd prefix", slices.Collect(a.ByPrefix(a.disk, strings.ToUpper(ids[2].String()[:7]))), ids[2])
-	if got := fmt.Sprint(slices.Collect(a.Datasets(a.disk, catalog.DatasetName{Host: "h", Dataset: "x"}))); got != "[{h y} {h-2 x} {z d}]" {
+	expectIDs(t, "newest first, whatever the dates", slices.Collect(a.Snapshots.Dataset(a.disk, "h", "x")), ids[1], ids[0])
+	expectIDs(t, "one host", slices.Collect(a.Snapshots.Visible(a.disk, "h", "", nil)), ids[:3]...)
+	expectIDs(t, "one dataset name", slices.Collect(a.Snapshots.Visible(a.disk, "", "x", nil)), ids[0], ids[1], ids[3])
+	second, _ := a.Snapshots.Lookup(a.disk, ids[1])
+	expectIDs(t, "after a cursor", slices.Collect(a.Snapshots.Visible(a.disk, "h", "", second.Cursor())), ids[2])
+	expectIDs(t, "after a wild cursor", slices.Collect(a.Snapshots.Visible(a.disk, "h", "", []byte("zz"))))
+	expectIDs(t, "an odd prefix", slices.Collect(a.Snapshots.ByPrefix(a.disk, strings.ToUpper(ids[2].String()[:7]))), ids[2])
+	if got := fmt.Sprint(slices.Collect(a.Snapshots.Datasets(a.disk, catalog.DatasetName{Host: "h", Dataset: "x"}))); got != "[{h y} {h-2 x} {z d}]" {
 		t.Errorf("the datasets are %s", got)
 	}
 
 	s.talk(a, b)
-	expectIDs(t, "pending is hidden", slices.Collect(b.Visible(b.disk, "h", "", nil)))
-	pending := slices.Collect(b.Pending(b.disk, 0))
+	expectIDs(t, "pending is hidden", slices.Collect(b.Snapshots.Visible(b.disk, "h", "", nil)))
+	pending := slices.Collect(b.Snapshots.Pending(b.disk, 0))
 	expectIDs(t, "pending", pending, ids...)
-	b.List(b.disk, ids[0])
-	b.Unlist(b.disk, ids[0])
-	expectIDs(t, "pending again", slices.Collect(b.Pending(b.disk, pending[3].Seq)), ids[0])
+	b.Listings.List(b.disk, ids[0])
+	b.Listings.Unlist(b.disk, ids[0])
+	expectIDs(t, "pending again", slices.Collect(b.Snapshots.Pending(b.disk, pending[3].Seq)), ids[0])
 }
 
 func TestTheTrashPeriodStartsAtTheNextTick(t *testing.T) {
 	s := newStory(0, manualHost)
 	a := s.a
-	a.Tick(a.disk, time.Hour)
+	a.Trash.Tick(a.disk, time.Hour)
 	s.forget(a, s.id)
 	for _, c := range []struct {
 		now time.Duration
 		due int
 	}{{50 * time.Hour, 0}, {time.Minute, 0}, {74*time.Hour - 1, 0}, {74 * time.Hour, 1}} {
-		a.Tick(a.disk, c.now)
-		if len(a.Due(a.disk, 24*time.Hour)) != c.due {
-			t.Errorf("at %v, %v are due", c.now, a.Due(a.disk, 24*time.Hour))
+		a.Trash.Tick(a.disk, c.now)
+		if len(a.Trash.Due(a.disk, 24*time.Hour)) != c.due {
+			t.Errorf("at %v, %v are due", c.now, a.Trash.Due(a.disk, 24*time.Hour))
 		}
 	}
 }
@@ -141,16 +141,16 @@ func TestHistoryIsCheckpointedAway(t *testing.T) {
 		for range kv.Prefix(at.disk, []byte("c")) {
 			rows++
 		}
-		if at.Counts(at.disk).Records > 80 || rows > 120 {
-			t.Errorf("site %s keeps %d records in %d rows, for two snapshots", at.Site, at.Counts(at.disk).Records, rows)
+		if at.Snapshots.Counts(at.disk).Records > 80 || rows > 120 {
+			t.Errorf("site %s keeps %d records in %d rows, for two snapshots", at.Site, at.Snapshots.Counts(at.disk).Records, rows)
 		}
 	}
 
 	// A rebuilt site still learns that the last descends from the first.
 	s.rollBack(s.b, 0)
 	s.heal()
-	expectIDs(t, "the snapshots", slices.Collect(s.b.Visible(s.b.disk, "", "", nil)), s.id, last)
-	expectIDs(t, "the heads", s.b.Heads(s.b.disk, manualHost, "d"), last)
+	expectIDs(t, "the snapshots", slices.Collect(s.b.Snapshots.Visible(s.b.disk, "", "", nil)), s.id, last)
+	expectIDs(t, "the heads", s.b.Snapshots.Heads(s.b.disk, manualHost, "d"), last)
 }
 
 // A checkpoint is one site's word. It must not cut another site's trash period short.
@@ -161,11 +161,11 @@ func TestACheckpointPutsAnOldDisksSnapshotsInTheTrash(t *testing.T) {
 	s.b.trash = time.Hour
 	s.rollBack(s.b, 1)
 	s.letGo(s.sites...)
-	if e, _ := s.b.Lookup(s.b.disk, s.id); !e.Expired || !e.Listed || e.Released {
+	if e, _ := s.b.Snapshots.Lookup(s.b.disk, s.id); !e.Expired || !e.Listed || e.Released {
 		t.Fatalf("site b has %+v", e)
 	}
 	s.release(s.b, time.Hour)
-	if _, known := s.b.Lookup(s.b.disk, s.id); known {
+	if _, known := s.b.Snapshots.Lookup(s.b.disk, s.id); known {
 		t.Error("site b never frees the snapshot")
 	}
 }
@@ -188,7 +188,7 @@ func TestRefusesRecordsThatAreNotTheirSites(t *testing.T) {
 		if sent.Verified != 0 {
 			t.Fatal("Verified crossed the wire")
 		}
-		err := s.a.Receive(s.a.disk, *gossip.NewIntake(s.a.Catalog.Mesh, sent).Next(s.a.disk))
+		err := s.a.Log.Receive(s.a.disk, *gossip.NewIntake(s.a.Catalog.Mesh, sent).Next(s.a.disk))
 		if !strings.Contains(fmt.Sprint(err), what) || ledger.Now(s.a.disk) != before {
 			t.Errorf("want an error about %q, got %v", what, err)
 		}
@@ -209,7 +209,7 @@ func TestEachRecordCrossesEachPathOnceAndOneWayIsEnough(t *testing.T) {
 	s.cut[[2]*site{s.a, s.c}], s.cut[[2]*site{s.b, s.c}] = true, true
 	id := s.backUp(s.a, manualHost)
 	s.talk(s.sites...)
-	if _, known := s.c.Lookup(s.c.disk, id); !known {
+	if _, known := s.c.Snapshots.Lookup(s.c.disk, id); !known {
 		t.Error("a site that no one can call never hears of the snapshot")
 	}
 }
@@ -230,7 +230,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		r.Site, r.At, r.Prev = "b", record.Dot{Log: 5, Seq: 1}, record.Hash{}
 		disk := s.a.disk.Clone()
-		err = s.a.Receive(disk, ledger.Batch{To: ledger.Now(disk).Log, Steps: []ledger.Step{{Record: r.Sign(siteKey("b"))}}})
+		err = s.a.Log.Receive(disk, ledger.Batch{To: ledger.Now(disk).Log, Steps: []ledger.Step{{Record: r.Sign(siteKey("b"))}}})
 		if err := errors.Join(err, s.a.Audit(disk)); err != nil {
 			t.Fatal(err)
 		}

@@ -14,23 +14,23 @@ import (
 )
 
 // Untidy reports whether Tidy has work to do.
-func (c *Catalog) Untidy(r kv.Reader) bool {
+func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.History.Writing != nil || c.mayTrim(r, &s) || c.wantsCheckpoint(r, &s)
+	return s.Reap != nil || s.History.Writing != nil || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
 // Tidy does one bounded step of the catalog's background work: freeing
 // snapshots, writing a checkpoint, or dropping the records that it replaces.
-func (c *Catalog) Tidy(tx kv.Tx) {
-	u := c.begin(tx)
+func (lg *Log) Tidy(tx kv.Tx) {
+	u := lg.begin(tx)
 	switch {
 	case u.Reap != nil:
 		u.reap()
 	case u.History.Writing != nil:
 		u.writePage()
-	case c.mayTrim(tx, &u.State):
-		ledger.Trim(tx, &u.State, c.limits.batch, u.matters)
-	case c.wantsCheckpoint(tx, &u.State):
+	case lg.mayTrim(tx, &u.State):
+		ledger.Trim(tx, &u.State, lg.limits.batch, u.matters)
+	case lg.wantsCheckpoint(tx, &u.State):
 		u.History.Writing, u.History.Next = ledger.Vector(tx), record.Dot{}
 	}
 	u.finish()
@@ -39,14 +39,14 @@ func (c *Catalog) Tidy(tx kv.Tx) {
 // wantsCheckpoint reports whether this site should start a checkpoint. One site
 // writes for all, and only after enough has changed to pay for a pass over
 // everything, so the cost of each snapshot is constant.
-func (c *Catalog) wantsCheckpoint(r kv.Reader, s *table.State) bool {
+func (lg *Log) wantsCheckpoint(r kv.Reader, s *table.State) bool {
 	h := &s.History
 	grown := uint64(max(0, s.Counts.Records-2*h.Kept))
-	if !s.Synced || h.Trim != nil || h.Gone < h.Lives/2+c.limits.slack && grown < 10*c.limits.slack {
+	if !s.Synced || h.Trim != nil || h.Gone < h.Lives/2+lg.limits.slack && grown < 10*lg.limits.slack {
 		return false
 	}
-	members := c.Mesh.Agreement(r).Members()
-	return len(members) > 0 && members[0] == c.Site
+	members := lg.Mesh.Agreement(r).Members()
+	return len(members) > 0 && members[0] == lg.Site
 }
 
 // writePage appends the next record of the checkpoint that this site is writing.
@@ -149,11 +149,11 @@ func (u *update) applyCheckpoint(r *record.Record) {
 // mayTrim reports whether records are to be dropped, and every member has the
 // checkpoints that allow it. A site that turns up with a new log after that is
 // acknowledged after them too, so it has read them by the time it is synced.
-func (c *Catalog) mayTrim(r kv.Reader, s *table.State) bool {
+func (lg *Log) mayTrim(r kv.Reader, s *table.State) bool {
 	if s.History.Trim == nil {
 		return false
 	}
-	agreed := c.Mesh.Agreement(r)
+	agreed := lg.Mesh.Agreement(r)
 	for log, seq := range s.History.Pages {
 		if len(agreed.Lacking(record.Dot{Log: log, Seq: seq})) > 0 {
 			return false

@@ -31,7 +31,7 @@ func micros(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
 
 // Costs yields the costs of a host's snapshots that have not been freed, newest
 // first. It passes over those that added nothing, or whose site did not count.
-func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
+func Costs(r kv.Reader, host string) iter.Seq[Cost] {
 	return func(yield func(Cost) bool) {
 		rows := table.Costs.Key().Name(host)
 		for k, v := range r.ScanBack(rows, kv.PrefixEnd(rows)) {
@@ -46,13 +46,13 @@ func (c *Catalog) Costs(r kv.Reader, host string) iter.Seq[Cost] {
 }
 
 // CostOf returns what a snapshot added, without its Time and Snapshot.
-func (c *Catalog) CostOf(r kv.Reader, e *Entry) Cost {
+func CostOf(r kv.Reader, e *Entry) Cost {
 	cost, _ := kv.Load[Cost](r, costKey(&stored{id: e.ID, snapshot: e.Snapshot}))
 	return cost
 }
 
 // Oldest returns the first snapshot of a dataset that has not been freed, and what it added.
-func (c *Catalog) Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapshot, cost Cost) {
+func Oldest(r kv.Reader, name DatasetName) (snapshot record.Snapshot, cost Cost) {
 	for k := range (selection{name.Host, name.Dataset}).prefix(table.DatasetIndex).All(r) {
 		s := load(r, table.LastID(k))
 		cost, _ = kv.Load[Cost](r, costKey(s))
@@ -78,7 +78,7 @@ const (
 )
 
 // FreedCosts yields the costs of the freed snapshots with dates in a range, which should begin within the last day.
-func (c *Catalog) FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost] {
+func FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost] {
 	return func(yield func(FreedCost) bool) {
 		for k, v := range r.Scan(freedCostsAt(from), freedCostsAt(to)) {
 			cost := kv.Decode[FreedCost](v)
@@ -91,7 +91,7 @@ func (c *Catalog) FreedCosts(r kv.Reader, from, to time.Time) iter.Seq[FreedCost
 }
 
 // FreedCostsOf yields those of FreedCosts that are one host's.
-func (c *Catalog) FreedCostsOf(r kv.Reader, host string, from, to time.Time) iter.Seq[FreedCost] {
+func FreedCostsOf(r kv.Reader, host string, from, to time.Time) iter.Seq[FreedCost] {
 	return func(yield func(FreedCost) bool) {
 		rows := func() table.Key { return table.FreedCostIndex.Key().Name(host) }
 		for k := range r.Scan(rows().Number(micros(from)), rows().Number(micros(to))) {

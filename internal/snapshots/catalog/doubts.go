@@ -8,6 +8,15 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
+// Retrials finds the expiries whose reasons may have gone, and confirms them or brings their snapshots back.
+type Retrials struct {
+	*rules
+	snapshots *Snapshots
+	log       *Log
+	lives     *Lives
+	tallies   *Tallies
+}
+
 // A policy's expiry rests on the policies, and on its successor. If another site changed either, and neither
 // site knew what the other did, the expiry is in doubt. A site does not release it until it has judged it again.
 // Each such record says what its author knew, so a site finds the doubt whichever of the two arrives first.
@@ -94,12 +103,12 @@ func (u *update) dropPolicyExpiry(s *stored, born record.Dot) {
 }
 
 // InDoubt reports whether an expiry of a snapshot must be judged again.
-func (c *Catalog) InDoubt(r kv.Reader, id record.ID) bool {
+func (rt *Retrials) InDoubt(r kv.Reader, id record.ID) bool {
 	return len(table.Take(table.Doubts.Key().ID(id).All(r), 1)) > 0
 }
 
 // HasSuccessor reports whether a known snapshot has given way to one that is neither forgotten nor freed.
-func (c *Catalog) HasSuccessor(r kv.Reader, id record.ID) bool {
+func (rt *Retrials) HasSuccessor(r kv.Reader, id record.ID) bool {
 	return slices.ContainsFunc(load(r, id).policySuccessors(), func(id record.ID) bool {
 		successor := load(r, id)
 		return successor != nil && (!successor.expired() || len(successor.policySuccessors()) > 0)
@@ -107,8 +116,8 @@ func (c *Catalog) HasSuccessor(r kv.Reader, id record.ID) bool {
 }
 
 // Doubts returns the datasets of a batch of the snapshots that are InDoubt.
-func (c *Catalog) Doubts(r kv.Reader) (datasets []DatasetName) {
-	for _, doubt := range table.Take(table.Doubts.Key().All(r), c.limits.batch) {
+func (rt *Retrials) Doubts(r kv.Reader) (datasets []DatasetName) {
+	for _, doubt := range table.Take(table.Doubts.Key().All(r), rt.limits.batch) {
 		s := load(r, idOfLifeKey(doubt.Key))
 		if name := jobOf(s).DatasetName; !slices.Contains(datasets, name) {
 			datasets = append(datasets, name)
@@ -127,14 +136,14 @@ type Retrial struct {
 
 // Resolve ends the doubts that a Retrial knew of, and undeletes what it keeps. Even a retired
 // site does that, if it has the whole snapshot, since the members may have freed theirs.
-func (c *Catalog) Resolve(tx kv.Tx, retrial Retrial) error {
-	if err := c.Mesh.MaySpeak(tx); err != nil {
+func (rt *Retrials) Resolve(tx kv.Tx, retrial Retrial) error {
+	if err := rt.Mesh.MaySpeak(tx); err != nil {
 		return err
 	}
-	u, view := c.begin(tx), c.viewer(tx)
+	u, view := rt.log.begin(tx), rt.viewer(tx)
 	fit := u.mayPromise(nil) == nil
 	for _, id := range retrial.Kept {
-		if s := load(tx, id); c.InDoubt(tx, id) && s.expired() && (s.Listed || fit && u.mayRevive(s) && view.offers(s)) {
+		if s := load(tx, id); rt.InDoubt(tx, id) && s.expired() && (s.Listed || fit && u.mayRevive(s) && view.offers(s)) {
 			u.giveLife(s, false)
 		}
 	}

@@ -12,13 +12,13 @@ import (
 )
 
 func changePolicy(t *testing.T, at *site) {
-	if err := settings.Assign(at, at.disk, settings.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Try: settings.Try{Key: record.NewKey()}, Retains: true}); err != nil {
+	if err := settings.Assign(at.Log, at.disk, settings.Assignment{Topic: "policy", Name: "p", Value: []byte{1}, Try: settings.Try{Key: record.NewKey()}, Retains: true}); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func expireFor(at *site, id, successor record.ID) {
-	at.DisplaceKnowing(at.disk, ledger.Vector(at.disk), []catalog.Displacement{{ID: id, Successor: successor}})
+	at.Lives.DisplaceKnowing(at.disk, ledger.Vector(at.disk), []catalog.Displacement{{ID: id, Successor: successor}})
 }
 
 func TestAnExpiryIsInDoubtOnlyIfItAndAChangeWereMadeApart(t *testing.T) {
@@ -54,7 +54,7 @@ func TestAnExpiryIsInDoubtOnlyIfItAndAChangeWereMadeApart(t *testing.T) {
 			c.tell(t, s, s.spread(s.a))
 			s.talk(s.sites...)
 			for _, at := range s.sites {
-				if got := at.InDoubt(at.disk, s.id); got != c.doubted {
+				if got := at.Retrials.InDoubt(at.disk, s.id); got != c.doubted {
 					t.Errorf("at %s it is in doubt: %t", at.Site, got)
 				}
 			}
@@ -71,12 +71,12 @@ func TestAnExpiryIsReleasedOnlyOnceJudgedByEveryChangeThatWasHeard(t *testing.T)
 	s.talk(s.a, s.b)
 	early := ledger.Version(s.a.disk)
 	s.talk(s.a, s.c)
-	s.a.Tick(s.a.disk, time.Hour)
+	s.a.Trash.Tick(s.a.disk, time.Hour)
 	for due, version := range []uint64{early, ledger.Version(s.a.disk)} {
-		if err := s.a.Resolve(s.a.disk, catalog.Retrial{Version: version, Upheld: []record.ID{s.id}}); err != nil {
+		if err := s.a.Retrials.Resolve(s.a.disk, catalog.Retrial{Version: version, Upheld: []record.ID{s.id}}); err != nil {
 			t.Fatal(err)
 		}
-		if got := s.a.Due(s.a.disk, 0); len(got) != due {
+		if got := s.a.Trash.Due(s.a.disk, 0); len(got) != due {
 			t.Errorf("after %d retrials, %v are due", due+1, got)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *story) returnAfterACheckpoint(t *testing.T, meanwhile ...func()) {
 		s.forget(s.a, s.backUp(s.a, manualHost))
 	}
 	s.letGo(s.a, s.b)
-	for s.a.Untidy(s.a.disk) || s.b.Untidy(s.b.disk) {
+	for s.a.Log.Untidy(s.a.disk) || s.b.Log.Untidy(s.b.disk) {
 		s.settle(s.tidy, s.a, s.b)
 	}
 	s.talk(s.sites...)
@@ -111,7 +111,7 @@ func TestARetiredSiteDoubtsADroppedExpiryThatMissedItsPolicy(t *testing.T) {
 		}
 		s.displace(s.a, s.id, next)
 		s.returnAfterACheckpoint(t)
-		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.Retrials.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
 			t.Errorf("with the policy heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
 		}
 	}
@@ -131,14 +131,14 @@ func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 			s.displace(s.a, s.id, next)
 		}
 		s.returnAfterACheckpoint(t)
-		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.Retrials.InDoubt(s.c.disk, s.id); !abandoned || doubted == heard {
 			t.Errorf("with the forget heard = %t, a checkpoint has dropped the expiry: %t, and it is in doubt: %t", heard, abandoned, doubted)
 		}
-		if err := s.c.Resolve(s.c.disk, catalog.Retrial{Version: ledger.Version(s.c.disk), Kept: []record.ID{s.id}}); err != nil {
+		if err := s.c.Retrials.Resolve(s.c.disk, catalog.Retrial{Version: ledger.Version(s.c.disk), Kept: []record.ID{s.id}}); err != nil {
 			t.Fatal(err)
 		}
 		s.talk(s.sites...)
-		if e, known := s.a.Lookup(s.a.disk, s.id); known == heard || e.Expired {
+		if e, known := s.a.Snapshots.Lookup(s.a.disk, s.id); known == heard || e.Expired {
 			t.Errorf("with the forget heard = %t, site a knows the snapshot: %t, and it has expired: %t", heard, known, e.Expired)
 		}
 	}
@@ -160,11 +160,11 @@ func TestABriefContactHidesNoDroppedExpiryFromARetiredSite(t *testing.T) {
 			said, had := ledger.Vector(s.c.disk), ledger.Vector(s.a.disk)
 			batch, _ := ledger.Missing(s.c.disk, ledger.Peer{Log: ledger.Now(s.a.disk).Log, Confirmed: had, Expected: had})
 			s.receive(s.a, gossip.NewIntake(s.a.Catalog.Mesh, batch))
-			if e, _ := s.c.Lookup(s.c.disk, s.id); e.Expired || !ledger.Vector(s.a.disk).Covers(said) {
+			if e, _ := s.c.Snapshots.Lookup(s.c.disk, s.id); e.Expired || !ledger.Vector(s.a.disk).Covers(said) {
 				t.Fatalf("%s: the contact did not go from c to a alone", host)
 			}
 		})
-		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.InDoubt(s.c.disk, s.id); !abandoned || !doubted {
+		if abandoned, doubted := catalog.Abandoned(s.c.disk, s.id), s.c.Retrials.InDoubt(s.c.disk, s.id); !abandoned || !doubted {
 			t.Errorf("%s: a checkpoint has dropped the expiry: %t, and it is in doubt: %t", host, abandoned, doubted)
 		}
 	}

@@ -11,6 +11,12 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
+// Lives begins and ends the lives of snapshots: it expires, undeletes, holds and locks them.
+type Lives struct {
+	*rules
+	log *Log
+}
+
 // loadAll returns the snapshots, each once, or an error if any is unknown.
 func loadAll(r kv.Reader, ids []record.ID) ([]*stored, error) {
 	var all []*stored
@@ -31,24 +37,24 @@ func ErrHeld(id record.ID) error {
 
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
 // is held or locked, and passes over any that has been freed.
-func (c *Catalog) Forget(tx kv.Tx, ids ...record.ID) error {
-	return c.forget(tx, ledger.Vector(tx), ids)
+func (lv *Lives) Forget(tx kv.Tx, ids ...record.ID) error {
+	return lv.forget(tx, ledger.Vector(tx), ids)
 }
 
-func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
+func (lv *Lives) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 	var expiries []record.Expiry
 	for _, id := range with(ids) {
 		s := load(tx, id)
 		if s == nil {
 			continue
 		}
-		if err := new(c.viewer(tx).entry(s)).CheckUnlocked(); err != nil {
+		if err := new(lv.viewer(tx).entry(s)).CheckUnlocked(); err != nil {
 			return err
 		}
 		if s.held() {
 			return ErrHeld(id)
 		}
-		if err := c.viewer(tx).mayForget(s); err != nil {
+		if err := lv.viewer(tx).mayForget(s); err != nil {
 			return err
 		}
 		for _, l := range s.Lives {
@@ -57,7 +63,7 @@ func (c *Catalog) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 			}
 		}
 	}
-	c.expire(tx, knew, expiries)
+	lv.expire(tx, knew, expiries)
 	return nil
 }
 
@@ -66,7 +72,7 @@ type Displacement struct{ ID, Successor record.ID }
 
 // DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
 // how many. It passes over any that is held, locked or expired, or whose successor is not visible.
-func (c *Catalog) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
+func (lv *Lives) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
 	var expiries []record.Expiry
 	n := 0
 	for _, d := range displacements {
@@ -82,12 +88,12 @@ func (c *Catalog) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []
 			}
 		}
 	}
-	c.expire(tx, knew, expiries)
+	lv.expire(tx, knew, expiries)
 	return n
 }
 
-func (c *Catalog) expire(tx kv.Tx, knew record.Vector, expiries []record.Expiry) {
-	u := c.begin(tx)
+func (lv *Lives) expire(tx kv.Tx, knew record.Vector, expiries []record.Expiry) {
+	u := lv.log.begin(tx)
 	appendBatches(u, expiries, func(batch []record.Expiry) record.Body { return record.Body{Expire: batch, Knew: knew} })
 	u.finish()
 }
@@ -115,13 +121,13 @@ func (u *update) applyExpire(r *record.Record) {
 
 // Undelete takes snapshots out of the trash, at every site. It wins over every
 // expiry that was made without knowing of it.
-func (c *Catalog) Undelete(tx kv.Tx, ids ...record.ID) error {
-	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, false) })
+func (lv *Lives) Undelete(tx kv.Tx, ids ...record.ID) error {
+	return lv.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, false) })
 }
 
 // Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
-func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error {
-	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, true) })
+func (lv *Lives) Hold(tx kv.Tx, ids ...record.ID) error {
+	return lv.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, true) })
 }
 
 // revive gives each snapshot a new life. That is safe only on the strength of a
@@ -130,12 +136,12 @@ func (c *Catalog) Hold(tx kv.Tx, ids ...record.ID) error {
 //
 // A site that is not synced may have forgotten a release, so it must hear from every member first.
 // With ownCopies it need not, for snapshots that it can supply. For those it may also use a life from which it is barred.
-func (c *Catalog) revive(tx kv.Tx, ids []record.ID, ownCopies bool, give func(*update, *stored)) error {
+func (lv *Lives) revive(tx kv.Tx, ids []record.ID, ownCopies bool, give func(*update, *stored)) error {
 	all, err := loadAll(tx, ids)
 	if err != nil {
 		return err
 	}
-	u := c.begin(tx)
+	u := lv.log.begin(tx)
 	var excused []string
 	if ownCopies && canSupply(tx, all) {
 		excused = u.agreement().Members()
@@ -144,14 +150,14 @@ func (c *Catalog) revive(tx kv.Tx, ids []record.ID, ownCopies bool, give func(*u
 		return err
 	}
 	for _, s := range all {
-		switch onlyBarred := ownCopies && !s.releasedBy(c.Site); {
-		case u.mayRevive(s) || !c.obeys(ruleNoRevivalAfterRelease):
+		switch onlyBarred := ownCopies && !s.releasedBy(lv.Site); {
+		case u.mayRevive(s) || !lv.obeys(ruleNoRevivalAfterRelease):
 		case onlyBarred && canSupply(tx, []*stored{s}):
 		case onlyBarred:
 			return rpc.Errorf(rpc.Conflict, "site %s was added or rebuilt after another site had let snapshot %s go, "+
-				"and can undelete it only once it has all of it; a site that is rebuilding fetches its trash again", c.Site, s.id.Short())
+				"and can undelete it only once it has all of it; a site that is rebuilding fetches its trash again", lv.Site, s.id.Short())
 		default:
-			return rpc.Errorf(rpc.Conflict, "site %s has released snapshot %s for good: %s", c.Site, s.id.Short(), u.whereToRevive(s))
+			return rpc.Errorf(rpc.Conflict, "site %s has released snapshot %s for good: %s", lv.Site, s.id.Short(), u.whereToRevive(s))
 		}
 	}
 	for _, s := range all {
@@ -196,7 +202,7 @@ func (u *update) applyRevive(r *record.Record) {
 }
 
 // Unhold removes the holds on snapshots that this site knows of.
-func (c *Catalog) Unhold(tx kv.Tx, ids ...record.ID) error {
+func (lv *Lives) Unhold(tx kv.Tx, ids ...record.ID) error {
 	all, err := loadAll(tx, ids)
 	if err != nil {
 		return err
@@ -209,7 +215,7 @@ func (c *Catalog) Unhold(tx kv.Tx, ids ...record.ID) error {
 			}
 		}
 	}
-	u := c.begin(tx)
+	u := lv.log.begin(tx)
 	appendBatches(u, lives, func(batch []record.Dot) record.Body { return record.Body{Unhold: batch} })
 	u.finish()
 	return nil

@@ -27,7 +27,7 @@ var Rules = map[string]Rule{
 
 // Shrink lowers the limits, so that a short run meets them, and drops a rule.
 func (c *Catalog) Shrink(without Rule) {
-	c.limits, c.without = limits{batch: 3, slack: 4, events: 5}, without
+	c.Log.limits, c.Log.without = limits{batch: 3, slack: 4, events: 5}, without
 }
 
 // Synced reports whether every member has acknowledged the site's log.
@@ -59,10 +59,10 @@ func Abandoned(r kv.Reader, id record.ID) bool {
 }
 
 // Barred reports whether the site may not bind the others by any life of the snapshot.
-func (c *Catalog) Barred(r kv.Reader, id record.ID) bool {
-	u, _ := c.rescuer(r)
+func (rt *Retrials) Barred(r kv.Reader, id record.ID) bool {
+	u, _ := rt.rescuer(r)
 	s := load(r, id)
-	return s != nil && !s.releasedBy(c.Site) && !u.mayRevive(s)
+	return s != nil && !s.releasedBy(rt.Site) && !u.mayRevive(s)
 }
 
 // Audit recomputes the indexes, totals and ancestry from the snapshots alone,
@@ -89,8 +89,8 @@ func (c *Catalog) Audit(r kv.Reader) error {
 	switch {
 	case !reflect.DeepEqual(got, want):
 		return fmt.Errorf("the indexes have %d rows, and differ from the %d that they should have", len(got), len(want))
-	case counts != c.Counts(r):
-		return fmt.Errorf("the totals are %+v, and should be %+v", c.Counts(r), counts)
+	case counts != c.Snapshots.Counts(r):
+		return fmt.Errorf("the totals are %+v, and should be %+v", c.Snapshots.Counts(r), counts)
 	case history.Lives != uint64(len(table.Take(table.LifeIndex.Key().All(r), -1))), history.Gone != uint64(len(table.Take(table.Gone.Key().All(r), -1))):
 		return fmt.Errorf("the lives are miscounted: %+v", history)
 	}
@@ -109,8 +109,8 @@ func (c *Catalog) Audit(r kv.Reader) error {
 
 // ExactTallies reports whether the tallies answer without a scan.
 func (c *Catalog) ExactTallies(r kv.Reader) bool {
-	_, pending := c.tallies(r, false)
-	_, trashed := c.tallies(r, true)
+	_, pending := c.Tallies.tallies(r, false)
+	_, trashed := c.Tallies.tallies(r, true)
 	return pending && trashed
 }
 

@@ -30,12 +30,12 @@ func (u *update) noteSync() {
 
 // Fetched reports whether the site is Fetching, and lacks only snapshots that
 // came later, or that no member has or may get back.
-func (c *Catalog) Fetched(r kv.Reader) bool {
+func (sn *Snapshots) Fetched(r kv.Reader) bool {
 	b := table.LoadRebuild(r)
 	if b == nil || b.Stage != table.Fetching {
 		return false
 	}
-	for e := range c.Pending(r, 0) {
+	for e := range sn.Pending(r, 0) {
 		if e.Seq > b.Through {
 			break
 		}
@@ -59,13 +59,13 @@ func mayReturn(r kv.Reader, e *Entry) bool {
 // lacksLittle reports whether the snapshots that came since the last extension are small beside those that the site has.
 func (u *update) lacksLittle(b *table.Rebuild) bool {
 	var lacking, held uint64
-	for e := range u.Pending(u.tx, b.Through) {
+	for e := range u.log.snapshots.Pending(u.tx, b.Through) {
 		if !e.Lost() {
 			lacking += e.Snapshot.Bytes
 		}
 	}
 	wanted := lacking / uint64(b.Extensions-leastExtensions+1) * bytesPerLacking
-	for e := range u.Visible(u.tx, "", "", nil) {
+	for e := range u.log.snapshots.Visible(u.tx, "", "", nil) {
 		if held += e.Snapshot.Bytes; held >= wanted {
 			break
 		}
@@ -74,10 +74,10 @@ func (u *update) lacksLittle(b *table.Rebuild) bool {
 }
 
 // EndRebuild ends the rebuild of a site that has Fetched, or extends it to the snapshots that came meanwhile.
-func (c *Catalog) EndRebuild(tx kv.Tx) { c.begin(tx).endRebuild() }
+func (lg *Log) EndRebuild(tx kv.Tx) { lg.begin(tx).endRebuild() }
 
 func (u *update) endRebuild() {
-	for u.Fetched(u.tx) {
+	for u.log.snapshots.Fetched(u.tx) {
 		b := table.LoadRebuild(u.tx)
 		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.limits.endRebuildEarly || u.lacksLittle(b)) {
 			u.tx.Delete(table.RebuildRow.Key())

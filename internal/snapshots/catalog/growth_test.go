@@ -32,7 +32,7 @@ func TestAnUnknownFieldSurvivesRevivalCheckpointsAndARebuild(t *testing.T) {
 		}
 	}
 	for _, at := range s.sites {
-		if e, _ := at.Lookup(at.disk, id); !e.Visible() || e.Snapshot.ID() != id || !bytes.Contains(e.Snapshot.Encode(), []byte("of a later release")) {
+		if e, _ := at.Snapshots.Lookup(at.disk, id); !e.Visible() || e.Snapshot.ID() != id || !bytes.Contains(e.Snapshot.Encode(), []byte("of a later release")) {
 			t.Errorf("site %s has %+v", at.Site, e)
 		}
 	}
@@ -41,7 +41,7 @@ func TestAnUnknownFieldSurvivesRevivalCheckpointsAndARebuild(t *testing.T) {
 func TestAnUnknownBodyIsRelayedAndALaterVersionHoldsUpItsLog(t *testing.T) {
 	s := newStory(0, manualHost)
 	receive := func(signed record.Signed) error {
-		return s.a.Receive(s.a.disk, ledger.Batch{To: ledger.Now(s.a.disk).Log, Steps: []ledger.Step{{Record: signed}}})
+		return s.a.Log.Receive(s.a.disk, ledger.Batch{To: ledger.Now(s.a.disk).Log, Steps: []ledger.Step{{Record: signed}}})
 	}
 	unknown := recordtest.SignWithKey(record.Record{Site: "b", At: record.Dot{Log: 5, Seq: 1}}, siteKey("b"), 900, "later")
 	if err := receive(unknown); err != nil {

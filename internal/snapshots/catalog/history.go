@@ -38,8 +38,8 @@ func (n DatasetName) OfBucket() bool {
 type Histories struct{ view *viewer }
 
 // Histories reads the members and their acknowledgements, once for all datasets.
-func (c *Catalog) Histories(r kv.Reader) Histories {
-	view := c.viewer(r)
+func (sn *Snapshots) Histories(r kv.Reader) Histories {
+	view := sn.viewer(r)
 	view.readMembers()
 	view.former = machines.Formers(r)
 	return Histories{view}

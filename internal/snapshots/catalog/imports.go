@@ -29,14 +29,14 @@ func keptAfterImport(r kv.Reader, s *stored) []record.ID {
 }
 
 // Imports yields a dataset's imported snapshots in any state, newest first.
-func (c *Catalog) Imports(r kv.Reader, name DatasetName) iter.Seq[Entry] {
+func (sn *Snapshots) Imports(r kv.Reader, name DatasetName) iter.Seq[Entry] {
 	imports := table.DatasetIndex.Key().Name(name.Host).Name(name.Dataset).Number(0)
-	return c.entries(r, r.ScanBack(imports, kv.PrefixEnd(imports)), selection{}.pick)
+	return sn.entries(r, r.ScanBack(imports, kv.PrefixEnd(imports)), selection{}.pick)
 }
 
 // NewestImport returns a dataset's newest visible imported snapshot.
-func (c *Catalog) NewestImport(r kv.Reader, name DatasetName) (Entry, bool) {
-	for e := range c.Imports(r, name) {
+func (sn *Snapshots) NewestImport(r kv.Reader, name DatasetName) (Entry, bool) {
+	for e := range sn.Imports(r, name) {
 		if e.Visible() {
 			return e, true
 		}

@@ -13,36 +13,43 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
+// Listings commits snapshots, and records which of them this site has whole, and their verdicts.
+type Listings struct {
+	*rules
+	snapshots *Snapshots
+	log       *Log
+}
+
 // maxSnapshotSize bounds the description of a snapshot, which is mostly its paths and tags.
 const maxSnapshotSize = record.MaxSize / 2
 
 // Commit records a snapshot that the gate has found whole, and lists it here.
 // It fills in Origin, Order and a policy's lock. If the backup was committed before under the
 // same Key, here or with the same tree at another site, it returns that snapshot.
-func (c *Catalog) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) {
-	return c.CommitAdding(tx, snapshot, record.Added{})
+func (ls *Listings) Commit(tx kv.Tx, snapshot record.Snapshot) (record.ID, error) {
+	return ls.CommitAdding(tx, snapshot, record.Added{})
 }
 
 // CommitAdding is Commit for a backup that is known to have added so much to the site.
-func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.Added) (record.ID, error) {
+func (ls *Listings) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.Added) (record.ID, error) {
 	for _, first := range byKey(tx, snapshot.Key) {
 		if first.snapshot.Host != snapshot.Host || first.snapshot.Dataset != snapshot.Dataset {
 			continue
 		}
 		if first.Listed || first.snapshot.Root == snapshot.Root {
-			c.List(tx, first.id)
+			ls.List(tx, first.id)
 			return first.id, nil
 		}
 	}
 
-	u := c.begin(tx)
+	u := ls.log.begin(tx)
 	if u.Log == 0 {
-		return record.ID{}, rpc.Errorf(rpc.Unavailable, "site %s has not formed yet", c.Site)
+		return record.ID{}, rpc.Errorf(rpc.Unavailable, "site %s has not formed yet", ls.Site)
 	}
 	if b := table.LoadRebuild(tx); b != nil {
 		u.Clock = max(u.Clock, b.LeastOrder)
 	}
-	snapshot.Origin, snapshot.Order = c.Site, u.Clock+1
+	snapshot.Origin, snapshot.Order = ls.Site, u.Clock+1
 	if snapshot.Imported {
 		snapshot.Order, snapshot.Parents = 0, nil
 	}
@@ -66,11 +73,11 @@ func (c *Catalog) CommitAdding(tx kv.Tx, snapshot record.Snapshot, added record.
 // Overtake makes this site's next commits later in Order than those of which it
 // has not heard, as after a partition or a rollback. It raises the Lamport clock
 // to the time. If that is wrong, siblings are only as arbitrary in order as without it.
-func (c *Catalog) Overtake(tx kv.Tx, now time.Time) { c.Follow(tx, ledger.OrderAt(now)) }
+func (ls *Listings) Overtake(tx kv.Tx, now time.Time) { ls.Follow(tx, ledger.OrderAt(now)) }
 
 // Follow makes this site's next commits later than one of the given Order.
-func (c *Catalog) Follow(tx kv.Tx, order uint64) {
-	u := c.begin(tx)
+func (ls *Listings) Follow(tx kv.Tx, order uint64) {
+	u := ls.log.begin(tx)
 	u.Clock = max(u.Clock, order)
 	u.finish()
 }
@@ -79,7 +86,7 @@ func (c *Catalog) Follow(tx kv.Tx, order uint64) {
 const maxLead = 1 << 32
 
 // Credible returns as much of an Order that a host names as the site may follow, or zero if it is past that already.
-func (c *Catalog) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
+func (sn *Snapshots) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
 	own := table.LoadState(r).Clock
 	if order <= own {
 		return 0
@@ -88,7 +95,7 @@ func (c *Catalog) Credible(r kv.Reader, order uint64, now time.Time) uint64 {
 }
 
 // NextOrder returns the Order that a snapshot would get if it were committed now.
-func (c *Catalog) NextOrder(r kv.Reader) uint64 { return table.LoadState(r).Clock + 1 }
+func (sn *Snapshots) NextOrder(r kv.Reader) uint64 { return table.LoadState(r).Clock + 1 }
 
 // checkSnapshot decodes a snapshot that the tables can hold.
 func checkSnapshot(encoded []byte) (record.Snapshot, error) {
@@ -143,28 +150,28 @@ func (u *update) applyCommit(r *record.Record) {
 
 // List notes that the gate has found these snapshots whole, and tells the
 // other sites. It passes over any that are unknown or already listed.
-func (c *Catalog) List(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, true) }
+func (ls *Listings) List(tx kv.Tx, ids ...record.ID) { ls.setListed(tx, ids, true) }
 
 // Unlist notes that these snapshots are no longer whole here, which makes them
 // pending again, and tells the other sites.
-func (c *Catalog) Unlist(tx kv.Tx, ids ...record.ID) { c.setListed(tx, ids, false) }
+func (ls *Listings) Unlist(tx kv.Tx, ids ...record.ID) { ls.setListed(tx, ids, false) }
 
 // Withdraw is Unlist for snapshots of which the site keeps what is left, since the rest may only be away.
-func (c *Catalog) Withdraw(tx kv.Tx, ids ...record.ID) { c.withdraw(tx, ids, false) }
+func (ls *Listings) Withdraw(tx kv.Tx, ids ...record.ID) { ls.withdraw(tx, ids, false) }
 
 // GiveUp is Withdraw at a site of which nothing is away, so that no rebuild waits for the rest.
-func (c *Catalog) GiveUp(tx kv.Tx, ids ...record.ID) { c.withdraw(tx, ids, true) }
+func (ls *Listings) GiveUp(tx kv.Tx, ids ...record.ID) { ls.withdraw(tx, ids, true) }
 
-func (c *Catalog) withdraw(tx kv.Tx, ids []record.ID, forGood bool) {
-	u := c.begin(tx)
+func (ls *Listings) withdraw(tx kv.Tx, ids []record.ID, forGood bool) {
+	u := ls.log.begin(tx)
 	appendBatches(u, changing(tx, ids, false), func(batch []record.ID) record.Body {
 		return record.Body{Unlisted: batch, Damaged: true, ForGood: forGood}
 	})
 	u.finish()
 }
 
-func (c *Catalog) setListed(tx kv.Tx, ids []record.ID, listed bool) {
-	u := c.begin(tx)
+func (ls *Listings) setListed(tx kv.Tx, ids []record.ID, listed bool) {
+	u := ls.log.begin(tx)
 	u.announce(changing(tx, ids, listed), listed)
 	u.finish()
 }

@@ -81,11 +81,11 @@ func (e *Entry) CheckUnlocked() error {
 }
 
 // Lock locks snapshots at every site, and undeletes them if need be. It shortens no lock that they have.
-func (c *Catalog) Lock(tx kv.Tx, l record.Lock, ids ...record.ID) error {
+func (lv *Lives) Lock(tx kv.Tx, l record.Lock, ids ...record.ID) error {
 	if err := CheckLockLength(tx, l.Length); err != nil {
 		return err
 	}
-	return c.revive(tx, ids, true, func(u *update, s *stored) { u.giveLock(s, &l) })
+	return lv.revive(tx, ids, true, func(u *update, s *stored) { u.giveLock(s, &l) })
 }
 
 func (u *update) giveLock(s *stored, l *record.Lock) {
@@ -116,7 +116,7 @@ func (t LockTime) reached() [3]uint64 {
 }
 
 // UntilLocksAreDue returns how long it is until AdvanceLocks has work.
-func (c *Catalog) UntilLocksAreDue(r kv.Reader, now LockTime) time.Duration {
+func (lv *Lives) UntilLocksAreDue(r kv.Reader, now LockTime) time.Duration {
 	wait := time.Duration(math.MaxInt64)
 	for stage := range now.reached() {
 		for _, first := range table.Take(table.LockIndex.Key().Number(uint64(stage)).All(r), 1) {
@@ -128,10 +128,10 @@ func (c *Catalog) UntilLocksAreDue(r kv.Reader, now LockTime) time.Duration {
 }
 
 // AdvanceLocks moves a batch of the locks that are due to their next stage, or ends them.
-func (c *Catalog) AdvanceLocks(tx kv.Tx, now LockTime) {
+func (lv *Lives) AdvanceLocks(tx kv.Tx, now LockTime) {
 	for stage, reached := range now.reached() {
 		rows := tx.Scan(table.LockIndex.Key().Number(uint64(stage)), table.LockIndex.Key().Number(uint64(stage)).Number(reached+1))
-		for _, due := range table.Take(rows, c.limits.batch) {
+		for _, due := range table.Take(rows, lv.limits.batch) {
 			id := table.LastID(due.Key)
 			switch l := takeLock(tx, id); stage {
 			case unstarted:

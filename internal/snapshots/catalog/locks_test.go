@@ -26,7 +26,7 @@ func lockers(t *testing.T) (a, b, c locker, talk func()) {
 func atHour(n int) time.Time { return time.Date(2030, 1, 1, n, 0, 0, 0, time.UTC) }
 
 func (l locker) commit(host string, parents ...record.ID) record.ID {
-	id, err := l.Commit(l.Disk, record.Snapshot{Host: host, Dataset: "d", Key: record.NewKey(), Time: atHour(0).Add(-time.Second), Parents: parents})
+	id, err := l.Listings.Commit(l.Disk, record.Snapshot{Host: host, Dataset: "d", Key: record.NewKey(), Time: atHour(0).Add(-time.Second), Parents: parents})
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -34,7 +34,7 @@ func (l locker) commit(host string, parents ...record.ID) record.ID {
 }
 
 func (l locker) lock(id record.ID, clock, length int) {
-	if err := l.Lock(l.Disk, *record.NewLock(atHour(clock), time.Duration(length)*time.Hour), id); err != nil {
+	if err := l.Lives.Lock(l.Disk, *record.NewLock(atHour(clock), time.Duration(length)*time.Hour), id); err != nil {
 		l.t.Fatal(err)
 	}
 }
@@ -42,27 +42,27 @@ func (l locker) lock(id record.ID, clock, length int) {
 // reads does the leader's work at a reading of its clocks.
 func (l locker) reads(clock, running int) {
 	now := catalog.LockTime{Version: ledger.Version(l.Disk), Clock: atHour(clock), Running: time.Duration(running) * time.Hour}
-	for l.UntilLocksAreDue(l.Disk, now) == 0 {
-		l.AdvanceLocks(l.Disk, now)
+	for l.Lives.UntilLocksAreDue(l.Disk, now) == 0 {
+		l.Lives.AdvanceLocks(l.Disk, now)
 	}
 }
 
 func (l locker) entry(id record.ID) catalog.Entry {
-	e, _ := l.Lookup(l.Disk, id)
+	e, _ := l.Snapshots.Lookup(l.Disk, id)
 	return e
 }
 
 func (l locker) forgets(id record.ID, want bool) {
 	l.t.Helper()
-	if err := l.Forget(l.Disk, id); err == nil != want || l.entry(id).Expired != want {
+	if err := l.Lives.Forget(l.Disk, id); err == nil != want || l.entry(id).Expired != want {
 		l.t.Fatalf("at %s, forget gave %v, and the snapshot has expired: %t", l.Catalog.Site, err, l.entry(id).Expired)
 	}
 }
 
 // empties does what the recovery kit does, and reports whether that has let the snapshot go.
 func (l locker) empties(id record.ID) bool {
-	l.Release(l.Disk, l.LivesOf(l.Disk, []record.ID{id}), 0)
-	e, known := l.Lookup(l.Disk, id)
+	l.Trash.Release(l.Disk, l.Lives.Of(l.Disk, []record.ID{id}), 0)
+	e, known := l.Snapshots.Lookup(l.Disk, id)
 	return e.Released || !known
 }
 
@@ -94,7 +94,7 @@ func TestALockDoesNotCountFromAReadingBeforeIt(t *testing.T) {
 	id := a.commit("web")
 	stale := catalog.LockTime{Version: ledger.Version(a.Disk)}
 	a.lock(id, 0, 10)
-	a.AdvanceLocks(a.Disk, stale)
+	a.Lives.AdvanceLocks(a.Disk, stale)
 	a.reads(50, 50)
 	a.forgets(id, false)
 }
@@ -137,7 +137,7 @@ func TestAPolicyThatHasMissedALockExpiresNothing(t *testing.T) {
 	a.lock(id, 0, 10)
 	for want, hour := range []int{0, 10} {
 		a.reads(hour, hour)
-		if got := a.DisplaceKnowing(a.Disk, nil, plan); got != want {
+		if got := a.Lives.DisplaceKnowing(a.Disk, nil, plan); got != want {
 			t.Errorf("after %d hours it expired %d", hour, got)
 		}
 	}
@@ -153,7 +153,7 @@ func TestNoSiteEndsAnothersLock(t *testing.T) {
 	b.reads(10, 10)
 	b.forgets(id, true)
 	talk()
-	if trash := slices.Collect(a.Trash(a.Disk, 0, nil)); a.empties(id) || trash[0].Obstacle != catalog.Locked {
+	if trash := slices.Collect(a.Trash.All(a.Disk, 0, nil)); a.empties(id) || trash[0].Obstacle != catalog.Locked {
 		t.Fatalf("its trash had %+v", trash)
 	}
 	if a.reads(10, 10); !a.empties(id) {
@@ -193,7 +193,7 @@ func TestALockBindsWhereNoSiteHasTheSnapshot(t *testing.T) {
 	a, b, _, talk := lockers(t)
 	id := a.commit("web")
 	a.lock(id, 0, 10)
-	a.Withdraw(a.Disk, id)
+	a.Listings.Withdraw(a.Disk, id)
 	talk()
 	a.forgets(id, false)
 	b.forgets(id, false)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 
@@ -14,21 +15,29 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-// OpenLog starts a new log. The site calls it before it answers anything,
+// Log signs this site's records, takes in those of other sites, and applies both. The other parts write through it.
+type Log struct {
+	*rules
+	snapshots *Snapshots
+
+	key ed25519.PrivateKey
+}
+
+// Open starts a new log. The site calls it before it answers anything,
 // whenever its state may be older than what it has told other sites.
-func (c *Catalog) OpenLog(tx kv.Tx, nonce [16]byte) {
-	u := c.begin(tx)
+func (lg *Log) Open(tx kv.Tx, nonce [16]byte) {
+	u := lg.begin(tx)
 	u.Synced = false
 	u.openLog(nonce[:])
 	u.finish()
 }
 
-// ContinueLog starts a new log for a new leader, of a site that has forgotten nothing.
+// Continue starts a new log for a new leader, of a site that has forgotten nothing.
 // An old disk may hold commands of the last leader that were never committed. If
 // the site is rolled back to it, their records lengthen the last leader's log, and
 // so must not find their positions taken.
-func (c *Catalog) ContinueLog(tx kv.Tx, term uint64) {
-	u := c.begin(tx)
+func (lg *Log) Continue(tx kv.Tx, term uint64) {
+	u := lg.begin(tx)
 	seed := sha256.Sum256(table.Heads.Key().Log(u.Log).Number(term))
 	u.openLog(seed[:])
 	u.finish()
@@ -42,8 +51,8 @@ func (u *update) openLog(random []byte) {
 // Receive takes a batch's records, as far as it holds what they must come
 // after. It returns why it refused one, if it did. The records before that one
 // stay, so this is the one method whose error does not mean "nothing happened".
-func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
-	u := c.begin(tx)
+func (lg *Log) Receive(tx kv.Tx, batch ledger.Batch) error {
+	u := lg.begin(tx)
 	if batch.To != u.Log {
 		return nil
 	}
@@ -60,7 +69,7 @@ func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
 		if accepted == nil {
 			continue
 		}
-		if err := formats.Admit(tx, c.Site, accepted.Record); err != nil {
+		if err := formats.Admit(tx, lg.Site, accepted.Record); err != nil {
 			return err
 		}
 		u.store(accepted)
@@ -69,21 +78,23 @@ func (c *Catalog) Receive(tx kv.Tx, batch ledger.Batch) error {
 }
 
 // Append implements ledger.Appender.
-func (c *Catalog) Append(tx kv.Tx, body record.Body) {
-	u := c.begin(tx)
+func (lg *Log) Append(tx kv.Tx, body record.Body) {
+	u := lg.begin(tx)
 	u.append(body)
 	u.finish()
 }
 
 // Reconsider implements members.Writer.
-func (c *Catalog) Reconsider(tx kv.Tx) {
-	u := c.begin(tx)
+func (lg *Log) Reconsider(tx kv.Tx) {
+	u := lg.begin(tx)
 	u.reconsider()
 	u.finish()
 }
 
 // append signs a record, adds it to this site's log and applies it.
-func (u *update) append(body record.Body) { u.store(ledger.Sign(u.tx, &u.State, u.Site, u.key, body)) }
+func (u *update) append(body record.Body) {
+	u.store(ledger.Sign(u.tx, &u.State, u.Site, u.log.key, body))
+}
 
 // appendBatches appends items in as many records as they need.
 func appendBatches[T any](u *update, items []T, body func([]T) record.Body) {

@@ -11,31 +11,31 @@ import (
 // Leftovers returns what superseded machines must record of the snapshots that no
 // other site in contact lists, or nil. A silent site may have been destroyed.
 // Those in the trash count until the members have released them. It reads every snapshot.
-func (c *Catalog) Leftovers(r kv.Reader, inContact Counted) *machines.Succession {
+func (lg *Log) Leftovers(r kv.Reader, inContact Counted) *machines.Succession {
 	if !ledger.Superseded(r) {
 		return nil
 	}
 	onlyHere := func(yield func(record.ID) bool) {
-		for e := range c.Roots(r) {
-			if e.Listed && (!e.Expired || e.Undeletable) && !inContact.AnyBesides(c.Site, e.Sites) && !yield(e.ID) {
+		for e := range lg.snapshots.Roots(r) {
+			if e.Listed && (!e.Expired || e.Undeletable) && !inContact.AnyBesides(lg.Site, e.Sites) && !yield(e.ID) {
 				return
 			}
 		}
 	}
-	limit := c.limits.batch
-	if !inContact.AnyBesides(c.Site, c.Mesh.MemberNames(r)) {
+	limit := lg.limits.batch
+	if !inContact.AnyBesides(lg.Site, lg.Mesh.MemberNames(r)) {
 		limit = 0 // They would offer every snapshot, and to nobody.
 	}
 	return machines.Offer(r, onlyHere, limit)
 }
 
 // Succeed records a Succession, as the command at that position.
-func (c *Catalog) Succeed(tx kv.Tx, s *machines.Succession, position uint64) {
+func (lg *Log) Succeed(tx kv.Tx, s *machines.Succession, position uint64) {
 	if s.Reopen {
-		c.ContinueLog(tx, position)
+		lg.Continue(tx, position)
 	}
-	u := c.begin(tx)
-	if resumed := s.Apply(tx, &u.State, c.Site); resumed != nil {
+	u := lg.begin(tx)
+	if resumed := s.Apply(tx, &u.State, lg.Site); resumed != nil {
 		u.resume(resumed)
 	}
 	for _, setting := range s.Settings {

@@ -12,15 +12,15 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 	id := s.backUp(s.a, manualHost)
 	s.forget(s.a, id)
 	old := s.a.disk.Clone()
-	s.a.Succeed(old, &machines.Succession{StandDown: &machines.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
-	s.a.OpenLog(old, [16]byte{1, 2, 3})
+	s.a.Log.Succeed(old, &machines.Succession{StandDown: &machines.Former{Site: s.a.Site, Nodes: []string{"old"}}}, 1)
+	s.a.Log.Open(old, [16]byte{1, 2, 3})
 	inContact := map[string]bool{}
 	for _, site := range s.sites {
 		inContact[site.Site] = true
 	}
 	needed := func() bool {
-		for next := s.a.Leftovers(old, inContact); next != nil; next = s.a.Leftovers(old, inContact) {
-			s.a.Succeed(old, next, 2)
+		for next := s.a.Log.Leftovers(old, inContact); next != nil; next = s.a.Log.Leftovers(old, inContact) {
+			s.a.Log.Succeed(old, next, 2)
 		}
 		return machines.StillNeeded(old)
 	}
@@ -35,11 +35,11 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 		if batch.Steps == nil {
 			break
 		}
-		if err := s.a.Receive(old, batch); err != nil {
+		if err := s.a.Log.Receive(old, batch); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if e, _ := s.a.Lookup(old, id); !e.Listed || needed() {
+	if e, _ := s.a.Snapshots.Lookup(old, id); !e.Listed || needed() {
 		t.Fatalf("the old machines, which never free anything, are needed: %v; they have %+v", needed(), e)
 	}
 }
@@ -50,8 +50,8 @@ func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
 	s.settle(func(*site) { s.fetch(s.b, 1) }, s.sites...)
 	old := s.a.disk.Clone()
 	self := machines.Former{Site: s.a.Site, Nodes: []string{"old"}}
-	s.a.Succeed(old, &machines.Succession{StandDown: &self}, 1)
-	s.a.OpenLog(old, [16]byte{1, 2, 3})
+	s.a.Log.Succeed(old, &machines.Succession{StandDown: &self}, 1)
+	s.a.Log.Open(old, [16]byte{1, 2, 3})
 	for _, step := range []struct {
 		inContact       map[string]bool
 		needed, offered bool
@@ -61,8 +61,8 @@ func TestOldMachinesDoNotCountOnASilentSite(t *testing.T) {
 		{map[string]bool{s.c.Site: true}, true, true},
 		{map[string]bool{s.b.Site: true}, false, true},
 	} {
-		for next := s.a.Leftovers(old, step.inContact); next != nil; next = s.a.Leftovers(old, step.inContact) {
-			s.a.Succeed(old, next, 2)
+		for next := s.a.Log.Leftovers(old, step.inContact); next != nil; next = s.a.Log.Leftovers(old, step.inContact) {
+			s.a.Log.Succeed(old, next, 2)
 		}
 		if needed, offered := machines.StillNeeded(old), machines.Offers(old, self, id); needed != step.needed || offered != step.offered {
 			t.Fatalf("needed: %v, offered: %v; want %+v", needed, offered, step)

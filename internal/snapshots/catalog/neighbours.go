@@ -9,9 +9,9 @@ import (
 )
 
 // Neighbours yields the visible snapshots of e's dataset that come before it and after it, each nearest first.
-func (c *Catalog) Neighbours(r kv.Reader, e *Entry) (older, newer iter.Seq[Entry]) {
+func (sn *Snapshots) Neighbours(r kv.Reader, e *Entry) (older, newer iter.Seq[Entry]) {
 	s := selection{e.Snapshot.Host, e.Snapshot.Dataset}
 	before := r.ScanBack(s.prefix(table.DatasetIndex), place(table.DatasetIndex, &e.Snapshot, e.ID))
-	older = c.entries(r, before, func(k, visible []byte) (record.ID, bool) { return table.LastID(k), visible[0] == 1 })
-	return older, c.Visible(r, s.host, s.dataset, e.Cursor())
+	older = sn.entries(r, before, func(k, visible []byte) (record.ID, bool) { return table.LastID(k), visible[0] == 1 })
+	return older, sn.Visible(r, s.host, s.dataset, e.Cursor())
 }

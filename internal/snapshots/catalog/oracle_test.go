@@ -98,7 +98,7 @@ func (w *world) promise(s *site, what string, id record.ID, at record.Dot) {
 	}
 	for _, other := range w.sites {
 		_, freed := other.disk.Get(freedKey(id))
-		if _, back := other.Lookup(other.disk, id); freed && !back && !unbound[other.Site] && !w.disowned(s, other) && !w.orphaned(id) {
+		if _, back := other.Snapshots.Lookup(other.disk, id); freed && !back && !unbound[other.Site] && !w.disowned(s, other) && !w.orphaned(id) {
 			w.violate("%s confirmed a %s of %s, which %s has freed", s.Site, what, id.Short(), other.Site)
 		}
 	}
@@ -168,8 +168,8 @@ func (w *world) judgeRebuilt(s *site) {
 			continue
 		}
 		for id, stamp := range s.owed[other] {
-			here, known := s.Lookup(s.disk, id)
-			there, _ := other.Lookup(other.disk, id)
+			here, known := s.Snapshots.Lookup(s.disk, id)
+			there, _ := other.Snapshots.Lookup(other.disk, id)
 			if unchanged := catalog.Claim(other.disk, other.Site, id) == stamp; unchanged && there.Listed && !w.expired[id] && !here.Listed && !w.damaged[id] {
 				w.violate("%s calls itself rebuilt without %s (known: %v), which %s has", s.Site, id.Short(), known, other.Site)
 			}
@@ -183,7 +183,7 @@ func (w *world) judgeRelease(s *site, id record.ID) {
 	if w.reclaiming {
 		return
 	}
-	for e := range s.Visible(s.disk, policyHost, "", nil) {
+	for e := range s.Snapshots.Visible(s.disk, policyHost, "", nil) {
 		if w.descends(e.ID, id, map[record.ID]bool{}) {
 			return
 		}
@@ -204,7 +204,7 @@ func (w *world) descends(id, ancestor record.ID, seen map[record.ID]bool) bool {
 // excuse: it is owed whoever has been retired or rolled back.
 func (w *world) owed() (ids []record.ID) {
 	for _, s := range w.sites {
-		for e := range s.Roots(s.disk) {
+		for e := range s.Snapshots.Roots(s.disk) {
 			if held := e.Held && !w.unheld[e.ID]; e.Listed && (held || !w.expired[e.ID]) {
 				ids = append(ids, e.ID)
 				if w.expired[e.ID] {
@@ -220,7 +220,7 @@ func (w *world) owed() (ids []record.ID) {
 func (w *world) judgeKept(ids []record.ID) {
 	for _, s := range w.sites {
 		for _, id := range ids {
-			if e, _ := s.Lookup(s.disk, id); !e.Visible() {
+			if e, _ := s.Snapshots.Lookup(s.disk, id); !e.Visible() {
 				w.violate("%s does not offer %s, which a site had whole and wanted kept", s.Site, id.Short())
 			}
 		}
@@ -240,24 +240,24 @@ func (w *world) judgeAgreement() {
 		if shown := w.shown(s); shown != first {
 			w.violate("%s shows\n%sbut %s shows\n%s", w.sites[0].Site, first, s.Site, shown)
 		}
-		for e := range s.Roots(s.disk) {
+		for e := range s.Snapshots.Roots(s.disk) {
 			if e.Visible() && e.Verdict.Pending() {
 				w.violate("%s never offers %s to be judged", s.Site, e.ID.Short())
 			}
 			for _, other := range w.sites {
-				if there, _ := other.Lookup(other.disk, e.ID); !e.Expired && there.Listed != slices.Contains(e.Holders, other.Site) {
+				if there, _ := other.Snapshots.Lookup(other.disk, e.ID); !e.Expired && there.Listed != slices.Contains(e.Holders, other.Site) {
 					w.violate("%s believes that %v list %s, but at %s Listed is %v", s.Site, e.Holders, e.ID.Short(), other.Site, there.Listed)
 				}
 			}
 		}
-		for t := range s.Trash(s.disk, s.trash, nil) {
+		for t := range s.Trash.All(s.disk, s.trash, nil) {
 			if t.Snapshot.Host != policyHost {
 				w.violate("%s never frees %s: it waits for %v (%s)", s.Site, t.ID.Short(), t.WaitingFor, t.Obstacle)
 			}
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(w.parents), record.ID.Compare) {
-		if e, known := w.sites[0].Lookup(w.sites[0].disk, id); known && e.Expired && !w.expired[id] {
+		if e, known := w.sites[0].Snapshots.Lookup(w.sites[0].disk, id); known && e.Expired && !w.expired[id] {
 			w.violate("%s is in the trash, and no one expired it", id.Short())
 		}
 	}
@@ -266,9 +266,9 @@ func (w *world) judgeAgreement() {
 // judgeReclaim forgets every snapshot that has not expired, and demands that the trash then empties.
 func (w *world) judgeReclaim() {
 	first := w.sites[0]
-	for _, e := range slices.Collect(first.Roots(first.disk)) {
+	for _, e := range slices.Collect(first.Snapshots.Roots(first.disk)) {
 		if !e.Expired {
-			w.apply(first, func(tx kv.Tx) { _ = first.Unhold(tx, e.ID) }) // If that fails, the snapshot stays and is noticed.
+			w.apply(first, func(tx kv.Tx) { _ = first.Lives.Unhold(tx, e.ID) }) // If that fails, the snapshot stays and is noticed.
 			w.unheld[e.ID] = true
 			w.forget(first, e.ID)
 		}
@@ -276,7 +276,7 @@ func (w *world) judgeReclaim() {
 	w.reclaiming = true
 	w.heal()
 	for _, s := range w.sites {
-		for e := range s.Roots(s.disk) {
+		for e := range s.Snapshots.Roots(s.disk) {
 			w.violate("%s never frees %s, though everything is forgotten", s.Site, e.ID.Short())
 		}
 	}
@@ -285,7 +285,7 @@ func (w *world) judgeReclaim() {
 // shown describes what a site shows that must be the same everywhere.
 func (w *world) shown(s *site) string {
 	var b strings.Builder
-	for e := range s.Roots(s.disk) {
+	for e := range s.Snapshots.Roots(s.disk) {
 		if !e.Expired {
 			fmt.Fprintln(&b, e.ID.Short(), "held", e.Held, "at", e.Holders, e.Verdict)
 		}

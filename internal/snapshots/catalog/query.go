@@ -69,7 +69,7 @@ func (e *Entry) Cursor() []byte { return place(table.DatasetIndex, &e.Snapshot, 
 
 // viewer makes entries, reading the membership and the acknowledgements once.
 type viewer struct {
-	*Catalog
+	*rules
 	r kv.Reader
 	// retired is nil until it, members and unsynced have been read.
 	retired map[string]bool
@@ -80,7 +80,7 @@ type viewer struct {
 	former []machines.Former
 }
 
-func (c *Catalog) viewer(r kv.Reader) *viewer { return &viewer{Catalog: c, r: r} }
+func (c *rules) viewer(r kv.Reader) *viewer { return &viewer{rules: c, r: r} }
 
 func (v *viewer) readMembers() {
 	if v.retired == nil {
@@ -190,7 +190,7 @@ func (v *viewer) entry(s *stored) Entry {
 }
 
 // entries yields the entry of each row for which pick returns an ID.
-func (c *Catalog) entries(r kv.Reader, rows iter.Seq2[[]byte, []byte], pick func(k, v []byte) (record.ID, bool)) iter.Seq[Entry] {
+func (c *rules) entries(r kv.Reader, rows iter.Seq2[[]byte, []byte], pick func(k, v []byte) (record.ID, bool)) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		view := c.viewer(r)
 		for k, v := range rows {
@@ -204,16 +204,16 @@ func (c *Catalog) entries(r kv.Reader, rows iter.Seq2[[]byte, []byte], pick func
 func idInValue(_, v []byte) (record.ID, bool) { return record.ID(v), true }
 
 // Lookup returns a snapshot that this site has heard of and not yet freed.
-func (c *Catalog) Lookup(r kv.Reader, id record.ID) (Entry, bool) {
+func (sn *Snapshots) Lookup(r kv.Reader, id record.ID) (Entry, bool) {
 	if s := load(r, id); s != nil {
-		return c.viewer(r).entry(s), true
+		return sn.viewer(r).entry(s), true
 	}
 	return Entry{}, false
 }
 
 // Tree returns the root of a snapshot and whether it is listed here, for less
 // than Lookup costs. The root is zero if the snapshot is not known.
-func (c *Catalog) Tree(r kv.Reader, id record.ID) (root chunk.Name, listed bool) {
+func (sn *Snapshots) Tree(r kv.Reader, id record.ID) (root chunk.Name, listed bool) {
 	if s := load(r, id); s != nil {
 		return s.snapshot.Root, s.Listed
 	}
@@ -222,16 +222,16 @@ func (c *Catalog) Tree(r kv.Reader, id record.ID) (root chunk.Name, listed bool)
 
 // ByKey returns the snapshot that a backup committed under key. If it did so at
 // two sites, one that is listed here is preferred.
-func (c *Catalog) ByKey(r kv.Reader, key record.Key) (Entry, bool) {
+func (sn *Snapshots) ByKey(r kv.Reader, key record.Key) (Entry, bool) {
 	if found := byKey(r, key); len(found) > 0 {
-		return c.viewer(r).entry(found[0]), true
+		return sn.viewer(r).entry(found[0]), true
 	}
 	return Entry{}, false
 }
 
 // CommittedHere reports whether this site made one of the snapshots with a commit key.
-func (c *Catalog) CommittedHere(r kv.Reader, key record.Key) bool {
-	return slices.ContainsFunc(byKey(r, key), func(s *stored) bool { return s.snapshot.Origin == c.Site })
+func (sn *Snapshots) CommittedHere(r kv.Reader, key record.Key) bool {
+	return slices.ContainsFunc(byKey(r, key), func(s *stored) bool { return s.snapshot.Origin == sn.Site })
 }
 
 // byKey returns the snapshots with a commit key, the listed ones first.
@@ -252,7 +252,7 @@ func byKey(r kv.Reader, commit record.Key) []*stored {
 
 // ByPrefix yields the snapshots, in any state, whose IDs start with the given
 // hexadecimal digits.
-func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
+func (sn *Snapshots) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 	bound := func(pad string) ([]byte, error) {
 		digits := prefix + strings.Repeat(pad, max(0, hex.EncodedLen(len(record.ID{}))-len(prefix)))
 		return hex.AppendDecode(table.Snapshots.Key(), []byte(digits))
@@ -263,7 +263,7 @@ func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 			return
 		}
 		last, _ := bound("f")
-		view := c.viewer(r)
+		view := sn.viewer(r)
 		for k, v := range r.Scan(first, table.After(last)) {
 			if !yield(view.entry(decodeStored(table.LastID(k), v))) {
 				return
@@ -275,7 +275,7 @@ func (c *Catalog) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 // Roots yields every snapshot that has not been freed: all that collection must
 // keep. One that is not Listed may lack some of its chunks, and even its
 // manifest. If it is neither Expired nor Lost, they can be fetched.
-func (c *Catalog) Roots(r kv.Reader) iter.Seq[Entry] { return c.ByPrefix(r, "") }
+func (sn *Snapshots) Roots(r kv.Reader) iter.Seq[Entry] { return sn.ByPrefix(r, "") }
 
 // selection picks rows of table.DatasetIndex or table.HeadIndex. An empty host or dataset matches all.
 type selection struct{ host, dataset string }
@@ -302,9 +302,9 @@ func (s selection) backwards(r kv.Reader, t table.Table) iter.Seq2[[]byte, []byt
 
 // Dataset yields a dataset's snapshots in any state, newest first. An empty
 // host or dataset matches all, one dataset after another.
-func (c *Catalog) Dataset(r kv.Reader, host, dataset string) iter.Seq[Entry] {
+func (sn *Snapshots) Dataset(r kv.Reader, host, dataset string) iter.Seq[Entry] {
 	s := selection{host, dataset}
-	return c.entries(r, s.backwards(r, table.DatasetIndex), s.pick)
+	return sn.entries(r, s.backwards(r, table.DatasetIndex), s.pick)
 }
 
 // DatasetName names a dataset.
@@ -312,7 +312,7 @@ type DatasetName struct{ Host, Dataset string }
 
 // Datasets yields the datasets that have a snapshot in any state, in order,
 // after one that is zero at first. It reads one row of each.
-func (c *Catalog) Datasets(r kv.Reader, after DatasetName) iter.Seq[DatasetName] {
+func (sn *Snapshots) Datasets(r kv.Reader, after DatasetName) iter.Seq[DatasetName] {
 	return func(yield func(DatasetName) bool) {
 		for at := after; ; {
 			past := kv.PrefixEnd(table.DatasetIndex.Key().Name(at.Host).Name(at.Dataset))
@@ -335,23 +335,23 @@ func datasetOf(k []byte) DatasetName {
 
 // Heads returns a dataset's visible snapshots that have no visible descendant,
 // newest first. Apart says which are siblings. An empty host or dataset matches all.
-func (c *Catalog) Heads(r kv.Reader, host, dataset string) []Entry {
+func (sn *Snapshots) Heads(r kv.Reader, host, dataset string) []Entry {
 	s := selection{host, dataset}
-	return slices.Collect(c.entries(r, s.backwards(r, table.HeadIndex), s.pick))
+	return slices.Collect(sn.entries(r, s.backwards(r, table.HeadIndex), s.pick))
 }
 
 // Forked reports whether one dataset has more than one head.
-func (c *Catalog) Forked(r kv.Reader, host, dataset string) bool {
+func (sn *Snapshots) Forked(r kv.Reader, host, dataset string) bool {
 	return len(table.Take(selection{host, dataset}.prefix(table.HeadIndex).All(r), 2)) > 1
 }
 
 // Visible yields the snapshots that are listed and unexpired, by host and
 // dataset and then oldest first, after a cursor that is empty at first. An
 // empty host or dataset matches all.
-func (c *Catalog) Visible(r kv.Reader, host, dataset string, cursor []byte) iter.Seq[Entry] {
+func (sn *Snapshots) Visible(r kv.Reader, host, dataset string, cursor []byte) iter.Seq[Entry] {
 	s := selection{host, dataset}
 	rows := s.prefix(table.DatasetIndex).AllAfter(r, append(table.DatasetIndex.Key(), cursor...))
-	return c.entries(r, rows, func(k, visible []byte) (record.ID, bool) {
+	return sn.entries(r, rows, func(k, visible []byte) (record.ID, bool) {
 		id, ok := s.pick(k, nil)
 		return id, ok && visible[0] == 1
 	})
@@ -360,18 +360,18 @@ func (c *Catalog) Visible(r kv.Reader, host, dataset string, cursor []byte) iter
 // Pending yields the snapshots that are unexpired but not listed here, and
 // became so after the one with Seq afterSeq, in that order. Half way through
 // a replay it yields none, since any of them may have been forgotten since.
-func (c *Catalog) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
+func (sn *Snapshots) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
 	if rebuild.Halfway(r) {
 		return func(func(Entry) bool) {}
 	}
-	return c.entries(r, table.PendingIndex.Key().AllAfter(r, table.PendingIndex.Key().Number(afterSeq)), idInValue)
+	return sn.entries(r, table.PendingIndex.Key().AllAfter(r, table.PendingIndex.Key().Number(afterSeq)), idInValue)
 }
 
 func duration(nanos uint64) time.Duration { return time.Duration(nanos) }
 func nanos(d time.Duration) uint64        { return uint64(max(d, 0)) }
 
 // Lives yields the record that began each life of a snapshot, and whether that life has expired.
-func (c *Catalog) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool] {
+func (sn *Snapshots) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool] {
 	return func(yield func(record.Dot, bool) bool) {
 		if s := load(r, id); s != nil {
 			for _, l := range s.Lives {
@@ -384,4 +384,4 @@ func (c *Catalog) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool] {
 }
 
 // LastPending returns the Seq of the last snapshot to have become pending.
-func (c *Catalog) LastPending(r kv.Reader) uint64 { return table.LoadState(r).PendingSeq }
+func (sn *Snapshots) LastPending(r kv.Reader) uint64 { return table.LoadState(r).PendingSeq }

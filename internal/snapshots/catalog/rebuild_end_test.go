@@ -15,7 +15,7 @@ func TestARebuildDoesNotEndWithoutMostOfTheBytes(t *testing.T) {
 	commit := func(bytes uint64) {
 		s.fetch(s.a, 1)
 		s.apply(s.b, func(tx kv.Tx) {
-			if _, err := s.b.Commit(tx, record.Snapshot{Host: "db", Dataset: "d", Bytes: bytes}); err != nil {
+			if _, err := s.b.Listings.Commit(tx, record.Snapshot{Host: "db", Dataset: "d", Bytes: bytes}); err != nil {
 				t.Fatal(err)
 			}
 		})

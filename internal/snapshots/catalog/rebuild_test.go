@@ -19,7 +19,7 @@ func (s *story) trickle(from, to *site) bool {
 	batch, _ := ledger.Missing(from.disk, ledger.Peer{Log: ledger.Now(to.disk).Log, Confirmed: have, Expected: have})
 	batch.Steps = batch.Steps[:min(1, len(batch.Steps))]
 	s.apply(to, func(tx kv.Tx) {
-		if err := to.Receive(tx, batch); err != nil {
+		if err := to.Log.Receive(tx, batch); err != nil {
 			s.violate("%s refused a record: %v", to.Site, err)
 		}
 	})
@@ -28,7 +28,7 @@ func (s *story) trickle(from, to *site) bool {
 
 func (s *story) set(at *site, topic, key, value string) {
 	s.apply(at, func(tx kv.Tx) {
-		if err := settings.Set(at, tx, topic, key, []byte(value)); err != nil {
+		if err := settings.Set(at.Log, tx, topic, key, []byte(value)); err != nil {
 			s.violate("%v", err)
 		}
 	})
@@ -53,13 +53,13 @@ func TestNoStepOfAReplayShowsThePast(t *testing.T) {
 
 			s.rollBack(s.a, disk)
 			s.trickle(s.a, s.b)
-			if e, _ := s.b.Lookup(s.b.disk, kept); !slices.Equal(e.Sites, []string{"b", "c"}) {
+			if e, _ := s.b.Snapshots.Lookup(s.b.disk, kept); !slices.Equal(e.Sites, []string{"b", "c"}) {
 				t.Errorf("after one record of the new log, site b counts on %v", e.Sites)
 			}
 			s.brief(s.b, s.a)
 			for step := 0; rebuild.IsReplaying(s.a.disk); step++ {
 				policy, _ := settings.Get(s.a.disk, "policy", "web")
-				pending, retired := slices.Collect(s.a.Pending(s.a.disk, 0)), members.Retired(s.a.disk)
+				pending, retired := slices.Collect(s.a.Snapshots.Pending(s.a.disk, 0)), members.Retired(s.a.disk)
 				if string(policy.Value) != "current" || len(pending)+len(retired) > 0 || catalog.Synced(s.a.disk) || !s.trickle(s.b, s.a) {
 					t.Fatalf("at step %d the policy is %q, %d are pending, and %v are retired", step, policy.Value, len(pending), retired)
 				}
@@ -73,7 +73,7 @@ func TestNoStepOfAReplayShowsThePast(t *testing.T) {
 			}
 			s.talk(s.a, s.b)
 			stage(rebuild.Syncing)
-			if rebuild.DeclareNew(s.a.Mesh, s.a, s.a.disk) == nil {
+			if rebuild.DeclareNew(s.a.Mesh, s.a.Log, s.a.disk) == nil {
 				t.Error("a site with a history was declared new")
 			}
 			s.talk(s.sites...)
@@ -117,7 +117,7 @@ func (s *story) expectStage(t *testing.T, at *site, want rebuild.Stage, when str
 func TestARebuildWaitsForWhatIsDamagedAtItsOnlyHolder(t *testing.T) {
 	endings := map[string]func(*story, record.ID){
 		"it comes back": func(s *story, id record.ID) {
-			s.apply(s.b, func(tx kv.Tx) { s.b.List(tx, id) })
+			s.apply(s.b, func(tx kv.Tx) { s.b.Listings.List(tx, id) })
 			s.talk(s.sites...)
 			s.fetch(s.a, 1)
 		},
@@ -129,7 +129,7 @@ func TestARebuildWaitsForWhatIsDamagedAtItsOnlyHolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(0, manualHost)
 			id := s.backUp(s.b, manualHost)
-			s.apply(s.b, func(tx kv.Tx) { s.b.Withdraw(tx, id) })
+			s.apply(s.b, func(tx kv.Tx) { s.b.Listings.Withdraw(tx, id) })
 			s.rollBack(s.a, 0)
 			s.talk(s.sites...)
 			s.fetch(s.a, 1)

@@ -13,16 +13,27 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
+// Trash times the trash periods of expired snapshots, and releases them once nothing at this site needs them.
+type Trash struct {
+	*rules
+	snapshots *Snapshots
+	log       *Log
+	tallies   *Tallies
+
+	pinned        Pins
+	beforeRelease []BeforeRelease
+}
+
 // Elapsed returns how long the site has run, as of the last Tick. The trash
 // period is counted on this clock, which no wrong date can hurry.
-func (c *Catalog) Elapsed(r kv.Reader) time.Duration { return duration(table.LoadState(r).Elapsed) }
+func (tr *Trash) Elapsed(r kv.Reader) time.Duration { return duration(table.LoadState(r).Elapsed) }
 
 // Tick moves Elapsed forward to now, and starts the trash period of a batch of
 // the expiries that have arrived since the last tick.
-func (c *Catalog) Tick(tx kv.Tx, now time.Duration) {
-	u := c.begin(tx)
+func (tr *Trash) Tick(tx kv.Tx, now time.Duration) {
+	u := tr.log.begin(tx)
 	u.State.Elapsed = max(u.State.Elapsed, nanos(now), 1)
-	for _, born := range c.toStart(tx) {
+	for _, born := range tr.toStart(tx) {
 		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.State.Elapsed })
 	}
 	u.finish()
@@ -30,7 +41,7 @@ func (c *Catalog) Tick(tx kv.Tx, now time.Duration) {
 
 // toStart returns a batch of the lives whose trash period has yet to start. None comes before a life
 // that it has displaced, so a successor's period is the older only if its expiry arrived first. Orphaned goes by that.
-func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
+func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 	seen := map[record.Dot]bool{}
 	var visit func(id record.ID, born record.Dot)
 	visit = func(id record.ID, born record.Dot) {
@@ -39,20 +50,20 @@ func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
 		}
 		seen[born] = true
 		for old := range displacedBy(r, id) {
-			if c.limits.unordered || len(lives) == c.limits.batch {
+			if tr.limits.unordered || len(lives) == tr.limits.batch {
 				break
 			}
 			for _, l := range old.Lives {
-				if l.Since == 0 && l.expired() && !l.releasedBy(c.Site) {
+				if l.Since == 0 && l.expired() && !l.releasedBy(tr.Site) {
 					visit(old.id, l.Born)
 				}
 			}
 		}
-		if len(lives) < c.limits.batch {
+		if len(lives) < tr.limits.batch {
 			lives = append(lives, born)
 		}
 	}
-	for _, fresh := range table.Take(table.TrashIndex.Key().Number(0).All(r), c.limits.batch) {
+	for _, fresh := range table.Take(table.TrashIndex.Key().Number(0).All(r), tr.limits.batch) {
 		visit(record.ID(fresh.Value), table.LastDot(fresh.Key))
 	}
 	return lives
@@ -60,7 +71,7 @@ func (c *Catalog) toStart(r kv.Reader) (lives []record.Dot) {
 
 // NextTick returns the value of Elapsed at which a Tick will next matter, given
 // the site's trash period, or false if none will.
-func (c *Catalog) NextTick(r kv.Reader, trash time.Duration) (time.Duration, bool) {
+func (tr *Trash) NextTick(r kv.Reader, trash time.Duration) (time.Duration, bool) {
 	if len(table.Take(table.TrashIndex.Key().Number(0).All(r), 1)) > 0 {
 		return 0, true
 	}
@@ -91,16 +102,16 @@ func served(r kv.Reader, trash time.Duration) iter.Seq2[*stored, *life] {
 }
 
 // Due returns a batch of the lives that this site can release now.
-func (c *Catalog) Due(r kv.Reader, trash time.Duration) []record.Dot {
+func (tr *Trash) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	now := table.LoadState(r)
-	if !now.Synced && c.obeys(ruleSyncFirst) {
+	if !now.Synced && tr.obeys(ruleSyncFirst) {
 		return nil
 	}
 	var due []record.Dot
 	for s, l := range served(r, trash) {
-		if c.holdback(r, &now, s, l, trash) == "" {
+		if tr.holdback(r, &now, s, l, trash) == "" {
 			due = append(due, l.Born)
-			if len(due) == c.limits.batch {
+			if len(due) == tr.limits.batch {
 				break
 			}
 		}
@@ -122,19 +133,19 @@ const (
 )
 
 // obstacle returns why this site cannot release an expired life now, or "".
-func (c *Catalog) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
+func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	switch {
 	case trashLeft(now, l, trash) > 0 && !s.spent(l):
 		return InTrash
 	case s.expired() && locked(r, s):
 		return Locked
-	case !now.Synced && c.obeys(ruleSyncFirst):
+	case !now.Synced && tr.obeys(ruleSyncFirst):
 		return NotSynced
-	case c.obeys(rulePins) && c.pinned(r, s.id):
+	case tr.obeys(rulePins) && tr.pinned(r, s.id):
 		return InUse
 	case doubted(r, s, l):
 		return Doubted
-	case c.obeys(ruleSuccessor) && s.expired() && !succeeded(r, l.Successors):
+	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, l.Successors):
 		return NoSuccessor
 	}
 	return ""
@@ -142,16 +153,16 @@ func (c *Catalog) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tr
 
 // holdback returns why this site does not release an expired life of its own accord, or "". Beyond the obstacles,
 // it keeps a snapshot whose expiry a checkpoint has dropped, for as long as that may have to be rescued.
-func (c *Catalog) holdback(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
-	obstacle := c.obstacle(r, now, s, l, trash)
+func (tr *Trash) holdback(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
+	obstacle := tr.obstacle(r, now, s, l, trash)
 	if obstacle == "" && l.Abandoned {
-		agreed := c.Mesh.Agreement(r)
+		agreed := tr.Mesh.Agreement(r)
 		mayBeLost := func(e *Entry) bool {
 			return !e.Expired && !slices.ContainsFunc(load(r, e.ID).Claims, func(c claim) bool {
 				return slices.Contains(e.Sites, c.Site) && standsBy(agreed, c)
 			})
 		}
-		if last := c.viewer(r).lastAbandoned(jobOf(s), mayBeLost); last != nil && last.id == s.id {
+		if last := tr.viewer(r).lastAbandoned(jobOf(s), mayBeLost); last != nil && last.id == s.id {
 			return NoSuccessor
 		}
 	}
@@ -198,7 +209,7 @@ func succeeded(r kv.Reader, successors []record.ID) bool {
 }
 
 // Release releases those of the lives, as Due returned them, that still have no obstacle.
-func (c *Catalog) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
+func (tr *Trash) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
 	now := table.LoadState(tx)
 	var released []record.Dot
 	for _, born := range lives {
@@ -206,22 +217,22 @@ func (c *Catalog) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
 		if s == nil {
 			continue
 		}
-		if l := s.life(born); !l.expired() || l.releasedBy(c.Site) || c.obstacle(tx, &now, s, l, trash) != "" {
+		if l := s.life(born); !l.expired() || l.releasedBy(tr.Site) || tr.obstacle(tx, &now, s, l, trash) != "" {
 			continue
 		}
 		released = append(released, born)
-		if c.BeforeRelease != nil {
-			c.BeforeRelease(tx, &s.snapshot)
+		for _, before := range tr.beforeRelease {
+			before(tr.log, tx, &s.snapshot)
 		}
 	}
-	u := c.begin(tx)
+	u := tr.log.begin(tx)
 	appendBatches(u, released, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })
 	u.finish()
 }
 
 // Expiries returns the lives of those of the snapshots that are in the trash, for
 // a Release ahead of time. It refuses them all if one has not expired.
-func (c *Catalog) Expiries(r kv.Reader, ids []record.ID) ([]record.Dot, error) {
+func (tr *Trash) Expiries(r kv.Reader, ids []record.ID) ([]record.Dot, error) {
 	var lives []record.Dot
 	for _, id := range with(ids) {
 		s := load(r, id)
@@ -229,7 +240,7 @@ func (c *Catalog) Expiries(r kv.Reader, ids []record.ID) ([]record.Dot, error) {
 			continue
 		}
 		if !s.expired() {
-			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s is not in the trash at %s: forget it first", id.Short(), c.Site)
+			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s is not in the trash at %s: forget it first", id.Short(), tr.Site)
 		}
 		for _, l := range s.Lives {
 			lives = append(lives, l.Born)
@@ -318,23 +329,23 @@ type Trashed struct {
 	Position []byte
 }
 
-// Trash yields the expired snapshots that have not been freed, given the
+// All yields the expired snapshots that have not been freed, given the
 // site's trash period, after a position that is empty at first.
-func (c *Catalog) Trash(r kv.Reader, trash time.Duration, position []byte) iter.Seq[Trashed] {
+func (tr *Trash) All(r kv.Reader, trash time.Duration, position []byte) iter.Seq[Trashed] {
 	return func(yield func(Trashed) bool) {
-		now, view, agreed := table.LoadState(r), c.viewer(r), c.Mesh.Agreement(r)
+		now, view, agreed := table.LoadState(r), tr.viewer(r), tr.Mesh.Agreement(r)
 		for _, index := range []table.Table{table.ReleasedIndex, table.TrashIndex} {
 			for k, id := range index.Key().AllAfter(r, position) {
 				s := load(r, record.ID(id))
 				if !s.trashed() || s.Lives[0].Born != table.LastDot(k) {
 					continue
 				}
-				t := Trashed{Entry: view.entry(s), WaitingFor: c.waitingForAll(agreed, &now, s), Position: k}
+				t := Trashed{Entry: view.entry(s), WaitingFor: tr.waitingForAll(agreed, &now, s), Position: k}
 				for i := range s.Lives {
 					l := &s.Lives[i]
-					if !l.releasedBy(c.Site) {
+					if !l.releasedBy(tr.Site) {
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
-						t.Obstacle = cmp.Or(t.Obstacle, c.holdback(r, &now, s, l, trash))
+						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(r, &now, s, l, trash))
 					}
 				}
 				if !yield(t) {

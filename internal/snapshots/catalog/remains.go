@@ -8,21 +8,21 @@ import (
 )
 
 // KeepsRemains reports whether this site has withdrawn a snapshot, and keeps what is left of it.
-func (c *Catalog) KeepsRemains(r kv.Reader, id record.ID) bool {
-	_, said := r.Get(damageKey(id, c.viewer(r).Site))
+func (sn *Snapshots) KeepsRemains(r kv.Reader, id record.ID) bool {
+	_, said := r.Get(damageKey(id, sn.viewer(r).Site))
 	return said
 }
 
 // AwaitsRest reports whether this site has withdrawn a snapshot, and has not said that the rest won't return.
-func (c *Catalog) AwaitsRest(r kv.Reader, id record.ID) bool {
-	forGood, said := r.Get(damageKey(id, c.Site))
+func (sn *Snapshots) AwaitsRest(r kv.Reader, id record.ID) bool {
+	forGood, said := r.Get(damageKey(id, sn.Site))
 	return said && len(forGood) == 0
 }
 
 // StopAwaiting says what GiveUp does of those of the snapshots for which AwaitsRest holds.
-func (c *Catalog) StopAwaiting(tx kv.Tx, ids ...record.ID) {
-	u := c.begin(tx)
-	ids = slices.DeleteFunc(changing(tx, ids, true), func(id record.ID) bool { return !c.AwaitsRest(tx, id) })
+func (ls *Listings) StopAwaiting(tx kv.Tx, ids ...record.ID) {
+	u := ls.log.begin(tx)
+	ids = slices.DeleteFunc(changing(tx, ids, true), func(id record.ID) bool { return !ls.snapshots.AwaitsRest(tx, id) })
 	appendBatches(u, ids, func(batch []record.ID) record.Body { return record.Body{Unlisted: batch, Damaged: true, ForGood: true} })
 	u.finish()
 }

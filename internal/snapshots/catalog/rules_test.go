@@ -60,7 +60,7 @@ var stories = map[string]struct {
 		s.forget(s.a, s.id)
 		s.letGo(s.a, s.b, s.c)
 		s.rollBack(s.a, 1) // Site a has forgotten that it released the snapshot, and finds its copy damaged.
-		s.apply(s.a, func(tx kv.Tx) { s.a.Withdraw(tx, s.id) })
+		s.apply(s.a, func(tx kv.Tx) { s.a.Listings.Withdraw(tx, s.id) })
 		_ = s.revive(s.a, s.id, true)
 	}},
 
@@ -103,7 +103,7 @@ var stories = map[string]struct {
 		next := s.backUp(s.a, policyHost)
 		s.settle(func(at *site) { s.fetch(at, 1) }, s.sites...)
 		s.displace(s.a, s.id, next)
-		s.apply(s.b, func(tx kv.Tx) { s.b.Unlist(tx, next) }) // Site b finds its copy damaged.
+		s.apply(s.b, func(tx kv.Tx) { s.b.Listings.Unlist(tx, next) }) // Site b finds its copy damaged.
 		s.letGo(s.sites...)
 	}},
 
@@ -120,7 +120,7 @@ var stories = map[string]struct {
 		s.talk(s.sites...)
 		s.rollBack(s.a, 1) // The only copy is gone, and the other sites must not count on it.
 		s.talk(s.sites...)
-		if e, _ := s.b.Lookup(s.b.disk, next); !e.Lost() {
+		if e, _ := s.b.Snapshots.Lookup(s.b.disk, next); !e.Lost() {
 			s.violate("site b believes that %v list a snapshot that none has", e.Sites)
 		}
 	}},
@@ -165,12 +165,12 @@ func TestAnExpiryIsFreedThoughItsSuccessorWasFreedFirst(t *testing.T) {
 				s.forget(s.a, next)
 				s.reclaiming = !descendant
 				s.letGo(s.a, s.b)
-				if _, known := s.a.Lookup(s.a.disk, next); known {
+				if _, known := s.a.Snapshots.Lookup(s.a.disk, next); known {
 					s.violate("the successor was not freed")
 				}
 				s.heal()
 				for _, at := range s.sites {
-					if _, known := at.Lookup(at.disk, s.id); known {
+					if _, known := at.Snapshots.Lookup(at.disk, s.id); known {
 						s.violate("%s never frees the snapshot", at.Site)
 					}
 				}
@@ -195,7 +195,7 @@ func TestAForgottenChildIsNoHeir(t *testing.T) {
 	s.forget(s.a, child)
 	s.join(s.a, s.c.Site)
 	s.talk(s.sites...)
-	if successors := s.a.NewSuccessors(s.a.disk, 0); len(successors) != 1 || successors[0].Successor != last {
+	if successors := s.a.Retrials.NewSuccessors(s.a.disk, 0); len(successors) != 1 || successors[0].Successor != last {
 		t.Errorf("the successors are %v, not %s alone", successors, last.Short())
 	}
 }
@@ -229,11 +229,11 @@ func TestACommitAtACutOffSiteIsARootBeforeItsBaseIsFreed(t *testing.T) {
 	s.forget(s.a, s.id)
 	s.letGo(s.a, s.c)
 	next := s.backUp(s.b, manualHost)
-	if _, kept := s.a.Lookup(s.a.disk, s.id); !kept {
+	if _, kept := s.a.Snapshots.Lookup(s.a.disk, s.id); !kept {
 		t.Fatal("site a freed the base while site b was cut off")
 	}
 	s.letGo(s.sites...)
-	if roots := slices.Collect(s.a.Roots(s.a.disk)); len(roots) != 1 || roots[0].ID != next || roots[0].Listed {
+	if roots := slices.Collect(s.a.Snapshots.Roots(s.a.disk)); len(roots) != 1 || roots[0].ID != next || roots[0].Listed {
 		t.Fatalf("site a has the roots %+v", roots)
 	}
 }
@@ -250,7 +250,7 @@ func TestAnAddedSiteThatWasRebuiltUndeletesWhatItHasFetchedAgain(t *testing.T) {
 	if err := s.revive(d, s.id, false); err == nil || !strings.Contains(err.Error(), "only once it has") {
 		t.Errorf("without the data it answers %v", err)
 	}
-	s.apply(d, func(tx kv.Tx) { d.List(tx, s.id) })
+	s.apply(d, func(tx kv.Tx) { d.Listings.List(tx, s.id) })
 	if err := s.revive(d, s.id, false); err != nil {
 		t.Error(err)
 	}

@@ -15,9 +15,9 @@ func (e *Entry) Ancestry() []record.ID { return slices.Concat(e.Ancestors, e.Sna
 const passedSearch, maxPassed = 1000, 16
 
 // Passed returns the Passed of a backup that is being committed.
-func (c *Catalog) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
+func (sn *Snapshots) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
 	left, looked, covered := len(s.Parents), 0, map[record.ID]bool{}
-	for e := range c.Dataset(r, s.Host, s.Dataset) { // newest first
+	for e := range sn.Dataset(r, s.Host, s.Dataset) { // newest first
 		switch {
 		case slices.Contains(s.Parents, e.ID):
 			left, covered[e.ID] = left-1, true
@@ -35,15 +35,15 @@ func (c *Catalog) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
 }
 
 // Siblings returns the heads that were made apart from e, which has none unless it is a head itself.
-func (c *Catalog) Siblings(r kv.Reader, e *Entry) (ids []record.ID) {
-	if !e.Head || !c.Forked(r, e.Snapshot.Host, e.Snapshot.Dataset) {
+func (sn *Snapshots) Siblings(r kv.Reader, e *Entry) (ids []record.ID) {
+	if !e.Head || !sn.Forked(r, e.Snapshot.Host, e.Snapshot.Dataset) {
 		return nil
 	}
 	lookup := func(id record.ID) Entry {
-		found, _ := c.Lookup(r, id)
+		found, _ := sn.Lookup(r, id)
 		return found
 	}
-	for _, head := range c.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
+	for _, head := range sn.Heads(r, e.Snapshot.Host, e.Snapshot.Dataset) {
 		if Apart(e, &head, lookup) {
 			ids = append(ids, head.ID)
 		}

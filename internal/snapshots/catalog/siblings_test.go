@@ -39,7 +39,7 @@ func TestAParentThatArrivedLateStillLeadsToTheGrandparentOnceItIsFreed(t *testin
 	commit := func(at *site, parent record.ID) (id record.ID) {
 		snapshot := record.Snapshot{Host: manualHost, Dataset: "d", Parents: []record.ID{parent}, MadeBy: record.Job{1}, Key: record.NewKey()}
 		var err error
-		if s.apply(at, func(tx kv.Tx) { id, err = at.Commit(tx, snapshot) }); err != nil {
+		if s.apply(at, func(tx kv.Tx) { id, err = at.Listings.Commit(tx, snapshot) }); err != nil {
 			t.Fatal(err)
 		}
 		return id
@@ -52,8 +52,8 @@ func TestAParentThatArrivedLateStillLeadsToTheGrandparentOnceItIsFreed(t *testin
 	s.forget(s.a, aside)
 	s.letGo(s.sites...)
 	for _, at := range s.sites {
-		if e, _ := at.Lookup(at.disk, third); !slices.Equal(e.Ancestors, []record.ID{s.id}) || len(at.Heads(at.disk, manualHost, "d")) != 1 {
-			t.Errorf("at %s the third builds on %v, and there are %d heads", at.Site, e.Ancestors, len(at.Heads(at.disk, manualHost, "d")))
+		if e, _ := at.Snapshots.Lookup(at.disk, third); !slices.Equal(e.Ancestors, []record.ID{s.id}) || len(at.Snapshots.Heads(at.disk, manualHost, "d")) != 1 {
+			t.Errorf("at %s the third builds on %v, and there are %d heads", at.Site, e.Ancestors, len(at.Snapshots.Heads(at.disk, manualHost, "d")))
 		}
 	}
 }
@@ -71,14 +71,14 @@ func TestARebuiltSiteTakesNoUndeletedParentForAHead(t *testing.T) {
 		s.forget(s.a, s.backUp(s.a, manualHost))
 	}
 	s.letGo(s.sites...)
-	for slices.ContainsFunc(s.sites, func(at *site) bool { return at.Untidy(at.disk) }) {
+	for slices.ContainsFunc(s.sites, func(at *site) bool { return at.Log.Untidy(at.disk) }) {
 		s.settle(s.tidy, s.sites...)
 	}
 	s.rollBack(s.c, 0)
 	s.settle(fetch, s.sites...)
 	for _, at := range s.sites {
-		parent, _ := at.Lookup(at.disk, s.id)
-		if heads := at.Heads(at.disk, manualHost, ""); !parent.Listed || parent.Head || len(heads) != 1 || heads[0].ID != child {
+		parent, _ := at.Snapshots.Lookup(at.disk, s.id)
+		if heads := at.Snapshots.Heads(at.disk, manualHost, ""); !parent.Listed || parent.Head || len(heads) != 1 || heads[0].ID != child {
 			t.Errorf("at %s the parent is listed: %t, and a head: %t, among %d", at.Site, parent.Listed, parent.Head, len(heads))
 		}
 	}

@@ -94,16 +94,16 @@ func (w *world) heal() {
 		for _, other := range w.sites {
 			w.join(s, other.Site)
 		}
-		for _, e := range slices.Collect(s.Pending(s.disk, 0)) {
+		for _, e := range slices.Collect(s.Snapshots.Pending(s.disk, 0)) {
 			for _, holder := range w.sites {
 				if slices.Contains(e.Damaged, holder.Site) && rebuild.StatusOf(s.Mesh, s.disk).Stage == rebuild.Fetching { // Its disks come back.
-					w.apply(holder, func(tx kv.Tx) { holder.List(tx, e.ID) })
+					w.apply(holder, func(tx kv.Tx) { holder.Listings.List(tx, e.ID) })
 				}
 			}
 		}
 		w.fetch(s, 1)
 		w.release(s, time.Second)
-		for s.Untidy(s.disk) || s.Fetched(s.disk) || len(s.NewSuccessors(s.disk, s.trash)) > 0 {
+		for s.Log.Untidy(s.disk) || s.Snapshots.Fetched(s.disk) || len(s.Retrials.NewSuccessors(s.disk, s.trash)) > 0 {
 			w.tidy(s)
 		}
 	}, w.sites...)

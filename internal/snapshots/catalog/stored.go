@@ -209,7 +209,7 @@ func (u *update) write(s *stored) {
 	totals.Trashed += counted.Trashed - s.counted.Trashed
 	totals.PendingBytes += counted.PendingBytes - s.counted.PendingBytes
 	if len(s.Lives) == 0 && s.counted != counted {
-		u.freed.Add(1)
+		u.log.snapshots.freed.Add(1)
 	}
 	if counted.Visible != s.counted.Visible {
 		u.indexUnjudged(s)

@@ -10,12 +10,12 @@ import (
 
 // Stranded returns a batch of the snapshots that a policy has expired for successors which are now lost,
 // and that this site has whole, or can undelete while another member has. If one is lost, it looks at every pending snapshot.
-func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
-	u, fit := c.rescuer(r)
-	if !fit || !c.mayHave(r, false, func(t Tally) bool { return len(t.Sites) == 0 }) {
+func (rt *Retrials) Stranded(r kv.Reader) (ids []record.ID) {
+	u, fit := rt.rescuer(r)
+	if !fit || !rt.tallies.mayHave(r, false, func(t Tally) bool { return len(t.Sites) == 0 }) {
 		return nil
 	}
-	view, seen := c.viewer(r), map[record.ID]bool{}
+	view, seen := rt.viewer(r), map[record.ID]bool{}
 	var todo []*stored
 	asked := map[jobOfDataset]bool{}
 	for _, id := range table.PendingIndex.Key().All(r) {
@@ -24,14 +24,14 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 			continue
 		}
 		todo = slices.AppendSeq(todo, displacedBy(r, lost.id))
-		if job := jobOf(lost); !asked[job] && len(ids) < c.limits.batch {
+		if job := jobOf(lost); !asked[job] && len(ids) < rt.limits.batch {
 			asked[job] = true
 			if last := view.lastAbandoned(job, (*Entry).Lost); last != nil {
 				ids, seen[last.id] = append(ids, last.id), true
 			}
 		}
 	}
-	for ; len(todo) > 0 && len(ids) < c.limits.batch; todo = todo[1:] {
+	for ; len(todo) > 0 && len(ids) < rt.limits.batch; todo = todo[1:] {
 		s := todo[0]
 		if seen[s.id] || !s.expired() {
 			continue
@@ -47,8 +47,8 @@ func (c *Catalog) Stranded(r kv.Reader) (ids []record.ID) {
 }
 
 // Rescue undeletes those of the snapshots, as Stranded returned them, that it still can.
-func (c *Catalog) Rescue(tx kv.Tx, ids ...record.ID) error {
-	u := c.begin(tx)
+func (rt *Retrials) Rescue(tx kv.Tx, ids ...record.ID) error {
+	u := rt.log.begin(tx)
 	if err := u.mayPromise(nil); err != nil {
 		return err
 	}
@@ -80,7 +80,8 @@ func jobOf(s *stored) jobOfDataset {
 // of those had reached all the sites that had this one.
 func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *stored {
 	var lost []*stored
-	for e := range v.Dataset(v.r, job.Host, job.Dataset) { // newest first
+	dataset := selection{job.Host, job.Dataset}
+	for e := range v.entries(v.r, dataset.backwards(v.r, table.DatasetIndex), dataset.pick) { // newest first
 		if e.Snapshot.Job() != job.job {
 			continue
 		}

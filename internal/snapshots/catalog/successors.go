@@ -27,7 +27,7 @@ func displacedBy(r kv.Reader, successor record.ID) iter.Seq[*stored] {
 // A freed successor passes its place on, but only at sites that have the expiry by then.
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
 // ever. The snapshot's nearest descendants that are kept take that place.
-func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
+func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
 	if !table.LoadState(r).Synced {
 		return nil
 	}
@@ -41,12 +41,12 @@ func (c *Catalog) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []re
 			successors = keptAfterImport(r, s)
 		}
 		if len(successors) == 0 {
-			successors = c.unlinkedSuccessor(r, s)
+			successors = rt.unlinkedSuccessor(r, s)
 		}
 		for _, successor := range successors {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
 		}
-		if len(expiries) >= c.limits.batch {
+		if len(expiries) >= rt.limits.batch {
 			break
 		}
 	}
@@ -76,11 +76,11 @@ func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
 // Otherwise a checkpoint may have cut the link to any of the later ones. So every member must list them all,
 // and the successor is then the newest, if possible of the same job. One that is lost, with nothing
 // that builds on it, may be the only descendant. It becomes the successor, and so the snapshot is Stranded.
-func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
+func (rt *Retrials) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 	var successor record.ID
 	var sameJob bool
 	members := members.Unretired(members.AllRecorded(r))
-	for e := range c.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
+	for e := range rt.snapshots.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
 		if e.Snapshot.Order <= s.snapshot.Order {
 			break
 		}
@@ -101,6 +101,6 @@ func (c *Catalog) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
 }
 
 // Restate writes those of the expiries, as NewSuccessors returned them, whose lives still exist.
-func (c *Catalog) Restate(tx kv.Tx, expiries []record.Expiry) {
-	c.expire(tx, nil, slices.DeleteFunc(slices.Clone(expiries), func(e record.Expiry) bool { return loadLife(tx, e.Life) == nil }))
+func (rt *Retrials) Restate(tx kv.Tx, expiries []record.Expiry) {
+	rt.lives.expire(tx, nil, slices.DeleteFunc(slices.Clone(expiries), func(e record.Expiry) bool { return loadLife(tx, e.Life) == nil }))
 }

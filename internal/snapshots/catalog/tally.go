@@ -15,6 +15,13 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
+// Tallies counts the snapshots that are pending or in the trash, without a scan.
+type Tallies struct {
+	*rules
+	snapshots *Snapshots
+	log       *Log
+}
+
 // Who has a snapshot, and who keeps it from being freed, can change for all snapshots with one retirement or acknowledgement.
 // So the catalog does not count the answers. It counts the pending and trashed snapshots by their shape, of which
 // there are few, and a reader puts its question to one snapshot of each shape.
@@ -76,7 +83,7 @@ func (sh shape) example() *stored {
 	return s
 }
 
-// tallyKey is shapeKey for the snapshots that ExtendTallies has reached, and nil for the others.
+// tallyKey is shapeKey for the snapshots that Tallies.Extend has reached, and nil for the others.
 func (u *update) tallyKey(s *stored) table.Key {
 	if bytes.Compare(table.Snapshots.Key().ID(s.id), u.TalliedBelow) >= 0 {
 		return nil
@@ -110,19 +117,19 @@ func (u *update) addToTally(k table.Key, n int64, s *stored) {
 }
 
 // Tallied reports whether the tallies count every snapshot. Until then readers go through the snapshots themselves.
-func (c *Catalog) Tallied(r kv.Reader) bool {
+func (ts *Tallies) Tallied(r kv.Reader) bool {
 	return bytes.Equal(table.LoadState(r).TalliedBelow, kv.PrefixEnd(table.Snapshots.Key()))
 }
 
-// ExtendTallies counts a batch of the snapshots that an earlier release stored. Before its first
+// Extend counts a batch of the snapshots that an earlier release stored. Before its first
 // call nothing is counted, so the commands which that release logged have the same effect when they are replayed.
-func (c *Catalog) ExtendTallies(tx kv.Tx) {
-	u, end := c.begin(tx), kv.PrefixEnd(table.Snapshots.Key())
+func (ts *Tallies) Extend(tx kv.Tx) {
+	u, end := ts.log.begin(tx), kv.PrefixEnd(table.Snapshots.Key())
 	if u.TalliedBelow == nil {
 		u.TalliedBelow = table.Snapshots.Key()
 	}
-	rows := table.Take(tx.Scan(u.TalliedBelow, end), c.limits.batch)
-	if u.TalliedBelow = end; len(rows) == c.limits.batch {
+	rows := table.Take(tx.Scan(u.TalliedBelow, end), ts.limits.batch)
+	if u.TalliedBelow = end; len(rows) == ts.limits.batch {
 		u.TalliedBelow = table.After(rows[len(rows)-1].Key)
 	}
 	for _, row := range rows {
@@ -154,13 +161,13 @@ func tallyOf(e *Entry, waitingFor []string, sum total) Tally {
 	return t
 }
 
-// TrashTallies counts what Trash yields.
-func (c *Catalog) TrashTallies(r kv.Reader) iter.Seq[Tally] {
-	if tallies, exact := c.tallies(r, true); exact {
+// Tallies counts what Trash yields.
+func (tr *Trash) Tallies(r kv.Reader) iter.Seq[Tally] {
+	if tallies, exact := tr.tallies.tallies(r, true); exact {
 		return slices.Values(tallies)
 	}
 	return func(yield func(Tally) bool) {
-		for t := range c.Trash(r, 0, nil) {
+		for t := range tr.All(r, 0, nil) {
 			if !yield(tallyOf(&t.Entry, t.WaitingFor, total{Snapshots: 1, Bytes: t.Snapshot.Bytes})) {
 				return
 			}
@@ -168,13 +175,13 @@ func (c *Catalog) TrashTallies(r kv.Reader) iter.Seq[Tally] {
 	}
 }
 
-// PendingTallies counts what Pending yields.
-func (c *Catalog) PendingTallies(r kv.Reader) iter.Seq[Tally] {
-	if tallies, exact := c.tallies(r, false); exact && !rebuild.Halfway(r) {
+// Pending counts what Pending yields.
+func (ts *Tallies) Pending(r kv.Reader) iter.Seq[Tally] {
+	if tallies, exact := ts.tallies(r, false); exact && !rebuild.Halfway(r) {
 		return slices.Values(tallies)
 	}
 	return func(yield func(Tally) bool) {
-		for e := range c.Pending(r, 0) {
+		for e := range ts.snapshots.Pending(r, 0) {
 			if !yield(tallyOf(&e, nil, total{Snapshots: 1, Bytes: e.Snapshot.Bytes})) {
 				return
 			}
@@ -183,21 +190,21 @@ func (c *Catalog) PendingTallies(r kv.Reader) iter.Seq[Tally] {
 }
 
 // mayHave reports false if the tallies show that none of the trashed snapshots, or none of the pending ones, matches.
-func (c *Catalog) mayHave(r kv.Reader, trashed bool, match func(Tally) bool) bool {
-	tallies, exact := c.tallies(r, trashed)
+func (ts *Tallies) mayHave(r kv.Reader, trashed bool, match func(Tally) bool) bool {
+	tallies, exact := ts.tallies(r, trashed)
 	return !exact || slices.ContainsFunc(tallies, match)
 }
 
 // tallies counts the trashed snapshots, or the pending ones, unless their shapes don't tell enough.
-func (c *Catalog) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bool) {
-	if !c.Tallied(r) {
+func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bool) {
+	if !ts.Tallied(r) {
 		return nil, false
 	}
 	rows := table.Take(table.Tallies.Key().All(r), -1)
 	if len(rows) == 0 {
 		return nil, true
 	}
-	view, agreed, have, offered := c.viewer(r), c.Mesh.Agreement(r), ledger.Vector(r), offeredByShape(r)
+	view, agreed, have, offered := ts.viewer(r), ts.Mesh.Agreement(r), ledger.Vector(r), offeredByShape(r)
 	add := func(s *stored, keeping []string, sum total) {
 		e := view.entry(s)
 		if e.Lost() {
@@ -205,7 +212,7 @@ func (c *Catalog) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact boo
 		}
 		var waiting []string
 		if trashed {
-			waiting = c.waitingForAll(agreed, new(table.LoadState(r)), s)
+			waiting = ts.waitingForAll(agreed, new(table.LoadState(r)), s)
 		}
 		tallies = append(tallies, tallyOf(&e, waiting, sum))
 	}
@@ -214,7 +221,7 @@ func (c *Catalog) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact boo
 		if sh.Trashed != trashed {
 			continue
 		}
-		if c.divides(agreed, have, sh) {
+		if ts.divides(agreed, have, sh) {
 			return nil, false
 		}
 		for _, s := range offered[string(row.Key)] {
@@ -246,13 +253,13 @@ func offeredByShape(r kv.Reader) map[string][]*stored {
 
 // divides reports whether a site has acknowledged only part of one of its own logs that a shape names. It then stands by its word
 // on only some snapshots of that shape. That lasts from a rollback or a rebuild until the site has got the log back.
-func (c *Catalog) divides(agreed *members.Agreement, have record.Vector, sh shape) bool {
+func (ts *Tallies) divides(agreed *members.Agreement, have record.Vector, sh shape) bool {
 	partly := func(site string, first record.Dot, synced bool) bool {
 		return slices.ContainsFunc(agreed.Acks, func(a members.Ack) bool {
-			return a.Site == site && (a.Seen.Synced == synced || !c.obeys(ruleSyncFirst)) && a.Has(first) && !a.Has(record.Dot{Log: first.Log, Seq: have[first.Log]})
+			return a.Site == site && (a.Seen.Synced == synced || !ts.obeys(ruleSyncFirst)) && a.Has(first) && !a.Has(record.Dot{Log: first.Log, Seq: have[first.Log]})
 		})
 	}
-	return slices.ContainsFunc(sh.Claims, func(said claim) bool { return said.Site != c.Site && partly(said.Site, said.Stamp.At, false) }) ||
+	return slices.ContainsFunc(sh.Claims, func(said claim) bool { return said.Site != ts.Site && partly(said.Site, said.Stamp.At, false) }) ||
 		slices.ContainsFunc(sh.Lives, func(l life) bool {
 			return slices.ContainsFunc(l.Releases, func(made release) bool { return partly(made.Site, made.At, true) })
 		})

@@ -18,29 +18,29 @@ func (w *world) judgeTallies(step int) {
 		return
 	}
 	s := w.sites[step/every%len(w.sites)]
-	if !s.Tallied(s.disk) {
-		s.ExtendTallies(s.disk)
+	if !s.Tallies.Tallied(s.disk) {
+		s.Tallies.Extend(s.disk)
 	}
 	if err := catalogtest.CheckTallies(s.Catalog, s.disk); err != nil {
 		w.violate("%v", err)
 	}
 	switch {
-	case !s.Tallied(s.disk):
+	case !s.Tallies.Tallied(s.disk):
 		w.reached["tallies half made"]++
 	case !s.ExactTallies(s.disk):
 		w.reached["tallies that a rollback divides"]++
-	case slices.ContainsFunc(slices.Collect(s.PendingTallies(s.disk)), func(t catalog.Tally) bool { return len(t.Damaged) > 0 }):
+	case slices.ContainsFunc(slices.Collect(s.Tallies.Pending(s.disk)), func(t catalog.Tally) bool { return len(t.Damaged) > 0 }):
 		w.reached["tallies of damage"]++
-	case s.Counts(s.disk).Trashed > 0:
+	case s.Snapshots.Counts(s.disk).Trashed > 0:
 		w.reached["tallies of trash"]++
 	}
 }
 
 func TestTalliesTellApartWhatOldMachinesOffer(t *testing.T) {
 	a, b, c := catalogtest.Found(t)
-	b.ExtendTallies(b.Disk)
+	b.Tallies.Extend(b.Disk)
 	commit := func() {
-		if _, err := a.Commit(a.Disk, record.Snapshot{Host: "web", Dataset: "default", Key: record.NewKey(), Bytes: 7}); err != nil {
+		if _, err := a.Listings.Commit(a.Disk, record.Snapshot{Host: "web", Dataset: "default", Key: record.NewKey(), Bytes: 7}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -48,13 +48,13 @@ func TestTalliesTellApartWhatOldMachinesOffer(t *testing.T) {
 	old := &catalogtest.Site{Catalog: a.Catalog, Disk: a.Disk.Clone()}
 	commit()
 	catalogtest.Talk(a, b, c)
-	a.Succeed(old.Disk, &machines.Succession{StandDown: &machines.Former{Site: a.Site, Nodes: []string{"old"}}}, 1)
-	a.OpenLog(old.Disk, [16]byte{1, 2, 3})
-	for next := a.Leftovers(old.Disk, catalog.Counted{"b": true}); next != nil; next = a.Leftovers(old.Disk, catalog.Counted{"b": true}) {
-		a.Succeed(old.Disk, next, 2)
+	a.Log.Succeed(old.Disk, &machines.Succession{StandDown: &machines.Former{Site: a.Site, Nodes: []string{"old"}}}, 1)
+	a.Log.Open(old.Disk, [16]byte{1, 2, 3})
+	for next := a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}); next != nil; next = a.Log.Leftovers(old.Disk, catalog.Counted{"b": true}) {
+		a.Log.Succeed(old.Disk, next, 2)
 	}
 	b.Hear(b.Disk, old)
-	tallies := slices.Collect(b.PendingTallies(b.Disk))
+	tallies := slices.Collect(b.Tallies.Pending(b.Disk))
 	if !b.ExactTallies(b.Disk) || len(tallies) != 2 || len(tallies[0].Holders) == len(tallies[1].Holders) {
 		t.Errorf("of two snapshots the old machines offer one, and the tallies are %+v", tallies)
 	}

@@ -27,7 +27,7 @@ type Thinning struct {
 //
 // At one site, the later is refused as Overtaken. For two sites, one that takes over from another records that as a
 // change of the policies. Whatever the other has expired without knowing of it is then judged again, before it is released.
-func (c *Catalog) Thin(tx kv.Tx, t Thinning) error {
+func (lv *Lives) Thin(tx kv.Tx, t Thinning) error {
 	for _, id := range t.Kept {
 		if s := load(tx, id); s == nil || s.expired() {
 			return rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
@@ -36,13 +36,13 @@ func (c *Catalog) Thin(tx kv.Tx, t Thinning) error {
 	log := kv.Encode(table.LoadState(tx).Log)
 	if last, _ := settings.Get(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
 		current := !missesChange(tx, t.Knew)
-		if err := settings.SetKnowing(c, tx, thinnerTopic, "", log, ledger.Vector(tx)); err != nil {
+		if err := settings.SetKnowing(lv.log, tx, thinnerTopic, "", log, ledger.Vector(tx)); err != nil {
 			return err
 		}
 		if current { // This change is no reason to judge these expiries again.
 			t.Knew = ledger.Vector(tx)
 		}
 	}
-	c.DisplaceKnowing(tx, t.Knew, t.Displaced)
+	lv.DisplaceKnowing(tx, t.Knew, t.Displaced)
 	return nil
 }

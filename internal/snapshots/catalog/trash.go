@@ -12,24 +12,24 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// LostFromTrash yields the snapshots that are Refetched. If there are any, it reads all of the trash.
-func (c *Catalog) LostFromTrash(r kv.Reader) iter.Seq[Entry] {
-	return c.trashWhere(r, func(t Tally) bool { return t.Refetched })
+// Lost yields the snapshots that are Refetched. If there are any, it reads all of the trash.
+func (tr *Trash) Lost(r kv.Reader) iter.Seq[Entry] {
+	return tr.trashWhere(r, func(t Tally) bool { return t.Refetched })
 }
 
-// TrashElsewhere yields the snapshots that are Undeletable, and not Listed. If there are any, it reads all of the trash.
-func (c *Catalog) TrashElsewhere(r kv.Reader) iter.Seq[Entry] {
-	return c.trashWhere(r, func(t Tally) bool { return t.Undeletable && !t.Listed })
+// Elsewhere yields the snapshots that are Undeletable, and not Listed. If there are any, it reads all of the trash.
+func (tr *Trash) Elsewhere(r kv.Reader) iter.Seq[Entry] {
+	return tr.trashWhere(r, func(t Tally) bool { return t.Undeletable && !t.Listed })
 }
 
-func (c *Catalog) trashWhere(r kv.Reader, match func(Tally) bool) iter.Seq[Entry] {
+func (tr *Trash) trashWhere(r kv.Reader, match func(Tally) bool) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		if rebuild.Halfway(r) || !c.mayHave(r, true, match) {
+		if rebuild.Halfway(r) || !tr.tallies.mayHave(r, true, match) {
 			return
 		}
 		seen := map[record.ID]bool{}
 		for _, index := range []table.Table{table.TrashIndex, table.ReleasedIndex} {
-			for e := range c.entries(r, index.Key().All(r), idInValue) {
+			for e := range tr.entries(r, index.Key().All(r), idInValue) {
 				if match(tallyOf(&e, nil, total{})) && !seen[e.ID] {
 					if seen[e.ID] = true; !yield(e) {
 						return
@@ -43,8 +43,8 @@ func (c *Catalog) trashWhere(r kv.Reader, match func(Tally) bool) iter.Seq[Entry
 // Orphaned returns the snapshots that a policy has expired for a successor which an operator had forgotten here before
 // this site heard of that. Neither knew of the other, and each counted on what the other took away. It looks at
 // some lives, and at those whose trash period has begun since a value of Elapsed. It returns the value for the next call.
-func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration) (ids []record.ID, next time.Duration) {
-	u, fit := c.rescuer(r)
+func (rt *Retrials) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration) (ids []record.ID, next time.Duration) {
+	u, fit := rt.rescuer(r)
 	if !fit {
 		return nil, since
 	}
@@ -66,14 +66,14 @@ func (c *Catalog) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration)
 		}
 	}
 	if len(ids) > 0 {
-		return ids[:min(len(ids), c.limits.batch)], since
+		return ids[:min(len(ids), rt.limits.batch)], since
 	}
 	return nil, duration(u.State.Elapsed)
 }
 
 // rescuer returns an update that only reads, and whether the site knows enough to undelete of its own accord.
-func (c *Catalog) rescuer(r kv.Reader) (u *update, fit bool) {
-	u = &update{Catalog: c, tx: readOnly{r}, State: table.LoadState(r)}
+func (rt *Retrials) rescuer(r kv.Reader) (u *update, fit bool) {
+	u = &update{rules: rt.rules, log: rt.log, tx: readOnly{r}, State: table.LoadState(r)}
 	return u, u.Synced && u.mayPromise(nil) == nil
 }
 
@@ -83,8 +83,8 @@ type readOnly struct{ kv.Reader }
 func (readOnly) Set(_, _ []byte) { panic("catalog: a question has written") }
 func (readOnly) Delete([]byte)   { panic("catalog: a question has written") }
 
-// LivesOf returns what keeps some snapshots now: their commits, undeletes and holds.
-func (c *Catalog) LivesOf(r kv.Reader, ids []record.ID) (lives []record.Dot) {
+// Of returns what keeps some snapshots now: their commits, undeletes and holds.
+func (lv *Lives) Of(r kv.Reader, ids []record.ID) (lives []record.Dot) {
 	for _, id := range ids {
 		if s := load(r, id); s != nil {
 			for _, l := range s.Lives {
@@ -95,9 +95,9 @@ func (c *Catalog) LivesOf(r kv.Reader, ids []record.ID) (lives []record.Dot) {
 	return lives
 }
 
-// CheckLives refuses if one of the snapshots has been undeleted or held since LivesOf returned these.
+// Check refuses if one of the snapshots has been undeleted or held since Of returned these.
 // So a request that has waited at a paused node can't undo a later one.
-func (c *Catalog) CheckLives(r kv.Reader, ids []record.ID, lives []record.Dot) error {
+func (lv *Lives) Check(r kv.Reader, ids []record.ID, lives []record.Dot) error {
 	known := make(map[record.Dot]bool, len(lives))
 	for _, born := range lives {
 		known[born] = true

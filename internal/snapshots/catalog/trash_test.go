@@ -20,17 +20,17 @@ func (s *story) spread(at *site) record.ID {
 // lose has every site lose a snapshot, and hear of that.
 func (s *story) lose(id record.ID) {
 	for _, at := range s.sites {
-		s.apply(at, func(tx kv.Tx) { at.GiveUp(tx, id) })
+		s.apply(at, func(tx kv.Tx) { at.Listings.GiveUp(tx, id) })
 	}
 	s.talk(s.sites...)
 }
 
 // orphans starts every trash period at a site, and returns what it would then undelete.
 func orphans(at *site) []record.ID {
-	for next, waiting := at.NextTick(at.disk, time.Hour); waiting && next == 0; next, waiting = at.NextTick(at.disk, time.Hour) {
-		at.Tick(at.disk, at.Elapsed(at.disk)+time.Second)
+	for next, waiting := at.Trash.NextTick(at.disk, time.Hour); waiting && next == 0; next, waiting = at.Trash.NextTick(at.disk, time.Hour) {
+		at.Trash.Tick(at.disk, at.Trash.Elapsed(at.disk)+time.Second)
 	}
-	ids, _ := at.Orphaned(at.disk, nil, 0)
+	ids, _ := at.Retrials.Orphaned(at.disk, nil, 0)
 	return ids
 }
 
@@ -75,7 +75,7 @@ func TestASnapshotIsStrandedOnlyIfNothingStandsInItsPlace(t *testing.T) {
 		"the last is lost":      {func(s *story, ids []record.ID) { s.lose(ids[2]) }, []int{1}},
 		"the middle is lost":    {func(s *story, ids []record.ID) { s.lose(ids[1]) }, nil},
 		"the last two are lost": {func(s *story, ids []record.ID) { s.lose(ids[1]); s.lose(ids[2]) }, []int{0}},
-		"one site has the last": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.b.List(s.b.disk, ids[2]) }, nil},
+		"one site has the last": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.b.Listings.List(s.b.disk, ids[2]) }, nil},
 		"a later one is whole":  {func(s *story, ids []record.ID) { s.spread(s.a); s.lose(ids[2]) }, nil},
 		"the last is forgotten": {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[2]) }, nil},
 		"it is forgotten":       {func(s *story, ids []record.ID) { s.lose(ids[2]); s.forget(s.a, ids[1]) }, nil},
@@ -95,7 +95,7 @@ func TestASnapshotIsStrandedOnlyIfNothingStandsInItsPlace(t *testing.T) {
 			for _, i := range c.want {
 				want = append(want, ids[i])
 			}
-			if got := s.a.Stranded(s.a.disk); !slices.Equal(got, want) {
+			if got := s.a.Retrials.Stranded(s.a.disk); !slices.Equal(got, want) {
 				t.Errorf("of %v, %v are stranded", ids, got)
 			}
 		})
@@ -123,14 +123,14 @@ func unlinkedStory(t *testing.T) (s *story, last record.ID) {
 
 func TestAnExpiryEndsThoughNoLinkLeadsToWhatIsKept(t *testing.T) {
 	s, last := unlinkedStory(t)
-	if successors := s.a.NewSuccessors(s.a.disk, 0); len(successors) > 0 {
+	if successors := s.a.Retrials.NewSuccessors(s.a.disk, 0); len(successors) > 0 {
 		t.Errorf("the successors are %v while only one site has anything later", successors)
 	}
 	if err := s.try(s.heal); err != nil {
 		t.Fatal(err)
 	}
 	for _, at := range s.sites {
-		expectIDs(t, "at "+at.Site, slices.Collect(at.Roots(at.disk)), last)
+		expectIDs(t, "at "+at.Site, slices.Collect(at.Snapshots.Roots(at.disk)), last)
 	}
 }
 
@@ -151,7 +151,7 @@ func TestASiteThatHasNotHeardFromAllKeepsWhatItHasWhole(t *testing.T) {
 			s := newStory(0, manualHost)
 			if err := s.try(func() {
 				before(s)
-				if s.a.ReviveAsSecondRelease(s.a.disk, []record.ID{s.id}, hold) == nil {
+				if s.a.Lives.ReviveAsSecondRelease(s.a.disk, []record.ID{s.id}, hold) == nil {
 					s.violate("an entry of the second release has a new effect")
 				}
 				if err := s.revive(s.a, s.id, hold); err != nil {
@@ -172,8 +172,8 @@ func (s *story) rest() {
 	s.heal()
 	for range 3 {
 		for _, at := range s.sites {
-			if ids := at.Stranded(at.disk); len(ids) > 0 {
-				s.apply(at, func(tx kv.Tx) { _ = at.Rescue(tx, ids...) })
+			if ids := at.Retrials.Stranded(at.disk); len(ids) > 0 {
+				s.apply(at, func(tx kv.Tx) { _ = at.Retrials.Rescue(tx, ids...) })
 			}
 		}
 		s.heal()
@@ -275,7 +275,7 @@ func TestNoExpiryWaitsForALostSnapshotToWhichNoLinkLeads(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, at := range s.sites {
-				if e, known := at.Lookup(at.disk, s.id); known != c.back || e.Visible() != c.back {
+				if e, known := at.Snapshots.Lookup(at.disk, s.id); known != c.back || e.Visible() != c.back {
 					t.Errorf("at %s the snapshot is known: %t, and visible: %t", at.Site, known, e.Visible())
 				}
 			}
@@ -299,7 +299,7 @@ func TestARollbackThatLosesAnUnsentBackupUndoesNoForget(t *testing.T) {
 	}); err != nil {
 		t.Fatal(err)
 	}
-	if abandoned, ids := catalog.Abandoned(s.a.disk, s.id), s.a.Stranded(s.a.disk); !abandoned || len(ids) > 0 {
+	if abandoned, ids := catalog.Abandoned(s.a.disk, s.id), s.a.Retrials.Stranded(s.a.disk); !abandoned || len(ids) > 0 {
 		t.Errorf("a checkpoint has dropped the snapshot: %t, and %v are stranded", abandoned, ids)
 	}
 }
@@ -314,7 +314,7 @@ func takenBack(t *testing.T) *story {
 		t.Fatal(err)
 	}
 	s.letGo(s.a, s.b)
-	if _, known := s.a.Lookup(s.a.disk, s.id); known {
+	if _, known := s.a.Snapshots.Lookup(s.a.disk, s.id); known {
 		t.Fatal("site a has not freed the snapshot")
 	}
 	s.join(s.a, s.c.Site)
@@ -339,8 +339,8 @@ func TestASiteThatIsTakenBackUndeletesFromItsTrash(t *testing.T) {
 func TestASiteThatIsTakenBackFreesItsTrashInTime(t *testing.T) {
 	s := takenBack(t)
 	for _, kept := range []bool{true, false} {
-		if _, known := s.c.Lookup(s.c.disk, s.id); known != kept {
-			t.Errorf("after %v, site c has the snapshot: %t", s.c.Elapsed(s.c.disk), known)
+		if _, known := s.c.Snapshots.Lookup(s.c.disk, s.id); known != kept {
+			t.Errorf("after %v, site c has the snapshot: %t", s.c.Trash.Elapsed(s.c.disk), known)
 		}
 		s.release(s.c, time.Hour)
 		s.letGo(s.sites...)

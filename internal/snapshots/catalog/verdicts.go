@@ -11,8 +11,8 @@ import (
 )
 
 // Judge records the detector's verdicts and tells the other sites. It passes over snapshots that are unknown or judged already.
-func (c *Catalog) Judge(tx kv.Tx, judgements ...record.Judgement) {
-	u := c.begin(tx)
+func (ls *Listings) Judge(tx kv.Tx, judgements ...record.Judgement) {
+	u := ls.log.begin(tx)
 	u.announceVerdicts(slices.DeleteFunc(slices.Clone(judgements), func(j record.Judgement) bool {
 		s := load(tx, j.ID)
 		return s == nil || verdictOf(tx, s).Judged
@@ -21,7 +21,7 @@ func (c *Catalog) Judge(tx kv.Tx, judgements ...record.Judgement) {
 }
 
 // Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and then oldest first.
-func (c *Catalog) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
+func (sn *Snapshots) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
 	return func(yield func(DatasetName, record.ID) bool) {
 		for k := range table.UnjudgedIndex.Key().All(r) {
 			if !yield(datasetOf(k), table.LastID(k)) {

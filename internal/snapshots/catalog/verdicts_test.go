@@ -17,7 +17,7 @@ func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
 			w.heal()
 			w.begin(a, policyHost)
 			id = w.commit(a)
-			w.apply(a, func(tx kv.Tx) { a.Judge(tx, record.Judgement{ID: id, Verdict: want}) })
+			w.apply(a, func(tx kv.Tx) { a.Listings.Judge(tx, record.Judgement{ID: id, Verdict: want}) })
 			if w.heal(); undeleted { // The checkpoint then drops its commit.
 				w.forget(a, id)
 				if err := w.revive(a, id, false); err != nil {
@@ -28,7 +28,7 @@ func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
 				w.begin(a, manualHost)
 				w.forget(a, w.commit(a))
 			}
-			if w.heal(); a.Counts(a.disk).Records > 50 {
+			if w.heal(); a.Snapshots.Counts(a.disk).Records > 50 {
 				t.Fatal("no checkpoint has dropped the records")
 			}
 			w.rollBack(w.sites[1], 0)
@@ -39,7 +39,7 @@ func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, s := range w.sites {
-			if e, _ := s.Lookup(s.disk, id); !reflect.DeepEqual(e.Verdict, want) {
+			if e, _ := s.Snapshots.Lookup(s.disk, id); !reflect.DeepEqual(e.Verdict, want) {
 				t.Errorf("undeleted %t: site %s has the verdict %+v", undeleted, s.Site, e.Verdict)
 			}
 		}

@@ -120,14 +120,14 @@ func (w *world) coldStart(s *site) {
 		s.owed = map[*site]map[record.ID]record.Dot{}
 		for _, other := range w.sites {
 			s.owed[other] = map[record.ID]record.Dot{}
-			for e := range other.Visible(other.disk, "", "", nil) {
+			for e := range other.Snapshots.Visible(other.disk, "", "", nil) {
 				s.owed[other][e.ID] = catalog.Claim(other.disk, other.Site, e.ID)
 			}
 		}
 	}
 	w.apply(s, func(tx kv.Tx) {
-		s.OpenLog(tx, nonce)
-		rebuild.Start(s.Mesh, s, tx, rebuild.Beginning{Founders: s.Mesh.Unintroduced(tx)})
+		s.Log.Open(tx, nonce)
+		rebuild.Start(s.Mesh, s.Log, tx, rebuild.Beginning{Founders: s.Mesh.Unintroduced(tx)})
 	})
 }
 
@@ -135,12 +135,12 @@ func (w *world) coldStart(s *site) {
 func (w *world) elect(s *site) {
 	if w.IntN(4) == 0 {
 		copied := s.disk.Clone()
-		_ = settings.Set(s, copied, "uncommitted", fmt.Sprint(w.IntN(3)), fmt.Append(nil, w.Uint64())) // It is a valid setting.
-		s.Release(copied, s.Due(copied, s.trash), s.trash)
+		_ = settings.Set(s.Log, copied, "uncommitted", fmt.Sprint(w.IntN(3)), fmt.Append(nil, w.Uint64())) // It is a valid setting.
+		s.Trash.Release(copied, s.Trash.Due(copied, s.trash), s.trash)
 		s.copies = append(s.copies, copied)
 	}
 	w.newLeader(s)
-	w.apply(s, func(tx kv.Tx) { s.ContinueLog(tx, w.Uint64()) })
+	w.apply(s, func(tx kv.Tx) { s.Log.Continue(tx, w.Uint64()) })
 }
 
 func (w *world) newLeader(s *site) {
@@ -235,7 +235,7 @@ func (w *world) brief(from, to *site) {
 	for q := new(rebuild.Inquire(to.Mesh, to.disk)); q != nil; {
 		summary := rebuild.Summarize(from.Mesh, from.disk, *q)
 		if summary != nil {
-			w.apply(to, func(tx kv.Tx) { rebuild.Learn(to, tx, summary) })
+			w.apply(to, func(tx kv.Tx) { rebuild.Learn(to.Log, tx, summary) })
 		}
 		q = q.Continue(summary)
 	}
@@ -273,9 +273,9 @@ func (w *world) receive(s *site, intake *gossip.Intake) (problem string) {
 	if batch := intake.Next(s.disk); batch != nil {
 		w.apply(s, func(tx kv.Tx) {
 			if intake.Forgotten != nil {
-				rebuild.Learn(s, tx, intake.Forgotten)
+				rebuild.Learn(s.Log, tx, intake.Forgotten)
 			}
-			if err := s.Receive(tx, *batch); err != nil {
+			if err := s.Log.Receive(tx, *batch); err != nil {
 				problem = err.Error()
 			}
 			intake.Stored += len(batch.Steps)

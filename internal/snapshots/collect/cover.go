@@ -46,7 +46,7 @@ func (c *Collector) coverageBy(marks map[record.ID]bool, marked consensus.Positi
 			}
 		}
 		v.walked = map[record.ID]bool{}
-		for e := range c.Catalog.Pending(r, 0) {
+		for e := range c.Catalog.Snapshots.Pending(r, 0) {
 			if whole, walked := marks[e.ID]; walked {
 				v.walked[e.ID] = whole
 			}
@@ -61,11 +61,11 @@ var errWaiting = errors.New("the verdicts do not yet cover every snapshot")
 // uncovered returns the snapshots that must be covered before a drop, and what that drop may then claim.
 func (u *sweeper) uncovered() (todo []catalog.Entry, claim heard, err error) {
 	u.Group.View(func(r kv.Reader, _ consensus.Position) {
-		if claim.Through = u.Catalog.LastPending(r); claim.Through > u.marked && rebuild.Halfway(r) {
+		if claim.Through = u.Catalog.Snapshots.LastPending(r); claim.Through > u.marked && rebuild.Halfway(r) {
 			err = errWaiting // The catalog does not yet say which are pending.
 			return
 		}
-		for e := range u.Catalog.Pending(r, 0) {
+		for e := range u.Catalog.Snapshots.Pending(r, 0) {
 			whole, walked := u.covered.walked[e.ID]
 			if !whole && e.Lost() {
 				claim.Lost = append(claim.Lost, e.ID)
@@ -75,7 +75,7 @@ func (u *sweeper) uncovered() (todo []catalog.Entry, claim heard, err error) {
 			}
 		}
 		if claim.Through > max(u.covered.through, u.marked) { // Some may have expired before they were seen pending.
-			for e := range u.Catalog.TrashElsewhere(r) {
+			for e := range u.Catalog.Trash.Elsewhere(r) {
 				if _, walked := u.covered.walked[e.ID]; !walked {
 					todo = append(todo, e)
 				}
@@ -139,7 +139,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	u.Group.View(func(r kv.Reader, _ consensus.Position) {
 		for e, root := range treewalk.RootsOf(slices.Values(todo)) {
 			c.roots = append(c.roots, root)
-			older, _ := u.Catalog.Neighbours(r, e)
+			older, _ := u.Catalog.Snapshots.Neighbours(r, e)
 			for base := range older {
 				c.bases[e.ID] = base.Snapshot.Root
 				break
@@ -155,7 +155,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	}
 	u.Group.Look(func(r kv.Reader) {
 		for _, root := range c.roots {
-			e, known := u.Catalog.Lookup(r, root.ID)
+			e, known := u.Catalog.Snapshots.Lookup(r, root.ID)
 			shielded := e.Lost() && e.Seq <= u.marked // by the mark, if it had to be
 			if broken[root.Tree] && known && !e.Listed && needsManifest(r, e) && !shielded {
 				u.block(e)

@@ -43,10 +43,10 @@ var errOvertaken = rpc.Errorf(rpc.Conflict, "the site has heard of a snapshot si
 func dropCommand(c *catalog.Catalog) consensus.Command[coveredDrop, uint64] {
 	return consensus.Command[coveredDrop, uint64]{Kind: "collect.drop", Apply: func(tx kv.Tx, at consensus.Position, req *coveredDrop) (*uint64, error) {
 		returned := func(id record.ID) bool {
-			e, _ := c.Lookup(tx, id)
+			e, _ := c.Snapshots.Lookup(tx, id)
 			return e.Seq != 0 && !e.Lost()
 		}
-		if overtaken := c.LastPending(tx) != req.Heard.Through || slices.ContainsFunc(req.Heard.Lost, returned); overtaken {
+		if overtaken := c.Snapshots.LastPending(tx) != req.Heard.Through || slices.ContainsFunc(req.Heard.Lost, returned); overtaken {
 			return nil, errOvertaken
 		}
 		return packtable.Drop.Apply(tx, at, &req.Drop)
@@ -66,7 +66,7 @@ func (u *sweeper) drop(ctx context.Context, garbage map[packtable.Number]uint64)
 		return err
 	}
 	var quiet bool
-	u.Group.Look(func(r kv.Reader) { quiet = u.Catalog.LastPending(r) == u.covered.through })
+	u.Group.Look(func(r kv.Reader) { quiet = u.Catalog.Snapshots.LastPending(r) == u.covered.through })
 	if quiet || time.Since(u.dropped) >= dropEvery || len(u.emptied) >= mostEmptied || u.cramped || u.needsRoom() {
 		return u.dropEmptied(ctx)
 	}

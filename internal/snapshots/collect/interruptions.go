@@ -31,7 +31,7 @@ type protected struct {
 
 func (c *Collector) protectedIn(r kv.Reader) protected {
 	return protected{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool {
-		_, committed := c.Catalog.ByKey(r, t.Key) // A renewal may cross the commit, and open the pin again.
+		_, committed := c.Catalog.Snapshots.ByKey(r, t.Key) // A renewal may cross the commit, and open the pin again.
 		return committed
 	})}
 }

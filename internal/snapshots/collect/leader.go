@@ -143,7 +143,7 @@ func (c *Collector) nearlyFull() bool {
 
 // starved reports whether the site lacks snapshots for which it has no room. Only a collection lets it catch up.
 func (c *Collector) starved(r kv.Reader) bool {
-	return c.Store.Capacity.DownToKept() && c.Catalog.Counts(r).Pending > 0
+	return c.Store.Capacity.DownToKept() && c.Catalog.Snapshots.Counts(r).Pending > 0
 }
 
 // needsRoom reports whether backups or copies wait for a collection.

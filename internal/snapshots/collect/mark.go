@@ -73,7 +73,7 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 		freed := 0
 		c.Group.Look(func(r kv.Reader) {
 			for id := range m.Snapshots {
-				if root, _ := c.Catalog.Tree(r, id); root.IsZero() {
+				if root, _ := c.Catalog.Snapshots.Tree(r, id); root.IsZero() {
 					freed++
 				}
 			}
@@ -123,7 +123,7 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 	m.Group.View(func(r kv.Reader, at consensus.Position) {
 		cohorts = m.cohorts(r)
 		if m.Halt.Began == 0 {
-			m.Halt.Began, m.Halt.Through = at, m.Catalog.LastPending(r)
+			m.Halt.Began, m.Halt.Through = at, m.Catalog.Snapshots.LastPending(r)
 		}
 		m.leaveNewcomers(r, cohorts[0])
 		unsealed = m.unsealedIn(r)
@@ -147,7 +147,7 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 // another site can supply. The sweep covers them, with those that come after it.
 func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
 	newcomers := map[record.ID]bool{}
-	for e := range m.Catalog.Pending(r, m.Halt.Through) {
+	for e := range m.Catalog.Snapshots.Pending(r, m.Halt.Through) {
 		newcomers[e.ID] = !e.Lost() && !verify.WasDamaged(r, e.ID)
 	}
 	c.roots = slices.DeleteFunc(c.roots, func(root treewalk.Root) bool { return newcomers[root.ID] && !root.Listed })
@@ -158,7 +158,7 @@ func (m *marker) leaveNewcomers(r kv.Reader, c *cohort) {
 // the first to mark are those that its sites hold back.
 func (m *marker) cohorts(r kv.Reader) []*cohort {
 	unexpired, bySites, waiting := &cohort{mark: kept, bases: map[record.ID]chunk.Name{}}, map[string]*cohort{}, map[record.ID]*cohort{}
-	for t := range m.Catalog.Trash(r, 0, nil) {
+	for t := range m.Catalog.Trash.All(r, 0, nil) {
 		key := strings.Join(t.WaitingFor, "\x00")
 		if bySites[key] == nil {
 			bySites[key] = &cohort{mark: trashed, waitingFor: t.WaitingFor}
@@ -166,7 +166,7 @@ func (m *marker) cohorts(r kv.Reader) []*cohort {
 		waiting[t.ID] = bySites[key]
 	}
 	var newer []treewalk.Root // than any root of their dataset that is marked, listed and unexpired
-	for _, root := range treewalk.RootsOf(m.Catalog.Dataset(r, "", "")) {
+	for _, root := range treewalk.RootsOf(m.Catalog.Snapshots.Dataset(r, "", "")) {
 		c := cmp.Or(waiting[root.ID], unexpired)
 		if !m.Snapshots[root.ID] {
 			c.roots = append(c.roots, root)
@@ -202,7 +202,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	var arrived []treewalk.Root // since the walk passed them
 	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
-			e, known := m.Catalog.Lookup(r, root.ID)
+			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
 			if e.Listed {
 				root.Listed = true
 				arrived = append(arrived, root)
@@ -224,7 +224,7 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 	var trash []treewalk.Root
 	m.Group.Look(func(r kv.Reader) {
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
-			e, known := m.Catalog.Lookup(r, root.ID)
+			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
 			if !known || e.Expired {
 				trash = append(trash, root)
 				return true
@@ -256,7 +256,7 @@ func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
 	var coming []catalog.Entry
 	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
-			if e, known := m.Catalog.Lookup(r, root.ID); known && !e.Listed && needsManifest(r, e) {
+			if e, known := m.Catalog.Snapshots.Lookup(r, root.ID); known && !e.Listed && needsManifest(r, e) {
 				coming = append(coming, e)
 			}
 		}

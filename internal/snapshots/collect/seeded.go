@@ -39,7 +39,7 @@ var recordSeeding = consensus.Change("collect.seeding", func(tx kv.Tx, s *seedin
 func (c *Collector) noteSeeding(ctx context.Context, set *api.SeedSet) (*rpc.Empty, error) {
 	s := &seeding{SeedSet: *set, Time: clock.Now()}
 	if err := c.Group.Read(ctx, func(r kv.Reader) error {
-		s.Through = c.Catalog.LastPending(r)
+		s.Through = c.Catalog.Snapshots.LastPending(r)
 		return nil
 	}); err != nil {
 		return nil, err

@@ -76,7 +76,7 @@ func New(c Config) *Detector {
 // Command records verdicts. The Raft group must know it.
 func Command(cat *catalog.Catalog) consensus.Command[[]record.Judgement, rpc.Empty] {
 	return consensus.Command[[]record.Judgement, rpc.Empty]{Kind: "detect.judge", Apply: func(tx kv.Tx, _ consensus.Position, batch *[]record.Judgement) (*rpc.Empty, error) {
-		cat.Judge(tx, *batch...)
+		cat.Listings.Judge(tx, *batch...)
 		return &rpc.Empty{}, nil
 	}}
 }
@@ -137,7 +137,7 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 		}
 	}
 	d.Group.Look(func(r kv.Reader) {
-		for name, id := range d.Catalog.Unjudged(r) {
+		for name, id := range d.Catalog.Snapshots.Unjudged(r) {
 			if d.tasks[name] != nil {
 				continue
 			}
@@ -155,7 +155,7 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 			delay := 2 * takeOver
 			if len(live) > 0 && live[crc32.ChecksumIEEE([]byte(name.Host+name.Dataset))%uint32(len(live))].Name == self {
 				delay = takeOver
-				if e, _ := d.Catalog.Lookup(r, id); e.Snapshot.Origin == d.Catalog.Site {
+				if e, _ := d.Catalog.Snapshots.Lookup(r, id); e.Snapshot.Origin == d.Catalog.Site {
 					delay = standIn
 				}
 			}
@@ -198,7 +198,7 @@ func (d *Detector) work(ctx context.Context, t *task) {
 func (d *Detector) AwaitAll(ctx context.Context) {
 	var ids []record.ID
 	d.Group.Look(func(r kv.Reader) {
-		for _, id := range d.Catalog.Unjudged(r) {
+		for _, id := range d.Catalog.Snapshots.Unjudged(r) {
 			ids = append(ids, id)
 		}
 	})
@@ -218,7 +218,7 @@ func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]re
 				if verdicts[id].Judged {
 					continue
 				}
-				e, _ := d.Catalog.Lookup(r, id)
+				e, _ := d.Catalog.Snapshots.Lookup(r, id)
 				if verdicts[id] = e.Verdict; e.Visible() && e.Verdict.Pending() && d.Catalog.Mesh.MaySpeak(r) == nil {
 					waiting = append(waiting, catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset})
 				}

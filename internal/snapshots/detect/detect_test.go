@@ -30,7 +30,7 @@ func startWith(t *testing.T, runs func(*meshtest.Site, *meshtest.Node) bool) (a,
 func judged(s *meshtest.Site, ids []record.ID) (count int) {
 	s.View(func(r kv.Reader) {
 		for _, id := range ids {
-			if e, _ := s.Catalog.Lookup(r, id); e.Verdict.Judged {
+			if e, _ := s.Catalog.Snapshots.Lookup(r, id); e.Verdict.Judged {
 				count++
 			}
 		}

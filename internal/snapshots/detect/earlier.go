@@ -45,7 +45,7 @@ type finder struct {
 
 // prepare finds what a snapshot is to be compared with. It reads the catalog back to the job's previous snapshot.
 func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
-	e, known := cat.Lookup(r, id)
+	e, known := cat.Snapshots.Lookup(r, id)
 	f := finder{&comparison{now: &e.Snapshot}, cat, r}
 	if !known {
 		return f.comparison
@@ -74,7 +74,7 @@ func daysBetween(was, now *record.Snapshot) int {
 // before yields the snapshots of e's dataset that come before it and still exist, the newest first.
 func (f finder) before(e *catalog.Entry) iter.Seq[catalog.Entry] {
 	return func(yield func(catalog.Entry) bool) {
-		for other := range f.cat.Dataset(f.r, f.now.Host, f.now.Dataset) {
+		for other := range f.cat.Snapshots.Dataset(f.r, f.now.Host, f.now.Dataset) {
 			if exists(&other) && other.Snapshot.Compare(&e.Snapshot) < 0 && !yield(other) {
 				return
 			}
@@ -85,7 +85,7 @@ func (f finder) before(e *catalog.Entry) iter.Seq[catalog.Entry] {
 func (f finder) addAncestors(e *catalog.Entry) {
 	// Those in open have yet to be looked at. A previous snapshot answers for those in covered.
 	open, covered := map[record.ID]bool{e.ID: true}, map[record.ID]bool{}
-	for a := range f.cat.Dataset(f.r, f.now.Host, f.now.Dataset) {
+	for a := range f.cat.Snapshots.Dataset(f.r, f.now.Host, f.now.Dataset) {
 		if len(open) == 0 || f.now.Imported {
 			return
 		}
@@ -107,7 +107,7 @@ func (f finder) addAncestors(e *catalog.Entry) {
 // addImport adds the job's newest import from before e, unless an ancestor has been compared with it. Imports have no ancestry.
 func (f finder) addImport(e *catalog.Entry) {
 	passed := !f.now.Imported
-	for other := range f.cat.Imports(f.r, catalog.DatasetName{Host: f.now.Host, Dataset: f.now.Dataset}) {
+	for other := range f.cat.Snapshots.Imports(f.r, catalog.DatasetName{Host: f.now.Host, Dataset: f.now.Dataset}) {
 		if was := &other.Snapshot; passed && exists(&other) && was.Job() == f.now.Job() && !was.Time.After(f.now.Time) {
 			if was.Time.Unix() > f.follows || len(f.previous) == 0 {
 				f.add(other)
@@ -149,7 +149,7 @@ func (f finder) add(e catalog.Entry) (enough bool) {
 	}
 	f.previous, f.follows = append(f.previous, p), max(f.follows, e.Verdict.Follows)
 	for _, k := range e.Verdict.Keeps {
-		good, _ := f.cat.Lookup(f.r, k.ID)
+		good, _ := f.cat.Snapshots.Lookup(f.r, k.ID)
 		if !exists(&good) && k.Flaws != 0 { // An operator has forgotten it, so the one before is now the last good one.
 			good, k.Unread = f.newestBefore(&e, func(other *catalog.Entry) bool {
 				return other.Verdict.Flaws&k.Flaws == 0 && !slices.ContainsFunc(other.Verdict.Keeps, func(o record.Kept) bool { return o.ID == k.ID })

@@ -64,7 +64,7 @@ func TestAWeeklyDumpIsUsualOnceTwoChangesAreAccepted(t *testing.T) {
 	s := newSite(t)
 	for n := range 40 {
 		if s.backup(folder(noise, n/7, 0, 20)); n == 15 {
-			if err := s.cat.Forget(s.tx, s.ids[:14]...); err != nil {
+			if err := s.cat.Lives.Forget(s.tx, s.ids[:14]...); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -109,7 +109,7 @@ func TestABackupIsComparedWithAllThatItCouldDisplace(t *testing.T) {
 	} {
 		s, imported := newSite(t), int64(0)
 		for _, n := range c.nights {
-			if e, _ := s.cat.Lookup(s.tx, s.backup(n.files, n.edit)); e.Snapshot.Imported {
+			if e, _ := s.cat.Snapshots.Lookup(s.tx, s.backup(n.files, n.edit)); e.Snapshot.Imported {
 				imported = e.Snapshot.Time.Unix()
 			} else if e.Verdict.Follows != imported {
 				t.Errorf("%s: the backup %s follows the import of %d, not %d", name, s.marks, e.Verdict.Follows, imported)
@@ -188,7 +188,7 @@ func TestForgettingTheGoodSnapshotsAcceptsAChange(t *testing.T) {
 		s.backup(files)
 	}
 	forget := func(night int) {
-		if err := s.cat.Forget(s.tx, s.ids[night]); err != nil {
+		if err := s.cat.Lives.Forget(s.tx, s.ids[night]); err != nil {
 			t.Fatal(err)
 		}
 		s.backup(changed)
@@ -208,7 +208,7 @@ func TestWhatCannotBeReadIsKeptAndComparedLater(t *testing.T) {
 	if err == nil || !slices.Equal(verdict.Keeps, []record.Kept{{ID: away, Unread: true}}) {
 		t.Fatalf("without file data the verdict is %+v, and the error %v", verdict, err)
 	}
-	s.cat.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
+	s.cat.Listings.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
 	s.backup(ruined)
 	s.expect("the next night", "..r", 1)
 }

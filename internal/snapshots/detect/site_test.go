@@ -57,7 +57,7 @@ var today = time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)
 
 func newSite(t *testing.T) *site {
 	s := &site{t: t, cat: catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), tx: kv.NewMemory(), chunks: chunk.Map{}}
-	s.cat.OpenLog(s.tx, [16]byte{1})
+	s.cat.Log.Open(s.tx, [16]byte{1})
 	return s
 }
 
@@ -71,7 +71,7 @@ func (s *site) commit(files tree, edits ...func(*record.Snapshot)) record.ID {
 	for _, item := range files {
 		snapshot.Bytes += uint64(len(item.Text()))
 	}
-	for _, head := range s.cat.Heads(s.tx, "web", "d") {
+	for _, head := range s.cat.Snapshots.Heads(s.tx, "web", "d") {
 		snapshot.Parents = append(snapshot.Parents, head.ID)
 	}
 	for _, edit := range edits {
@@ -79,7 +79,7 @@ func (s *site) commit(files tree, edits ...func(*record.Snapshot)) record.ID {
 			edit(&snapshot)
 		}
 	}
-	id, err := s.cat.Commit(s.tx, snapshot)
+	id, err := s.cat.Listings.Commit(s.tx, snapshot)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -95,7 +95,7 @@ func (s *site) backup(files tree, edits ...func(*record.Snapshot)) record.ID {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	s.cat.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
+	s.cat.Listings.Judge(s.tx, record.Judgement{ID: id, Verdict: verdict})
 	mark := ".srb"[verdict.Flaws]
 	if mark == '.' && len(verdict.Keeps) > 0 {
 		mark = '+'

@@ -92,7 +92,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	var shortcut chunk.Name
 	g.group.View(func(r kv.Reader, at consensus.Position) {
 		proof.At = at
-		base, _ = g.rules.Catalog.Lookup(r, c.Base)
+		base, _ = g.rules.Catalog.Snapshots.Lookup(r, c.Base)
 		// Otherwise the base itself may need a pack that is lost, or one failure from it.
 		if base.Listed && g.store.Health.SoundFor(r, base.Snapshot.Host) {
 			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host

@@ -21,7 +21,7 @@ import (
 
 func unlist(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
 	return consensus.Change("test.unlist", func(tx kv.Tx, id *record.ID) error {
-		c.Unlist(tx, *id)
+		c.Listings.Unlist(tx, *id)
 		return nil
 	})
 }

@@ -44,7 +44,7 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 		return err
 	}
 	var e catalog.Entry
-	g.group.Look(func(r kv.Reader) { e, _ = g.rules.Catalog.Lookup(r, id) })
+	g.group.Look(func(r kv.Reader) { e, _ = g.rules.Catalog.Snapshots.Lookup(r, id) })
 	if e.ID != id {
 		return errUnknown(id)
 	}
@@ -125,7 +125,7 @@ func (u Rules) list() consensus.Command[[]listing, []error] {
 		refusals := make([]error, len(*batch))
 		var whole []record.ID
 		for i, l := range *batch {
-			switch root, _ := u.Catalog.Tree(tx, l.ID); {
+			switch root, _ := u.Catalog.Snapshots.Tree(tx, l.ID); {
 			case root.IsZero() || root != l.Proof.Root:
 				refusals[i] = errUnknown(l.ID)
 			case !u.stands(tx, l.Proof):
@@ -135,7 +135,7 @@ func (u Rules) list() consensus.Command[[]listing, []error] {
 				whole = append(whole, l.ID)
 			}
 		}
-		u.Catalog.List(tx, whole...)
+		u.Catalog.Listings.List(tx, whole...)
 		return &refusals, nil
 	}}
 }

@@ -42,7 +42,7 @@ func testListingsThatShareAnEntryAreJudgedApart(t *testing.T) {
 			<-together
 			err := s.Lead().Gate.List(t.Context(), snap.ID, proof)
 			s.Leader().Group.View(func(r kv.Reader, _ consensus.Position) {
-				if _, listed := s.Catalog.Tree(r, snap.ID); rpc.CodeOf(err) != want || listed != (want == "") {
+				if _, listed := s.Catalog.Snapshots.Tree(r, snap.ID); rpc.CodeOf(err) != want || listed != (want == "") {
 					t.Errorf("snapshot %d: listed %t, error %v, want %q", i, listed, err, want)
 				}
 			})

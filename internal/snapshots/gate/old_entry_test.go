@@ -25,8 +25,8 @@ func TestACommitThatAnEarlierReleaseLoggedGetsTheSameID(t *testing.T) {
 		f := strings.Fields(line)
 		draft, _ := hex.DecodeString(f[3])
 		tx, c := kv.NewMemory(), catalog.New(members.Mesh{Site: "hamburg"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds)
-		c.OpenLog(tx, [16]byte{1})
-		c.Follow(tx, 6)
+		c.Log.Open(tx, [16]byte{1})
+		c.Listings.Follow(tx, 6)
 		entry := kv.Decode[commitment](kv.Encode(map[string]cbor.RawMessage{"Snapshot": draft}))
 		if id, err := (Rules{c}).commit().Apply(tx, 1, &entry); err != nil || id.String() != f[4] {
 			t.Errorf("%s: ID %v, %v", f[0], id, err)

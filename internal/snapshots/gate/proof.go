@@ -100,7 +100,7 @@ func (g *Gate) keepsSpares(v *roster.View, p *Proof) (kept bool) {
 
 // stands reports whether all that a claim relies on still holds.
 func (u Rules) stands(r kv.Reader, c Claim) bool {
-	if _, listed := u.Catalog.Tree(r, c.Base); !c.Base.IsZero() && !listed {
+	if _, listed := u.Catalog.Snapshots.Tree(r, c.Base); !c.Base.IsZero() && !listed {
 		return false
 	}
 	return store.Disturbed(r) <= c.At
@@ -112,7 +112,7 @@ func (u Rules) recordUse(tx kv.Tx, c Claim) {
 		return
 	}
 	if !packtable.Tracking(tx) {
-		counts := u.Catalog.Counts(tx)
+		counts := u.Catalog.Snapshots.Counts(tx)
 		packtable.StartTracking(tx, counts.Visible+counts.Trashed > 0)
 	}
 	packtable.RecordUse(tx, c.Use)

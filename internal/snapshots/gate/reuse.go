@@ -66,12 +66,12 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse) (id record.ID, root chunk.Name) {
 	counted := g.counted(ctx) // This comes first, so that the catalog is no older.
 	g.group.Look(func(r kv.Reader) {
-		if base, _ := g.rules.Catalog.Lookup(r, u.Base); base.Visible() && counted.Any(base.Sites) {
+		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, u.Base); base.Visible() && counted.Any(base.Sites) {
 			id, root = base.ID, base.Snapshot.Root
 			return
 		}
 		candidates := 0
-		for e := range g.rules.Catalog.Dataset(r, u.Snapshot.Host, u.Snapshot.Dataset) {
+		for e := range g.rules.Catalog.Snapshots.Dataset(r, u.Snapshot.Host, u.Snapshot.Dataset) {
 			if e.Visible() && counted.Any(e.Sites) && e.Snapshot.Job() == u.Snapshot.Job() {
 				id, root = e.ID, e.Snapshot.Root
 				return

@@ -64,25 +64,25 @@ func (g *Gate) mayTakeBackups() (err error) {
 func (u Rules) begin() consensus.Command[Opening, Opened] {
 	return consensus.Command[Opening, Opened]{Kind: "gate.begin", Apply: func(tx kv.Tx, at consensus.Position, o *Opening) (*Opened, error) {
 		if !o.Overtake.IsZero() {
-			u.Catalog.Overtake(tx, o.Overtake)
+			u.Catalog.Listings.Overtake(tx, o.Overtake)
 		}
 		if o.Follow > 0 {
-			u.Catalog.Follow(tx, o.Follow)
+			u.Catalog.Listings.Follow(tx, o.Follow)
 		}
 		var opened Opened
 		var newest uint64
-		for _, head := range u.Catalog.Heads(tx, o.Host, o.Dataset) {
+		for _, head := range u.Catalog.Snapshots.Heads(tx, o.Host, o.Dataset) {
 			opened.Parents = append(opened.Parents, head.ID)
 			if head.Snapshot.Order > newest {
 				opened.Base, newest = head.ID, head.Snapshot.Order
 			}
 		}
 		if opened.Base.IsZero() {
-			if imported, ok := u.Catalog.NewestImport(tx, catalog.DatasetName{Host: o.Host, Dataset: o.Dataset}); ok {
+			if imported, ok := u.Catalog.Snapshots.NewestImport(tx, catalog.DatasetName{Host: o.Host, Dataset: o.Dataset}); ok {
 				opened.Base = imported.ID
 			}
 		}
-		if e, _ := u.Catalog.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
+		if e, _ := u.Catalog.Snapshots.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
 			opened.Base = o.Prefer
 		}
 		if o.Afresh {
@@ -132,7 +132,7 @@ func (u Rules) commit() consensus.Command[commitment, record.ID] {
 		}
 		u.recordUse(tx, c.Proof)
 		pin.Clear(tx, s.Key)
-		id, err := u.Catalog.CommitAdding(tx, s, c.Added)
+		id, err := u.Catalog.Listings.CommitAdding(tx, s, c.Added)
 		return &id, err
 	}}
 }

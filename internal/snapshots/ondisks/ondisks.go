@@ -70,5 +70,5 @@ func read(ctx context.Context, fs vfs.FS, stateDirs []string, secret [32]byte) (
 // Snapshots yields every snapshot that the site had not freed, by ID. One that is Expired was in the trash. One that is
 // not Listed was on its way from another site. It is whole if the site listed it in its last seconds, which only its chunks can show.
 func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
-	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Roots(&c.rows)
+	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Snapshots.Roots(&c.rows)
 }

@@ -47,7 +47,7 @@ func (v *Verifier) tryInspect(ctx context.Context, in *inspection) error {
 	for seen := map[record.ID]bool{}; ; {
 		var roots []treewalk.Root
 		v.Group.Look(func(r kv.Reader) {
-			for e, root := range treewalk.RootsOf(v.Catalog.Dataset(r, "", "")) {
+			for e, root := range treewalk.RootsOf(v.Catalog.Snapshots.Dataset(r, "", "")) {
 				if !root.Listed || seen[root.ID] || in.only != nil && !in.only(r, e) {
 					continue
 				}

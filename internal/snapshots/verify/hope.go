@@ -18,7 +18,7 @@ import (
 
 func stopAwaiting(cat *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty] {
 	return consensus.Change("verify.stop-awaiting", func(tx kv.Tx, ids *[]record.ID) error {
-		cat.StopAwaiting(tx, *ids...)
+		cat.Listings.StopAwaiting(tx, *ids...)
 		return nil
 	})
 }
@@ -28,7 +28,7 @@ func (v *Verifier) giveUpHope(ctx context.Context) error {
 	var roots []treewalk.Root
 	v.Group.Look(func(r kv.Reader) {
 		for _, l := range losses(r) {
-			if e, known := v.Catalog.Lookup(r, l.ID); known && e.Lost() && v.Catalog.AwaitsRest(r, l.ID) {
+			if e, known := v.Catalog.Snapshots.Lookup(r, l.ID); known && e.Lost() && v.Catalog.Snapshots.AwaitsRest(r, l.ID) {
 				roots = append(roots, treewalk.Root{ID: e.ID, Tree: e.Snapshot.Root})
 			}
 		}

@@ -20,7 +20,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), endSurvey(cat), hide("collect.unlist", cat.Unlist)} // The last is in logs of the first release.
+	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), endSurvey(cat), hide("collect.unlist", cat.Listings.Unlist)} // The last is in logs of the first release.
 }
 
 // loss is a snapshot that is no longer whole.
@@ -39,12 +39,12 @@ func WasDamaged(r kv.Reader, id record.ID) bool {
 
 // unlist hides snapshots, which makes replication fetch what they lack, and records why.
 func unlist(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
-	return hide("verify.withdraw", cat.Withdraw)
+	return hide("verify.withdraw", cat.Listings.Withdraw)
 }
 
 // giveUp is unlist for a site of which nothing is away, so that no other waits for the rest to return.
 func giveUp(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
-	return hide("verify.give-up", cat.GiveUp)
+	return hide("verify.give-up", cat.Listings.GiveUp)
 }
 
 func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]loss, rpc.Empty] {
@@ -61,7 +61,7 @@ func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]los
 
 // healed reports whether the record of a snapshot's damage is out of date.
 func healed(cat *catalog.Catalog, r kv.Reader, id record.ID) bool {
-	e, known := cat.Lookup(r, id)
+	e, known := cat.Snapshots.Lookup(r, id)
 	return !known || e.Listed
 }
 
@@ -104,7 +104,7 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, c
 		damage.DamagedSnapshots, damage.Damaged = len(damage.Damaged), damage.Damaged[:min(len(damage.Damaged), mostShown)]
 	}
 	for _, l := range all {
-		e, known := v.Catalog.Lookup(r, l.ID)
+		e, known := v.Catalog.Snapshots.Lookup(r, l.ID)
 		if !known || !counts(&e) {
 			continue
 		}

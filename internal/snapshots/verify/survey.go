@@ -59,7 +59,7 @@ func (v *Verifier) survey(ctx context.Context) error {
 	}
 	var hosts []string
 	if err := v.Group.Read(ctx, func(r kv.Reader) error {
-		for dataset := range v.Catalog.Datasets(r, catalog.DatasetName{}) {
+		for dataset := range v.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
 			hosts = append(hosts, dataset.Host)
 		}
 		return nil
@@ -93,7 +93,7 @@ func (v *Verifier) survey(ctx context.Context) error {
 func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *pace.Pacer) error {
 	var roots []chunk.Name
 	if err := v.Group.Read(ctx, func(r kv.Reader) error {
-		for e := range v.Catalog.Dataset(r, host, "") {
+		for e := range v.Catalog.Snapshots.Dataset(r, host, "") {
 			if e.Listed {
 				roots = append(roots, e.Snapshot.Root)
 			}

@@ -11,7 +11,7 @@ import (
 // needsRetracing reports whether the pack table could not say where the chunks of a
 // snapshot are if its manifest were lost, as after an upgrade from the first release.
 func needsRetracing(cat *catalog.Catalog, r kv.Reader) bool {
-	counts := cat.Counts(r)
+	counts := cat.Snapshots.Counts(r)
 	return packtable.Untraced(r) || !packtable.Tracking(r) && counts.Visible+counts.Trashed > 0
 }
 

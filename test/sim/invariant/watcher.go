@@ -155,7 +155,7 @@ func (w *Watcher) Applied(index int, r kv.Reader, position, term uint64, data []
 		after.buckets = s.readBuckets(r)
 	}
 	var written []*record.Record
-	if ledger.Now(r) != before.cursor || s.catalog.Counts(r) != before.counts {
+	if ledger.Now(r) != before.cursor || s.catalog.Snapshots.Counts(r) != before.counts {
 		after.listing, written = s.readCatalog(r), s.readOwnRecords(r, before.vector)
 	}
 	packs := s.packs
@@ -196,9 +196,9 @@ func (w *Watcher) rollBack(s *site, position uint64) {
 }
 
 func (s *site) readCatalog(r kv.Reader) *listing {
-	l := &listing{cursor: ledger.Now(r), counts: s.catalog.Counts(r), vector: ledger.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
+	l := &listing{cursor: ledger.Now(r), counts: s.catalog.Snapshots.Counts(r), vector: ledger.Vector(r), snapshots: map[record.ID]*catalog.Entry{}, members: map[string]bool{}}
 	l.synced = len(s.catalog.Mesh.Unsynced(r)) == 0
-	for e := range s.catalog.Roots(r) {
+	for e := range s.catalog.Snapshots.Roots(r) {
 		l.snapshots[e.ID] = &e
 	}
 	for _, m := range s.catalog.Mesh.Sites(r) {

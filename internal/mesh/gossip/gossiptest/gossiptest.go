@@ -42,8 +42,8 @@ type Options struct {
 }
 
 func gossipRules(cfg consensus.Config, c *catalog.Catalog) consensus.Config {
-	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.OpenLog(tx, nonce) }
-	cfg.OnNewLeader, cfg.Commands = c.ContinueLog, slices.Concat(cfg.Commands, gossip.Commands(c), pin.Commands())
+	cfg.OnColdStart = func(tx kv.Tx, _ consensus.Position, nonce [16]byte) { c.Log.Open(tx, nonce) }
+	cfg.OnNewLeader, cfg.Commands = c.Log.Continue, slices.Concat(cfg.Commands, gossip.Commands(c), pin.Commands())
 	return cfg
 }
 
@@ -95,13 +95,13 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 	s.commit = consensus.Command[record.Snapshot, record.ID]{
 		Kind: "test.commit",
 		Apply: func(tx kv.Tx, _ consensus.Position, snapshot *record.Snapshot) (*record.ID, error) {
-			id, err := c.Commit(tx, *snapshot)
-			c.Judge(tx, record.Judgement{ID: id, Verdict: record.Verdict{Judged: true}}) // No detector runs here.
+			id, err := c.Listings.Commit(tx, *snapshot)
+			c.Listings.Judge(tx, record.Judgement{ID: id, Verdict: record.Verdict{Judged: true}}) // No detector runs here.
 			return &id, err
 		},
 	}
 	s.list = consensus.Change("test.list", func(tx kv.Tx, ids *[]record.ID) error {
-		c.List(tx, *ids...)
+		c.Listings.List(tx, *ids...)
 		return nil
 	})
 	if options.Rules == nil {
@@ -171,7 +171,7 @@ func (s *Site) View(read func(kv.Reader)) {
 
 // Lookup returns what the site's leader knows of a snapshot.
 func (s *Site) Lookup(id record.ID) (entry catalog.Entry, known bool) {
-	s.View(func(r kv.Reader) { entry, known = s.Catalog.Lookup(r, id) })
+	s.View(func(r kv.Reader) { entry, known = s.Catalog.Snapshots.Lookup(r, id) })
 	return entry, known
 }
 

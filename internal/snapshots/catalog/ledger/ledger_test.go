@@ -18,9 +18,9 @@ func TestASiteNoticesOtherMachinesThatRunUnderItsName(t *testing.T) {
 		t.Fatal("the site takes its own past for a twin")
 	}
 	twin, have := a.Disk.Clone(), ledger.Vector(a.Disk)
-	a.OpenLog(twin, [16]byte{1, 2, 3})
+	a.Log.Open(twin, [16]byte{1, 2, 3})
 	batch, _ := ledger.Missing(twin, ledger.Peer{Log: ledger.Now(a.Disk).Log, Confirmed: have, Expected: have})
-	if err := a.Receive(a.Disk, batch); err != nil || !ledger.HasTwin(a.Disk) {
+	if err := a.Log.Receive(a.Disk, batch); err != nil || !ledger.HasTwin(a.Disk) {
 		t.Errorf("the twin went unnoticed: %v", err)
 	}
 }

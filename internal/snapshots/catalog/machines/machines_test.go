@@ -23,7 +23,7 @@ func succeed(t *testing.T, a *catalogtest.Site, tx kv.Tx, m machines.Set) bool {
 		if next == nil {
 			return !ledger.Superseded(tx)
 		}
-		a.Succeed(tx, next, 1)
+		a.Log.Succeed(tx, next, 1)
 	}
 	t.Fatalf("the machines %+v never stop writing", m)
 	return false

@@ -20,7 +20,7 @@ func TestRevocationsComeFirstAndOutliveTheirSite(t *testing.T) {
 	c.Set(settings.RevocationTopics, "stolen", "yes")
 	a.StartOn(kv.NewMemory())
 	first := rebuild.Summarize(c.Mesh, c.Disk, rebuild.Inquire(a.Mesh, a.Disk))
-	rebuild.Learn(a, a.Disk, first)
+	rebuild.Learn(a.Log, a.Disk, first)
 	if _, revoked := settings.Get(a.Disk, settings.RevocationTopics, "stolen"); !revoked || len(first.Next) == 0 {
 		t.Fatalf("the first of several pages lacks the revocation")
 	}

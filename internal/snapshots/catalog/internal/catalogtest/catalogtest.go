@@ -48,14 +48,14 @@ func (s *Site) StartOn(disk *kv.Memory) {
 	s.Disk = disk
 	s.starts++
 	nonce := sha256.Sum256(fmt.Append(nil, s.Site, s.starts))
-	s.OpenLog(disk, [16]byte(nonce[:]))
-	rebuild.Start(s.Mesh, s, disk, rebuild.Beginning{Founders: s.Mesh.Unintroduced(disk)})
+	s.Log.Open(disk, [16]byte(nonce[:]))
+	rebuild.Start(s.Mesh, s.Log, disk, rebuild.Beginning{Founders: s.Mesh.Unintroduced(disk)})
 }
 
 // Set assigns a value to a setting.
 func (s *Site) Set(topic, key, value string) {
 	s.tb.Helper()
-	if err := settings.Set(s, s.Disk, topic, key, []byte(value)); err != nil {
+	if err := settings.Set(s.Log, s.Disk, topic, key, []byte(value)); err != nil {
 		s.tb.Fatal(err)
 	}
 }
@@ -69,7 +69,7 @@ func (s *Site) Hear(tx kv.Tx, from *Site) (news bool) {
 		if batch.Steps == nil {
 			return news
 		}
-		if err := s.Receive(tx, batch); err != nil {
+		if err := s.Log.Receive(tx, batch); err != nil {
 			s.tb.Fatal(err)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Site) learnFrom(other *Site) {
 	for q := new(rebuild.Inquire(s.Mesh, s.Disk)); q != nil; {
 		summary := rebuild.Summarize(other.Mesh, other.Disk, *q)
 		if summary != nil {
-			rebuild.Learn(s, s.Disk, summary)
+			rebuild.Learn(s.Log, s.Disk, summary)
 		}
 		q = q.Continue(summary)
 	}

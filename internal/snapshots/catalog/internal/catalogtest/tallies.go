@@ -19,11 +19,11 @@ func CheckTallies(c *catalog.Catalog, r kv.Reader) error {
 		kind := fmt.Sprint(t)
 		to[kind] = [2]uint64{to[kind][0] + snapshots, to[kind][1] + bytes}
 	}
-	for _, t := range slices.AppendSeq(slices.Collect(c.PendingTallies(r)), c.TrashTallies(r)) {
+	for _, t := range slices.AppendSeq(slices.Collect(c.Tallies.Pending(r)), c.Trash.Tallies(r)) {
 		add(kept, t)
 	}
-	all := slices.Collect(c.Trash(r, 0, nil))
-	for e := range c.Pending(r, 0) {
+	all := slices.Collect(c.Trash.All(r, 0, nil))
+	for e := range c.Snapshots.Pending(r, 0) {
 		all = append(all, catalog.Trashed{Entry: e})
 	}
 	for _, e := range all {

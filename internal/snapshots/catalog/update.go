@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+)
+
+// update is one change to the tables, from begin to finish.
+type update struct {
+	*rules
+	log *Log
+	table.State
+	tx kv.Tx
+	// acknowledge is set when the other sites need a Seen record from this one.
+	acknowledge bool
+	// restate holds the snapshots of which this site must say again whether it lists them.
+	restate []record.ID
+	// revived holds those whose verdicts it must repeat.
+	revived []record.ID
+	// newcomers holds the snapshots whose commits have arrived from other logs.
+	newcomers []*stored
+	// agreed caches what the sites have acknowledged. Records that change that clear it.
+	agreed *members.Agreement
+}
+
+func (lg *Log) begin(tx kv.Tx) *update {
+	return &update{rules: lg.rules, log: lg, State: table.LoadState(tx), tx: tx}
+}
+
+// finish appends the records that the change has made necessary, and stores the counters.
+func (u *update) finish() {
+	u.lockNewcomers()
+	u.restateListings()
+	u.restateVerdicts()
+	if rebuild.NoteReplay(u.tx) {
+		u.reconsider()
+	}
+	if !u.Synced && !ledger.Superseded(u.tx) && u.agreement().Admits(u.Site, u.Log, nil) {
+		u.Synced, u.acknowledge = true, true
+	}
+	u.noteSync()
+	if u.acknowledge {
+		u.appendSeen()
+	}
+	u.admit()
+	u.State.Store(u.tx)
+}
