@@ -153,7 +153,7 @@ func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *atte
 			byBackup[a.ID.Key] += all.left(a)
 		}
 	}
-	told, _ := toldCosts(r, host+"/")
+	told := slices.DeleteFunc(toldCosts(r, host), func(cost catalog.FreedCost) bool { return isOver(cost.Time) })
 	for _, cost := range slices.AppendSeq(told, catalog.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -31,6 +30,7 @@ type book struct {
 	Config
 	panel *gossip.Panel
 	fleet *Fleet
+	sums  unlistedSums
 
 	// telling keeps what is told in order. It is held across a call, where a mutex would stop the virtual time of tests.
 	telling chan struct{}
@@ -41,7 +41,8 @@ type book struct {
 
 	mu       sync.Mutex
 	attempts map[string]account
-	open     openAccounts
+	// touched has the hosts whose attempts may have changed since sums copied them.
+	touched  map[string]bool
 	fairness fairness
 	// changes counts the calls of keep, and unkept has each host's last that the log lacks.
 	changes uint64
@@ -56,7 +57,7 @@ func newBook(mandate context.Context, config Config, panel *gossip.Panel, fleet 
 	return &book{
 		Config: config, panel: panel, fleet: fleet, attempts: map[string]account{}, unkept: map[string]uint64{},
 		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
-		open:       openAccounts{hosts: map[string]bool{}, touched: map[string]bool{}},
+		touched: map[string]bool{}, sums: unlistedSums{attempts: map[string]account{}},
 		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1),
 		propose: func(hosts []keptHost) error {
 			_, err := keepCommand.Propose(mandate, config.Group, &hosts)
@@ -70,7 +71,7 @@ func (l *book) run(ctx context.Context) {
 	defer watching.Wait()
 	watching.Go(func() { l.watchFrees(ctx) })
 	watching.Go(func() { l.watchObjects(ctx) })
-	watching.Go(func() { l.followAccounts(ctx) })
+	watching.Go(func() { l.followUnlisted(ctx) })
 	for wait.Sleep(ctx, sweepEvery) {
 		l.retract(ctx)
 		l.retractFreed(ctx)
@@ -88,19 +89,22 @@ func (l *book) look(read func(kv.Reader) error) (err error) {
 
 // own returns a host's attempts at this site, after dropping those that no longer count. The caller may change them.
 func (l *book) own(r kv.Reader, host string) account {
-	l.open.touched[host] = true
+	l.touched[host] = true
 	attempts, known := l.attempts[host]
 	if !known {
 		attempts = l.load(r, host)
 	}
-	attempts = slices.DeleteFunc(attempts, func(a *attempt) bool {
+	l.attempts[host] = l.stillCounting(r, attempts)
+	return l.attempts[host]
+}
+
+func (l *book) stillCounting(r kv.Reader, attempts account) account {
+	return slices.DeleteFunc(attempts, func(a *attempt) bool {
 		if (a.Settled || a.Withdrawn) && !a.Saved {
 			l.noteOutcome(r, a)
 		}
 		return a.isOver() || a.isAllInCatalog()
 	})
-	l.attempts[host] = attempts
-	return attempts
 }
 
 // noteOutcome looks in the catalog for what became of an attempt's commit. Only a snapshot that this site made has its cost.
@@ -210,44 +214,6 @@ func (l *book) offer(_ context.Context, o *offer) (*rpc.Empty, error) {
 	return nil, l.look(func(r kv.Reader) error {
 		own, _ := l.attempt(r, o.Backup)
 		own.wire += o.Bytes
-		return nil
-	})
-}
-
-// unsaved returns what each host's unsaved attempts have added here, and its freed ones anywhere.
-func (l *book) unsaved(context.Context, *rpc.Empty) (*map[string]Unlisted, error) {
-	byHost := map[string]Unlisted{}
-	inCatalog, now := map[record.Key]bool{}, clock.Now()
-	l.Group.Look(func(r kv.Reader) { // These may be many, and uploads wait for the book.
-		told, _ := toldCosts(r, "")
-		for _, cost := range slices.AppendSeq(told, catalog.FreedCosts(r, now.Add(-api.Night), now.Add(api.Night))) {
-			if _, listed := l.Catalog.Snapshots.ByKey(r, cost.Key); !listed && !inCatalog[cost.Key] {
-				sum := byHost[cost.Host]
-				byHost[cost.Host], inCatalog[cost.Key] = Unlisted{Freed: sum.Freed + cost.Bytes, Wire: sum.Wire + cost.WireBytes}, true
-			}
-		}
-	})
-	return &byHost, l.look(func(r kv.Reader) error {
-		counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
-		for _, host := range l.openHosts(r) {
-			all := l.account(r, host)
-			for _, a := range all {
-				sum := byHost[host]
-				switch _, listed := l.Catalog.Snapshots.ByKey(r, a.ID.Key); {
-				case inCatalog[a.ID.Key] && a.Settled:
-					continue
-				case l.isUnsavedHere(a):
-					sum.Stored += all.left(a)
-				case a.Settled && !listed && all.left(a) > counted[a.ID.Key]:
-					sum.Freed += all.left(a) - counted[a.ID.Key]
-					counted[a.ID.Key] = all.left(a)
-				default:
-					continue
-				}
-				sum.Wire += a.wire
-				byHost[host] = sum
-			}
-		}
 		return nil
 	})
 }

@@ -17,6 +17,9 @@ func (s *Service) Forget() {
 	l := s.book.Load()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for host := range l.attempts {
+		l.touched[host] = true
+	}
 	clear(l.attempts)
 }
 

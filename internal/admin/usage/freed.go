@@ -28,17 +28,22 @@ type toldCost struct {
 
 func isOver(t time.Time) bool { return clock.Now().Sub(t).Abs() > api.Night }
 
-// toldCosts returns those of the last night whose keys have a prefix, and the keys of the others.
-func toldCosts(r kv.Reader, prefix string) (costs []catalog.FreedCost, over []string) {
-	for setting := range settings.Under(r, freedTopic, prefix, "") {
-		var told toldCost
-		if kv.Unmarshal(setting.Value, &told) == nil && !isOver(told.Time) {
-			costs = append(costs, told.Cost)
-		} else {
-			over = append(over, setting.Key)
-		}
+// decodeTold returns a cost that is long over if the value is not one.
+func decodeTold(setting settings.Setting) catalog.FreedCost {
+	var told toldCost
+	if kv.Unmarshal(setting.Value, &told) != nil {
+		return catalog.FreedCost{}
 	}
-	return costs, over
+	told.Cost.Time = told.Time
+	return told.Cost
+}
+
+// toldCosts returns those of a host, of any date.
+func toldCosts(r kv.Reader, host string) (costs []catalog.FreedCost) {
+	for setting := range settings.Under(r, freedTopic, host+"/", "") {
+		costs = append(costs, decodeTold(setting))
+	}
+	return costs
 }
 
 func (l *book) watchFrees(ctx context.Context) {
@@ -71,7 +76,13 @@ func (l *book) tellFreed(ctx context.Context) error {
 // retractFreed takes the told costs out of the catalog once they are a night old.
 func (l *book) retractFreed(ctx context.Context) {
 	var over []string
-	l.Group.Look(func(r kv.Reader) { _, over = toldCosts(r, "") })
+	l.Group.Look(func(r kv.Reader) {
+		for setting := range settings.All(r, freedTopic) {
+			if isOver(decodeTold(setting).Time) {
+				over = append(over, setting.Key)
+			}
+		}
+	})
 	for _, key := range over {
 		_ = l.Gossip.Set(ctx, freedTopic, key, nil) // The next sweep tries again.
 	}

@@ -131,3 +131,19 @@ func testAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatNoSnapshotAccountsForEndsAfterANight(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
+		s, snapshot := sites[0], record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey(), Time: time.Now().Add(time.Minute - api.Night)}
+		saved, err := s.Lead().Gate.Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
+		meshtest.Must(t, err)
+		meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
+		for _, hosts := range []int{1, 0} {
+			time.Sleep(40 * time.Second)
+			if got := *meshtest.Ask(s, api.Usage, api.UsageRequest{}); len(got) != hosts {
+				t.Errorf("%v after the backup: %+v", time.Since(snapshot.Time), got)
+			}
+		}
+	})
+}

@@ -127,16 +127,25 @@ func (l *book) keep(ctx context.Context, hosts ...string) error {
 
 // dropKept takes the hosts out of the log that have no attempt left, and at the next sweep out of the book.
 func (l *book) dropKept(ctx context.Context) {
-	var over []string
-	_ = l.look(func(r kv.Reader) error {
-		for host := range l.attempts {
-			if _, kept := r.Get([]byte(keptPrefix + host)); len(l.own(r, host)) == 0 && !kept {
+	var hosts, over []string
+	l.Group.Look(func(r kv.Reader) { hosts = keptHosts(r) })
+	l.mu.Lock()
+	hosts = slices.AppendSeq(hosts, maps.Keys(l.attempts))
+	l.mu.Unlock()
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) { // Uploads wait for the book, so it is locked for one host at a time.
+		_ = l.look(func(r kv.Reader) error {
+			if len(l.own(r, host)) > 0 {
+				return nil
+			}
+			if _, kept := r.Get([]byte(keptPrefix + host)); kept {
+				over = append(over, host)
+			} else {
 				delete(l.attempts, host)
 			}
-		}
-		over = slices.DeleteFunc(keptHosts(r), func(host string) bool { return len(l.own(r, host)) > 0 })
-		return nil
-	})
+			return nil
+		})
+	}
 	if len(over) > 0 {
 		_ = l.keep(ctx, over...) // The next sweep tries again.
 	}

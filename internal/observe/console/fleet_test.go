@@ -17,14 +17,17 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-var nights = flag.Int("nights", 84, "the snapshots of each host in BenchmarkFleet")
+var (
+	nights = flag.Int("nights", 84, "the snapshots of each host in BenchmarkFleet")
+	apart  = flag.Duration("apart", 24*time.Hour, "the time between them")
+)
 
 // commitSome commits a night of a thousand hosts, given the number of commits before.
 func commitSome(cat *catalog.Catalog) consensus.Command[int, rpc.Empty] {
 	return consensus.Change("test.night", func(tx kv.Tx, first *int) error {
 		for i := *first % 12_000; i < *first%12_000+1000; i++ {
 			s := record.Snapshot{
-				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now().AddDate(0, 0, *first/12_000-*nights+1), Key: record.NewKey(),
+				Host: fmt.Sprintf("host-%05d", i), Dataset: "default", Time: time.Now().Add(time.Duration(*first/12_000-*nights+1) * *apart), Key: record.NewKey(),
 				Paths: [][]byte{[]byte("/etc"), []byte("/srv")}, Files: 100_000, Bytes: 1 << 37,
 			}
 			for _, head := range cat.Snapshots.Heads(tx, s.Host, s.Dataset) {
@@ -103,4 +106,5 @@ func BenchmarkFleet(b *testing.B) {
 	} {
 		run(name, func() { get(page) })
 	}
+	timeBusyDay(b, mesh, admin)
 }

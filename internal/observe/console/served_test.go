@@ -24,6 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -31,8 +32,9 @@ import (
 type served struct {
 	*gossiptest.Mesh
 	tb testing.TB
-	// morning is the report of the first site.
+	// morning and meter are those of the first site.
 	morning *report.Service
+	meter   *usage.Service
 }
 
 func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sites ...string) *served {
@@ -41,16 +43,18 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 		Loopback: true,
 		Sites:    sites, Nodes: 1,
 		Commands: func(cat *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(Commands(), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat.Log), extra(cat)})
+			return slices.Concat(Commands(), usage.Commands(cat.Log), report.Commands(cat), access.Register{Catalog: cat}.Commands(), []consensus.AnyCommand{audit.Command(cat.Log), freeSome(cat), extra(cat)})
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			reporter, log := &status.Reporter{Site: s.Catalog.Site, Group: n.Group}, slog.New(slog.DiscardHandler)
 			reporter.Serve(n.Mux)
-			meter := usage.New(usage.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
+			space := func(context.Context) store.Space { return store.Space{} }
+			meter := usage.New(usage.Config{Space: space, Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
-			morning := report.New(report.Config{Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
+			morning := report.New(report.Config{StoredBytes: func() uint64 { return 0 }, FloorGrowth: func(context.Context) (uint64, error) { return 0, nil },
+				Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
 			if s.Catalog.Site == sites[0] {
-				m.morning = morning
+				m.morning, m.meter = morning, meter
 			}
 			if _, err := Serve(Config{
 				Catalog: s.Catalog, Group: n.Group, Report: morning, Audit: audit.New(n.Group, s.Catalog, n.Mux, n.Creds.Sealer(), func(context.Context) error { return nil }, log),

@@ -24,6 +24,21 @@ type Topic[K comparable] struct {
 	Subject func(r kv.Reader, key string) (K, bool)
 }
 
+// Join returns the topic that has the rows of all those given.
+func Join[K comparable](topics ...*Topic[K]) *Topic[K] {
+	joined := &Topic[K]{Subject: func(r kv.Reader, key string) (K, bool) {
+		return topics[slices.IndexFunc(topics, func(t *Topic[K]) bool { return t.has(key) })].Subject(r, key)
+	}}
+	for _, t := range topics {
+		joined.Prefixes = append(joined.Prefixes, t.Prefixes...)
+	}
+	return joined
+}
+
+func (t *Topic[K]) has(key string) bool {
+	return slices.ContainsFunc(t.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
 // Feed remembers when each subject last changed, for the topics that have been asked about. It serves one history:
 // a state that is replaced needs a new one.
 type Feed struct {
@@ -58,7 +73,7 @@ func (f *Feed) Note(r kv.Reader, keys iter.Seq[string], at uint64) {
 
 func (c *changes[K]) note(r kv.Reader, keys iter.Seq[string], at uint64) {
 	for key := range keys {
-		if !slices.ContainsFunc(c.topic.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+		if !c.topic.has(key) {
 			continue
 		}
 		if subject, ok := c.topic.Subject(r, key); ok {

@@ -38,12 +38,14 @@ var SnapshotChanges = &follow.Topic[record.ID]{
 }
 
 // CostChanges follows each host's Costs.
-var CostChanges = &follow.Topic[string]{
-	Prefixes: prefixes(table.Costs),
-	Subject: func(_ kv.Reader, key string) (string, bool) {
-		host, _, ok := strings.Cut(key[2:], "\x00")
-		return host, ok
-	},
+var CostChanges = &follow.Topic[string]{Prefixes: prefixes(table.Costs), Subject: hostOfRow}
+
+// FreedCostChanges follows each host's FreedCostsOf, and which of its keys the catalog has.
+var FreedCostChanges = &follow.Topic[string]{Prefixes: prefixes(table.FreedCostIndex, table.DatasetIndex), Subject: hostOfRow}
+
+func hostOfRow(_ kv.Reader, key string) (string, bool) {
+	host, _, ok := strings.Cut(key[2:], "\x00")
+	return host, ok
 }
 
 // MemberChanges follows which sites are members.

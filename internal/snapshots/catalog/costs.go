@@ -67,7 +67,7 @@ type FreedCost struct {
 	Host             string
 	Key              record.Key
 	Bytes, WireBytes uint64
-	// Time is the snapshot's date. Only FreedCosts sets it.
+	// Time is the snapshot's date.
 	Time time.Time `cbor:"-"`
 }
 
@@ -96,6 +96,7 @@ func FreedCostsOf(r kv.Reader, host string, from, to time.Time) iter.Seq[FreedCo
 		rows := func() table.Key { return table.FreedCostIndex.Key().Name(host) }
 		for k := range r.Scan(rows().Number(micros(from)), rows().Number(micros(to))) {
 			cost, _ := kv.Load[FreedCost](r, append(table.FreedCosts.Key(), k[len(rows()):]...))
+			cost.Time = time.UnixMicro(int64(binary.BigEndian.Uint64(k[len(rows()):])))
 			if !yield(cost) {
 				return
 			}
