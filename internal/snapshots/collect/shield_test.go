@@ -163,3 +163,21 @@ func testOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T)
 	s.write(nodesOf(snap)) // The manifest returns.
 	s.Restore(snap)
 }
+
+// A host sends everything again after a loss, so its next backup is the likeliest place for a lost snapshot's last copies.
+func TestALostManifestAlsoKeepsWhatItsHostHasStoredSince(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, file := startSite(t, options{}), fresh(5)
+		lost := s.backup(file)
+		s.destroy(lost.Root, 3)
+		s.check(false)
+		s.Eventually("the pack to be given up", func() bool { return s.stored(file) == 0 })
+		s.awaitAudit()
+		s.forget(s.backup(file, fresh(1)))
+		if got := s.gc(); !strings.Contains(got.Problem, lost.ID.Short()) {
+			t.Errorf("gc does not name the snapshot: %+v", got)
+		}
+		s.write(nodesOf(lost)) // The manifest returns.
+		s.Restore(lost)
+	})
+}
