@@ -88,7 +88,7 @@ func (f *front) resolve(ctx context.Context, req *api.ResolveRequest) (*api.Reso
 }
 
 func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.Entry, err error) {
-	why, matched := "does not list", false
+	why, advice, matched := "does not list", "", false
 	for e := range f.Catalog.Snapshots.ByPrefix(r, req.Spec) {
 		switch s := e.Snapshot; {
 		case req.Spec == "":
@@ -98,7 +98,7 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 		case matched: // The one that is meant may be in the trash, or on its way.
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
 		case e.Expired:
-			why = "has in its trash, from which `meshvault undelete` takes it,"
+			why, advice = "has", " in its trash; `meshvault undelete` brings it back"
 		case !e.Listed:
 			why = "does not yet hold all of"
 		default:
@@ -107,7 +107,7 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 		matched = true
 	}
 	if !found.Listed {
-		return found, rpc.Errorf(rpc.NotFound, "site %s %s snapshot %.80q", f.Catalog.Site, why, req.Spec)
+		return found, rpc.Errorf(rpc.NotFound, "site %s %s snapshot %.80q%s", f.Catalog.Site, why, req.Spec, advice)
 	}
 	return found, nil
 }
