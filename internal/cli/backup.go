@@ -13,6 +13,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/exit"
+	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/failover"
@@ -41,16 +43,16 @@ first repair the host's old data is tried last.`,
 				return errors.New("--job chooses among the jobs of a --config file")
 			}
 			if flags.config == "" {
-				return a.runJob(cmd.Context(), &backupJob{backupFlags: flags, args: args})
+				return a.runOf(&backupJob{backupFlags: flags, Job: jobs.Job{Args: args}}).Do(cmd.Context())
 			}
-			jobs, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
+			loaded, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
 			if err != nil {
 				all := &backupJob{backupFlags: backupFlags{host: flags.host, date: flags.date, dryRun: flags.dryRun}}
 				// The error may quote the file, whose scripts may hold passwords.
-				a.reportFailure(cmd.Context(), all, withCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
+				a.reportFailure(cmd.Context(), all, jobs.WithCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
 				return err
 			}
-			return a.runJobs(cmd.Context(), jobs)
+			return a.runJobs(cmd.Context(), loaded)
 		},
 	}
 	flags.register(cmd.Flags())
@@ -69,7 +71,7 @@ func (a *app) backup(ctx context.Context, flags *backupFlags, args []string, rec
 	started := time.Now()
 	options, err := flags.options(a, args)
 	if err != nil {
-		return nil, withCause(api.CauseConfig, err)
+		return nil, jobs.WithCause(api.CauseConfig, err)
 	}
 	options.Recipe = recipe
 	var firstOmitted atomic.Pointer[backup.Event]
@@ -93,7 +95,7 @@ func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.
 	options.Progress = new(atomic.Pointer[backup.Counts])
 	job, err := backup.Prepare(options)
 	if err != nil {
-		return nil, withCause(api.CauseSource, err)
+		return nil, jobs.WithCause(api.CauseSource, err)
 	}
 	profile, err := a.profile()
 	if err != nil {
@@ -157,12 +159,12 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 		}
 		summary.Sites = info.Sites
 	}
-	if err := unlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
+	if err := exit.UnlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
 		return err
 	}
 	if summary.Omitted > 0 {
 		// A partial snapshot needs attention even when the wait ran out, which mends itself.
-		return withExit(exitPartial, errors.Join(fmt.Errorf("the snapshot is partial: %s could not be read", text.Count(summary.Omitted, "item")), outcome))
+		return exit.With(exit.Partial, errors.Join(fmt.Errorf("the snapshot is partial: %s could not be read", text.Count(summary.Omitted, "item")), outcome))
 	}
 	return outcome
 }
@@ -177,13 +179,13 @@ func (a *app) awaitSites(ctx context.Context, sites []*client.Site, info *api.Sn
 	defer a.messages.Progress(func() string { return "saved as " + info.ID.Short() + "; waiting for other sites" })()
 	listed, err := sites[0].Await(ctx, info.ID, flags.waitFor.sites, sites[1:]...)
 	if errors.Is(err, client.ErrSnapshotGone) {
-		return withExit(exitFailed, fmt.Errorf("%w; run the backup again", err))
+		return exit.With(exit.Failed, fmt.Errorf("%w; run the backup again", err))
 	}
 	if len(listed) > 0 {
 		info.Sites = listed
 	}
 	if err != nil {
-		return withExit(exitWaitRanOut, fmt.Errorf("snapshot %s is saved, but is known to be only at %s: %w", info.ID.Short(), strings.Join(info.Sites, ", "), err))
+		return exit.With(exit.WaitRanOut, fmt.Errorf("snapshot %s is saved, but is known to be only at %s: %w", info.ID.Short(), strings.Join(info.Sites, ", "), err))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/image"
@@ -107,7 +108,7 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
 	view, err := flags.openDisks(ctx, qemu.Job{Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun, Notify: a.messages.Printf})
 	if err != nil {
-		return nil, withCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))
+		return nil, jobs.WithCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))
 	}
 	options.Checkpoint, options.Started = view.Checkpoint, cmp.Or(options.Started, started)
 	for _, disk := range view.Disks {

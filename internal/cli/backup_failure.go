@@ -14,6 +14,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
@@ -24,23 +25,13 @@ import (
 // reportPatience covers a handshake and two calls across the world. Only sites that are silent use it up.
 const reportPatience = 2 * time.Second
 
-type causedError struct {
-	error
-	cause api.Cause
-}
-
-func (e causedError) Unwrap() error { return e.error }
-
-// withCause says which part of a backup an error comes from, where its type doesn't.
-func withCause(cause api.Cause, err error) error { return causedError{err, cause} }
-
 func causeOf(ctx context.Context, flags *backupFlags, err error) api.Cause {
-	caused, isCaused := errors.AsType[causedError](err)
+	cause, isCaused := jobs.CauseOf(err)
 	switch {
 	case ctx.Err() != nil:
 		return api.CauseInterrupted
 	case isCaused:
-		return caused.cause
+		return cause
 	case errors.Is(err, client.ErrUnreachable):
 		return api.CauseOther
 	case errors.As(err, new(*rpc.Error)):
@@ -71,8 +62,8 @@ func (j *backupJob) recipe() uint64 {
 	if j.fromStdin || j.fromCommand {
 		return 0
 	}
-	names := fmt.Appendf(nil, "%q", [][]string{j.paths, j.storing.Mappings, j.machine.Disks, {j.name, j.as}})
-	for _, file := range slices.Concat([]string{j.config, j.machine.Monitor, j.qcow2}, j.lists(), []string{""}, j.args) {
+	names := fmt.Appendf(nil, "%q", [][]string{j.Paths, j.storing.Mappings, j.machine.Disks, {j.Name, j.as}})
+	for _, file := range slices.Concat([]string{j.config, j.machine.Monitor, j.qcow2}, j.lists(), []string{""}, j.Args) {
 		if whole, err := filepath.Abs(file); file != "" && err == nil {
 			file = whole
 		}
@@ -92,7 +83,7 @@ func (j *backupJob) recipeOfSuccess() uint64 {
 
 // identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
 func (j *backupJob) identity() (unknown record.Job) {
-	args, err := j.expand()
+	args, err := j.Expand()
 	if err != nil || j.machine.Monitor != "" || !j.listsAreFiles() {
 		return unknown
 	}

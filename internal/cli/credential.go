@@ -11,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/text"
@@ -209,7 +210,7 @@ func (a *app) renewIfDue(ctx context.Context, result error) {
 	for _, site := range a.opened {
 		grown = failover.RememberSites(a.loaded, site.Mesh()) || grown
 	}
-	if len(a.clients) == 0 || a.loaded == nil || ctx.Err() != nil || errors.Is(result, client.ErrUnreachable) || exitCode(ctx, result) == exitDenied {
+	if len(a.clients) == 0 || a.loaded == nil || ctx.Err() != nil || errors.Is(result, client.ErrUnreachable) || exit.Code(ctx, result) == exit.Denied {
 		return
 	}
 	id := a.loaded.Credentials.Identity()

@@ -83,23 +83,10 @@ func addPickFlags(cmd *cobra.Command) *picker {
 
 // change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
 func change[Resp any](ctx context.Context, a *app, p *picker, specs []string, method rpc.Method[api.IDs, Resp]) (ids []record.ID, resp *Resp, err error) {
-	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) error {
-		// An undelete or hold may come between the two steps. Only a command that is still running may overrule that.
-		for ids = found.IDs; ; {
-			var err error
-			if resp, err = client.Call(ctx, site, method, found); rpc.CodeOf(err) != rpc.Conflict {
-				return err
-			}
-			again := &api.IdentifyRequest{}
-			for _, id := range ids {
-				again.Prefixes = append(again.Prefixes, id.String())
-			}
-			now, unknown := client.Call(ctx, site, api.Identify, again)
-			if unknown != nil || slices.Equal(now.Lives, found.Lives) {
-				return err
-			}
-			found = now
-		}
+	err = p.withIDs(ctx, a, specs, func(site *client.Site, found *api.IDs) (err error) {
+		ids = found.IDs
+		resp, err = client.ChangeSnapshots(ctx, site, method, found)
+		return err
 	})
 	return ids, resp, err
 }

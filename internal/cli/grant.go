@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -150,7 +151,7 @@ func grant(ctx context.Context, a *app, req *api.IssueRequest, out string) (*con
 	req.Now = time.Now()
 	resp, err := call(ctx, a, api.Issue, req)
 	if err != nil {
-		if own.Credentials.Identity().Role != trust.Token || exitCode(ctx, err) == exitDenied {
+		if own.Credentials.Identity().Role != trust.Token || exit.Code(ctx, err) == exit.Denied {
 			_ = os.Remove(keyPath) // It was never of use.
 		}
 		return nil, err

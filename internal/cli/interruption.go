@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+var errInterrupted = errors.New("interrupted")
+
 // interruptionError is why a signal has ended a command's context.
 type interruptionError struct{ settled chan struct{} }
 

@@ -30,8 +30,8 @@ func (f patternFlag) Set(text string) error {
 	return nil
 }
 
-// prepend puts a config file's values before all that any of the four has.
-func (f patternFlag) prepend(texts []string) {
+// Prepend puts a config file's values before all that any of the four has.
+func (f patternFlag) Prepend(texts []string) {
 	values := make([]patternValue, len(texts))
 	for i, text := range texts {
 		values[i] = patternValue{text, f.isFile, f.ignoreCase, true}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/filter"
@@ -245,7 +246,7 @@ func (r *restoreRun) conclude(out restore.Result) error {
 		r.messages.Printf("warning: %s not restored exactly, since the target can't hold all of the metadata", text.Count(out.Inexact, "path"))
 	}
 	if !r.quiet || r.json {
-		if err := unlessReaderLeft(r.result(out, "%s", line)); err != nil {
+		if err := exit.UnlessReaderLeft(r.result(out, "%s", line)); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -109,13 +110,13 @@ func (r *restoreHostsRun) summarize(outcomes []fleetrestore.Outcome) error {
 	} else {
 		err = cmp.Or(r.printOutcomes(outcomes), r.printf("%s", line))
 	}
-	switch err = unlessReaderLeft(err); {
+	switch err = exit.UnlessReaderLeft(err); {
 	case err != nil || counts[fleetrestore.Restored] == len(outcomes):
 		return err
 	case counts[fleetrestore.Failed] > 0 || r.all.MissedNewer():
 		return errors.New("not every host has its newest snapshot back")
 	}
-	return withExit(exitPartial, errors.New("every host has its newest snapshot back, but some of those are old or doubtful"))
+	return exit.With(exit.Partial, errors.New("every host has its newest snapshot back, but some of those are old or doubtful"))
 }
 
 // printOutcomes puts the gravest last, where they stay on the screen.

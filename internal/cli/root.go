@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/version"
@@ -118,11 +119,11 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if a.line, err = readCommandLine(root, args); err == nil {
 		err = root.ExecuteContext(ctx)
 	}
-	code := exitCode(ctx, err)
+	code := exit.Code(ctx, err)
 	switch {
-	case code == exitInterrupted:
+	case code == exit.Interrupted:
 		a.messages.Error(errInterrupted)
-	case err != nil && code != exitReaderLeft:
+	case err != nil && code != exit.ReaderLeft:
 		a.messages.Error(err)
 	}
 	a.renewIfDue(ctx, err)

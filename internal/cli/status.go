@@ -13,6 +13,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -53,7 +54,7 @@ The exit code is 0 whenever the site answers: scripts should read "healthy" and
 			var out bytes.Buffer
 			reportNights(&out, askNights(cmd.Context(), answered, s))
 			_, err = out.WriteTo(a.stdout)
-			return unlessReaderLeft(err)
+			return exit.UnlessReaderLeft(err)
 		},
 	}
 	cmd.Flags().BoolVar(&old, "old-machines", false, "ask the machines that the site had before it was rebuilt")

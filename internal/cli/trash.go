@@ -41,18 +41,9 @@ func listTrash(ctx context.Context, a *app, filter api.SnapshotsRequest) (all []
 		return nil, err
 	}
 	filter.Host, filter.Dataset = among.Host, among.Dataset
-	err = a.listAt(ctx, func(site *client.Site) error {
-		for all, filter.After = []api.Trashed{}, nil; ; {
-			page, err := client.Call(ctx, site, api.Trash, &filter)
-			if err != nil {
-				return err
-			}
-			all = append(all, page.Snapshots...)
-			filter.After = page.Next
-			if len(page.Next) == 0 {
-				return nil
-			}
-		}
+	err = a.listAt(ctx, func(site *client.Site) (err error) {
+		all, err = site.Trash(ctx, filter)
+		return err
 	})
 	return slices.DeleteFunc(all, func(t api.Trashed) bool { return !among.Covers(t.Host, t.Dataset) }), err
 }

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/kit"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -50,14 +47,8 @@ whose successor it lacks.`,
 			if err != nil {
 				return err
 			}
-			var failures []error
-			for _, site := range mesh.Sites {
-				if site.Name == a.siteName || a.siteName == "" && !site.Retired {
-					failures = append(failures, emptyTrashAt(cmd.Context(), k, site, batches))
-				}
-			}
-			if err := errors.Join(failures...); err != nil {
-				return fmt.Errorf("not every site has let go: %w", err)
+			if err := client.EmptyTrash(cmd.Context(), mesh.Sites, a.siteName, k.Deputy, batches); err != nil {
+				return err
 			}
 			ids := []record.ID{}
 			for _, batch := range batches {
@@ -79,35 +70,5 @@ func chooseTrash(ctx context.Context, a *app, filter api.SnapshotsRequest, prefi
 		return []*api.IDs{found}, err
 	}
 	trash, err := listTrash(ctx, a, filter)
-	for some := range slices.Chunk(trash, api.MaxIDs) {
-		batch := &api.IDs{}
-		for _, t := range some {
-			batch.IDs, batch.Lives = append(batch.IDs, t.ID), append(batch.Lives, t.Lives...)
-		}
-		batches = append(batches, batch)
-	}
-	return batches, err
-}
-
-func emptyTrashAt(ctx context.Context, k *kit.Kit, site api.MeshSite, batches []*api.IDs) error {
-	deputy, err := k.Deputy(site.Name)
-	if err != nil {
-		return err
-	}
-	connections := rpc.NewClient(deputy, rpc.Options{Site: site.Name})
-	defer connections.Close()
-	var kept []api.Trashed
-	for _, batch := range batches {
-		resp, err := client.Call(ctx, client.New(site.Name, connections, site.Nodes), api.EmptyTrash, batch)
-		if errors.Is(err, client.ErrUnreachable) {
-			return fmt.Errorf("%w; repeat this later", err)
-		} else if err != nil {
-			return err
-		}
-		kept = append(kept, resp.Kept...)
-	}
-	if len(kept) > 0 {
-		return fmt.Errorf("%s keeps %s (%s: %s); repeat this later", site.Name, text.Count(len(kept), "snapshot"), kept[0].ID.Short(), kept[0].Obstacle)
-	}
-	return nil
+	return client.TrashBatches(trash), err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -52,10 +53,10 @@ func checkKept(kept *api.Kept) error {
 	case len(kept.Lost) > 0:
 		return fmt.Errorf("no site is known to have the whole of %s, so it can't be restored; see `meshvault site lost`", nameSnapshots(kept.Lost))
 	case len(kept.Coming) > 0:
-		return withExit(exitWaitRanOut, fmt.Errorf("only a retired site, or the old machines of a rebuilt one, have the whole of %s; "+
+		return exit.With(exit.WaitRanOut, fmt.Errorf("only a retired site, or the old machines of a rebuilt one, have the whole of %s; "+
 			"keep those running until `meshvault site lost` is empty", nameSnapshots(kept.Coming)))
 	case kept.Alone:
-		return withExit(exitWaitRanOut, errors.New("no other site has heard of that yet, and it is lost if this one is rolled back or retired first; repeat it at another site"))
+		return exit.With(exit.WaitRanOut, errors.New("no other site has heard of that yet, and it is lost if this one is rolled back or retired first; repeat it at another site"))
 	}
 	return nil
 }

@@ -34,6 +34,3 @@ func MountsBetween(from, to string) (n int, err error) {
 	}
 	return n, nil
 }
-
-// Subtree is that of a MountTable, for one folder.
-func Subtree(folder string) string { return new(MountTable).Subtree(folder) }

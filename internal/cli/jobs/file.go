@@ -1,4 +1,5 @@
-package cli
+// Package jobs reads the config file of `meshvault backup`, and runs each of its jobs between the commands around it.
+package jobs
 
 import (
 	"cmp"
@@ -26,43 +27,62 @@ var jobKeys = []string{"name", "paths", "command", "before", "after"}
 // fileKeys are the flags that name a file.
 var fileKeys = []string{"profile", "exclude-file", "iexclude-file", "files-from", "files-from-verbatim", "files-from-raw", "qcow2", "qemu", "qemu-nbd", "guest-agent", "scratch"}
 
-// loadJobs reads a config file, and returns the jobs to run. A file without [[job]] is one job.
-// A list in the file adds to the command line. Any other value gives way to it, and a shared one to a job's.
-func (a *app) loadJobs(given *backupFlags, global *pflag.FlagSet, args []string) ([]*backupJob, error) {
-	text, err := config.ReadText(given.config)
+// Prepender is a flag whose values from a config file go before those of the command line.
+type Prepender interface{ Prepend(values []string) }
+
+// Builder makes the caller's form of one job. It registers fresh flags of `backup`, sets those
+// that the command line has, and passes them to fill, which adds what the file says.
+type Builder[J any] func(fill func(*pflag.FlagSet) (Job, error)) (J, error)
+
+// Load reads a config file, and returns the jobs with the chosen names, or all. A file without [[job]] is one job.
+// A list in the file adds to the command line, whose arguments are args. Any other value gives way to it, and a shared one to a job's.
+func Load[J any](file string, chosen, args []string, global *pflag.FlagSet, build Builder[J]) ([]J, error) {
+	text, err := config.ReadText(file)
 	if err != nil {
 		return nil, err
 	}
 	var shared table
-	if err := config.DecodeTOML(given.config, text, &shared); err != nil {
+	if err := config.DecodeTOML(file, text, &shared); err != nil {
 		return nil, err
 	}
 	order := readKeyOrder(text)
 	tables, err := splitJobs(shared, args)
 	for _, key := range slices.Sorted(maps.Keys(shared)) {
 		if global.Lookup(key) != nil {
-			err = cmp.Or(err, setFromConfig(global, given.config, key, shared[key]))
+			err = cmp.Or(err, setFromConfig(global, file, key, shared[key]))
 			delete(shared, key)
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", given.config, err)
+		return nil, fmt.Errorf("%s: %w", file, err)
 	}
-	var jobs []*backupJob
+	var jobs []J
+	var names []string
 	for i, own := range tables {
-		job, err := a.readJob(section{own, order.job(i)}, section{shared, order.shared}, args)
-		if err == nil && slices.ContainsFunc(jobs, func(other *backupJob) bool { return other.name == job.name }) {
-			err = fmt.Errorf("another job is also called %s", job.name)
+		job := Job{File: file, Args: args}
+		built, err := build(func(set *pflag.FlagSet) (Job, error) {
+			err := job.read(set, section{own, order.job(i)}, section{shared, order.shared})
+			return job, err
+		})
+		if err == nil && slices.Contains(names, job.Name) {
+			err = fmt.Errorf("another job is also called %s", job.Name)
 		}
 		if err != nil && own["name"] != nil {
 			err = fmt.Errorf("job %d: %w", i+1, err)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", given.config, err)
+			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		jobs = append(jobs, job)
+		if names = append(names, job.Name); len(chosen) == 0 || slices.Contains(chosen, job.Name) {
+			jobs = append(jobs, built)
+		}
 	}
-	return chooseJobs(jobs, given)
+	for _, name := range chosen {
+		if name == "" || !slices.Contains(names, name) {
+			return nil, fmt.Errorf("%s has no job called %.100q", file, name)
+		}
+	}
+	return jobs, nil
 }
 
 // splitJobs takes the jobs out of a file, and leaves what they share.
@@ -100,41 +120,30 @@ func splitJobs(file table, args []string) (jobs []table, err error) {
 	return jobs, nil
 }
 
-func (a *app) readJob(own, shared section, args []string) (*backupJob, error) {
-	job, set := &backupJob{args: args}, pflag.NewFlagSet("", pflag.ContinueOnError)
-	job.register(set)
-	for _, flag := range a.line.flags {
-		if set.Lookup(flag.name) != nil {
-			_ = set.Set(flag.name, flag.value) // It has been parsed once.
-		}
-	}
+// read takes the job's own keys, and gives the others to the flags of the same names.
+func (j *Job) read(set *pflag.FlagSet, own, shared section) error {
 	for _, s := range []section{own, shared} {
 		for _, key := range s.lastFirst() { // since each list goes before those that have been set
 			if !slices.Contains(jobKeys, key) {
-				if err := setFromConfig(set, job.config, key, s.keys[key]); err != nil {
-					return nil, err
+				if err := setFromConfig(set, j.File, key, s.keys[key]); err != nil {
+					return err
 				}
-			} else if err := job.setOwn(key, s.keys[key]); err != nil {
-				return nil, fmt.Errorf("key %q: %w", key, err)
+			} else if err := j.setOwn(set, key, s.keys[key]); err != nil {
+				return fmt.Errorf("key %q: %w", key, err)
 			}
 		}
 	}
-	if job.name != "" && !set.Changed("dataset") {
-		job.dataset = job.name
+	if own.keys["paths"] != nil && own.keys["command"] != nil {
+		return errors.New("give paths or a command, not both")
 	}
-	if slices.ContainsFunc(job.paths, isRelative) {
-		job.pathsBeside = job.config
+	if j.Name != "" && !set.Changed("dataset") {
+		return set.Set("dataset", j.Name)
 	}
-	switch lists := len(job.globbed) + len(job.verbatim) + len(job.raw); {
-	case own.keys["paths"] != nil && own.keys["command"] != nil:
-		return nil, errors.New("give paths or a command, not both")
-	case job.fromCommand && len(args) > 0 && a.line.mixed:
-		return nil, errCommandNeedsDashes
-	case job.name != "" && len(job.args)+len(job.paths)+lists == 0 && !job.fromStdin && !job.hasDisks():
-		return nil, errors.New("it has nothing to save: give it paths or a command")
-	}
-	return job, nil
+	return nil
 }
+
+// HasRelativePaths reports whether some of the job's paths start at the config file's folder.
+func (j *Job) HasRelativePaths() bool { return slices.ContainsFunc(j.Paths, isRelative) }
 
 func isRelative(path string) bool {
 	path, err := filter.ExpandPath(path)
@@ -142,7 +151,8 @@ func isRelative(path string) bool {
 }
 
 // setOwn takes one of jobKeys. Paths on the command line add to its paths, and anything else there takes the place of paths and command.
-func (j *backupJob) setOwn(key string, value any) error {
+func (j *Job) setOwn(set *pflag.FlagSet, key string, value any) error {
+	fromCommand := set.Lookup("stdin-from-command").Value
 	values, err := configValues(value)
 	switch _, isList := value.([]any); {
 	case err != nil:
@@ -150,28 +160,20 @@ func (j *backupJob) setOwn(key string, value any) error {
 	case len(values) == 0 || values[0] == "":
 		return errors.New("it is empty")
 	case key == "name":
-		j.name = strings.Join(values, " ")
-		return trust.CheckName(j.name)
+		j.Name = strings.Join(values, " ")
+		return trust.CheckName(j.Name)
 	case key == "before":
-		j.before = newHook(values, isList, true)
+		j.Before = newHook(values, isList, true)
 	case key == "after":
-		j.after = newHook(values, isList, false)
-	case len(j.args) > 0 && (key == "command" || j.fromCommand):
+		j.After = newHook(values, isList, false)
+	case len(j.Args) > 0 && (key == "command" || fromCommand.String() == "true"):
 	case key == "command":
-		j.args, j.fromCommand = values, true
+		j.Args = values
+		return fromCommand.Set("true")
 	default:
-		j.paths = values
+		j.Paths = values
 	}
 	return nil
-}
-
-func chooseJobs(jobs []*backupJob, given *backupFlags) ([]*backupJob, error) {
-	for _, name := range given.jobs {
-		if name == "" || !slices.ContainsFunc(jobs, func(job *backupJob) bool { return job.name == name }) {
-			return nil, fmt.Errorf("%s has no job called %.100q", given.config, name)
-		}
-	}
-	return slices.DeleteFunc(jobs, func(job *backupJob) bool { return len(given.jobs) > 0 && !slices.Contains(given.jobs, job.name) }), nil
 }
 
 func configValues(value any) (values []string, err error) {
@@ -214,9 +216,9 @@ func setFlag(flag *pflag.Flag, values []string) error {
 		return errors.New("it is unknown: the keys are paths, command, before, after, and the options in backup --help " +
 			"without their dashes, of which profile, site and json go above the first [[job]]")
 	}
-	if patterns, ok := flag.Value.(patternFlag); ok {
+	if patterns, ok := flag.Value.(Prepender); ok {
 		// The command line comes last, where a "!" pattern can cancel one from the file.
-		patterns.prepend(values)
+		patterns.Prepend(values)
 		return nil
 	}
 	if list, ok := flag.Value.(pflag.SliceValue); ok {
