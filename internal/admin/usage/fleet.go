@@ -38,16 +38,16 @@ func (f *Fleet) Follow(c *catalog.Catalog, r kv.Reader, now time.Time) {
 func (f *Fleet) update(c *catalog.Catalog, r kv.Reader, now time.Time, leeway int) {
 	f.costs.Update(r, leeway, follow.Source[string, hostCosts]{
 		Topic: catalog.CostChanges, All: hosts(c, r),
-		Read:  func(host string) (hostCosts, bool) { return readCosts(c, r, host, now) },
+		Read:  func(host string) (hostCosts, bool) { return readCosts(r, host, now) },
 		Stale: func(_ string, h hostCosts) bool { return now.Before(h.since) },
 	})
 	f.inherited.Update(r, leeway, follow.Source[catalog.DatasetName, uint64]{
 		Topic: catalog.DatasetChanges, All: c.Snapshots.Datasets(r, catalog.DatasetName{}),
-		Read: func(name catalog.DatasetName) (uint64, bool) { return inherited(c, r, name) },
+		Read: func(name catalog.DatasetName) (uint64, bool) { return inherited(r, name) },
 	})
 }
 
-func readCosts(c *catalog.Catalog, r kv.Reader, host string, now time.Time) (h hostCosts, found bool) {
+func readCosts(r kv.Reader, host string, now time.Time) (h hostCosts, found bool) {
 	older := 0
 	for cost := range catalog.Costs(r, host) {
 		if !found {
@@ -65,7 +65,7 @@ func readCosts(c *catalog.Catalog, r kv.Reader, host string, now time.Time) (h h
 }
 
 // inherited makes a dataset's oldest snapshot count in full. It may also hold what freed ones added, or was made before that was counted.
-func inherited(c *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (bytes uint64, found bool) {
+func inherited(r kv.Reader, name catalog.DatasetName) (bytes uint64, found bool) {
 	oldest, cost := catalog.Oldest(r, name)
 	if !cost.First && oldest.Kind != record.KindPoint { // A bucket counts once, by its seals.
 		bytes = oldest.Bytes - min(oldest.Bytes, cost.Bytes)

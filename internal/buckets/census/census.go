@@ -43,7 +43,9 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 
 // deleted is All for the buckets of which only restore points are left.
 func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
-	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool { return !exists && c.Catalog.Buckets.HasPoints(r, name) })
+	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
+		return !exists && c.Catalog.Buckets.HasPoints(r, name)
+	})
 }
 
 func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(name catalog.BucketName, exists bool) bool) iter.Seq[api.Bucket] {

@@ -28,7 +28,7 @@ func (t *Retention) FloorGrowth(ctx context.Context) (uint64, error) {
 }
 
 // addedBy returns the bytes that each of a host's backups stored.
-func addedBy(c *catalog.Catalog, r kv.Reader, host string) map[record.ID]uint64 {
+func addedBy(r kv.Reader, host string) map[record.ID]uint64 {
 	added := map[record.ID]uint64{}
 	for cost := range catalog.Costs(r, host) {
 		added[cost.Snapshot] = cost.Bytes

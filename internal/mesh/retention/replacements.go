@@ -51,7 +51,7 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 		var entries []catalog.Entry
 		var added map[record.ID]uint64
 		t.config.Group.Look(func(r kv.Reader) {
-			entries, added = slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)), addedBy(c, r, name.Host)
+			entries, added = slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)), addedBy(r, name.Host)
 		})
 		for _, series := range p.byJob(entries) {
 			all = append(all, p.replacements(covering, series, added)...)

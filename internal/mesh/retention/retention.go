@@ -165,7 +165,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			}
 			if withCost {
 				if added[name.Host] == nil {
-					added[name.Host] = addedBy(c, r, name.Host)
+					added[name.Host] = addedBy(r, name.Host)
 				}
 				for _, series := range jobs {
 					resp.Floor.Add(p.floorCost(covering, series, added[name.Host]))

@@ -81,7 +81,9 @@ func timeBusyDay(b *testing.B, mesh *served, admin *rpc.Client) {
 			_, err := freeSome(site.Catalog).Propose(ctx, node.Group, new(first%12_000))
 			mesh.check(err)
 		}
-		site.View(func(r kv.Reader) { b.Logf("after %v of expiry: %+v", time.Since(began), site.Catalog.Snapshots.Counts(r)) })
+		site.View(func(r kv.Reader) {
+			b.Logf("after %v of expiry: %+v", time.Since(began), site.Catalog.Snapshots.Counts(r))
+		})
 	})
 	during("after expiry", func() {})
 	during("beside backups", func() {
