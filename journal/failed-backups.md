@@ -31,6 +31,16 @@ A model that wrote none of the code showed that on real processes for a path, a 
 | The same paths, or any snapshot once the job would be `late` | Chosen. It errs towards showing: a job whose paths changed is shown for a night longer. |
 
 The host works out the paths after the failure, for at most two seconds, since a hung mount may be its cause.
+It can't with `--qemu`, or with a list that is missing or piped. Any backup of the dataset ended such a failure.
+
+| What ends a failure of unknown paths | Result |
+|---|---|
+| Only a snapshot once the job would be `late` | Not enough. A machine whose next backup works would stay `failed` for two nights. |
+| A snapshot of every job that the dataset has | Not built. It hides a job that has never worked. |
+| A second call, after each success | Not built. The night would pay, and a site that is cut off would not know of the failure. |
+| A snapshot with the same recipe | Chosen. The recipe is a hash of the options that name the sources, so it needs no file. It costs each snapshot 11 bytes. |
+
+A pipe may carry any job's list, so its snapshot has no recipe, and its failure stays until the job would be `late`. Known paths go before the recipe, since a script may write several jobs' lists to one file.
 
 The first drill with `--with failures` found that a failure comes back if its job's success is freed within the leader's minute.
 
@@ -41,7 +51,16 @@ The first drill with `--with failures` found that a failure comes back if its jo
 | Each site remembers its last freed success of each job | Not built. The rows would have no bound, and a rebuilt site would lack them. |
 | Remove them in the step that releases the success | Chosen. Sites free a snapshot only once the failure's site has released it, and the removal comes first in that site's log. It costs one short scan for each release. |
 
-A retired site releases nothing, so its failures are never removed. They show again if all later snapshots of their job are freed.
+A retired site releases nothing, so its failures still came back.
+
+| Remedy | Result |
+|---|---|
+| Ignore a retired site's failures | Not built. It hides those that stand. |
+| Remove them once the site is retired | Not built. The others may have released the success before, and the retirement frees it. |
+| Any site removes any failure | Not built. Across a cut, the removal could override a new failure under the same key. |
+| Any other site writes the failure's hash under a key of its own | Chosen. It ends exactly that failure, and the keys keep a bound. Each other site may write one record for a failure that ends. |
+
+A site that hears of a failure only after it has released the success ends it within the leader's minute. A retirement within that minute can still bring the failure back.
 
 ## The host's wait
 

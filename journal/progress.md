@@ -20,7 +20,7 @@ Rates are what arrived in half and in an eighth of the time that the site has be
 
 ## What was tried
 
-`BenchmarkEstimates` in `test/monitoring` asks a site twice a second on shaped links, and divides each estimate by the truth. It leaves out the last five seconds. Each figure is one run with seed 1.
+`BenchmarkEstimates` in `test/monitoring` asks a site twice a second on shaped links, and divides each estimate by the truth. Until [the resolution](#the-resolution), it left out the last five seconds. Each figure is one run with seed 1.
 
 | Step | Result |
 |---|---|
@@ -71,6 +71,34 @@ Beside the build, the nodes were short of CPU and later were not. No past rate f
 
 The unshared rebuild gave 0.68 to 1.05 with seed 2, and 0.78 to 1.00 with seed 3. Its costs came to 8–16% less than what travelled, for a reason that I did not find.
 So costs no longer bound a rebuild. With seed 3 it then gave no estimate.
+
+## The resolution
+
+The traces showed that most misses were the same few seconds, however much time was left. Data comes in whole segments, and the last two may take the slowest link.
+So an estimate has a resolution: the time of two segments on the slowest busy link, and a second. A site gives no estimate under three times that. This hides the last 30 s beside a link of 2 Mbit/s, and the last 4 s at 200 Mbit/s.
+
+| Other option | Result |
+|---|---|
+| No estimate under a minute | Not built. It would hide good estimates on fast links, and leave bad ones on very slow links. |
+| Only while successive estimates agree on the end | Not built. In the worst trace they agreed for 25 s, on an end that was 5 to 10 s too early. |
+
+The runs below count every answer, to the last second. Up to five meshes shared eight cores. Only the first two rows have seeds that I had looked at.
+
+| Case | Runs | Answers | With an estimate | Missed by over a third | Estimate over truth |
+|---|---|---|---|---|---|
+| The four nights that missed above, without the rule | 4 | 406 | 220 | 74 | 0.22 to 4.0 |
+| The same, with it | 4 | 396 | 10 | 0 | 0.82 to 1.25 |
+| Uneven links, for 229 s | 2 | 915 | 727 | 0 | 0.79 to 1.14 |
+| Relaying | 2 | 208 | 90 | 0 | 0.72 to 1.29 |
+| A cap on the site | 2 | 157 | 112 | 0 | 0.87 to 1.15 |
+| Relaying under caps on links | 5 | 442 | 216 | **19** | **0.58 to 1.94** |
+| Other nights of a minute on uneven links, a backlog, a join and a rebuild | 11 | 1,078 | 1 | 0 | 1.06 |
+
+The price is that a night of a minute beside a very slow link gets hardly any estimate. The simulated nights of ten minutes have one for 58 to 97% of the time, and their test no longer allows two seconds more.
+
+Of the 19 misses, 18 were in one run. Its rate fell to that of one link for 22 s, as if relaying had paused, and then came back. I did not trace why, and a second run of that seed had no miss.
+
+The stricter test found another fault. Until eight segments had come, a cap stood in for the rate, so a cap far above the links gave 31 s for a night of ten minutes. A cap now counts only until it would have brought those eight.
 
 ## What is left
 
