@@ -40,7 +40,7 @@ Over 100 seeds and 296,445 changes, the hashes were the same.
 
 The guess was that many packages would stop importing `catalog`. Files that import it fell from 100 to 81, but packages only from 24 to 23: nearly all that read a setting also list snapshots.
 
-`Catalog` is still large. What is left is the snapshots' queries, and their expiry and release, which share one stored row for each snapshot.
+`Catalog` was still large. What was left is the snapshots' queries, and their expiry and release, which share one stored row for each snapshot. [A second split](store-and-catalog-parts.md) divided that.
 
 Two rows are shared between the parts, since splitting them would change stored bytes: the counters, and the state of a rebuild. They are in `catalog/internal/table`, with the list of all tables.
 

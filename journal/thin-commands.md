@@ -11,10 +11,16 @@ Tests inside `cli` would have been less work. But the rules reached the flags, t
 | `host/sourcelist` | What the paths of a backup mean, and where a relative pattern starts |
 | `host/dumpfile` | Whether a dump replaces its target or is written in place |
 | `host/script` | How the commands around a backup end |
-| `api/client` | What is lost, if no site is sure |
+| `api/client` | What is lost, if no site is sure; when a `forget` is repeated; which sites `trash empty` asks |
+| `cli/jobs` | What a job file means, the order of a job's steps, and the exit code of several jobs |
+| `cli/exit` | The exit code of an error |
 
-The scripts are unchanged. They are still the only tests of the rules about mount points, and of the repeated call when a `forget` meets an `undelete`.
-The reading of job files stays in `cli`, since its keys are the flags.
+The scripts are unchanged. They are still the only tests of the rules about mount points.
+
+Job files were first left in `cli`, on the guess that they could not be parted from the flags, which are their keys. But the reader needs only a `pflag.FlagSet`, and knows a few flags by name.
+So it fills a set that the caller makes, and a test gives it six flags in place of all of `backup`'s. The tests of job files and exit codes take 0.4 s, and start no mesh.
+
+`find` and `diff` still decide some things in `cli`: which snapshots `--snapshot` means for a pattern, and when a path counts as unread.
 
 A search for runs of six like lines in the code added since 7736eb4b gave 100 pairs. Nearly all are imports or fields. Two were worth writing once: the frame of two benchmarks, and the start of two tests of collection.
 

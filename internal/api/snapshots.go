@@ -38,7 +38,7 @@ type SnapshotsRequest struct {
 	Host, Dataset string
 	// After is empty, or the Next of the page before.
 	After []byte
-	// Complete has a site that is rebuilding refuse, which spares the caller a call to Completeness.
+	// Complete has a site that is rebuilding refuse, which saves the caller a call to Completeness.
 	Complete bool
 	// Buckets includes the seals and restore points of buckets, as naming their dataset does.
 	Buckets bool `cbor:",omitzero"`

@@ -37,8 +37,8 @@ func explainNodesDown[Req, Resp any](f *front, serve func(context.Context, *Req)
 	}
 }
 
-// vouchedSnapshots refuses a listing with snapshots that the site may be unable to restore. To leave
-// them out would say that they don't exist. It goes by a state from before the listing, which an audit may overtake.
+// vouchedSnapshots fails if the list has snapshots that the site may be unable to restore. Leaving those out would say
+// that they don't exist. It looks for damage in the state from before the list was made, since an audit may clear that record meanwhile.
 func (f *front) vouchedSnapshots(ctx context.Context, req *api.SnapshotsRequest) (resp *api.SnapshotsResponse, err error) {
 	nodes := f.Store.Health.View()
 	f.Group.View(func(r kv.Reader, _ consensus.Position) {

@@ -12,6 +12,7 @@
 //	snapshots/catalog          The effects of the old commands
 //	snapshots/catalog/members  The same, for a retirement
 //	snapshots/catalog/rebuild  The same, for a site's first start
+//	snapshots/verify           The first release's command that hid damaged snapshots
 //	format/record              Snapshots of versions 1 to 3 are read
 //	mesh/retention             What their marks kept stays
 //	admin/access               Their revocations are made again in full

@@ -45,7 +45,7 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 
 func (c *directConn) Read(p []byte) (int, error) { return c.readBatch(p, 1) }
 
-// readBatch spares a wake-up for each few packets, which costs more than their bytes do.
+// readBatch saves a wake-up for each few packets, which costs more than their bytes do.
 func (c *directConn) readBatch(p []byte, least int) (n int, err error) {
 	least = max(least, 1)
 	if len(p) == 0 {

@@ -134,7 +134,7 @@ func bufferLimit(setting string) int {
 	return most
 }
 
-// reviewEvery spares a fast link a review for each write.
+// reviewEvery saves a fast link a review for each write.
 const reviewEvery = 20 * time.Millisecond
 
 // govern returns what must be called before each write to a connection, to keep it under a governor.

@@ -92,7 +92,7 @@ type seenRead struct {
 	purpose  rpc.Purpose
 }
 
-// seenReads spares a node looking at the site's state for every call of a restore.
+// seenReads saves a node looking at the site's state for every call of a restore.
 type seenReads struct {
 	mu       sync.Mutex
 	recorded map[seenRead]time.Time

@@ -60,7 +60,7 @@ func TestAJobIsReplacedOnlyIfNewerOnesNameAllOfItsSources(t *testing.T) {
 	old := located(5, "/etc", "/srv")
 	for name, c := range map[string]struct {
 		plan []*locatedJob
-		// want has the order of each source's heir.
+		// want has the order of each source's successor.
 		want map[string]uint64
 	}{
 		"the next that names all": {[]*locatedJob{located(7, "/etc", "/srv", "/var"), located(6, "/etc", "/home", "/srv")}, map[string]uint64{"/": 6}},
@@ -69,9 +69,9 @@ func TestAJobIsReplacedOnlyIfNewerOnesNameAllOfItsSources(t *testing.T) {
 		"one part is older":       {[]*locatedJob{located(6, "/etc"), located(4, "/srv")}, nil},
 	} {
 		d := datasetRestore{plan: c.plan}
-		heirs, found := d.successorsOf(old.info)
-		if found != (c.want != nil) || !maps.EqualFunc(heirs, c.want, func(heir *locatedJob, order uint64) bool { return heir.info.Snapshot.Order == order }) {
-			t.Errorf("%s: the heirs are %v", name, heirs)
+		successors, found := d.successorsOf(old.info)
+		if found != (c.want != nil) || !maps.EqualFunc(successors, c.want, func(successor *locatedJob, order uint64) bool { return successor.info.Snapshot.Order == order }) {
+			t.Errorf("%s: the successors are %v", name, successors)
 		}
 		if !found && !d.needs(t.Context(), old.info) {
 			t.Errorf("%s: the old job is not restored", name)

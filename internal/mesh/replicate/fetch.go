@@ -71,7 +71,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	}
 	result.Opened, result.Recoded, result.Needed = b.opened(), b.recoded(), nearlyAll(needed, len(s.Names))
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
-	// What takes only a moment spares the leader a second call. If it fails, that call says why.
+	// What takes only a moment saves the leader a second call. If it fails, that call says why.
 	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.Writer.HasRoom(len(b.data)) {
 		result.Unpacked = r.stage(ctx, b, &unpackOrder{Run: *o.Run}) == nil
 	}

@@ -13,7 +13,7 @@ func CallMember[Req, Resp any](ctx context.Context, g *Group, c *rpc.Client, to 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	const lookEvery = 250 * time.Millisecond
-	// Most calls end sooner, and are spared a goroutine.
+	// Most calls end sooner, and need no goroutine.
 	defer time.AfterFunc(lookEvery, func() {
 		defer cancel()
 		for g.Up(to.ID) {

@@ -32,7 +32,7 @@ func TestWhichNodesARebuildLeavesBehind(t *testing.T) {
 		for _, addr := range []string{"a", "b", "c", "elsewhere"} {
 			other := hello{Peer: Peer{c.other, addr}, Installation: c.installation, Disk: c.disk, Lineage: c.lineage, Applied: entryID{Index: c.lineage}}
 			if got := c.self.fences(c.members, &other); got != c.want {
-				t.Errorf("%s, at %s: disowned: %v", name, addr, got)
+				t.Errorf("%s, at %s: fenced: %v", name, addr, got)
 			}
 		}
 	}

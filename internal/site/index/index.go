@@ -140,7 +140,7 @@ func (x *Index) reset(why error) error {
 	return x.open()
 }
 
-// Close saves what it can, to spare the next start some reading. Run must have returned.
+// Close saves what it can, so that the next start reads less. Run must have returned.
 func (x *Index) Close() error {
 	x.swap.Lock()
 	defer x.swap.Unlock()

@@ -78,7 +78,7 @@ func (k *Keeper) serveReview() {
 var errPartial = errors.New("the review was partial")
 
 // reviewInPassing finds damage without being asked. Where the kernel doesn't report
-// changes, it spares the node a look at every volume.
+// changes, it saves the node a look at every volume.
 func (k *Keeper) reviewInPassing(ctx context.Context, self uint64) (err error) {
 	_ = k.reviews.rounds.Do(ctx, func() error {
 		err = k.review(ctx, self, false)

@@ -8,7 +8,7 @@ import (
 )
 
 // A record that goes to flash also stays in memory, in an arena, while there is room.
-// The mover writes it from there, which spares it a read and a check of every byte.
+// The mover writes it from there, which saves it a read and a check of every byte.
 const arenaSize, mostArenas = 16 << 20, 6
 
 // arena is memory that suits direct I/O, handed out from its start. staging.mu guards it.

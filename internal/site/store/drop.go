@@ -76,12 +76,6 @@ func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Numbe
 	return proofs, nil
 }
 
-// AllDurable reports whether each of the packs is Durable in a state.
-func (h *Health) AllDurable(r kv.Reader, packs []packtable.Number) bool {
-	v, l := h.roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
-	return !slices.ContainsFunc(packs, func(n packtable.Number) bool { return stateOf(v, l.load(r, n), l.packs) != Durable })
-}
-
 // Drop removes those of the packs that were condemned at or before the given
 // position, and returns the bytes that they took on all disks. It fails with
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -124,4 +125,9 @@ func (h *Health) mayBeAway(v *roster.View) (err error) {
 		}
 	})
 	return err
+}
+
+// TooManyDown reports whether more nodes are down than parity covers.
+func (h *Health) TooManyDown() bool {
+	return len(h.roster.View().Where(func(n *roster.Node) bool { return !n.Up })) > pack.Spares
 }

@@ -5,16 +5,12 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
@@ -129,19 +125,6 @@ func (in *Inspection) Run(ctx context.Context) error {
 	return in.reader.stripes.Inspect(ctx, reads)
 }
 
-// ScrubFirst asks the nodes to scrub a host's data out of turn. One that does not hear of it reads that data in its turn.
-func (h *Health) ScrubFirst(ctx context.Context, host string) {
-	var calls sync.WaitGroup
-	for _, n := range h.roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
-		calls.Go(func() {
-			ctx, cancel := n.BindFor(ctx, time.Second)
-			defer cancel()
-			_, _ = keeper.ScrubFirst.Call(ctx, h.client, n.Addr, new(packtable.HostOf(host)))
-		})
-	}
-	calls.Wait()
-}
-
 // frameSet is frames by their packs.
 type frameSet map[packtable.Number]*stripe.Read
 
@@ -185,4 +168,13 @@ func (rd *Reader) basesOf(ctx context.Context, reads []*stripe.Read) (bases []ch
 		reads = reads[count:]
 	}
 	return bases, nil
+}
+
+// ReadBack reads and authenticates the stored form of chunks, without expanding
+// it. Like any read, it has reported the damage that it met when it returns.
+func (rd *Reader) ReadBack(ctx context.Context, names []chunk.Name) error {
+	names, _ = distinct(names)
+	var loan buffer.Loan
+	defer loan.End()
+	return rd.fetch(ctx, names, reading{loan: &loan}, func([]*frame) error { return nil })
 }

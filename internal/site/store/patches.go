@@ -214,21 +214,3 @@ func (w *Writer) writeApplied(ctx context.Context, patches [][]byte, how shard.H
 	}
 	return nil
 }
-
-// homes returns for each name a pack in which it is whole and Durable, or zero if it finds none.
-func (lc *Locator) homes(ctx context.Context, names []chunk.Name) ([]packtable.Number, error) {
-	v, homes := lc.roster.View(), make([]packtable.Number, len(names))
-	found, err := lc.locateAny(ctx, names, false, noProof)
-	if err != nil {
-		return nil, err
-	}
-	for i, copies := range found.copies {
-		for _, c := range copies {
-			// Of several copies, collection keeps the oldest.
-			if p := found.packs[c.Pack]; stateOf(v, p, found.packs) == Durable && p.Dependencies == nil && (homes[i] == 0 || c.Pack < homes[i]) {
-				homes[i] = c.Pack
-			}
-		}
-	}
-	return homes, nil
-}

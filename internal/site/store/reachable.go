@@ -4,18 +4,12 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
-
-// TooManyDown reports whether more nodes are down than parity covers.
-func (h *Health) TooManyDown() bool {
-	return len(h.roster.View().Where(func(n *roster.Node) bool { return !n.Up })) > pack.Spares
-}
 
 // HaveInReach is Have for a caller who can be sent any chunk again, and concludes nothing from Absent.
 // While too many nodes are down, it also calls a chunk Absent that can't be found or read without them.

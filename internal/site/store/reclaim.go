@@ -3,13 +3,18 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // commandBatch bounds the packs that one command names.
@@ -57,4 +62,54 @@ func namesIn(entries []pack.Entry) []chunk.Name {
 		names[i] = e.Name
 	}
 	return names
+}
+
+// AbandonRemains has the shards of the packs that were given up deleted, if needless
+// says of the same state that no snapshot lacks their chunks.
+func (rc *Reclaimer) AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error {
+	var ids []pack.ID
+	rc.group.Look(func(r kv.Reader) {
+		for p := range packtable.Remains(r) {
+			ids = append(ids, p.ID)
+		}
+		if len(ids) > 0 && (packtable.Summarize(r).Unaudited > 0 || !needless(r)) {
+			ids = nil
+		}
+	})
+	for part := range slices.Chunk(ids, commandBatch) {
+		if _, err := packtable.Abandon.Propose(ctx, rc.group, &part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sweepPatience is how long the nodes get to free the space of dropped packs. They go on by themselves.
+const sweepPatience = 30 * time.Second
+
+// Purge has the nodes that are up free the space of all dropped shards now, without their rest.
+func (rc *Reclaimer) Purge(ctx context.Context) { rc.sweep(ctx, true) }
+
+// FreeDropped is Purge for the shards that the nodes have no room to let rest.
+func (rc *Reclaimer) FreeDropped(ctx context.Context) { rc.sweep(ctx, false) }
+
+func (rc *Reclaimer) sweep(ctx context.Context, all bool) {
+	rc.SweepUnless(ctx, all, func(uint64) bool { return false })
+}
+
+// SweepUnless is Purge, or without all FreeDropped. It gives the nodes that are up some time to
+// catch up with what has been dropped, and waits for none once lags holds for its ID.
+func (rc *Reclaimer) SweepUnless(ctx context.Context, all bool, lags func(id uint64) bool) {
+	var calls sync.WaitGroup
+	req := &keeper.SweepRequest{At: rc.group.Applied(), All: all}
+	for _, n := range rc.roster.View().Where(func(n *roster.Node) bool { return n.Up && !lags(n.ID) }) {
+		calls.Go(func() {
+			ctx, cancel := n.BindFor(ctx, sweepPatience)
+			defer cancel()
+			ctx, stop := wait.Unless(ctx, time.Second/4, func() bool { return lags(n.ID) })
+			defer stop()
+			_, _ = keeper.Sweep.Call(ctx, rc.client, n.Addr, req) // One that fails gets there later.
+		})
+	}
+	calls.Wait()
 }

@@ -114,3 +114,9 @@ func (h *Health) Sound() (sound bool) {
 	})
 	return sound
 }
+
+// AllDurable reports whether each of the packs is Durable in a state.
+func (h *Health) AllDurable(r kv.Reader, packs []packtable.Number) bool {
+	v, l := h.roster.View(), located{packs: map[packtable.Number]*packtable.Pack{}}
+	return !slices.ContainsFunc(packs, func(n packtable.Number) bool { return stateOf(v, l.load(r, n), l.packs) != Durable })
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -94,21 +93,4 @@ func (s Space) TakesCopies(bytes uint64) error {
 		return rpc.Errorf(rpc.Full, "the site keeps the last of its room for its own hosts, and takes no copies from other sites")
 	}
 	return nil
-}
-
-// admitCopies refuses blocks from another site for which there is no room.
-func (w *Writer) admitCopies(ctx context.Context, run Run, blocks []block.Block) error {
-	var size int64
-	for _, b := range blocks {
-		size += int64(len(b.Encoded))
-	}
-	if size == 0 || run.Admitted && run.Leave == 0 {
-		return nil
-	}
-	// The other nodes have about as much on its way as this one.
-	coming, space := uint64(w.copying.Load()*int64(len(w.roster.View().Nodes))+size), w.capacity.Space(ctx)
-	if run.Admitted && space.Free >= run.Leave+coming {
-		return nil
-	}
-	return space.TakesCopies(coming)
 }

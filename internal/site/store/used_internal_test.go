@@ -76,8 +76,8 @@ func TestAHostsWeakPacksAreFoundByItsOwnRowsAlone(t *testing.T) {
 		applyTo(p, packtable.SortUsers, rpc.Empty{})
 		for range 100 {
 			gone := []packtable.Number{1 + random.Uint64N(packtable.Summarize(p).Last)}
-			heirs := map[packtable.Number][]packtable.Number{gone[0]: {p.add(1, 1+random.Uint64N(hosts))}}
-			applyTo(p, packtable.Drop, packtable.Dropping{Packs: gone, Condemned: *applyTo(p, packtable.Condemn, gone), Replacements: heirs})
+			replacements := map[packtable.Number][]packtable.Number{gone[0]: {p.add(1, 1+random.Uint64N(hosts))}}
+			applyTo(p, packtable.Drop, packtable.Dropping{Packs: gone, Condemned: *applyTo(p, packtable.Condemn, gone), Replacements: replacements})
 		}
 	}
 	weak := p.onNodeOne()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/miniature"
@@ -189,4 +190,21 @@ func (w *Writer) tryPack(ctx context.Context, v *roster.View, blocks []pack.Bloc
 	w.locator.places.noteWritten(&shipment.Pack, sealed.Entries)
 	w.written.count(blocks, how.Reserve)
 	return nil
+}
+
+// admitCopies refuses blocks from another site for which there is no room.
+func (w *Writer) admitCopies(ctx context.Context, run Run, blocks []block.Block) error {
+	var size int64
+	for _, b := range blocks {
+		size += int64(len(b.Encoded))
+	}
+	if size == 0 || run.Admitted && run.Leave == 0 {
+		return nil
+	}
+	// The other nodes have about as much on its way as this one.
+	coming, space := uint64(w.copying.Load()*int64(len(w.roster.View().Nodes))+size), w.capacity.Space(ctx)
+	if run.Admitted && space.Free >= run.Leave+coming {
+		return nil
+	}
+	return space.TakesCopies(coming)
 }

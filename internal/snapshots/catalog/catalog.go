@@ -56,6 +56,8 @@ type rules struct {
 	Mesh members.Mesh
 
 	limits limits
+	// old is zero, except while an entry that an earlier release left in the log is applied.
+	old oldEffects
 	// without is empty, except in the tests that prove each rule necessary.
 	without rule
 }
@@ -68,16 +70,6 @@ type limits struct {
 	slack uint64
 	// events is how many events of one topic are kept.
 	events uint64
-	// endRebuildEarly ends a rebuild after leastExtensions, whatever it then lacks.
-	endRebuildEarly bool
-	// freeUnreplaced frees what every site has released, even if nothing stands in its place any more.
-	freeUnreplaced bool
-	// sponsorEndsTrash lets its sponsor's releases end the trash period of a site that is taken back.
-	sponsorEndsTrash bool
-	// skipEarlierChildren links no snapshot to the children that arrived before it.
-	skipEarlierChildren bool
-	// unordered starts trash periods in the order of the lives alone.
-	unordered bool
 }
 
 // Pins reports whether a backup, restore or transfer at this site builds on a snapshot. It must read nothing but r.

@@ -35,7 +35,7 @@ func (u *update) doubt(life []byte) {
 	kv.Store(u.tx, table.Doubts.Rekey(life), &u.Arrived)
 }
 
-// notePolicyExpiry keeps the position of a policy's expiry, and doubts it if this site has what its author had not heard of.
+// notePolicyExpiry keeps the position of a policy's expiry, and doubts it if its successor has gone, or its author had missed a change of the policies.
 func (u *update) notePolicyExpiry(r *record.Record, s *stored, e record.Expiry) {
 	life := lifeKey(table.PolicyExpiries, s, e.Life)
 	if _, earlier := u.tx.Get(life); !earlier {

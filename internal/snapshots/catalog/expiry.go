@@ -11,12 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
-// Lives begins and ends the lives of snapshots: it expires, undeletes, holds and locks them.
-type Lives struct {
-	*rules
-	log *Log
-}
-
 // loadAll returns the snapshots, each once, or an error if any is unknown.
 func loadAll(r kv.Reader, ids []record.ID) ([]*stored, error) {
 	var all []*stored

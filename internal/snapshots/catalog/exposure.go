@@ -7,10 +7,12 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
-// The members free a life without a site's release only once they all have its retirement, and so all that the
-// retirement knew. A change of the policies or a forget that it had not heard of may reach them too late for any doubt.
-// The retired site's copies are then exposed: only it can still judge their expiries, even those that a checkpoint has dropped.
-// What the members hear later does not end that, since they keep no trace of why they freed a life.
+// Members free an expired snapshot without a retired site's release once they all have the record of its retirement.
+// Suppose that the retired site had changed a policy, or forgotten the snapshot's successor, and that the retirement's author
+// had not heard of that. The members may then free the snapshot before they learn that its expiry is in doubt.
+//
+// The retired site's copy of such a snapshot is exposed: only that site can still judge the expiry again, even if a checkpoint
+// has dropped the expiry's record. The copy stays exposed whatever the members hear later, since they keep no trace of what they freed.
 
 func (u *update) retired(site string) bool {
 	m, _ := members.Recorded(u.tx, site)
@@ -47,7 +49,7 @@ func (u *update) exposeParents(s *stored) {
 	}
 }
 
-// passExposureOn is for a life that has gone.
+// passExposureOn exposes a snapshot's parents when an exposed life of the snapshot is freed.
 func (u *update) passExposureOn(s *stored, born record.Dot) {
 	if life := lifeKey(table.Exposed, s, born); u.exposed(life) {
 		u.tx.Delete(life)
@@ -70,8 +72,8 @@ func (u *update) noteDroppedExpiry(s *stored, l *life) {
 	}
 }
 
-// doubtDroppedExpiries doubts those expiries, once, if a change of the policies has exposed
-// them, or if a forget has and nothing builds on their snapshots.
+// doubtDroppedExpiries puts in doubt, once, the expiries that noteDroppedExpiry has recorded: all of them if a change
+// of the policies has exposed them, and otherwise those that a forget has exposed and on whose snapshots nothing builds.
 func (u *update) doubtDroppedExpiries(checkpoint record.Dot) {
 	if !u.anyExposed() {
 		return

@@ -8,21 +8,35 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
+// oldEffects are the ways in which commands behaved in earlier releases.
+type oldEffects struct {
+	// endRebuildEarly ends a rebuild after leastExtensions, whatever it then lacks.
+	endRebuildEarly bool
+	// freeUnreplaced frees what every site has released, even if nothing stands in its place any more.
+	freeUnreplaced bool
+	// sponsorEndsTrash lets its sponsor's releases end the trash period of a site that is taken back.
+	sponsorEndsTrash bool
+	// skipEarlierChildren links no snapshot to the children that arrived before it.
+	skipEarlierChildren bool
+	// unordered starts trash periods in the order of the lives alone.
+	unordered bool
+}
+
 // TidyAsFirstRelease is Tidy for the entries that the first release left in a site's
 // log, which must have the effect that they had. It waited longer with a checkpoint.
 func (lg *Log) TidyAsFirstRelease(tx kv.Tx) {
-	old := *lg
-	old.rules = new(*lg.rules)
-	old.limits.slack = 10_000
-	old.TidyAsSecondRelease(tx)
+	earlier := *lg
+	earlier.rules = new(*lg.rules)
+	earlier.limits.slack = 10_000
+	earlier.TidyAsSecondRelease(tx)
 }
 
 // TidyAsSecondRelease is the same for the second release, which ended a rebuild sooner and rescued nothing.
 func (lg *Log) TidyAsSecondRelease(tx kv.Tx) {
-	old := *lg
-	old.rules = new(*lg.rules)
-	old.limits.endRebuildEarly, old.limits.freeUnreplaced = true, true
-	old.TidyAsThirdRelease(tx)
+	earlier := *lg
+	earlier.rules = new(*lg.rules)
+	earlier.old.endRebuildEarly, earlier.old.freeUnreplaced = true, true
+	earlier.TidyAsThirdRelease(tx)
 }
 
 // TidyAsThirdRelease is the same for the third release, in which it also ended a rebuild.
@@ -33,18 +47,18 @@ func (lg *Log) TidyAsThirdRelease(tx kv.Tx) {
 
 // TickAsSecondRelease is Tick for the entries that the first two releases left in a site's log.
 func (tr *Trash) TickAsSecondRelease(tx kv.Tx, now time.Duration) {
-	old := *tr
-	old.rules = new(*tr.rules)
-	old.limits.unordered = true
-	old.Tick(tx, now)
+	earlier := *tr
+	earlier.rules = new(*tr.rules)
+	earlier.old.unordered = true
+	earlier.Tick(tx, now)
 }
 
 // ReceiveAsSecondRelease is Receive for the entries that the first two releases left in a site's log. They rescued nothing.
 func (lg *Log) ReceiveAsSecondRelease(tx kv.Tx, batch ledger.Batch) error {
-	old := *lg
-	old.rules = new(*lg.rules)
-	old.limits.freeUnreplaced, old.limits.sponsorEndsTrash, old.limits.skipEarlierChildren = true, true, true
-	return old.Receive(tx, batch)
+	earlier := *lg
+	earlier.rules = new(*lg.rules)
+	earlier.old.freeUnreplaced, earlier.old.sponsorEndsTrash, earlier.old.skipEarlierChildren = true, true, true
+	return earlier.Receive(tx, batch)
 }
 
 // ForgetAsSecondRelease is Forget for the entries that the first two releases left in a site's log. They did not say what they knew.

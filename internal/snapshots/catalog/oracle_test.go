@@ -98,7 +98,7 @@ func (w *world) promise(s *site, what string, id record.ID, at record.Dot) {
 	}
 	for _, other := range w.sites {
 		_, freed := other.disk.Get(freedKey(id))
-		if _, back := other.Snapshots.Lookup(other.disk, id); freed && !back && !unbound[other.Site] && !w.disowned(s, other) && !w.orphaned(id) {
+		if _, back := other.Snapshots.Lookup(other.disk, id); freed && !back && !unbound[other.Site] && !w.fenced(s, other) && !w.orphaned(id) {
 			w.violate("%s confirmed a %s of %s, which %s has freed", s.Site, what, id.Short(), other.Site)
 		}
 	}
@@ -113,17 +113,17 @@ func (w *world) orphaned(id record.ID) bool {
 	return slices.ContainsFunc(w.needs, func(n *need) bool { return n.snapshot == id && len(n.witnesses) == 0 })
 }
 
-// disowned reports whether every member that a site and a newcomer have in
+// fenced reports whether every member that a site and a newcomer have in
 // common has been rolled back to before the newcomer joined. No protocol can
 // make them wait for it then.
-func (w *world) disowned(newcomer, by *site) bool {
+func (w *world) fenced(newcomer, by *site) bool {
 	common := slices.DeleteFunc(by.Mesh.Members(by.disk), func(m members.Member) bool { return !newcomer.counts(m.Name) })
 	return len(common) > 0 && !slices.ContainsFunc(common, func(m members.Member) bool { return !w.forgot[[2]string{m.Name, newcomer.Site}] })
 }
 
 // forgets notes that from now on a site answers only for the records in still,
-// and that heir will ask its members for the rest.
-func (w *world) forgets(s *site, still record.Vector, heir *site) {
+// and that successor will ask its members for the rest.
+func (w *world) forgets(s *site, still record.Vector, successor *site) {
 	for _, n := range w.needs {
 		if !n.witnesses[s] || still.Has(n.at) {
 			continue
@@ -131,7 +131,7 @@ func (w *world) forgets(s *site, still record.Vector, heir *site) {
 		delete(n.witnesses, s)
 		if s == n.author {
 			for _, other := range w.sites {
-				if other != s && ledger.Vector(other.disk).Has(n.at) && w.inGoodStanding(other) && heir.counts(other.Site) {
+				if other != s && ledger.Vector(other.disk).Has(n.at) && w.inGoodStanding(other) && successor.counts(other.Site) {
 					n.witnesses[other] = true
 				}
 			}
@@ -151,7 +151,7 @@ func (w *world) judgeFree(s *site, id record.ID) {
 	for _, n := range w.needs {
 		switch {
 		case n.snapshot != id, len(n.witnesses) == 0, n.unbound[s.Site], have.Has(n.at):
-		case w.disowned(n.author, s):
+		case w.fenced(n.author, s):
 			clear(n.witnesses) // This site's checkpoint will tell the others.
 		default:
 			w.violate("%s freed %s without knowing of the %s that %s confirmed", s.Site, id.Short(), n.what, n.author.Site)

@@ -50,7 +50,7 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 		}
 		seen[born] = true
 		for old := range displacedBy(r, id) {
-			if tr.limits.unordered || len(lives) == tr.limits.batch {
+			if tr.old.unordered || len(lives) == tr.limits.batch {
 				break
 			}
 			for _, l := range old.Lives {
@@ -305,7 +305,7 @@ func (u *update) reap() {
 	view := u.viewer(u.tx)
 	for _, released := range rows {
 		s, born := u.edit(load(u.tx, record.ID(released.Value))), table.LastDot(released.Key)
-		if !u.limits.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s) {
+		if !u.old.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s) {
 			continue // Its releases may date from before a rollback that took its successors. It is Stranded.
 		}
 		lives := len(s.Lives)

@@ -19,7 +19,7 @@ func (sn *Snapshots) AwaitsRest(r kv.Reader, id record.ID) bool {
 	return said && len(forGood) == 0
 }
 
-// StopAwaiting says what GiveUp does of those of the snapshots for which AwaitsRest holds.
+// StopAwaiting tells the other sites that the missing data of some withdrawn snapshots won't return. It skips those for which AwaitsRest is false.
 func (ls *Listings) StopAwaiting(tx kv.Tx, ids ...record.ID) {
 	u := ls.log.begin(tx)
 	ids = slices.DeleteFunc(changing(tx, ids, true), func(id record.ID) bool { return !ls.snapshots.AwaitsRest(tx, id) })

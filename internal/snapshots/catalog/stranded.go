@@ -2,14 +2,18 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
 
-// Stranded returns a batch of the snapshots that a policy has expired for successors which are now lost,
-// and that this site has whole, or can undelete while another member has. If one is lost, it looks at every pending snapshot.
+// A snapshot is stranded if a policy has expired it in favour of a successor that no member has any more.
+// For example, Monday's backup expires because of Tuesday's, and then the only site with Tuesday's is destroyed.
+
+// Stranded returns a batch of the stranded snapshots that this site can bring back: it has them whole, or can still
+// undelete them while another member does. If any snapshot is lost, it looks at every pending one.
 func (rt *Retrials) Stranded(r kv.Reader) (ids []record.ID) {
 	u, fit := rt.rescuer(r)
 	if !fit || !rt.tallies.mayHave(r, false, func(t Tally) bool { return len(t.Sites) == 0 }) {
@@ -75,9 +79,9 @@ func jobOf(s *stored) jobOfDataset {
 	return jobOfDataset{DatasetName{s.snapshot.Host, s.snapshot.Dataset}, s.snapshot.Job()}
 }
 
-// lastAbandoned returns a job's newest snapshot that this site has whole, if a checkpoint has called it gone, and
-// all later ones that are kept are missing. A checkpoint does not say who expired it. A policy can have, if one
-// of those had reached all the sites that had this one.
+// lastAbandoned finds a stranded snapshot whose expiry record a checkpoint has dropped, so that its successor is unknown.
+// It returns the job's newest snapshot that this site has whole, if every later snapshot is expired or missing, and a policy
+// may have expired it in favour of a missing one. A policy can have done so if the missing snapshot had reached every site that had this one.
 func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *stored {
 	var lost []*stored
 	dataset := selection{job.Host, job.Dataset}
@@ -111,8 +115,8 @@ func (v *viewer) offers(s *stored) bool {
 	return len(sites) > 0 && v.inSomeTrash(s)
 }
 
-// replaced reports whether the mesh can do without an expired snapshot: an operator has forgotten it,
-// or something that stands in its place is on offer, forgotten or freed.
+// replaced reports whether the mesh can do without an expired snapshot. It can if an operator has forgotten the snapshot,
+// or if the chain of its successors leads to one that a member offers, that an operator has forgotten, or that has been freed.
 func (v *viewer) replaced(s *stored) bool {
 	seen := map[record.ID]bool{}
 	for todo := []*stored{s}; len(todo) > 0; todo = todo[1:] {
@@ -149,3 +153,47 @@ func (s *stored) policySuccessors() (successors []record.ID) {
 	}
 	return successors
 }
+
+// Orphaned returns the snapshots that a policy at another site has expired in favour of a successor which an operator had
+// already forgotten here. For example, the policy expires Monday's backup because of Tuesday's, while the operator forgets
+// Tuesday's and counts on Monday's. It looks at the given lives, and at those whose trash period began when Elapsed
+// was at least since. It also returns the since for the next call.
+func (rt *Retrials) Orphaned(r kv.Reader, lives []record.Dot, since time.Duration) (ids []record.ID, next time.Duration) {
+	u, fit := rt.rescuer(r)
+	if !fit {
+		return nil, since
+	}
+	lives = slices.Clone(lives)
+	for k := range r.Scan(table.TrashIndex.Key().Number(max(nanos(since), 1)), kv.PrefixEnd(table.TrashIndex.Key())) {
+		lives = append(lives, table.LastDot(k))
+	}
+	for _, born := range lives {
+		s := loadLife(r, born)
+		l := s.life(born)
+		mayBeCountedOn := func(id record.ID) bool {
+			successor := load(r, id)
+			return successor == nil || slices.ContainsFunc(successor.Lives, func(other life) bool {
+				return !slices.Contains(other.Successors, record.ID{}) || other.Since == 0 || l.Since != 0 && other.Since >= l.Since
+			})
+		}
+		if s.expired() && !slices.ContainsFunc(l.Successors, mayBeCountedOn) && u.mayRevive(s) {
+			ids = append(ids, s.id)
+		}
+	}
+	if len(ids) > 0 {
+		return ids[:min(len(ids), rt.limits.batch)], since
+	}
+	return nil, duration(u.State.Elapsed)
+}
+
+// rescuer returns an update that only reads, and whether the site knows enough to undelete of its own accord.
+func (rt *Retrials) rescuer(r kv.Reader) (u *update, fit bool) {
+	u = &update{rules: rt.rules, log: rt.log, tx: readOnly{r}, State: table.LoadState(r)}
+	return u, u.Synced && u.mayPromise(nil) == nil
+}
+
+// readOnly lets the rules of an update answer a question.
+type readOnly struct{ kv.Reader }
+
+func (readOnly) Set(_, _ []byte) { panic("catalog: a question has written") }
+func (readOnly) Delete([]byte)   { panic("catalog: a question has written") }

@@ -24,6 +24,16 @@ func TestAReadThatMetALostNodeIsNotRememberedPastItsRepair(t *testing.T) {
 	}
 }
 
+func TestEachReaderOfASharedTreeUsesItsOwnSource(t *testing.T) {
+	whole := chunk.Map{}
+	root := manifesttest.Tree{"/dir/file": manifesttest.File("content")}.Build(whole)
+	var kept Cache
+	kept.Of(chunk.Map{}, root, t.TempDir())
+	if has, err := kept.Of(whole, root, t.TempDir()).Has(t.Context(), chunk.Sum([]byte("content"))); !has || err != nil {
+		t.Errorf("after a reader whose source has no nodes: %v, %v", has, err)
+	}
+}
+
 func TestALargeTreesNamesMoveToFilesAndAreStillFound(t *testing.T) {
 	const folders = 3 * treeBatch
 	tree, stored := manifesttest.Tree{}, chunk.Map{}

@@ -37,7 +37,7 @@ func (v *Verifier) watchDamage(ctx context.Context) {
 		case time.Since(tidied) > tidyEvery:
 			tidied, err = time.Now(), v.tidy(ctx)
 		case time.Since(hoped) > retryAfter:
-			err, hoped = v.giveUpHope(ctx), time.Now()
+			err, hoped = v.reportFinalLosses(ctx), time.Now()
 		}
 		if err != nil && ctx.Err() == nil {
 			v.Log.Warn("the audit of damage will try again", "error", err)

@@ -20,7 +20,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), endSurvey(cat), hide("collect.unlist", cat.Listings.Unlist)} // The last is in logs of the first release.
+	return []consensus.AnyCommand{unlist(cat), giveUp(cat), stopAwaiting(cat), forgetDamage(cat), retrace(cat), endSurvey(cat), unlistAsFirstRelease(cat)}
 }
 
 // loss is a snapshot that is no longer whole.
@@ -42,7 +42,7 @@ func unlist(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
 	return hide("verify.withdraw", cat.Listings.Withdraw)
 }
 
-// giveUp is unlist for a site of which nothing is away, so that no other waits for the rest to return.
+// giveUp is unlist for a site whose nodes and disks are all present. It tells the other sites not to wait for the missing data.
 func giveUp(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
 	return hide("verify.give-up", cat.Listings.GiveUp)
 }

@@ -51,8 +51,8 @@ func (l *lane) destroySite(ctx context.Context) error {
 func (l *lane) refound(ctx context.Context) error {
 	l.kit.Lock()
 	defer l.kit.Unlock()
-	heir := l.site.Nodes[len(l.site.Nodes)-1]
-	heir.Name, l.founders[0] = l.founders[0].Name, heir
+	replacement := l.site.Nodes[len(l.site.Nodes)-1]
+	replacement.Name, l.founders[0] = l.founders[0].Name, replacement
 	args := []string{"kit", "rebuild-site", l.site.Name, "--kit", l.mesh.Kit}
 	for _, node := range l.site.Nodes {
 		args = append(args, node.Name+"="+node.Address)

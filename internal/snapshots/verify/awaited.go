@@ -23,8 +23,9 @@ func stopAwaiting(cat *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty
 	})
 }
 
-// giveUpHope tells the other sites of the snapshots that no site lists, and that are still broken with nothing away.
-func (v *Verifier) giveUpHope(ctx context.Context) error {
+// reportFinalLosses tells the other sites to stop waiting for the snapshots that no site lists,
+// and that are still broken although all of this site's nodes and disks are present.
+func (v *Verifier) reportFinalLosses(ctx context.Context) error {
 	var roots []treewalk.Root
 	v.Group.Look(func(r kv.Reader) {
 		for _, l := range losses(r) {
