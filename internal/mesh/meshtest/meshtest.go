@@ -47,6 +47,8 @@ type Options struct {
 	LockClock lockclock.Source
 	// Idle names the loops that are not to run, such as "repair".
 	Idle []string
+	// DataLog, unless nil, gets what the nodes' data paths log.
+	DataLog *slog.Logger
 	// Setup adds parts to each node as it starts.
 	Setup func(*Site, *Node)
 }
@@ -108,7 +110,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Log: slog.New(slog.DiscardHandler),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Log: cmp.Or(o.DataLog, slog.New(slog.DiscardHandler)),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

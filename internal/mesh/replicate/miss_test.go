@@ -17,9 +17,7 @@ func TestARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {
 
 func testARequestInVainCountsAsDamageOnlyIfTheSnapshotIsListed(t *testing.T) {
 	misses := logCount{text: "has missed a chunk"}
-	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) {
-		n.Store.Log = slog.New(slog.NewTextHandler(&misses, nil))
-	}})
+	_, sites := meshtest.Start(t, meshtest.Options{DataLog: slog.New(slog.NewTextHandler(&misses, nil))})
 	a := sites[0]
 	listed := a.Save(ofHost("h", noise(0, 2)))
 	for want, id := range []record.ID{{1}, listed.ID} {
