@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"crypto/md5" //nolint:gosec // S3 defines ETags and Content-MD5 by MD5.
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
 	"strconv"
 	"strings"
@@ -17,38 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/s3/sigv4"
 )
-
-// digester computes the ETag and the checksum of what is written to it.
-type digester struct {
-	algorithm checksum.Algorithm
-	md5, hash hash.Hash
-	written   int64
-}
-
-func newDigester(algorithm checksum.Algorithm) *digester {
-	d := &digester{algorithm: algorithm, md5: md5.New()} //nolint:gosec // S3 defines ETags by MD5.
-	if algorithm != "" {
-		d.hash = algorithm.New()
-	}
-	return d
-}
-
-func (d *digester) Write(p []byte) (int, error) {
-	d.written += int64(len(p))
-	if d.hash != nil {
-		d.hash.Write(p)
-	}
-	return d.md5.Write(p)
-}
-
-func (d *digester) etag() string { return hex.EncodeToString(d.md5.Sum(nil)) }
-
-func (d *digester) checksum() checksum.Sum {
-	if d.hash == nil {
-		return checksum.Sum{}
-	}
-	return checksum.Sum{Algorithm: d.algorithm, Digest: string(d.hash.Sum(nil))}
-}
 
 // body is a request's data. It returns io.EOF only if the length, the signature and all checksums are right.
 type body struct {
@@ -146,7 +112,7 @@ func (b *body) verify() (err error) {
 			return err
 		}
 	}
-	if b.wantMD5 != nil && !bytes.Equal(b.wantMD5, b.md5.Sum(nil)) || b.want.Algorithm != "" && b.want != b.checksum() {
+	if b.wantMD5 != nil && !bytes.Equal(b.wantMD5, b.md5Sum()) || b.want.Algorithm != "" && b.want != b.checksum() {
 		return s3err.BadDigest
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -218,12 +219,14 @@ func (r *run) noise(ctx context.Context) error {
 		objects[i] = object{fmt.Sprintf("data/%016x", r.rng.Uint64()), make([]byte, r.Bytes)}
 		_, _ = source.Read(objects[i].data) // It never fails.
 	}
+	r.store.profile(syscall.SIGUSR1)
 	for i, name := range []string{"cold_put", "put"} { // A new process pays for the first use of its memory.
 		half := objects[i*r.Count/2 : (i+1)*r.Count/2]
 		if err := r.measure(name, func() error { return each(ctx, half, r.sites[0].put) }); err != nil {
 			return err
 		}
 	}
+	r.store.profile(syscall.SIGUSR2)
 	if err := r.measure("get", func() error { return each(ctx, objects, r.sites[0].verify) }); err != nil || len(r.sites) == 1 {
 		return err
 	}

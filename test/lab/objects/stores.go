@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -40,6 +41,17 @@ func (s *store) usage() (total proc.Usage) {
 		total = total.Add(p.Usage())
 	}
 	return total
+}
+
+// profile starts or ends the profiles of Meshvault's nodes, if MESHVAULT_PPROF asks for them.
+func (s *store) profile(signal syscall.Signal) {
+	for _, site := range s.sites {
+		for _, n := range site.Nodes {
+			if os.Getenv("MESHVAULT_PPROF") != "" {
+				n.Signal(signal)
+			}
+		}
+	}
 }
 
 func (s *store) close() {
