@@ -70,6 +70,7 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 	return schedule.Snapshot{
 		ID: e.ID, Backup: s.Key, Root: s.Root, Dataset: schedule.Dataset{Host: s.Host, Name: s.Dataset}, Job: s.Job(),
 		Parents: s.Parents, Sites: e.Holders, Order: s.Order, Time: s.Time, Bytes: int64(min(s.Bytes, 1<<60)),
+		Cumulative: e.Snapshot.Kind == record.KindSeal,
 	}
 }
 

@@ -179,6 +179,9 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 			s.dropWaiting(t) // They are deltas against what the site lacks, and say nothing of all that it needs.
 		}
 	}
+	if t.Cumulative {
+		t.covered = int64(slices.Index(j.ahead, t))
+	}
 	j.leads = append(j.leads, t)
 	j.newestSince = time.Time{}
 	t.moved = now

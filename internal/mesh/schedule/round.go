@@ -26,6 +26,8 @@ func (r *round) admit(t *Transfer, need int64) class {
 		r.served[t.Dataset] = struct{}{}
 		r.credit += need / repeatShare
 		t.hasTurn = true
+	case t.Cumulative && t.each(need)*repeatShare <= r.credit:
+		t.hasTurn = false
 	case need*repeatShare <= r.credit || need == 0:
 		r.credit -= need
 		t.hasTurn = false
@@ -41,8 +43,16 @@ func (r *round) giveBack(t *Transfer) {
 	if t.hasTurn {
 		delete(r.served, t.Dataset)
 		r.credit -= t.need / repeatShare
-	} else {
+	} else if !t.Cumulative {
 		r.credit += t.need
+	}
+}
+
+// pay charges the credit with the bytes that have come of a Cumulative snapshot without a turn.
+// A bucket draws on it all night, and its need is guessed as if nothing would compress.
+func (r *round) pay(t *Transfer, moved int) {
+	if t.Cumulative && t.class == thisRound && !t.hasTurn {
+		r.credit -= int64(moved)
 	}
 }
 

@@ -249,6 +249,7 @@ func (s *Scheduler) remove(seg *Segment) {
 // was spent on work at the two ends. Stored or Retry must follow.
 func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead time.Duration) {
 	s.night.fetched(seg, moved)
+	s.round.pay(seg.Transfer, moved)
 	if l := seg.flight.link; l != nil {
 		if t := seg.Transfer; !seg.Exact && seg.Plan == nil {
 			if !t.yield.known() {

@@ -44,6 +44,8 @@ type Snapshot struct {
 	Cost   int64
 	// Unbounded says that the site may lack far more than Cost, since it will not get a parent or is being rebuilt.
 	Unbounded bool
+	// Cumulative says that it holds all that its job's earlier snapshots do, as a bucket's seal does.
+	Cumulative bool
 }
 
 // stage says who is responsible for moving a transfer on.
@@ -100,6 +102,8 @@ type Transfer struct {
 	// found is those that checks have asked for since.
 	sized       bool
 	need, found int64
+	// covered counts the earlier snapshots that its arrival will make needless, as of when it began to lead.
+	covered int64
 	// hasTurn says that it took its dataset's turn in a round.
 	hasTurn bool
 	// planned says that a check has asked for segments, so that offers add nothing.
@@ -163,6 +167,13 @@ func (t *Transfer) isAt(site string) bool {
 	return site == t.origin || slices.Contains(t.Sites, site)
 }
 
+// each divides a need among the snapshots that the transfer stands for. By its whole need, a bucket
+// that had waited would fall further back with each write. journal/bucket-speed.md has the figures.
+func (t *Transfer) each(need int64) int64 {
+	const mostCovered = 64 // A backlog of days must not pass for small.
+	return need / min(1+t.covered, mostCovered)
+}
+
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
 // a slow origin for the same small snapshot at once, and have nothing to trade.
 func (t *Transfer) rank() int64 {
@@ -171,7 +182,8 @@ func (t *Transfer) rank() int64 {
 	}
 	switch t.class {
 	case thisRound, nextRound:
-		return t.need + int64(float64(t.need)*t.jitter/5)
+		each := t.each(t.need)
+		return each + int64(float64(each)*t.jitter/5)
 	case running:
 		return int64(t.jitter * (1 << 30))
 	}
