@@ -17,6 +17,7 @@ import (
 )
 
 // body is a request's data. It returns io.EOF only if the length, the signature and all checksums are right.
+// An MD5 that has been delegated is left to stage.
 type body struct {
 	*digester
 	data    io.Reader
@@ -112,7 +113,20 @@ func (b *body) verify() (err error) {
 			return err
 		}
 	}
-	if b.wantMD5 != nil && !bytes.Equal(b.wantMD5, b.md5Sum()) || b.want.Algorithm != "" && b.want != b.checksum() {
+	if b.want.Algorithm != "" && b.want != b.checksum() {
+		return s3err.BadDigest
+	}
+	if b.delegated {
+		return nil
+	}
+	return b.verifyMD5()
+}
+
+func (b *body) verifyMD5() error {
+	switch {
+	case b.md5.written != b.written:
+		return errors.New("the store hashed only part of the body")
+	case b.wantMD5 != nil && !bytes.Equal(b.wantMD5, b.md5.Sum(nil)):
 		return s3err.BadDigest
 	}
 	return nil
@@ -137,6 +151,10 @@ func (r *request) stage(b *body, part int) (bucket.Span, error) {
 	if unread, err := io.Copy(io.Discard, b); err != nil || unread > 0 {
 		content.Release()
 		return bucket.Span{}, cmp.Or(err, errors.New("the store staged only part of the body"))
+	}
+	if err := b.verifyMD5(); err != nil {
+		content.Release()
+		return bucket.Span{}, err
 	}
 	return bucket.Span{Content: content, Size: b.size}, nil
 }

@@ -62,8 +62,8 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 	return held, added, err
 }
 
-// stream is one Stage under way. The caller's goroutine reads and cuts, and each window
-// has a goroutine of its own that hashes it, waits its turn to align it, and stores it.
+// stream is one Stage under way. The caller's goroutine reads and cuts, a second feeds the source's hash, and each window
+// then has a goroutine of its own that names its chunks, waits its turn to align it, and stores it.
 type stream struct {
 	*writer
 	// aligned is closed once all windows so far have had their turn at the fields below.
@@ -107,7 +107,34 @@ func offsetIn(base bucket.Object, src *Source) int64 {
 	return min(int64(part-1)*src.Size, base.Size)
 }
 
+// window is a stretch of a stream that has been cut.
+type window struct {
+	// fresh are the bytes that no earlier window had.
+	fresh    []byte
+	parts    [][]byte
+	position uint64
+	release  func()
+}
+
 func (st *stream) read(src *Source) error {
+	data, hashed := src.Data.(bucket.Hashed)
+	if !hashed || src.Size <= windowSize {
+		return st.cut(src, st.start)
+	}
+	hash, windows := data.DelegateHash(), make(chan window, 1)
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	defer close(windows)
+	hashing.Go(func() {
+		for w := range windows {
+			_, _ = hash.Write(w.fresh) // It never fails.
+			st.start(w)
+		}
+	})
+	return st.cut(src, func(w window) { windows <- w })
+}
+
+func (st *stream) cut(src *Source, next func(window)) error {
 	var rest []byte // the uncut end of the last window
 	for size, left := src.Size, src.Size; left > 0; {
 		count := int(min(left+int64(len(rest)), windowSize))
@@ -115,38 +142,42 @@ func (st *stream) read(src *Source) error {
 		if err != nil {
 			return err
 		}
-		window := buffer.Get(count)
+		data := buffer.Get(count)
 		release := func() {
-			buffer.Put(window)
+			buffer.Put(data)
 			free()
 		}
-		n, err := io.ReadFull(src.Data, window[copy(window, rest):])
+		n, err := io.ReadFull(src.Data, data[copy(data, rest):])
 		if err := cmp.Or(err, st.ctx.Err()); err != nil {
 			release()
 			return err
 		}
 		if left == size {
-			st.compressed = st.compressed && isCompressed(src.At, window)
+			st.compressed = st.compressed && isCompressed(src.At, data)
 		}
 		left -= int64(n)
-		parts, uncut := chunk.Split(window, left == 0)
+		parts, uncut := chunk.Split(data, left == 0)
 		rest = append(rest[:0], uncut...)
-
-		turn, done, position := st.aligned, make(chan struct{}), uint64(size-left)
-		st.aligned = done
-		st.work.Go(func() error {
-			defer release()
-			pieces := st.name(parts, count)
-			<-turn
-			err := st.align(pieces)
-			close(done)
-			if err != nil {
-				return err
-			}
-			return st.put(pieces, position)
-		})
+		next(window{data[count-n:], parts, uint64(size - left), release})
 	}
 	return nil
+}
+
+// start begins to store the stream's next window.
+func (st *stream) start(w window) {
+	turn, done := st.aligned, make(chan struct{})
+	st.aligned = done
+	st.work.Go(func() error {
+		defer w.release()
+		pieces := st.name(w.parts, len(w.fresh))
+		<-turn
+		err := st.align(pieces)
+		close(done)
+		if err != nil {
+			return err
+		}
+		return st.put(pieces, w.position)
+	})
 }
 
 // isCompressed reports whether a stream with that start is of a kind that sites can open. A later part has no header to tell by.

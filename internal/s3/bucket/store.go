@@ -150,3 +150,9 @@ func first[T any](list iter.Seq2[T, error]) (*T, error) {
 	}
 	return nil, nil
 }
+
+// Hashed is data for Stage that would hash its bytes as they are read, which takes longer than reading them.
+type Hashed interface {
+	// DelegateHash may be called before the first read. Stage must then write all that it reads to the result, in order, before it returns.
+	DelegateHash() io.Writer
+}

@@ -1,6 +1,9 @@
 package s3test
 
 import (
+	"crypto/md5" //nolint:gosec // S3 defines ETags by MD5.
+	"encoding/base64"
+	"fmt"
 	"net/url"
 	"slices"
 	"strconv"
@@ -57,6 +60,18 @@ func testKeysAreText(w world) {
 		w.equal(*out.Contents[0].Key, "\x00\x01 +") // A parser may refuse the key, but must not be given another.
 	}
 	w.refused("KeyTooLongError")(w.s3.PutObject(w.ctx, &sdk.PutObjectInput{Bucket: w.bucket, Key: new(strings.Repeat("x", bucket.MaxKey+1))}))
+}
+
+// A store may compute the MD5 of a large body itself.
+func testLargeDigests(w world) {
+	data := random(1, 7<<20+1)
+	sum := md5.Sum([]byte(data)) //nolint:gosec // S3 defines ETags by MD5.
+	put := func(data string) (*sdk.PutObjectOutput, error) {
+		return w.s3.PutObject(w.ctx, &sdk.PutObjectInput{Bucket: w.bucket, Key: new("k"), Body: body(data), ContentMD5: new(base64.StdEncoding.EncodeToString(sum[:]))})
+	}
+	w.ok(put(data))
+	w.refused("BadDigest")(put(data[1:]))
+	w.equal(*w.has("k", data).ETag, fmt.Sprintf(`"%x"`, sum))
 }
 
 func testRanges(w world) {

@@ -28,6 +28,7 @@ func Run(t *testing.T, open func(*testing.T) Subject) {
 		"ReadOnly":              testReadOnly,
 		"Metadata":              testMetadata,
 		"KeysAreText":           testKeysAreText,
+		"LargeDigests":          testLargeDigests,
 		"Ranges":                testRanges,
 		"ReadConditions":        testReadConditions,
 		"WriteConditions":       testWriteConditions,
