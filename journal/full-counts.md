@@ -41,7 +41,7 @@ One machine vanished in night 28, at 2.69 billion chunks. That was not planned, 
 | One entry deleted about a million rows | It cleared all of the lost node's garbage | 1,024 at a time. My first version then cleared only 925 a second |
 | Inventories took 90 to 150 s, and four minutes on the node that lagged | One core decoded the whole table | All cores: 20 to 50 s |
 | The new node fell off the log, was sent the 3 GB state, and fell off again | The log was truncated just after each transfer | [The leader keeps it](log-truncation.md) |
-| Collection waited for that node for three minutes | An order waits until its node has caught up | Open. I paused the node |
+| Collection waited for that node for three minutes | An order waits until its node has caught up | I paused the node. Collection now [does without it](collection-goes-on.md#a-node-that-lags) |
 
 ## Collection
 
@@ -52,7 +52,7 @@ Before the run I had changed weighing from reading the code: the leader scans th
 That bound makes two passes over the index at this size, which doubles the nodes' part. I did not time the old code here.
 
 The steps took 661 s to mark, of which about 240 were retries and waits for the lagging node, 701 to weigh, 21 to condemn, 39 to mark again and 33 to judge. The leader's adding up was about a third of the weighing.
-The sweep then deferred everything. I take the cause to be the backup that is always open, since the paused node could not say what that relied on. I ended that backup and moved the lead, and packs began to go.
+The sweep then deferred everything. I take the cause to be the backup that is always open, since the paused node could not say what that relied on. I ended that backup and moved the lead, and packs began to go. That is [fixed](collection-goes-on.md).
 
 Forty scrapes at once took 105 s, and held up uploads. Each added up the costs of 21,000 freed snapshots under the book's lock. Those are normally older than the day that counts. They are now added outside the lock, which was not run at this size.
 

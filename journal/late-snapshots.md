@@ -41,7 +41,7 @@ A model that wrote none of the code ran this on real nodes. One site swept half 
 All four collections had to cover, for 0.01 to 0.03 s, and the longest took 8.5 s. With the other site dead, all 143 snapshots restored. No larger sweep has been measured beside a night.
 
 **A site that is behind kept `gc` waiting.** In drills whose only link was mostly cut, covering took up to 49 s, once to free 6 bytes, since it goes on for as long as any manifest arrives.
-It now ends after one round of ten seconds if an operator waits, and the next automatic sweep goes on. Having an automatic sweep give way would not have done, since the operator's own would then wait as long.
+It now [ends after ten seconds](collection-goes-on.md#an-operators-wait) if an operator waits, and the next automatic sweep goes on. Having an automatic sweep give way would not have done, since the operator's own would then wait as long.
 
 ## Making the simulation find it
 

@@ -201,3 +201,27 @@ func TestAnOperatorsWaitForOtherSitesIsBoundedInAll(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeaderDoesNotMakeAnOperatorWaitForManifestsAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, _ := startWithGarbage(t, 4)
+		for _, n := range a.Nodes {
+			a.node(n).FetchManifest = func(ctx context.Context, _ record.ID) error {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+		}
+		a.Intercept(meshtest.Refuse(settlePath))
+		a.awaitPending(b.backup(fresh(1)))
+		var killed time.Time
+		got, err := a.gcAround(stepMark, func() {
+			time.Sleep(fetchPatience)
+			a.Kill(a.Leader().Index)
+			killed = time.Now()
+		})
+		meshtest.Must(t, err)
+		if took := time.Since(killed); took >= fetchPatience || len(got.Blocked) != 1 {
+			t.Errorf("%v after the leader died, the operator got %+v", took, got)
+		}
+	})
+}

@@ -2,10 +2,12 @@ package collect
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -16,13 +18,18 @@ import (
 // term is the leader's part, for as long as this node leads.
 type term struct {
 	*Collector
-	ctx context.Context
-	// requests carries, from each operator who waits, where to send the outcome.
-	requests chan chan<- outcome
+	ctx      context.Context
+	requests chan request
 	// marked is the report of this term's last collection, as it was before the sweep.
 	marked api.Collection
 	// covered saves each sweep from repeating the walks of the last.
 	covered coverage
+}
+
+// request is from an operator who waits.
+type request struct {
+	since time.Time
+	done  chan<- outcome
 }
 
 type outcome struct {
@@ -31,7 +38,7 @@ type outcome struct {
 }
 
 func (c *Collector) lead(ctx context.Context) {
-	t := &term{Collector: c, ctx: ctx, requests: make(chan chan<- outcome)}
+	t := &term{Collector: c, ctx: ctx, requests: make(chan request)}
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	plan := newSchedule(c.Timing, time.Now())
@@ -63,7 +70,7 @@ func (c *Collector) lead(ctx context.Context) {
 				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.sweepAgain(ctx, plan) })
 			}
 			if plan.due(time.Now(), c.nearlyFull()) {
-				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, false) })
+				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, false, 0) })
 			}
 		}
 	}
@@ -77,7 +84,7 @@ func (t *term) workUnasked(ctx context.Context, plan *schedule, work func(contex
 	t.sweeping.Store(false)
 	ended := make(chan outcome, 1)
 	go func() { ended <- work(running) }()
-	var waiting []chan<- outcome
+	var waiting []request
 	for {
 		select {
 		case w := <-t.requests:
@@ -94,19 +101,20 @@ func (t *term) workUnasked(ctx context.Context, plan *schedule, work func(contex
 
 // answer collects for the operators who wait, if any do. It counts in what an
 // automatic collection has freed while they waited.
-func (t *term) answer(ctx context.Context, plan *schedule, waiting []chan<- outcome, freed uint64) {
+func (t *term) answer(ctx context.Context, plan *schedule, waiting []request, freed uint64) {
 	if len(waiting) == 0 {
 		return
 	}
-	o := t.collect(ctx, plan, true)
+	first := slices.MinFunc(waiting, func(a, b request) int { return a.since.Compare(b.since) })
+	o := t.collect(ctx, plan, true, max(clock.Now().Sub(first.since), 0))
 	o.report.FreedBytes += freed
 	for _, w := range waiting {
-		w <- o
+		w.done <- o
 	}
 }
 
 // waiting takes the requests that have queued up, so that one collection serves them all.
-func (t *term) waiting() (all []chan<- outcome) {
+func (t *term) waiting() (all []request) {
 	for {
 		select {
 		case w := <-t.requests:
@@ -118,13 +126,13 @@ func (t *term) waiting() (all []chan<- outcome) {
 }
 
 // collectNow waits for a collection that begins after the call. If the caller leaves, it goes on.
-func (t *term) collectNow(ctx context.Context) (*api.Collection, error) {
+func (t *term) collectNow(ctx context.Context, since time.Time) (*api.Collection, error) {
 	t.operators.Add(1)
 	defer t.operators.Add(-1)
 	done := make(chan outcome, 1)
 	for requests := t.requests; ; {
 		select {
-		case requests <- done:
+		case requests <- request{since, done}:
 			requests = nil
 		case o := <-done:
 			return &o.report, o.err

@@ -21,9 +21,9 @@ import (
 // mostShown bounds the snapshots that a report names.
 const mostShown = 100
 
-// collect runs a collection and records its outcome.
-func (t *term) collect(ctx context.Context, plan *schedule, asked bool) outcome {
-	began, watch := time.Now(), &stopwatch{reached: t.reached}
+// collect runs a collection and records its outcome. An operator who has asked may have waited already.
+func (t *term) collect(ctx context.Context, plan *schedule, asked bool, waited time.Duration) outcome {
+	began, watch := time.Now(), &stopwatch{reached: t.reached, waited: waited}
 	left, err := t.findGarbage(ctx, plan, watch, asked)
 	report := t.marked
 	if err == nil {

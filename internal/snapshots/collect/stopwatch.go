@@ -14,6 +14,8 @@ type stopwatch struct {
 	current step
 	since   time.Time
 	spent   map[step]time.Duration
+	// waited is how long an operator had waited before it began, for another collection or an earlier leader.
+	waited time.Duration
 	// reached is that of the Collector.
 	reached func(context.Context, step)
 }
@@ -29,12 +31,13 @@ func (w *stopwatch) turnTo(next step) (ended step) {
 	return ended
 }
 
-// fetchPatience is the least time that a collection has for the snapshots which other sites have yet to send.
-const fetchPatience = 10 * time.Second
+// fetchPatience is how long a collection has for the snapshots that other sites have yet to send.
+// What its operator has already waited comes off that, down to leastPatience.
+const fetchPatience, leastPatience = 10 * time.Second, 3 * time.Second
 
-// patienceLeft returns what is left of that time, which is otherwise as long as the collection's own work. Replication goes on to fetch the manifests.
+// patienceLeft returns what is left of that time, or of as long as the collection's own work took. Replication goes on to fetch the manifests.
 func (w *stopwatch) patienceLeft() time.Duration {
-	return max(fetchPatience, w.spent[stepMark]+w.spent[stepCopy]) - w.spent[stepFetch] - w.spent[stepCover]
+	return max(fetchPatience-w.waited, leastPatience, w.spent[stepMark]+w.spent[stepCopy]) - w.spent[stepFetch] - w.spent[stepCover]
 }
 
 // stop describes the steps for the log.
