@@ -28,11 +28,11 @@ type hostCosts struct {
 	bytes uint64
 }
 
-// Follow reads what has changed, unless that is less than leeway.
-func (f *Fleet) Follow(c *catalog.Catalog, r kv.Reader, now time.Time, leeway int) {
+// Follow reads what has changed, unless that is little.
+func (f *Fleet) Follow(c *catalog.Catalog, r kv.Reader, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.update(c, r, now, leeway)
+	f.update(c, r, now, follow.Leeway)
 }
 
 func (f *Fleet) update(c *catalog.Catalog, r kv.Reader, now time.Time, leeway int) {

@@ -124,15 +124,15 @@ func (f *figures) unchanged(r kv.Reader) func(catalog.DatasetName) map[record.ID
 
 func lateAfter(e api.Expectation) time.Duration { return cmp.Or(e.Within, api.DefaultLateAfter) }
 
-// follow reads what has changed, unless that is less than leeway.
-func (f *figures) follow(r kv.Reader, now time.Time, leeway int) {
+// follow reads what has changed, unless that is little.
+func (f *figures) follow(r kv.Reader, now time.Time) {
 	if rebuild.IsReplaying(r) {
 		return
 	}
-	f.fleet.Follow(f.cat, r, now, leeway)
+	f.fleet.Follow(f.cat, r, now)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.update(r, now, leeway)
+	f.update(r, now, follow.Leeway)
 }
 
 // update returns the hosts that are enrolled.

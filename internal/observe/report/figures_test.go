@@ -159,12 +159,12 @@ func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 					s.Listings.Unlist(s.tx, id)
 				}
 			}
-			s.kept.follow(s.tx, now, follow.Leeway)
+			s.kept.follow(s.tx, now)
 		}
 		s.backUp(record.Snapshot{Host: "last", Dataset: "default", Time: now, Key: record.NewKey()}, 1)
 
 		s.tx.Reads.Store(0)
-		s.kept.follow(s.tx, now, follow.Leeway)
+		s.kept.follow(s.tx, now)
 		now = now.Add(time.Hour)
 		tallied := 0
 		for _, tally := range slices.AppendSeq(slices.Collect[catalog.Tally](s.Tallies.Pending(s.tx)), s.Trash.Tallies(s.tx)) {

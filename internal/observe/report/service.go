@@ -127,10 +127,7 @@ func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions
 func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostReport) {
 	ctx, cancel := context.WithTimeout(ctx, nextNodeAfter)
 	defer cancel()
-	var asking sync.WaitGroup
-	asking.Go(func() { sites.Unsaved, _ = s.Unsaved(ctx) }) // Without a leader no backup is running.
-	s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC(), 0) })
-	asking.Wait()
+	sites.Unsaved, _ = s.Unsaved(ctx) // Without a leader no backup is running.
 	s.Group.Look(func(r kv.Reader) {
 		if s.Buckets != nil {
 			sites.Buckets = slices.Collect(s.Buckets(r, "", clock.Now()))
@@ -147,7 +144,7 @@ func (s *Service) Run(ctx context.Context) {
 	leading.Go(func() { s.noteSizes(ctx) })
 	leading.Go(func() { s.tidyFailures(ctx) })
 	for wait.Sleep(ctx, follow.Pause) {
-		s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC(), follow.Leeway) })
+		s.Group.Look(func(r kv.Reader) { s.figures.follow(r, clock.Now().UTC()) })
 	}
 }
 
