@@ -203,7 +203,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 			}
 		}
 		taken := deferredOffer{o.Backup, applied, wants[i], schedule.Source{Site: n.Site, Node: n.News.Node, Ready: o.Ready}}
-		if o.Later && o.Body == nil && d.effort.defers(taken) {
+		if o.Later && o.Body == nil && o.Ticket == 0 && d.effort.defers(taken) {
 			d.queue.StillRunning(now, o.Backup)
 		} else {
 			d.takeOffer(now, taken)

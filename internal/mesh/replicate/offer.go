@@ -32,7 +32,7 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 	stored := make([][]block.Block, len(parts))
 	for i, part := range parts {
 		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
-		wg.Go(func() { stored[i] = r.offer(ctx, o, part.blocks, len(parts)) })
+		wg.Go(func() { stored[i] = r.offer(ctx, o, part.blocks, parts) })
 	}
 	wg.Wait()
 	return slices.Concat(stored...)
@@ -43,7 +43,7 @@ func (r *Replicator) HasPeers() bool { return len(r.Peers.all()) > 0 }
 
 // offer encodes a segment while its chunks are still in memory, unless the links are
 // so far behind that it would not be there when they ask, and the store has no use for the deltas.
-func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block, parts int) []block.Block {
+func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block, parts []uploadPart) []block.Block {
 	if crowded := r.bodies.crowded(); !crowded || anyUncompressed(blocks) {
 		if b, stored, err := r.encodeUpload(ctx, o.Segment, blocks); err == nil {
 			blocks, o.Segment, o.Size = stored, b.segment, len(b.data)

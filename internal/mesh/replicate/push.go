@@ -41,6 +41,9 @@ const (
 	pushTimeout = 500 * time.Millisecond
 	// Of an upload with bulkParts segments, whole chunks are pushed to one site each, so that the sites have some to trade.
 	bulkParts = 7
+	// Chunks that might travel as fewer bytes after their commit are pushed only if an upload's
+	// take the link for under a part in laterShare of the round trip which that saves.
+	laterShare = 10
 )
 
 var (
@@ -63,6 +66,8 @@ type pushOrder struct {
 	Site    string
 	Request segmentRequest
 	Size    int
+	// Later, if the segment is one that a site may defer, is the size of all such in its upload.
+	Later int `cbor:",omitempty"`
 }
 
 // pushResult has a Ticket, or else says for how long there will be none. It is empty if the node has no polls.
@@ -129,6 +134,8 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 	switch queued := s.free.Sub(now); {
 	case s.rate == 0 || open == nil && queued < -trip:
 		return pushResult{}
+	case schedule.TimeFor(int64(o.Later), float64(s.rate)) > trip/laterShare:
+		return pushResult{Wait: time.Nanosecond}
 	case now.Sub(s.refused) < pushPause:
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
 	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
@@ -197,9 +204,9 @@ type pushRoute struct {
 }
 
 // push sends the body of an offer, which this node has at hand, to the sites whose links are idle.
-// It returns their tickets. parts is the number of segments in its upload.
-func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map[string]ticket) {
-	if !o.Ready || o.Later || len(*r.limits.Load()) > 0 {
+// It returns their tickets. parts are the segments of its upload.
+func (r *Replicator) push(ctx context.Context, o *offer, parts []uploadPart) (tickets map[string]ticket) {
+	if !o.Ready || len(*r.limits.Load()) > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
@@ -207,14 +214,20 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts int) (tickets map
 	request := segmentRequest{ID: new(o.Segment.ID()), Node: r.Group.Self().Addr}
 	peers := slices.DeleteFunc(r.Peers.all(), func(p *peer) bool { return !p.listens() })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	later := 0
+	for _, part := range parts {
+		if o.Later && part.later {
+			later += part.Size
+		}
+	}
 	tickets = map[string]ticket{}
 	for _, p := range peers {
-		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size})
+		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Later: later})
 		if t == 0 {
 			continue
 		}
 		tickets[p.site] = t
-		if parts >= bulkParts && len(o.Segment.Bases) == 0 {
+		if len(parts) >= bulkParts && len(o.Segment.Bases) == 0 {
 			break
 		}
 	}
