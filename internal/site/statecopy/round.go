@@ -24,8 +24,6 @@ var (
 const (
 	// copies is one more than the nodes whose disks may be missing.
 	copies = 3
-	// After a round, the disks rest for as long as it took, up to longestRest. So however many wait, rounds take at most about half of their time.
-	longestRest = 250 * time.Millisecond
 	// askAgain is the pause before a round is repeated for a copy that is nearly ready.
 	askAgain = 20 * time.Millisecond
 )
@@ -37,8 +35,6 @@ type rounds struct {
 	mu sync.Mutex
 	// running is closed when the present round ends, and is nil without one.
 	running chan struct{}
-	// next is when the disks have rested. Only the present round uses it.
-	next time.Time
 }
 
 // lead has rounds run until a position is settled.
@@ -57,7 +53,7 @@ func (c *Copies) lead(ctx context.Context, at consensus.Position) error {
 			wait.Nap(ctx, time.Minute, running)
 			continue
 		}
-		if c.settled.Load() < at && wait.Sleep(ctx, time.Until(r.next)) {
+		if c.settled.Load() < at {
 			c.round(ctx)
 		}
 		r.mu.Lock()
@@ -76,18 +72,17 @@ func (c *Copies) round(ctx context.Context) {
 	awaited := slices.ContainsFunc(nodes, func(n *roster.Node) bool { return answers[n] == soon })
 	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
 	slices.SortStableFunc(able, func(a, b *roster.Node) int { return c.rank(a) - c.rank(b) })
-	saved := 0
+	saved, destaged := 0, time.Now()
 	for saved < copies && len(able) > 0 {
 		count := min(copies-saved, len(able))
 		saved, able = saved+len(ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)), able[count:]
 	}
-	rest := wait.Times(1, began, longestRest)
+	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", time.Since(destaged))
 	if saved < copies && awaited {
-		rest = max(rest, askAgain)
+		wait.Sleep(ctx, askAgain)
 	} else if ctx.Err() == nil {
 		c.noteSettled(at)
 	}
-	c.rounds.next = time.Now().Add(rest)
 }
 
 func (c *Copies) rank(n *roster.Node) int {
