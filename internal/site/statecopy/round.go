@@ -35,6 +35,8 @@ type rounds struct {
 	mu sync.Mutex
 	// running is closed when the present round ends, and is nil without one.
 	running chan struct{}
+	// count is how many there have been. Only the present round uses it.
+	count int
 }
 
 // lead has rounds run until a position is settled.
@@ -71,6 +73,9 @@ func (c *Copies) round(ctx context.Context) {
 	answers := ask(ctx, c, destageMethod, &c.rounds.slowToDestage, nodes, at)
 	awaited := slices.ContainsFunc(nodes, func(n *roster.Node) bool { return answers[n] == soon })
 	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
+	// They take turns, so that no disk has the work of every round.
+	first := c.rounds.count * copies % max(len(able), 1)
+	able, c.rounds.count = slices.Concat(able[first:], able[:first]), c.rounds.count+1
 	slices.SortStableFunc(able, func(a, b *roster.Node) int { return c.rank(a) - c.rank(b) })
 	saved, destaged := 0, time.Now()
 	for saved < copies && len(able) > 0 {

@@ -43,8 +43,8 @@ type site struct {
 	t *testing.T
 	// files has each node's vfs.FS by its index.
 	files sync.Map
-	// syncs counts those of the copies, and fault, if set, may fail or delay one.
-	syncs atomic.Int64
+	// syncs counts those of each node's copy, and fault, if set, may fail or delay one.
+	syncs [6]atomic.Int64
 	fault atomic.Pointer[func(node int, path string) error]
 }
 
@@ -59,7 +59,7 @@ func start(t *testing.T, nodes int) *site {
 				if op.Kind != errorfs.OpFileWriteAt || !strings.Contains(op.Path, ".state") { // One sync follows each.
 					return nil
 				}
-				s.syncs.Add(1)
+				s.syncs[n.Index].Add(1)
 				time.Sleep(seek)
 				if fault := s.fault.Load(); fault != nil {
 					return (*fault)(n.Index, op.Path)
@@ -105,7 +105,9 @@ func TestCallersShareRoundsAndEachGetsThreeCopies(t *testing.T) {
 		const nodes, callers, over = 6, 300, time.Second
 		s := start(t, nodes)
 		s.settle(0, "first", "")
-		before := s.syncs.Load()
+		for i := range s.syncs {
+			s.syncs[i].Store(0)
+		}
 		var all sync.WaitGroup
 		for i := range callers {
 			all.Go(func() {
@@ -117,9 +119,25 @@ func TestCallersShareRoundsAndEachGetsThreeCopies(t *testing.T) {
 			})
 		}
 		all.Wait()
-		// A round takes a seek, and the disks then rest for as long.
-		if syncs, most := s.syncs.Load()-before, 3*int64(over/(2*seek)+3); syncs > most {
-			t.Errorf("%d callers cost %d syncs, and not at most %d", callers, syncs, most)
+		for i := range s.syncs { // No disk spends over half of its time on rounds.
+			if syncs, most := s.syncs[i].Load(), int64(over/(2*seek)+3); syncs > most {
+				t.Errorf("%d callers cost node %d %d syncs, and not at most %d", callers, i, syncs, most)
+			}
+		}
+	})
+}
+
+func TestARoundFollowsTheLastAtOnce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const rounds = 10
+		s := start(t, 3)
+		s.settle(0, "row", "")
+		began := time.Now()
+		for i := range rounds {
+			s.settle(0, "row", fmt.Sprint(i))
+		}
+		if took := time.Since(began); took > rounds*seek*3/2 {
+			t.Errorf("%d rounds of one seek took %v", rounds, took)
 		}
 	})
 }

@@ -18,7 +18,7 @@ const (
 	baseRun = 16 << 20
 	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
-	leastAhead, mostAhead = 32 << 10, 1 << 20
+	leastAhead, mostAhead = 128 << 10, 1 << 20
 	// A file is worn once its changes outweigh half of its base, on the disk or in a reader's memory, and are worth a new one.
 	leastWorn, leastWornMemory = 64 << 10, 64 << 20
 )
