@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -96,7 +98,12 @@ func (s *Scheduler) advance(t *Transfer) {
 }
 
 func (t *Transfer) due() bool {
-	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.recheck || t.Resume.Skip > 0 && t.names < PageNames)
+	return t.stage == active && !t.asleep && (len(t.segments) == 0 || t.recheck || t.Resume.Skip > 0 && t.names < PageNames || t.mayNeedNoPlan())
+}
+
+// mayNeedNoPlan reports whether offers that the commit overtook have all arrived, while the plan is still on its way.
+func (t *Transfer) mayNeedNoPlan() bool {
+	return t.lateOffers && len(t.segments) == 1 && slices.Collect(maps.Keys(t.segments))[0].Plan != nil
 }
 
 // Patient reports whether the transfer's checks should make way for those of others.
@@ -118,7 +125,8 @@ func (s *Scheduler) NextCheck() *Transfer {
 				continue
 			}
 			q.room--
-			t.checking, t.outdated, t.Early, t.recheck = true, false, t.recheck, false
+			t.outdated = t.mayNeedNoPlan() && !t.recheck // If anything is lacking, the plan goes on.
+			t.checking, t.Early, t.recheck, t.lateOffers = true, t.recheck, false, false
 			return t
 		}
 	}

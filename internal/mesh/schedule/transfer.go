@@ -111,6 +111,8 @@ type Transfer struct {
 	// planning says that the last check asked for a plan instead. described is the bytes of files that its pages have told of.
 	planning  bool
 	described int64
+	// lateOffers says that offers have come since that check, so the plan may not be needed.
+	lateOffers bool
 	// planFailed says that a page has failed since it started.
 	planFailed bool
 	// page counts the checks and the pages of plans that have asked for segments, and dataPages only the checks.
@@ -212,7 +214,7 @@ func (s *Scheduler) Offer(now time.Time, backup record.Key, since uint64, w Want
 	}
 	s.night.offered(now, t, int64(w.Size))
 	s.hold(s.add(t, w, &s.memory.offered), from)
-	t.outdated = t.checking
+	t.outdated, t.lateOffers = t.checking, t.planning
 	if t.outdated {
 		return t
 	}
