@@ -60,3 +60,18 @@ func TestALinkTakesPushesOnlyWhileItIsIdleAndTheyAreWanted(t *testing.T) {
 		expect("after the pause", 3)
 	})
 }
+
+func TestWhatMayShrinkLaterIsPushedOnlyIfItIsSoonSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip, rate, size = 100 * time.Millisecond, 10e6, 90e3
+		var s pushSender
+		go s.await(t.Context(), &pushPoll{Ticket: 1, Rate: rate})
+		synctest.Wait()
+		if r := s.accept(time.Now(), trip, &pushOrder{Size: size, Later: 2 * size}); r.Ticket != 0 || r.Wait == 0 || r.Wait >= time.Millisecond {
+			t.Errorf("part of a large upload got %+v, and must neither be pushed nor hold up others", r)
+		}
+		if r := s.accept(time.Now(), trip, &pushOrder{Size: size, Later: size}); r.Ticket == 0 {
+			t.Error("a small upload was not pushed")
+		}
+	})
+}

@@ -19,6 +19,8 @@ const (
 	slackShare, mostSlack = 30, 2 << 20
 	// minWindow keeps a few small segments moving on the slowest link.
 	minWindow = 128 << 10
+	// leastTimed is enough packets for their crossing to tell of a link's rate.
+	leastTimed = 24 << 10
 	// firstRate is assumed until a link has shown its own. A new connection needs
 	// several round trips to reach it, and should find requests waiting.
 	firstRate = 12e6
@@ -137,7 +139,11 @@ func (l *Link) Stats() Stats {
 // at least what that shows, which is all that a link that is never full can tell.
 func (l *Link) Crossed(bytes int, took time.Duration) {
 	const tripError = 10 * time.Millisecond // in the estimate of the round trip
-	if rate := float64(bytes) / (max(took-l.trip, 0) + tripError).Seconds(); l.trip > tripError && bytes >= minWindow && rate > cmp.Or(l.rate, firstRate) {
+	rate := float64(bytes) / (max(took-l.trip, 0) + tripError).Seconds()
+	if l.trip > tripError && bytes >= leastTimed {
+		l.best = max(l.best, rate)
+	}
+	if l.trip > tripError && bytes >= minWindow && rate > cmp.Or(l.rate, firstRate) {
 		l.rate = rate
 	}
 }
