@@ -53,7 +53,7 @@ type Versions struct {
 // wraps ErrInvalid says that target could not be restored. Nodes of base that
 // the source lacks only make Diff visit more.
 func Diff(ctx context.Context, src chunk.Source, base, target chunk.Name, visit func(Item) error) error {
-	return (&differ{leaves: &leafReader{}}).run(ctx, src, base, target, visit)
+	return (&differ{skims: true}).run(ctx, src, base, target, visit)
 }
 
 func (d *differ) run(ctx context.Context, src chunk.Source, base, target chunk.Name, visit func(Item) error) error {
@@ -68,8 +68,8 @@ func (d *differ) run(ctx context.Context, src chunk.Source, base, target chunk.N
 type differ struct {
 	// entered keeps a tree that repeats subtrees from taking exponential time.
 	entered map[entered]struct{}
-	// leaves may be nil, which only costs time.
-	leaves *leafReader
+	// skims has leaves compared by a leafReader, which only saves time.
+	skims bool
 }
 
 // entered holds all that a subtree's validity depends on.
@@ -152,15 +152,23 @@ func (d *differ) enter(c child, depth int16) bool {
 // comparing returns the step that loads and compares two runs of nodes of one
 // directory or file. Each run is in order and of one level.
 func (d *differ) comparing(was, now []part, depth int16) step[Item] {
-	return step[Item]{task: &task[Item]{need: unloaded(now, was), large: countLarge(now, was), run: func(data [][]byte) ([]step[Item], error) {
+	var old, fresh []*Entry
+	var tried, skimmed bool
+	skim := func(data [][]byte) {
+		if !tried && d.skims && depth < MaxDepth {
+			r := leafReaders.Get().(*leafReader)
+			defer leafReaders.Put(r)
+			old, fresh, skimmed = r.changes(was, now, data)
+			tried = true
+		}
+	}
+	return step[Item]{task: &task[Item]{need: unloaded(now, was), large: countLarge(now, was), prepare: skim, run: func(data [][]byte) ([]step[Item], error) {
 		var steps []step[Item]
-		if d.leaves != nil && depth < MaxDepth {
-			if old, fresh, ok := d.leaves.changes(was, now, data); ok {
-				for _, p := range now {
-					steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like}})
-				}
-				return d.entries(steps, now[0].file, old, fresh, depth)
+		if skim(data); skimmed {
+			for _, p := range now {
+				steps = append(steps, step[Item]{result: Item{Ref: Ref{Name: p.Name, Node: true}, Like: p.like}})
 			}
+			return d.entries(steps, now[0].file, old, fresh, depth)
 		}
 		now, data, err := loadParts(now, data, func(p part, err error) error {
 			_, absent := errors.AsType[*MissingError](err)

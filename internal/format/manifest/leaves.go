@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/fields"
@@ -37,6 +38,8 @@ type leafReader struct {
 	heads    map[uint32]bool
 	series   map[series]int
 }
+
+var leafReaders = sync.Pool{New: func() any { return new(leafReader) }}
 
 func isDirLeaf(data []byte) bool {
 	return LooksLikeNode(data) && kind(data[1]).hasEntries() && data[2] == 0

@@ -3,7 +3,9 @@ package manifest
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 )
@@ -22,6 +24,8 @@ const (
 	roundBytes = 16 << 20
 	// largeNode is what a node that may be large counts for until it has been read.
 	largeNode = 256 << 10
+	// A round's tasks are prepared on a processor for each preparedBytes of its nodes.
+	preparedBytes = 1 << 20
 )
 
 // Narrow returns src for one of many traversals at once. Each then holds an
@@ -51,6 +55,8 @@ type task[T any] struct {
 	need []chunk.Name
 	// run gets the needed chunks in order, nil for those the source lacks.
 	run func(data [][]byte) ([]step[T], error)
+	// prepare, if set, may be given the same chunks before run, beside other tasks.
+	prepare func(data [][]byte)
 	// patient says that the order in which it runs among other tasks changes no result.
 	patient bool
 	// held counts the nodes that it was given in an earlier round.
@@ -163,6 +169,7 @@ func (r *rounds[T]) unfold(ctx context.Context, src chunk.Source, stack []step[T
 	}
 	r.taken = append(r.taken[:0], stack[bottom:]...)
 	defer clear(r.taken)
+	prepareAll(r.taken, data)
 	// runs has the steps in their order, without another copy of each.
 	runs, count := make([][]step[T], 0, len(r.taken)), 0
 	for i := len(r.taken) - 1; i >= 0; i-- {
@@ -191,6 +198,34 @@ func (r *rounds[T]) unfold(ctx context.Context, src chunk.Source, stack []step[T
 		}
 	}
 	return stack, nil
+}
+
+// prepareAll spreads the preparations of a large round over processors. data is in the reverse order of steps.
+func prepareAll[T any](steps []step[T], data [][]byte) {
+	workers := min(totalSize(data)/preparedBytes, runtime.GOMAXPROCS(0))
+	if workers < 2 {
+		return
+	}
+	jobs := make(chan func(), len(data))
+	for _, s := range slices.Backward(steps) {
+		if s.task == nil {
+			continue
+		}
+		own := data[:len(s.task.need)]
+		if data = data[len(own):]; s.task.prepare != nil && len(own) > 0 {
+			jobs <- func() { s.task.prepare(own) }
+		}
+	}
+	close(jobs)
+	var working sync.WaitGroup
+	defer working.Wait()
+	for range min(workers, len(jobs)) {
+		working.Go(func() {
+			for job := range jobs {
+				job()
+			}
+		})
+	}
 }
 
 // fetch is src.Get, asking for each name once.
