@@ -68,3 +68,15 @@ func (t *trail) has(_ context.Context, name chunk.Name) (bool, error) {
 	defer t.mu.Unlock()
 	return t.read[name], nil
 }
+
+// inTurn is a cached source for two diffs that need the same nodes at once. The second finds what the first has read.
+type inTurn struct {
+	nodes chunk.Source
+	turn  chan struct{}
+}
+
+func (s *inTurn) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	s.turn <- struct{}{}
+	defer func() { <-s.turn }()
+	return s.nodes.Get(ctx, names)
+}

@@ -34,7 +34,7 @@ const (
 	tries = 5
 	// workers is how many datasets one node judges at once.
 	workers = 16
-	// pause lies between two looks at the pending verdicts, so that a busy site's share a record.
+	// pause follows each record, so that a busy node's verdicts share the next. It also spaces out the looks at a changing catalog.
 	pause = 10 * time.Millisecond
 )
 
@@ -87,12 +87,19 @@ func (d *Detector) Run(ctx context.Context) {
 	defer running.Wait()
 	for ctx.Err() == nil {
 		changed := d.Group.Changed()
-		d.record(ctx)
+		wake := d.wake
+		if d.record(ctx) {
+			wake = nil
+		}
 		var again <-chan time.Time
 		if pending := d.start(ctx, &running); pending {
 			again = time.After(time.Second)
 		}
-		time.Sleep(pause)
+		select {
+		case <-wake:
+			continue
+		case <-time.After(pause):
+		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
@@ -110,17 +117,18 @@ func (d *Detector) nudge() {
 }
 
 // record proposes the verdicts that have been reached. If that fails they are still pending, and are reached again.
-func (d *Detector) record(ctx context.Context) {
+func (d *Detector) record(ctx context.Context) (proposed bool) {
 	d.mu.Lock()
 	batch := d.reached
 	d.reached = nil
 	d.mu.Unlock()
 	if len(batch) == 0 {
-		return
+		return false
 	}
 	if _, err := Command(d.Catalog).Propose(ctx, d.Group, &batch); err != nil {
 		d.Log.Debug("verdicts were not recorded", "error", err)
 	}
+	return true
 }
 
 // start brings the tasks up to date, starts those that are due, and reports whether there are any.

@@ -57,6 +57,9 @@ type loss struct {
 // file data only if a notable share has, and then a sample of a fixed size.
 func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d difference, err error) {
 	gone, come := newChange(), newChange()
+	t.nodes = &inTurn{t.nodes, make(chan struct{}, 1)}
+	added, stop := t.diffAhead(ctx, was.Root, now.Root)
+	defer stop()
 	changed := &trail{nodes: t.nodes, read: map[chunk.Name]bool{}}
 	if err := (trees{nodes: changed}).diff(ctx, now.Root, was.Root, func(item manifest.Item) error { gone.add(item); return nil }); err != nil {
 		return d, err
@@ -66,7 +69,7 @@ func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d differ
 		return d, err
 	}
 	match := newMatcher(gone)
-	if err := t.diff(ctx, was.Root, now.Root, func(item manifest.Item) error { match.add(come.add(item)); return nil }); err != nil {
+	if err := added(func(item manifest.Item) { match.add(come.add(item)) }); err != nil {
 		return d, err
 	}
 	d.quiet, d.small = true, all[inFiles] < fewFiles
@@ -99,6 +102,38 @@ func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (l
 	}
 	l.packed = lost.text-gained.text > most && gained.formatted-lost.formatted > most
 	return l, err
+}
+
+// diffAhead begins a diff whose items are needed later. finish visits them, and stop must follow in any case.
+func (t trees) diffAhead(ctx context.Context, base, target chunk.Name) (finish func(visit func(manifest.Item)) error, stop func()) {
+	const batchItems, batchesAhead = 256, 64 // about 8 MB
+	ctx, cancel := context.WithCancel(ctx)
+	batches := make(chan []manifest.Item, batchesAhead)
+	var err error
+	go func() {
+		defer close(batches)
+		var batch []manifest.Item
+		err = t.diff(ctx, base, target, func(item manifest.Item) error {
+			if batch = append(batch, item); len(batch) == batchItems {
+				batches <- batch
+				batch = nil
+			}
+			return nil
+		})
+		batches <- batch
+	}()
+	finish = func(visit func(manifest.Item)) error {
+		for batch := range batches {
+			for _, item := range batch {
+				visit(item)
+			}
+		}
+		return err
+	}
+	return finish, func() {
+		cancel()
+		_ = finish(func(manifest.Item) {}) // Nobody needs the rest.
+	}
 }
 
 // diff visits the chunks of file data that target has and base lacks.
