@@ -80,6 +80,22 @@ func (in *intake) keep(pieces []Piece) (enough []Piece) {
 // drain returns what is left, once nothing more is being added.
 func (in *intake) drain() []Piece { return in.gathered }
 
+// nodeRun is the size at which a large backup ends a block of manifest nodes. Later backups
+// replace them one by one, and each diff expands a whole block for any node that it needs.
+const nodeRun = 24 << 10
+
+// nodeRuns cuts nodes into the runs that are compressed together.
+func nodeRuns(nodes []Piece) (runs [][]Piece) {
+	first, size := 0, 0
+	for i, node := range nodes {
+		if size += len(node.Data); size >= nodeRun || i == len(nodes)-1 {
+			runs = append(runs, nodes[first:i+1])
+			first, size = i+1, 0
+		}
+	}
+	return runs
+}
+
 // hinted is a block with the hints for its chunks.
 type hinted struct {
 	block.Block

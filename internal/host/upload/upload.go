@@ -173,7 +173,9 @@ func (u *Uploader) AddNode(node Piece) {
 	fresh, _ := u.admit(&u.nodes, []Piece{node})
 	if enough := u.nodes.gather(fresh); len(enough) > 0 {
 		u.encodingNodes.Go(func() error {
-			u.queue(enough)
+			for _, run := range nodeRuns(enough) {
+				u.queue(run)
+			}
 			return nil
 		})
 	}

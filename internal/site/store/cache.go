@@ -95,8 +95,13 @@ func (c *nodeCache) considerUnnamed(data []byte) {
 func (c *nodeCache) remember(ch chunk.Chunk) {
 	const entryCost = 128
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if _, held := c.held.Get(ch.Name); !held {
-		c.held.Put(ch.Name, slices.Clone(ch.Data), buffer.Cost(int64(len(ch.Data))+entryCost))
+	_, held := c.held.Get(ch.Name)
+	c.mu.Unlock()
+	if held {
+		return
 	}
+	data := slices.Clone(ch.Data) // Many processors may be doing this at once.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held.Put(ch.Name, data, buffer.Cost(int64(len(data))+entryCost))
 }

@@ -93,7 +93,7 @@ type reading struct {
 	unhashed bool
 	// raw leaves uncompressed what must be encoded anew.
 	raw bool
-	// beside, if set, is shown every chunk of the blocks that are expanded for only some.
+	// beside, if set, is shown the other chunks of the blocks that are expanded for only some.
 	beside func([]byte)
 	// from is the origin of the backup that the read serves.
 	from cpu.Origin
@@ -252,8 +252,14 @@ func (f *frame) chunks(names []chunk.Name, how reading) (_ []chunk.Chunk, err er
 		}
 	}
 	if how.beside != nil && len(f.wants) < len(parts) {
-		for _, part := range parts {
-			how.beside(part)
+		wanted := make([]bool, len(parts))
+		for _, w := range f.wants {
+			wanted[w.Ordinal] = true
+		}
+		for i, part := range parts {
+			if !wanted[i] {
+				how.beside(part)
+			}
 		}
 	}
 	return chunks, nil
