@@ -46,7 +46,7 @@ const (
 	heartbeat = 3 * time.Second
 	// spacing is the pause between requests, for each that awaits its reply. A
 	// lone record does not wait, and a burst is gathered into few requests.
-	spacing = 2 * time.Millisecond
+	spacing = 8 * time.Millisecond
 	// probeDelay is how long the peer has to get a third site's records by
 	// itself, before the link asks whether it did.
 	probeDelay = 500 * time.Millisecond
