@@ -41,9 +41,9 @@ const (
 	pushTimeout = 500 * time.Millisecond
 	// Of an upload with bulkParts segments, whole chunks are pushed to one site each, so that the sites have some to trade.
 	bulkParts = 7
-	// Chunks that might travel as fewer bytes after their commit are pushed only if an upload's
-	// take the link for under a part in laterShare of the round trip which that saves.
-	laterShare = 10
+	// Chunks that might travel as fewer bytes after their commit are pushed only if their upload has less than a
+	// segment of them, and they take the link for under a part in laterShare of the round trip that a push saves.
+	laterShare = 2
 )
 
 var (
@@ -206,7 +206,13 @@ type pushRoute struct {
 // push sends the body of an offer, which this node has at hand, to the sites whose links are idle.
 // It returns their tickets. parts are the segments of its upload.
 func (r *Replicator) push(ctx context.Context, o *offer, parts []uploadPart) (tickets map[string]ticket) {
-	if !o.Ready || len(*r.limits.Load()) > 0 {
+	later := 0
+	for _, part := range parts {
+		if o.Later && part.later {
+			later += part.Size
+		}
+	}
+	if !o.Ready || later >= segmentSize || len(*r.limits.Load()) > 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
@@ -214,12 +220,6 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts []uploadPart) (ti
 	request := segmentRequest{ID: new(o.Segment.ID()), Node: r.Group.Self().Addr}
 	peers := slices.DeleteFunc(r.Peers.all(), func(p *peer) bool { return !p.listens() })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	later := 0
-	for _, part := range parts {
-		if o.Later && part.later {
-			later += part.Size
-		}
-	}
 	tickets = map[string]ticket{}
 	for _, p := range peers {
 		t := r.pushTo(ctx, p, &pushOrder{Site: p.site, Request: request, Size: o.Size, Later: later})

@@ -63,7 +63,7 @@ func TestALinkTakesPushesOnlyWhileItIsIdleAndTheyAreWanted(t *testing.T) {
 
 func TestWhatMayShrinkLaterIsPushedOnlyIfItIsSoonSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const trip, rate, size = 100 * time.Millisecond, 10e6, 90e3
+		const trip, rate, size = 100 * time.Millisecond, 10e6, 400e3
 		var s pushSender
 		go s.await(t.Context(), &pushPoll{Ticket: 1, Rate: rate})
 		synctest.Wait()
