@@ -34,32 +34,36 @@ type diskFlags struct {
 func (f *diskFlags) register(set *pflag.FlagSet) {
 	set.StringVar(&f.qcow2, "qcow2", "", "save the disk in this `file` of a stopped machine, reading only what has changed")
 	set.StringVar(&f.machine.Monitor, "qemu", "", "save the disks of the running QEMU that has this QMP `socket`, reading only what has changed")
-	set.StringSliceVar(&f.machine.Disks, "qemu-disk", nil, "with --qemu, save the drives or nodes with these `names` (default: all that can be written)")
+	set.StringVar(&f.machine.Domain, "libvirt", "", "save the disks and the definition of this libvirt `domain`, reading only what has changed")
+	set.StringSliceVar(&f.machine.Disks, "qemu-disk", nil, "with --qemu or --libvirt, save the disks with these `names` (default: all that can be written)")
 	set.StringVar(&f.machine.Server, "qemu-nbd", "", "with --qemu, the `socket` of the NBD server that it already runs")
 	set.StringVar(&f.machine.Agent, "guest-agent", "", "with --qemu, freeze the guest through this `socket` (default: the one that QEMU has for its agent)")
-	set.StringVar(&f.machine.Scratch, "scratch", "/var/tmp", "with --qemu, keep in this `folder` what the guest overwrites during the backup")
+	set.StringVar(&f.machine.Scratch, "scratch", "/var/tmp", "with --qemu or --libvirt, keep in this `folder` what the guest overwrites during the backup")
 	set.StringVar(&f.nbd, "nbd", "", "save the NBD export at this `URI`, such as nbd+unix:///?socket=FILE")
-	set.StringVar(&f.as, "as", "", "the `path` in the snapshot of the disk, or with --qemu of the disks' folder")
+	set.StringVar(&f.as, "as", "", "the `path` in the snapshot of the disk, or of the folder for a machine's disks")
 	set.StringVar(&f.checkpoint, "checkpoint", "", "with --nbd, record the `name` of the bitmap that starts now")
 	set.StringVar(&f.base, "base", "", "with --nbd, the `ID` of the snapshot that recorded --changed-since")
 	set.StringVar(&f.changedSince, "changed-since", "", "with --nbd and --base, read only around what the bitmap of this `name` marks")
 }
 
-func (f *diskFlags) hasDisks() bool { return f.nbd+f.qcow2+f.machine.Monitor != "" }
+func (f *diskFlags) hasMachine() bool { return f.machine.Monitor+f.machine.Domain != "" }
+func (f *diskFlags) hasDisks() bool   { return f.nbd+f.qcow2 != "" || f.hasMachine() }
 
 // checkDisks refuses flags that don't go together, or with the other sources.
 func (f *diskFlags) checkDisks(others []backup.Source) error {
 	switch m := f.machine; {
 	case len(others) > 0 && (f.nbd != "" || f.hasDisks() && others[0].Stream != nil):
-		return errors.New("no disk can be saved with a command's output, and only --qcow2 and --qemu go with paths")
-	case min(len(f.nbd), 1)+min(len(f.qcow2), 1)+min(len(m.Monitor), 1) > 1:
-		return errors.New("give only one of --nbd, --qcow2 and --qemu")
+		return errors.New("no disk can be saved with a command's output, and only --qcow2, --qemu and --libvirt go with paths")
+	case min(len(f.nbd), 1)+min(len(f.qcow2), 1)+min(len(m.Monitor), 1)+min(len(m.Domain), 1) > 1:
+		return errors.New("give only one of --nbd, --qcow2, --qemu and --libvirt")
 	case f.nbd == "" && f.checkpoint+f.base+f.changedSince != "":
 		return errors.New("--checkpoint, --base and --changed-since go with --nbd")
-	case m.Monitor == "" && (len(m.Disks) > 0 || m.Server+m.Agent != ""):
-		return errors.New("--qemu-disk, --qemu-nbd and --guest-agent go with --qemu")
+	case !f.hasMachine() && len(m.Disks) > 0:
+		return errors.New("--qemu-disk goes with --qemu or --libvirt")
+	case m.Monitor == "" && m.Server+m.Agent != "":
+		return errors.New("--qemu-nbd and --guest-agent go with --qemu")
 	case f.as != "" && !f.hasDisks():
-		return errors.New("--as goes with --nbd, --qcow2 or --qemu; for files, use --map-path")
+		return errors.New("--as goes with --nbd, --qcow2, --qemu or --libvirt; for files, use --map-path")
 	case f.nbd != "" && f.as == "":
 		return errors.New("--nbd needs --as, the disk's path in the snapshot")
 	}
@@ -69,7 +73,7 @@ func (f *diskFlags) checkDisks(others []backup.Source) error {
 	return nil
 }
 
-// storedPath returns the path in the snapshot of the disk, or with --qemu of the disks' folder.
+// storedPath returns the path in the snapshot of the disk, or of the folder for a machine's disks.
 func (f *diskFlags) storedPath() (string, error) {
 	as := f.as
 	if as == "" && f.qcow2 != "" {
@@ -101,7 +105,11 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 	if err != nil {
 		return nil, err
 	}
-	return qemu.OpenMachine(ctx, job, f.machine, stored, []string{self, guardName})
+	open := qemu.OpenMachine
+	if f.machine.Domain != "" {
+		open = qemu.OpenDomain
+	}
+	return open(ctx, job, f.machine, stored, []string{self, guardName})
 }
 
 // backupDisks lets go of the disks before any wait for other sites.
@@ -113,6 +121,9 @@ func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backu
 	options.Checkpoint, options.Started = view.Checkpoint, cmp.Or(options.Started, started)
 	for _, disk := range view.Disks {
 		options.Sources = append(options.Sources, backup.Source{As: disk.Path, Disk: disk})
+	}
+	for stored, file := range view.Files {
+		options.Sources = append(options.Sources, backup.Source{Path: file, As: stored})
 	}
 	var id record.ID
 	saved, err := a.runBackup(ctx, flags, options, started)
@@ -129,7 +140,7 @@ func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backu
 func guardCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use: guardName, Hidden: true, Args: cobra.NoArgs,
-		Short: "Clean up after backup --qemu, which starts this itself",
+		Short: "Clean up after backup --qemu or --libvirt, which starts this itself",
 		RunE:  func(cmd *cobra.Command, _ []string) error { return qemu.Guard(cmd.Context(), a.stdin) },
 	}
 }

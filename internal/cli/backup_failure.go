@@ -62,7 +62,7 @@ func (j *backupJob) recipe() uint64 {
 	if j.fromStdin || j.fromCommand {
 		return 0
 	}
-	names := fmt.Appendf(nil, "%q", [][]string{j.Paths, j.storing.Mappings, j.machine.Disks, {j.Name, j.as}})
+	names := fmt.Appendf(nil, "%q", [][]string{j.Paths, j.storing.Mappings, j.machine.Disks, {j.Name, j.as, j.machine.Domain}})
 	for _, file := range slices.Concat([]string{j.config, j.machine.Monitor, j.qcow2}, j.lists(), []string{""}, j.Args) {
 		if whole, err := filepath.Abs(file); file != "" && err == nil {
 			file = whole
@@ -84,7 +84,7 @@ func (j *backupJob) recipeOfSuccess() uint64 {
 // identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
 func (j *backupJob) identity() (unknown record.Job) {
 	args, err := j.Expand()
-	if err != nil || j.machine.Monitor != "" || !j.listsAreFiles() {
+	if err != nil || j.hasMachine() || !j.listsAreFiles() {
 		return unknown
 	}
 	sources, err := j.sources(new(app), args)

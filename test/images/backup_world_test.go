@@ -46,6 +46,8 @@ func TestBackups(t *testing.T) {
 		"killed while the guest is frozen":     killedWhileFrozen,
 		"a view that breaks is not saved":      viewThatBreaks,
 		"a full scratch disk spares the guest": fullScratch,
+		"nights under libvirt":                 libvirtNights,
+		"faults under libvirt":                 libvirtFaults,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

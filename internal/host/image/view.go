@@ -12,6 +12,8 @@ import (
 // View is some disks as they were at one moment.
 type View struct {
 	Disks []*Disk
+	// Files are saved with them. It maps paths in the snapshot to files of the host.
+	Files map[string]string
 	// Checkpoint names that moment, or is empty.
 	Checkpoint string
 	// Close must be called once, with the snapshot of them that a site has confirmed, or else zero.

@@ -12,9 +12,10 @@ const (
 	agentPort = "org.qemu.guest_agent.0"
 	// agentGreeting is how long an agent may take to show that it runs.
 	agentGreeting = 10 * time.Second
-	// frozenMark is an empty node that exists while the guest may be frozen on Meshvault's account.
+	// frozenMark is an empty node, or under libvirt a file, that exists while the guest may be frozen on Meshvault's account.
 	// So whoever cleans up knows to thaw it, and spares a freeze that is somebody else's.
 	frozenMark = ours + "frozen"
+	unfrozen   = "the guest's file systems could not be frozen, so the snapshot is as after a power cut: %v"
 )
 
 // findAgent returns the socket that leads to the guest agent's port, or nothing if the guest has not opened one.
@@ -62,7 +63,6 @@ func (q *qmp) whileFrozen(job Job, agent string, do func() error) error {
 	if agent == "" {
 		return do()
 	}
-	const unfrozen = "the guest's file systems could not be frozen, so the snapshot is as after a power cut: %v"
 	var status string
 	if err := askAgent(agent, agentGreeting, "guest-fsfreeze-status", &status); err != nil {
 		job.Notify(unfrozen, err)

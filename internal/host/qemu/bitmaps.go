@@ -14,6 +14,8 @@ import (
 // granularity is the bytes for each bit. A finer bitmap would save little, since whole chunks are read.
 const granularity = 64 << 10
 
+const noBitmap = "%s: no bitmap could be added: %v"
+
 // Job is the series of backups that some bitmaps belong to. Their names hold all of its state:
 //
 //	meshvault/JOB/DISK/CHECKPOINT           is being saved, or its backup has failed
@@ -55,9 +57,12 @@ func isUnconfirmed(name string) bool {
 	return strings.HasPrefix(name, "meshvault/") && strings.Count(name, "/") == 3
 }
 
+// prefix begins the names of the job's bitmaps.
+func (j Job) prefix() string { return "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/" }
+
 // track plans for a disk that is saved at path. backing is from imageInfo.backingState.
 func (j Job) track(path, backing, checkpoint string, bitmaps []bitmap) tracking {
-	ofJob := "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/"
+	ofJob := j.prefix()
 	ofPath := ofJob + shortHash(path)
 	ofDisk := ofPath + backing + "/"
 	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}

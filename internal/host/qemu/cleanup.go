@@ -76,7 +76,7 @@ func (q *qmp) dropOverlay(view, dir string) error {
 }
 
 // orders tell a guard what to clean up.
-type orders struct{ Monitor, Agent, Dir string }
+type orders struct{ Monitor, Agent, Domain, Dir string }
 
 // startGuard starts a process that outlives this one. dismiss ends it if all is clean, and otherwise leaves it one more try.
 func startGuard(command []string, o orders) (dismiss func(clean bool), _ error) {
@@ -109,6 +109,9 @@ func Guard(ctx context.Context, input io.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(input, maxLine))
 	if err = errors.Join(err, json.Unmarshal(text, &o)); err != nil {
 		return err
+	}
+	if o.Domain != "" {
+		return domainFolder{virsh{domain: o.Domain}, o.Dir}.guard()
 	}
 	defer os.RemoveAll(o.Dir)
 	q, err := dialMonitor(context.WithoutCancel(ctx), o.Monitor)

@@ -15,7 +15,11 @@ func RawName(file string) string { return strings.TrimSuffix(file, ".qcow2") + "
 
 // OpenFile opens the disk in a qcow2 file, whose path is absolute, to be saved at stored. QEMU's locks keep machines off it.
 func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, error) {
-	info, err := inspect(ctx, path, "qcow2")
+	return openFile(ctx, job, File{Path: path, Format: "qcow2"}, stored, newCheckpoint())
+}
+
+func openFile(ctx context.Context, job Job, file File, stored, checkpoint string) (*image.View, error) {
+	info, err := inspect(ctx, file.Path, file.Format)
 	if err != nil {
 		return nil, err
 	}
@@ -23,13 +27,12 @@ func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, e
 	for _, b := range info.Specific.Data.Bitmaps {
 		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto"})
 	}
-	checkpoint := newCheckpoint()
 	t := job.track(stored, info.backingState("."), checkpoint, bitmaps)
 	if !info.storesBitmaps() {
-		t = tracking{changes: image.Changes{Unknown: "no bitmap lasts in an image that is empty, has compat=0.10 or has a raw data file"}}
+		t = tracking{changes: image.Changes{Unknown: "no bitmap lasts in an image that is raw or empty, has compat=0.10 or has a raw data file"}}
 	}
 	edit := func(name string, steps ...string) error {
-		return change(append(append([]string{"bitmap", "-f", "qcow2"}, steps...), "--", path, name)...)
+		return change(append(append([]string{"bitmap", "-f", "qcow2"}, steps...), "--", file.Path, name)...)
 	}
 	remove := func(names []string) (err error) {
 		for _, name := range names {
@@ -41,13 +44,14 @@ func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, e
 	size := "--granularity=" + strconv.Itoa(granularity)
 	if t.next != "" {
 		if err := edit(t.next, "--add", size); err != nil {
-			job.Notify("%s: no bitmap could be added: %v", stored, err)
+			job.Notify(noBitmap, stored, err)
 			t = tracking{changes: t.changes}
 		} else {
 			t.failed = append(t.failed, t.next)
 		}
 	}
-	served, err := serve(ctx, File{Path: path, Format: "qcow2", Bitmap: t.changes.Bitmap})
+	file.Bitmap = t.changes.Bitmap
+	served, err := serve(ctx, file)
 	if err != nil {
 		return nil, errors.Join(err, remove(t.failed))
 	}

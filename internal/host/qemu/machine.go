@@ -20,10 +20,14 @@ import (
 // ours begins the name of each node, job and export that a backup adds to QEMU.
 const ours = "meshvault-"
 
-// Machine is a running QEMU or qemu-storage-daemon.
+var errCancelled = errors.New("the job that kept the disk's view frozen was cancelled")
+
+// Machine is a running QEMU or qemu-storage-daemon, or a libvirt domain.
 type Machine struct {
 	// Monitor is the path of a QMP socket.
 	Monitor string
+	// Domain is the name or UUID that libvirt has for it. It goes without Monitor, Agent and Server.
+	Domain string
 	// Disks names the drives or nodes to save, unless all are.
 	Disks []string
 	// Agent is the guest agent's socket, unless QEMU is to be asked.
@@ -94,7 +98,7 @@ func (s *session) prepare(guard []string) (dismiss func(clean bool), err error) 
 	if s.dir, err = os.MkdirTemp(scratch, ours); err != nil {
 		return nil, fmt.Errorf("--scratch: %w", err)
 	}
-	if dismiss, err = startGuard(guard, orders{s.Monitor, s.Agent, s.dir}); err != nil {
+	if dismiss, err = startGuard(guard, orders{Monitor: s.Monitor, Agent: s.Agent, Dir: s.dir}); err != nil {
 		return nil, errors.Join(err, os.Remove(s.dir))
 	}
 	return dismiss, nil
@@ -195,7 +199,7 @@ func (s *session) intact(d *drive) error {
 		return fmt.Errorf("what the guest overwrote could not be kept in %s, so give --scratch a folder with more room: %w", s.Scratch, err)
 	}
 	if !slices.ContainsFunc(jobs, func(j job) bool { return j.ID == d.view && (j.Status == "running" || j.Status == "paused") }) {
-		return errors.New("the job that kept the disk's view frozen was cancelled")
+		return errCancelled
 	}
 	return nil
 }

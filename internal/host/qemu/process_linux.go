@@ -23,6 +23,10 @@ func giveTo(path, like string) error {
 	return os.Lchown(path, int(info.Sys().(*syscall.Stat_t).Uid), -1)
 }
 
+func isOwnFolder(info os.FileInfo) bool {
+	return info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Getuid()
+}
+
 // workingDir returns a path to the working folder of the process that listens at the other end of a Unix socket.
 func workingDir(conn net.Conn) (dir string) {
 	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {

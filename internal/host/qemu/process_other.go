@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 )
 
 func endingWithParent() *syscall.SysProcAttr { return nil }
 func detached() *syscall.SysProcAttr         { return nil }
 func workingDir(net.Conn) string             { return "" }
+func isOwnFolder(os.FileInfo) bool           { return false }
 func giveTo(_, _ string) error               { return nil }
 
 func share(_, _ net.Conn, _ func(io.Writer) error) error { return errors.ErrUnsupported }
