@@ -3,6 +3,7 @@ package browse
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 const (
 	// MaxStretch is the most bytes of a file to ask Spans about at once.
 	MaxStretch = 64 << 20
-	// aheadStep is how much one request fetches ahead, and how much a run must have read to earn that.
+	// aheadStep is the least that one request fetches ahead, and how much a run must have read to earn that.
 	aheadStep = batchBytes / 2
+	// aheadRequests is how many requests a long lead is cut into. Each costs a site calls to nearly all its nodes.
+	aheadRequests = 8
 	// maxRuns is how many readers of one file are told apart, such as a guest and the job that copies its disk.
 	maxRuns = 16
 )
@@ -44,6 +47,8 @@ type run struct {
 	end, asked uint64
 	bytes      uint64
 	used       time.Time
+	// found has the extents of each request that is ahead of it, so that its reads decode no nodes.
+	found [][]manifest.Span
 }
 
 // OpenFile returns a reader of the file e, which is at path in its snapshot. It reads ahead until ctx ends.
@@ -62,8 +67,11 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset uint64) (int, error)
 	}
 	p = p[:min(uint64(len(p)), f.entry.Size-offset)]
 	end := offset + uint64(len(p))
-	f.readAhead(offset, end)
-	spans, err := f.Spans(ctx, offset, end)
+	var err error
+	spans := f.readAhead(offset, end)
+	if spans == nil {
+		spans, err = f.Spans(ctx, offset, end)
+	}
 	if err == nil {
 		err = f.Fill(ctx, p, offset, spans)
 	}
@@ -118,36 +126,66 @@ func (f *File) chunks(ctx context.Context, from, to uint64, spans []manifest.Spa
 	return f.src.Get(client.At(ctx, f.path, from, to), names)
 }
 
-func (f *File) readAhead(offset, end uint64) {
+// readAhead notes a read, and returns its extents if fetching ahead has found them.
+func (f *File) readAhead(offset, end uint64) (spans []manifest.Span) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	r := f.runAt(offset, end-offset)
 	r.end, r.bytes, r.used = max(r.end, end), r.bytes+end-offset, time.Now()
 	r.asked = max(r.asked, r.end)
+	spans = r.known(offset, end)
 	if r.end == f.entry.Size {
+		r.found = nil
 		f.window.leave(r)
 	}
 	if r.end == f.entry.Size || r.bytes < aheadStep {
-		return
+		return spans
 	}
-	goal := r.end + min(r.bytes, uint64(f.window.share(r)))
-	for ; r.asked+aheadStep <= goal && r.asked < f.entry.Size; r.asked += aheadStep {
-		go f.fetch(r.asked, r.asked+aheadStep)
+	lead := min(r.bytes, uint64(f.window.share(r)))
+	step := max(aheadStep, lead/aheadRequests)
+	for ; r.asked+step <= r.end+lead && r.asked < f.entry.Size; r.asked += step {
+		go f.fetch(r, r.asked, r.asked+step)
 	}
+	return spans
+}
+
+// known returns the extents between two offsets, or nil. It forgets those that the run has passed.
+func (r *run) known(from, to uint64) []manifest.Span {
+	endOf := func(s manifest.Span) uint64 { return s.Offset + s.Size }
+	r.found = slices.DeleteFunc(r.found, func(spans []manifest.Span) bool { return endOf(spans[len(spans)-1])+r.disorder(to-from) <= from })
+	for _, spans := range r.found {
+		if spans[0].Offset <= from && to <= endOf(spans[len(spans)-1]) {
+			spans = spans[sort.Search(len(spans), func(i int) bool { return endOf(spans[i]) > from }):]
+			return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].Offset >= to })]
+		}
+	}
+	return nil
 }
 
 // fetch brings chunks into the cache. If it fails, the read that needs them tries again.
-func (f *File) fetch(from, to uint64) {
-	if spans, err := f.Spans(f.ahead, from, to); err == nil {
+func (f *File) fetch(r *run, from, to uint64) {
+	if spans, err := f.Spans(f.ahead, from, to); err == nil && len(spans) > 0 {
+		f.mu.Lock()
+		r.found = append(r.found, spans)
+		f.mu.Unlock()
 		_, _ = f.chunks(f.ahead, from, to, spans)
 	}
 }
 
+// disorder is how far from the run's end a read of that size may lie. Neighbouring
+// reads are sent together, up to 64 by a program that copies a disk, and arrive in any order.
+func (r *run) disorder(size uint64) uint64 {
+	return max(1<<20, 8*size, min(64*size, r.bytes, maxAhead))
+}
+
 // runAt returns the run that a read continues, or a new one. Scattered reads push out no run that is being fetched ahead of.
 func (f *File) runAt(offset, size uint64) *run {
-	// Neighbouring reads are sent together, and arrive in any order.
-	disorder := max(1<<20, 8*size)
-	i := slices.IndexFunc(f.runs, func(r *run) bool { return offset <= r.end+disorder && r.end <= offset+disorder })
+	i := -1 // The longest takes it, so that runs which one reader began at once become one.
+	for j, r := range f.runs {
+		if max(offset, r.end)-min(offset, r.end) <= r.disorder(size) && (i < 0 || r.bytes > f.runs[i].bytes) {
+			i = j
+		}
+	}
 	r := &run{}
 	if i >= 0 {
 		r = f.runs[i]

@@ -18,14 +18,14 @@ import (
 type Cache struct {
 	mu      sync.Mutex
 	entries map[chunk.Name]*entry
-	// File data is waiting until it is asked for a second time, and then read.
+	// A batch of file data is waiting until all of it has been asked for a second time, and then read.
 	waiting, read, nodes queue
 }
 
-// queue holds fetched entries, the last to leave first.
+// queue holds batches, the last to leave first.
 type queue struct {
 	list.List
-	// room is its limit less the cost of those entries.
+	// room is its limit less the cost of those.
 	room int
 }
 
@@ -35,12 +35,23 @@ type entry struct {
 	done chan struct{}
 	data []byte
 	err  error
-	// queue is nil until then.
-	queue *queue
-	place *list.Element
+	// batch is nil until then.
+	batch *batch
+	// read says that it has been asked for a second time.
+	read bool
 }
 
-func (e *entry) cost() int { return len(e.data) + 256 }
+// entryCost is an entry's bytes beside its data.
+const entryCost = 256
+
+// batch is one node, or the file data of one reply. Those chunks share memory, so they stay and leave together.
+type batch struct {
+	entries []*entry
+	// read counts the entries that are.
+	cost, read int
+	queue      *queue
+	place      *list.Element
+}
 
 // NewCache returns a cache of about limit bytes.
 func NewCache(limit int) *Cache {
@@ -86,21 +97,34 @@ func (f sourceFunc) Get(ctx context.Context, names []chunk.Name) ([][]byte, erro
 func (c *Cache) claim(names []chunk.Name) (entries, fresh []*entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, name := range names {
+	entries = make([]*entry, len(names))
+	for i, name := range names {
 		e := c.entries[name]
-		switch {
-		case e == nil:
+		if e == nil {
 			e = &entry{name: name, done: make(chan struct{})}
-			c.entries[name] = e
-			fresh = append(fresh, e)
-		case e.queue == &c.nodes:
-			c.put(e, &c.nodes)
-		case e.queue != nil:
-			c.put(e, &c.read)
+			c.entries[name], fresh = e, append(fresh, e)
+		} else {
+			c.use(e)
 		}
-		entries = append(entries, e)
+		entries[i] = e
 	}
 	return entries, fresh
+}
+
+// use notes that e has been asked for again.
+func (c *Cache) use(e *entry) {
+	b, first := e.batch, !e.read
+	if e.read = true; b == nil {
+		return
+	}
+	if first {
+		b.read++
+	}
+	if b.queue == &c.nodes {
+		c.put(b, &c.nodes)
+	} else if b.read == len(b.entries) {
+		c.put(b, &c.read)
+	}
 }
 
 func (c *Cache) fill(ctx context.Context, src chunk.Source, fresh []*entry) {
@@ -109,42 +133,52 @@ func (c *Cache) fill(ctx context.Context, src chunk.Source, fresh []*entry) {
 		names[i] = e.name
 	}
 	data, err := src.Get(ctx, names)
-	for i, e := range fresh {
-		e.err = err
-		if err == nil {
-			e.data = bytes.Clone(data[i]) // or it would keep its whole reply alive
-		}
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, e := range fresh {
-		close(e.done)
-		if e.data == nil {
+	reply := &batch{}
+	for i, e := range fresh {
+		switch e.err = err; {
+		case err != nil || data[i] == nil:
 			delete(c.entries, e.name)
-			continue
+		case manifest.LooksLikeNode(data[i]):
+			c.put(new(batch).add(e, bytes.Clone(data[i])), &c.nodes)
+		default:
+			reply.add(e, data[i])
 		}
-		if manifest.LooksLikeNode(e.data) {
-			c.put(e, &c.nodes)
-		} else {
-			c.put(e, &c.waiting)
-		}
+		close(e.done)
+	}
+	if len(reply.entries) > reply.read {
+		c.put(reply, &c.waiting)
+	} else if reply.read > 0 {
+		c.put(reply, &c.read)
 	}
 }
 
-// put makes e the last to leave q.
-func (c *Cache) put(e *entry, q *queue) {
-	if e.queue != nil {
-		e.leave()
+func (b *batch) add(e *entry, data []byte) *batch {
+	e.data, e.batch = data, b
+	b.entries, b.cost = append(b.entries, e), b.cost+len(data)+entryCost
+	if e.read {
+		b.read++
 	}
-	e.queue, e.place = q, q.PushFront(e)
-	for q.room -= e.cost(); q.room < 0; {
-		oldest := q.Back().Value.(*entry)
+	return b
+}
+
+// put makes b the last to leave q.
+func (c *Cache) put(b *batch, q *queue) {
+	if b.queue != nil {
+		b.leave()
+	}
+	b.queue, b.place = q, q.PushFront(b)
+	for q.room -= b.cost; q.room < 0; {
+		oldest := q.Back().Value.(*batch)
 		oldest.leave()
-		delete(c.entries, oldest.name)
+		for _, e := range oldest.entries {
+			delete(c.entries, e.name)
+		}
 	}
 }
 
-func (e *entry) leave() {
-	e.queue.Remove(e.place)
-	e.queue.room += e.cost()
+func (b *batch) leave() {
+	b.queue.Remove(b.place)
+	b.queue.room += b.cost
 }
