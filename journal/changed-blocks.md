@@ -52,6 +52,23 @@ On a thin disk nearly all random offsets fall in holes. So in the sample, a plac
 - **A wrong guess.** Going back to an internal snapshot marks nothing, so images with such snapshots at first got no bitmap. But QEMU refuses to go back while a bitmap exists. That rule is gone, and a test pins the refusal.
 - **Holes are asked for twice.** The race behind that was reasoned out and is tested with a mock. It was never seen in QEMU.
 
+## libvirt
+
+| Option | |
+|---|---|
+| Send the monitor's commands through `virsh qemu-monitor-command` | It would share all the code. But it hears no events, so it would miss a full scratch disk, and libvirt would not know of the job. Not built. |
+| libvirt's own backup in pull mode, through `virsh` | Chosen. A night of one disk runs `virsh` about 20 times, and took 1.0 s on busy cores. |
+
+A backup can start one checkpoint, which gives all disks a bitmap of the same name. Each disk gets a checkpoint of its own just before instead, so a bitmap stays tied to its disk, and one rule names all bitmaps.
+
+Two faults showed only with the real libvirtd:
+
+- **The crash with I/O threads came back.** The test's domain died in its first backup. `virsh` can pass QEMU a copy of the socket too, which ended that. libvirt then calls the domain tainted.
+- **A full scratch disk paused the guest for good,** since libvirt builds the overlay and has no quorum. The thaw hung too. The backup now looks each second, ends its job and resumes the guest.
+
+Debian's Linux 6.1 with the real agent, writing to ext4 three times a second, went through twelve backups that were given SIGKILL after 0.2 to 1 s, a restart of libvirtd, an external snapshot and its commit, a crash and a full scratch disk.
+No snapshot of the running guest needed recovery. The test plays the agent and the pause with a script. An external snapshot costs two full reads, probably since deleting the old checkpoint changes the backing file.
+
 ## The night
 
 Measured at "Describe backups of virtual machines, and compress a LAN's patches quickly", on 32 cores: `meshvault-lab night --seed 77 --earlier 1 --nights 2`, three alternating runs. The peers ran one night, once.

@@ -132,11 +132,13 @@ func libvirtNights(h *vmHost) {
 	d.night("", 2)
 }
 
-// virshScript is the real virsh, which is $VIRSH, but it plays the guest's agent, and waits after the command $STOP_AFTER.
+// virshScript is the real virsh, which is $VIRSH, but it plays the guest's agent and its pause over a full disk, and waits after the command $STOP_AFTER.
 const virshScript = `#!/bin/sh -e
 dir=${0%/*}
 case $2 in
 dumpxml) $VIRSH "$@" | sed 's|</devices>|<channel><target name="org.qemu.guest_agent.0" state="connected"/></channel>&|' ;;
+domstate) if [ -d $dir/stalled ]; then echo 'paused (I/O error)'; else $VIRSH "$@"; fi ;;
+resume) rmdir $dir/stalled ;;
 domtime) [ ! -d $dir/frozen ] ;;
 domfsfreeze) mkdir $dir/frozen ;;
 domfsthaw) rm -rf $dir/frozen ;;
@@ -152,14 +154,14 @@ func (d *domain) exists(name string) bool {
 	return err == nil
 }
 
-// aroundVirsh runs a backup that waits after a command while do runs. It returns the backup's error.
-func (d *domain) aroundVirsh(command string, do func(backup *os.Process)) error {
-	cmd := d.home.Command(append(slices.Clone(d.env), "STOP_AFTER="+command), append([]string{"backup"}, d.flags...)...)
+// atBegin runs a backup that waits just after the view's moment while do runs. It returns the backup's error.
+func (d *domain) atBegin(do func(backup *os.Process)) error {
+	cmd := d.home.Command(append(slices.Clone(d.env), "STOP_AFTER=backup-begin"), append([]string{"backup"}, d.flags...)...)
 	d.must(cmd.Start())
-	harness.Eventually(d.T, command, func() bool { return d.exists("stopped") })
-	script := "/proc/" + strings.TrimSpace(string(tool(d.T, "pgrep", "--parent", fmt.Sprint(cmd.Process.Pid), "virsh"))) + "/fd/3"
+	harness.Eventually(d.T, "the job", func() bool { return d.exists("stopped") })
+	script := "/proc/" + strings.TrimSpace(string(tool(d.T, "pgrep", "--parent", fmt.Sprint(cmd.Process.Pid), "--full", "backup-begin"))) + "/fd/3"
 	if !d.exists("frozen") {
-		d.Errorf("the guest is not frozen at %s", command)
+		d.Error("the guest is not frozen")
 	}
 	do(cmd.Process)
 	d.must(os.Remove(d.path("stopped")))
@@ -183,7 +185,7 @@ func libvirtFaults(h *vmHost) {
 	}
 
 	before := [][]byte{slices.Clone(d.disks[0].want), slices.Clone(d.disks[1].want)}
-	h.must(d.aroundVirsh("backup-begin", func(*os.Process) {
+	h.must(d.atBegin(func(*os.Process) {
 		d.day()
 		h.fails("another backup of the domain is running", d.flags...)
 	}))
@@ -194,16 +196,23 @@ func libvirtFaults(h *vmHost) {
 	}
 	night()
 
-	if d.aroundVirsh("backup-begin", func(*os.Process) { d.virsh("domjobabort", "web") }) == nil {
+	if d.atBegin(func(*os.Process) { d.virsh("domjobabort", "web") }) == nil {
 		h.Error("a backup whose job was aborted has succeeded")
 	}
 	night()
 
-	_ = d.aroundVirsh("backup-begin", func(backup *os.Process) { h.must(backup.Kill()) })
+	if d.atBegin(func(*os.Process) {
+		h.must(os.Mkdir(h.path("stalled"), 0o700))
+		harness.Eventually(h.T, "the guest to run on", func() bool { return !d.exists("stalled") })
+	}) == nil {
+		h.Error("a backup that gave way has succeeded")
+	}
+
+	_ = d.atBegin(func(backup *os.Process) { h.must(backup.Kill()) })
 	harness.Eventually(h.T, "the guard's clean-up", d.isClean)
 	night()
 
-	_ = d.aroundVirsh("backup-begin", func(backup *os.Process) {
+	_ = d.atBegin(func(backup *os.Process) {
 		var guard int
 		_, err := fmt.Sscan(string(tool(h.T, "pgrep", "--parent", fmt.Sprint(backup.Pid), "--full", "guard-qemu")), &guard)
 		h.must(err)

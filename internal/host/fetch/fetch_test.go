@@ -101,8 +101,14 @@ func TestCacheFetchesOnceAndStaysWithinItsLimit(t *testing.T) {
 	if len(counter.Names) != 10 {
 		t.Errorf("fetched %d chunks", len(counter.Names))
 	}
-	err := errors.Join(get(counter, names[:10]), get(counter, names[:1]), get(counter, names[10:19]), get(counter, names[10:19]), get(counter, names[:2]))
-	if err != nil || len(counter.Names) != 20 || counter.Names[19] != names[1] {
+	// The eleventh pushes out all of the first reply, since any of its chunks would keep the others in memory.
+	err := errors.Join(get(counter, names[:10]), get(counter, names[19:]), get(counter, names[19:]), get(counter, names[:1]), get(counter, names[1:9]))
+	if err != nil || len(counter.Names) != 20 {
+		t.Errorf("fetched %d chunks, %v", len(counter.Names), err)
+	}
+	// The reply that was used last stays.
+	err = errors.Join(get(counter, names[:9]), get(counter, names[:1]), get(counter, names[10:19]), get(counter, names[10:19]), get(counter, names[:2]))
+	if err != nil || len(counter.Names) != 30 || counter.Names[29] != names[1] {
 		t.Errorf("fetched %d chunks, %v", len(counter.Names), err)
 	}
 }

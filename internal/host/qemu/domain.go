@@ -9,10 +9,14 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/nbd"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // definitionFile is the name of a domain's definition, in the backup's folder and in the snapshot.
@@ -26,6 +30,8 @@ type domainBackup struct {
 	disks  []diskXML
 	stored string
 	view   *image.View
+	// gaveWay says that watch has ended the job.
+	gaveWay atomic.Bool
 	// closers are the steps of the view's Close, from last to first.
 	closers []func(saved record.ID) error
 }
@@ -109,8 +115,11 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 		return err
 	}
 	ctx, disconnect := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { b.watch(ctx) })
 	b.closers = append(b.closers, func(record.ID) error {
 		disconnect()
+		watcher.Wait()
 		return b.endJob()
 	})
 	if err := b.whileFrozen(b.begin); err != nil {
@@ -124,11 +133,32 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 		}
 		client, err := b.connect(ctx, b.disks[i].Target.Name, contexts)
 		if err != nil {
-			return err
+			return cmp.Or(b.intact(), err)
 		}
-		disk.Export, disk.Intact = client, b.jobRuns
+		disk.Export, disk.Intact = client, b.intact
 	}
 	return nil
+}
+
+// watch gives up the backup if it stalls the guest.
+func (b *domainBackup) watch(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		if b.stalled() {
+			b.gaveWay.Store(true)
+			_ = b.endJob() // The view's Close tries again.
+		}
+	}
+}
+
+func (b *domainBackup) intact() error {
+	socket, err := b.jobSocket()
+	switch {
+	case b.gaveWay.Load():
+		return fmt.Errorf("a write that failed has paused the guest; unless its own disk is at fault, give --scratch more room than %s has", filepath.Dir(b.dir))
+	case err == nil && socket != b.socket():
+		return errCancelled
+	}
+	return err
 }
 
 // startBitmaps adds the disks to the view. Their bitmaps start before its moment, and so may mark too much, which is harmless.

@@ -132,7 +132,7 @@ func (f domainFolder) guard() error {
 
 // cleanUp keeps the folder if it fails, for the next try.
 func (f domainFolder) cleanUp() error {
-	if err := errors.Join(f.thaw(), f.endJob()); err != nil {
+	if err := errors.Join(f.endJob(), f.thaw()); err != nil {
 		return err
 	}
 	return os.RemoveAll(f.dir)
@@ -166,21 +166,23 @@ func (v virsh) jobSocket() (string, error) {
 	return job.Server.Socket, err
 }
 
-func (f domainFolder) jobRuns() error {
-	socket, err := f.jobSocket()
-	if err == nil && socket != f.socket() {
-		err = errCancelled
-	}
-	return err
-}
-
-// endJob ends the backup's job, and no other, and waits until it is gone.
+// endJob ends the backup's job, and no other, and waits until it is gone. A guest that it has stalled then runs on.
 func (f domainFolder) endJob() error {
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(poll) {
-		if socket, err := f.jobSocket(); err != nil || socket != f.socket() {
+	for deadline, aborted := time.Now().Add(patience), false; time.Now().Before(deadline); aborted = true {
+		socket, err := f.jobSocket()
+		if socket != f.socket() {
+			if aborted && err == nil && f.stalled() {
+				_, err = f.run("resume")
+			}
 			return err
 		}
 		_, _ = f.run("domjobabort") // It may be ending already.
 	}
 	return errors.New("virsh domjobabort has had no effect")
+}
+
+// stalled reports whether QEMU has paused the guest over a write, as it does when the scratch disk is full. It repeats that write on resuming.
+func (v virsh) stalled() bool {
+	state, _ := v.run("domstate", "--reason")
+	return strings.HasPrefix(string(state), "paused (I/O error)")
 }

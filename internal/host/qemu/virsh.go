@@ -36,6 +36,7 @@ func runVirsh(input []byte, files []*os.File, command string, args ...string) ([
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "virsh", append([]string{"--quiet", command}, args...)...)
 	cmd.Stdin, cmd.ExtraFiles, cmd.SysProcAttr = bytes.NewReader(input), files, detached()
+	cmd.Env = append(os.Environ(), "LC_ALL=C")
 	out, err := output(cmd)
 	if err != nil {
 		err = fmt.Errorf("virsh %s: %w", command, err)
