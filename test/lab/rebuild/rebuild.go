@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/night"
 	"github.com/meshvault/meshvault/test/lab/spindle"
@@ -117,19 +118,28 @@ func (r *run) during(ctx context.Context, do func() error) (Backups, error) {
 	return backups, err
 }
 
-// meter returns a function that tells what the spindles have done since.
-func (r *run) meter() func() (all spindle.Work, busiest time.Duration) {
+// meter returns a function that tells what the spindles have done since, together and each.
+func (r *run) meter() func() (all spindle.Work, each []spindle.Work) {
 	start := make([]spindle.Work, len(r.site.Nodes))
 	for i, n := range r.site.Nodes {
 		start[i] = n.Spindle.Work()
 	}
-	return func() (all spindle.Work, busiest time.Duration) {
+	return func() (all spindle.Work, each []spindle.Work) {
 		for i, n := range r.site.Nodes {
 			own := n.Spindle.Work().Plus(-1, start[i])
-			all, busiest = all.Plus(1, own), max(busiest, own.Time())
+			all, each = all.Plus(1, own), append(each, own)
 		}
-		return all, busiest
+		return all, each
 	}
+}
+
+// sample notes, until ctx ends, for what share of each second the mean one of that many spindles works. Slow stretches the seconds.
+func (r *run) sample(ctx context.Context, spindles int) (loads []float64) {
+	for work := r.meter(); wait.Sleep(ctx, time.Duration(r.Slow)*time.Second); work = r.meter() {
+		all, _ := work()
+		loads = append(loads, all.Time().Seconds()/float64(spindles))
+	}
+	return loads
 }
 
 func (r *run) pace(on bool) {
@@ -190,6 +200,13 @@ func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, er
 func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) error {
 	began, work := time.Now(), r.meter()
 	before, _ := r.tool.Usage()
+	if report.Working = report.Nodes - 1; r.Replace {
+		report.Working++
+	}
+	sampling, stop := context.WithCancel(ctx)
+	defer stop()
+	loads := make(chan []float64, 1)
+	go func() { loads <- r.sample(sampling, report.Working) }()
 	if r.Kill {
 		for all, _ := work(); all.Written < report.Lost/3 && ctx.Err() == nil; all, _ = work() {
 			time.Sleep(10 * time.Millisecond)
@@ -203,7 +220,10 @@ func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) er
 		return err
 	}
 	after, _ := r.tool.Usage()
-	all, busiest := work()
+	all, each := work()
+	stop()
+	report.Each, report.Loads = each, <-loads
+	busiest := report.busiest().Time()
 	report.Seconds, report.CPU = time.Since(began).Seconds(), (after.CPU - before.CPU).Seconds()
 	report.Spindles, report.Busiest, report.PeakMemory = all, busiest.Seconds(), after.PeakMemory
 	report.Rate = float64(report.Lost) / 1e6 / report.Seconds * float64(r.Slow)
