@@ -163,7 +163,7 @@ func (r *Repair) pass(ctx context.Context) (more bool) {
 	}
 	if !more {
 		r.flight.drain()
-		r.flight.window = firstWindow(workers[self])
+		r.flight.reset(workers[self])
 	}
 	return more
 }

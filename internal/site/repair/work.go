@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
@@ -98,18 +99,20 @@ type flight struct {
 	packs map[packtable.Number]bool
 	// weight is their sum. Another starts while it is under window.
 	weight, window int64
-	ended          chan *task
+	// gathering is how long a shard may wait for others at its disk, which is no sign of a queue.
+	gathering time.Duration
+	ended     chan *task
 	// What has ended since work last looked.
 	mended  bool
 	failure error
 }
 
-// firstWindow is small, in case the LAN is slow. But spindles need a whole stretch at once to join its reads.
-func firstWindow(self *roster.Node) int64 {
+// reset makes the window small, in case the LAN is slow. But spindles need a whole stretch at once to join its reads.
+func (f *flight) reset(self *roster.Node) {
+	f.window, f.gathering = leastWindow, 0
 	if self.HasSpindles() {
-		return mostWindow / 2
+		f.window, f.gathering = mostWindow/2, shard.GatherFor
 	}
-	return leastWindow
 }
 
 func newFlight() flight {
@@ -136,7 +139,7 @@ func (f *flight) awaitOne() {
 	t := <-f.ended
 	delete(f.packs, t.number)
 	f.weight -= t.weight
-	limit := queued
+	limit := queued + f.gathering
 	if t.urgency == exposed {
 		limit = queuedExposed
 	}

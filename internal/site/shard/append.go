@@ -29,9 +29,12 @@ const (
 type appender struct {
 	disk    *disk
 	content content
-	// turn holds a token while a caller writes, and guards current.
+	// gathers says that its records are repair's.
+	gathers bool
+	// turn holds a token while a caller writes, and guards current and when the last gathered write began.
 	turn    chan struct{}
 	current *volume
+	began   time.Time
 
 	mu      sync.Mutex
 	waiting []*submission
@@ -83,6 +86,9 @@ func (a *appender) withdraw(s *submission) bool {
 }
 
 func (a *appender) writeWaiting() {
+	if a.gathers {
+		a.gather()
+	}
 	var records []*record
 	var size int64
 	var batch []*submission
@@ -128,8 +134,11 @@ func (a *appender) write(records []*record) error {
 			cold += lengthOf(r.parts)
 		}
 	}
-	direct := !a.disk.flash && cold > (end-start)*3/4
-	err = vs.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct, a.disk.queue.slow()) })
+	if direct := !a.disk.flash && cold > (end-start)*3/4; a.gathers {
+		err = a.disk.writeInSlices(v, parts, start)
+	} else {
+		err = vs.change(v, a.disk, true, func(f vfs.File) error { return writeAt(f, parts, start, direct, a.disk.queue.slow()) })
+	}
 	return errors.Join(err, vs.edit(func(e *edit) {
 		v.appending, v.Length, e.changed[v] = false, end, true
 		if v.Flash {

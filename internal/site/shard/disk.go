@@ -83,7 +83,7 @@ type disk struct {
 	queue     queue
 	debts     debts
 	appenders [contents]appender
-	gatherer  gatherer
+	repairs   appender
 }
 
 // diskSet is the disks that a node has now, but for flash. Only the Registry changes it.
@@ -129,6 +129,7 @@ func newDisk(e *env, volumes *volumeSet, path string) *disk {
 	for c := range contents {
 		d.appenders[c] = appender{disk: d, content: c, turn: make(chan struct{}, 1)}
 	}
+	d.repairs = appender{disk: d, content: shards, gathers: true, turn: make(chan struct{}, 1)}
 	return d
 }
 

@@ -3,69 +3,56 @@ package shard
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
-// gatherFor is the least time between two gathered writes that are no full runs, unless the disk
-// has nothing else to do. A sync costs a spindle several seeks.
-const gatherFor = 400 * time.Millisecond
+// The shards that repair sends to a spindle have an appender, and so a volume, of their own.
+// They wait for each other, since a sync costs four seeks, and nobody else waits for them.
 
-// gatherer has the shards that repair sends to a spindle share a write, which waits for its turn as upkeep.
-type gatherer struct {
-	mu sync.Mutex
-	// open, unless it is nil, takes more records.
-	open  *gathering
-	wrote time.Time
+// GatherFor is the least time between two of their writes that are no full runs, unless the disk has nothing else to do.
+const GatherFor = 1 * time.Second
+
+// gather returns when the waiting records are due.
+func (a *appender) gather() {
+	for time.Since(a.began) < GatherFor && a.waitingBytes() < runSize && a.disk.queue.occupied() {
+		time.Sleep(slowSeek)
+	}
+	a.began = time.Now()
 }
 
-type gathering struct {
-	records []*record
-	size    int64
-	full    atomic.Bool
-	done    chan struct{}
-	err     error
+func (a *appender) waitingBytes() (size int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.waiting {
+		size += s.size
+	}
+	return size
 }
 
-// appendGathered returns once the record is durable, and in the map.
-func (d *disk) appendGathered(r *record) error {
-	run, first, due := d.gatherer.join(r)
-	if first {
-		for time.Now().Before(due) && !run.full.Load() && d.queue.occupied() {
-			time.Sleep(slowSeek)
+// writeInSlices writes and syncs as upkeep, in steps between which others go first.
+func (d *disk) writeInSlices(v *volume, parts [][]byte, offset int64) error {
+	step := func(sync bool, f func(vfs.File) error) error {
+		return d.inUpkeepTurn(func() error { return d.volumes.change(v, d, sync, f) })
+	}
+	joined, whole := bufferFor(d.env.native, lengthOf(parts))
+	defer buffer.Put(whole)
+	join(joined, parts)
+	for at := 0; at < len(joined); at += upkeepSlice {
+		slice := joined[at:min(at+upkeepSlice, len(joined))]
+		if err := step(false, func(f vfs.File) error { return writeAt(f, [][]byte{slice}, offset+int64(at), true, true) }); err != nil {
+			return err
 		}
-		write := sync.OnceValue(func() error {
-			d.gatherer.end(run)
-			return d.appenders[shards].append(run.records...)
-		})
-		_ = d.change(context.Background(), true, write)
-		run.err = write() // The queue gives up on a disk that hangs, even if the records are in use.
-		close(run.done)
 	}
-	<-run.done
-	return run.err
+	return step(true, func(vfs.File) error { return nil })
 }
 
-// join adds a record to the open run. Whoever is first in it writes it, when it is due or full.
-func (g *gatherer) join(r *record) (run *gathering, first bool, due time.Time) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	size := lengthOf(r.parts)
-	if g.open != nil && g.open.size+size > runSize {
-		g.open.full.Store(true)
-		g.open = nil
-	}
-	if first = g.open == nil; first {
-		g.open = &gathering{done: make(chan struct{})}
-	}
-	g.open.records, g.open.size = append(g.open.records, r), g.open.size+size
-	return g.open, first, g.wrote.Add(gatherFor)
-}
-
-func (g *gatherer) end(run *gathering) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.wrote = time.Now(); g.open == run {
-		g.open = nil
-	}
+// inUpkeepTurn is change for work that must have ended when it returns, even if the disk hangs.
+func (d *disk) inUpkeepTurn(work func() error) error {
+	once := sync.OnceValue(work)
+	_ = d.change(context.Background(), true, once)
+	return once()
 }

@@ -202,7 +202,7 @@ func (s *Store) put(n Name, label Label, data []byte, how Handling) error {
 
 func (d *disk) put(r *record, how Handling) error {
 	if how.Gather && d.queue.slow() {
-		return d.appendGathered(r)
+		return d.repairs.append(r)
 	}
 	if !how.Background && !how.Reserve {
 		defer d.queue.noteServed(time.Now())

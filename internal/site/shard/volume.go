@@ -170,7 +170,7 @@ func (vs *volumeSet) change(v *volume, d *disk, sync bool, f func(vfs.File) erro
 	if err = errors.Join(err, statErr); err == nil && sync {
 		err = file.SyncData()
 	}
-	if err == nil && isNew {
+	if err == nil && isNew && sync {
 		err = vfsutil.SyncDir(vs.fs, d.dir)
 	}
 	return errors.Join(err, vs.watch.ignoring(volumeFile(v.id), file.Close))
