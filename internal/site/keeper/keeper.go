@@ -77,6 +77,8 @@ func IsExact(ctx context.Context) bool { return ctx.Value(exactKey{}) != nil }
 type ReadReply struct {
 	rpc.Bulk
 	Answers []Answer
+	// Backlog, after a background read, is how long the node's spindles will be busy with what they have been asked.
+	Backlog time.Duration `cbor:",omitempty"`
 }
 
 // Answer is a shard.Reading without its bytes, or why there is none.
@@ -213,6 +215,9 @@ func (k *Keeper) read(ctx context.Context, req *ReadRequest) (*ReadReply, error)
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if req.Background {
+		reply.Backlog = k.Shards.Backlog()
 	}
 	for i, reading := range readings {
 		reply.Answers[i].Reading = reading

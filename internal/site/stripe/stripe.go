@@ -31,6 +31,7 @@ type Stripes struct {
 	// A slow writer is not waited for. A stalled one has held up a pack that
 	// needed it, and is left out of the next.
 	slowReaders, slowWriters, stalled roster.Laggards
+	backlogs                          backlogs
 
 	// probes has a key for each slow node to which a shard is on its way.
 	probes sync.Map
@@ -96,6 +97,9 @@ func (s *Stripes) fetch(ctx context.Context, loan *buffer.Loan, n *roster.Node, 
 	if err == nil {
 		bulk = reply.Bytes()
 		loan.Add(reply.Lent...)
+		if req.Background {
+			s.backlogs.note(n.ID, reply.Backlog)
+		}
 	}
 	for i, p := range pieces {
 		switch length := p.length(); {
