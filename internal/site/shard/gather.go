@@ -43,7 +43,13 @@ func (d *disk) writeInSlices(v *volume, parts [][]byte, offset int64) error {
 	join(joined, parts)
 	for at := 0; at < len(joined); at += upkeepSlice {
 		slice := joined[at:min(at+upkeepSlice, len(joined))]
-		if err := step(false, func(f vfs.File) error { return writeAt(f, [][]byte{slice}, offset+int64(at), true, true) }); err != nil {
+		err := step(false, func(f vfs.File) error {
+			if at == 0 {
+				_ = f.Preallocate(offset, int64(len(joined))) // It only keeps the slices side by side.
+			}
+			return writeAt(f, [][]byte{slice}, offset+int64(at), true, true)
+		})
+		if err != nil {
 			return err
 		}
 	}

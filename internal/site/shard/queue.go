@@ -29,7 +29,7 @@ const (
 	upkeepSlice = 4 << 20
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
-	// operation at a time, and leaves those who wait as long again as they have used.
+	// operation at a time, and leaves readers, who tend to come back, as long again as they have used.
 	busyFor = 500 * time.Millisecond
 	// However many wait, upkeep gets one part in upkeepShare of the time, and waits for longestRest at most.
 	upkeepShare, longestRest = 8, 500 * time.Millisecond
@@ -270,7 +270,9 @@ func (q *queue) perform(batch []*request) {
 		change := int64(delay) - q.seek.Load()
 		q.seek.Add(min(change/16, change/2))
 	}
-	if !lead.background {
+	if !lead.background && lead.writes {
+		q.noteServed(time.Now())
+	} else if !lead.background {
 		q.noteServed(began)
 	}
 	q.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,11 +22,14 @@ import (
 )
 
 const (
-	// The site is filled in snapshots of fillerMiB, and atOnce of those are made or restored at a time.
-	fillerMiB, atOnce = 256, 3
+	// The site is filled in snapshots of fillerMiB.
+	fillerMiB = 256
 	// A host has a database, in which each night rewrites some pages, and a log that is new each night.
 	databaseSize, pageSize, nightlyPages, logSize = 32 << 20, 4096, 16, 4 << 20
 )
+
+// atOnce is how many snapshots are made or restored at a time.
+var atOnce = max(3, runtime.NumCPU()/4)
 
 // hosts makes a site's snapshots, and remembers what each must restore to.
 type hosts struct {
