@@ -271,7 +271,7 @@ func (q *queue) perform(batch []*request) {
 		q.seek.Add(min(change/16, change/2))
 	}
 	if !lead.background && lead.writes {
-		q.noteServed(time.Now())
+		q.noteServed(time.Now()) // A writer is not about to come back, and so is left no time.
 	} else if !lead.background {
 		q.noteServed(began)
 	}
