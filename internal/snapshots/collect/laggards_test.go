@@ -52,7 +52,6 @@ func TestACollectionGoesOnWithoutANodeThatBeginsToLagAtAnyStep(t *testing.T) {
 			if took := time.Since(began); took > 6*lagPatience || !s.Leader().Group.Up(s.Nodes[laggard].Group.Self().ID) {
 				t.Errorf("it took %v, or the laggard came to count as down", took)
 			}
-			t.Log(time.Since(began))
 			s.expectOnly(kept)
 		})
 	}
