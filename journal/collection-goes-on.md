@@ -45,3 +45,7 @@ My first version took 90 to 102 s of virtual time in the test, with a node that 
 Each round of [covering](late-snapshots.md) had ten seconds, and the rounds went on while each had fewer snapshots. A test in which each takes 9 s made `gc` wait 45 s.
 The mark's fetching and all covering now share one allowance: ten seconds, or as long as the collection has marked and copied. If that is spent while an operator waits, the sweep stops, even in the middle of a round.
 `gc` then names the snapshots and their sites. The packs stay in the queue, and the next automatic sweep has no such limit.
+
+In a drill of two sites of six (seed 77102, four minutes, all faults), the slowest of 34 calls then took 45 s. Its site had changed leaders twice, and each had begun with a whole allowance.
+So what an operator has already waited now comes off the ten seconds, down to three. With two sites of nine (77101), no collection took over 19 s, and there was no violation.
+Four of the 42 calls still took 31 to 46 s. During each, the leader or the whole site was stopped. Nothing bounds a call while leaders keep dying.

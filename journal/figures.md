@@ -60,6 +60,32 @@ The nodes shared eight cores with other work, on a machine whose load was 130 to
 
 `BenchmarkFleet -nights 55`, with nothing changing and before the outlines, took 0.23 s for `report --all`, 0.03 s for `usage` and 0.13 s for the overview.
 
+## What no snapshot accounts for
+
+[On forty machines](full-counts.md#collection) `report` still took 3 s and `usage` 7. For each request the leader looked up every freed snapshot of the last day, and then every running backup with its book locked.
+The first is the miniature's doing, whose nights lie in one day. The second would come in any night.
+
+The leader now keeps each host's sum in a table like the others. Under the lock it only copies the attempts that have changed, and requests that come together share one update. That replaces the sorting of 16 hosts at a time. No answer is older than its request.
+
+`BenchmarkFleet -nights 57` frees 24,000 snapshots as fast as it can, which leaves 660,000, and then opens a backup of every host. Of its 40 scrapes, 39 are only the calls that other nodes would make to the leader.
+Each cell is the median and the slowest of one run, in seconds, on six busy cores.
+
+| Nights | While | Code | `report` | `usage` | 40 scrapes |
+|---|---|---|---|---|---|
+| A day apart | Expiring | Before | 0.40, 0.55 | 0.18, 0.25 | 0.43, 0.61 |
+| | | After | 0.47, 0.67 | 0.21, 0.34 | 0.41, 0.73 |
+| | Backing up | Before | 12, 17 | 12, 17 | 13, 17 |
+| | | After | 0.23, 0.28 | 0.10, 0.15 | 0.17, 0.27 |
+| `-apart 5m` | Expiring | Before | 3.7, 6.8 | 1.8, 3.9 | 3.9, 5.2 |
+| | | After | 0.61, **1.2** | 0.29, 0.52 | 0.62, **1.03** |
+| | At rest after that | Before | 3.3, 4.1 | 3.2, 4.3 | 3.7, 4.3 |
+| | | After | 0.20, 0.89 | 0.10, 0.56 | 0.20, 0.71 |
+| | Backing up | Before | 7.7, 18 | 7.0, 16 | 18, 20 |
+| | | After | 0.23, 0.49 | 0.19, 0.31 | 0.23, 0.43 |
+
+I did not time the table and the sharing apart. The commit "Read the report's changes while the leader adds up the running backups" tried for the two misses. Its slowest report took 1.7 s, and 0.53 with nights a day apart, so I took it out again.
+A node that has just started still needs 4 to 6 s for its first report, or 21 to 26 s if the nights lie in one day.
+
 ## Misses
 
 - A node that starts must read its tables. Just after a restart of the whole site at 660,000 snapshots, the first `usage` took 20 s, and the first `report` 21 s more.
