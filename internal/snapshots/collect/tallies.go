@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -29,8 +30,10 @@ import (
 const (
 	// tallyAtOnce bounds the packs that one reading of the index weighs. Each takes about 37 bytes at every node.
 	tallyAtOnce = 7 << 20
-	// pagePacks is how many tallies the leader asks for at once.
-	pagePacks = 1 << 14
+	// The leader asks for pagePacks tallies at once, and for pagesAhead pages beyond the one that it is weighing.
+	pagePacks, pagesAhead = 1 << 13, 3
+	// tallyLocks is enough that the readers of a node's partitions seldom wait for each other.
+	tallyLocks = 4096
 )
 
 // tallies is what a node's partitions say of some packs, the newest first.
@@ -39,6 +42,7 @@ type tallies struct {
 	// groups finds a pack's tally, and is small enough for the processor's caches.
 	groups []packGroup
 	packs  []tally
+	locks  [tallyLocks]sync.Mutex
 }
 
 // packGroup has a bit for each of the 64 numbers from 64 times id. before counts the packs with higher numbers.
@@ -92,32 +96,51 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 	t.Group.View(func(r kv.Reader, _ consensus.Position) {
 		all = newTallies(o, packtable.NumbersDown(r, o.First, o.Last))
 	})
+	partitions := make(chan int, partition.Count)
+	for p := range partition.Count {
+		if o.Partitions.Has(p) {
+			partitions <- p
+		}
+	}
+	close(partitions)
+	readers, reading := errgroup.WithContext(ctx)
+	for range max(runtime.GOMAXPROCS(0)/2-1, 1) { // The pacer holds back work that leaves no more than half of the processors idle.
+		readers.Go(func() error { return t.tallyPartitions(reading, all, partitions) })
+	}
+	if err := readers.Wait(); err != nil {
+		// It may have handed a partition on. The next attempt then does without this node.
+		if ctx.Err() == nil {
+			t.sessions.drop(func(s *session) bool { return s == t.session })
+		}
+		return nil, err
+	}
+	t.session.tallies.Store(all)
+	return nil, nil
+}
+
+// tallyPartitions reads partitions until none is left.
+func (t *task) tallyPartitions(ctx context.Context, all *tallies, partitions <-chan int) error {
 	isDuplicate, entries := t.ranking(), 0
 	count := func(name *chunk.Name, copies []index.Location) {
 		entries++
 		for _, c := range copies {
 			if pack := all.of(c.Pack); pack != nil {
 				m := t.session.marks.raise(keyOf(name), unmarked)
-				pack.count(c, m, m != unmarked && isDuplicate(c.Pack, copies))
+				duplicate, lock := m != unmarked && isDuplicate(c.Pack, copies), &all.locks[c.Pack%tallyLocks]
+				lock.Lock()
+				pack.count(c, m, duplicate)
+				lock.Unlock()
 			}
 		}
 	}
-	for p := range partition.Count {
-		if !o.Partitions.Has(p) {
-			continue
-		}
-		if err := t.Store.Index.Scan(ctx, p, o.UpTo, count); err != nil {
-			// It may have handed the partition on. The next attempt then does without this node.
-			if ctx.Err() == nil {
-				t.sessions.drop(func(s *session) bool { return s == t.session })
-			}
-			return nil, err
+	for p := range partitions {
+		if err := t.Store.Index.Scan(ctx, p, all.order.UpTo, count); err != nil {
+			return err
 		}
 		t.session.pacer.Spend(ctx, entries, pace.PerEntry)
 		entries = 0
 	}
-	t.session.tallies.Store(all)
-	return nil, nil
+	return nil
 }
 
 // page returns a tally for each of the packs, back to back.
@@ -189,36 +212,53 @@ func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit
 
 // weighTallied is weighAll for the packs that the workers have tallied.
 func (k *coordinator) weighTallied(ctx context.Context, o tallyOrder, visit func(kv.Reader, weight)) error {
-	for last := o.Last; last >= o.First; {
-		var packs []*packtable.Pack
-		k.Group.Look(func(r kv.Reader) { packs = packtable.Page(packtable.Down(r, o.First, last), pagePacks) })
-		if len(packs) == 0 {
-			break
+	type page struct {
+		packs  []*packtable.Pack
+		totals chan []tally // It is closed if they can't be had.
+	}
+	pages := make(chan page, pagesAhead)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error {
+		defer close(pages)
+		for last := o.Last; last >= o.First && ctx.Err() == nil; {
+			p := page{totals: make(chan []tally, 1)}
+			k.Group.Look(func(r kv.Reader) { p.packs = packtable.Page(packtable.Down(r, o.First, last), pagePacks) })
+			if len(p.packs) == 0 {
+				break
+			}
+			pages <- p
+			g.Go(func() error {
+				defer close(p.totals)
+				totals, err := k.addUp(ctx, o, p.packs)
+				if err == nil {
+					p.totals <- totals
+				}
+				return err
+			})
+			last = p.packs[len(p.packs)-1].Number - 1
 		}
-		page := pageOrder{Last: o.Last}
-		for _, p := range packs {
-			page.Packs = append(page.Packs, p.Number)
-		}
-		totals, err := k.addUp(ctx, page)
-		if err != nil {
-			return err
-		}
-		first := packs[len(packs)-1].Number
+		return ctx.Err()
+	})
+	for p := range pages {
+		totals := <-p.totals
 		k.Group.Look(func(r kv.Reader) {
-			dependents := packtable.LastDependents(r, first, last)
-			for i, p := range packs {
-				w := totals[i].weigh(p)
-				w.lastDependent = dependents[p.Number]
+			dependents := packtable.LastDependents(r, p.packs[len(p.packs)-1].Number, p.packs[0].Number)
+			for i := range totals {
+				w := totals[i].weigh(p.packs[i])
+				w.lastDependent = dependents[w.Pack]
 				visit(r, w)
 			}
 		})
-		last = first - 1
 	}
-	return nil
+	return g.Wait()
 }
 
 // addUp returns the sums of all workers' tallies.
-func (k *coordinator) addUp(ctx context.Context, o pageOrder) ([]tally, error) {
+func (k *coordinator) addUp(ctx context.Context, tallied tallyOrder, packs []*packtable.Pack) ([]tally, error) {
+	o := pageOrder{Last: tallied.Last}
+	for _, p := range packs {
+		o.Packs = append(o.Packs, p.Number)
+	}
 	totals := make([]tally, len(o.Packs))
 	var mu sync.Mutex
 	return totals, k.forEachShare(ctx, func(ctx context.Context, w worker, _ partition.Set) error {
