@@ -63,3 +63,12 @@ func Enlarge(bytes uint64) uint64 {
 	}
 	return bytes * (RealChunkSize / (FrameSize + trailerEntrySize))
 }
+
+// OfFileData returns the share of all stored bytes that stands for a share of a real store's.
+// Manifest nodes keep their real size, and so are a third of a miniature.
+func OfFileData(share uint64) uint64 {
+	if !Enabled() {
+		return share
+	}
+	return share * 2 / 3
+}

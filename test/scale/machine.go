@@ -112,7 +112,7 @@ func (m *machine) resume(ctx context.Context) (night int, err error) {
 	}
 	if m.site == 0 {
 		began := time.Now()
-		if err := errors.Join(m.node.start(m.dayOf(m.until), m.options), m.enrol()); err != nil {
+		if err := errors.Join(m.node.start(m.dayOf(0), m.options), m.enrol()); err != nil {
 			return 0, err
 		}
 		if err := m.post(ctx, "phases", began); err != nil {

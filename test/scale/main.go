@@ -71,7 +71,7 @@ type options struct {
 	day, down             time.Duration
 	killNode, killSite    int
 	away                  nights
-	gc, json              bool
+	gc, overlap, json     bool
 }
 
 func (o *options) addPlaces(flags *flag.FlagSet) {
@@ -120,6 +120,7 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 		return nil
 	})
 	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
+	flags.BoolVar(&o.overlap, "overlap", false, "start gc after each expiry, and the next night as its sweep begins")
 	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")
 	if err := flags.Parse(args); err != nil {
 		return err

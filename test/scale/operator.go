@@ -32,12 +32,14 @@ type operator struct {
 	before api.StorageStatus
 	began  time.Time
 	report *report
+	// sweep is the status that first showed the sweep which this night runs beside, or nil.
+	sweep *api.SiteStatus
 }
 
 func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*operator, error) {
 	o := &operator{machine: m, out: out}
 	status, err := o.status(ctx, 0)
-	if err == nil && night == m.Fill { // Later nights go on beside a rebuild.
+	if err == nil && status.Snapshots.Listed <= int64(m.Nodes) { // Later phases go on beside a rebuild.
 		status, err = o.awaitHealth(ctx)
 	}
 	if err != nil {
@@ -127,6 +129,9 @@ func (o *operator) spendDay(ctx context.Context) error {
 	if err == nil && (night >= o.Keep || night%10 == 0 || night == o.until) {
 		o.askForFigures(ctx)
 		err = errors.Join(o.checkListings(ctx, sites), o.timed("restores", func() error { return o.checkSample(ctx, sites) }))
+	}
+	if err == nil && o.overlap && night >= o.Keep {
+		err = o.collectUntilSweep(ctx)
 	}
 	if err != nil {
 		return err

@@ -21,25 +21,34 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// TestLife plays a tiny store's life in two phases, with every fault. The program itself fails if a node
-// crashes or outgrows its memory, a backup fails while the site is up, or a site lists other snapshots than the policy keeps, or restores one wrongly.
-func TestLife(t *testing.T) {
+// play runs commands on one kit, and returns their reports.
+func play(t *testing.T, lines ...string) (reports []*report) {
+	t.Helper()
 	kit := t.TempDir()
 	var out bytes.Buffer
-	for _, line := range []string{
-		"init --machines 3 --second-site 3 --hosts 24 --own 2000 --shared 500 --change 400 --keep 3",
-		"play --json --day 1s --until 3 --away 1-2",
-		"play --json --day 1s --until 6 --kill-node 4 --kill-site 5 --down 1s --gc",
-	} {
+	for _, line := range lines {
 		if err := command(t.Context(), &out, append(strings.Fields(line), "--kit", kit)...); err != nil {
 			t.Fatalf("%s: %v\n%s", line, err, &out)
 		}
 	}
-	nights, uncollected := 0, int64(0)
 	for line := range bytes.Lines(out.Bytes()) {
-		var r report
-		harness.Check(t, json.Unmarshal(line, &r))
-		t.Log(&r)
+		r := &report{}
+		harness.Check(t, json.Unmarshal(line, r))
+		t.Log(r)
+		reports = append(reports, r)
+	}
+	return reports
+}
+
+// TestLife plays a tiny store's life in two phases, with every fault. The program itself fails if a node
+// crashes or outgrows its memory, a backup fails while the site is up, or a site lists other snapshots than the policy keeps, or restores one wrongly.
+func TestLife(t *testing.T) {
+	reports := play(t,
+		"init --machines 3 --second-site 3 --hosts 24 --own 2000 --shared 500 --change 400 --keep 3",
+		"play --json --day 1s --until 3 --away 1-2",
+		"play --json --day 1s --until 6 --kill-node 4 --kill-site 5 --down 1s --gc")
+	nights, uncollected := 0, int64(0)
+	for _, r := range reports {
 		if uncollected += r.Uploaded; r.Night == 0 { // Many hosts then send the same chunks.
 			uncollected = int64(r.Stored)
 		}
@@ -61,6 +70,22 @@ func TestLife(t *testing.T) {
 	}
 	if nights != 7 {
 		t.Errorf("%d nights were reported, want 7", nights)
+	}
+}
+
+// TestFilledLife plays nights beside sweeps, on a history that was filled host by host.
+func TestFilledLife(t *testing.T) {
+	reports := play(t,
+		"init --machines 3 --hosts 12 --own 4000 --shared 500 --change 200 --keep 5 --fill 4 --still 3-4 --wear 0.5",
+		"play --json --until 4",
+		"play --json --day 1s --until 6 --overlap",
+		"play --json --day 1s --until 7 --gc")
+	if len(reports) != 4 || reports[0].Night != 4 {
+		t.Fatalf("want nights 4 to 7, got %v", reports)
+	}
+	filled, last := reports[0], reports[3]
+	if int64(last.Stored) < last.Live || last.Live > filled.Live*9/10 || int64(last.Stored) > last.Live*13/10 {
+		t.Errorf("the wear should have become garbage, and been collected:\n%v%v", filled, last)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -119,7 +120,7 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := chooser{room: u.room() / 2, busy: u.Store.busy(), percent: wastePercent} // The growth is only an estimate.
+	l := chooser{room: u.room() / 2, busy: u.Store.busy(), percent: miniature.OfFileData(wastePercent)} // The growth is only an estimate.
 	if u.needsRoom() {
 		l.percent = tightPercent
 	}
