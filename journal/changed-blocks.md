@@ -95,6 +95,9 @@ But the whole night takes about 15 s of CPU, which is 0.47 s on 32 cores, so no 
 | Patch and apply in parallel, hash eight bytes in a step, and compress blocks without patches once and not three times | In one trace, that batch took 0.23 s, the hosts' CPU fell from 2.6 to 2.2 s, and the largest commit came after 0.58 s. |
 | Batches of 2 MiB, in "Send a small disk backup's patches in small batches" | None that showed on saturated cores. Over six nights at `--scale 0.6` the nodes' median CPU rose from 8.9 to 10.4 s, and WAN bytes by 2%. Not kept. |
 
+**QEMU's programs are not the gap.** A stopped disk's night starts six, and a `qemu-img bitmap` takes 10 ms. Three come before the first read, and three after the commit, while the sites copy.
+At `--scale 0.6` the nodes used 7.5 s of CPU and the hosts 2.1 s, of which those programs are about 0.5 s. Compressing is 35% of the backup's own. Two of the six could go only by leaving a moment in which no new bitmap records, so they stay.
+
 ## A large dense disk
 
 After 2,000 scattered writes of 4 KiB, and without margins, a disk of 1 GiB cost the host 0.8 to 0.9 s of CPU and one of 32 GiB 1.0 to 1.3 s. Both took about 210 MB, or 85 MB after 200 writes.

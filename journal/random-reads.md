@@ -58,7 +58,33 @@ Each of these was tried alone, three times:
 | No copy into the cache | 2.7, 2.8, 2.3 s | 690, 803, 1,000 |
 
 None was kept. The first two are within the noise. With the last, one busy chunk keeps its whole reply alive, so the cache has no bound.
-Keeping the decoded extents of a run's next 4 MiB, and a socket buffer of 4 MiB, were each within the noise over four runs. A larger read-ahead in the kernel for `mount` was not tried.
+Keeping the decoded extents of a run's next 4 MiB, and a socket buffer of 4 MiB, were each within the noise over four runs.
+
+## In sequence, a second look
+
+The first look counted only the host's CPU. Most of the gap was at the site, which spent 5.8 s on a GiB through `image serve` and 4.3 s for `dump`. Each request costs it calls to nearly all its nodes, and there were too many.
+`nbdcopy` sends 64 reads at once, and their goroutines start in any order. A run allowed for eight, so one reader became several short runs.
+
+Each row adds to those above. The figures are for a GiB of noise, from six nodes in memory on four busy cores. Compare them only within a series, whose runs alternated.
+
+| Series | Change | `image serve`, MB/s | The site's CPU, s | `mount`, MB/s |
+|---|---|---|---|---|
+| 1 (`dump` 756 to 834) | None | 518 to 635 | 3.7 to 4.6 | 444 to 499 |
+| | The cache keeps a reply whole, and copies nothing | 539 to 575 | 4.2 to 4.6 | 481 to 618 |
+| | Requests grow to 4 MiB | 384 to 502 | 4.7 to 5.3 | 495 to 636 |
+| | A run keeps the extents that are ahead of it | 442 to 663 | 3.7 to 5.7 | 588 to 686 |
+| 2 (490 to 721) | None | 314 to 428 | 5.5 to 5.7 | |
+| | A long run allows for 64 reads out of order | 337 to 617 | 3.5 to 5.4 | 361 to 565 |
+| 3 (546 to 662) | None | 329 to 410 | 5.7 to 7.0 | |
+| | A read joins the longest run that it fits | 438 to 518 | 4.1 to 5.0 | |
+
+Larger requests made `image serve` slower until its reads were one run. A cache of whole replies keeps its bound, since a busy chunk now pays for all that it keeps alive.
+`cp -a` of the Go sources, and `tar` of every tenth file, fetched the same bytes as before. Sixteen readers took 229 MB, against 243 MB.
+Raising the kernel's read-ahead for a mount to 1 MiB gave 351 to 582 MB/s in series 2, and was not kept.
+
+**Random reads did not get faster.** Of the site's 1.2 ms, system calls take 22%, the shard's read 10%, Raft 10% and credentials 6%.
+Sending all to the leader took 1.19, 1.14 and 0.88 ms against 1.18, 1.58 and 1.36. That would put every guest on one node, and was not kept.
+One request for several places might save a third, but a cold read would then hold up the others. It was not built.
 
 ## Decisions for a reader that runs for days
 

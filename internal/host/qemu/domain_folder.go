@@ -68,7 +68,7 @@ func (f *domainFolder) takeLock() (err error) {
 
 // shareWith makes sharedFolder for QEMU's user.
 func (f domainFolder) shareWith(user int) error {
-	if err := errors.Join(os.Chmod(f.dir, 0o711), os.Mkdir(f.file(sharedFolder), 0o700)); err != nil {
+	if err := errors.Join(os.Chmod(f.dir, 0o711), os.Mkdir(f.file(sharedFolder), 0o700)); err != nil { //nolint:gosec // QEMU's user must pass through.
 		return err
 	}
 	if err := os.Chown(f.file(sharedFolder), user, -1); err != nil {
