@@ -22,7 +22,7 @@ A request's writes are one opaque row. A node that reads the bucket builds a cop
 
 ## Small PUTs
 
-`BenchmarkSmallPuts` in `test/buckets` offers 3,000 PUTs of 4 KiB a second, and times each from when it was due. Six nodes and the client had eight cores, which other work shared. The target is a p99 of 250 ms, and no run has met it.
+`BenchmarkSmallPuts` in `test/buckets` offers 3,000 PUTs of 4 KiB a second, and times each from when it was due. Six nodes and the client had eight cores, which other work shared. The target is a p99 of 250 ms, which only [runs on a quiet machine](bucket-speed.md#small-puts) have met.
 
 | Code | Machine's load, on 32 cores | Data on | PUTs a second | p99 | Nodes' processor time for a PUT |
 |---|---|---|---|---|---|

@@ -96,12 +96,15 @@ The first run passed 275. Twenty more came from these changes: an owner may crea
 | 13 | CORS, logging, torrents and Ceph's extensions |
 | 14 | Locks of over a year, or bypassing governance. With the limit raised, each of the 14 runs until it asks for the bypass. The other 25 lock tests pass. |
 | 2 | They expect owners to share one set of bucket names. |
-| 5 | Differences that were kept, below |
+| 5 | Differences, below |
 
-The rows are sorted by tests' names and errors. The last five are among the operations that we offer:
+The rows are sorted by tests' names and errors. The last five are among the operations that we offer. Two have since been mended, so **297 pass against real nodes**:
 
-- `bucket_list_prefix_unreadable` wants `Prefix` not to be URL-encoded. Amazon's documentation, as botocore quotes it, says that it is.
-- `multipart_resend_first_finishes_last` lists part 1 twice, with two ETags. We answer `InvalidPartOrder` rather than choose.
+- `bucket_list_prefix_unreadable` wants the older listing's `Prefix` not to be URL-encoded. Amazon's Java client decodes it, and its Python client does not. So it is sent plain wherever decoding would not change it.
+- `multipart_resend_first_finishes_last` lists part 1 twice, with two ETags. The last counts, and must be the stored one.
+
+The suite marks the other three as failing on Amazon or on Ceph itself, and we keep them:
+
 - `delete_object_current_if_match` wants `If-Match: *` to match a delete marker. The suite marks it as failing on Amazon.
 - `object_read_unreadable` wants a key in valid UTF-8 to be refused.
 - `object_set_get_unicode_metadata` sends UTF-8 and wants Latin-1 back. We return the bytes that were sent.
