@@ -20,6 +20,8 @@ If one did not answer, or had restarted, come or gone since the backup began, th
 I built only the last. The entry is made beside the upload's write. The log refuses it if a pack has been condemned since the lookup, and the host then sends that upload again.
 So a state that has a condemnation has all who rely on that pack, and the sweep asks nobody. A row has a bit for each of 1,024 packs, so a commit deletes at most one row for each 1,024 that the site has written.
 
+Three nights of `mixed --scale 0.05` took the nodes 13.4, 11.6 and 10.6 s of CPU before, and in turn 10.7, 12.0 and 10.9 s after. That was on six busy cores, where a few percent would not show.
+
 The simulation now knows every receipt, and fails if a site with room drops one's chunk while the pin is open. `unrecorded-reliance` is found by the first seed of `--world reliance`.
 `late-reliance`, which takes away the refusal, was found by none of 70 seeds that held up steps at random. With a disturbance that holds up that very entry, the first seed finds it.
 

@@ -23,7 +23,7 @@ That costs three new commands in the log, and one paced pass over the manifests 
 - Remains have been abandoned since the host lost a pack.
 
 Any chunk that the site held when the snapshot was hidden may then be one that only the lost list names. Two sites that differ only in the lost bytes look the same, so no rule can free such a chunk at one and keep it at the other.
-Packs written after the loss could be freed behind a new mark in the log, which was not built.
+Nor can the packs go that the host has written since. It sends everything again after a loss, so those may hold the last copies (`TestALostManifestAlsoKeepsWhatItsHostHasStoredSince`).
 
 **How to avoid it:** Forget the snapshot that `gc` names, or back up its files again.
 
