@@ -82,6 +82,19 @@ Larger requests made `image serve` slower until its reads were one run. A cache 
 `cp -a` of the Go sources, and `tar` of every tenth file, fetched the same bytes as before. Sixteen readers took 229 MB, against 243 MB.
 Raising the kernel's read-ahead for a mount to 1 MiB gave 351 to 582 MB/s in series 2, and was not kept.
 
+**On 32 idle cores only `mount` gained.** The builds alternated three times, with two copies in each run. These are medians and ranges:
+
+| | Before | After |
+|---|---|---|
+| `dump` to `/dev/null`, MB/s | 1,630; 1,320 to 1,810 | 1,550; 1,210 to 1,770 |
+| `dump` into a pipe | 850; 730 to 960 | 830; 700 to 940 |
+| `image serve` | 900; 800 to 980 | 870; 760 to 910 |
+| `mount` | 540; 290 to 600 | 860; 800 to 890 |
+| Random reads a second through `image serve` | 5,290; 5,180 to 5,720 | 5,180; 4,980 to 5,520 |
+| Through `mount` | 4,220; 4,220 to 4,370 | 4,270; 3,900 to 4,380 |
+
+With cores to spare, `image serve` runs at the rate of a pipe, so its one socket is the likely limit. A larger socket buffer and several connections were not tried there.
+
 **Random reads did not get faster.** Of the site's 1.2 ms, system calls take 22%, the shard's read 10%, Raft 10% and credentials 6%.
 Sending all to the leader took 1.19, 1.14 and 0.88 ms against 1.18, 1.58 and 1.36. That would put every guest on one node, and was not kept.
 One request for several places might save a third, but a cold read would then hold up the others. It was not built.
