@@ -33,6 +33,7 @@ func (b *bench) prepare(ctx context.Context) error {
 		return err
 	}
 	return b.eachNode(func(n *mesh.Node) error {
+		n.Spindle.Crawl(b.slow)
 		n.Spindle.Pace(b.saved > 0)
 		return errors.Join(night.LimitFlash(n, 24), n.Spindle.Chill())
 	})

@@ -21,7 +21,7 @@ import (
 
 type bench struct {
 	program, earlier, work     string
-	nodes, racks, nights       int
+	nodes, racks, nights, slow int
 	wait                       time.Duration
 	load                       workload.Config
 	spindles, pair, stay, move bool
@@ -49,6 +49,7 @@ func main() {
 	flag.IntVar(&b.racks, "racks", 0, "racks of the site")
 	flag.IntVar(&b.nights, "nights", 3, "nights of each step")
 	flag.BoolVar(&b.spindles, "spindles", false, "keep the shards on cold spindles, with 24 MiB of flash")
+	flag.IntVar(&b.slow, "slow", 1, "times as long that the spindles take, so that a rebuild fits on few cores")
 	flag.DurationVar(&b.wait, "wait", 0, "how long the two nodes are down before the night; their rebuild starts after a minute")
 	flag.Parse()
 	if err := measure.Run(b.run, "two-down-", &b.work, &b.load.Dir); err != nil {
