@@ -289,7 +289,7 @@ func (q *queue) perform(batch []*request) {
 // readTogether serves requests with one read, and returns its size.
 func (q *queue) readTogether(batch []*request) int {
 	lead := batch[0]
-	if len(batch) == 1 && (!lead.background || !q.slow()) {
+	if len(batch) == 1 {
 		lead.bad, lead.err = q.read(lead)
 		return len(lead.buf)
 	}

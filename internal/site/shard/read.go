@@ -204,8 +204,7 @@ func (rd *reader) fetchCheaply(d *disk, volume uint64, need span) (x extent, ok 
 // fetchInTurn reads pages through the disk's queue.
 func (rd *reader) fetchInTurn(ctx context.Context, d *disk, volume uint64, need span, background, direct bool) (x extent, err error) {
 	need, x.sought = need.pages(), d.queue.slow()
-	// Upkeep's reads wait by the hundred, and get their huge pages only in their turn.
-	x.data, x.whole = bufferFor(rd.native && direct && x.sought && !background, need.size())
+	x.data, x.whole = bufferFor(rd.native && direct && x.sought, need.size())
 	r := &request{at: place{Volume: volume, Offset: need.from}, buf: x.data, direct: direct, background: background}
 	if err := d.queue.do(ctx, r); err != nil {
 		return extent{}, err
