@@ -1,0 +1,64 @@
+# Where a spindle's time goes in a rebuild
+
+## The problem
+
+Twelve spindles [rebuilt 120 MB/s](rebuild-on-spindles.md), and [48 to 61 beside backups](beside-a-rebuild.md). The aims were 180 and 120, with backups at 1.2 times as long, and 1.8 times the rate on 24 nodes. **All are still missed.**
+
+Those runs were too short. Eleven nodes have 2.8 GB of packs in flight, which was a third or more of the store. On 24 nodes with 6 GB, the spindles read 30% more than they had to, and were idle for 46% of the time.
+The lab now accounts for the mean and the busiest spindle, and prints the load of each second.
+
+## The limit
+
+The lab's spindle seeks for every 4 MiB, so **no build can reach 180 MB/s on it**: eleven allow 177. I left the model alone. Backups that use a fifth of the time leave 143.
+
+## Results
+
+These are single runs of `meshvault-lab rebuild --seed 811` on 32 quiet cores, old and new in turn. Every restore was right, with two more nodes down.
+
+| Percent of the mean spindle's time | MB/s | Reading | Seeking to read | Writing | Seeking to write, and flushing | Idle | The busiest, over the mean |
+|---|---|---|---|---|---|---|---|
+| `--fill 20480`: old | 115 | 43 | 24 | 6 | 13 | 15 | 1.03 |
+| New | **134** | 48 | 26 | 6 | 8 | 11 | 1.01 |
+| `--fill 36864 --nodes 24`: old | 171 | 32 | 24 | 4 | 7 | 33 | 1.19 |
+| New | **213** | 38 | 28 | 5 | 6 | 23 | 1.09 |
+| `--fill 12288 --pair --hosts 4 --pause 700ms --baseline 6s`: old | 70 | 27 | 19 | 5 | 21 | 28 | 1.03 |
+| New | **98** | 37 | 23 | 6 | 18 | 16 | 1.01 |
+
+Backups took 0.47 s against 0.27 with the old build, and 0.46 against 0.28 with the new. The nodes used a fifth less processor time. On 24 nodes, their peak memory rose from 949 to 1,184 MB.
+
+## What changed
+
+A trace of each operation showed three causes.
+
+| Cause | Change |
+|---|---|
+| A sync costs four seeks, and carried under two shards | Repaired shards gather for 1 s. They have a volume of their own, and are written in slices of 4 MiB, so the longer write holds up no commit |
+| On 24 nodes, each shape has one target, and one node wrote five times the mean | A reply says how long the node's spindles will be busy, and repair leaves out the holders with the longest backlogs |
+| After each commit's write, the disk was kept idle for as long again, and mostly nobody came | Only readers are left that time |
+
+To part their gains on four cores, I used `--slow 4`, with the nodes' timers stretched alike and the pacer off. In all but the first row, each pack was repaired three or four times over. Each is one run, and compared no restores.
+
+| | Without | With |
+|---|---|---|
+| Gathering and slices, on 12 nodes | 133 MB/s, 312 flushes | 133, 261 flushes |
+| Backlogs, on 24 nodes | 145 | 164 |
+| No idle time for anyone, and preallocation, beside backups | 75, and backups at 1.45x | 100, and 1.63x |
+| All changes, on 12 nodes | | 151 |
+
+Gathering gained nothing at first, because ext4 gave each slice its own extents: 169 of 607 writes only continued a shorter one. Each run is now preallocated.
+
+The third row is a trade-off. A backup waits for about four disk operations in turn, each behind a slice of 29 ms on some spindle. That should not grow with its length, but only these small backups were timed.
+I chose the rate, since a rebuild takes hours. Smaller slices would shorten the waits, and cost a seek each.
+
+## Two nodes down
+
+`test/two-down --pair --spindles --workload archives --scale 2 --slow 4` ran on four cores, with the same stretched timers. A second after the rebuild began, the slowest backup took 3.3 s against 0.60 to 0.75, and the nodes used 9 s of CPU. The next night took 1.7 s.
+
+**A wrong guess:** that the cause was the huge pages that each waiting read takes. With the minute before a rebuild cut to 5 s, backups took 1.30 s if those were taken late, and 1.23 s if not, against 0.7.
+That change is the commit "Give upkeep's reads their huge pages only in their turn", and was taken back. I did not find out why the first run was so much slower.
+
+## What is left
+
+- A read is 2.9 MB on 12 nodes and 2.2 on 24, where few wanted shards are neighbours. Giving consecutive packs the same holders would join them, but would load the nodes unevenly at night. It was not built.
+- The idle time on 12 nodes is 6% with slowed spindles and 11% without. In the slowed trace most gaps were under 10 ms, so it may be the lab's own delay between requests.
+- On 24 nodes even the busiest spindle is idle for 17% of the time. A window of more than two stretches was not tried.
