@@ -87,3 +87,37 @@ func TestANodeThatIsElectedFarBehindPassesTheLeadOn(t *testing.T) {
 		}
 	})
 }
+
+// The bound on its backlog keeps such a leader from ever falling far behind.
+func TestALeaderThatHoldsTheSiteUpPassesTheLeadOn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, costs := startWithSlowAppliers(t)
+		a, b, _ := roles(s)
+		costs[a].Store(int64(10 * time.Millisecond))
+		defer costs[a].Store(0)
+		began := time.Now()
+		keepBusy(s, s.Nodes[b], 4*consensus.MaxBacklog, func() {})
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("the others took %v for a second's work", took)
+		}
+	})
+}
+
+func TestASiteThatIsSlowAsAWholeKeepsItsLeader(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, costs := startWithSlowAppliers(t)
+		_, b, _ := roles(s)
+		for i := range costs {
+			costs[i].Store(int64(2500 * time.Microsecond))
+		}
+		n := s.Nodes[b]
+		term := n.Group.LastTerm()
+		for range 3 * consensus.MaxBacklog {
+			n.Go(func(life context.Context) { _, _ = toil(nil).Propose(life, n.Group, &rpc.Empty{}) })
+		}
+		keepBusy(s, n, 4*consensus.MaxBacklog, func() {})
+		if now := n.Group.LastTerm(); now != term {
+			t.Errorf("there were %d elections", now-term)
+		}
+	})
+}

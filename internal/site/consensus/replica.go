@@ -23,7 +23,7 @@ const (
 	// leaderSilence is when a node that has not stood for election counts as having no leader.
 	leaderSilence = 2 * electionTicks * tick
 
-	// maxLag is how long after the others a node may sync an entry and stay ready.
+	// maxLag is how long after the others a node may sync an entry and stay ready, or apply one and hold them up as their leader.
 	maxLag = 2 * time.Second
 
 	// logBytes is to bytes what Config.LogEntries is to entries.
@@ -214,6 +214,7 @@ func (r *replica) updateRole() {
 }
 
 func (r *replica) keepTime() {
+	var applying pace
 	for beat := 0; ; beat++ {
 		pause, woke := r.g.activity.pause(tick, idleBeat)
 		if !wait.Nap(r.ctx, pause, woke) {
@@ -239,12 +240,13 @@ func (r *replica) keepTime() {
 			r.updateRole()
 			behind, backlogged = r.diskLags(), r.backlogged()
 		})
+		applying.check(r.g.Applied(), r.g.furthestVoter())
 		switch {
 		case r.lead.Load() != r.id:
 		case behind || r.g.Impaired(r.g.Self()) != "":
 			r.g.stepAside(r, 0)
-		case backlogged: // It may have been elected far behind, and the site need not wait for it.
-			r.g.stepAside(r, r.g.Applied()+2*maxBacklog)
+		case backlogged && applying.behind: // The site waits for this node's applier, and need not.
+			r.g.stepAside(r, max(applying.goal, r.g.Applied()+1))
 		}
 	}
 }
@@ -256,7 +258,7 @@ func (r *replica) diskLags() bool { return r.pace.behind || r.g.cfg.Stalled() !=
 // only the first falls behind what is committed. It stops being ready, so that
 // hosts and the other nodes go around it.
 type pace struct {
-	goal   Position // was committed at set
+	goal   Position // was reached by others at set
 	set    time.Time
 	behind bool
 }

@@ -47,6 +47,19 @@ func (r *replica) nextRound() {
 // backlogged reports whether this node's applier is over maxBacklog behind its log.
 func (r *replica) backlogged() bool { return r.appended > r.raft.BasicStatus().Applied+maxBacklog }
 
+// furthestVoter returns the last entry that any voter is known to have applied.
+func (g *Group) furthestVoter() (furthest Position) {
+	for _, m := range g.membership().Members {
+		if !m.Voter {
+			continue
+		}
+		if applied, answers := g.Progress(m); answers {
+			furthest = max(furthest, applied)
+		}
+	}
+	return furthest
+}
+
 // needless reports whether m is a heartbeat that only confirms a read, for a node whose answer would not count.
 func (r *replica) needless(m *pb.Message) bool {
 	if m.GetType() != pb.MsgHeartbeat || r.ticked {
