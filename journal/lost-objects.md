@@ -11,8 +11,9 @@ Only the last option was built.
 | Delete the object unasked | The same, and a backup program would take the gap for its own doing. |
 | A seal does without the removed versions that no site can supply | Chosen. Only a client removes a version, and locks hold. The price is that the bucket waits for somebody to act. |
 
-"No site" is asked, not inferred. The catalog can't tell: a seal that only this site had is lost there, while an older one elsewhere may have the object. So the sealer asks every member for the chunks by name, and stores what comes. A member that does not answer, or a node or disk that is away here, keeps the version.
-A member whose own disks are away may answer that it lacks the chunks. That can cost the rewind of a version which a client has removed.
+"No site" is asked, not inferred. The catalog can't tell: a seal that only this site had is lost there, while an older one elsewhere may have the object. So the sealer asks every member for the chunks by name, and stores what comes. A member that does not answer, or a node or disk that is away at any site, keeps the version.
+At first a member whose own disks were away just said that it lacked the chunks, which seemed to risk only a rewind. But `accept-loss` came to rest on the same answer, and a model that wrote none of the code had it drop a confirmed object that the other site still had.
+A member now says when it is unsure. It still sends what it has, since an error would keep that from the repair of damaged snapshots.
 
 The versions that clients can still see go into a row of the site's state. `status` and `check` read it, also for an object that was lost before its first seal, and a full journal takes the writes that remove them.
 A seal that no site lists is made again without a new write. Otherwise the loss would be named only at the next write, and the writes in that seal would wait for it.

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -182,6 +183,55 @@ func TestAnAcceptedLossOfKeysKeepsWhatAnotherSiteHas(t *testing.T) {
 			s.await("new", string(noise(3, 100)))
 			s.has("old", noise(1, 100))
 			s.isWhole()
+		}
+	})
+}
+
+// remount restarts the site with a folder of each node renamed.
+func (s site) remount(from, to string) {
+	s.Kill(0, 1, 2)
+	for i := range s.Nodes {
+		disk := s.CopyDisk(i)
+		s.must(errors.Join(disk.Rename(from, to), vfsutil.SyncDir(disk, "/")))
+		s.SetDisk(i, disk)
+	}
+	s.Restart(0, 1, 2)
+}
+
+func TestNoLossOfKeysIsAcceptedWhileAnotherSiteHasThemOnDisksThatAreAway(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, _ := start(t, 2, bucket.Settings{})
+		b := a.other(1)
+		a.put("ballast", noise(1, 1<<20))
+		b.await("ballast", string(noise(1, 1<<20)))
+		time.Sleep(time.Minute)
+		for _, n := range b.Nodes { // The emptier disk takes what comes next.
+			a.must(errors.Join(vfsutil.MakeDir(n.FS, "/second"), b.Parts(n).Store.Keeper.Shards.Registry.AddDisk("/second")))
+		}
+		a.put("key", noise(2, 100))
+		b.await("key", string(noise(2, 100)))
+		time.Sleep(time.Minute)
+		b.remount("/second", "/away")
+
+		top, err := a.Lead().Store.Lenient.Nodes().Get(t.Context(), []chunk.Name{a.head().State.Root})
+		a.must(err)
+		a.lose(top[0])
+		a.Restart(0, 1, 2) // They have the tree in memory.
+		a.Settle()
+		for range 10 {
+			time.Sleep(3 * time.Second)
+			var before, after int64
+			if before, after, err = a.Follower().Buckets.AcceptLoss(t.Context(), id); err == nil {
+				t.Fatalf("the bucket went from %d objects to %d", before, after)
+			}
+		}
+		if !strings.Contains(err.Error(), "site b") || !strings.Contains(err.Error(), "away") {
+			t.Errorf("the refusal does not say why: %v", err)
+		}
+		b.remount("/away", "/second")
+		time.Sleep(2 * time.Minute)
+		for _, s := range []site{a, b} {
+			s.has("key", noise(2, 100))
 		}
 	})
 }

@@ -24,14 +24,26 @@ const (
 )
 
 // remainsReply has as its bulk the blocks of those of the chunks that the site has.
-type remainsReply struct{ rpc.Bulk }
+type remainsReply struct {
+	rpc.Bulk
+	// Unsure says that a node or disk that is away may have the others.
+	Unsure bool `cbor:",omitzero"`
+}
 
 func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*remainsReply, error) {
 	if len(*names) > elsewhere.NamesAtOnce {
 		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", elsewhere.NamesAtOnce)
 	}
 	encoded, err := r.Store.Lenient.GetBlocks(ctx, *names)
-	return &remainsReply{rpc.Bulk{Parts: encoded}}, err
+	if err != nil {
+		return nil, err
+	}
+	lacking := len(*names)
+	for _, part := range encoded {
+		count, _, _ := block.Measure(part) // The caller refuses a damaged one.
+		lacking -= count
+	}
+	return &remainsReply{Bulk: rpc.Bulk{Parts: encoded}, Unsure: lacking > 0 && !r.Store.Health.AllPresent(ctx)}, nil
 }
 
 // withinCaps runs a fetch of about that many bytes from a site, once the caps allow.
@@ -58,8 +70,9 @@ func (d *director) speedOf(site string) int {
 	return int(schedule.Tighter(d.queue.Link(site).Stats().Speed, siteCap(*d.limits.Load(), d.site)))
 }
 
-// fetchNamed returns the encoded blocks of those of the chunks that a site has. It asks for about a second's worth at a time.
-func (d *director) fetchNamed(ctx context.Context, site string, turn int, names []chunk.Name) (encoded [][]byte, err error) {
+// fetchNamed returns the encoded blocks of those of the chunks that a site has, and whether it is unsure of the others.
+// It asks for about a second's worth at a time.
+func (d *director) fetchNamed(ctx context.Context, site string, turn int, names []chunk.Name) (encoded [][]byte, unsure bool, err error) {
 	p, err := d.Peers.named(site)
 	for each := usualChunk; err == nil && len(names) > 0; {
 		asked := names[:min(len(names), elsewhere.NamesAtOnce, max(d.speedOf(site)/each, 1))]
@@ -76,10 +89,11 @@ func (d *director) fetchNamed(ctx context.Context, site string, turn int, names 
 				return moved, cmp.Or(err, rpc.Errorf(rpc.Invalid, "site %s sent more than it was asked for", site))
 			}
 			encoded, each = append(encoded, reply.Bytes()), max(moved/len(asked), each/2, 1)
+			unsure = unsure || reply.Unsure
 			return moved, nil
 		})
 	}
-	return encoded, err
+	return encoded, unsure, err
 }
 
 // chunksFor is fetchNamed for any node of this site.
@@ -91,9 +105,9 @@ func (r *Replicator) chunksFor(ctx context.Context, o *elsewhere.ChunksOrder) (*
 	if p := d.Peers.get(o.Site); p == nil || !p.Reachable() {
 		return &elsewhere.ChunksResult{Failure: errNoHolder.Error()}, nil
 	}
-	encoded, err := d.fetchNamed(ctx, o.Site, o.Turn, o.Names)
+	encoded, unsure, err := d.fetchNamed(ctx, o.Site, o.Turn, o.Names)
 	if err != nil {
 		return &elsewhere.ChunksResult{Failure: err.Error()}, ctx.Err()
 	}
-	return &elsewhere.ChunksResult{Bulk: rpc.Bulk{Parts: encoded}}, nil
+	return &elsewhere.ChunksResult{Bulk: rpc.Bulk{Parts: encoded}, Unsure: unsure}, nil
 }

@@ -111,7 +111,7 @@ func (d *director) completeFromRemains(root chunk.Name, sites []string, turn int
 
 // fetchRemains stores those of the chunks that a site has and this one lacks, and returns the others.
 func (d *director) fetchRemains(site string, turn int, names []chunk.Name) (rest []chunk.Name, err error) {
-	encoded, err := d.fetchNamed(d.ctx, site, turn, names)
+	encoded, _, err := d.fetchNamed(d.ctx, site, turn, names)
 	if err != nil {
 		return names, err
 	}

@@ -42,7 +42,7 @@ func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 	return err
 }
 
-// Recover stores those of the chunks that another member has, and returns the rest once every member has said that it lacks them.
+// Recover stores those of the chunks that another member has, and returns the rest once every member has looked for them on all its disks.
 func (r *Replicator) Recover(ctx context.Context, names []chunk.Name) (lost map[chunk.Name]bool, _ error) {
 	var others []string
 	r.Group.Look(func(state kv.Reader) { others = r.Catalog.Mesh.MemberNames(state) })
@@ -63,6 +63,9 @@ func (r *Replicator) Recover(ctx context.Context, names []chunk.Name) (lost map[
 		if len(lost) > 0 && !slices.Contains(from.Answering(), site) {
 			return nil, rpc.Errorf(rpc.Unavailable, "this site has lost data, and site %s can't be asked for it", site)
 		}
+	}
+	if unsure := from.Unsure(); len(lost) > 0 && len(unsure) > 0 {
+		return nil, rpc.Errorf(rpc.Unavailable, "this site has lost data, and a node or disk that is away at site %s may have it", unsure[0])
 	}
 	return lost, nil
 }

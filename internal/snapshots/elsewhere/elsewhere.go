@@ -37,6 +37,8 @@ type ChunksOrder struct {
 type ChunksResult struct {
 	rpc.Bulk
 	Failure string
+	// Unsure says that a node or disk that is away there may have the others.
+	Unsure bool `cbor:",omitzero"`
 }
 
 // Nodes is a source of manifest nodes that reads those that are not here from other
@@ -48,9 +50,9 @@ type Nodes struct {
 	log    *slog.Logger
 
 	mu sync.Mutex
-	// sites are those that have not failed.
-	sites []string
-	moved uint64
+	// sites are those that have not failed, and unsure those that may have more than they sent.
+	sites, unsure []string
+	moved         uint64
 }
 
 // NodesWith returns the nodes that are here, at the site of group, and those of some other sites. It works at any node.
@@ -70,6 +72,13 @@ func (m *Nodes) Answering() []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.sites)
+}
+
+// Unsure returns the sites that lacked chunks while a node or disk of theirs was away.
+func (m *Nodes) Unsure() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.unsure)
 }
 
 // Get implements chunk.Source.
@@ -135,6 +144,9 @@ func (m *Nodes) ask(ctx context.Context, site string, names []chunk.Name, came c
 			for _, c := range b.Chunks {
 				came[c.Name] = c.Data
 			}
+		}
+		if result.Unsure && !slices.Contains(m.unsure, site) {
+			m.unsure = append(m.unsure, site)
 		}
 		m.moved += uint64(len(result.Bytes()))
 		return nil
