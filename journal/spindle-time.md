@@ -62,3 +62,4 @@ That change is the commit "Give upkeep's reads their huge pages only in their tu
 - A read is 2.9 MB on 12 nodes and 2.2 on 24, where few wanted shards are neighbours. Giving consecutive packs the same holders would join them, but would load the nodes unevenly at night. It was not built.
 - The idle time on 12 nodes is 6% with slowed spindles and 11% without. In the slowed trace most gaps were under 10 ms, so it may be the lab's own delay between requests.
 - On 24 nodes even the busiest spindle is idle for 17% of the time. A window of more than two stretches was not tried.
+- With `--replace --fill 2048 --slow 3`, the rate rose from 50 to 67 MB/s. But both builds read 13 or 14 bytes for each that was lost, where 8 would do. I did not trace that.

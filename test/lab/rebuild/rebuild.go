@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/night"
 	"github.com/meshvault/meshvault/test/lab/spindle"
@@ -135,11 +134,15 @@ func (r *run) meter() func() (all spindle.Work, each []spindle.Work) {
 
 // sample notes, until ctx ends, for what share of each second the mean one of that many spindles works. Slow stretches the seconds.
 func (r *run) sample(ctx context.Context, spindles int) (loads []float64) {
-	for work := r.meter(); wait.Sleep(ctx, time.Duration(r.Slow)*time.Second); work = r.meter() {
-		all, _ := work()
-		loads = append(loads, all.Time().Seconds()/float64(spindles))
+	for work := r.meter(); ; work = r.meter() {
+		select {
+		case <-ctx.Done():
+			return loads
+		case <-time.After(time.Duration(r.Slow) * time.Second):
+			all, _ := work()
+			loads = append(loads, all.Time().Seconds()/float64(spindles))
+		}
 	}
-	return loads
 }
 
 func (r *run) pace(on bool) {
