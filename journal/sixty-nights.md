@@ -74,3 +74,15 @@ It fails if the host rereads, or if the commit, the detector or the receiver wal
 | Which clock does the counting test use? | A virtual one | It hangs, since a host's uploader waits while it holds a mutex |
 | | **The real one, and the least of three counts** | A busy machine adds calls, and removes none |
 | Where are the hosts? | On tmpfs, as in all runs above | Since c806e23a a host there reads every file each night, so the hosts' CPU was 8 s against 2.4 for 81cd221. I noticed late. The seconds above include that, and the manual now puts hosts on a disk |
+
+## What such a run leaves out
+
+It has the history of sixty nights, but the age of some minutes:
+
+- The trash lasts one second, so each day frees what expired the day before.
+- The [floor](../docs/retention.md#the-floor) goes by real time, so it adds only each job's first snapshot. After sixty real nights it would keep about five more. The run therefore stands for a policy that keeps what you name and one old snapshot.
+- No scrub or test restore falls due, and the index gets no quiet day in which to merge.
+- An idle site copies up to 256 MiB to remove even a little garbage. In so small a store, that is most of a day's work.
+- Nodes keep running, and their memory holds all manifests of so small a store. A large site would read those from flash.
+
+`TestWorkFollowsTheChange` covers cold nodes, without a clock. It counts the reads, index lookups and calls for one small change, and fails if they grow with a job's files, bytes or history.
