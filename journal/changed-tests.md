@@ -155,3 +155,16 @@ No test of `collect` has the 16,384 packs that fill a page of tallies. The packa
 
 That reader changed one check, which has had no other. The drill's `failed` took any finding of a dataset for the planted failure. In seed 3 a full site refused the dataset's other job, which was rightly shown, and rightly ended by that job's success.
 The checker objected, although the planted failure came only later. A report now proves nothing of the planted failure while such a backup's job has yet to succeed at that site.
+
+## The three checks that were left weaker
+
+| Check | Now |
+|---|---|
+| A second snapshot under `lose-flash` | It was excused until the site had healed. The backup must now have been under way when the nodes died, in a mesh with another site to bring the first record back. |
+| Copies of the state | A node of an emptied site may have only one. The bound on that one's size stays loose, since the state's own size can't be seen from outside. |
+| `TestVersionOneIsRefusedAndRefuses` | A caller that offers only HTTP/2 must fail its handshake. By its code, release 0.1 takes that for a node that is down. |
+
+The simulation's `late-reliance` had come to hold nothing up, since the file that it named was merged into another. It finds its mutation again.
+
+**Open:** 2 of the first 14 seeds of the new `--world bucket-loss` fail. In seed 3, a site that lacks two of its three disks makes a restore point of a seal that it already lists, and whose chunk has no spare by then. Points pass no gate, and add no data. Either the log must refuse them, or the invariant must excuse them.
+None of those seeds noticed when the check for absent disks was taken out of `accept-loss`, so that world is no proof of it.

@@ -36,7 +36,7 @@ One machine vanished in night 28, at 2.69 billion chunks. That was not planned, 
 | What happened | Cause | Now |
 |---|---|---|
 | No backup was confirmed for minutes | Repair of tiny packs made 5,000 to 12,000 entries a second, where real ones would make a few hundred | The miniature repairs at a real pace |
-| The leader's applier fell 450,000 entries behind, and it kept the lead | A proposer waits only for its own node | A leader starts no round while 1,024 entries are unapplied, and hands over to a voter that is well ahead. On virtual time, one at half speed fell 4,130 behind, and now under 1,424 |
+| The leader's applier fell 450,000 entries behind, and it kept the lead | A proposer waits only for its own node | A leader starts no round while 1,024 entries are unapplied, and hands over to a voter that is two seconds ahead. At first that was 2,048 entries, which the bound kept a slow leader from reaching: a second's work took 18 s, and now under 5. On virtual time, one at half speed fell 4,130 behind, and now under 1,424 |
 | After a kill, the site waited 90 s for that node | It had the best log | Open, for a follower |
 | One entry deleted about a million rows | It cleared all of the lost node's garbage | 1,024 at a time. My first version then cleared only 925 a second |
 | Inventories took 90 to 150 s, and four minutes on the node that lagged | One core decoded the whole table | All cores: 20 to 50 s |

@@ -139,6 +139,13 @@ func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
 	}
 	_ = resp.Body.Close()
 
+	// Its sites offered only HTTP/2, and take a failed handshake for a node that is down.
+	oldSite := mesh.Node("b", "b-2").ClientTLS("a", nil)
+	oldSite.NextProtos = []string{"h2"}
+	if _, err := tls.Dial("tcp", server.Addr, oldSite); err == nil || !strings.Contains(err.Error(), "no application protocol") {
+		t.Errorf("an old site's handshake gave %v", err)
+	}
+
 	oldNode := httptest.NewUnstartedServer(http.NotFoundHandler())
 	oldNode.TLS = server.Creds.ServerTLS()
 	certificate, err := oldNode.TLS.GetCertificate(nil)

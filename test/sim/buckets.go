@@ -23,6 +23,13 @@ func buckets(d dice, p *Plan) {
 	p.Disturbances = append(d.some(30, "crash", "freeze", "lag", "revoke-pins", "starve", "cut-site", "cut-node", "late-messages", "flaky-network"), "overtake")
 }
 
+// bucketLoss has operators run `bucket accept-loss` while nodes, disks and sites are only away.
+func bucketLoss(d dice, p *Plan) {
+	buckets(d, p)
+	p.Sites, p.Disks, p.AcceptLoss = pick(d, 1, 2), pick(d, 0, 2), true
+	p.Faults = append(d.some(25, "kill", "rot", "empty-disk", "cut"), "absent-disks")
+}
+
 // Dial is part of drill.Simulator.
 func (h *hardware) Dial(ctx context.Context, kind, address string) (net.Conn, error) {
 	if kind == "unix" {

@@ -71,6 +71,8 @@ type Plan struct {
 	// LinkMbit is the rate of every link, or zero for the standard mesh's.
 	LinkMbit float64
 	SyncTime time.Duration
+	// LongRepairs is point.LongRepairs.
+	LongRepairs bool
 	drill.Mix
 }
 
@@ -121,6 +123,7 @@ func (p Plan) possibleFaults() (names []string) {
 func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	p := choose(seed, o)
 	point.Plant(o.Planted)
+	point.LongRepairs = p.LongRepairs
 	fmt.Fprintln(log, "seed", seed, p)
 	topology := links.Standard(p.Sites).With(func(_, _ int, s *links.Shape) { s.Mbit = cmp.Or(p.LinkMbit, s.Mbit) })
 	w, lab, err := newWorld(topology, log)

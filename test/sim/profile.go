@@ -30,6 +30,8 @@ func profiles() []profile {
 		{"transfers", 2, transfers},
 		{"damage", 2, damage},
 		{"buckets", 0, buckets}, // Only --world chooses it, so that the other seeds keep their worlds.
+		{"bucket-loss", 0, bucketLoss},
+		{"two-down", 0, twoDown},
 		{"archives", 0, archives},
 		{"queue", 0, queue},
 		{"grey", 0, grey},
@@ -95,7 +97,7 @@ func everything(d dice, p *Plan) {
 	p.Slowness = pick(d, 1, 2, 4) + p.Sites*p.Nodes/3 // so that a large mesh costs not much more
 	// Without forget and gc nothing is ever freed.
 	p.Operations = slices.Concat(d.some(80, drill.Operations()...), d.some(30, drill.OptInOperations()...), []string{"forget", "gc"})
-	p.Faults = d.some(pick(d, 10, 20, 35), p.possibleFaults()...)
+	p.Faults = d.some(pick(d, 10, 20, 35), slices.DeleteFunc(p.possibleFaults(), func(name string) bool { return name == drill.KillSpares })...)
 	// A disturbance excuses failed requests, so some runs have none.
 	p.Disturbances = d.some(pick(d, 0, 20, 20, 50), namesOf(new(hardware).commonDisturbances())...)
 }
@@ -186,6 +188,15 @@ func parity(d dice, p *Plan) {
 	storage(d, p)
 	p.Nodes, p.Slowness = pick(d, 7, 7, 8, 9), 4
 	p.Faults = append(p.Faults, d.some(60, "kill-two", "drain", "add")...)
+}
+
+// twoDown has a small site lose two nodes, so that its hosts try the other site first, which may be behind or cut off.
+func twoDown(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Nodes, p.Hosts, p.Slowness, p.Focus = pick(d, 5, 5, 6), 2, 4, []string{"front", "repair"}
+	p.Roaming, p.LongRepairs = true, true
+	p.Operations = append(d.some(50, "forget", "gc", "latest"), "restore")
+	p.Faults, p.Disturbances = append(d.some(50, "cut"), drill.KillSpares), d.some(30, "lag", "late-messages")
 }
 
 // expiry has snapshots forgotten, released and wanted back at sites that are apart or rolled back.

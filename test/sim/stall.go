@@ -137,7 +137,7 @@ func (h *hardware) keepPending(ctx context.Context, _ int) {
 func (h *hardware) lateReliance(ctx context.Context, site int) {
 	until := time.Now().Add(aWhile() + 10*time.Second)
 	defer h.lay(site, func(_ *program, at *tally) {
-		if strings.HasSuffix(at.File, "/reliance.go") && at.Effect == "Propose" {
+		if strings.HasSuffix(at.File, "/lacking.go") && at.Effect == "Propose" {
 			time.Sleep(time.Until(until))
 		}
 	})()

@@ -122,5 +122,6 @@ func (j *judge) checkCollections(quiet *Event) {
 func (j *judge) checkUsage() {
 	for _, e := range j.byKind[Usage] {
 		j.expect(Expires, e.Bytes <= e.Limit, e, "%s keeps %d bytes of shards with every snapshot expired (limit %d)", e.Site, e.Bytes, e.Limit)
+		j.expect(Expires, e.Files <= 1, e, "a node of %s keeps %d copies of the site's state", e.Site, e.Files)
 	}
 }

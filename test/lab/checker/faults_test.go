@@ -49,6 +49,7 @@ func TestAFaultExcusesOnlyWhatItExplains(t *testing.T) {
 		"three nodes down leave a restore undone": {"", amid(fault("b", NodesDown), Event{Kind: Restore, Site: "b", ID: "base", Exit: ExitUnreachable, Files: 3})},
 		"check takes three nodes down for damage": {Whole, amid(fault("a", NodesDown), Event{Kind: Check, Site: "a", Exit: 1, Reported: true})},
 		"a site with a majority takes no backup":  {Available, amid(fault("a", NodesDown), Event{Kind: Backup, Site: "a", Host: "h", Dataset: "d", Exit: ExitUnreachable})},
+		"a node keeps an old copy of the state":   {Expires, after(fault("a", SiteDown), Event{Kind: Usage, Site: "a", Files: 2})},
 		"a host stays with a site that dies": {Available, func(s *story) {
 			amid(fault("a", SiteDown), lostBackup)(s)
 			s.at("fault").Struck = s.Events[len(s.Events)-1].Start + 1
@@ -99,6 +100,33 @@ func TestOnlyARollbackIntoABackupExplainsItsSecondSnapshot(t *testing.T) {
 		s.add("", Event{Kind: Restore, Site: "a", ID: "twin", Digest: "tree-left", Files: 9})
 		if got := Judge(s.History).Violations; into != (len(got) == 0) {
 			t.Errorf("into the backup: %t, and %v", into, got)
+		}
+	}
+}
+
+func TestLostDataFoldersExplainASecondSnapshotOnlyOfABackupThatTheyStruck(t *testing.T) {
+	for name, c := range map[string]struct {
+		sites           []string
+		struck, excused bool
+	}{
+		"during the backup":  {[]string{"a", "b"}, true, true},
+		"just before it":     {[]string{"a", "b"}, false, false},
+		"with no other site": {[]string{"a"}, true, false},
+	} {
+		fault := Event{Kind: Fault, Site: "a", Effect: SiteDown, FlashLost: true, Start: 1, Struck: 2, End: 10}
+		if c.struck {
+			fault.Start, fault.Struck = 4, 5
+		}
+		first := Snapshot{ID: "first", Host: "h", Dataset: "d", Origin: "a"}
+		second := first
+		second.ID = "second"
+		got := Judge(History{Header{Sites: c.sites}, []Event{
+			fault,
+			{Kind: Backup, Site: "a", Host: "h", Dataset: "d", ID: second.ID, Start: 3, End: 9},
+			{Kind: List, Site: "a", Listed: []string{first.ID, second.ID}, Described: []Snapshot{first, second}, Start: 11, End: 12},
+		}}).Violations
+		if c.excused != (len(got) == 0) || len(got) > 0 && got[0].Promise != Once {
+			t.Errorf("%s: %v", name, got)
 		}
 	}
 }

@@ -153,7 +153,7 @@ type Event struct {
 	// Digest sums up the tree that was backed up or restored. No two backups
 	// have the same one.
 	Digest string `json:"digest,omitempty"`
-	// Files is the number of files that a restore wrote, even if it failed.
+	// Files is the number of files that a restore wrote, even if it failed, or the most copies of the state that Usage finds on a node.
 	Files  int      `json:"files,omitempty"`
 	Listed []string `json:"listed,omitempty"`
 	// Described holds those of Listed that no listing has described this way before.

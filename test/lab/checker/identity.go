@@ -67,7 +67,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 		return b == s.backup
 	case b.dataset() != s.dataset(), b.OverQuota:
 		return false
-	case f.mayHaveLost(s.Origin, s, b), f.wentBackInto(s.Origin, b, Forever):
+	case f.mayRepeat(b, s), f.wentBackInto(s.Origin, b, Forever):
 		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
@@ -78,8 +78,18 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 
 // mayHaveLost reports whether a site may have lost or freed a snapshot while a backup still waited for its reply.
 func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
-	return len(f.faults(site, b, SiteWiped)) > 0 || slices.ContainsFunc(f.faults(site, b, SiteDown), func(e *Event) bool { return e.FlashLost }) ||
-		f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
+	return len(f.faults(site, b, SiteWiped)) > 0 || f.outlastsTrash(b) && (len(s.begun(Forget, b.End)) > 0 || f.mayBeDisplaced(s, b.End))
+}
+
+// lostFlash reports whether a backup was under way at the moment at which a site lost its data folders.
+func (f *facts) lostFlash(site string, b *Event) bool {
+	return slices.ContainsFunc(f.faults(site, b, SiteDown), func(e *Event) bool { return e.FlashLost && b.Start <= cmp.Or(e.Struck, e.End) })
+}
+
+// mayRepeat reports whether a backup may have committed again at the site at which it had made s.
+// A commit that went with the data folders can only come back from another site.
+func (f *facts) mayRepeat(b *Event, s *snapshot) bool {
+	return f.mayHaveLost(s.Origin, s, b) || len(f.Sites) > 1 && f.lostFlash(s.Origin, b)
 }
 
 // wentBackInto reports whether a site was put back, by t, on disks that were copied during a backup.
@@ -112,7 +122,7 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice || j.wentBackInto(s.Origin, b, e.End) || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e,
+		j.expect(Once, !twice || j.wentBackInto(s.Origin, b, e.End) || j.mayRepeat(b, s) || j.mayRepeat(b, j.snapshots[twin]), e,
 			"backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}
@@ -150,8 +160,9 @@ func (f *facts) addLostParents(ancestors map[*snapshot]bool, s *snapshot) bool {
 	if len(f.faults(s.Origin, b, SiteWiped)) > 0 {
 		return false
 	}
+	lostFlash := f.lostFlash(s.Origin, b)
 	for _, o := range f.byHost[s.Host] {
-		if o == s || o.Dataset != s.Dataset || !f.mayHaveLost(s.Origin, o, b) || !f.mayPrecede(o, s) || f.fateAt(o, s.Origin, b.Start, b.Start) == expired {
+		if o == s || o.Dataset != s.Dataset || !lostFlash && !f.mayHaveLost(s.Origin, o, b) || !f.mayPrecede(o, s) || f.fateAt(o, s.Origin, b.Start, b.Start) == expired {
 			continue
 		}
 		more, complete := f.ancestors(o)

@@ -100,8 +100,23 @@ func (b *bucketLoad) actors() (actors []actor) {
 		chain := &s3load.Chain{Site: site}
 		add(400*time.Millisecond, func(ctx context.Context, rng *rand.Rand, _ string) error { return b.load.Extend(ctx, rng, chain) })
 		add(400*time.Millisecond, b.load.Follow)
+		if b.AcceptLoss {
+			add(time.Second, b.acceptLoss)
+		}
 	}
 	return actors
+}
+
+// acceptLoss demands that a site gives up no keys, since all that it can't read is only away.
+func (b *bucketLoad) acceptLoss(ctx context.Context, _ *rand.Rand, site string) error {
+	e := b.do(ctx, request{
+		Event: checker.Event{Kind: checker.Advice, Site: site, Target: "bucket accept-loss"},
+		args:  []string{"bucket", "accept-loss", "shared", "--host", "bucket-host"},
+	})
+	if e.OK() {
+		b.Simulator.Violate(checker.Kept, fmt.Sprintf("%s has given up keys that were only away (event %d)", site, e.Seq))
+	}
+	return nil
 }
 
 func (b *bucketLoad) check(ctx context.Context) {

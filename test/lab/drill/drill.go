@@ -64,6 +64,10 @@ type Mix struct {
 	Unaudited bool
 	// Bucket has every site write to one bucket too. It needs a Simulator.
 	Bucket bool
+	// AcceptLoss has operators keep trying to accept a loss of that bucket's keys. No fault may lose any.
+	AcceptLoss bool
+	// Roaming has every host's backup choose its own site.
+	Roaming bool
 }
 
 // trash is the trash period of a drill's own mesh: long enough to undelete in,

@@ -42,6 +42,9 @@ type Fault struct {
 	run func(*lane, context.Context) error
 }
 
+// KillSpares is "kill-two" at a site that may be so small that its packs are left without a spare.
+const KillSpares = "kill-spares"
+
 // Faults lists every kind of fault.
 func Faults() []Fault {
 	return []Fault{
@@ -77,6 +80,7 @@ func Faults() []Fault {
 		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},
 		{Name: "broken-disk", run: (*lane).brokenDisk, Simulated: true},
 		{Name: "kill-two", run: (*lane).killTwo, Nodes: 7, OptIn: true, alone: true},
+		{Name: KillSpares, run: (*lane).killTwo, Nodes: 5, Simulated: true, OptIn: true, alone: true},
 		{Name: "kill-three", run: (*lane).killThree, Nodes: 6, OptIn: true, alone: true},
 		{Name: "lose-packets", run: losing(mesh.SomePackets), Real: true, Lossy: true, OptIn: true},
 		{Name: "lose-large-packets", run: losing(mesh.LargePackets), Real: true, Lossy: true, OptIn: true},

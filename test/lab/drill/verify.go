@@ -133,8 +133,8 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 			s.eventually(ctx, func() bool {
 				each(buckets, func(r *repository) { r.forgetPoints(ctx, site.Name) })
 				waiting := s.gc(ctx, site.Name).WaitingFor
-				usage.Bytes = s.shardBytes(site)
-				return len(waiting) == 0 && usage.Bytes <= usage.Limit
+				usage.Bytes, usage.Files = s.shardBytes(site), s.stateCopies(site)
+				return len(waiting) == 0 && usage.Bytes <= usage.Limit && usage.Files <= 1
 			})
 			if ctx.Err() == nil {
 				s.history.End(&usage)
@@ -151,7 +151,7 @@ func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
 			excess -= f.Space
 		}
 		for _, f := range s.shardFiles(node) {
-			if filepath.Base(filepath.Dir(f.Path)) == "state" {
+			if f.isStateCopy() {
 				excess += f.Space
 			} else {
 				total += f.Space
@@ -160,4 +160,14 @@ func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
 		total += max(excess, 0)
 	}
 	return total
+}
+
+func (f File) isStateCopy() bool { return filepath.Base(filepath.Dir(f.Path)) == "state" }
+
+// stateCopies returns the most copies of the site's state that any node has.
+func (s *saboteur) stateCopies(site *mesh.Site) (most int) {
+	for _, node := range site.Nodes {
+		most = max(most, len(slices.DeleteFunc(s.shardFiles(node), func(f File) bool { return !f.isStateCopy() })))
+	}
+	return most
 }

@@ -192,7 +192,7 @@ func (w *workload) host(t *tree, site string) actor {
 		}
 		r := request{Event: checker.Event{Site: site}}
 		switch {
-		case w.sometimes(t.rng, "failover", 10):
+		case w.Roaming, w.sometimes(t.rng, "failover", 10):
 			r.Site = ""
 		case w.sometimes(t.rng, "wait", 15):
 			r.WaitAll, r.breakOff = true, 4*time.Second

@@ -111,7 +111,7 @@ func (w *Watcher) judgeListings(s *site, before *state) {
 			if len(s.holders[name]) == 0 {
 				w.Violate(checker.Whole, "%s lists snapshot %.16s without its chunk %.16s", s.name(), id, name)
 			} else if !slices.ContainsFunc(s.holders[name], spared) {
-				w.Violate(checker.Saved, "%s lists snapshot %.16s while its chunk %.16s has no spare: %v", s.name(), id, name, s.describe(name, began))
+				w.Violate(checker.Saved, "%s lists snapshot %.16s of %s while its chunk %.16s has no spare: %v", s.name(), id, e.Snapshot.Dataset, name, s.describe(name, began))
 			}
 		}
 	}

@@ -17,3 +17,6 @@ var (
 
 // AlwaysIdle keeps the nodes' heartbeats, probes and polling at their idle rates. What waits for a change still wakes at once.
 var AlwaysIdle bool
+
+// LongRepairs has a site take any repair for a long one, as a store of real size would.
+var LongRepairs bool
