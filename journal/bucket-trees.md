@@ -96,3 +96,23 @@ Two runs with 100,000 objects that had bytes did not end in the five minutes tha
 - A bucket's writes wait for a second or two as a long merge begins and ends.
 - Each clash that is not dismissed delays later merges by a tenth of a second, up to five minutes, so that restore points do not pile up.
 - A lock in a bucket can last up to 1% longer than a snapshot's.
+
+## What sites do
+
+These are the rules as they ended up, in the terms of [the format](../docs/formats/bucket.md).
+
+| When | A site |
+|---|---|
+| It lists a seal that covers its own | Switches to it. Of two with the same heads, the higher order wins, and then the higher ID. |
+| It lists one, and neither covers the other | Merges them and seals the result. If that drops or replaces an object of either, both become restore points. |
+| It has taken writes during that merge | Keeps its own state, seals those writes, and merges that seal with the result, looking only at their keys. After a clash, that seal becomes a restore point too. |
+| An operator accepts the loss of nodes of its tree | Fills each lost range from the unexpired seals and the newest restore point that has it, with the lives that its vector includes. This is no write. |
+| It lacks chunks of a tree that it would seal | Fetches them from the other members. If each lacks them too, it takes the versions that need them out of `removed`, and makes no seal while `versions` has one. |
+| No site lists its seal | Seals that state again. |
+| It lists a descendant of a seal | Does not fetch that seal. |
+| Its seal has no bucket and no removed version, and all restore points are freed | Expires that seal with no successor, once every member lists it and the other seals are freed. It then shows none. Positions in its log go on rising for that name. |
+| Every member lists a cover of a seal, and any two that list the seal share one | Expires it. It skips the trash. |
+| Its seal's tree is not the last restore point's, and that is an hour old | Makes a restore point. A trash period under an hour takes the hour's place. |
+| Every member lists a restore point | Takes out of `removed` the versions whose removal that point includes. This is no write, so the new seal has the same heads. |
+
+The last three fall to the site that made the seal, while it is a member. Another makes the restore point if that site has not done so within two hours.
