@@ -167,7 +167,7 @@ A script of those steps leaves the node out on both commits, and it joins on bot
 
 ### A record of 30 minutes
 
-Another model that wrote none of the code checked **9fa79a5d** on 2027-01-08, with an earlier tester's recorder and checker, which are not in the repository. It was one run, with seed 90217: four sites of four nodes, on shaped links and five shared cores.
+Another model that wrote none of the code checked **9fa79a5d** on 2027-01-08, with the recorder and checker of an earlier check, which are not in the repository. It was one run, with seed 90217: four sites of four nodes, on shaped links and five shared cores.
 **It found no new bug.** No restore gave wrong bytes, and no node crashed. The later changes to the product, from 2e570387 on, were not in this run.
 
 | What | Count |

@@ -59,7 +59,7 @@ That left the databases night at 8.2 s and the mixed one at 6.5 s. Unless a figu
 with the whole lab on 14 cores of a busy machine, where two runs differ by about 5% in processor time and by a second in the night's
 length. Profiles are from `perf record -g` over the measured night, kernel included.
 
-Seconds of the nodes' processor time before this round (044eaa8), at scale 0.4:
+Seconds of the nodes' processor time before these changes (044eaa8), at scale 0.4:
 
 | | Databases | Mixed | Incompressible |
 |---|---|---|---|
@@ -245,7 +245,7 @@ the same night took from 65 to 118 s of their processor time, and sent from 208 
   rotated logs that the host had gzipped. Headers, acknowledgements and names add 4.8%.
 - A software update reaches every site at once, so a site often wants only part of an offered segment. The sender then encodes that part again, and no third site can relay it. That was
   218 of 1,912 fetches, and 3% of the nodes' processor time.
-- On [separate machines](separate-machines.md) of two cores, a site that was saturated by uploads sent less during them after this round than before. The links' gateways had also moved
+- On [separate machines](separate-machines.md) of two cores, a site that was saturated by uploads sent less during them after these changes than before. The links' gateways had also moved
   to other machines, and the two causes were not told apart.
 - The small-files night is not bound by processors: its hosts have committed after 1.4 s.
 - In the databases night the largest items are the hosts' compression, at a sixth of all processor time, and expanding five times over: the upload, and the old version at each site.

@@ -13,7 +13,8 @@ import (
 // node would otherwise gather nearly all commits, and their manifests would push each other out of its cache.
 const mostChecks = 24
 
-// boundChecks is off, because the bound made no night shorter, and a small backup may wait behind large ones.
+// boundChecks applies mostChecks, which limits the memory that commits take on one node.
+// It is off, because the bound made no night shorter, and a small backup may wait behind large ones.
 // Turn it on if a slow node's commits take it past its memory. See journal/full-counts.md.
 const boundChecks = false
 

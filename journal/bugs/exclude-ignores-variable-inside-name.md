@@ -10,6 +10,6 @@
 
 **Cause:** `variable` in `internal/host/filter/interpret.go` finds `$NAME` only as a whole name, to spare `$RECYCLE.BIN`. `expandDollars`, which replaces any variable that is set, is applied only to the lines of a file.
 
-**Fix:** A variable that is set is replaced wherever it stands, in patterns and paths. `\$` keeps the sign. A tester then had `restore --delete --exclude 'Role$USER.class'` delete that file, so such a pattern matches its plain spelling too.
+**Fix:** A variable that is set is replaced wherever it stands, in patterns and paths. `\$` keeps the sign. A model that wrote none of the code then had `restore --delete --exclude 'Role$USER.class'` delete that file, so such a pattern matches its plain spelling too.
 
 **Test:** `TestAVariableThatIsSetMayBePartOfAName`.
