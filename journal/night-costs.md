@@ -51,6 +51,8 @@ Each upload waited for a Raft entry of the usage book before it was offered or s
 
 ## What is left
 
+The rests, the million files and the long night were [traced later](last-snapshot.md).
+
 - **A gigabyte of a first backup**, half of it noise, costs six nodes 4.9 s: system calls 1.6, AES 0.85, copying 0.36 and hashing 0.32. I found nothing beyond [the known options](wire.md#what-is-left).
 - **A host with 300,000 files, 1% changed,** takes 1.5 s of CPU. Half is in system calls, and 30% is `statx` alone. Only a journal of changes would take much off that.
 - **A million files** take 0.53 s unchanged and 3.0 s with 1% changed, for only a seventh more of the host's CPU. So most of that backup is a wait, probably for the site. I did not trace it.
