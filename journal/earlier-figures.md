@@ -84,7 +84,7 @@ With `--spindles shards --work /dev/shm`, so with memory as flash, the mixed nig
 | | Target | 0.1 | 0.2 | | Method |
 |---|---|---|---|---|---|
 | Work of the busiest spindle, over the links' bound | 1x | 3.4 to 3.7x | 0.41 to 0.43x | Met | Those runs. With `--cold-flash` it was 0.53x, in a night of 4.8 s |
-| A night on separate machines, over the same on fast disks | 1.2x | 5x ‡ | 1.01x † | Met | [Halvard at a thousandth](../docs/scale.md#halvard-at-a-thousandth), whose capped disks are milder than the lab's |
+| A night on separate machines, over the same on fast disks | 1.2x | 5x ‡ | 1.01x † | Met | [Halvard at a thousandth](earlier-scale.md#halvard-at-a-thousandth), whose capped disks are milder than the lab's |
 | The same with everything on the spindle | 2x | – | 1.2x † | Met, by an earlier build | [28 small machines](spindles.md#on-separate-machines) |
 | A cold restore, as a share of the site's sequential rate | 40% | 6 to 9% ‡ | Logs 41% and 42%, a database 47% and 35%, media 37% and 36%, sources 25% and 26% | **Mostly missed** | `--cold-flash --time-restores 4`: the largest host of each kind, at its origin and at another site, over six disks' 1,200 MB/s |
 | The same after 30 nights | 25% | – | Media 34% and 35%, a database 20% and 25%, hosts of 30 to 40 MB 5 to 8% † | **Partly missed** | [On eight cores](cold-reads.md). The origin now stores patches too, which [shortens the night and slows its restores](ingest.md#edited-chunks-are-not-compressed) |
@@ -99,7 +99,7 @@ With `--spindles shards --work /dev/shm`, so with memory as flash, the mixed nig
 | Nodes' CPU for the mixed night | Half | | 50% | Barely met | The nights above. CPU that is spent to save bytes was not counted apart |
 | The same for `databases-gzip`; `databases` | Half | | 58%; 64% | **Missed** | The same |
 | An idle node | 2% of a core | 10% † | 1.6% | Met | The mean of the 12 nodes of `meshvault up`, over 10 s |
-| A night in a store ten times as large, with an index larger than memory | 1.1x | 1.46x † | 1.10x and 1.15x † | **Just missed** | Nodes' CPU, [with tiny chunks](../docs/scale.md#growth-with-the-store) |
+| A night in a store ten times as large, with an index larger than memory | 1.1x | 1.46x † | 1.10x and 1.15x † | **Just missed** | Nodes' CPU, [with tiny chunks](earlier-scale.md#growth-with-the-store) |
 | A host's memory | 256 MB | 217 MB ‡ | 214 MB † | Met | The largest seen. Ten million files and a 100 GB stream were run only with 0.1 |
 | A node's memory | 2 GB plus its cache | 1.1 GB | 1.0 GB | Met | The largest in any unmarked run. With Halvard at a thousandth it was 1.9 GB |
 

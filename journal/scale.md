@@ -1,7 +1,7 @@
 # Full counts on one machine
 
 The question was whether anything grows faster than the job at 12,000 hosts, 50 million names and a million snapshots.
-The current results are in docs/scale.md, and [a later run](falling-behind.md) found more. The machine was overloaded throughout (load 35 to 160 on 32 cores), and the same
+The results are in [Earlier runs at scale](earlier-scale.md), and [a later run](falling-behind.md) found more. The machine was overloaded throughout (load 35 to 160 on 32 cores), and the same
 work varied by up to twice in CPU time, so the one comparison below ran both sides at once on the same cores.
 
 ## The driver

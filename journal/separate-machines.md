@@ -1,6 +1,6 @@
 # Separate machines
 
-The current results are in docs/scale.md, and come from [the run at full size](#at-full-size). The first run was smaller. Machines were scarce: three requests for a first handful were refused, and later ones were met
+The results are in [Earlier runs at scale](earlier-scale.md), and come from [the run at full size](#at-full-size). The first run was smaller. Machines were scarce: three requests for a first handful were refused, and later ones were met
 in part. I ended with 41 of 2 cores, of which 30 were there when the long run had to start.
 
 ## What to shrink
@@ -130,7 +130,7 @@ hosts' records, gave at most 394 and 606. Its rebuild was lost to the same slip 
 
 ## On slow, cold disks
 
-The thousandth was run again on the rewritten storage, with capped disks and memory as flash. docs/scale.md has the figures. The first night ran on f4dc554, and the nodes were then upgraded in place to a build shortly before 09bc044. The growth ran on 4f1700c.
+The thousandth was run again on the rewritten storage, with capped disks and memory as flash. [Earlier runs at scale](earlier-scale.md) has the figures. The first night ran on f4dc554, and the nodes were then upgraded in place to a build shortly before 09bc044. The growth ran on 4f1700c.
 
 - **Slow disks cost the night 2%**, and the hosts' commits 13%. The links set the time, and the busiest disk did about 12 operations a second.
 - The first 115 GB took 13 minutes to reach all sites, most of it without caps or delays. I did not find what held it to about 150 MB/s a site.

@@ -3,7 +3,7 @@
 ## The problem
 
 No large run had expired anything. The old `test/scale` gave each host a wholly new folder each night, and its packs held thousands of tiny chunks. So it had neither history nor a real pack table, and whatever grows with those stayed hidden.
-[The new one](../docs/dev/scale.md) plays incremental nights, and [Scale](../docs/scale.md#growth-with-the-store) has its figures. All runs here were made once, on eight cores of a machine with a load of 18 to 65. Trust the counts first, then CPU.
+[The new one](../docs/dev/scale.md) plays incremental nights, and [Earlier runs at scale](earlier-scale.md#growth-with-the-store) has its figures. All runs here were made once, on eight cores of a machine with a load of 18 to 65. Trust the counts first, then CPU.
 
 ## Choices
 
