@@ -2,7 +2,7 @@
 
 ## The question
 
-[One machine could not say](store-life.md#the-question-for-many-machines) whether collection, monitoring, commits and a restart meet their targets at 2.7 billion chunks. [Scale](../docs/scale.md#halvards-counts) has the result.
+[One machine could not say](store-life.md#the-question-for-many-machines) whether collection, monitoring, commits and a restart meet their targets at 2.7 billion chunks. [Earlier runs at scale](earlier-scale.md#the-first-run-at-halvards-counts) has the first result.
 This is how the run went. Each figure is from one run. Up to 64% of some machines' processor time was taken by their neighbours, and which machines changed by the minute. So trust CPU before seconds.
 
 ## The first try: eighty small machines
