@@ -46,7 +46,7 @@ The first version found 14 of 28. It missed `late-drop`, the first release's los
 
 A package's move also once left collection and the catalog without any marked lines, and nothing said so. CI now builds the mutations and hunts three of them.
 
-There are now 33 mutations, and 31 are found. The other two are explained below. These are general seeds, on two builds a few minutes apart:
+Of the first 33 mutations, 31 were found. The other two are explained below. These are general seeds, on two builds a few minutes apart:
 
 | Taken out | Finds | CPU seconds hunted | Per find |
 |---|---|---|---|
@@ -90,6 +90,22 @@ which was found once in 9,000 s because a fetch from another site heals it, and 
 
 The worlds were tuned while these mutations were known, so an unknown bug may well take longer. A rule that was tried afterwards, that a release must be vouched for by its log, was not found in 4,400 s of expiry worlds.
 The catalog's [model](cross-site-expiry.md) covers it. Many finds are broken invariants that another site would have healed, not losses that a client saw.
+
+### Rare finds need worlds of their own
+
+After the catalog was split, short runs missed five mutations. At the rates above, that can't tell a lost check from bad luck. Aimed runs found all five:
+
+| Taken out | World | Seeds that found it | CPU seconds |
+|---|---|---|---|
+| `revive-released` | `--world expiry` | 1 of 1, and 1 of 4 at d84055d7 | 6 |
+| `no-inheritance` | `--world membership --faults add-site` | 1 of 2, and 1 of 1 at d84055d7 | 13 |
+| `no-sync-first` | `--world expiry --faults roll-back` | 1 of 5, and 0 of 11 at d84055d7 | 44 |
+| `no-successor` | `successors` | 1 of 11, against 0 of 53 in `expiry` | 99 |
+| `shared-log` | `forks` | 3 of 3, against 0 of 52 in `leadership` with rollbacks | 40 |
+
+The last two worlds were made for this. Starving transfers did not show `no-successor` in 60 seeds, since a policy counts only on snapshots that every site lists. The site must lose the successor
+in a rollback, and then be slow to fetch it. For `shared-log`, deposing leaders at random found it in 1 of 58 seeds: the entries that they kept were mostly clock ticks, which write no record.
+`forks` cuts the leader off as it proposes an operator's record, and copies the disks at once.
 
 ## What it found
 

@@ -17,7 +17,8 @@ import (
 // allDisturbances lists the faults that may cost time, but never data.
 func (h *hardware) allDisturbances() []drill.Disturbance {
 	overtaken := drill.Disturbance{Name: "late-reliance", Effect: checker.Stalled, Run: atSite(h.lateReliance)}
-	return append(append(h.commonDisturbances(), h.greyDisturbances()...), overtaken)
+	behind := drill.Disturbance{Name: "late-rebuild", Effect: checker.Stalled, Lasting: true, Run: atSite(h.lateRebuild)}
+	return append(append(h.commonDisturbances(), h.greyDisturbances()...), overtaken, behind)
 }
 
 func (h *hardware) commonDisturbances() []drill.Disturbance {

@@ -34,6 +34,7 @@ type hardware struct {
 	// replaced holds when each folder was last emptied or swapped for another.
 	replaced map[string]time.Time
 	loadEnds time.Time
+	deposes  bool
 }
 
 // watch has every entry that a site applies judged.

@@ -68,6 +68,8 @@ type Plan struct {
 	Operations, Faults, Disturbances  []string
 	// Focus holds the activities whose steps the faults prefer.
 	Focus []string
+	// Deposes has each fault strike just after a leader was cut off with a record that it has not committed.
+	Deposes bool
 	// LinkMbit is the rate of every link, or zero for the standard mesh's.
 	LinkMbit float64
 	SyncTime time.Duration
@@ -135,7 +137,7 @@ func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	lab.Disks = p.Disks
 	lab.Racks = p.Racks
 	lab.Env = append(lab.Env, o.Env...)
-	h := &hardware{world: w, sniper: newSniper(w, p.Focus), loadEnds: w.began.Add(o.Duration)}
+	h := &hardware{world: w, sniper: newSniper(w, p.Focus), loadEnds: w.began.Add(o.Duration), deposes: p.Deposes}
 	h.watch()
 	all := h.allDisturbances()
 	for _, name := range p.Disturbances {

@@ -42,6 +42,8 @@ func profiles() []profile {
 		{"locks", 0, locks},
 		{"failures", 0, failures},
 		{"images", 0, images},
+		{"forks", 0, forks},
+		{"successors", 0, successors},
 	}
 }
 
@@ -170,6 +172,23 @@ func leadership(d dice, p *Plan) {
 	if d.IntN(4) == 0 { // A second site shows what the first has said and then lost.
 		p.Sites, p.Nodes, p.Slowness, p.Faults = 2, 3, 2, []string{"roll-back"}
 	}
+}
+
+// forks has sites rolled back to disks that hold a deposed leader's uncommitted records.
+func forks(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Hosts, p.Slowness, p.OldestCopy = 1, 1, 5*time.Second
+	p.Operations, p.Moves = []string{"forget", "undelete"}, []string{"waver", "forget"}
+	p.Faults, p.Deposes = []string{"roll-back"}, true
+}
+
+// successors has sites rolled back to before the snapshots that a policy has counted on, and slow to fetch those again.
+func successors(d dice, p *Plan) {
+	small(d, p, 2)
+	p.Hosts, p.Slowness, p.Disturbers, p.OldestCopy = 1, 1, 1, 15*time.Second
+	p.Trash, p.KeepLast, p.Focus = []time.Duration{0}, 1, []string{"replicate"}
+	p.Operations, p.Moves = []string{"policy"}, []string{"status"}
+	p.Faults, p.Disturbances = []string{"roll-back"}, []string{"late-rebuild"}
 }
 
 // storage has shards lost and nodes fail while repair is behind.

@@ -27,7 +27,7 @@ type Mutation struct {
 	Covered bool
 	// With names the mutations that are in force along with it.
 	With []string
-	// World, if set, is the only kind of world that can find it.
+	// World, if set, is the kind of world in which it is hunted. Others find it rarely or never.
 	World string
 	Edit  []overlay.Edit
 }
