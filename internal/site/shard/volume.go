@@ -146,10 +146,11 @@ func (vs *volumeSet) change(v *volume, d *disk, sync bool, f func(vfs.File) erro
 	v.changing.Lock()
 	vs.mu.Lock()
 	isNew := v.appending && v.Length == 0
+	hasFile := !isNew || v.Stamp != (fileStamp{}) // The first write may come in slices.
 	vs.mu.Unlock()
 	var file vfs.File
 	var err error
-	if !isNew {
+	if hasFile {
 		err = vs.compare(v, d)
 	}
 	if err == nil {
