@@ -62,4 +62,27 @@ That change is the commit "Give upkeep's reads their huge pages only in their tu
 - A read is 2.9 MB on 12 nodes and 2.2 on 24, where few wanted shards are neighbours. Giving consecutive packs the same holders would join them, but would load the nodes unevenly at night. It was not built.
 - The idle time on 12 nodes is 6% with slowed spindles and 11% without. In the slowed trace most gaps were under 10 ms, so it may be the lab's own delay between requests.
 - On 24 nodes even the busiest spindle is idle for 17% of the time. A window of more than two stretches was not tried.
-- With `--replace --fill 2048 --slow 3`, the rate rose from 50 to 67 MB/s. But both builds read 13 or 14 bytes for each that was lost, where 8 would do. I did not trace that.
+- With `--replace --fill 2048 --slow 3`, the rate rose from 50 to 67 MB/s. But both builds read 13 or 14 bytes for each that was lost, where 8 would do. The next section says why.
+
+## An independent check
+
+A model that wrote none of the code tested it, and logged each pack that repair read. The runs shared four cores of a busy machine.
+
+**A bug.** The node did not compare a new volume's stamp until its first write had ended. If the file was deleted between two slices, the next slice made it again, and the node acknowledged a shard that lacked its beginning. The stamp is now compared from the second slice on.
+
+**Why `--replace` reads too much.** One run read 11.4 bytes for each lost byte by the time the site was healthy. Up to the end of the run, repair did this:
+
+| | Packs | MB of packs |
+|---|---|---|
+| Rebuilt | 140 | 1,976 |
+| Tried in vain to rebuild | 47 | 675 |
+| Moved one shard for balance, mostly after the measurement | 109 | 1,482 |
+| Tried in vain to move | 17 | 268 |
+
+Repair began 0.4 s before the empty node counted as a worker. A pack's owner is its stretch modulo the number of workers, so nearly every pack changed hands when 11 became 12, while most of this small store was in flight. The failures that were sampled had lost the race to another node.
+The first plans also seem to have passed over the empty node, which then got its shards by moves. A move reads eight shards to copy one.
+Both costs should be bounded by the 2.8 GB in flight, but no larger run has shown that. Neither is fixed. Owners chosen by `bid` would change for only a twelfth of the packs.
+
+**Two nodes down is only partly traced.** With `--wait 61s`, the slowest backup took 2.85 and 2.83 s, against 0.85 to 1.41 with all nodes up. The nodes used 7.1 and 5.9 s of CPU against 1.1 to 1.5, and the spindles read 411 and 462 MB but wrote only 10 and 20.
+In the logged run no pack was without a spare or coded anew, so no commit waited for a repair. All ten nodes began within 1.1 s, each with a window of a whole stretch, and only 17 packs had ended four seconds later.
+So these backups meet the rebuild's opening burst, in which ten nodes share four cores. No profile was taken, and the run with a wait of 5 s was not repeated.
