@@ -53,15 +53,17 @@ Four of those megabytes are bodies. The guess was that the deeper tree cost the 
 
 ## Deleted buckets
 
-A deleted bucket used to keep its last seal and three rows for good, so a key could grow the catalog without bound. Only that seal's vector says that the objects were deleted. Only the last option was built.
+A deleted bucket keeps its last seal and three rows for good, so a key can grow the catalog by that much with each new name. Only that seal's vector says that the objects were deleted. The last two options were built.
 
 | Option | Verdict |
 |---|---|
 | Keep the vector in a smaller row | The same leak in another table. |
 | One vector for all of a host's deleted buckets | Numbers would have to be comparable across buckets, and a write that is stuck unsealed could then pass for deleted. |
 | Free the restore points with the bucket | A stolen key could then undo the floor. They stay, and `bucket list --deleted` finds them. |
-| The seal goes after the last restore point | Chosen. No policy expires that point, so for a bucket that ever had an object this takes a `forget` and then the trash period. |
+| The seal goes after the last restore point | Built in "Clear a deleted bucket away after its last restore point, and list those that have some", and taken out again. |
+| The seal stays as a tombstone | Chosen. It holds no data. |
 
-The price: a site that is later rolled back to before the deletion brings its old bucket back, and merges it into a new one of that name. The other sites have nothing left to tell that from lost writes, so they keep the data.
+The clearing lost because it traded a small leak for a wrong answer. A site that was later rolled back to before the deletion brought its old bucket back, and merged it into a new one of that name. The other sites had nothing left to tell that from lost writes.
+No wait makes it safe, since a copy of a site's disks may be of any age. It also needed a row of numbers for all dropped names, or a bucket that was made again would have reused them.
 
-A dropped row leaves its numbers in one row for all names. Otherwise a bucket that is made again in the same log would reuse numbers, and a site that still showed the old seal would take the new writes for deleted.
+`TestADeletedBucketIsFreedAndNoRollbackRevivesIt` plays that rollback on real nodes, and fails with the clearing. It also checks that both sites free the data once the restore points are forgotten.

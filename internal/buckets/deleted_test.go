@@ -1,65 +1,14 @@
 package buckets_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/buckets/journal"
-	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
-	"github.com/meshvault/meshvault/internal/s3/s3err"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// cleared reports whether the site has no row and no snapshot of any bucket.
-func (s site) cleared() (cleared bool) {
-	s.Lead().Group.Look(func(r kv.Reader) {
-		names, _ := s.Catalog.Buckets.Changed(r, 0)
-		counts := s.Catalog.Buckets.Counts(r)
-		cleared = len(names) == 0 && counts.Visible+counts.Trashed == 0
-		for range journal.Heads(r, "") {
-			cleared = false
-		}
-	})
-	return cleared
-}
-
-func TestADeletedBucketGoesAfterItsLastRestorePoint(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		a, b, _ := startTwo(t)
-		a.put("old", []byte("old"))
-		b.await("old", "old")
-		b.apply(bucket.Delete{Key: "old"})
-		b.apply(bucket.RemoveBucket{})
-		time.Sleep(20 * time.Second)
-		numbered := a.head().Numbered
-		if a.head().Seal.IsZero() || b.head().Seal.IsZero() {
-			t.Fatal("the last seal went before the restore points")
-		}
-		var points []record.ID
-		for _, p := range meshtest.Ask(a.Site, api.BucketPoints, api.BucketPointsRequest{Bucket: api.NamedBucket{Host: id.Owner, Name: id.Name}}).Points {
-			points = append(points, p.ID)
-		}
-		meshtest.Ask(a.Site, api.Forget, api.IDs{IDs: points})
-		a.Eventually("the end of the bucket", func() bool { return a.cleared() && b.cleared() })
-
-		a.must(a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}))
-		if now := a.head().Numbered; now <= numbered {
-			t.Errorf("the name had come to write %d, and begins again at %d", numbered, now)
-		}
-		a.put("new", []byte("new"))
-		b.await("new", "new")
-		if _, err := b.get(b.Follower(), "old"); !errors.Is(err, s3err.NoSuchKey) {
-			t.Errorf("reading what was deleted: %v", err)
-		}
-	})
-}
-
-func TestADeletedBucketWaitsForASiteThatIsCutOff(t *testing.T) {
+func TestABucketIsDeletedWhileASiteIsCutOff(t *testing.T) {
 	for name, writes := range map[string]bool{"idle": false, "writing": true} {
 		virtual.Run(t, name, func(t *testing.T) {
 			a, b, m := startTwo(t)
@@ -72,14 +21,14 @@ func TestADeletedBucketWaitsForASiteThatIsCutOff(t *testing.T) {
 			if m.Heal(); writes {
 				a.await("k", "b")
 			} else {
-				a.Eventually("the end of the bucket", func() bool { return a.cleared() && b.cleared() })
+				a.Eventually("the end of the bucket", func() bool { return !a.head().Exists && !b.head().Exists })
 			}
 		})
 	}
 }
 
-// The name comes back at every stage of the clearing, at either site.
-func TestABucketIsMadeAgainWhileItIsClearedAway(t *testing.T) {
+// The name comes back at every stage after the deletion, at either site.
+func TestABucketIsMadeAgainSoonAfterItsDeletion(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, _ := startTwo(t)
 		for i := range 24 {

@@ -12,7 +12,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -55,7 +54,6 @@ type commands struct {
 	expire  consensus.Command[[]catalog.Displacement, rpc.Empty]
 	point   consensus.Command[catalog.Point, rpc.Empty]
 	dismiss consensus.Command[[]record.ID, rpc.Empty]
-	clear   consensus.Command[bucket.ID, rpc.Empty]
 }
 
 func newCommands(c *catalog.Catalog) commands {
@@ -66,17 +64,11 @@ func newCommands(c *catalog.Catalog) commands {
 		}),
 		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *catalog.Point) error { return c.Buckets.CommitPoint(tx, *p) }),
 		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Lives.Unhold(tx, *points...) }),
-		clear: consensus.Change("bucket.clear", func(tx kv.Tx, id *bucket.ID) error {
-			if step := nextClearing(tx, c, *id); step != nil {
-				step(tx)
-			}
-			return nil
-		}),
 	}
 }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
-	return []consensus.AnyCommand{all.expire, all.point, all.dismiss, all.clear}
+	return []consensus.AnyCommand{all.expire, all.point, all.dismiss}
 }

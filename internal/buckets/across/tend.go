@@ -36,8 +36,6 @@ type tender struct {
 
 // chores are what a bucket needs now.
 type chores struct {
-	// clear says that the bucket is deleted, and that nextClearing has a step. No other chore is then set.
-	clear bool
 	adopt bool
 	// reseal says that no site lists the bucket's seal.
 	reseal bool
@@ -53,12 +51,6 @@ type chores struct {
 func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, err error) {
 	var c chores
 	t.Group.Look(func(r kv.Reader) { c, err = t.plan(r, id) })
-	if c.clear {
-		t.emptied.Delete(id)
-		t.rested.Delete(id)
-		_, err = t.commands.clear.Propose(ctx, t.Group, &id)
-		return pause, err
-	}
 	again = c.untilPoint
 	if rested, merged := t.rested.Load(id); c.adopt && merged && time.Now().Before(rested.(time.Time)) {
 		c.adopt, again = false, max(time.Until(rested.(time.Time)), pause) // The other chores can't wait for merges that may never end.
@@ -88,9 +80,6 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 	}
 	if err := t.Catalog.Mesh.MaySpeak(r); err != nil {
 		return c, err
-	}
-	if nextClearing(r, t.Catalog, id) != nil {
-		return chores{clear: true}, nil
 	}
 	v := look(r, t.Catalog, id)
 	c.adopt, c.reseal = v.ToAdopt() != nil, v.Head != nil && len(v.Head.Sites) == 0

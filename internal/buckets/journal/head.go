@@ -8,13 +8,13 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/pin"
 )
 
 // The pages of one bucket, and of all, take no more writes beyond these sizes in bytes. A small write has about 400.
 const maxSize, maxSiteSize = 16 << 20, 64 << 20
 
-// Head is a bucket's row. It outlasts the bucket for as long as the site shows the seal that says so.
+// Head is a bucket's row. It outlasts the bucket, whose later writes must follow its earlier ones.
+// The zero value is that of a bucket which this site has never had.
 type Head struct {
 	// Seal is the seal that the site shows, and State what it holds.
 	Seal  record.ID
@@ -79,48 +79,15 @@ func (h *Head) Totals() (objects, bytes int64) {
 // IsSealed reports whether the bucket has no pages.
 func (h *Head) IsSealed() bool { return h.SealedPage == h.LastPage }
 
-// Load returns a bucket's row. One that has none counts on from all the rows that were dropped, so no name uses a number twice.
+// Load returns a bucket's row.
 func Load(r kv.Reader, id bucket.ID) Head {
-	h, known := kv.Load[Head](r, bucketKey(heads, id))
-	if !known {
-		h, _ = kv.Load[Head](r, []byte(blankHead))
-	}
+	h, _ := kv.Load[Head](r, bucketKey(heads, id))
 	return h
-}
-
-// drop deletes a row that has nothing but its numbers.
-func (h *Head) drop(tx kv.Tx, id bucket.ID) {
-	blank, _ := kv.Load[Head](tx, []byte(blankHead))
-	page := max(blank.LastPage, h.LastPage)
-	kv.Store(tx, []byte(blankHead), &Head{Revision: max(blank.Revision, h.Revision) + 1, Numbered: max(blank.Numbered, h.Numbered), SealedPage: page, LastPage: page})
-	for _, table := range []string{heads, losses, arrivals} {
-		for key := range kv.Prefix(tx, bucketKey(table, id)) {
-			tx.Delete(key)
-		}
-	}
-}
-
-// IsDeleted reports whether the bucket's seal has all of its writes, and holds neither the bucket nor a removed version.
-func (h *Head) IsDeleted() bool {
-	return h.IsSealed() && !h.State.Exists() && h.State.Totals.Removed == 0
-}
-
-// DropSeal makes the site show no seal of a bucket that IsDeleted.
-func DropSeal(tx kv.Tx, id bucket.ID) {
-	was := Load(tx, id)
-	h := was
-	h.Seal, h.State = record.ID{}, tree.State{}
-	pin.Move(tx, was.Seal, h.Seal)
-	h.save(tx, id, &was)
 }
 
 // save stores h in the place of was.
 func (h *Head) save(tx kv.Tx, id bucket.ID, was *Head) {
-	if h.Seal.IsZero() && h.IsSealed() && h.Shown == nil {
-		h.drop(tx, id)
-	} else {
-		kv.Store(tx, bucketKey(heads, id), h)
-	}
+	kv.Store(tx, bucketKey(heads, id), h)
 	if grown := h.Backlog.Size - was.Backlog.Size; grown != 0 {
 		size, _ := kv.Load[int64](tx, []byte(siteSize))
 		kv.Store(tx, []byte(siteSize), size+grown)

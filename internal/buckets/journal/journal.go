@@ -34,8 +34,6 @@ const (
 	arrivals = "ba" // bucket, log, number -> the running time by which the site had that write
 	siteSize = "bs" // -> the bytes of all pages
 
-	blankHead = "bn" // -> the Head of any bucket that has no row
-
 	tickets     = "bt" // nonce -> nothing, for the last keptTickets
 	ticketSlots = "bq" // slot -> a nonce in that ring
 	ticketCount = "bc" // -> how many have been put in the ring

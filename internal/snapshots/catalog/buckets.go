@@ -191,48 +191,22 @@ func (bk *Buckets) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
 func (bk *Buckets) ExpireSeals(tx kv.Tx, spent []Displacement) {
 	var expiries []record.Expiry
 	for _, d := range spent {
-		if successor := load(tx, d.Successor); successor != nil && successor.visible() {
-			expiries = append(expiries, sealExpiries(tx, d.ID, d.Successor)...)
+		s, successor := load(tx, d.ID), load(tx, d.Successor)
+		if s == nil || !s.isSeal() || s.held() || locked(tx, s) || successor == nil || !successor.visible() {
+			continue
+		}
+		for _, l := range s.Lives {
+			if !l.expired() {
+				expiries = append(expiries, record.Expiry{Life: l.Born, Successor: d.Successor})
+			}
 		}
 	}
 	bk.lives.expire(tx, nil, expiries)
 }
 
-func sealExpiries(r kv.Reader, id, successor record.ID) (expiries []record.Expiry) {
-	s := load(r, id)
-	if s == nil || !s.isSeal() || s.held() || locked(r, s) {
-		return nil
-	}
-	for _, l := range s.Lives {
-		if !l.expired() {
-			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
-		}
-	}
-	return expiries
-}
-
 // HasPoints reports whether any restore point of a bucket has yet to be freed.
 func (bk *Buckets) HasPoints(r kv.Reader, name BucketName) bool {
 	return len(table.Take((selection{name.Host, record.PointsDataset(name.Bucket)}).prefix(table.DatasetIndex).All(r), 1)) > 0
-}
-
-// ForgetLastSeal puts the seal of a deleted bucket in the trash, unless it is held or locked.
-func (bk *Buckets) ForgetLastSeal(tx kv.Tx, id record.ID) {
-	bk.lives.expire(tx, nil, sealExpiries(tx, id, record.ID{}))
-}
-
-// KnowsBucket reports whether a bucket is among those that Changed yields.
-func (bk *Buckets) KnowsBucket(r kv.Reader, name BucketName) bool {
-	_, known := r.Get(name.key(table.Buckets))
-	return known
-}
-
-// DropBucket takes a bucket out of Changed. All of its seals and restore points must have been freed.
-func (bk *Buckets) DropBucket(tx kv.Tx, name BucketName) {
-	if row, known := kv.Load[bucketRow](tx, name.key(table.Buckets)); known {
-		tx.Delete(table.BucketChanges.Key().Number(row.Change))
-		tx.Delete(name.key(table.Buckets))
-	}
 }
 
 // Point asks for a restore point with the state of a seal.
