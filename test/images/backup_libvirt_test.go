@@ -15,7 +15,7 @@ import (
 )
 
 // libvirtdScript runs the system's libvirtd in namespaces that hide the host's own, with a user for QEMU.
-// $1 is a folder for its socket. QEMU ends with it.
+// $1 is a folder for its socket. It is restarted unless $1/down exists. QEMU ends with the script.
 const libvirtdScript = `
 mount -t proc proc /proc
 for dir in /run /var/lib /var/log /var/cache /etc/libvirt /sys/fs/cgroup; do mount -t tmpfs -o mode=755 none $dir; done
@@ -25,8 +25,7 @@ mount --bind /run/passwd /etc/passwd
 mount --bind /run/group /etc/group
 printf '%s\n' "unix_sock_dir=\"$1\"" 'auth_unix_rw="none"' >/etc/libvirt/libvirtd.conf
 printf '%s\n' 'stdio_handler="file"' 'security_driver="none"' 'cgroup_controllers=[]' 'namespaces=[]' 'remember_owner=0' 'max_core=0' >/etc/libvirt/qemu.conf
-libvirtd
-exit`
+while libvirtd || :; do while [ -d "$1/down" ]; do sleep 0.01; done; done`
 
 // domain is a vm that libvirt runs, with the disks vda and vdb.
 type domain struct {
@@ -140,14 +139,21 @@ dumpxml) $VIRSH "$@" | sed 's|</devices>|<channel><target name="org.qemu.guest_a
 domstate) if [ -d $dir/stalled ]; then echo 'paused (I/O error)'; else $VIRSH "$@"; fi ;;
 resume) rmdir $dir/stalled ;;
 domtime) [ ! -d $dir/frozen ] ;;
-domfsfreeze) mkdir $dir/frozen ;;
-domfsthaw) rm -rf $dir/frozen ;;
+domfsfreeze) mkdir $dir/frozen; touch $dir/froze ;;
+domfsthaw) $VIRSH list; rm -rf $dir/frozen ;;
 *) $VIRSH "$@" ;;
 esac
 if [ $2 = "$STOP_AFTER" ]; then
 	mkdir $dir/stopped
 	while [ -d $dir/stopped ]; do sleep 0.01; done
 fi`
+
+func (d *domain) playAgent() {
+	virsh, err := exec.LookPath("virsh")
+	d.must(err)
+	tool(d.T, "sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", virshScript, d.path("virsh")) // A file that this process has had open may be busy.
+	d.env = append(d.env, "VIRSH="+virsh, "PATH="+d.dir+":"+os.Getenv("PATH"))
+}
 
 func (d *domain) exists(name string) bool {
 	_, err := os.Stat(d.path(name))
@@ -171,10 +177,7 @@ func (d *domain) atBegin(do func(backup *os.Process)) error {
 
 func libvirtFaults(h *vmHost) {
 	d := h.newDomain("qcow2", "raw")
-	virsh, err := exec.LookPath("virsh")
-	h.must(err)
-	tool(h.T, "sh", "-c", `printf %s "$1" >"$2" && chmod +x "$2"`, "sh", virshScript, h.path("virsh")) // A file that this process has had open may be busy.
-	h.env = append(h.env, "VIRSH="+virsh, "PATH="+h.dir+":"+os.Getenv("PATH"))
+	d.playAgent()
 	d.virsh("start", "web")
 	d.night("no bitmap", 1)
 	night := func() {

@@ -48,6 +48,8 @@ func TestBackups(t *testing.T) {
 		"a full scratch disk spares the guest": fullScratch,
 		"nights under libvirt":                 libvirtNights,
 		"faults under libvirt":                 libvirtFaults,
+		"libvirtd goes away":                   libvirtdGoesAway,
+		"the job of another program":           jobOfAnotherProgram,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -78,7 +78,7 @@ func (q *qmp) dropOverlay(view, dir string) error {
 // orders tell a guard what to clean up.
 type orders struct{ Monitor, Agent, Domain, Dir string }
 
-// startGuard starts a process that outlives this one. dismiss ends it if all is clean, and otherwise leaves it one more try.
+// startGuard starts a process that outlives this one. dismiss ends it if all is clean, and otherwise leaves the clean-up to it.
 func startGuard(command []string, o orders) (dismiss func(clean bool), _ error) {
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.SysProcAttr = detached()

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -114,6 +115,9 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 	if err := b.shareWith(b.state.user()); err != nil {
 		return err
 	}
+	if err := b.checkIdle(); err != nil {
+		return err
+	}
 	ctx, disconnect := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { b.watch(ctx) })
@@ -138,6 +142,15 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 		disk.Export, disk.Intact = client, b.intact
 	}
 	return nil
+}
+
+// checkIdle fails if the domain has a job. libvirt would wait half a minute for its end, while the guest is frozen.
+func (b *domainBackup) checkIdle() error {
+	job, err := b.run("domjobinfo")
+	if err == nil && !bytes.Contains(job, []byte("None")) {
+		err = errors.New("the domain is busy with another job, which virsh domjobinfo shows")
+	}
+	return err
 }
 
 // watch gives up the backup if it stalls the guest.

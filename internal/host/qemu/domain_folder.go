@@ -17,6 +17,8 @@ const (
 	lockFile = "lock"
 	// sharedFolder belongs to QEMU's user, and has the NBD socket and what the guest has overwritten.
 	sharedFolder = "qemu"
+	// guardPatience lasts until the next night's backup, which cleans up too.
+	guardPatience = 24 * time.Hour
 )
 
 // domainFolder is a backup's own folder in Machine.Scratch. It tells what the backup
@@ -121,13 +123,23 @@ func (f domainFolder) cleanUpDead() error {
 	return f.cleanUp()
 }
 
-// guard cleans up once the last virsh of a dead backup has ended.
-func (f domainFolder) guard() error {
-	for deadline := time.Now().Add(2 * patience); ; time.Sleep(poll) {
-		if err := f.cleanUpDead(); !errors.Is(err, filelock.ErrLocked) || time.Now().After(deadline) {
-			return err
+// guard tries to clean up until the folder is gone. So it outwaits the last virsh of a dead backup, and a libvirtd that is down.
+func (f domainFolder) guard() (err error) {
+	for deadline, pause := time.Now().Add(guardPatience), poll; time.Now().Before(deadline); pause = min(2*pause, time.Second) {
+		if err = reachLibvirt(); err == nil { // If it came back in the middle of jobSocket, the job would seem to have ended.
+			err = f.cleanUpDead()
 		}
+		if _, gone := os.Lstat(f.dir); err == nil || gone != nil {
+			break
+		}
+		time.Sleep(pause)
 	}
+	return err
+}
+
+func reachLibvirt() error {
+	_, err := runVirsh(nil, nil, "list")
+	return err
 }
 
 // cleanUp keeps the folder if it fails, for the next try.
@@ -154,8 +166,7 @@ func (f domainFolder) thaw() error {
 func (v virsh) jobSocket() (string, error) {
 	text, err := v.run("backup-dumpxml")
 	if err != nil { // There is none, if libvirt answers at all.
-		_, err = v.run("domstate")
-		return "", err
+		return "", reachLibvirt()
 	}
 	var job struct {
 		Server struct {

@@ -1,0 +1,75 @@
+//go:build linux
+
+package images
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/test/harness"
+)
+
+// killLibvirtd ends the process behind the test's own socket, and keeps it down.
+func (d *domain) killLibvirtd() {
+	d.must(os.Mkdir(d.path("down"), 0o700))
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: d.path("libvirt-sock")})
+	d.must(err)
+	defer conn.Close()
+	file, err := conn.File()
+	d.must(err)
+	defer file.Close()
+	peer, err := syscall.GetsockoptUcred(int(file.Fd()), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
+	d.must(err)
+	d.must(syscall.Kill(int(peer.Pid), syscall.SIGKILL))
+}
+
+func libvirtdGoesAway(h *vmHost) {
+	d := h.newDomain("qcow2")
+	d.playAgent()
+	d.virsh("start", "web")
+	d.night("no bitmap", 1)
+	if d.atBegin(func(*os.Process) { d.killLibvirtd() }) == nil || !d.exists("frozen") {
+		h.Error("the backup did not need libvirtd")
+	}
+	h.must(os.Remove(h.path("down")))
+	harness.Eventually(h.T, "the guard's clean-up", d.isClean)
+	d.day()
+	d.night("", 1)
+}
+
+func (h *vmHost) showsAsFailed() bool {
+	var report api.ReportResponse
+	h.must(json.Unmarshal(harness.Run(h.T, h.home, nil, "report", "--all").Stdout, &report))
+	for _, row := range report.Datasets {
+		if row.Host == h.name && slices.Contains(row.Findings, api.Failed) {
+			return true
+		}
+	}
+	return false
+}
+
+func jobOfAnotherProgram(h *vmHost) {
+	d := h.newDomain("qcow2")
+	d.playAgent()
+	d.virsh("start", "web")
+	d.virsh("checkpoint-create-as", "web", "theirs")
+	h.must(os.WriteFile(h.path("job.xml"), fmt.Appendf(nil, `<domainbackup mode="pull"><server transport="unix" socket=%q/></domainbackup>`, h.path("theirs")), 0o600))
+	d.virsh("backup-begin", "web", h.path("job.xml"))
+	h.fails("another job", d.flags...)
+	if d.exists("froze") || !strings.Contains(d.virsh("domjobinfo", "web"), "Backup") {
+		h.Error("it has frozen the guest, or ended that job")
+	}
+	h.backup("", h.path("job.xml"))
+	harness.Eventually(h.T, "the failure", h.showsAsFailed)
+
+	d.virsh("domjobabort", "web")
+	harness.Eventually(h.T, "the job's end", d.isClean)
+	d.night("no bitmap", 2)
+	harness.Eventually(h.T, "the failure's end", func() bool { return !h.showsAsFailed() })
+}
