@@ -27,6 +27,7 @@ A seal's need is now divided among the seals that it makes needless, 64 at most,
 | The rank, and joining by the divided need | 14.6 s there, with a limit of 16, 64 or 256 seals. `TestABucketKeepsUpDuringANight` is that run. |
 
 The price is that a bucket which writes more than the links carry can overdraw a round's credit once, by up to 16 times, before it must wait for the next.
+In the scheduler's simulation of two sites, 200 hosts alone took 52 s. Beside 1 to 40 buckets that wrote 40 to 160 MiB a second, they took 52 to 75 s. The worst loss to this rule was from 52 to 69 s, with eight buckets.
 
 ## Large PUTs
 

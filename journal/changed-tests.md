@@ -168,3 +168,11 @@ The simulation's `late-reliance` had come to hold nothing up, since the file tha
 
 **Open:** 2 of the first 14 seeds of the new `--world bucket-loss` fail. In seed 3, a site that lacks two of its three disks makes a restore point of a seal that it already lists, and whose chunk has no spare by then. Points pass no gate, and add no data. Either the log must refuse them, or the invariant must excuse them.
 None of those seeds noticed when the check for absent disks was taken out of `accept-loss`, so that world is no proof of it.
+
+## Buckets
+
+| Test | Verdict |
+|---|---|
+| `testCompletionRefusals` | As strict. A part may now be listed twice in a row, so the case of a wrong order is 1, 2, 1. A new case demands that the last ETag is the stored one. |
+| `TestTheETagDoesNotDependOnHowABodyArrives` | It went with the batches that it tested. `testLargeDigests` checks the ETag and a wrong MD5, and now a wrong checksum too. |
+| The tests of clearing a deleted bucket away | One went with the clearing, and `TestADeletedBucketIsFreedAndNoRollbackRevivesIt` takes its place. The one with a cut now waits for the deletion at both sites. |

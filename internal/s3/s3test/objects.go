@@ -71,6 +71,7 @@ func testLargeDigests(w world) {
 	}
 	w.ok(put(data))
 	w.refused("BadDigest")(put(data[1:]))
+	w.refused("BadDigest")(w.s3.PutObject(w.ctx, &sdk.PutObjectInput{Bucket: w.bucket, Key: new("k"), Body: body(data[1:]), ChecksumCRC32: new("AAAAAA==")}))
 	w.equal(*w.has("k", data).ETag, fmt.Sprintf(`"%x"`, sum))
 }
 
