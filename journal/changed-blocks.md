@@ -69,10 +69,11 @@ Two faults showed only with the real libvirtd:
 Debian's Linux 6.1 with the real agent, writing to ext4 three times a second, went through twelve backups that were given SIGKILL after 0.2 to 1 s, a restart of libvirtd, an external snapshot and its commit, a crash and a full scratch disk.
 No snapshot of the running guest needed recovery. The test plays the agent and the pause with a script. An external snapshot costs two full reads, probably since deleting the old checkpoint changes the backing file.
 
-A model that wrote none of the code then found two more with the real libvirtd:
+A model that wrote none of the code then found three more with the real libvirtd:
 
 - **A guest stayed frozen if libvirtd was down at the thaw.** The guard tried once, in the same outage. It now tries until the backup's folder is gone, for up to a day.
 - **Another program's job kept the guest frozen for 30 s,** while libvirt waited for that job to end. The backup now refuses a busy domain before it freezes anything. A job that begins between those two steps still costs that wait.
+- **A stopped domain could run and stop again while its raw disk was read,** and the backup succeeded. It now also compares the file's modification time, which a device need not keep.
 
 Every byte was right after restarts of libvirtd and of the domain, a managed save, a change of site, and disks that were added, grown, swapped, committed or stripped of their overlay.
 A disk that shrinks and regrows to its old size between two backups has a zeroed tail that no bitmap marks. The sample caught that in the one run, but need not, so the manual asks for `--force`.

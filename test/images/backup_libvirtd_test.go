@@ -73,3 +73,24 @@ func jobOfAnotherProgram(h *vmHost) {
 	d.night("no bitmap", 2)
 	harness.Eventually(h.T, "the failure's end", func() bool { return !h.showsAsFailed() })
 }
+
+// The domain runs only while its disk is open, so libvirt calls it stopped before and after.
+func stoppedDomainIsWrittenTo(h *vmHost) {
+	d := h.newDomain("raw")
+	d.playAgent()
+	cmd := h.home.Command(append(slices.Clone(h.env), "STOP_AFTER=dumpxml"), append([]string{"backup"}, d.flags...)...)
+	h.must(cmd.Start())
+	for _, step := range []string{"the first look", "the definition", "the last look"} {
+		harness.Eventually(h.T, step, func() bool { return d.exists("stopped") })
+		if step == "the last look" {
+			d.virsh("start", "web")
+			d.day()
+			d.virsh("destroy", "web", "--graceful")
+		}
+		h.must(os.Remove(h.path("stopped")))
+	}
+	if cmd.Wait() == nil {
+		h.Error("it has saved a disk that changed while it was open")
+	}
+	d.night("raw", 0)
+}

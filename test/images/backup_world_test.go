@@ -50,6 +50,7 @@ func TestBackups(t *testing.T) {
 		"faults under libvirt":                 libvirtFaults,
 		"libvirtd goes away":                   libvirtdGoesAway,
 		"the job of another program":           jobOfAnotherProgram,
+		"a stopped domain is written to":       stoppedDomainIsWrittenTo,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -93,16 +93,25 @@ func (b *domainBackup) openStopped(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		one.Disks[0].Intact = b.stillStopped // QEMU's locks don't keep a machine off a raw file that is being read.
 		b.view.Disks, b.closers = append(b.view.Disks, one.Disks...), append(b.closers, one.Close)
+		opened, err := os.Stat(file.Path)
+		if err != nil {
+			return err
+		}
+		one.Disks[0].Intact = func() error { return b.stayedStopped(file.Path, opened.ModTime()) }
 	}
 	return nil
 }
 
-func (b *domainBackup) stillStopped() error {
+// stayedStopped fails if the domain runs, or has written to the file. QEMU's locks don't keep it off a raw file that is being read.
+func (b *domainBackup) stayedStopped(file string, modified time.Time) error {
 	now, err := b.describe()
-	if err == nil && now.ID != "" {
-		err = errors.New("the domain was started while its disks were read")
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(file)
+	if err == nil && (now.ID != "" || !info.ModTime().Equal(modified)) {
+		err = errors.New("the domain was started, or its disk written to, while that was read")
 	}
 	return err
 }
