@@ -110,7 +110,7 @@ These are the rules as they ended up, in the terms of [the format](../docs/forma
 | It lacks chunks of a tree that it would seal | Fetches them from the other members. If each lacks them too, it takes the versions that need them out of `removed`, and makes no seal while `versions` has one. |
 | No site lists its seal | Seals that state again. |
 | It lists a descendant of a seal | Does not fetch that seal. |
-| Its seal has no bucket and no removed version, and all restore points are freed | Expires that seal with no successor, once every member lists it and the other seals are freed. It then shows none. Positions in its log go on rising for that name. |
+| Its seal has no bucket | Keeps it for good as a tombstone, which tells a site that was rolled back of the deletion. |
 | Every member lists a cover of a seal, and any two that list the seal share one | Expires it. It skips the trash. |
 | Its seal's tree is not the last restore point's, and that is an hour old | Makes a restore point. A trash period under an hour takes the hour's place. |
 | Every member lists a restore point | Takes out of `removed` the versions whose removal that point includes. This is no write, so the new seal has the same heads. |
