@@ -36,3 +36,31 @@ The last three had fewer kinds of fault, and ran one after another. The other dr
 | Does the cover work on real nodes? | See [its cost](late-snapshots.md#what-it-costs). | Yes. |
 
 No unused seed of the simulation failed: 28 of `parity`, 33 of `grey`, 42 of `storage`, 7 of `queue` and 5 of `latecomers`, all before the fixes.
+
+## With buckets, disks, locks and archives
+
+Another model that wrote none of the code recorded hosts, S3 clients and readers of served disks together, on six cores that other work shared:
+
+```sh
+meshvault-lab drill --seed 430852 --sites 3 --nodes 3 --disks 2 --hosts 3 --faults all \
+    --with policy,churn,images,locks,buckets,archives,failures --duration 30m
+```
+
+**It ended after ten minutes, without its last checks.** Its 5,561 backups, 1,109 restores, 22 judged reads of served disks and 101 faults show no lost data, wrong bytes or wrong listing. It had two violations:
+
+- **`gc` took over a minute.** Collections took 30 s each, with no step over 9 s. The call came during one, and the site's leader was wiped during the next. That is not fixed.
+- **A destroyed site had 4,082 snapshots to go after two minutes,** which ended the run. Some link was cut for 92 s of them, and another site was recovering from a rollback for 59 s. Three earlier rebuilds took 52 to 104 s.
+
+### How long a rebuild may take
+
+Seed 77102 had failed in that way too. Its only link was never open for 5 s at a stretch, so the record cannot show that the site was slow. A rebuild that met other faults was meant to get two more minutes without new ones.
+Neither got them: the drill demanded that `status` name exactly one problem, and these sites also said that they had trash to fetch.
+
+The drill now takes that as part of the rebuild. In return it gives back only the time that other faults took, where any fault, even a wrong clock, used to earn all of it. A late rebuild is still a violation, but no longer ends the record.
+With that check, seed 77102 had no violation in 1,856 backups and 44 faults, and its rebuilds took 65 and 134 s.
+
+### What the record can show
+
+[The drill's rules](../docs/dev/drill.md) cover the five promises, those of buckets, locks, served disks and archives. The checker tests them in 50 places, and no test had made eight of those fail, among them `served` and the locks on snapshots. Now each fails on a written history.
+
+This recording says nothing of the floor's weeks and months, the flags for ransomware, a guest's overlay, `image restore` in place, reading a stopped site's disks, coming back from the disks, or old machines.

@@ -161,9 +161,9 @@ A model that wrote none of the code checked **0c8c7573** on 2027-01-08, on one o
 Nine of those ten refused backups were tried again. All three that waited 25 s and ran `gc` succeeded. Of six that did not wait, two failed, one of them through 22 s of tries without `gc`.
 Three times `status` also seemed to count no moving packs for a moment while some remained. That was not traced.
 
-**The drill's mistake is not fixed.** It had removed a founder, added two nodes and destroyed the site. `refound` in `test/lab/drill/disks.go` named only three nodes to `kit rebuild-site`, one at a new address.
+**The drill was mistaken.** It had removed a founder, added two nodes and destroyed the site. `refound` in `test/lab/drill/disks.go` named only three nodes to `kit rebuild-site`, one at a new address.
 So the fourth was an old machine, [as the manual says](../docs/disaster.md#bring-the-site-back). The drill went on counting it, and asked for a drain that the site rightly refused.
-A script of those steps leaves the node out on both commits, and it joins on both if the rebuild names it. The drill should name all nodes, or drop the others.
+A script of those steps leaves the node out on both commits, and it joins on both if the rebuild names it. The drill has named all nodes since deba5f00.
 
 ### A record of 30 minutes
 

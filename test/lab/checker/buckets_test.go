@@ -8,7 +8,7 @@ import (
 )
 
 // bucketHistory reads steps such as "put a x; list-objects b x y". Each has a kind, a site and objects, and fails if
-// its kind ends in "!". An object's key is its first letter. "wipe" rolls a site back, and "rest" lasts to the end.
+// its kind ends in "!". An object's key is its first letter, and "@" gives its version. "wipe" rolls a site back, and "rest" lasts to the end.
 func bucketHistory(steps string) History {
 	h := History{Header: Header{Sites: []string{"a", "b"}}}
 	for i, step := range strings.Split(steps, ";") {
@@ -16,7 +16,8 @@ func bucketHistory(steps string) History {
 		kind, failed := strings.CutSuffix(words[0], "!")
 		e := Event{Seq: i + 1, Kind: Kind(kind), Site: words[1], Bucket: "repo", Start: time.Duration(2*i + 1), End: time.Duration(2*i + 2)}
 		for _, name := range words[2:max(2, len(words)-1)] {
-			e.Objects = append(e.Objects, Object{Key: name[:1], ETag: name})
+			tag, version, _ := strings.Cut(name, "@")
+			e.Objects = append(e.Objects, Object{Key: name[:1], ETag: tag, Version: version})
 		}
 		if failed {
 			e.Exit = 1
@@ -60,6 +61,8 @@ func TestBucketPromises(t *testing.T) {
 		{BucketSame, "put a x; ", "get a x", "get a x other"},
 		{BucketSame, "put a x; rest; list-objects a x; ", "list-objects b; list-objects b x", "list-objects b"},
 		{BucketSame, "rest; list-objects a; ", "list-objects b", "list-objects! b"},
+		{BucketSame, "put a x@1; list-objects a x@1; ", "list-objects b x@1", "list-objects b x@2"},
+		{BucketRewind, "rest; list-objects a; list-objects b; ", "open-point b", "open-point! b"},
 		{BucketApart, apart, "open-clash a x y", "open-clash b x y"},
 		{BucketRewind, "put a x; delete a x; rest; list-objects a; list-objects b; ", "open-point b x", "open-point b"},
 		{BucketLocked, both + "lock a x; ", "delete b x; delete! a x", "delete a x"},

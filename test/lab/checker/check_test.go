@@ -145,6 +145,26 @@ func TestDoctoredHistoriesAreCaught(t *testing.T) {
 		}},
 		{"wait-for-all returned early", Saved, func(s *story) { s.at("backup base").WaitAll = true; s.unlist("base", "replicated") }},
 		{"a listed snapshot can't be restored", Whole, func(s *story) { s.fail("degraded restore", 1) }},
+		{"a served disk can't be read", Served, func(s *story) { s.add("", Event{Kind: ReadDisk, Site: "a", ID: "left", Exit: 1}) }},
+		{"a served disk has other bytes", Same, func(s *story) { s.add("", Event{Kind: ReadDisk, Site: "a", ID: "left", Digest: "garbage"}) }},
+		{"a locked snapshot is forgotten", Kept, func(s *story) {
+			s.add("", Event{Kind: LockSnapshot, Site: "a", ID: "left", For: time.Hour})
+			s.add("", Event{Kind: Forget, Site: "a", ID: "left"})
+		}},
+		{"a snapshot that a policy locks is forgotten", Kept, func(s *story) {
+			s.add("", Event{Kind: LockPolicy, Site: "a", Host: "h", For: time.Hour})
+			s.backup("a", "new", "left", "right")
+			s.add("", Event{Kind: Forget, Site: "a", ID: "new"})
+		}},
+		{"two backups get one ID", Same, func(s *story) {
+			s.add("", Event{Kind: Backup, Site: "a", Host: "h", Dataset: "d", ID: "left", Digest: "other"})
+		}},
+		{"a backup is listed in another dataset", Same, func(s *story) {
+			s.backup("a", "new")
+			s.at("describe new").Described[0].Dataset = "other"
+		}},
+		{"latest gives a tree that nobody saved", Same, func(s *story) { s.at("latest").Digest = "garbage" }},
+		{"latest prefers an import", Newest, func(s *story) { s.at("describe base").Described[0].Imported = true }},
 		{"check finds damage", Whole, func(s *story) { s.fail("check", 1) }},
 		{"a restore gives other bytes", Same, func(s *story) { s.at("after gc").Digest = "garbage" }},
 		{"a restore gives another snapshot", Same, func(s *story) { s.at("after gc").Digest = "tree-left" }},

@@ -310,9 +310,10 @@ func (c *client) forgetAgain(ctx context.Context, site string) {
 }
 
 // endFault ends a fault's event once the sites have healed from it. If they
-// don't, that is a violation, and the drill is over.
+// don't, that is a violation, and ends the drill unless a rebuild is only late.
 func (c *client) endFault(ctx context.Context, fault *checker.Event, within time.Duration, sites ...string) error {
 	for _, site := range sites {
+		began := c.history.Now()
 		healthy, last := c.awaitHealth(ctx, site, within)
 		for !healthy && ctx.Err() == nil { // The time to heal counts from the end of a lasting disturbance.
 			left := within - max(0, c.history.Now()-time.Duration(c.heldUntil.Load()))
@@ -321,17 +322,28 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 			}
 			healthy, last = c.awaitHealth(ctx, site, left)
 		}
-		if !healthy && onlyRebuilding(last) && c.metOthers(fault) {
-			// A rebuild needs every other site, which their own faults may have kept out of reach.
+		if !healthy && onlyFetching(last) {
+			// A rebuild needs every other site, so it gets back the time that other faults took, once.
 			c.calm.Add(1)
-			healthy, last = c.awaitHealth(ctx, site, within)
+			for !healthy && ctx.Err() == nil {
+				now := c.history.Now()
+				left := began + within + min(within, disturbed(c.history.History().Events, fault, began, now)) - now
+				if left <= 0 {
+					break
+				}
+				healthy, last = c.awaitHealth(ctx, site, left)
+			}
+			if !healthy && ctx.Err() == nil && onlyFetching(last) { // That is a violation, but the rest of the record is still worth having.
+				fault.Error = fmt.Sprintf("%s is not rebuilt after %v: %q", site, c.history.Now()-began, last)
+				healthy, last = c.awaitHealth(ctx, site, 3*within)
+			}
 			c.calm.Add(-1)
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx) // The fault stays open, as it is.
 		}
 		if !healthy {
-			fault.Error = fmt.Sprintf("%s is not healthy after %v: %q", site, within, last)
+			fault.Error = fmt.Sprintf("%s is not healthy after %v: %q", site, c.history.Now()-began, last)
 			c.abort(errBroken)
 			c.history.End(fault)
 			return errBroken
@@ -339,13 +351,6 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 	}
 	c.history.End(fault)
 	return nil
-}
-
-// metOthers reports whether another fault has been in force since this one began.
-func (c *client) metOthers(fault *checker.Event) bool {
-	return slices.ContainsFunc(c.history.History().Events, func(e checker.Event) bool {
-		return e.Kind == checker.Fault && e.Seq != fault.Seq && e.End >= fault.Start
-	})
 }
 
 // awaitHealth reports whether a site calls itself healthy in time, and returns its last status.
@@ -381,12 +386,4 @@ func confirmed(ctx context.Context, within time.Duration, status func(context.Co
 		}
 	}
 	return false, last
-}
-
-func onlyRebuilding(reply string) bool {
-	var status struct {
-		Rebuilding bool
-		Problems   []string
-	}
-	return json.Unmarshal([]byte(reply), &status) == nil && status.Rebuilding && len(status.Problems) == 1
 }
