@@ -166,8 +166,31 @@ The checker objected, although the planted failure came only later. A report now
 
 The simulation's `late-reliance` had come to hold nothing up, since the file that it named was merged into another. It finds its mutation again.
 
-**Open:** 2 of the first 14 seeds of the new `--world bucket-loss` fail. In seed 3, a site that lacks two of its three disks makes a restore point of a seal that it already lists, and whose chunk has no spare by then. Points pass no gate, and add no data. Either the log must refuse them, or the invariant must excuse them.
-None of those seeds noticed when the check for absent disks was taken out of `accept-loss`, so that world is no proof of it.
+## Restore points without a spare
+
+**Open.** Seeds 2, 3 and 12 of the first 14 of `--world bucket-loss` fail, and an earlier run had two failures. In each, a site lists a new restore point during `absent-disks`. In seeds 2 and 3 a pack of the point is left on one of three nodes, and in seed 12 on none.
+
+**The system is wrong, and the invariant stays.** `Buckets.CommitPoint` demands only that the site lists the seal, which passed the gate when it was made. A point adds no data, so nothing is lost by it. But it is a new listing, and `bucket points --make` confirms one by the same command, so the first two promises apply.
+An excuse for points in the invariant would hide that. The fix, which is not built, is for `makePoint` and the periodic points to present a claim of the gate, as seals do. Until then the world stays out of CI.
+
+None of the first 14 seeds noticed when the check for absent disks was taken out of `accept-loss`, so that world is no proof of it.
+
+## A second reading of the changes after d84055d7
+
+The reader wrote neither these tests nor the code that they judge. It read a word diff of the lines that lost or changed a word, most of which only follow a renaming. It planted no bugs, and did not read new tests.
+
+| Test | Verdict |
+|---|---|
+| `TestCallersShareRoundsAndEachGetsThreeCopies` | **Its total is twice as loose.** It bounds the syncs of each of six nodes, where it bounded their sum at three nodes' worth. It is stricter for each disk, and a round now follows the last at once, which a new test demands. |
+| `TestShardsShareARunUntilItIsFullOrWritten` | Removed with the type that it tested. `TestRepairedShardsShareASyncWhileTheSpindleHasOtherWork` and a test of slices cover the behaviour. |
+| `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` | Replaced by `…ThatHaveChanged`, which was not compared with it. |
+| `TestCacheFetchesOnceAndStaysWithinItsLimit` | As strict. Its counts are still exact, for a cache that drops whole replies. |
+| The schedule's test of estimates | Stricter. It asks five times as often, and has lost its two seconds of slack. |
+| `BenchmarkEstimates` | Stricter. It counts the last five seconds too. |
+| Collection's test of a hung backup's reliance | Stricter. Other data must go even if the backup's node is down or has restarted. |
+| The console's test of broken downloads | Stricter. The real `tar` must refuse them. |
+| The checker's `mayRepeat`, and the drill's copies of the state | Stricter. The first excuses only some of what it did, and the second adds a demand. |
+| The mutations | Those that changed remove the same safeguards, in code that has moved. |
 
 ## Buckets
 
