@@ -183,13 +183,15 @@ The reader wrote neither these tests nor the code that they judge. It read a wor
 |---|---|
 | `TestCallersShareRoundsAndEachGetsThreeCopies` | **Its total is twice as loose.** It bounds the syncs of each of six nodes, where it bounded their sum at three nodes' worth. It is stricter for each disk, and a round now follows the last at once, which a new test demands. |
 | `TestShardsShareARunUntilItIsFullOrWritten` | Removed with the type that it tested. `TestRepairedShardsShareASyncWhileTheSpindleHasOtherWork` and a test of slices cover the behaviour. |
-| `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` | Replaced by `…ThatHaveChanged`, which was not compared with it. |
+| `TestTheBookReadsOnlyTheAccountsThatAreOpenOrHaveChanged` | Stricter, as `…ThatHaveChanged`. It allows the same ten reads beside many running backups. |
 | `TestCacheFetchesOnceAndStaysWithinItsLimit` | As strict. Its counts are still exact, for a cache that drops whole replies. |
 | The schedule's test of estimates | Stricter. It asks five times as often, and has lost its two seconds of slack. |
 | `BenchmarkEstimates` | Stricter. It counts the last five seconds too. |
 | Collection's test of a hung backup's reliance | Stricter. Other data must go even if the backup's node is down or has restarted. |
 | The console's test of broken downloads | Stricter. The real `tar` must refuse them. |
 | The checker's `mayRepeat`, and the drill's copies of the state | Stricter. The first excuses only some of what it did, and the second adds a demand. |
+| `test/compat`'s `released.txt` | **Weaker.** Pinning it again dropped the call `/store/reliance` and the stored field `pin.Pin.Nodes`. c806e23a has both, and a release may not remove a field. The effect on a site of mixed releases was not tried in this reading. |
+| The script `deleted-buckets-leave-their-seals` | Removed, although a deleted bucket keeps its last seal again. That is now by design, and the manual says so. |
 | The mutations | Those that changed remove the same safeguards, in code that has moved. |
 
 ## Buckets
