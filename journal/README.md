@@ -12,8 +12,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [growing-messages](growing-messages.md) | Which unknown fields a node may skip |
 | [rolling-upgrades](rolling-upgrades.md) | How a format comes on, and how a node stops |
 | [catalog-split](catalog-split.md) | The catalog as several packages |
+| [store-and-catalog-parts](store-and-catalog-parts.md) | Splitting the two largest types, and making the conclusive read a type |
 | [thin-commands](thin-commands.md) | Which decisions left the command line |
-| [bugs](bugs/) | One file for each bug: how it showed, its cause, the fix and its test |
+| [bugs](bugs/README.md) | What the bugs taught, and an archive with one file for each |
 | **On a host** | |
 | [chunker](chunker.md) | Where to cut files, and how large |
 | [manifest-shape](manifest-shape.md) | The shape of a snapshot's tree |
@@ -41,6 +42,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [rebuild-on-spindles](rebuild-on-spindles.md) | Stretches of packs, shared syncs and pacing by load |
 | [beside-a-rebuild](beside-a-rebuild.md) | What backups wait for during a rebuild |
+| [spindle-time](spindle-time.md) | Where a spindle's time goes in a rebuild |
 | [third-parity](third-parity.md) | Two nodes down: a third parity shard, local codes, or another site |
 | [state-on-disks](state-on-disks.md) | Why nodes copy the site's state to their disks, and what that costs |
 | [patches](patches.md) | Storing a delta without a chain, and keeping its bases alive |
@@ -57,6 +59,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
 | [late-snapshots](late-snapshots.md) | How a sweep keeps what later snapshots need, and still ends |
+| [collection-goes-on](collection-goes-on.md) | Collecting beside open backups, and without nodes that are down or lag |
 | [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
 | [work-follows-change](work-follows-change.md) | Work that follows the change, not the store |
 | [small-calls](small-calls.md) | Small calls cost more than their work |
@@ -109,17 +112,20 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
 | [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
+| [bucket-speed](bucket-speed.md) | Logs during a full night, and large objects beside MinIO |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
 | [virtual-time](virtual-time.md) | Raft's tests on virtual time, and CI's steps side by side |
 | [night-cpu](night-cpu.md) | Why the night is bound by CPU on one machine |
 | [night-costs](night-costs.md) | What the copies of the state, the detector and the usage book cost a night |
+| [last-snapshot](last-snapshot.md) | What a night's last snapshot waits for |
 | [earlier-figures](earlier-figures.md) | The figures of earlier builds |
 | [fixed-costs](fixed-costs.md) | What a small snapshot costs |
 | [scale](scale.md) | Halvard's counts of hosts, chunks and snapshots |
+| [earlier-scale](earlier-scale.md) | The earlier runs at scale |
 | [store-life](store-life.md) | A store's life with tiny chunks, and what the full counts would cost |
-| [full-counts](full-counts.md) | 2.7 billion chunks on forty machines, and what broke |
+| [full-counts](full-counts.md) | Two runs at Halvard's counts, and what broke |
 | [falling-behind](falling-behind.md) | Four faults that only 50 million names on four cores showed |
 | [separate-machines](separate-machines.md) | Halvard's nights, and growth, on separate machines |
 | [simulation](simulation.md) | A simulation that runs the real program |
