@@ -73,7 +73,7 @@ A model that wrote none of the code then found three more with the real libvirtd
 
 - **A guest stayed frozen if libvirtd was down at the thaw.** The guard tried once, in the same outage. It now tries until the backup's folder is gone, for up to a day.
 - **Another program's job kept the guest frozen for 30 s,** while libvirt waited for that job to end. The backup now refuses a busy domain before it freezes anything. A job that begins between those two steps still costs that wait.
-- **A stopped domain could run and stop again while its raw disk was read,** and the backup succeeded. It now also compares the file's modification time, which a device need not keep.
+- **A stopped domain could run and stop again while its raw disk was read,** and the backup succeeded. It now also compares the file's modification time. A device need not keep one, so a stopped domain with a device is refused, and must be started paused. The kernel's count of writes was not tried: it can be turned off, and misses what is still in the page cache.
 
 Every byte was right after restarts of libvirtd and of the domain, a managed save, a change of site, and disks that were added, grown, swapped, committed or stripped of their overlay.
 A disk that shrinks and regrows to its old size between two backups has a zeroed tail that no bitmap marks. The sample caught that in the one run, but need not, so the manual asks for `--force`.

@@ -51,6 +51,7 @@ func TestBackups(t *testing.T) {
 		"libvirtd goes away":                   libvirtdGoesAway,
 		"the job of another program":           jobOfAnotherProgram,
 		"a stopped domain is written to":       stoppedDomainIsWrittenTo,
+		"a stopped domain has a device":        stoppedDomainHasADevice,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -86,8 +86,8 @@ func (b *domainBackup) addDefinition() error {
 func (b *domainBackup) openStopped(ctx context.Context) error {
 	for _, d := range b.disks {
 		file := File{Path: cmp.Or(d.Source.File, d.Source.Device), Format: d.Driver.Format}
-		if !filepath.IsAbs(file.Path) || cmp.Or(d.Encryption, d.Source.Encryption, d.Source.Slices) != nil {
-			return fmt.Errorf("%s is no plain file or device, and can be read only while the domain runs; virsh start --paused is enough", d.Target.Name)
+		if !filepath.IsAbs(file.Path) || isDevice(file.Path) || cmp.Or(d.Encryption, d.Source.Encryption, d.Source.Slices) != nil {
+			return fmt.Errorf("%s is no plain file, and can be read only while the domain runs; virsh start --paused is enough", d.Target.Name)
 		}
 		one, err := openFile(ctx, b.job, file, b.pathOf(d), b.view.Checkpoint)
 		if err != nil {
@@ -101,6 +101,12 @@ func (b *domainBackup) openStopped(ctx context.Context) error {
 		one.Disks[0].Intact = func() error { return b.stayedStopped(file.Path, opened.ModTime()) }
 	}
 	return nil
+}
+
+// isDevice reports whether path is a device, whose modification time need not show a write to stayedStopped.
+func isDevice(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&os.ModeDevice != 0
 }
 
 // stayedStopped fails if the domain runs, or has written to the file. QEMU's locks don't keep it off a raw file that is being read.
