@@ -55,6 +55,7 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 	left, t.marked = unfinishedMark, api.Collection{WaitingFor: []string{}}
 	var held []api.Holdback
 	released := false // That and the wait for pins can take seconds, so a further attempt does without.
+	var chosen choice
 	exact := asked || t.needsRoom()
 	err = treewalk.Retry(ctx, func() (err error) {
 		watch.turnTo(stepRelease)
@@ -75,8 +76,13 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 			return err
 		}
 		exact = false // These marks are as new as the request.
-		u := &run{marker: m, covered: &t.covered, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
-		err = u.fillQueue(ctx)
+		u := &run{marker: m, choice: chosen, covered: &t.covered, protects: !asked && !t.nearlyFull() && !plan.makesRoom()}
+		if err = u.fillQueue(ctx); err != nil && ctx.Err() == nil {
+			t.Log.Info("an attempt to collect has failed", "step", watch.current, "reason", err)
+		}
+		if u.packs != nil {
+			chosen = u.choice
+		}
 		t.marked = u.describe(held)
 		if u.behind && !asked { // That is any night at a large site.
 			t.marked.Problem = ""

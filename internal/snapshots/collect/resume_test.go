@@ -60,6 +60,25 @@ func TestMarksOutlastAnyOneNode(t *testing.T) {
 	}
 }
 
+func TestTheChoiceOutlastsANode(t *testing.T) { virtual.Test(t, testTheChoiceOutlastsANode) }
+
+func testTheChoiceOutlastsANode(t *testing.T) {
+	s := startSite(t, options{nodes: 6})
+	sc := s.scene()
+	var calls func(string) int
+	var late *snapshot
+	_, err := s.gcAround(stepRemark, func() {
+		late, calls = s.backup(fresh(8)), s.countCalls()
+		s.Kill(s.bystander())
+	})
+	meshtest.Must(t, err)
+	if calls(doTakeOver.Path) == 0 || calls(doTally.Path) > 0 || s.stored(sc.garbage) > 0 {
+		t.Errorf("%d sessions were taken over, %d nodes weighed again, and %d chunks of garbage are left", calls(doTakeOver.Path), calls(doTally.Path), s.stored(sc.garbage))
+	}
+	s.Restore(sc.kept)
+	s.Restore(late)
+}
+
 func TestANodeThatMissedSomeMarksIsNeverAskedAgain(t *testing.T) {
 	virtual.Test(t, testANodeThatMissedSomeMarksIsNeverAskedAgain)
 }

@@ -38,18 +38,27 @@ type run struct {
 	// that no snapshot shows yet may have written them. pinned is that of the work that still runs.
 	horizon, pinned consensus.Position
 
-	// deferred is the garbage past the horizon, and awaited what a collection will free once the trash has been freed.
-	deferred, awaited uint64
-	// cramped says that it has left packs for a run after the sweep.
-	cramped bool
+	choice
 	// covered is the sweep's coverage, which it replaces if it stores verdicts.
 	covered *coverage
 }
 
+// choice is what weighing has found. Once its packs are condemned, it serves all later attempts of that collection.
+type choice struct {
+	packs     []weight
+	condemned consensus.Position
+	// deferred is the garbage past the horizon, and awaited what a collection will free once the trash has been freed.
+	deferred, awaited uint64
+	// cramped says that it has left packs for a run after the sweep.
+	cramped bool
+}
+
 // fillQueue takes all steps before the sweep. If it has to wait for manifests, it tells the workers where to go on.
 func (u *run) fillQueue(ctx context.Context) error {
-	var chosen []weight
-	if u.Halt.Condemned == 0 {
+	chosen := u.packs
+	if chosen != nil {
+		u.Halt = halt{Condemned: u.condemned}
+	} else if u.Halt.Condemned == 0 {
 		var err error
 		if chosen, err = u.condemn(ctx); err != nil || len(chosen) == 0 {
 			return err
@@ -111,6 +120,7 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 		return nil, err
 	}
 	u.Halt = halt{Condemned: condemned}
+	u.packs, u.condemned = chosen, condemned
 	if !u.refusesData(ctx) {
 		u.enter(ctx, stepAwait)
 		u.awaitPins(ctx, condemned)
