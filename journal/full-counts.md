@@ -63,3 +63,47 @@ Not at this size. It and the catalog take 3.3 GB on each node, and a night's 240
 ## The second run
 
 **At 2.7 billion chunks, 12 million packs and 660,000 snapshots, do nights of 50 million chunks with nightly expiry and collection keep up?** The first run's only sweep did not end. The store takes 1.3 TB, and forty machines are the fewest that hold it.
+
+**It did not answer that.** [Scale](../docs/scale.md#halvards-counts) has what it showed. I planned 45 minutes of filling and three collections of 15. The filling took 65, and one collection took the rest.
+
+### An old store in a hurry
+
+A young store frees only two thirds of each night's garbage, since collection lets 15% lie. So `--wear` begins at that limit. On one machine, 5.9 million chunks then stayed at 1.13 to 1.14 times the live ones for six nights.
+The last four freed 1.0 to 1.3 and copied 1.2 to 1.4 times their ingest, priced at 1.5 to 2.4 hours. Wear is evenly scattered, and so costs more copying than [garbage that has grown](steady-collection.md).
+Scaled to 50 million, those nights emptied 520,000 to 630,000 packs. One collection takes at most 524,288, so such a store would keep somewhat more garbage.
+
+### Filling
+
+Every node applies every entry of the log on one thread, and that was the limit. Each row adds to those above, and is one sample of a minute or less. The patches were only for filling, and are not kept.
+
+| | Million chunks a second |
+|---|---|
+| 48 machines, of which the worst lost 60% to its neighbours | 0.3 |
+| The best 46 of 56 | 0.7 |
+| One entry for many packs; no syncs of the log, copies of the state, flash or reviews | 0.25 to 0.9 |
+| **A node that is 0.7 s behind the log refuses hosts;** each host keeps to one node; a filter of pack IDs | 1.1 to 1.3 |
+| The same, beyond 1.3 billion chunks | 0.6 to 0.8 |
+
+- **A node that lags still takes hosts' calls, and so gathers nearly all of them.** Later, two unpatched nodes had 341 calls open, and no other more than 11. `status` through such a node took 20 s and showed no leader. This is open. The refusal needs a rule for when all nodes lag.
+- **An index that falls 50,000 packs behind reads trailers, at 1,500 to 4,500 a second.** Larger steps gained little. Six nodes ended 1 to 6 million packs behind. I deleted their indexes, and five copied them from other nodes in about ten minutes. A node should choose that by itself.
+- Restarting a lagging node to help it was a mistake. It counted as down for nine minutes, and a million packs were repaired.
+- One node ran out of files at the machines' limit of 20,000, and ended. The packaged service allows 262,144. Part of the index then lacked an up-to-date holder, backups failed, and I stopped at 96% of the chunks. Five nodes were given a copy of another's state.
+
+### The collection
+
+Commits wait for the slowest node's inventory, so the first came after 141 s.
+To save time I kept 54 snapshots for three minutes, while night 55 had begun. About 2,300 hosts lost their second snapshot too, which the program's check rightly reported. I turned that check off for that night.
+
+| Minute | |
+|---|---|
+| 0 to 4 | Half of the snapshots are marked, beside the night |
+| 4 to 6 | Nodes lag, and the mark is taken up three times. Each attempt first scans the catalog for 30 s |
+| 10 | It weighs |
+| Later | It goes on with 45 nodes where it had 43, so it must have marked anew. The log gave no reason, and now does |
+| 26 | Two slow nodes lag as they apply the condemnation. **The next attempt weighs everything again** |
+| 37 to 47 | The sweep drops 419,000 packs, at up to 1,500 a second while none needs copying. I held back the next night so that it might end, and it did not |
+
+The leader now keeps its choice across attempts. That was not run at this size.
+
+Before the run I had each node read its partitions on three processors, and the leader fetch pages ahead. **I can't show that this gained anything.** The leader's live heap was 3.3 GB of a limit of 3.9, and Go's collector took 63% of its CPU while the other nodes idled.
+Caches, filters, marks and tallies need one budget. That is open.
