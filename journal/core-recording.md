@@ -64,3 +64,32 @@ With that check, seed 77102 had no violation in 1,856 backups and 44 faults, and
 [The drill's rules](../docs/dev/drill.md) cover the five promises, those of buckets, locks, served disks and archives. The checker tests them in 50 places, and no test had made eight of those fail, among them `served` and the locks on snapshots. Now each fails on a written history.
 
 This recording says nothing of the floor's weeks and months, the flags for ransomware, a guest's overlay, `image restore` in place, reading a stopped site's disks, coming back from the disks, or old machines.
+
+## The repeat after the last fixes
+
+A third model that wrote none of the code judged these runs, on a machine that other work shared.
+
+| Run | Program | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|
+| That drill, seed 430852, to its end | eb308e2c | 10,127 | 2,514 | 192 | 19 |
+
+- **`gc` took over a minute.** With 10,000 snapshots, collections took up to 71 s.
+- **Two of eight rebuilds were late.** They ended after 163 and 339 s. The second met cuts and another site's rollback.
+- **Space did not return in time** once every snapshot had expired. The sites kept 464, 571 and 1,098 MB of shards, against limits of 63 to 102 MB. Two still waited for other sites two and three minutes later. The record does not show whether it would have returned.
+
+### Is the check of rebuilds as strict as before?
+
+Not in every case. It is stricter where other faults took under two minutes, and its longest limit is the same. It is looser for a site that also has trash to fetch, which used to get no more time, and that is why seed 77102 now passes.
+It still fails late rebuilds, as above. It gives back time for faults that hardly hinder a rebuild too, such as one dead node at another site.
+
+### The scripts of earlier bugs
+
+On b7f8d109, **233 of 239 were right.** `record/quota-once-on-each-side` is a known issue. Altered copies of the other five served only to find their causes.
+
+| Script | Why it was not right | The altered copy |
+|---|---|---|
+| `mesh/full-site-stops-expiry` | **Wrong, and right on c806e23a.** The policy keeps a last good snapshot from before a sudden change, and the full site takes none of four later nights. | - |
+| `storage/full-node-counts-on-destroyed-site` | Its set-up waits for a leader among nodes whose disks are newer than their data folders. Those now refuse to serve, and say why. | Right without that wait |
+| `retention/rollback-leaves-only-trash` | The floor keeps the snapshot that its set-up must expire. | Right with the floor off |
+| `access/node-revoked-by-key-still-accepted` | Its set-up lacks `site is-new`. | Right with it |
+| `record/unhold-of-unheard-hold` | Its set-up refuses exit 4 from a hold during a cut. | Right with that allowed |
