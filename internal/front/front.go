@@ -47,10 +47,10 @@ type front struct {
 func Serve(c Config) {
 	f := &front{Config: c}
 	api.Ping.Handle(c.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
-		problem := f.problem()
+		problem := f.Group.Blocked()
 		return &api.PingResponse{Ready: problem == "", Problem: problem}, nil
 	})
-	c.Mux.Readiness(func() bool { return f.problem() == "" })
+	c.Mux.Readiness(func() bool { return f.Group.Blocked() == "" })
 	c.Mux.Screen(f.screen)
 	handle(f, api.Begin, f.begin)
 	handle(f, api.Upload, explainNodesDown(f, f.upload))
@@ -73,19 +73,11 @@ func Serve(c Config) {
 	handle(f, api.SeedOmitted, f.seedOmitted)
 }
 
-// problem says why hosts should use another node, or returns "".
-func (f *front) problem() string {
-	if why := f.Group.Blocked(); why != "" || !f.Group.Lags() {
-		return why
-	}
-	return "it lags behind the site's other nodes"
-}
-
 // handle serves a method only once the node has caught up with its site.
 func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(context.Context, *Req) (*Resp, error)) {
 	m.Handle(f.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		if !f.Group.Ready() || f.Group.Lags() {
-			return nil, rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", f.Group.Self().Name, f.problem())
+		if !f.Group.Ready() {
+			return nil, rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", f.Group.Self().Name, f.Group.Blocked())
 		}
 		resp, err := handler(ctx, req)
 		if rpc.CodeOf(err) == rpc.NotFound { // A site's old machines lack what the new ones have.

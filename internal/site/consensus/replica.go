@@ -43,7 +43,6 @@ type replica struct {
 	workers sync.WaitGroup
 
 	ready   atomic.Bool
-	lags    atomic.Bool
 	termLed atomic.Uint64 // nonzero while this run leads, and has applied an entry of its term
 	lead    atomic.Uint64
 	heard   atomic.Pointer[time.Time] // when the leader last spoke, or else when the replica started
@@ -215,7 +214,7 @@ func (r *replica) updateRole() {
 }
 
 func (r *replica) keepTime() {
-	var applying, serving pace
+	var applying pace
 	for beat := 0; ; beat++ {
 		pause, woke := r.g.activity.pause(tick, idleBeat)
 		if !wait.Nap(r.ctx, pause, woke) {
@@ -237,14 +236,11 @@ func (r *replica) keepTime() {
 			}
 			r.retryProposals()
 			r.retryRead()
-			r.pace.check(r.g.entries.lastID().Index, r.raft.BasicStatus().GetCommit(), maxLag)
+			r.pace.check(r.g.entries.lastID().Index, r.raft.BasicStatus().GetCommit())
 			r.updateRole()
 			behind, backlogged = r.diskLags(), r.backlogged()
 		})
-		applying.check(r.g.Applied(), r.g.furthestVoter(), maxLag)
-		most := r.g.appliedByMost()
-		serving.check(r.g.Applied(), most, servingLag)
-		r.lags.Store(serving.behind && r.g.Applied() < most)
+		applying.check(r.g.Applied(), r.g.furthestVoter())
 		switch {
 		case r.lead.Load() != r.id:
 		case behind || r.g.Impaired(r.g.Self()) != "":
@@ -267,8 +263,8 @@ type pace struct {
 	behind bool
 }
 
-func (p *pace) check(synced, committed Position, patience time.Duration) {
-	late := p.goal > 0 && time.Since(p.set) > patience
+func (p *pace) check(synced, committed Position) {
+	late := p.goal > 0 && time.Since(p.set) > maxLag
 	if synced < p.goal {
 		p.behind = p.behind || late
 		return
