@@ -92,3 +92,8 @@ Carrying on with smaller packets is what `net.ipv4.tcp_mtu_probing` is for, and 
 - A link that adds delay and loses nothing is noticed only once a probe takes a second.
 - Whether a node can be spared goes by nodes, and not by the shards that packs still lack. Reads ask it as a last resort, but a commit may wait for a repair.
 - S3 clients choose their node themselves.
+
+## A node that lags behind the log
+
+On 46 machines, such a node gathered nearly all open backups. The commit "Send hosts on from a node that lags behind most of its site" made a node refuse hosts' calls once it was a second behind a majority.
+On virtual time, backups beside a laggard took under 3 s without that rule too, so the stall was not reproduced and nothing shows that the rule helps. It also left out S3 clients. The next commit takes it back.
