@@ -73,9 +73,11 @@ A third model that wrote none of the code judged these runs, on a machine that o
 |---|---|---|---|---|---|
 | That drill, seed 430852, to its end | eb308e2c | 10,127 | 2,514 | 192 | 19 |
 
-- **`gc` took over a minute.** With 10,000 snapshots, collections took up to 71 s.
+None of the 19 is lost data, wrong bytes or a wrong listing. The rule `bucket-apart` was never put to the test.
+
+- **`gc` took over a minute, 12 times.** With 10,000 snapshots, the collections that were traced took 47 to 71 s under load, and up to 135 s after it.
 - **Two of eight rebuilds were late.** They ended after 163 and 339 s. The second met cuts and another site's rollback.
-- **Space did not return in time** once every snapshot had expired. The sites kept 464, 571 and 1,098 MB of shards, against limits of 63 to 102 MB. Two still waited for other sites two and three minutes later. The record does not show whether it would have returned.
+- **Space did not return in time** once every snapshot had expired, which makes five violations. The sites kept 464, 571 and 1,098 MB of shards, against limits of 63 to 102 MB. Two still waited for other sites two and three minutes later. Collections took 74 to 135 s, and one spent 121 s in its step `release`, for a reason that was not found. Each site's last one still freed 40 to 383 MB, so the record does not show a leak, and does not exclude one.
 
 ### Is the check of rebuilds as strict as before?
 
@@ -88,7 +90,7 @@ On b7f8d109, **233 of 239 were right.** `record/quota-once-on-each-side` is a kn
 
 | Script | Why it was not right | The altered copy |
 |---|---|---|
-| `mesh/full-site-stops-expiry` | **Wrong, and right on c806e23a.** The policy keeps a last good snapshot from before a sudden change, and the full site takes none of four later nights. | - |
+| `mesh/full-site-stops-expiry` | **Wrong, and right on c806e23a.** The policy keeps a last good snapshot from before a sudden change, and the full site takes none of four later nights. It is wrong on d84055d7 too. | Right with the floor off, which is not the default |
 | `storage/full-node-counts-on-destroyed-site` | Its set-up waits for a leader among nodes whose disks are newer than their data folders. Those now refuse to serve, and say why. | Right without that wait |
 | `retention/rollback-leaves-only-trash` | The floor keeps the snapshot that its set-up must expire. | Right with the floor off |
 | `access/node-revoked-by-key-still-accepted` | Its set-up lacks `site is-new`. | Right with it |
