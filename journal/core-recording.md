@@ -72,12 +72,15 @@ A third model that wrote none of the code judged these runs, on a machine that o
 | Run | Program | Backups | Restores | Faults | Violations |
 |---|---|---|---|---|---|
 | That drill, seed 430852, to its end | eb308e2c | 10,127 | 2,514 | 192 | 19 |
+| Seed 430854, **stopped after its 30 minutes of load, without its last checks** | b7f8d109 | 14,785 | 3,173 | 211 | 6 |
 
-None of the 19 is lost data, wrong bytes or a wrong listing. The rule `bucket-apart` was never put to the test.
+The second run was stopped for lack of time, so it says nothing of the sites' final agreement, the last restores or the return of space. Of its violations, slow `gc` makes 4 and late rebuilds 2. It had no others. They were not traced.
+
+None of the first run's 19 is lost data, wrong bytes or a wrong listing. The rule `bucket-apart` was never put to the test.
 
 - **`gc` took over a minute, 12 times.** With 10,000 snapshots, the collections that were traced took 47 to 71 s under load, and up to 135 s after it.
 - **Two of eight rebuilds were late.** They ended after 163 and 339 s. The second met cuts and another site's rollback.
-- **Space did not return in time** once every snapshot had expired, which makes five violations. The sites kept 464, 571 and 1,098 MB of shards, against limits of 63 to 102 MB. Two still waited for other sites two and three minutes later. Collections took 74 to 135 s, and one spent 121 s in its step `release`, for a reason that was not found. Each site's last one still freed 40 to 383 MB, so the record does not show a leak, and does not exclude one.
+- **Space did not return in time** once every snapshot had expired, which makes five violations. The sites kept 464, 571 and 1,098 MB of shards, against limits of 63 to 102 MB. Two still waited for other sites two and three minutes later. Collections took 74 to 135 s, and one spent 121 s in its step `release`, for a reason that was not found. Meanwhile the sites lost contact 12 times, with no fault in force. Each site's last one still freed 40 to 383 MB, so the record does not show a leak, and does not exclude one.
 
 ### Is the check of rebuilds as strict as before?
 
