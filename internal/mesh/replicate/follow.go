@@ -74,7 +74,7 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 	}
 }
 
-// addCost fills in what only the estimate of the night's end needs.
+// addCost fills in what only the estimate of the night's end and the steps through a bucket's seals need.
 func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) {
 	cost := catalog.CostOf(r, e)
 	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
@@ -82,6 +82,21 @@ func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) 
 		parent, _ := d.Catalog.Snapshots.Lookup(r, id)
 		return !parent.Listed && !wanted(&parent)
 	})
+	if s.Cumulative {
+		s.Growth = d.growth(r, &e.Snapshot)
+	}
+}
+
+// growth returns how much larger a seal is than its largest parent. Its size includes the objects that it has replaced.
+func (d *director) growth(r kv.Reader, seal *record.Snapshot) int64 {
+	const entryBytes = 256 // about what an object adds to the list of keys
+	size := func(s *record.Snapshot) int64 { return int64(min(s.Bytes+entryBytes*s.Files, 1<<50)) }
+	var largest int64
+	for _, id := range seal.Parents {
+		parent, _ := d.Catalog.Snapshots.Lookup(r, id)
+		largest = max(largest, size(&parent.Snapshot))
+	}
+	return max(size(seal)-largest, 0)
 }
 
 // followCatalog calls look whenever the catalog has changed, but spends only a small part of the time on that.
@@ -148,9 +163,14 @@ type jobOf struct {
 }
 
 // markAhead marks the snapshots of current jobs that are later than all that the site lists of those.
+// Every pending seal is marked, since a later one that the site lists was made apart, and lacks its writes.
 func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot) {
 	datasets := map[schedule.Dataset]map[record.ID]*schedule.Snapshot{}
 	for i, s := range pending {
+		if s.Cumulative {
+			pending[i].Ahead = true
+			continue
+		}
 		if datasets[s.Dataset] == nil {
 			datasets[s.Dataset] = map[record.ID]*schedule.Snapshot{}
 		}

@@ -81,6 +81,9 @@ func (s *Scheduler) part(t *Transfer, listed bool) {
 	if !listed {
 		return
 	}
+	if t.Cumulative {
+		s.endStep(j, t)
+	}
 	for _, earlier := range slices.Clone(j.leads) {
 		if byAge(earlier, t) < 0 {
 			s.supersede(earlier)

@@ -26,7 +26,7 @@ type job struct {
 	pending int
 	// ahead are those that are later than all that the site has, oldest first.
 	ahead []*Transfer
-	// newest is the last of them that is not parked, or nil.
+	// newest is the last of them that is not parked, or nil. If they are Cumulative, it is the next step.
 	newest *Transfer
 	// newestSince is since when one has waited to lead, or zero.
 	newestSince time.Time
@@ -38,6 +38,7 @@ type job struct {
 	switched bool
 	// alarm is when a timer will steer the job next, if that is still to come.
 	alarm time.Time
+	steps
 }
 
 // latest returns the last snapshot that is ahead, whether or not it is in reach, or nil.
@@ -56,7 +57,10 @@ func (s *Scheduler) putAhead(now time.Time, t *Transfer) {
 		at--
 	}
 	ahead := slices.Insert(j.ahead, at, t)
-	j.keepAhead(ahead[max(0, len(ahead)-maxAhead):])
+	if !t.Cumulative {
+		ahead = ahead[max(0, len(ahead)-maxAhead):]
+	}
+	j.keepAhead(ahead)
 	if len(d.current) > maxLeading {
 		oldest := slices.MinFunc(slices.Collect(maps.Keys(d.current)), func(a, b *job) int { return byAge(a.latest(), b.latest()) })
 		oldest.keepAhead(nil)
@@ -88,6 +92,9 @@ func (s *Scheduler) elect(j *job) {
 			newest = t
 			break
 		}
+	}
+	if newest != nil && newest.Cumulative {
+		newest = s.nextStep(j)
 	}
 	if old := j.newest; old != newest {
 		j.newest = newest
@@ -180,7 +187,7 @@ func (s *Scheduler) lead(now time.Time, t *Transfer) {
 		}
 	}
 	if t.Cumulative {
-		t.covered = int64(slices.Index(j.ahead, t))
+		j.beginStep(t)
 	}
 	j.leads = append(j.leads, t)
 	j.newestSince = time.Time{}

@@ -24,7 +24,7 @@ func (r *round) admit(t *Transfer, need int64) class {
 	switch _, served := r.served[t.Dataset]; {
 	case !served:
 		r.served[t.Dataset] = struct{}{}
-		r.credit += need / repeatShare
+		r.credit += t.whole(need) / repeatShare
 		t.hasTurn = true
 	case t.Cumulative && t.each(need)*repeatShare <= r.credit:
 		t.hasTurn = false
@@ -42,7 +42,7 @@ func (r *round) admit(t *Transfer, need int64) class {
 func (r *round) giveBack(t *Transfer) {
 	if t.hasTurn {
 		delete(r.served, t.Dataset)
-		r.credit -= t.need / repeatShare
+		r.credit -= t.whole(t.need) / repeatShare
 	} else if !t.Cumulative {
 		r.credit += t.need
 	}

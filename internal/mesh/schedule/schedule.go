@@ -5,6 +5,7 @@
 // each dataset's newest copy young. It has three levels:
 //
 //   - Of each dataset, each job's newest snapshot is fetched first (job.go), and then its history (dataset.go).
+//     A bucket's seals are fetched in steps instead, oldest first (steps.go).
 //   - Among datasets each gets one turn a round, the smallest need first (round.go).
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).

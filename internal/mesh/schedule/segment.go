@@ -250,6 +250,7 @@ func (s *Scheduler) remove(seg *Segment) {
 func (s *Scheduler) Fetched(now time.Time, seg *Segment, moved int, overhead time.Duration) {
 	s.night.fetched(seg, moved)
 	s.round.pay(seg.Transfer, moved)
+	seg.Transfer.crossed += int64(moved)
 	if l := seg.flight.link; l != nil {
 		if t := seg.Transfer; !seg.Exact && seg.Plan == nil {
 			if !t.yield.known() {

@@ -46,6 +46,8 @@ type Snapshot struct {
 	Unbounded bool
 	// Cumulative says that it holds all that its job's earlier snapshots do, as a bucket's seal does.
 	Cumulative bool
+	// Growth is how much larger such a snapshot is than its parents, in bytes.
+	Growth int64
 }
 
 // stage says who is responsible for moving a transfer on.
@@ -102,8 +104,9 @@ type Transfer struct {
 	// found is those that checks have asked for since.
 	sized       bool
 	need, found int64
-	// covered counts the earlier snapshots that its arrival will make needless, as of when it began to lead.
+	// covered counts the other snapshots of its backlog, as of when it began to lead.
 	covered int64
+	step
 	// hasTurn says that it took its dataset's turn in a round.
 	hasTurn bool
 	// planned says that a check has asked for segments, so that offers add nothing.
@@ -173,7 +176,7 @@ func (t *Transfer) isAt(site string) bool {
 // that had waited would fall further back with each write. journal/bucket-speed.md has the figures.
 func (t *Transfer) each(need int64) int64 {
 	const mostCovered = 64 // A backlog of days must not pass for small.
-	return need / min(1+t.covered, mostCovered)
+	return t.whole(need) / min(1+t.covered, mostCovered)
 }
 
 // rank orders the transfers of a class. Each site blurs it differently, or all would ask
