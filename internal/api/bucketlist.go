@@ -57,7 +57,7 @@ type BucketTotals struct {
 	BucketFigures
 }
 
-// Lags has, for each other site, the age in seconds of this site's oldest write that it does not show yet, or zero.
+// Lags has, for each other site, the age in seconds of the oldest write that this site shows and that one does not, or zero.
 type Lags map[string]float64
 
 // String names the sites that are behind, as in "santos 2m5s".

@@ -171,6 +171,7 @@ type PeerStatus struct {
 	// OnlyThere counts the snapshots that no other member in contact has, and that may be lost with that site.
 	// It includes Unread, the records of that site which have yet to arrive, since each may be of such a snapshot.
 	// It also includes InTrash, those that have expired and can still be undeleted. No site copies those.
+	// Each bucket with writes that the site has yet to seal counts as one.
 	OnlyThere int64 `json:"only_there"`
 	Unread    int64 `json:"unread_records,omitempty"`
 	InTrash   int64 `json:"only_there_in_trash,omitempty"`

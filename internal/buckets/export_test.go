@@ -8,10 +8,12 @@ import (
 )
 
 // The limits that tests must pass.
-const ManySeals, SealSlowly, ExpireEvery = 20, 40 * time.Second, expireEvery
+const ManySeals, StepBytes, SealAwaited, SealSlowly, ExpireEvery = 20, 1 << 20, sealAwaited, 40 * time.Second, expireEvery
 
 // LowerLimits must be called before Run.
-func (s *Store) LowerLimits() { s.manySeals, s.sealSlowly = ManySeals, SealSlowly }
+func (s *Store) LowerLimits() {
+	s.manySeals, s.sealSlowly, s.stepBytes = ManySeals, SealSlowly, StepBytes
+}
 
 // HoldSeals keeps this node from sealing a bucket until release is called.
 func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {

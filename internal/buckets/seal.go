@@ -60,7 +60,11 @@ func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, nex
 	seal.Parents = slices.DeleteFunc(append([]record.ID{step.From}, next.With...), record.ID.IsZero)
 	slices.SortFunc(seal.Parents, record.ID.Compare)
 	seal.Parents = slices.Compact(seal.Parents)
-	return s.Gate.Present(ctx, seal.Host, proof, func(claim gate.Claim) error {
+	present := s.Gate.PresentConfirmed
+	if step.Replaces || next.SameWrites { // Only a seal of the journal has writes that no other site can get without it.
+		present = s.Gate.Present
+	}
+	return present(ctx, seal.Host, proof, func(claim gate.Claim) error {
 		step.Commit, step.Claim = &seal, claim
 		return s.Journal.Advance(ctx, step)
 	})

@@ -14,8 +14,11 @@ import (
 const (
 	// sealEvery is the least time between the starts of two seals of a bucket.
 	sealEvery = time.Second
-	// A bucket with more than manySeals that are not freed, as during a cut, is sealed every sealSlowly.
-	manySeals, sealSlowly = 500, 5 * time.Minute
+	// No seal is freed while a member is away. So a bucket with more than manySeals is sealed every
+	// sealAwaited while another site has its last seal and awaits the next, and otherwise every sealSlowly.
+	manySeals, sealAwaited, sealSlowly = 500, 10 * time.Second, 5 * time.Minute
+	// stepBytes of new objects are sealed as if they were awaited, since a site that catches up can show only whole seals.
+	stepBytes = 256 << 20
 	// urgentFullness is the journal.Head.Fullness from which it is sealed all the same.
 	urgentFullness = 0.5
 	// parallelSeals is how many buckets are sealed at once.
@@ -57,16 +60,23 @@ func (s *Store) sealAndRest(ctx context.Context, id bucket.ID, slots chan struct
 			s.Log.Warn("a bucket's last writes can't be sealed yet, so other sites lack them", "host", id.Owner, "bucket", id.Name, "error", err)
 		}
 	}
-	for next := sealEvery; wait.Sleep(ctx, next-time.Since(began)) && next < s.sealSlowly && s.mayLag(id); {
+	for next := sealEvery; wait.Sleep(ctx, next-time.Since(began)) && next < s.interval(id); {
 		next += sealEvery
 	}
 }
 
-// mayLag reports whether a bucket has too many seals, and room in its journal to do without the next.
-func (s *Store) mayLag(id bucket.ID) (may bool) {
+// interval returns the time between two seals of a bucket, as things stand.
+func (s *Store) interval(id bucket.ID) (interval time.Duration) {
 	s.Group.Look(func(r kv.Reader) {
-		h := journal.Load(r, id)
-		may = h.Fullness(r) < urgentFullness && s.Catalog.Buckets.UnfreedSeals(r, id.Owner, id.Name) > s.manySeals
+		c, h := s.Catalog, journal.Load(r, id)
+		handsOver := c.Mesh.LeftBehind(r) || c.Mesh.MaySpeak(r) != nil
+		if handsOver || h.Fullness(r) >= urgentFullness || c.Buckets.UnfreedSeals(r, id.Owner, id.Name) <= s.manySeals {
+			interval = sealEvery
+		} else if last, _ := c.Snapshots.Lookup(r, h.Seal); len(last.Sites) > 1 || h.Backlog.Bytes >= s.stepBytes {
+			interval = sealAwaited
+		} else {
+			interval = s.sealSlowly
+		}
 	})
-	return may
+	return interval
 }

@@ -64,6 +64,7 @@ type Store struct {
 	term atomic.Pointer[term]
 	// These are the constants of their names, except in tests.
 	manySeals             int
+	stepBytes             int64
 	sealSlowly, firstHold time.Duration
 	// life ends when Run does.
 	life context.Context
@@ -82,7 +83,8 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes()), manySeals: manySeals, sealSlowly: sealSlowly, firstHold: firstHold,
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes()),
+		manySeals: manySeals, stepBytes: stepBytes, sealSlowly: sealSlowly, firstHold: firstHold,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.

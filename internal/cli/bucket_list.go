@@ -16,8 +16,8 @@ func bucketListCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list",
 		Short: "List buckets, their clashes, and how far other sites are behind",
-		Long: `List the buckets that the site shows. BEHIND gives, for each other site, the age of this
-site's oldest write that it does not show yet. So ask the site to which the host writes.`,
+		Long: `List the buckets that the site shows. BEHIND gives, for each other site, the age of the
+oldest write that this site shows and that one does not.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if req.Host, err = a.host(req.Host); err != nil {

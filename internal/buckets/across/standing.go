@@ -1,6 +1,7 @@
 package across
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -19,22 +20,22 @@ const newestRead = 4
 type Figures struct {
 	// Clashes counts those that have not been dismissed.
 	Clashes int
-	// Behind has, for each other member, the age of this site's oldest write that it is not known to list, or zero.
+	// Behind has, for each other member, the age of the oldest write that this site shows and that one is not known to list, or zero.
 	// A sealed write counts from its seal.
 	Behind map[string]time.Duration
 }
 
 // Standing returns the figures of a bucket. It reads a few seals for each site, however many a cut has left.
 func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figures {
-	name, unsealed := catalog.BucketName{Host: id.Owner, Bucket: id.Name}, journal.Load(r, id).Unsealed
+	name, head := catalog.BucketName{Host: id.Owner, Bucket: id.Name}, journal.Load(r, id)
 	f := Figures{Clashes: c.Buckets.Clashes(r, name)[name], Behind: map[string]time.Duration{}}
 	for _, site := range c.Mesh.MemberNames(r) {
 		if site == c.Site {
 			continue
 		}
-		oldest := oldestLacking(r, c, id, site)
+		oldest := oldestLacking(r, c, id, &head, site)
 		if oldest.IsZero() {
-			oldest = unsealed
+			oldest = head.Unsealed
 		}
 		if f.Behind[site] = 0; !oldest.IsZero() {
 			f.Behind[site] = max(now.Sub(oldest), time.Millisecond)
@@ -43,10 +44,46 @@ func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figu
 	return f
 }
 
-// oldestLacking returns the time of the first of this site's seals with a write that another site lacks, or zero.
-// Each of them covers those before it, so the search starts beside that site's newest.
-func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (oldest time.Time) {
-	has, newest, read := record.Vector{}, uint64(0), 0
+// oldestLacking returns the time of the first write in the head's seal that another site lacks, or zero if it has them all.
+func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, head *journal.Head, site string) time.Time {
+	has, newest := writesAt(r, c, id, site)
+	if head.State.Writes.Within(has) {
+		return time.Time{}
+	}
+	shown, known := c.Snapshots.Lookup(r, head.Seal)
+	if len(has) == 0 || !known {
+		return head.State.Info().Created
+	}
+	oldest := shown.Snapshot.Time
+	lacks := func(e *catalog.Entry) bool {
+		state, err := tree.StateOf(&e.Snapshot)
+		lacking := err != nil || !state.Writes.Within(has)
+		if lacking && !e.Lost() && e.Snapshot.Time.Before(oldest) {
+			oldest = e.Snapshot.Time
+		}
+		return lacking
+	}
+	// A seal covers those from which it was made, so the search starts beside that site's newest.
+	search := func(before, from iter.Seq[catalog.Entry]) {
+		for e := range before {
+			if !lacks(&e) {
+				break
+			}
+		}
+		for e := range from {
+			if lacks(&e) && !e.Lost() {
+				break
+			}
+		}
+	}
+	search(c.Buckets.ListedSeals(r, id.Owner, id.Name, newest))
+	search(c.Buckets.OwnSeals(r, id.Owner, id.Name, newest)) // A seal that the other site made apart ends the first search early.
+	return oldest
+}
+
+// writesAt returns the writes in the seals that a site lists, and the Order of the newest of those.
+func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has record.Vector, newest uint64) {
+	has, read := record.Vector{}, 0
 	for e := range c.Buckets.SealsAt(r, id.Owner, id.Name, site) {
 		if state, err := tree.StateOf(&e.Snapshot); err == nil && slices.Contains(e.Sites, site) {
 			has.Merge(state.Writes.Vector())
@@ -56,26 +93,5 @@ func oldestLacking(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (
 			break
 		}
 	}
-	lacks := func(e *catalog.Entry) bool {
-		state, err := tree.StateOf(&e.Snapshot)
-		return err != nil || !state.Writes.Within(has)
-	}
-	before, from := c.Buckets.OwnSeals(r, id.Owner, id.Name, newest)
-	for e := range before {
-		if !lacks(&e) {
-			break
-		}
-		if !e.Lost() {
-			oldest = e.Snapshot.Time
-		}
-	}
-	for e := range from {
-		if !oldest.IsZero() {
-			break
-		}
-		if lacks(&e) && !e.Lost() {
-			oldest = e.Snapshot.Time
-		}
-	}
-	return oldest
+	return has, newest
 }

@@ -168,7 +168,7 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 		case slices.Contains(otherVersion, site):
 			unheard = append(unheard, site)
 		case retired[site] && heard[i] == gossip.Partly:
-			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
+			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records and bucket writes of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] > gossip.Partly:
 			resp.Running = append(resp.Running, site)
 		case heard[i] <= gossip.Partly && (!retired[site] || unread):

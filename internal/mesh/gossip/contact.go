@@ -31,6 +31,8 @@ type Contact struct {
 	Ahead record.Vector
 	// Has is how far it had then got in every log.
 	Has record.Vector
+	// Unsealed counts its buckets that then had writes of which no record told.
+	Unsealed int `cbor:",omitzero"`
 	// Problem is why the site is out of contact, or why records are being refused.
 	Problem string
 	// LastLed is when a node that had a leader last answered. Leaderless means

@@ -43,6 +43,8 @@ type Config struct {
 	Strained func(site string) bool
 	// Readable, if set, reports whether the site can read all that it lists.
 	Readable func() bool
+	// Unsealed, if set, counts the site's buckets that have confirmed writes of which no record tells yet.
+	Unsealed func(kv.Reader) int
 }
 
 // Gossip is one node's part in the exchange.

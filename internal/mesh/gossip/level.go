@@ -16,7 +16,7 @@ type Hearing int
 const (
 	// Silent means that no node answered which is up to date with its site.
 	Silent Hearing = iota
-	// Partly means that one did, and that some of its records have not arrived.
+	// Partly means that one did, and that some of its records have not arrived. Those of a retired site include the seals that it has yet to make.
 	Partly
 	// Unreadable means that all of them have, and that the other site can't read all that it lists.
 	Unreadable
@@ -52,6 +52,8 @@ func (p *peer) level(ctx context.Context, patience time.Duration) Hearing {
 		var short uint64
 		p.config.Group.Look(func(r kv.Reader) { short = ledger.Short(r, opened.answer.Inquiry.Have) })
 		switch {
+		case short == 0 && opened.answer.Unsealed > 0 && p.site(p.name).Retired:
+			return Partly
 		case short == 0 && opened.answer.Unreadable:
 			return Unreadable
 		case short == 0:

@@ -39,6 +39,8 @@ type Reply struct {
 	NoLeader bool `cbor:"9,keyasint,omitzero"`
 	// Unreadable means that the receiver's site can't read all that it lists.
 	Unreadable bool `cbor:"10,keyasint,omitzero"`
+	// Unsealed is Gossip.Unsealed at the receiver, in the same state as Progress.
+	Unsealed int `cbor:"11,keyasint,omitzero"`
 }
 
 const (

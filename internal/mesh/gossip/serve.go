@@ -33,8 +33,19 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	_, led := g.config.Group.Leader()
 	reply.Now, reply.NoLeader, reply.Unreadable = clock.Now().Unix(), !led, !g.Readable()
-	g.config.Group.Look(func(r kv.Reader) { Answer(r, request, reply) })
+	g.config.Group.Look(func(r kv.Reader) {
+		Answer(r, request, reply)
+		reply.Unsealed = g.Unsealed(r)
+	})
 	return reply, nil
+}
+
+// Unsealed counts the site's buckets that have confirmed writes of which no record tells yet. Those are at no other site.
+func (g *Gossip) Unsealed(r kv.Reader) int {
+	if g.config.Unsealed == nil {
+		return 0
+	}
+	return g.config.Unsealed(r)
 }
 
 // take proposes each part of a batch as soon as the site holds what it depends on.

@@ -19,8 +19,9 @@ type Greeting struct {
 	Summary *rebuild.Summary
 	// Current asks for a reply that covers all that the site has committed.
 	Current bool `cbor:",omitempty"`
-	// Unreadable is as in Reply.
+	// Unreadable and Unsealed are as in Reply.
 	Unreadable bool `cbor:",omitempty"`
+	Unsealed   int  `cbor:",omitzero"`
 }
 
 var greetMethod = rpc.Method[Greeting, Greeting]{Path: "/gossip/greet", Allow: rpc.MeshNodes}
@@ -39,7 +40,7 @@ func (g *Gossip) serveGreeting(ctx context.Context, request *Greeting) (*Greetin
 	}
 	reply := &Greeting{Unreadable: !g.Readable()}
 	g.config.Group.Look(func(r kv.Reader) {
-		reply.Inquiry = new(rebuild.Inquire(g.config.Catalog.Mesh, r))
+		reply.Inquiry, reply.Unsealed = new(rebuild.Inquire(g.config.Catalog.Mesh, r)), g.Unsealed(r)
 		if request.Inquiry != nil {
 			reply.Summary = rebuild.Summarize(g.config.Catalog.Mesh, r, *request.Inquiry)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/across"
+	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
@@ -104,6 +105,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
+		Unsealed: func(r kv.Reader) int { return len(journal.Unsealed(r)) },
 	})
 	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {

@@ -58,7 +58,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 				s.Problem("%s in the trash must be fetched again from other sites", text.Count(short.Refetched, "snapshot"))
 			}
 			s.Holdbacks = trash.Holdbacks(r)
-			describeStanding(s, cat.Mesh, r, contacts)
+			describeStanding(s, cat.Mesh, r, contacts, links.Unsealed(r))
 			describePeers(s, contacts, r, short)
 		})
 		return nil
@@ -66,7 +66,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 }
 
 // describeStanding says whether the site is a whole member of the mesh.
-func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact) {
+func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contacts []gossip.Contact, unsealed int) {
 	progress, unsynced := rebuild.StatusOf(mesh, r), mesh.Unsynced(r)
 	s.Rebuilding = progress.Stage != rebuild.Whole
 	mayYetAnswer := func(site string) bool {
@@ -75,7 +75,7 @@ func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contact
 	}
 	inContact := slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Up })
 	switch {
-	case ledger.Superseded(r) && machines.StillNeeded(r):
+	case ledger.Superseded(r) && (unsealed > 0 || machines.StillNeeded(r)):
 		s.Problem("%v; keep them running, since they may have snapshots that no other site has copied", mesh.MaySpeak(r))
 	case ledger.Superseded(r):
 		s.Problem("%v; other sites have all their snapshots, so stop them for good, or run `meshvault kit rebuild-site` with their addresses to go back to them", mesh.MaySpeak(r))
@@ -119,7 +119,7 @@ func describePeers(s *api.SiteStatus, contacts []gossip.Contact, r kv.Reader, sh
 		s.Peers = append(s.Peers, api.PeerStatus{
 			Site: c.Site, InContact: c.Up, Seconds: time.Since(c.Since).Round(time.Second).Seconds(),
 			RoundTripMS: float64(c.RTT.Microseconds()) / 1000, Problem: c.Problem,
-			OnlyThere: short.Elsewhere.OnlyAt(c.Site, counted) + inTrash + unread, Unread: unread, InTrash: inTrash,
+			OnlyThere: short.Elsewhere.OnlyAt(c.Site, counted) + inTrash + unread + int64(c.Unsealed), Unread: unread, InTrash: inTrash,
 		})
 		if !c.Up {
 			s.Warn("site %s is out of contact", c.Site)

@@ -140,8 +140,16 @@ func (bk *Buckets) SealsAt(r kv.Reader, host, bucket, site string) iter.Seq[Entr
 
 // OwnSeals yields those of Seals that this site has made, apart from merges: the ones before an Order and the others, each nearest first.
 func (bk *Buckets) OwnSeals(r kv.Reader, host, bucket string, order uint64) (before, from iter.Seq[Entry]) {
-	s := selection{host, record.SealsDataset(bucket)}
-	prefix, middle := s.prefix(table.OwnSealIndex), s.prefix(table.OwnSealIndex).Number(order)
+	return bk.around(r, selection{host, record.SealsDataset(bucket)}.prefix(table.OwnSealIndex), order)
+}
+
+// ListedSeals is OwnSeals for all that this site has said that it lists, whoever made them.
+func (bk *Buckets) ListedSeals(r kv.Reader, host, bucket string, order uint64) (before, from iter.Seq[Entry]) {
+	return bk.around(r, listingsKey(host, record.SealsDataset(bucket), bk.Site), order)
+}
+
+func (bk *Buckets) around(r kv.Reader, prefix table.Key, order uint64) (before, from iter.Seq[Entry]) {
+	middle := slices.Clone(prefix).Number(order)
 	return bk.entries(r, r.ScanBack(prefix, middle), idInKey), bk.entries(r, r.Scan(middle, kv.PrefixEnd(prefix)), idInKey)
 }
 

@@ -76,6 +76,11 @@ func (g *Gate) Present(ctx context.Context, host string, proof *Proof, propose f
 	if err := g.mayTakeBackups(); err != nil {
 		return err
 	}
+	return g.PresentConfirmed(ctx, host, proof, propose)
+}
+
+// PresentConfirmed is Present for data that the site has confirmed already. A retired site and old machines must still hand that over.
+func (g *Gate) PresentConfirmed(ctx context.Context, host string, proof *Proof, propose func(Claim) error) error {
 	return g.present(ctx, host, proof, func(c Claim) error {
 		v, err := g.store.Health.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
 		if err != nil {
