@@ -1,6 +1,7 @@
 package across
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -27,8 +28,8 @@ type Figures struct {
 
 // Standing returns the figures of a bucket. It reads a few seals for each site, however many a cut has left.
 func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figures {
-	name, head := catalog.BucketName{Host: id.Owner, Bucket: id.Name}, journal.Load(r, id)
-	f := Figures{Clashes: c.Buckets.Clashes(r, name)[name], Behind: map[string]time.Duration{}}
+	head := journal.Load(r, id)
+	f := Figures{Clashes: clashes(r, c, id), Behind: map[string]time.Duration{}}
 	for _, site := range c.Mesh.MemberNames(r) {
 		if site == c.Site {
 			continue
@@ -42,6 +43,18 @@ func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figu
 		}
 	}
 	return f
+}
+
+// clashes counts those that have not been dismissed. A side is known by its writes, since
+// two sites may have found one clash with different seals of those, as before and after tree.Empty.
+func clashes(r kv.Reader, c *catalog.Catalog, id bucket.ID) int {
+	sides := map[string]bool{}
+	for _, point := range c.Buckets.ClashPoints(r, id.Owner, id.Name) {
+		e, _ := c.Snapshots.Lookup(r, point)
+		state, _ := tree.StateOf(&e.Snapshot) // Those that can't be read count as one side.
+		sides[fmt.Sprint(state.Writes.Heads)] = true
+	}
+	return (len(sides) + 1) / 2
 }
 
 // oldestLacking returns the time of the first write in the head's seal that another site lacks, or zero if it has them all.
