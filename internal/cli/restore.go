@@ -153,6 +153,10 @@ func (r *restoreRun) restore(ctx context.Context, s *choose.Chosen, e *manifest.
 	}
 	r.opts.Prepare = s.Prepare
 	r.opts.Sources, _ = s.Sources(ctx) // An error leaves some out, and the restore then names what is damaged.
+	if r.verify {
+		r.opts.Spared = new(restore.Spared)
+		defer r.opts.Spared.Close()
+	}
 	sum, err := r.pass(s, "restoring", func(t *restore.Tally) error { return restore.Run(ctx, s.Src, r.opts, t) })
 	if err != nil {
 		return out, err

@@ -134,7 +134,7 @@ func (n *targetNote) finish(job *locatedJob) error {
 func (n *targetNote) save() error {
 	text, err := json.Marshal(n.held)
 	if err == nil {
-		err = os.MkdirAll(filepath.Dir(n.path), 0o755) //nolint:gosec // It makes the target too. The notes themselves are private.
+		err = restore.MakeFolder(filepath.Dir(n.path), 0o755) // It makes the target too. The notes themselves are private.
 	}
 	if err != nil {
 		return err

@@ -2,8 +2,11 @@ package restore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +41,8 @@ type fileSystem struct {
 	path *manifest.Path
 	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
 	flushesAll bool
+	// journaled says that the sync of a folder also covers the inodes that were made in it.
+	journaled bool
 
 	entries atomic.Int64 // finished so far
 	// dirty says that the restore must end with a flush.
@@ -101,7 +106,7 @@ func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
 	return err
 }
 
-// syncItem does the same for a placed item. The sync of its folder covers its name, and the whole of a new symlink or special file.
+// syncItem does the same for a placed item. The sync of its folder covers its name.
 func (s *fileSystem) syncItem(it *item, action Action) {
 	switch {
 	case s.count():
@@ -114,7 +119,11 @@ func (s *fileSystem) syncItem(it *item, action Action) {
 		} else {
 			s.dirty.Store(true)
 		}
-	case action == Unchanged: // It can't be opened, so only a flush covers new metadata.
+	case action != Unchanged: // A new symlink or special file can't be synced by itself.
+		if !s.journaled {
+			s.dirty.Store(true)
+		}
+	default: // It can't be opened, so only a flush covers new metadata.
 		if now, err := it.in.dir.Lstat(it.Name); err != nil || now != it.old {
 			s.dirty.Store(true)
 		}
@@ -151,11 +160,38 @@ func (r *restorer) beginWriting(f *folder) error {
 	if err != nil {
 		return err
 	}
-	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll()}
+	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll(), journaled: dir.Journaled()}
 	f.on.dirty.Store(!f.on.flushesAll)
 	f.on.syncs.SetLimit(max(1, min(mostSyncs, dirfs.MaxOpen()/16)))
 	r.fileSystems[info.ID.Device] = f.on
 	return nil
+}
+
+// MakeFolder is os.MkdirAll, and returns once the folders that it has made are on the disk.
+func MakeFolder(path string, mode fs.FileMode) error {
+	var above []string
+	for at := filepath.Clean(path); at != filepath.Dir(at); at = filepath.Dir(at) {
+		if _, err := os.Stat(at); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		above = append(above, filepath.Dir(at))
+	}
+	err := os.MkdirAll(path, mode)
+	for i := 0; i < len(above) && err == nil; i++ {
+		if err = withFolder(above[i], (*dirfs.Dir).Sync); errors.Is(err, fs.ErrPermission) { // A user may write in a folder and not read it.
+			return withFolder(path, (*dirfs.Dir).Flush)
+		}
+	}
+	return err
+}
+
+func withFolder(path string, sync func(*dirfs.Dir) error) error {
+	dir, err := dirfs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return notOnDisk(sync(dir))
 }
 
 // syncPruned has the deletions in a folder reach the disk before the restore ends. With a filter, nothing else may visit that folder.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
 
@@ -239,4 +240,48 @@ func TestAFolderThatTheTargetShowsTwice(t *testing.T) {
 	}
 	f.restore(tree)
 	f.holds(tree)
+}
+
+func TestARestoreSurvivesAPowerCutWithOrWithoutAJournal(t *testing.T) {
+	special := mt.Tree{"/fifo": mt.File().With(func(e *manifest.Entry) { e.Type = manifest.FIFO })}
+	for i := range 100 {
+		special[fmt.Sprint("/links/", i)] = mt.Symlink(strings.Repeat("x", 1+i))
+	}
+	for name, c := range map[string]struct {
+		features, target string
+		tree             mt.Tree
+		flushes          uint64
+	}{
+		"special files":                {"^has_journal", "", special, 1},
+		"special files with a journal": {"has_journal", "", special, 0},
+		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, image, disk := newFixture(t), filepath.Join(t.TempDir(), "image"), t.TempDir()
+			const format = `truncate -s 32M "$0" && mkfs.ext4 -q -b 4096 -O "$2" "$0" && mount -o loop "$0" "$1"`
+			if out, err := exec.Command("sh", "-c", format, image, disk, c.features).CombinedOutput(); err != nil {
+				t.Skipf("a disk needs privileges: %s", out)
+			}
+			t.Cleanup(func() { f.must(unix.Unmount(disk, unix.MNT_DETACH)) })
+			f.opts.Target = filepath.Join(disk, c.target)
+			f.load(c.tree)
+			r := &restorer{Options: f.opts, src: f.src, tally: &Tally{}}
+			f.must(r.run(t.Context()))
+			// A copy of the device has what a power cut would leave.
+			const reboot = `cp "$0" "$0.after" && umount -l "$1" && { e2fsck -fy "$0.after"; mount -o loop "$0.after" "$1"; }`
+			f.must(exec.Command("sh", "-c", reboot, image, disk).Run())
+			for path := range c.tree {
+				_, err := os.Lstat(f.path(path))
+				f.must(err)
+			}
+			_, err := f.pass(t.Context(), Verify)
+			f.must(err)
+			f.expect(Failed)
+			for _, s := range r.fileSystems {
+				if flushes := s.begun.Load(); flushes != c.flushes {
+					t.Errorf("%d flushes of the whole file system, want %d", flushes, c.flushes)
+				}
+			}
+		})
+	}
 }

@@ -120,9 +120,14 @@ func (r *restorer) examine(it *item) bool {
 				it.old, _ = it.in.dir.Lstat(it.Name) // Its change time has moved. If it is gone, it is written anew.
 			}
 		}
-		// Giving metadata to a file with other names would change those too. One that is kept gets none, and is verified whatever names it has.
-		verifiesKept := r.verifying && it.kept && !yields && it.old.ModTime == it.ModTime && (it.Carried == nil || it.old.Type == it.Type)
-		same := it.exists && it.old.Type == it.Type && (verifiesKept || it.old.Links <= uint64(max(1, it.Links))) &&
+		looksWritten := it.kept && !yields && it.old.ModTime == it.ModTime && (it.Carried == nil || it.old.Type == it.Type)
+		if looksWritten && !r.DryRun {
+			r.Spared.add(it.path)
+		}
+		verifiesKept := r.verifying && looksWritten
+		// Giving metadata to a file with other names would change those too. A verification gives none, and
+		// can't go by Links: a file that moved during the backup has more names in the snapshot than it ever had links.
+		same := it.exists && it.old.Type == it.Type && (r.verifying || it.old.Links <= uint64(max(1, it.Links))) &&
 			(it.Type != manifest.File || it.old.Size == it.Size) &&
 			(it.old.Links <= 1 || it.link != nil || yields || verifiesKept || r.claims.take(it.old.ID))
 		it.trusted = same && r.Overwrite == IfChanged && !r.verifying && it.old.ModTime == it.ModTime && !r.isImage(it)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"os"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -115,3 +116,25 @@ func (w *worker) checkKept(ctx context.Context, it *item) error {
 	}
 	return nil
 }
+
+// Spared has the paths at which a restore has kept a file with the time of the snapshot's.
+// Nothing in the target tells such a file from one that the restore wrote. The zero value is ready.
+type Spared struct{ paths claims }
+
+func (s *Spared) add(path *manifest.Path) {
+	if s != nil {
+		_, _ = s.paths.takeKey(maphash.String(claimSeed, path.String())) // The file then counts as written.
+	}
+}
+
+// has may be asked once about each path.
+func (s *Spared) has(path *manifest.Path) bool {
+	if s == nil {
+		return false
+	}
+	free, err := s.paths.takeKey(maphash.String(claimSeed, path.String()))
+	return !free && err == nil
+}
+
+// Close removes its temporary file.
+func (s *Spared) Close() { s.paths.table.Close() }

@@ -126,3 +126,25 @@ func TestAMirroredTargetThatKeepsFilesStaysClosed(t *testing.T) {
 		t.Errorf("its mode is %v", got)
 	}
 }
+
+func TestVerifyFailsOnlyWhatTheRestoreWrote(t *testing.T) {
+	for _, policy := range []Overwrite{Never, IfNewer} {
+		f := newFixture(t)
+		f.restore(mt.Tree{"/kept": mt.File("saved"), "/longer": mt.File("saved"), "/written": mt.File("saved")})
+		edit := func(name, text string) {
+			saved := f.stat(name).ModTime()
+			f.must(os.WriteFile(f.path(name), []byte(text), 0o600))
+			f.must(os.Chtimes(f.path(name), saved, saved))
+		}
+		edit("kept", "other")
+		edit("longer", "another")
+		f.must(os.Remove(f.path("written")))
+		f.opts.Overwrite, f.opts.Spared = policy, new(Spared)
+		f.run()
+		edit("written", "wrong")
+		_, err := f.pass(t.Context(), Verify)
+		f.must(err)
+		f.expect(Failed, "/written")
+		f.expect(Noted, "/kept", "/longer")
+	}
+}

@@ -26,14 +26,19 @@ var claimSeed = maphash.MakeSeed()
 
 // take reports whether the file was free. If in doubt it wasn't, and is written anew.
 func (c *claims) take(id dirfs.FileID) bool {
+	free, _ := c.takeKey(maphash.Comparable(claimSeed, id))
+	return free
+}
+
+func (c *claims) takeKey(key uint64) (free bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, taken, err := c.table.Join(manifest.NewPath("/"), &manifest.Entry{Link: maphash.Comparable(claimSeed, id) | 1})
+	first, taken, err := c.table.Join(manifest.NewPath("/"), &manifest.Entry{Link: key | 1})
 	if err != nil || taken {
-		return false
+		return false, err
 	}
 	first.Finish("")
-	return true
+	return true, nil
 }
 
 // withoutParted returns a file's entry as it is once the Parted names are files of their own.

@@ -32,3 +32,17 @@ func TestKeptHardLinksAreVerifiedByTheirContent(t *testing.T) {
 		f.expect(Failed, "/b", "/c")
 	}
 }
+
+func TestVerifyPassesAFileWithMoreNamesThanItHadLinks(t *testing.T) {
+	moved := mt.File("mail").With(func(e *manifest.Entry) { e.Link, e.Links = 7, 2 })
+	for _, policy := range []Overwrite{Always, IfChanged, IfNewer, Never} {
+		f := newFixture(t)
+		f.opts.Overwrite = policy
+		for range 2 {
+			f.restore(mt.Tree{"/alice/cur": moved, "/alice/new": moved, "/bob/new": moved})
+			_, err := f.pass(t.Context(), Verify)
+			f.must(err)
+			f.expect(Failed)
+		}
+	}
+}

@@ -119,6 +119,9 @@ func (r *restorer) report(path *manifest.Path, typ manifest.Type, action Action,
 			action, err = Failed, errors.New("verify: it is missing")
 		case Updated:
 			action, err = Failed, errors.New("verify: it differs from the snapshot")
+			if r.Spared.has(path) {
+				action, err = Noted, errors.New("it was there before and is kept, but differs from the snapshot's file of the same time")
+			}
 		case Omitted, Carried, Inexact, Unsteady, Noted:
 			return // the restore has said so
 		default:

@@ -80,6 +80,8 @@ type Options struct {
 	Parted map[uint64][]string
 	// OwnersByName prefers the local numbers of the recorded owners' names.
 	OwnersByName bool
+	// Spared, if set, is filled by Run, and tells Verify which files are not the restore's work.
+	Spared *Spared
 	// DryRun reports what would happen, and changes nothing.
 	DryRun bool
 	// Prepare, if set, hears of chunks shortly before they are read, from several goroutines.
@@ -207,7 +209,7 @@ func (r *restorer) openTarget(ctx context.Context) (*folder, error) {
 		top.fresh = true
 		return top, nil
 	case errors.Is(err, fs.ErrNotExist):
-		err = os.MkdirAll(r.Target, 0o777) //nolint:gosec // as mkdir would, under the umask
+		err = MakeFolder(r.Target, 0o777) // as mkdir would, under the umask
 	case err == nil && !info.IsDir():
 		err = fmt.Errorf("%s is not a folder", r.Target)
 	case err == nil && r.Delete && r.Path != "/" && r.Entry.Type == manifest.Dir && isRoot(info):

@@ -31,3 +31,6 @@ func syncBy(fd, command int) error {
 	}
 	return err
 }
+
+// Journaled is false, since it is not known here.
+func (d *Dir) Journaled() bool { return false }
