@@ -2,13 +2,16 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // folderUpdate is what a sweep has made of a folder. It may wait in a queue, so its fields are exported.
@@ -18,16 +21,23 @@ type folderUpdate struct {
 	Record  cache.Ref
 	Note    string
 	Partial bool
-	// Now, unless it is nil, has the folder's present metadata. ID and Spilled go with it.
+	// Now, unless it is nil, has the folder's present metadata, with Spilled. ID is zero unless its time and flags apply too.
 	Now     *manifest.Entry
 	ID      uint64
 	Spilled *spilled
 }
 
-func (u *folderUpdate) applyTo(e *saved) {
+// update brings e, which is a subfolder of f, up to date.
+func (f *folder) update(e *saved, u *folderUpdate) {
 	if u.Now != nil {
-		e.Mode, e.UID, e.GID, e.User, e.Group = u.Now.Mode, u.Now.UID, u.Now.GID, u.Now.User, u.Now.Group
-		e.ModTime, e.Xattrs, e.Flags, e.id, e.spilled = u.Now.ModTime, u.Now.Xattrs, u.Now.Flags, u.ID, u.Spilled
+		now := saved{Entry: *u.Now, spilled: u.Spilled}
+		f.readBack(f.spill.load(&now))
+		if !narrow(&e.Entry, &now.Entry) {
+			f.report(Notice, f.path, e.Name, "its owner or rights changed during the backup, so in the snapshot it admits only those who could enter both before and after")
+		}
+		if u.ID != 0 {
+			e.ModTime, e.Flags, e.id = now.ModTime, now.Flags, u.ID
+		}
 	}
 	e.Tree, e.record, e.note, e.Partial = u.Tree, u.Record, u.Note, e.Partial || u.Partial
 }
@@ -58,28 +68,39 @@ func (f *folder) amend(at *target, item *cache.Item, n note, found *findings) *f
 	}
 	tree, err := m.builder.Finish()
 	if err := cmp.Or(m.err, err); err != nil {
-		f.reportUnswept(f.path, err)
+		f.passOver(cacheUnreadable(err))
 		return u
 	}
 	u.Tree, u.Record, u.Note = tree, f.record.Finish(), f.finishNote(n)
 	// A name that has gone since it was listed may have been renamed once more.
 	u.Partial = f.partial.Load() || len(f.notFound.names) > 0
+	f.describeAgain(at, u)
 	if f.dir != nil && (adds || at.info.ID() != item.ID) {
-		f.describeAgain(at, u)
+		u.ID = at.info.ID()
 	}
 	return u
 }
 
-// describeAgain gives u the metadata of f. Another folder may have taken its place, and guard its files better.
+// describeAgain gives u the metadata of f, which may guard what the sweep has added better than the saved metadata does.
 func (f *folder) describeAgain(at *target, u *folderUpdate) {
-	attrs, err := f.dir.Xattrs()
-	if err != nil {
+	if at.info.Type != manifest.Dir {
 		return
 	}
 	now := saved{Entry: f.owners.Describe(u.Name, &at.info)}
-	now.Xattrs, now.Flags = attrs, f.dir.Flags()
+	var err error
+	if f.dir != nil {
+		now.Xattrs, err = f.dir.Xattrs()
+		now.Flags = f.dir.Flags()
+	} else {
+		now.Xattrs, err = at.dir.XattrsOf(at.name + "/")
+	}
+	if gone(err) {
+		return
+	} else if err != nil {
+		now.Xattrs = acl.Marked(now.Xattrs, !errors.Is(err, scan.ErrBesidesACL))
+	}
 	f.spill.store(&now)
-	u.Now, u.ID, u.Spilled = &now.Entry, at.info.ID(), now.spilled
+	u.Now, u.Spilled = &now.Entry, now.spilled
 }
 
 // merger joins the entries that a folder was saved with and those that a sweep saves. It is the nameSource of the latter.
@@ -124,7 +145,7 @@ func (m *merger) take() *saved {
 		m.readBack(err)
 	}
 	if len(m.updates) > 0 && m.updates[0].Name == e.Name {
-		m.updates[0].applyTo(e)
+		m.update(e, m.updates[0])
 		m.updates = m.updates[1:]
 	}
 	return e
@@ -140,8 +161,6 @@ func (m *merger) put(s *stretch, i int) {
 		other := m.take()
 		if e.Omitted != "" || e.Carried != nil { // What could not be read replaces nothing.
 			e, other = other, e
-		} else if n := noteOf(new(other.item())); e.id != other.id && m.mayHaveChangedInSweep(m.locate(e.Name, &n)) {
-			m.sweep.displaced.Store(true)
 		}
 		m.uncount(&other.Entry, other.record, s.was[i])
 	}
@@ -153,7 +172,7 @@ func (p *pass) uncount(e *manifest.Entry, record cache.Ref, was *manifest.Entry)
 	c := p.counts
 	switch {
 	case e.Carried != nil:
-		if size, err := p.trim(new(*e), filter.Cursor{}, true); err == nil {
+		if size, err := p.trim(p.siteNodes(), p.send, new(*e), filter.Cursor{}, true); err == nil {
 			c.addCarried(carriedSize{-size.files, -size.bytes, -size.changed})
 		}
 	case e.Type == manifest.Dir:

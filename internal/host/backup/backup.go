@@ -7,7 +7,7 @@
 // has are dropped there and then. The rest are uploaded, with the names of the old
 // chunks that they replace, which lets sites send them to each other as deltas.
 //
-// A sweep then adds what was moved behind the walk's back. What can't be read is carried forward from the base.
+// A sweep then adds what was moved behind the walk's back. What can't be read is carried forward from an earlier snapshot.
 //
 // The host trusts neither its cache nor its own bookkeeping for more than
 // speed. The site checks every commit and names what is missing, and the backup
@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
@@ -98,6 +99,9 @@ func (b *Backup) Streams() bool { return b.sources.streams }
 // Run makes the backup at a site. If that fails and it is not Spent, it may be
 // run again, there or at another, and resumes.
 func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
+	if b.Spent() {
+		return nil, errors.New("nothing was saved, because a stream can't be read twice: run the backup again")
+	}
 	last := b.Cache.Load(b.sources.paths)
 	defer last.Close()
 	if last.Snapshot.IsZero() && !b.DryRun { // There is sure to be much to send.
@@ -226,6 +230,7 @@ func (b *Backup) newPass(ctx context.Context, site *client.Site, begun *api.Begi
 		site:       site.Source(commit.Base),
 	}
 	p.init(ctx)
+	p.history = sync.OnceValues(func() ([]*earlier, error) { return p.listHistory(site, commit) })
 	if begun.Base != nil {
 		p.counts.baseFiles = begun.Base.Snapshot.Files
 		p.hasBase, p.baseTime = b.Time.IsZero(), manifest.TimeOf(begun.Base.Snapshot.Time)

@@ -58,7 +58,6 @@ func (f *folder) noteMove(at *target) {
 	if before.pathHash == now.pathHash {
 		return
 	}
-	f.sweep.foundMoved.Store(true)
 	if known && before.sweep != now.sweep {
 		s.restless = f.path.Child(at.name).String()
 	}

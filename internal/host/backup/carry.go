@@ -7,53 +7,74 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/acl"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
-// What can't be read is carried forward from the base and marked as old, so that it does not expire with the
-// snapshots that read it. What the base may have and this snapshot can't carry counts as dropped, and sites then keep the base.
+// What can't be read is carried forward from the newest snapshot that has it, and marked as old, so that it does not expire with
+// the snapshots that read it. What one of them may have and this snapshot can't carry counts as dropped, and sites then keep that one.
 
-// carry replaces the omitted entry at.out by the base's version, and reports whether it could.
+// carry replaces the omitted entry at.out by its last saved version, and reports whether it could.
 func (t *task) carry(at *target) bool {
-	if !t.hasBase {
+	if !t.Time.IsZero() { // History must not get later files.
 		return false
 	}
-	old, certain := t.lastVersion(at)
-	if old == nil {
-		if !certain {
-			t.counts.Dropped.Add(1)
-		}
-		return false
+	inBase, certain := version{dir: t.old.entry}, true
+	if t.hasBase {
+		inBase.entry, certain = t.baseVersion(at)
+	}
+	if inBase.entry != nil {
+		inBase.lastRead = t.old.lastReadOf(inBase.entry)
+	}
+	found := t.newestVersion(at, inBase)
+	carried, dropped := false, false
+	if found.entry != nil {
+		carried, dropped = t.carryVersion(at, found.version, inBase.entry)
+	}
+	if dropped && found.from != nil && inBase.entry != nil {
+		carried, _ = t.carryVersion(at, inBase, nil)
+	}
+	// Counting one loss in every later snapshot would have the sites keep them all.
+	if (dropped || found.unsure) && !found.givenUp || !certain && found.entry == nil {
+		t.counts.Dropped.Add(1)
+	}
+	return carried
+}
+
+// carryVersion puts v into at.out, unless it is excluded now or has to be dropped. inBase is the base's entry, or nil.
+func (t *task) carryVersion(at *target, v version, inBase *manifest.Entry) (carried, dropped bool) {
+	old, nodes, emit, made := v.entry, t.siteNodes(), t.send, chunk.Map{}
+	if v.from != nil {
+		nodes, emit = v.from.nodes, keepIn(made)
 	}
 	// A folder can't be old as a whole if something inside it was read.
 	if at.out.Type == manifest.Dir && !at.out.IsEmptyDir() || at.place != nil && len(at.place.children) > 0 {
-		if old.Omitted == "" {
-			t.counts.Dropped.Add(1)
-		}
-		return false
+		return false, old.Omitted == ""
 	}
-	keepsKit := t.isInNamedKit(old.Name) || at.source() != nil && t.isOldNamedKit(old)
-	if t.excludesOld(at.cursor, old) || !keepsKit && at.place == nil && t.isOldKit(t.old.entry, old) {
-		return false
+	keepsKit := t.isInNamedKit(old.Name) || at.source() != nil && t.isOldNamedKit(nodes, old)
+	if t.excludesOld(at.cursor, old) || !keepsKit && at.place == nil && t.isOldKit(nodes, v.dir, old) {
+		return false, false
 	}
-	size, err := t.trim(old, at.cursor, keepsKit)
+	size, err := t.trim(nodes, emit, old, at.cursor, keepsKit)
+	if err == nil && v.from != nil && !t.DryRun {
+		err = t.sendAgain(v, inBase, made)
+	}
 	if err != nil {
-		t.counts.Dropped.Add(1)
-		return false
+		return false, true
 	}
 	t.counts.addCarried(size)
 	t.hashUnread(t.path, at.out.Name, old.Content)
-	lastRead := t.old.lastReadOf(old)
+	lastRead := v.lastRead
 	old.Carried = &manifest.Carry{LastRead: lastRead, Why: at.out.Omitted}
 	*at.out = saved{Entry: *old, id: at.out.id, note: (&note{carriedSince: lastRead, modified: at.info.ModTime}).encode()}
 	if old.Type == manifest.Dir {
 		at.out.record = t.draft.Folder().Finish()
 	}
 	t.spill.store(at.out)
-	return true
+	return true, false
 }
 
 // hashUnread adds an omitted path, and what was carried there, to the snapshot's Unread. The order of the calls does not matter.
@@ -65,9 +86,9 @@ func (p *pass) hashUnread(dir *manifest.Path, name string, carried manifest.Cont
 	p.unread.Add(xxhash.Sum64(data))
 }
 
-// lastVersion returns a copy of the base's entry for what could not be read: the same file
+// baseVersion returns a copy of the base's entry for what could not be read: the same file
 // wherever it was, or else what had its name. If it returns nil, certain says that the base has none.
-func (t *task) lastVersion(at *target) (old *manifest.Entry, certain bool) {
+func (t *task) baseVersion(at *target) (old *manifest.Entry, certain bool) {
 	examined := at.info.Inode != 0
 	// Without a birth time, an ID may as well be that of another file.
 	followsRenames := t.lastIsBase && !t.IgnoreInode && (!examined || at.info.BirthTime != manifest.Time{})
@@ -88,11 +109,16 @@ func (t *task) lastVersion(at *target) (old *manifest.Entry, certain bool) {
 		return nil, !t.withoutBase && (!examined && at.source() != nil || followsRenames && t.last.FindsAll())
 	case err != nil:
 		return nil, false
-	case named.Omitted != "" && (named.Type != manifest.Dir || named.IsEmptyDir()),
-		at.info.Type != manifest.Unknown && (named.Type == manifest.Dir) != (at.info.Type == manifest.Dir):
+	case !at.canBeCarriedFrom(named):
 		return nil, true
 	}
 	return new(*named), true
+}
+
+// canBeCarriedFrom reports whether a saved entry has content, and is a folder only if at may be one.
+func (at *target) canBeCarriedFrom(e *manifest.Entry) bool {
+	isFolder := e.Type == manifest.Dir
+	return (e.Omitted == "" || isFolder && !e.IsEmptyDir()) && (at.info.Type == manifest.Unknown || isFolder == (at.info.Type == manifest.Dir))
 }
 
 // renamedVersion returns an entry with the content that the cache knows from another place, or nil if
@@ -129,7 +155,9 @@ func (f *folder) baseNodes() oldNodes {
 }
 
 // siteNodes reads the base's nodes from the site alone.
-func (p *pass) siteNodes() oldNodes { return oldNodes{pass: p, record: new(cache.Folder)} }
+func (p *pass) siteNodes() oldNodes {
+	return oldNodes{pass: p, site: p.site, record: new(cache.Folder)}
+}
 
 // carriedSize counts the files in a carried entry, their bytes, and those that had changed while they were read.
 type carriedSize struct{ files, bytes, changed uint64 }

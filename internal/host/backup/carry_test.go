@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -255,4 +256,79 @@ func TestUnreadIsEqualOnlyIfTheSameWasOmittedAndCarried(t *testing.T) {
 		seen[unread] = true
 		unlock()
 	}
+}
+
+func TestTheNewestSavedVersionIsCarriedWhateverTheBase(t *testing.T) {
+	for name, mislead := range map[string]func(h *host, saveNewest func()){
+		"a stale cache": func(h *host, saveNewest func()) {
+			stale := h.options.Cache
+			h.options.Cache = nil
+			saveNewest()
+			h.options.Cache = stale
+		},
+		"new paths, and another job": func(h *host, saveNewest func()) {
+			saveNewest()
+			home := h.options.Sources
+			h.options.Sources = []backup.Source{{Path: h.path("etc")}}
+			h.save()
+			h.options.Sources = []backup.Source{home[0], {Path: h.TempDir()}}
+		},
+		"a night without the disk": func(h *host, saveNewest func()) {
+			saveNewest()
+			h.rename("home", "unmounted")
+			h.must(os.Mkdir(h.path("home"), 0o755))
+			h.save()
+			h.must(os.Remove(h.path("home")))
+			h.rename("unmounted", "home")
+		},
+		"a night at a site that lagged": func(h *host, saveNewest func()) {
+			saveNewest()
+			late := h.site.snapshots[1]
+			h.site.snapshots = h.site.snapshots[:1]
+			unlock := h.lock("home/thesis", "home/private")
+			h.save()
+			unlock()
+			h.site.snapshots = slices.Insert(h.site.snapshots, 1, late)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newUserHost(t)
+			h.options.Sources = []backup.Source{{Path: h.path("home")}}
+			for _, name := range []string{"etc/hosts", "home/thesis", "home/private/same", "home/private/deep/edited", "home/private/deep/a.key"} {
+				h.write(name, noise(1, 10))
+			}
+			h.save()
+			h.write("home/thesis", noise(2, 5<<20))
+			h.write("home/private/deep/edited", noise(3, 10))
+			var newest *backup.Result
+			mislead(h, func() { newest = h.save() })
+			h.lock("home/thesis", "home/private")
+			h.must(h.options.Exclude.Patterns.Add("*.key", false))
+			for range 2 {
+				h.saveWith(2, 0)
+				h.expectCarried("home/thesis", newest)
+				h.expectCarried("home/private", newest)
+				h.expect("home home/private home/private/deep home/private/deep/edited home/private/same home/thesis")
+				h.expectContent("home/thesis", noise(2, 5<<20))
+				h.expectContent("home/private/deep/edited", noise(3, 10))
+			}
+			if len(h.sent("home/thesis")) > 0 {
+				t.Error("what the base has was sent again")
+			}
+		})
+	}
+}
+
+func TestALossThatCannotBeCarriedCountsOnce(t *testing.T) {
+	h := newUserHost(t)
+	h.write("ledger", noise(1, 10))
+	h.backup()
+	delete(h.site.chunks, h.entry("ledger").Extents[0].Name)
+	away := h.TempDir() + "/ledger"
+	h.must(os.Rename(h.path("ledger"), away))
+	h.backup()
+	h.must(os.Rename(away, h.path("ledger")))
+	h.lock("ledger")
+	h.saveWith(1, 1)
+	h.saveWith(1, 0)
 }

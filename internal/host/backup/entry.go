@@ -205,6 +205,8 @@ func (t *task) saveFolder(at *target) error {
 		if at.source() != nil {
 			t.report(Notice, t.path, t.stretch.names[at.index], "this source is one of the kernel's file systems, and is saved as an empty folder")
 		}
+	} else if at.place == nil && keyOf(&at.info) == t.ownCache { // The backup itself keeps changing it.
+		t.report(Excluded, t.path.Child(t.stretch.names[at.index]), "*", "this backup's cache")
 	} else if dir, err = at.dir.Open(at.name, at.follow, &at.info); gone(err) {
 		return err
 	}
@@ -246,6 +248,11 @@ func (t *task) finish(at *target, err error) {
 		t.spill.store(at.out)
 		if at.out.Type != manifest.Dir {
 			at.out.note = t.noteFile(at)
+			if t.sweep != nil {
+				t.ledger.noteSaved(fileKey{at.info.Disk(), at.info.ID()}, home{hashOf(t.path.Child(name)), at.out.Size})
+			} else if named && len(t.sources.paths) > 1 && !at.info.Settled(t.began) {
+				t.changedDisks.add(at.info.Disk()) // No folder shows whether it has taken the name of a file that has moved into another source.
+			}
 		}
 		if at.out.Type == manifest.File {
 			t.files, t.bytes = t.files+1, t.bytes+at.out.Size

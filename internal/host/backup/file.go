@@ -72,12 +72,16 @@ func (t *task) readFile(at *target) error {
 		t.setXattrs(at, attrs, attrsErr)
 		return t.readDevice(t.newContent(at), file, at)
 	}
-	r, err := t.readThrough(at, file, opened)
+	r, err := t.readThrough(at, file, opened, false)
 	if err == nil && r.torn && t.affordsReadingAgain(&r.after) {
+		cached := t.kindOf(at) == scan.Unknown
+		if cached {
+			file.DropCache()
+		}
 		opened, at.info = t.now(), r.after
 		attrs, attrsErr = file.Xattrs()
 		t.describe(at)
-		r, err = t.readThrough(at, file, opened)
+		r, err = t.readThrough(at, file, opened, cached)
 	}
 	if err != nil {
 		return err
@@ -101,28 +105,35 @@ func (t *task) readFile(at *target) error {
 type reading struct {
 	content *content
 	after   scan.Info
-	// same says that nothing about the file changed meanwhile, and torn that its bytes may have.
+	// same says that nothing about the file changed meanwhile, or will without a trace. torn says that its bytes may have.
 	same, torn bool
 }
 
 // readThrough reads a file, which at.info described at the time opened.
-func (t *task) readThrough(at *target, file *scan.File, opened time.Time) (r reading, err error) {
+// cached says that the kernel may still have pages from before a change.
+func (t *task) readThrough(at *target, file *scan.File, opened time.Time, cached bool) (r reading, err error) {
 	r.content, at.out.Flags = t.newContent(at), file.Flags()
-	beingWritten := file.TrackEdits(&at.info)
-	if err := t.readContent(r.content, file, &at.info); err != nil {
+	tracking := file.TrackEdits(&at.info)
+	source := digestedFile{File: file}
+	if cached || t.mayHideEdits(at, tracking, opened) {
+		source.digest = newDigest()
+	}
+	if err := t.readContent(r.content, source, &at.info); err != nil {
 		return r, err
 	}
-	if r.after, err = file.Stat(); err != nil {
+	if r.after, err = file.StatAfresh(); err != nil {
 		return r, err
 	}
 	after := &r.after
-	r.same = !beingWritten && after.Version() == at.info.Version()
+	r.same = tracking != scan.BeingWritten && after.Version() == at.info.Version()
 	// A file that was deleted or replaced meanwhile was still read whole.
 	r.torn = !r.same && (after.Links >= at.info.Links || after.Size != at.info.Size || after.ModTime != at.info.ModTime)
 	// The files in /sys are shorter than they say, but take no space.
 	if size := r.content.size; r.same && size < uint64(after.Size) && after.Allocated > 0 && after.Settled(opened) {
 		return r, fmt.Errorf("it ended after %d of its %d bytes", size, after.Size)
 	}
+	r.torn = r.torn || source.digest != nil && !t.readsTheSame(at, source)
+	r.same = r.same && !r.torn && tracking == scan.Tracked
 	return r, nil
 }
 
@@ -156,7 +167,7 @@ func (t *task) readDevice(c *content, file *scan.File, at *target) error {
 
 // readContent reads as many bytes as the file had when it was opened, so that
 // one that grows without end doesn't hold the backup up. It skips holes.
-func (t *task) readContent(c *content, file *scan.File, info *scan.Info) error {
+func (t *task) readContent(c *content, file digestedFile, info *scan.Info) error {
 	switch size := info.Size; {
 	case size == 0: // a file in /proc, or just empty
 		if _, err := file.ReadAt(make([]byte, 1), 0); errors.Is(err, io.EOF) {
@@ -178,7 +189,7 @@ func (t *task) readContent(c *content, file *scan.File, info *scan.Info) error {
 }
 
 // readShort reads a small file into the task's bundle.
-func (t *task) readShort(c *content, file *scan.File, size int) error {
+func (t *task) readShort(c *content, file digestedFile, size int) error {
 	b := &t.bundle
 	if cap(b.buf)-len(b.buf) < size {
 		t.flush()

@@ -61,14 +61,21 @@ type folder struct {
 	notFound notFound
 	// hasWatched is set once an entry has been added that the sweep must look at.
 	hasWatched bool
-	// cameInSweep means that it may have taken another folder's path since the sweep began, alone or inside its parent.
-	cameInSweep bool
+	// savedDisk is the Info.Disk on which a folder that is being swept was saved, and
+	// onOtherVolume means that a folder of another subvolume has taken its path since.
+	savedDisk     uint64
+	onOtherVolume bool
+	leftOut       leftOutFiles
+	// besideSources means that some source lies outside it.
+	besideSources bool
 	// inNamedKit means that it lies in a source that is a recovery kit.
 	inNamedKit bool
 	// subfolderLeft is set once a sweep has not found a subfolder under its name.
 	subfolderLeft atomic.Bool
 	// finger finds entries to carry forward in old.
 	finger manifest.Finger
+	// earlier has an *earlierFolder for each *earlier snapshot that was searched for such entries.
+	earlier sync.Map
 }
 
 // saved is an entry, with what the cache keeps beside it. One without a Name is left out.
@@ -89,7 +96,7 @@ func (e *saved) item() cache.Item {
 func (f *folder) newChild(name string, at *target) *folder {
 	return &folder{
 		pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device,
-		cameInSweep: f.cameInSweep, inNamedKit: f.isInNamedKit(name),
+		besideSources: f.besideSources || f.place != nil && len(f.place.children) > 1, inNamedKit: f.isInNamedKit(name),
 	}
 }
 
@@ -157,6 +164,9 @@ func (f *folder) save(at *target, old origin) error {
 	if omitted := f.accountForNotFound(); omitted != "" {
 		out.Omitted = omitted
 		f.countDropped()
+	}
+	if f.dir == nil && f.besideSources && at.source() == nil && at.place != nil && !at.info.Settled(f.began) {
+		f.changedDisks.add(note.disk) // It may have changed places with a folder that leads to other sources.
 	}
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {

@@ -68,22 +68,22 @@ func isRootKey(dir *scan.File, name string) bool {
 }
 
 // isOldKit is isUnnamedKit for the entry e of the base's folder dir. An earlier release, or a backup that named it, may have saved one.
-func (p *pass) isOldKit(dir, e *manifest.Entry) bool {
+func (p *pass) isOldKit(nodes chunk.Source, dir, e *manifest.Entry) bool {
 	key := e
 	if slices.Contains(kit.Entries, e.Name) && dir != nil {
-		key, _ = manifest.Lookup(p.ctx, p.siteNodes(), dir.Tree, kit.RootFile)
+		key, _ = manifest.Lookup(p.ctx, nodes, dir.Tree, kit.RootFile)
 	}
 	if key == nil || key.Name != path.Base(kit.RootFile) || key.Type != manifest.File || key.Size > maxRootKey {
 		return false
 	}
 	var names []chunk.Name
-	for span, err := range manifest.Extents(p.ctx, p.siteNodes(), key, 0, key.Size) {
+	for span, err := range manifest.Extents(p.ctx, nodes, key, 0, key.Size) {
 		if err != nil {
 			return false
 		}
 		names = append(names, span.Name)
 	}
-	parts, err := p.siteNodes().Get(p.ctx, names)
+	parts, err := nodes.Get(p.ctx, names)
 	if err == nil {
 		_, err = trust.ParseKit(slices.Concat(parts...))
 	}
@@ -91,11 +91,11 @@ func (p *pass) isOldKit(dir, e *manifest.Entry) bool {
 }
 
 // isOldNamedKit is isNamedKit for the base's version of a source.
-func (p *pass) isOldNamedKit(source *manifest.Entry) bool {
+func (p *pass) isOldNamedKit(nodes chunk.Source, source *manifest.Entry) bool {
 	if source.Type != manifest.Dir {
 		return false
 	}
-	for e, err := range manifest.Entries(p.ctx, p.siteNodes(), source.Tree) {
+	for e, err := range manifest.Entries(p.ctx, nodes, source.Tree) {
 		if err != nil || !slices.Contains(kit.Entries, e.Name) && !slices.Contains(kit.RecoveryEntries, e.Name) {
 			return false
 		}

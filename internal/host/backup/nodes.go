@@ -14,9 +14,10 @@ import (
 // maxPrefetch bounds the nodes that one stretch asks for ahead of need.
 const maxPrefetch = 128
 
-// oldNodes reads the base's nodes: from the cache's record of one folder, or else from the site.
+// oldNodes reads an earlier snapshot's nodes: from the cache's record of one folder, or else from the site.
 type oldNodes struct {
 	pass   *pass
+	site   chunk.Source
 	record *cache.Folder
 	// top is the folder's top node, while the folder is being opened.
 	top chunk.Chunk
@@ -37,7 +38,7 @@ func (o oldNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error)
 	if len(ask) == 0 {
 		return found, nil
 	}
-	fetched, err := o.pass.site.Get(ctx, ask)
+	fetched, err := o.site.Get(ctx, ask)
 	if err != nil {
 		if errors.Is(err, client.ErrUnreachable) {
 			o.pass.fail(err)

@@ -24,7 +24,10 @@ type note struct {
 	listed, watchesInside bool
 	// version is a listed folder's, from before its listing. It is zero if that would not show a change.
 	version uint64
-	disk    uint64
+	// disk and mount are those of the entry's Info, and volume is the lasting identity of a listed folder's file system, or zero.
+	disk, mount, volume uint64
+	// mountRoot says that something was mounted at a folder, and marked that a marker excluded its entries.
+	mountRoot, marked bool
 	// modified is a file's time of modification, and a listed folder's change time.
 	modified manifest.Time
 	// old is a folder's origin, without its top node.
@@ -33,8 +36,8 @@ type note struct {
 	carriedSince manifest.Time
 }
 
-func (n *note) flags() [6]*bool {
-	return [...]*bool{&n.watched, &n.byPath, &n.follow, &n.listed, &n.watchesInside, &n.old.onlyAlike}
+func (n *note) flags() [8]*bool {
+	return [...]*bool{&n.watched, &n.byPath, &n.follow, &n.listed, &n.watchesInside, &n.old.onlyAlike, &n.mountRoot, &n.marked}
 }
 
 // encode gives the flags, the times and, for a folder, the rest.
@@ -48,7 +51,7 @@ func (n *note) encode() string {
 	for _, t := range [...]manifest.Time{n.modified, n.carriedSince, n.old.lastRead} {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Sec)), uint64(t.Nsec))
 	}
-	for _, number := range [...]uint64{n.version, n.disk, uint64(n.old.record)} {
+	for _, number := range [...]uint64{n.version, n.disk, uint64(n.old.record), n.mount, n.volume} {
 		b = binary.AppendUvarint(b, number)
 	}
 	if n.old.entry != nil {
@@ -71,6 +74,7 @@ func noteOf(item *cache.Item) (n note) {
 		*t = manifest.Time{Sec: int64(r.Uvarint()), Nsec: r.Uvarint32()}
 	}
 	n.version, n.disk, n.old.record = r.Uvarint(), r.Uvarint(), cache.Ref(r.Uvarint())
+	n.mount, n.volume = r.Uvarint(), r.Uvarint()
 	if r.More() {
 		n.old.entry = manifest.Root(r.Name())
 	}
@@ -83,10 +87,14 @@ func isWatched(encoded string) bool { return encoded != "" && encoded[0]&1 != 0 
 // noteFolder returns the note of f, which was opened as at and is about to be listed.
 func (f *folder) noteFolder(at *target) note {
 	n := note{byPath: at.isByPath(), follow: at.follow, listed: f.dir != nil, disk: at.info.Disk(), old: f.old}
+	n.mount, n.mountRoot = at.info.Mount(), at.info.MountRoot
 	if !n.listed {
 		return n
 	}
-	f.kind, n.modified = f.kindOf(at), at.info.ChangeTime
+	f.kind, n.modified, n.volume = f.kindOf(at), at.info.ChangeTime, f.fileSystems.VolumeID(f.dir, &at.info)
+	if (f.kind == scan.Unknown || f.kind == scan.Timeless) && f.Time.IsZero() {
+		f.untimed.Store(true)
+	}
 	if f.kind.ShowsRenames() && at.info.Settled(time.Now()) {
 		n.version = at.info.Version()
 	}
@@ -98,7 +106,7 @@ func (f *folder) noteFolder(at *target) note {
 
 // finishNote completes the note of f once all its entries have been added, and encodes it.
 func (f *folder) finishNote(n note) string {
-	n.listed, n.watchesInside = n.listed && !f.marked, f.hasWatched
+	n.marked, n.watchesInside = f.marked, f.hasWatched
 	n.watched = n.listed || n.watchesInside
 	return n.encode()
 }
@@ -112,7 +120,7 @@ func (t *task) noteFile(at *target) string {
 	if !watched && t.kind.ShowsRenames() && !t.IgnoreInode {
 		return ""
 	}
-	return (&note{byPath: at.isByPath(), follow: at.follow, watched: watched, modified: at.info.ModTime}).encode()
+	return (&note{byPath: at.isByPath(), follow: at.follow, watched: watched, disk: at.info.Disk(), modified: at.info.ModTime}).encode()
 }
 
 // mayBeCopy reports whether a file is so young that a move from another disk may still be writing it.

@@ -41,7 +41,9 @@ type pass struct {
 	// base may be nil.
 	base *api.SnapshotInfo
 	// site reads the base.
-	site    chunk.Source
+	site chunk.Source
+	// history is listHistory, once.
+	history func() ([]*earlier, error)
 	uploads *upload.Uploader
 	last    *cache.State
 	// lastIsBase says that all content that last mentions is in the base.
@@ -69,9 +71,14 @@ type pass struct {
 	spill     bulkSpill
 	// changedDisks has those on which a folder changed between began and the end of its walk.
 	changedDisks diskSet
+	// untimed is set once a folder has been listed whose times may not show such a change.
+	untimed atomic.Bool
 	// sweep is nil during the walk.
 	sweep     *sweep
 	sightings sightings
+	ledger    ledger
+	// ownCache is the folder of Cache.
+	ownCache fileKey
 	// readTwice counts the bytes of the files that were read again because they changed.
 	readTwice atomic.Int64
 	// unread becomes the snapshot's Unread.
@@ -90,6 +97,12 @@ func (p *pass) init(ctx context.Context) {
 	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
 	p.nesting.Limit = nestingRoom
 	p.sightings.files = map[[2]uint64]sighting{}
+	p.ledger.homes = map[fileKey]home{}
+	if p.Cache != nil {
+		if info, err := scan.Top().Look(p.Cache.Dir(), true); err == nil {
+			p.ownCache = keyOf(&info)
+		}
+	}
 	p.lister.TempDir, p.spill.dir = p.Cache.Dir(), p.Cache.Dir()
 }
 

@@ -59,7 +59,7 @@ type oldLeaf struct {
 var oldLeaves = sync.Pool{New: func() any { return new(oldLeaf) }}
 
 func (p *pass) openPast(old origin) *past {
-	h := &past{nodes: oldNodes{pass: p, record: p.last.Folder(old.record)}}
+	h := &past{nodes: oldNodes{pass: p, site: p.site, record: p.last.Folder(old.record)}}
 	if old.entry == nil {
 		return h
 	}

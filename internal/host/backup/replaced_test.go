@@ -3,7 +3,6 @@
 package backup_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,13 +39,17 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 			h := newHost(t)
 			h.deploy()
 			h.options.Sources = []backup.Source{{Path: h.path(c.source)}}
-			h.afterReading("site/pages/a", sync.OnceFunc(func() {
-				before, err := os.Stat(h.path("site"))
-				h.must(errors.Join(err, os.RemoveAll(filepath.Join(h.deploy(), c.deleted))))
-				if c.source == "site/pages" { // A folder that only leads to a source is described once.
-					h.must(os.Chtimes(h.path("site"), time.Time{}, before.ModTime()))
-				}
-			}))
+			before, err := os.ReadFile(h.path("site/pages/a"))
+			h.must(err)
+			h.during("site/pages/a", func() { h.must(os.RemoveAll(filepath.Join(h.deploy(), c.deleted))) })
+			h.saveWith(0, 0)
+			h.expect("site site/pages site/pages/a site/pages/b site/pages/c")
+			after, err := os.ReadFile(h.path("site/pages/a"))
+			h.must(err)
+			// What the walk has read stays, and the rest comes from the new folder.
+			h.expectContent("site/pages/a", before)
+			h.expectContent("site/pages/b", after)
+			h.expectContent("site/pages/c", map[bool][]byte{false: before, true: after}[c.deleted == ""])
 			h.backup()
 		})
 	}
@@ -55,7 +58,9 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 func TestAFolderThatKeepsBeingReplacedIsPartial(t *testing.T) {
 	h := newHost(t)
 	h.deploy()
-	h.afterReading("site/pages/a", func() { h.must(os.RemoveAll(h.deploy())) })
+	for _, page := range []string{"a", "b", "c"} {
+		h.afterReading("site/pages/"+page, func() { h.must(os.RemoveAll(h.deploy())) })
+	}
 	if h.save(); !h.entry("site/pages").Partial || !h.reported(backup.Vanished, "site/pages/b") {
 		t.Errorf("a restore with --delete would remove what %+v lacks, after %v", h.entry("site/pages"), h.events)
 	}

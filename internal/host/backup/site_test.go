@@ -47,6 +47,9 @@ func newSite(t *testing.T, name string) *site {
 	serve(s, api.Upload, s.upload)
 	serve(s, api.Commit, s.commit)
 	serve(s, api.Read, s.read)
+	serve(s, api.Snapshots, func(*api.SnapshotsRequest) (*api.SnapshotsResponse, error) {
+		return &api.SnapshotsResponse{Snapshots: slices.Clone(s.snapshots)}, nil
+	})
 	serve(s, api.End, func(*api.EndRequest) (*rpc.Empty, error) { return &rpc.Empty{}, nil })
 	return s
 }
@@ -194,7 +197,7 @@ func (s *site) commit(req *api.CommitRequest) (*api.CommitResponse, error) {
 		return resp, err
 	}
 	snapshot := record.Snapshot{
-		Host: req.Host, Dataset: req.Dataset, Key: req.Key, Root: req.Root, Paths: req.Paths,
+		Host: req.Host, Dataset: req.Dataset, Key: req.Key, Root: req.Root, Paths: req.Paths, Order: uint64(len(s.snapshots) + 1),
 		Time: time.Now(), Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, Busy: req.Busy, Unread: req.Unread,
 	}
 	s.snapshots = append(s.snapshots, api.SnapshotInfo{ID: snapshot.ID(), Snapshot: snapshot})

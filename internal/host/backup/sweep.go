@@ -2,8 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,15 +15,16 @@ import (
 // A walk misses what moves from a place that it has yet to reach to one that it has passed. So a sweep follows,
 // which lists again each folder that may have changed, and adds what the snapshot lacks. It removes no name.
 // What moved during the walk is found by the sweep, and what first moves during the sweep was saved by the walk.
-// While files go on moving, a few more sweeps follow.
+// While folders go on changing, a few more sweeps follow.
 //
 // The sweep reads what the walk saw from the draft of the cache, so its memory does not grow with the host.
 
 // sweptPages of a folder's items are looked at side by side.
 const sweptPages = 16
 
-// maxSweeps bounds the sweeps of a pass, since a busy host may never be still.
-const maxSweeps = 4
+// maxSweeps bounds the sweeps that look for missed files, since a busy host may never be still.
+// Up to extraSweeps more save the files that have given way to those.
+const maxSweeps, extraSweeps = 4, 2
 
 // sweep is the state of one sweep.
 type sweep struct {
@@ -33,73 +32,82 @@ type sweep struct {
 	number int
 	began  time.Time
 	// saved has the folders as they are in the snapshot so far.
-	saved *cache.State
-	// A name that holds another file is read again, which takes the earlier file out of the snapshot. If that one
-	// left only after the sweep began, it may have gone to a folder that is already swept. displaced then asks
-	// for another sweep, which finds it. The last possible sweep leaves such names alone.
-	displaced atomic.Bool
-	// busy means that a folder changed between began and its turn, and foundMoved that noteMove had news.
-	busy, foundMoved atomic.Bool
+	saved      *cache.State
+	passedOver passedOver
+	// busy means that a folder changed between began and its turn.
+	busy atomic.Bool
 	// unsettled means that a folder's time is in whole seconds, and too recent to rule out such a change.
 	unsettled atomic.Bool
 }
 
 // sweepRoot brings root, which the walk has saved, up to date.
 func (p *pass) sweepRoot(root *saved) {
-	defer p.reportRestless()
-	for number := 1; number <= maxSweeps && p.ctx.Err() == nil; number++ {
+	p.spill.open() // Its folder may lie in a source, and must not change during a sweep.
+	for number, more := 1, true; more && p.ctx.Err() == nil; number++ {
 		if number > 1 || p.changedDisks.hasOtherThan(0) {
 			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this sweep.
 		}
 		state, err := p.draft.Written()
 		if err != nil {
-			if p.changedDisks.hasOtherThan(0) { // Otherwise nothing left a folder ahead of the walk.
-				p.reportUnswept(manifest.NewPath("/"), err)
-			}
+			p.reportUnswept(manifest.NewPath("/"), cacheUnreadable(err))
 			return
 		}
-		p.sweep = &sweep{number: number, began: time.Now(), saved: state}
+		p.sweep = &sweep{number: number, began: time.Now(), saved: state, passedOver: passedOver{why: map[string]error{}}}
 		item, top := root.item(), p.newRoot()
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
 		if u := top.sweepFolder(at, &item); u != nil {
 			root.Tree, root.record, root.note = u.Tree, u.Record, u.Note
 		}
-		if number == 1 && p.sweep.unsettled.Load() && !p.sweep.busy.Load() {
-			time.Sleep(scan.CoarseTick) // The next sweep can then tell whether the source is quiet.
-			continue
-		}
-		moving := p.isBusy() && (p.sweep.foundMoved.Load() || p.sightings.restless != "")
-		if !moving && !p.sweep.displaced.Load() {
-			return
-		}
+		more = p.endSweep()
+	}
+	if p.sweep != nil {
+		p.reportPassedOver()
+		p.reportLosers()
+		p.reportRestless()
 	}
 }
 
-func (p *pass) reportUnswept(dir *manifest.Path, err error) {
-	p.report(Omitted, dir, "", fmt.Sprintf("files that were moved here during the backup may be missing, since the cache can't be read back: %v", err))
+// endSweep reports whether another sweep must follow.
+func (p *pass) endSweep() (more bool) {
+	s := p.sweep
+	won := p.settleContests(s.number >= maxSweeps)
+	switch {
+	case won && s.number == maxSweeps+extraSweeps:
+		p.reportUnswept(manifest.NewPath("/"), errManyContests)
+		return false
+	case s.number == 1 && s.unsettled.Load() && !s.busy.Load():
+		time.Sleep(scan.CoarseTick) // The next sweep can then tell whether the source is quiet.
+		return true
+	}
+	return won || s.number < maxSweeps && p.isBusy()
 }
 
 // sweepFolder sweeps f, which is found at at and was saved as item. It returns nil if f stays as it is.
 func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	n := noteOf(item)
-	changed := n.listed && f.reopen(at, &n)
+	f.savedDisk = n.disk
+	changed := n.listed && f.reopen(at, item, &n)
 	if f.dir != nil {
 		defer f.dir.Close()
-		f.cameInSweep = at.info.ID() != item.ID && (f.cameInSweep || !at.info.Settled(f.sweep.began))
 	}
 	found := &findings{}
 	found.names.spill, found.folders.spill = &f.spill, &f.spill
 	if n.watchesInside {
-		f.sweepWatched(item.Folder, !changed, found)
+		f.sweepWatched(item.Folder, !changed || f.marked, found)
 	}
-	if changed {
+	switch {
+	case !n.listed && n.byPath && at.name != "":
+		f.revisitWay(at, &n)
+	case changed && f.marked:
+		f.partial.Store(true)
+	case changed:
 		f.listAgain(item.Folder, found)
 	}
 	var u *folderUpdate
 	if !found.names.isEmpty() || !found.folders.isEmpty() {
 		u = f.amend(at, item, n, found)
 	}
-	if f.dir != nil && (changed || f.subfolderLeft.Load()) {
+	if f.dir != nil && (changed || f.subfolderLeft.Load()) && (!f.marked || !n.marked) {
 		if now, err := f.dir.Stat(); err == nil {
 			f.noteIfBusy(&now, n.modified)
 		}
@@ -109,29 +117,6 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 		u.Partial = true
 	}
 	return u
-}
-
-// reopen opens a folder that the walk listed, if there is anything to do in it, and reports whether its names may have changed.
-// If another folder has taken its name, the entries of that one are added to those that were saved.
-func (f *folder) reopen(at *target, n *note) (changed bool) {
-	var err error
-	at.info, err = at.dir.LookAfresh(at.name, at.follow)
-	// After an unmount, what lay under the mount point must not replace the disk's files.
-	if err == nil && at.info.Type == manifest.Dir && at.info.Disk() == n.disk {
-		if changed = at.info.Version() != n.version; changed || n.watchesInside {
-			f.dir, err = at.dir.Open(at.name, at.follow, &at.info)
-		}
-	}
-	if err != nil && !gone(err) {
-		f.partial.Store(true)
-	}
-	if f.dir == nil {
-		return false
-	}
-	if f.kind = f.kindOf(at); at.source() != nil {
-		f.device = at.info.Device
-	}
-	return changed
 }
 
 // findings are what a sweep has to put into one folder, in order of name.
@@ -145,7 +130,7 @@ type findings struct {
 func (f *folder) sweepWatched(record cache.Ref, files bool, found *findings) {
 	pages, err := f.sweep.saved.Pages(record)
 	if err != nil {
-		f.reportUnswept(f.path, err)
+		f.passOver(cacheUnreadable(err))
 	}
 	width := sweptPages
 	if f.path.Depth() > usualDepth { // Every open level holds its results.
@@ -173,12 +158,12 @@ func pushAny[T any](q *queue[[]T], batch []T) {
 func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates []*folderUpdate) {
 	items, err := f.sweep.saved.Page(page)
 	if err != nil {
-		f.reportUnswept(f.path, err)
+		f.passOver(cacheUnreadable(err))
 	}
 	var folders []cache.Item
 	for i := range items {
 		switch item := &items[i]; {
-		case !isWatched(item.Note) || f.ctx.Err() != nil:
+		case !isWatched(item.Note) || f.ctx.Err() != nil || f.marked && f.place.child(item.Name) == nil:
 		case item.Folder != 0:
 			folders = append(folders, *item)
 		case files && f.needsSaving(item.Name, item):
@@ -195,7 +180,9 @@ func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates 
 			continue
 		}
 		sweepChild := func() {
-			updates[i] = f.newChild(item.Name, at).sweepFolder(at, item)
+			child := f.newChild(item.Name, at)
+			child.marked = f.marked && at.source() == nil
+			updates[i] = child.sweepFolder(at, item)
 			if n.listed && at.info.ID() != item.ID {
 				f.subfolderLeft.Store(true)
 			}
@@ -223,13 +210,17 @@ func (f *folder) locate(name string, n *note) *target {
 func (f *folder) listAgain(record cache.Ref, found *findings) {
 	items := f.sweep.saved.Folder(record)
 	defer items.Close()
-	list := f.list(f.sweep.began)
+	list := f.lister.List(f.dir, f.sweep.began)
+	list.Add(f.place.childNames())
 	for list.More() && f.ctx.Err() == nil {
 		names := list.Next(stretchLength)
 		var work sync.WaitGroup
 		for part := range slices.Chunk(names, taskLength) {
 			known := make([]*cache.Item, len(part))
 			for i, name := range part {
+				for left := range items.Before(name) {
+					f.noteDeparture(f.path, f.savedDisk, left)
+				}
 				known[i] = items.Seek(name)
 			}
 			f.fork(&work, func() {
@@ -243,8 +234,11 @@ func (f *folder) listAgain(record cache.Ref, found *findings) {
 		work.Wait()
 		pushAny(&found.names, slices.DeleteFunc(names, func(name string) bool { return name == "" }))
 	}
+	for left := range items.Rest() {
+		f.noteDeparture(f.path, f.savedDisk, left)
+	}
 	if err := list.Close(); err != nil && !gone(err) {
-		f.partial.Store(true)
+		f.passOver(err)
 	}
 }
 
@@ -259,16 +253,23 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 		return false // It is a stream, a device or the way to a source, or could not be examined.
 	}
 	var err error
+	if item.Folder != 0 && n.mountRoot { // It has its own turn, or else was left out, and its server may not answer.
+		if at.info, err = at.dir.Glance(at.name); err != nil || at.info.MountRoot {
+			return false
+		}
+	}
 	if at.info, err = at.dir.LookAfresh(at.name, at.follow); err != nil {
+		if !gone(err) {
+			f.passOver(err)
+		}
 		return false
 	}
 	if f.holdsAnother(at, item, &n) {
-		madeInSweep := at.info.BirthTime.Time().After(f.sweep.began) // The walk can't have missed such a file.
-		if madeInSweep || f.leavesOut(at) {
+		if at.excluded() || f.leavesOut(at) {
 			return false
 		}
 		f.noteMove(at)
-		return f.sweep.number < maxSweeps || !f.mayHaveChangedInSweep(at)
+		return f.contend(at, item, &n)
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
 	// The walk may have met half a copy and no original. An edit since then would hide the earlier time.
@@ -279,7 +280,8 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 // holdsAnother reports whether at, which has been looked at, is no longer the file that was saved as item.
 func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 	if was, is := item.Folder != 0, at.info.Type == manifest.Dir; was || is {
-		return was != is
+		// A listed folder takes in the entries of its successor, and so does one that leads to sources.
+		return was != is || !n.watched && at.place == nil && at.info.ID() != item.ID && !n.mountRoot
 	}
 	renumbered := at.info.ID() != item.ID
 	kind := f.kind
@@ -287,7 +289,7 @@ func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 		kind = f.kindOf(at)
 	}
 	if item.Note == "" || kind.ShowsRenames() && !f.IgnoreInode {
-		return renumbered
+		return renumbered || f.onOtherVolume && !n.byPath // A subvolume's snapshot has the same IDs.
 	}
 	// Here an inode may change by itself, or stay with the name. So an edit can look the same.
 	differs := at.info.ModTime != n.modified || at.info.Type == manifest.File && uint64(at.info.Size) != item.Size
@@ -307,20 +309,6 @@ func (f *folder) isArrival(name string) bool {
 	}
 	f.noteMove(at)
 	return true
-}
-
-// mayHaveChangedInSweep reports whether a file may have got its path after the sweep began.
-// Unless it came with its folder, that would have moved the change times of both.
-func (f *folder) mayHaveChangedInSweep(at *target) bool {
-	if f.cameInSweep {
-		return true
-	}
-	file, err := at.dir.Look(at.name, at.follow)
-	if f.dir == nil {
-		return err != nil || !file.Settled(f.sweep.began)
-	}
-	dir, dirErr := f.dir.Stat()
-	return errors.Join(err, dirErr) != nil || !file.Settled(f.sweep.began) && !dir.Settled(f.sweep.began)
 }
 
 // diskSet remembers two of the disks that are added to it, which is enough to tell whether it has another than a given one.

@@ -158,7 +158,7 @@ func TestTheSweepRemovesNothing(t *testing.T) {
 	h.write("d/trigger")
 	h.duringSweep("d/trigger", "d", func() { h.must(os.Remove(h.path("c"))) }, func() { h.rename("b", "d/b") })
 	h.save()
-	h.expect("b c d d/arrival d/trigger")
+	h.expect("b c d d/arrival d/b d/trigger")
 }
 
 func TestAFileThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
@@ -197,7 +197,7 @@ func TestAFileThatIsMadeDuringTheSweepReplacesNothing(t *testing.T) {
 	h.write("log", []byte("yesterday"))
 	h.write("old/trigger")
 	h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
-		h.rename("log", "old/log")
+		h.must(os.Rename(h.path("log"), h.TempDir()+"/log"))
 		time.Sleep(tick)
 		h.write("log", []byte("today"))
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/scan"
@@ -23,18 +24,18 @@ func (p *pass) excludesOld(cursor filter.Cursor, e *manifest.Entry) bool {
 	return at.excluded() || p.isTooLarge(&at.info)
 }
 
-// trim takes what is now excluded out of an entry of the base, whose place cursor has, and measures the rest.
+// trim takes what is now excluded out of a saved entry, whose place cursor has, and measures the rest.
 // Without keepsKit, that includes recovery kits. It fails if the site lacks part of the rest, which the host could not send.
-func (p *pass) trim(old *manifest.Entry, cursor filter.Cursor, keepsKit bool) (size carriedSize, err error) {
+func (p *pass) trim(nodes chunk.Source, emit func(manifest.Node) error, old *manifest.Entry, cursor filter.Cursor, keepsKit bool) (size carriedSize, err error) {
 	choose := func(_ *manifest.Path, e *manifest.Entry) manifest.Choice {
 		if e.Type == manifest.Dir || len(p.lost) > 0 {
 			return manifest.Open
 		}
 		return manifest.Show
 	}
-	t := trimmer{pass: p, top: cursor, keepsKit: keepsKit}
-	if err = manifest.Walk(p.ctx, manifest.Narrowest(p.siteNodes()), "/", old, choose, t.visit); err == nil && len(t.edits) > 0 {
-		old.Tree, err = manifest.EditTree(p.ctx, p.siteNodes(), old.Tree, t.edits, p.send)
+	t := trimmer{pass: p, nodes: nodes, top: cursor, keepsKit: keepsKit}
+	if err = manifest.Walk(p.ctx, manifest.Narrowest(nodes), "/", old, choose, t.visit); err == nil && len(t.edits) > 0 {
+		old.Tree, err = manifest.EditTree(p.ctx, nodes, old.Tree, t.edits, emit)
 	}
 	old.Partial = old.Partial || t.topPartial
 	return t.size, err
@@ -43,6 +44,7 @@ func (p *pass) trim(old *manifest.Entry, cursor filter.Cursor, keepsKit bool) (s
 // trimmer is the state of a trim.
 type trimmer struct {
 	*pass
+	nodes      chunk.Source
 	top        filter.Cursor
 	topPartial bool
 	keepsKit   bool
@@ -105,7 +107,7 @@ func (t *trimmer) enter(ev manifest.Event) {
 }
 
 func (t *trimmer) leavesOutKit(dir *manifest.Entry, ev manifest.Event) bool {
-	if t.keepsKit || !t.isOldKit(dir, ev.Entry) {
+	if t.keepsKit || !t.isOldKit(t.nodes, dir, ev.Entry) {
 		return false
 	}
 	t.report(Notice, ev.Path.Dir(), ev.Entry.Name, kitLeftOut)

@@ -65,7 +65,7 @@ func (f *folder) stillListed(names map[string]bool) map[string]bool {
 	}
 	maps.DeleteFunc(listed, func(name string, _ bool) bool {
 		info, err := f.dir.Look(name, false)
-		return err == nil && info.ChangeTime.Time().After(f.began)
+		return err == nil && !info.Settled(f.began)
 	})
 	return listed
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -164,6 +165,8 @@ type Folder struct {
 	pages []Ref
 	read  int
 	items []Item
+	// found is the last item that Seek has taken from items.
+	found *Item
 	// The first page's items lie in first, and each frame in room.
 	first []Item
 	room  []byte
@@ -224,20 +227,44 @@ func (f *Folder) turnPage() {
 	f.read++
 }
 
-// Seek returns the item with the given name, or nil. Names must not decrease
-// from one call to the next.
-func (f *Folder) Seek(name string) *Item {
-	for {
-		for len(f.items) > 0 && f.items[0].Name < name {
-			f.items = f.items[1:]
-		}
-		if len(f.items) > 0 || f.read == len(f.pages) {
-			break
+// peek returns the next item, or nil after the last.
+func (f *Folder) peek() *Item {
+	for len(f.items) == 0 {
+		if f.read == len(f.pages) {
+			return nil
 		}
 		f.turnPage()
 	}
-	if len(f.items) == 0 || f.items[0].Name != name {
+	return &f.items[0]
+}
+
+// Seek returns the item with the given name, or nil. Names must not decrease from one call to the next.
+func (f *Folder) Seek(name string) *Item {
+	for it := f.peek(); it != nil && it.Name <= name; it = f.peek() {
+		if f.items, f.found = f.items[1:], it; it.Name == name {
+			break
+		}
+	}
+	if f.found == nil || f.found.Name != name {
 		return nil
 	}
-	return &f.items[0]
+	return f.found
+}
+
+// Before yields the items that Seek would pass over on its way to name.
+func (f *Folder) Before(name string) iter.Seq[*Item] {
+	return f.while(func(it *Item) bool { return it.Name < name })
+}
+
+// Rest yields the items after the last name that was sought.
+func (f *Folder) Rest() iter.Seq[*Item] { return f.while(func(*Item) bool { return true }) }
+
+func (f *Folder) while(holds func(*Item) bool) iter.Seq[*Item] {
+	return func(yield func(*Item) bool) {
+		for it := f.peek(); it != nil && holds(it); it = f.peek() {
+			if f.items = f.items[1:]; !yield(it) {
+				return
+			}
+		}
+	}
 }

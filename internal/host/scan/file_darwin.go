@@ -15,3 +15,5 @@ func (f *File) bypassCache() error {
 	_, err := unix.FcntlInt(uintptr(f.fd), unix.F_NOCACHE, 1)
 	return err
 }
+
+func (f *File) useCache() { _, _ = unix.FcntlInt(uintptr(f.fd), unix.F_NOCACHE, 0) }

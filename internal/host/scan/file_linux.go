@@ -48,6 +48,19 @@ func (f *File) LookAfresh(name string, follow bool) (Info, error) {
 	return retry(func() (Info, error) { return stat(f.fd, name, flags) })
 }
 
+// StatAfresh is Stat past what the kernel remembers of a file server. A file that the server
+// has deleted can't be asked about, so for that one the kernel's word must do.
+func (f *File) StatAfresh() (Info, error) {
+	info, err := f.LookAfresh("", true)
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESTALE) {
+		return f.Glance("")
+	}
+	return info, err
+}
+
+// DropCache tries to make the next reading of f come from its file server.
+func (f *File) DropCache() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) }
+
 // Glance is Look from what the kernel remembers, so it doesn't wait for a file server. Where something
 // is mounted of which the kernel knows nothing, or may tell nothing, the type is unknown.
 func (f *File) Glance(name string) (Info, error) {
@@ -95,4 +108,11 @@ func (f *File) bypassCache() error {
 		_, err = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags|unix.O_DIRECT)
 	}
 	return err
+}
+
+// useCache undoes bypassCache. If it fails, so does the next read.
+func (f *File) useCache() {
+	if flags, err := unix.FcntlInt(uintptr(f.fd), unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags&^unix.O_DIRECT)
+	}
 }

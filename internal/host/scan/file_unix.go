@@ -121,7 +121,7 @@ func (f *File) Close() { _ = unix.Close(f.fd) }
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	total := 0
 	for total < len(p) {
-		n, err := retry(func() (int, error) { return unix.Pread(f.fd, p[total:], offset+int64(total)) })
+		n, err := f.readOnce(p[total:], offset+int64(total))
 		if err != nil {
 			return total, err
 		}
@@ -131,6 +131,11 @@ func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 		total += n
 	}
 	return total, nil
+}
+
+// readOnce may read less than all of p. At the end of the file it reads nothing.
+func (f *File) readOnce(p []byte, offset int64) (int, error) {
+	return retry(func() (int, error) { return unix.Pread(f.fd, p, offset) })
 }
 
 // NextData returns the first stretch at or after offset that is not a hole, in

@@ -144,3 +144,15 @@ func (f *File) Flags() uint32 { return 0 }
 
 // ReadDevice fails: no path is a block device here.
 func (f *File) ReadDevice() (io.ReadCloser, error) { return nil, errors.ErrUnsupported }
+
+func (f *File) readOnce(p []byte, offset int64) (int, error) {
+	n, err := f.ReadAt(p, offset)
+	if n > 0 {
+		return n, nil
+	}
+	return 0, err
+}
+
+// An open file can't be made to bypass the cache here.
+func (f *File) bypassCache() error { return nil }
+func (f *File) useCache()          {}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,24 +17,38 @@ func FolderID(folder string) string {
 	}
 	defer unix.Close(fd)
 	var info unix.Stat_t
-	var fs unix.Statfs_t
-	if unix.Fstat(fd, &info) != nil || unix.Fstatfs(fd, &fs) != nil || fs.Fsid == (unix.Fsid{}) {
+	volume := volumeID(fd)
+	if unix.Fstat(fd, &info) != nil || volume == nil {
 		return ""
 	}
-	id := binary.AppendUvarint(nil, info.Ino)
-	const zfs = 0x2fc12fc1
+	return string(append(binary.AppendUvarint(nil, info.Ino), volume...))
+}
+
+// VolumeID tells the file system or subvolume of f from any other, however it is mounted. It is zero where none is known.
+func (f *File) VolumeID() uint64 {
+	if id := volumeID(f.fd); id != nil {
+		return max(1, xxhash.Sum64(id))
+	}
+	return 0
+}
+
+func volumeID(fd int) (id []byte) {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(fd, &fs) != nil || fs.Fsid == (unix.Fsid{}) {
+		return nil
+	}
 	switch uint32(fs.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, zfs:
+	case unix.EXT4_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.TMPFS_MAGIC, zfsMagic:
 		for _, half := range fs.Fsid.Val {
 			id = binary.LittleEndian.AppendUint32(id, uint32(half))
 		}
-		return string(id)
+		return id
 	case unix.XFS_SUPER_MAGIC: // As with most others, its Fsid is only a device number, which the next disk may get.
 		if uuid := xfsUUID(fd); uuid != [16]byte{} {
-			return string(append(id, uuid[:]...))
+			return uuid[:]
 		}
 	}
-	return ""
+	return nil
 }
 
 // xfsUUID asks with XFS_IOC_FSGEOMETRY_V1, which any user may. It returns zeros if that fails.

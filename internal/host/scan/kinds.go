@@ -31,7 +31,7 @@ func (k Kind) ShowsRenames() bool { return k == Reliable || k == ReliableFolders
 // FileSystems tells the Kind of each mount, and asks the system once for each.
 // The zero value is ready, and safe for concurrent use.
 type FileSystems struct {
-	kinds sync.Map // by Info.Disk
+	kinds, volumes sync.Map // by Info.Disk
 }
 
 // Kind returns that of the entry name in dir, which info describes.
@@ -45,6 +45,15 @@ func (s *FileSystems) Kind(dir *File, name string, info *Info) Kind {
 	}
 	s.kinds.Store(info.Disk(), kind)
 	return kind
+}
+
+// VolumeID returns that of dir, which info describes.
+func (s *FileSystems) VolumeID(dir *File, info *Info) uint64 {
+	id, known := s.volumes.Load(info.Disk())
+	if !known {
+		id, _ = s.volumes.LoadOrStore(info.Disk(), dir.VolumeID())
+	}
+	return id.(uint64)
 }
 
 // Edition returns a number that, together with the Version, changes whenever the file's content

@@ -71,6 +71,9 @@ func (i *Info) ID() uint64 {
 // Disk is equal for two folders between which a file can be renamed. Any other move is a copy.
 func (i *Info) Disk() uint64 { return hash(i.Device, i.mountNow) }
 
+// Mount is equal for two files that were found through one mount, also in different subvolumes. It is zero if the system doesn't tell.
+func (i *Info) Mount() uint64 { return i.mountNow }
+
 // Version changes whenever the file's content or metadata does, provided that
 // the file had Settled.
 func (i *Info) Version() uint64 {
@@ -97,6 +100,18 @@ func (i *Info) Settled(now time.Time) bool {
 func (i *Info) OlderThan(t time.Time) bool {
 	return cmp.Or(i.BirthTime, i.ModTime).Time().Before(t)
 }
+
+// Tracking says whether the edits of an open file will move its times, on a file system that is Reliable.
+type Tracking uint8
+
+const (
+	// Tracked means that they all will.
+	Tracked Tracking = iota
+	// Untracked means that one through a memory mapping may not.
+	Untracked
+	// BeingWritten means that one is under way which has moved them already.
+	BeingWritten
+)
 
 // Owners looks up the names of users and groups, each once.
 // The zero value is ready, and safe for concurrent use.

@@ -112,7 +112,8 @@ func keepLastGood(jobs [][]*candidate) {
 }
 
 // keepDropped keeps the snapshot before a backup that could neither read some files nor carry them forward, until a
-// later one reads everything. That backup stays too, since only its record tells of the loss.
+// later one reads everything. That backup stays too, since only its record tells of the loss. A shrunken
+// snapshot may have lacked the files already, so the one before that stays as well.
 func keepDropped(series []*candidate) {
 	mended := ancestorsOf(series, func(c *candidate) bool { return c.counts && c.flaws == 0 })
 	wanted := map[*candidate]bool{}
@@ -125,7 +126,7 @@ func keepDropped(series []*candidate) {
 			c.keep("it is the last with some files that could not be read since")
 		}
 		for _, a := range c.ancestors {
-			wanted[a] = wanted[a] || lost || wanted[c] && !c.counts
+			wanted[a] = wanted[a] || lost || wanted[c] && (!c.counts || c.flaws&shrunken != 0)
 		}
 	}
 }

@@ -213,6 +213,10 @@ func TestWhatIsKept(t *testing.T) {
 		"unreadable files are carried forward": {nights: 8, policy: last1, want: []int{7}, change: drops(0, 8)},
 		"some could not be":                    {nights: 8, policy: last1, want: []int{2, 3, 7}, change: drops(1, 8)},
 		"until all can be read again":          {nights: 8, policy: last1, want: []int{7}, change: drops(1, 7)},
+		"also past a night without the disk": {nights: 8, policy: last1, want: []int{1, 2, 3, 7}, change: func(h history) {
+			drops(1, 8)(h)
+			h[2].Verdict.Flaws = record.Shrunken
+		}},
 		"empty imports": {
 			nights: 6, policy: api.Policy{Keep: counts{api.Last: 1}}, want: []int{2, 5},
 			change: func(h history) {

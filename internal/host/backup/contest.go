@@ -1,0 +1,242 @@
+package backup
+
+import (
+	"errors"
+	"path/filepath"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/scan"
+)
+
+// A name is contested if it holds another file than the one that was saved under it. The snapshot has room for one of them.
+// The saved file gives way only if the snapshot also has it under another name, or if the walk may have missed the newcomer.
+// Both depend on other folders. So a sweep only collects its contests, and the next sweep saves the newcomers that have won.
+
+// maxContests bounds the contests of a sweep, and the homes that a pass remembers, to some 25 MB in all.
+const maxContests = 1 << 17
+
+var errManyContests = errors.New("too many files have taken the names of others")
+
+// contest is one contested name.
+type contest struct {
+	path *manifest.Path
+	// saved and newcomer are by Info.Disk and ID. sure says that no other file can have had the same key.
+	saved, newcomer fileKey
+	sure            bool
+	size            uint64 // of the newcomer
+	// missable says that the newcomer may have been in a folder ahead of the walk. If it is only doubtful, it looks
+	// new, but so would such a file that was edited after its move.
+	missable, doubtful bool
+	// leftOut says that the saved file still exists, under a name that the backup leaves out.
+	leftOut bool
+}
+
+// home is where the snapshot has a file, as a hash of the path. The zero home is that of a file which has given way.
+type home struct{ path, size uint64 }
+
+func hashOf(path *manifest.Path) uint64 { return max(1, xxhash.Sum64String(path.String())) }
+
+// ledger is what the sweeps of a pass know of the files that have moved. It is safe for concurrent use, except for settle.
+type ledger struct {
+	mu sync.Mutex
+	// homes has the files that a sweep has saved, and those that have left the names under which they were saved. It has no folders.
+	homes    map[fileKey]home
+	contests []contest
+	// winners has the newcomer that this sweep is to save at each path's hash.
+	winners map[uint64]fileKey
+	// losers are the last sweep's contests whose newcomers the snapshot lacks.
+	losers []contest
+}
+
+// noteSaved records that a sweep has saved a file.
+func (l *ledger) noteSaved(file fileKey, h home) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.homes[file]; known || len(l.homes) < maxContests {
+		l.homes[file] = h
+	}
+}
+
+// noteLeft records that a file has left the name under which it is saved, and reports whether there is room for more.
+func (l *ledger) noteLeft(file fileKey, h home) (room bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	room = len(l.homes) < maxContests
+	if before, known := l.homes[file]; before.path == 0 && (known || room) {
+		l.homes[file] = h
+	}
+	return room
+}
+
+func (l *ledger) homeOf(file fileKey) home {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.homes[file]
+}
+
+// noteDeparture records the homes of an item of dir, and of all inside it, once its name has gone from the disk.
+func (p *pass) noteDeparture(dir *manifest.Path, disk uint64, item *cache.Item) (room bool) {
+	path := dir.Child(item.Name)
+	if item.Folder == 0 {
+		return p.ledger.noteLeft(fileKey{disk, item.ID}, home{hashOf(path), item.Size})
+	}
+	items := p.sweep.saved.Folder(item.Folder)
+	defer items.Close()
+	disk = noteOf(item).disk
+	for inside := range items.Rest() {
+		if !p.noteDeparture(path, disk, inside) {
+			return false
+		}
+	}
+	return true
+}
+
+// contend reports whether at, which has taken the name of item in f, has won it. If not, it enters the contest.
+func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
+	l, info, kind := &f.ledger, &at.info, f.kindOf(at)
+	c := contest{
+		path: f.path.Child(item.Name), saved: fileKey{f.savedDisk, item.ID}, newcomer: fileKey{info.Disk(), info.ID()},
+		sure: kind.ShowsRenames() && info.BirthTime != manifest.Time{}, size: uint64(info.Size),
+	}
+	if n.byPath {
+		c.saved.device = n.disk
+	}
+	path := hashOf(c.path)
+	if l.winners[path] == c.newcomer {
+		return true
+	}
+	if c.sure && l.homeOf(c.newcomer).path == path {
+		return false
+	}
+	if item.Folder == 0 {
+		l.noteLeft(c.saved, home{path, item.Size})
+	}
+	if f.mayHaveMissed() {
+		// A move between disks, or out of an overlay's lower layer, makes a new file with the old time.
+		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
+		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.ModTime.Time().Before(f.began)
+		c.doubtful = info.ID() != item.ID && info.Size > 0 && (mayBeCopy || !c.sure)
+	}
+	c.leftOut = c.missable && c.sure && f.hasLeftOut(at, n, item.ID)
+
+	l.mu.Lock()
+	room := len(l.contests) < maxContests
+	if room {
+		l.contests = append(l.contests, c)
+	}
+	l.mu.Unlock()
+	if !room && c.missable {
+		f.passOver(errManyContests)
+	}
+	return false
+}
+
+// leftOutFiles has, by a folder's path on the host, the IDs of those files in it that the backup leaves out.
+type leftOutFiles struct {
+	mu  sync.Mutex
+	ids map[string]map[uint64]bool
+}
+
+// hasLeftOut reports whether the file with an ID lies beside at, under a name that is excluded or is no source.
+func (f *folder) hasLeftOut(at *target, n *note, id uint64) bool {
+	around, inSource := ".", !n.byPath || f.dir != nil
+	if n.byPath {
+		around = filepath.Dir(at.name)
+	}
+	f.leftOut.mu.Lock()
+	defer f.leftOut.mu.Unlock()
+	if f.leftOut.ids == nil {
+		f.leftOut.ids = map[string]map[uint64]bool{}
+	}
+	if ids, listed := f.leftOut.ids[around]; listed {
+		return ids[id]
+	}
+	ids := map[uint64]bool{}
+	f.leftOut.ids[around] = ids
+	dir, err := at.dir.Open(around, true, &scan.Info{Type: manifest.Dir})
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	_ = dir.EachName(func(name string) { // A file that is not seen counts as deleted.
+		if cursor := f.cursor.Child(name); len(ids) < maxContests && f.place.child(name) == nil && (!inSource || cursor.AsFolder().Matched()) {
+			if info, err := dir.Glance(name); err == nil {
+				ids[info.ID()] = true
+			}
+		}
+	})
+	return ids[id]
+}
+
+// hasElsewhere reports whether the snapshot has the saved file under another name too.
+func (l *ledger) hasElsewhere(c *contest) bool {
+	path := l.homes[c.saved].path
+	return c.sure && path != 0 && path != hashOf(c.path)
+}
+
+func (l *ledger) gaveWay(file fileKey) bool {
+	h, known := l.homes[file]
+	return known && h.path == 0
+}
+
+// lacksNewcomer reports whether the snapshot has it under no name, or has only what may be half a copy from another disk.
+func (p *pass) lacksNewcomer(c *contest) bool {
+	h := p.ledger.homes[c.newcomer]
+	return !c.sure || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
+}
+
+// settleContests decides those of the sweep that has ended, and reports whether any newcomer has won.
+// With final, only files that have given way elsewhere can win, so that the sweeps come to an end.
+func (p *pass) settleContests(final bool) (won bool) {
+	l := &p.ledger
+	l.winners, l.losers = map[uint64]fileKey{}, nil
+	byNewcomer := map[fileKey]*contest{}
+	var due []*contest
+	for i := range l.contests {
+		c := &l.contests[i]
+		byNewcomer[c.newcomer] = c
+		if c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c)) {
+			due = append(due, c)
+		}
+	}
+	for ; len(due) > 0; due = due[1:] {
+		c := due[0]
+		path, elsewhere := hashOf(c.path), l.hasElsewhere(c)
+		if _, decided := l.winners[path]; decided || c.leftOut && !elsewhere {
+			continue
+		}
+		l.winners[path] = c.newcomer
+		if !elsewhere { // The saved file now needs the name that it has moved to, if it was not deleted.
+			l.homes[c.saved] = home{}
+			if next := byNewcomer[c.saved]; next != nil {
+				due = append(due, next)
+			}
+		}
+	}
+	for _, c := range l.contests {
+		if _, decided := l.winners[hashOf(c.path)]; decided || !p.lacksNewcomer(&c) {
+			continue
+		}
+		if !final && l.hasElsewhere(&c) {
+			l.winners[hashOf(c.path)] = c.newcomer
+		} else if c.missable || c.doubtful {
+			l.losers = append(l.losers, c)
+		}
+	}
+	l.contests = nil
+	return len(l.winners) > 0
+}
+
+// reportLosers marks the snapshot if it lacks a newcomer that the walk may have missed.
+func (p *pass) reportLosers() {
+	for _, c := range p.ledger.losers {
+		p.sweep.busy.Store(true)
+		if c.leftOut {
+			p.report(Omitted, c.path.Dir(), c.path.Name(), "an older file took this name during the backup, and is left out; the snapshot has the file that had the name before")
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+)
+
+// A folder that a sweep could not look at is not unchanged. Every such case goes through passOver.
+
+// maxPassedOver bounds the folders that one backup names for that.
+const maxPassedOver = 100
+
+var errOtherDisk = errors.New("its disk is no longer mounted here")
+
+// passedOver has the reason for each path at which a sweep could not look.
+type passedOver struct {
+	mu  sync.Mutex
+	why map[string]error
+}
+
+// passOver records that the sweep can't tell what has come into f.
+func (f *folder) passOver(why error) {
+	f.partial.Store(true)
+	s := &f.sweep.passedOver
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.why) < maxPassedOver {
+		s.why[f.path.String()] = why
+	}
+}
+
+// reportPassedOver names the folders that the last sweep could not look at.
+func (p *pass) reportPassedOver() {
+	why := p.sweep.passedOver.why
+	for _, path := range slices.Sorted(maps.Keys(why)) {
+		p.reportUnswept(manifest.NewPath(path), why[path])
+	}
+}
+
+// reportUnswept makes the snapshot partial, unless the walk can have missed nothing.
+func (p *pass) reportUnswept(dir *manifest.Path, why error) {
+	if p.mayHaveMissed() {
+		name := ""
+		if dir.Depth() > 0 {
+			dir, name = dir.Dir(), dir.Name()
+		}
+		p.report(Omitted, dir, name, fmt.Sprintf("files that were moved here during the backup may be missing: %v", why))
+	}
+}
+
+func cacheUnreadable(err error) error { return fmt.Errorf("the cache can't be read back: %w", err) }
+
+// mayHaveMissed reports whether anything can have left a folder ahead of the walk.
+func (p *pass) mayHaveMissed() bool { return p.changedDisks.hasOtherThan(0) || p.untimed.Load() }
+
+// reopen opens a folder that the walk listed, if there is anything to do in it, and reports whether its names may have changed.
+// If another folder has taken its name, the entries of that one are added to those that were saved.
+func (f *folder) reopen(at *target, item *cache.Item, n *note) (changed bool) {
+	var err error
+	at.info, err = at.dir.LookAfresh(at.name, at.follow)
+	if err == nil && at.info.Type == manifest.Dir {
+		// An automounter brings its disk back only when the folder is opened.
+		if changed = at.info.Version() != n.version || at.info.Disk() != n.disk; changed || n.watchesInside {
+			f.dir, err = at.dir.Open(at.name, at.follow, &at.info)
+		}
+	}
+	if f.dir != nil && !f.isOnSavedDisk(at, item, n) {
+		// A subvolume is renamed as any folder is. What lies under a mount point, or over it, must not join the saved disk's files.
+		if f.onOtherVolume = at.info.Mount() == n.mount && n.mount != 0 && !at.info.MountRoot && !n.mountRoot; !f.onOtherVolume {
+			f.dir.Close()
+			f.dir, err = nil, errOtherDisk
+		}
+	}
+	if gone(err) && n.mountRoot {
+		err = errOtherDisk
+	}
+	if err != nil && !gone(err) {
+		f.passOver(err)
+	}
+	if f.dir == nil {
+		return false
+	}
+	if f.kind = f.kindOf(at); at.source() != nil {
+		f.device = at.info.Device
+	}
+	f.marked = f.marked || changed && f.marker() != nil
+	return changed
+}
+
+// isOnSavedDisk reports whether f, which is open, is on the file system in which it was saved as item, however that is mounted now.
+func (f *folder) isOnSavedDisk(at *target, item *cache.Item, n *note) bool {
+	if at.info.Disk() == n.disk && at.info.ID() == item.ID {
+		return true
+	}
+	if volume := f.dir.VolumeID(); volume != 0 || n.volume != 0 {
+		return volume == n.volume
+	}
+	return at.info.Disk() == n.disk || at.info.ID() == item.ID && at.info.MountRoot == n.mountRoot
+}
+
+// revisitWay looks again at a folder that only leads to sources, after the sweep of those has woken any automounter.
+func (f *folder) revisitWay(at *target, n *note) {
+	if err := at.look(); n.mountRoot && (err != nil || !at.info.MountRoot) {
+		f.passOver(errOtherDisk)
+	}
+}

@@ -1,0 +1,202 @@
+//go:build linux
+
+package backup_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/cache"
+)
+
+// sh runs a script in the host's folder. In it, `put PATH TEXT` writes a file.
+func (h *host) sh(script string) {
+	h.Helper()
+	cmd := exec.CommandContext(h.Context(), "sh", "-ec", `put() { mkdir -p "$(dirname "$1")"; printf %s "$2" >"$1"; }; `+script)
+	cmd.Dir = h.dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		h.Errorf("%s: %v: %s", script, err, out)
+	}
+}
+
+// midway runs a script once the walk has passed the names before "m", and has reached none after it.
+func (h *host) midway(script string) {
+	h.adjust = (*backup.Backup).UseOneWorker
+	h.write("m/trigger")
+	h.during("m/trigger", func() { time.Sleep(tick); h.sh(script) })
+}
+
+// mountDisk mounts a new disk of a kind at a name.
+func (h *host) mountDisk(name, kind string) {
+	image := filepath.Join(h.TempDir(), "image")
+	const script = `mkdir -p "$1" && truncate -s 128M "$0" && mkfs.$2 -q "$0" && mount -o loop "$0" "$1"`
+	if out, err := exec.CommandContext(h.Context(), "sh", "-c", script, image, h.path(name), kind).CombinedOutput(); err != nil {
+		h.Skipf("a disk needs privileges: %s", out)
+	}
+	h.Cleanup(func() { _ = unix.Unmount(h.path(name), unix.MNT_DETACH) }) // The test may have done so.
+}
+
+func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
+	// Each change also touches a folder ahead of the walk, as on any live server.
+	for name, c := range map[string]struct {
+		before, change string
+		want           []string
+		omitted        uint64
+	}{
+		"a log is rotated to an excluded name": {
+			"put a/log day", "mv a/log a/log.old; put a/log", []string{"day"}, 0},
+		"a folder leaves the sources, and a symlink stays": {
+			"put a/data/file work", "mv a/data ../outside; ln -s ../../outside a/data", []string{"work"}, 0},
+		"a folder leaves the sources, and is made anew": {
+			"put a/data/file work", "mv a/data ../outside; put a/data/file new", []string{"work"}, 0},
+		"a saved file takes the name": {
+			"put a/dump first; put b/next second", "mv a/dump ../outside; mv b/next a/dump", []string{"first", "second"}, 0},
+		"a saved folder takes the name": {
+			"put a/now/f first; put a/next/f second", "mv a/now ../outside; mv a/next a/now", []string{"first", "second"}, 0},
+		"a missed file starts a long chain": {
+			"for i in 1 2 3 4 5 6 7 8; do put a/$i f$i; done; put z/0 f0",
+			"for i in 8 7 6 5 4 3 2 1; do mv a/$i a/$((i+1)); done; mv z/0 a/1", []string{"f0", "f1", "f2", "f3", "f4", "f5", "f6", "f7", "f8"}, 0},
+		"a missed file takes the name of one that is now excluded": {
+			"put a/dump first; put z/next second", "mv a/dump a/dump.old; mv z/next a/dump", []string{"first"}, 1},
+		"a folder replaces a marked one": {
+			"put a/.nobackup; put z/results/final work", "rm -r a; mv z/results a", []string{"work"}, 0},
+		"a marker is removed": {
+			"put a/.nobackup; put z/final work", "rm a/.nobackup; mv z/final a", []string{"work"}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
+			h.must(h.options.Exclude.Patterns.Add("*.old", false))
+			h.sh("mkdir z; " + c.before)
+			h.midway("put z/lock; rm z/lock; " + c.change)
+			h.saveWith(c.omitted, 0)
+			for _, text := range c.want {
+				h.expectSomewhere([]byte(text))
+			}
+		})
+	}
+}
+
+func TestASourceThatIsRotatedStaysAsItWasSaved(t *testing.T) {
+	h := newHost(t)
+	h.write("dump", []byte("whole"))
+	h.options.Sources = []backup.Source{{Path: h.path("dump")}, {Path: h.path("m")}}
+	h.midway("mv dump dump.old; put dump begun")
+	h.saveWith(0, 0)
+	h.expectContent("dump", []byte("whole"))
+}
+
+func TestTheSecondLookSavesNothingThatAMarkerExcludes(t *testing.T) {
+	h := newHost(t)
+	h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
+	h.sh("put a/sub/kept; put z/.nobackup; put z/sub/secret")
+	h.midway("rm -r a; mv z a")
+	h.save()
+	h.expect("a a/sub a/sub/kept m m/trigger")
+}
+
+func TestASubvolumeThatTakesAnothersPlaceIsSaved(t *testing.T) {
+	for _, create := range []string{"create staging", "snapshot current staging"} {
+		t.Run(create, func(t *testing.T) {
+			h := newHost(t)
+			h.mountDisk("", "btrfs")
+			h.sh("btrfs subvolume create current; put current/sub/page old; btrfs subvolume " + create + "; put staging/sub/page new")
+			h.midway("mv current previous; mv staging current")
+			h.saveWith(0, 0)
+			h.expectContent("current/sub/page", []byte("new"))
+			h.expectContent("previous/sub/page", []byte("old"))
+		})
+	}
+}
+
+func TestADiskIsKnownHoweverItIsMountedAndNamedIfItIsGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		source, change string
+		omitted        uint64
+	}{
+		"mounted again":             {"a", "mount --bind ../spare a", 0},
+		"mounted again, above":      {"a/data", "mount --bind ../spare a", 0},
+		"unmounted":                 {"a", "true", 1},
+		"unmounted above a source":  {"a/data", "true", 1},
+		"unmounted with its folder": {"a", "rmdir a", 1},
+		"replaced by another":       {"a", "mount -t tmpfs none a", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.mountDisk("../spare", "btrfs")
+			h.Cleanup(func() { _ = unix.Unmount(h.path("a"), unix.MNT_DETACH) })
+			h.sh("mkdir a; mount --bind ../spare a; mkdir a/data; put z/thesis work")
+			h.options.Sources = []backup.Source{{Path: h.path(c.source)}, {Path: h.path("m")}, {Path: h.path("z")}}
+			h.midway("mv z/thesis a/data; umount -l a; " + c.change)
+			if h.saveWith(c.omitted, 0); c.omitted == 0 {
+				h.expectSomewhere([]byte("work"))
+			}
+		})
+	}
+}
+
+func TestAFolderThatCannotBeOpenedAgainIsNamed(t *testing.T) {
+	h := newUserHost(t)
+	h.adjust = (*backup.Backup).UseOneWorker
+	for _, name := range []string{"a/other", "m/trigger", "z/thesis"} {
+		h.write(name)
+	}
+	h.during("m/trigger", func() { h.rename("z/thesis", "a/thesis"); h.lock("a") })
+	if h.saveWith(1, 0); !h.reported(backup.Omitted, "a") {
+		t.Errorf("the events are %v", h.events)
+	}
+}
+
+func TestTheSecondLookGivesNoFileMoreReaders(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("other owners need root")
+	}
+	for name, c := range map[string]struct{ source, before, change, want string }{
+		"an open folder takes the name":  {"a", "chown 1001 a; chmod 700 a", "mv a b; put a/sub/new", "1001 700"},
+		"emptied and opened":             {"a", "chown 1001 a; chmod 700 a", "rm a/sub/old; chmod 755 a; put a/new", "1001 700"},
+		"closed, and filled further in":  {"a", "true", "chmod 700 a; put a/sub/new", "0 700"},
+		"another user's takes the name":  {"a", "chown 1001 a; chmod 700 a", "mv a b; put a/new; chown 1002 a; chmod 700 a", "0 700"},
+		"another group's takes the name": {"a", "chgrp 1001 a; chmod 750 a", "mv a b; put a/new; chgrp 1002 a; chmod 750 a", "0 700"},
+		"a private one, above a source":  {"a/sub", "true", "mv a b; put a/sub/new; chmod 700 a", "0 700"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.options.Sources = []backup.Source{{Path: h.path(c.source)}, {Path: h.path("m")}}
+			h.sh("put a/sub/old; " + c.before)
+			h.midway(c.change)
+			h.save()
+			if e := h.entry("a"); fmt.Sprintf("%d %o", e.UID, e.Mode) != c.want {
+				t.Errorf("the folder has owner %d and mode %o, want %s", e.UID, e.Mode, c.want)
+			}
+		})
+	}
+}
+
+func TestABackupsOwnTemporaryFilesDoNotMakeItBusy(t *testing.T) {
+	for _, cached := range []bool{true, false} {
+		t.Run(fmt.Sprint(cached), func(t *testing.T) {
+			h := newHostAlone(t)
+			h.sh("put a/file; mkdir z")
+			h.options.Cache = nil
+			if t.Setenv("TMPDIR", h.path("z")); cached {
+				var err error
+				h.options.Cache, err = cache.Open(h.path("z"), "h", "d")
+				h.must(err)
+			}
+			h.midway("put a/arrival")
+			if h.save().Snapshot.Snapshot.Busy {
+				t.Error("the snapshot is busy")
+			}
+			if cached && !h.lookup(h.options.Cache.Dir()).IsEmptyDir() {
+				t.Error("the snapshot has the backup's temporary files")
+			}
+		})
+	}
+}
