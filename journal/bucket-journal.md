@@ -14,7 +14,7 @@ Only the last option was built. The others were rejected by argument.
 
 The entry still names the revision on which it was decided, so safety rests on no lock. A refusal goes through the log too. Otherwise a conditional write that was sent again after an election could be refused because of its own first copy.
 
-The log keeps the tickets of its last 65,536 requests, but not their answers. So a request whose answer was lost gets a 503, and is not made twice.
+The log keeps the tickets of its last 65,536 requests. At first it kept no answers, so a request whose answer was lost got a 503. [That was a bug](bugs/stopping-leader-fails-writes-that-were-made.md).
 
 ## Pages, and an overlay in memory
 

@@ -86,7 +86,7 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 			for i := range d.Orders {
 				d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i]))
 			}
-			draft.EndRequest(d.Ticket, d.Claim)
+			draft.EndRequest(d.Ticket, d.Claim, kv.Encode(d.reply.Answers))
 		}
 	})
 	progress, err := draft.Propose(ctx)
@@ -97,7 +97,12 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 		return progress.Applied, nil
 	}
 	refused := waiting[progress.Applied]
-	if refused.reply = (reply{Overtaken: errors.Is(progress.Refusal, gate.ErrOvertaken)}); !refused.reply.Overtaken {
+	switch {
+	case progress.FirstAnswer != nil:
+		refused.reply.Answers = kv.Decode[[]answer](progress.FirstAnswer)
+	case errors.Is(progress.Refusal, gate.ErrOvertaken):
+		refused.reply = reply{Overtaken: true}
+	default:
 		refused.reply.Answers = slices.Repeat([]answer{answerOf(bucket.Edit{}, progress.Refusal)}, len(refused.Orders))
 	}
 	return progress.Applied + 1, nil

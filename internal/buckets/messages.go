@@ -134,12 +134,30 @@ type answer struct {
 
 func answerOf(edit bucket.Edit, err error) answer {
 	if err == nil {
-		return answer{Edit: edit}
+		return answer{Edit: brief(edit)}
 	}
 	if refusal, ok := errors.AsType[*s3err.Error](content.Explain(err)); ok {
 		return answer{Refusal: refusal}
 	}
 	return answer{Failure: err.Error()}
+}
+
+// brief leaves out of an edit what can be large, and is in no response to a write: headers and lists of parts.
+func brief(edit bucket.Edit) bucket.Edit {
+	for _, v := range []**bucket.Version{&edit.Remove, &edit.Add, &edit.Relock, &edit.Repeated} {
+		if *v != nil {
+			*v = new(**v)
+			(*v).Headers, (*v).Layout = nil, bucket.Layout{}
+		}
+	}
+	for _, u := range []**bucket.Upload{&edit.Begin, &edit.End} {
+		if *u != nil {
+			*u = new(**u)
+			(*u).Headers = nil
+		}
+	}
+	edit.Join = nil
+	return edit
 }
 
 func (a *answer) result() bucket.Result {

@@ -21,9 +21,9 @@ func TestRequestAppliesAtMostOnce(t *testing.T) {
 		lost := rpc.Errorf(rpc.Unavailable, "the connection broke")
 		s.aroundNextRequest(func(func() error) error { return lost })
 		s.put("request lost", nil)
-		s.aroundNextRequest(func(decide func() error) error { return errors.Join(decide(), lost) })
+		s.loseNextAnswer()
 		_, err := s.tryPut("answer lost", nil)
-		if objects, _ := new(s.head()).Totals(); objects != 2 || !errors.Is(err, s3err.Overloaded) {
+		if objects, _ := new(s.head()).Totals(); objects != 2 || err != nil {
 			t.Errorf("two writes made %d versions, and the second ended with %v", objects, err)
 		}
 	})

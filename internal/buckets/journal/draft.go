@@ -136,9 +136,13 @@ func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content) {
 }
 
 // EndRequest says that the edits since the last call are those of one request. The claim must cover all their bytes.
-func (d *Draft) EndRequest(ticket Ticket, claim gate.Claim) {
+// The answer is kept with the ticket.
+func (d *Draft) EndRequest(ticket Ticket, claim gate.Claim, answer []byte) {
 	o := d.outcome
 	o.Ticket, o.Claim, o.Numbered = ticket, claim, d.Numbered
+	if kv.Format(d.reader) >= 5 {
+		o.Answer = answer
+	}
 	if len(d.writes) > 0 {
 		o.Page = &page{Writes: kv.Encode(d.writes), Tally: d.tally, Time: d.now}
 		o.Page.Tally.Size = int64(len(o.Page.Writes))

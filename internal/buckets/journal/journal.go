@@ -7,6 +7,7 @@
 // The invariants:
 //
 //   - An entry applies only to the revision of the bucket on which it was decided, and a request applies at most once.
+//     A repeat gets the first answer.
 //   - Every chunk that a page or a part names has passed the gate in the entry that added it, and is among the [Journal.Roots].
 //   - One entry commits a seal and drops the pages that it includes.
 //   - A bucket takes a tree that was not made from its own pages only while it has none.
@@ -34,9 +35,10 @@ const (
 	arrivals = "ba" // bucket, log, number -> the running time by which the site had that write
 	siteSize = "bs" // -> the bytes of all pages
 
-	tickets     = "bt" // nonce -> nothing, for the last keptTickets
+	tickets     = "bt" // nonce -> its request's answer or nothing, for the last keptTickets
 	ticketSlots = "bq" // slot -> a nonce in that ring
 	ticketCount = "bc" // -> how many have been put in the ring
+	answersKey  = "bn" // -> answered
 )
 
 func bucketKey(table string, id bucket.ID) []byte {

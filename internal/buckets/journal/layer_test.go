@@ -61,13 +61,13 @@ func TestLayerShowsTheChangedList(t *testing.T) {
 func TestTicketIsRefusedEvenOnceForgotten(t *testing.T) {
 	tx := kv.NewMemory()
 	first := NewTicket(tx)
-	first.take(tx)
+	first.take(tx, nil)
 	for range keptTickets + 1 {
 		next := NewTicket(tx)
 		if first.isFresh(tx) || !next.isFresh(tx) {
 			t.Fatalf("after %d tickets, the first is fresh or the next is not", next.After)
 		}
-		next.take(tx)
+		next.take(tx, nil)
 	}
 	if _, kept := tx.Get(ticketKey(first.Nonce[:])); kept {
 		t.Error("the tickets have no bound")

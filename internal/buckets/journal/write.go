@@ -64,12 +64,16 @@ type outcome struct {
 	Setup    *Setup       `cbor:",omitempty"`
 	Page     *page        `cbor:",omitempty"`
 	Uploads  []uploadEdit `cbor:",omitempty"`
+	// Answer is what a repeat of the request gets.
+	Answer []byte `cbor:",omitzero" format:"5"`
 }
 
 // Progress says how many of an entry's requests were applied, and why the next was not. The rest must be decided again.
 type Progress struct {
 	Applied int
 	Refusal error
+	// FirstAnswer is the answer that the refused request had before, if it is a repeat and the site still has that.
+	FirstAnswer []byte
 }
 
 func (u rules) write() consensus.Command[entry, Progress] {
@@ -81,6 +85,7 @@ func (u rules) write() consensus.Command[entry, Progress] {
 		h, progress := was, &Progress{}
 		for _, o := range e.Outcomes {
 			if progress.Refusal = u.admit(tx, &o); progress.Refusal != nil {
+				progress.FirstAnswer = o.Ticket.answer(tx)
 				break
 			}
 			h.apply(tx, e.Bucket, &o)
@@ -103,7 +108,7 @@ func (u rules) admit(tx kv.Tx, o *outcome) error {
 	if err := (gate.Rules{Catalog: u.catalog}).Accept(tx, o.Claim); err != nil {
 		return err
 	}
-	o.Ticket.take(tx)
+	o.Ticket.take(tx, o.Answer)
 	return nil
 }
 
