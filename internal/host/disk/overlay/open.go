@@ -44,7 +44,7 @@ func Open(path, name string, base nbd.Disk) (*Overlay, error) {
 	var o *Overlay
 	length, err := f.Seek(0, io.SeekEnd)
 	if err == nil {
-		o, err = load(f, length, name, base)
+		o, err = load(f, length, name, thisBoot(), base)
 	}
 	if err = cmp.Or(err, rawfile.SyncName(path)); err != nil {
 		_ = f.Close()
@@ -53,9 +53,9 @@ func Open(path, name string, base nbd.Disk) (*Overlay, error) {
 	return o, nil
 }
 
-func load(f file, length int64, name string, base nbd.Disk) (*Overlay, error) {
+func load(f file, length int64, name, boot string, base nbd.Disk) (*Overlay, error) {
 	pages := (base.Size() + pageBlocks*blockSize - 1) / (pageBlocks * blockSize)
-	o := &Overlay{base: base, file: f, start: pageAt(pages), states: states{make([]*page, pages), map[int64]bool{}}}
+	o := &Overlay{base: base, file: f, boot: boot, start: pageAt(pages), states: states{make([]*page, pages), map[int64]bool{}}}
 	want, got := header(name, base.Size()), make([]byte, headerSize)
 	if _, err := f.ReadAt(got, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -70,13 +70,20 @@ func load(f file, length int64, name string, base nbd.Disk) (*Overlay, error) {
 	case !own:
 		other, _, _ := strings.Cut(rest, "\n")
 		return nil, fmt.Errorf("it has the writes to %s, and not to %s; serve that, or name another file", other, name)
-	case length != o.start+base.Size():
-		return nil, fmt.Errorf("it is damaged: it has %d bytes, and should have %d", length, o.start+base.Size())
+	case length != o.closedLength() && length != o.openLength():
+		return nil, fmt.Errorf("it is damaged: it has %d bytes, and should have %d", length, o.closedLength())
 	}
-	if err := o.readStates(); err != nil {
+	err := o.readPages(0, func(n int64, p *page) { o.states.pages[n] = p })
+	if err == nil && length == o.openLength() {
+		err = o.readTail()
+	}
+	if err == nil {
+		err = o.Flush() // A server that was killed may also have left states unsynced, and no later flush would write them again.
+	}
+	if err != nil {
 		return nil, err
 	}
-	return o, f.Sync() // A server that was killed may have left states unsynced, and no flush would write them again.
+	return o, o.startTail()
 }
 
 // header fits a sector, so that it is never torn.
@@ -95,13 +102,14 @@ func (o *Overlay) create(header []byte) error {
 	if err = cmp.Or(err, o.file.Sync()); err != nil {
 		return err
 	}
-	return cmp.Or(o.file.Truncate(o.start+o.Size()), o.file.Sync())
+	return cmp.Or(o.startTail(), o.file.Sync())
 }
 
-func (o *Overlay) readStates() error {
-	for at := o.file.NextData(pageAt(0)); at < o.start; {
-		n, p := at/pageSize-1, new(page)
-		if _, err := o.file.ReadAt(p[:], pageAt(n)); err != nil {
+// readPages visits the pages that are not empty, of the states that follow the header at an offset.
+func (o *Overlay) readPages(offset int64, visit func(n int64, p *page)) error {
+	for at := o.file.NextData(offset + pageAt(0)); at < offset+o.start; {
+		n, p := (at-offset)/pageSize-1, new(page)
+		if _, err := o.file.ReadAt(p[:], offset+pageAt(n)); err != nil {
 			return err
 		}
 		for _, four := range p {
@@ -110,9 +118,9 @@ func (o *Overlay) readStates() error {
 			}
 		}
 		if *p != (page{}) {
-			o.states.pages[n] = p
+			visit(n, p)
 		}
-		at = o.file.NextData(pageAt(n + 1))
+		at = o.file.NextData(offset + pageAt(n+1))
 	}
 	return nil
 }

@@ -1,10 +1,10 @@
 // Package overlay makes a read-only disk writable, by keeping the writes in one sparse file.
 // docs/formats/overlay.md has its layout:
 //
-//	| header | the state of each block | each block, at its offset in the disk |
+//	| header | the state of each block | each block, at its offset in the disk | recent states |
 //
 // The file calls a block written only once the block is durable. So a power cut
-// leaves each sector as it was at the last flush, or as a later write made it.
+// leaves each sector as it was at the last flush, or as a later write made it. The death of the server alone loses no write.
 package overlay
 
 import (
@@ -24,6 +24,8 @@ type Overlay struct {
 	file file
 	// start is where the first block is in the file.
 	start int64
+	// boot is from thisBoot.
+	boot string
 
 	// mu guards states, and is held while blocks are written. Nobody holds it while waiting for base, or for a sync.
 	mu     sync.RWMutex
@@ -92,6 +94,10 @@ func (o *Overlay) Status(ctx context.Context, from, to int64) (list []nbd.Extent
 
 // WriteAt writes p.
 func (o *Overlay) WriteAt(ctx context.Context, p []byte, offset int64) error {
+	return o.outlast(o.write(ctx, p, offset))
+}
+
+func (o *Overlay) write(ctx context.Context, p []byte, offset int64) error {
 	from, to := o.wholeBlocks(offset, offset+int64(len(p)))
 	if err := cmp.Or(o.patch(ctx, p[:from-offset], offset), o.patch(ctx, p[to-offset:], to)); err != nil || from == to {
 		return err
@@ -103,13 +109,19 @@ func (o *Overlay) WriteAt(ctx context.Context, p []byte, offset int64) error {
 
 // Zero makes a stretch read as zeros, and frees its space.
 func (o *Overlay) Zero(ctx context.Context, offset, length int64) error {
+	return o.outlast(o.zero(ctx, offset, length))
+}
+
+func (o *Overlay) zero(ctx context.Context, offset, length int64) error {
 	from, to := o.wholeBlocks(offset, offset+length)
 	if err := cmp.Or(o.patch(ctx, make([]byte, from-offset), offset), o.patch(ctx, make([]byte, offset+length-to), to)); err != nil || from == to {
 		return err
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.states.set(from, to, zeroed)
+	if err := o.setStates(from, to, zeroed); err != nil {
+		return err
+	}
 	_ = o.file.Punch(o.start+from, to-from) // It only saves space.
 	return nil
 }
@@ -144,7 +156,7 @@ func (o *Overlay) patch(ctx context.Context, p []byte, offset int64) error {
 func (o *Overlay) put(blocks []byte, offset int64) error {
 	_, err := o.file.WriteAt(blocks, o.start+offset)
 	if err == nil {
-		o.states.set(offset, offset+int64(len(blocks)), written)
+		err = o.setStates(offset, offset+int64(len(blocks)), written)
 	}
 	return err
 }
@@ -184,10 +196,17 @@ func (o *Overlay) sync() error {
 	if o.broken == nil {
 		if err := o.file.Sync(); err != nil {
 			o.broken = fmt.Errorf("the overlay may have lost writes since its last flush: %w", err)
+			_, _ = o.file.WriteAt(make([]byte, headerSize), o.tail()) // The tail may name blocks that are gone.
 		}
 	}
 	return o.broken
 }
 
-// Close flushes the overlay, and closes its file.
-func (o *Overlay) Close() error { return cmp.Or(o.Flush(), o.file.Close()) }
+// Close flushes the overlay, drops its tail, and closes its file.
+func (o *Overlay) Close() error {
+	err := o.Flush()
+	if err == nil {
+		err = o.file.Truncate(o.closedLength())
+	}
+	return cmp.Or(err, o.file.Close())
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -71,7 +72,7 @@ func (f *fragileFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *fragileFile) Truncate(n int64) error {
-	return f.step(func() { f.now = grown(f.now, int(n)) })
+	return f.step(func() { f.now = grown(f.now, int(n))[:n] })
 }
 func (f *fragileFile) Punch(at, n int64) error   { return f.step(func() { clear(f.now[at : at+n]) }) }
 func (f *fragileFile) Sync() error               { return f.step(func() { f.synced = slices.Clone(f.now) }) }
@@ -81,8 +82,9 @@ func (*fragileFile) Close() error                { return nil }
 // lose keeps a random half of what was not synced.
 func (f *fragileFile) lose(r *rand.Rand) {
 	if r.IntN(2) == 0 {
-		f.synced = grown(f.synced, len(f.now))
+		f.synced = grown(f.synced, len(f.now))[:len(f.now)]
 	}
+	f.now = grown(f.now, len(f.synced))
 	for at := 0; at < len(f.synced); at += sector {
 		if r.IntN(2) == 0 {
 			copy(f.synced[at:min(at+sector, len(f.synced))], f.now[at:])
@@ -148,9 +150,9 @@ func TestAPowerCutLeavesWhatWasFlushedOrWrittenSince(t *testing.T) {
 	base := memoryDisk{data: bytes.Repeat([]byte{1}, 9*blockSize+100)}
 	for seed := range uint64(400) {
 		r, f, versions := rand.New(rand.NewPCG(seed, 0)), &fragileFile{}, [][]byte{base.data}
-		for range 4 {
+		for boot := range 4 {
 			f.steps = r.IntN(20)
-			if o, err := load(f, int64(len(f.now)), "disk", base); !errors.Is(err, errNoPower) {
+			if o, err := load(f, int64(len(f.now)), "disk", fmt.Sprint("boot ", boot), base); !errors.Is(err, errNoPower) {
 				must(t, err)
 				for i, b := range contents(t, o) {
 					if !slices.ContainsFunc(versions, func(v []byte) bool { return v[i] == b }) {
@@ -164,9 +166,49 @@ func TestAPowerCutLeavesWhatWasFlushedOrWrittenSince(t *testing.T) {
 	}
 }
 
+// The server dies at any step, and now and then the host does too. With no name for its boot, the overlay flushes each write.
+func TestTheDeathOfTheServerLosesNoWriteThatWasAnswered(t *testing.T) {
+	base := memoryDisk{data: bytes.Repeat([]byte{1}, 9*blockSize+100)}
+	for seed := range uint64(400) {
+		r, f, versions := rand.New(rand.NewPCG(seed, 1)), &fragileFile{}, [][]byte{base.data}
+		boot := []string{"", "a", "a", "a"}[seed%4]
+		for range 6 {
+			f.steps = r.IntN(40)
+			if o, err := load(f, int64(len(f.now)), "disk", boot, base); !errors.Is(err, errNoPower) {
+				must(t, err)
+				for i, b := range contents(t, o) {
+					if !slices.ContainsFunc(versions, func(v []byte) bool { return v[i] == b }) {
+						t.Fatalf("seed %d: byte %d is %d, so a write is lost", seed, i, b)
+					}
+				}
+				if versions = work(t, r, o); r.IntN(4) == 0 {
+					f.lose(r)
+					boot += boot
+				} else {
+					versions = versions[max(0, len(versions)-2):] // Only the last request got no answer.
+				}
+			}
+		}
+	}
+}
+
+func TestAWriteAcrossPagesOfStatesOutlastsTheServer(t *testing.T) {
+	path, want := filepath.Join(t.TempDir(), "overlay"), bytes.Repeat([]byte{7}, 11*blockSize)
+	const offset = (3*pageBlocks - 5) * blockSize
+	o, err := Open(path, "disk", vastDisk{})
+	must(t, err)
+	must(t, errors.Join(o.WriteAt(t.Context(), want, offset), o.file.Close()))
+	o, err = Open(path, "disk", vastDisk{})
+	must(t, err)
+	got := make([]byte, len(want))
+	if must(t, errors.Join(o.ReadAt(t.Context(), got, offset), o.Close())); !bytes.Equal(got, want) {
+		t.Error("the write is lost")
+	}
+}
+
 func TestNoFlushSucceedsAfterASyncHasFailed(t *testing.T) {
 	f := &fragileFile{steps: 100}
-	o, err := load(f, 0, "disk", memoryDisk{data: make([]byte, blockSize)})
+	o, err := load(f, 0, "disk", "boot", memoryDisk{data: make([]byte, blockSize)})
 	must(t, err)
 	for _, f.steps = range []int{0, 100} {
 		if o.Flush() == nil {
@@ -178,7 +220,7 @@ func TestNoFlushSucceedsAfterASyncHasFailed(t *testing.T) {
 func TestWritesToOneBlockAtOnceAllLast(t *testing.T) {
 	var reading, writers sync.WaitGroup
 	reading.Add(blockSize / sector)
-	o, err := load(&fragileFile{steps: 100}, 0, "disk", memoryDisk{make([]byte, blockSize), func() {
+	o, err := load(&fragileFile{steps: 100}, 0, "disk", "boot", memoryDisk{make([]byte, blockSize), func() {
 		reading.Done()
 		reading.Wait()
 	}})

@@ -48,6 +48,16 @@ func (s *states) set(from, to int64, next state) {
 	}
 }
 
+// merge takes over the states of a page that are not inBase.
+func (s *states) merge(n int64, p *page) {
+	newer := states{pages: []*page{p}}
+	for x := range newer.between(0, pageBlocks*blockSize) {
+		if start := n * pageBlocks * blockSize; x.state != inBase {
+			s.set(start+x.from, start+x.to, x.state)
+		}
+	}
+}
+
 // takeDirty returns copies of the dirty pages, by their numbers, and takes them for clean.
 func (s *states) takeDirty() map[int64]*page {
 	copies := make(map[int64]*page, len(s.dirty))
