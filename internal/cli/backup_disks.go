@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -119,7 +120,7 @@ func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backu
 		return nil, jobs.WithCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))
 	}
 	options.Checkpoint, options.Started = view.Checkpoint, cmp.Or(options.Started, started)
-	for _, disk := range view.Disks {
+	for _, disk := range slices.Concat(view.Disks, view.Omitted) {
 		options.Sources = append(options.Sources, backup.Source{As: disk.Path, Disk: disk})
 	}
 	for stored, file := range view.Files {

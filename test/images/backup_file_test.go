@@ -41,7 +41,7 @@ func stoppedMachine(h *vmHost) {
 	h.must(err)
 	d.writeLive(guest, 3)
 	h.must(guest.Flush())
-	h.fails("lock", "--config", h.path("jobs.toml"))
+	h.fails(`("qemu-nbd")`, "--config", h.path("jobs.toml"))
 	running.Kill()
 	night("inconsistent", 1)
 	d.day()

@@ -16,16 +16,28 @@ import (
 
 // libvirtdScript runs the system's libvirtd in namespaces that hide the host's own, with a user for QEMU.
 // $1 is a folder for its socket. It is restarted unless $1/down exists. QEMU ends with the script.
+// libvirt has its defaults for QEMU, but leaves the host's cgroups and its limit on core dumps alone.
 const libvirtdScript = `
 mount -t proc proc /proc
+hostname "${1##*/}"
 for dir in /run /var/lib /var/log /var/cache /etc/libvirt /sys/fs/cgroup; do mount -t tmpfs -o mode=755 none $dir; done
 { cat /etc/passwd; echo libvirt-qemu:x:64055:64055::/:/bin/false; } >/run/passwd
 { cat /etc/group; echo libvirt-qemu:x:64055:; } >/run/group
 mount --bind /run/passwd /etc/passwd
 mount --bind /run/group /etc/group
-printf '%s\n' "unix_sock_dir=\"$1\"" 'auth_unix_rw="none"' >/etc/libvirt/libvirtd.conf
-printf '%s\n' 'stdio_handler="file"' 'security_driver="none"' 'cgroup_controllers=[]' 'namespaces=[]' 'remember_owner=0' 'max_core=0' >/etc/libvirt/qemu.conf
+printf '%s\n' "unix_sock_dir=\"$1\"" 'auth_unix_rw="none"' "host_uuid=\"$(cat /proc/sys/kernel/random/uuid)\"" >/etc/libvirt/libvirtd.conf
+printf '%s\n' 'cgroup_controllers=[]' 'max_core=0' >/etc/libvirt/qemu.conf
+mkdir /var/log/libvirt
+virtlogd --daemon
 while libvirtd || :; do while [ -d "$1/down" ]; do sleep 0.01; done; done`
+
+// startLibvirtd returns its URI.
+func (h *vmHost) startLibvirtd(dir string) string {
+	cmd := exec.Command("sh", "-ec", libvirtdScript, "sh", dir)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET | syscall.CLONE_NEWUTS, Unshareflags: syscall.CLONE_NEWNS}
+	daemon(h.T, dir+"/libvirt-sock", cmd)
+	return "qemu:///system?socket=" + dir + "/libvirt-sock"
+}
 
 // domain is a vm that libvirt runs, with the disks vda and vdb.
 type domain struct {
@@ -41,13 +53,10 @@ func (h *vmHost) newDomain(formats ...string) *domain {
 	}
 	// QEMU's user must reach all files. The folder's name needs escapes in XML.
 	h.must(os.Chmod(h.dir, 0o777))
-	d := &domain{vm: &vm{vmHost: h}, uri: "qemu:///system?socket=" + h.path("libvirt-sock")}
+	d := &domain{vm: &vm{vmHost: h}, uri: h.startLibvirtd(h.dir)}
 	h.must(os.Mkdir(d.scratch(), 0o755))
 	d.flags, h.env = []string{"--libvirt", "web", "--scratch", d.scratch()}, append(h.env, "LIBVIRT_DEFAULT_URI="+d.uri)
-	cmd := exec.Command("sh", "-ec", libvirtdScript, "sh", h.dir)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID | syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS}
-	daemon(h.T, h.path("libvirt-sock"), cmd)
-	text := `<domain type="qemu"><name>web</name><memory unit="MiB">32</memory><iothreads>1</iothreads><os><type arch="x86_64">hvm</type></os><devices>
+	text := `<domain type="qemu"><name>web</name><memory unit="MiB">32</memory><iothreads>1</iothreads><features><acpi/></features><os><type arch="x86_64">hvm</type></os><devices>
 		<disk type="file" device="cdrom"><target dev="hdc"/></disk>`
 	for i, format := range formats {
 		name := fmt.Sprintf("vd%c", 'a'+i)
@@ -68,11 +77,18 @@ func (d *domain) virsh(args ...string) string {
 
 // day writes to each disk as its guest would.
 func (d *domain) day() {
-	for i, disk := range d.disks {
-		at, value := cluster+512*d.rng.IntN((vmSize-2*cluster)/512), 1+d.rng.IntN(255)
-		d.virsh("qemu-monitor-command", "web", "--hmp", fmt.Sprintf(`qemu-io -d /machine/peripheral/virtio-disk%d/virtio-backend "write -P %d %d 4k"`, i, value, at))
-		copy(disk.want[at:], bytes.Repeat([]byte{byte(value)}, 4096))
+	for i := range d.disks {
+		d.guestWrite(i, cluster+512*d.rng.IntN((vmSize-2*cluster)/512), 4096, byte(1+d.rng.IntN(255)))
 	}
+}
+
+func (d *domain) guestWrite(disk, at, length int, value byte) {
+	d.guestIO(disk, fmt.Sprintf("write -P %d %d %d", value, at, length))
+	copy(d.disks[disk].want[at:], bytes.Repeat([]byte{value}, length))
+}
+
+func (d *domain) guestIO(disk int, command string) {
+	d.virsh("qemu-monitor-command", "web", "--hmp", fmt.Sprintf(`qemu-io -d /machine/peripheral/virtio-disk%d/virtio-backend %q`, disk, command))
 }
 
 func (d *domain) isClean() bool {
@@ -139,8 +155,8 @@ dumpxml) $VIRSH "$@" | sed 's|</devices>|<channel><target name="org.qemu.guest_a
 domstate) if [ -d $dir/stalled ]; then echo 'paused (I/O error)'; else $VIRSH "$@"; fi ;;
 resume) rmdir $dir/stalled ;;
 domtime) [ ! -d $dir/frozen ] ;;
-domfsfreeze) mkdir $dir/frozen; touch $dir/froze ;;
-domfsthaw) $VIRSH list; rm -rf $dir/frozen ;;
+domfsfreeze) [ ! -d $dir/refusing ]; mkdir $dir/frozen; touch $dir/froze ;;
+domfsthaw) $VIRSH list; [ ! -d $dir/refusing ]; rm -rf $dir/frozen ;;
 *) $VIRSH "$@" ;;
 esac
 if [ $2 = "$STOP_AFTER" ]; then

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -98,19 +97,12 @@ func stoppedDomainIsWrittenTo(h *vmHost) {
 
 // A device shows no trace of a domain that ran during the read, so it is read only through QEMU.
 func stoppedDomainHasADevice(h *vmHost) {
-	need(h.T, "losetup")
 	d := h.newDomain("raw")
 	disk := h.newDisk("vdb", "raw")
-	out, err := exec.Command("losetup", "--find", "--show", disk.file).Output()
-	if err != nil {
-		h.Skip("it needs a loop device:", err)
-	}
-	device := strings.TrimSpace(string(out))
-	h.Cleanup(func() { h.must(exec.Command("losetup", "--detach", device).Run()) })
-	tool(h.T, "cp", "-a", device, h.path("device")) // libvirt changes the owner of the node that it is given.
+	h.deviceOn(disk.file, "device")
 	d.disks = append(d.disks, disk)
 	d.virsh("attach-disk", "web", h.path("device"), "vdb", "--config", "--sourcetype", "block", "--driver", "qemu", "--subdriver", "raw")
-	h.fails("vdb is no plain file", d.flags...)
+	h.holds(h.partial("vdb is no plain file", d.flags...), "/vda.raw", d.disks[0].want)
 	d.virsh("start", "web", "--paused")
 	d.night("qcow2", 0)
 }

@@ -34,6 +34,8 @@ type vm struct {
 	// frozen is the guest's state. onAgent, if set, runs just after a command has changed that.
 	frozen  atomic.Bool
 	onAgent atomic.Pointer[func(frozen bool)]
+	// refusing makes the agent refuse to freeze and to thaw.
+	refusing atomic.Bool
 }
 
 func (h *vmHost) newVM() *vm {
@@ -53,7 +55,7 @@ func (v *vm) startDaemon(args ...string) *vm {
 	args = append(args, "--nbd-server", "addr.type=unix,addr.path="+v.path("nbd"))
 	for i, d := range v.disks {
 		args = append(args, "--blockdev", fmt.Sprintf("node-name=d%d,driver=%s,discard=unmap,file.driver=file,file.filename=%s", i, d.format, d.file),
-			"--export", fmt.Sprintf("type=nbd,id=e%d,node-name=d%[1]d,writable=on", i))
+			"--export", fmt.Sprintf("type=nbd,id=d%d,node-name=d%[1]d,writable=on", i))
 	}
 	args = append(args, "--chardev", v.socket("qmp"), "--monitor", "chardev=qmp", "--chardev", v.socket("own"), "--monitor", "chardev=own")
 	v.qemu = daemon(v.T, v.path("own"), exec.Command("qemu-storage-daemon", args...))
@@ -62,7 +64,13 @@ func (v *vm) startDaemon(args ...string) *vm {
 		v.must(err)
 		v.guests = append(v.guests, guest)
 	}
-	v.flags = append(v.flags, "--qemu-nbd", v.path("nbd"), "--guest-agent", v.path("agent"))
+	v.flags = append(v.flags, "--qemu-nbd", v.path("nbd"))
+	v.startAgent()
+	return v
+}
+
+func (v *vm) startAgent() {
+	v.flags = append(v.flags, "--guest-agent", v.path("agent"))
 	listener, err := net.Listen("unix", v.path("agent"))
 	v.must(err)
 	v.Cleanup(func() { _ = listener.Close() })
@@ -71,7 +79,6 @@ func (v *vm) startDaemon(args ...string) *vm {
 			v.beAgent(conn)
 		}
 	}()
-	return v
 }
 
 func (v *vm) beAgent(conn net.Conn) {
@@ -84,6 +91,10 @@ func (v *vm) beAgent(conn net.Conn) {
 		_ = json.Unmarshal(bytes.TrimPrefix(lines.Bytes(), []byte{0xff}), &request)
 		var result any = map[bool]string{true: "frozen", false: "thawed"}[v.frozen.Load()]
 		if request.Execute != "guest-fsfreeze-status" {
+			if v.refusing.Load() {
+				_ = json.NewEncoder(conn).Encode(map[string]any{"error": map[string]string{"desc": "disabled"}, "id": request.ID})
+				continue
+			}
 			v.frozen.Store(request.Execute != "guest-fsfreeze-thaw")
 			if result = 1; v.onAgent.Load() != nil {
 				(*v.onAgent.Load())(v.frozen.Load())

@@ -52,6 +52,20 @@ func TestBackups(t *testing.T) {
 		"the job of another program":           jobOfAnotherProgram,
 		"a stopped domain is written to":       stoppedDomainIsWrittenTo,
 		"a stopped domain has a device":        stoppedDomainHasADevice,
+		"no writer touches a disk in use":      disksInUse,
+		"a guest that migrates":                guestThatMigrates,
+		"a qcow2 image on a device":            qcow2OnADevice,
+		"a restore after a crash":              restoreAfterACrash,
+		"a template on a device":               templateOnADevice,
+		"templates under a running guest":      templatesUnderARunningGuest,
+		"a disk keeps its name":                diskKeepsItsName,
+		"a disk that went by its node":         diskThatWentByItsNode,
+		"a disk that bypasses QEMU":            diskThatBypassesQEMU,
+		"a monitor that does not answer":       monitorThatDoesNotAnswer,
+		"an agent that refuses":                agentThatRefuses,
+		"an agent that refuses libvirt":        agentThatRefusesLibvirt,
+		"the chain of the definition":          chainOfTheDefinition,
+		"a domain comes back with its disks":   domainComesBackWithItsDisks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -116,6 +130,23 @@ func (h *vmHost) fails(message string, args ...string) {
 	if said := harness.Exits(h.T, 1, h.home, h.env, append([]string{"backup"}, args...)...).Stderr; !bytes.Contains(said, []byte(message)) {
 		h.Errorf("%q should say %q, but said %q", args, message, said)
 	}
+}
+
+// partial runs a backup that must leave something out, and say so.
+func (h *vmHost) partial(message string, args ...string) (n nightly) {
+	h.Helper()
+	result := harness.Exits(h.T, 3, h.home, h.env, append([]string{"backup", "--wait-for", "all"}, args...)...)
+	h.must(json.Unmarshal(result.LastLine(), &n))
+	if n.said = string(result.Stderr); !strings.Contains(n.said, message) {
+		h.Errorf("%q should say %q, but said %q", args, message, n.said)
+	}
+	return n
+}
+
+// deviceOn returns a node of the test's own for a new loop device, since libvirt changes the owner of the node that it is given.
+func (h *vmHost) deviceOn(file, name string) string {
+	tool(h.T, "cp", "-a", loopDevice(h.T, file), h.path(name))
+	return h.path(name)
 }
 
 func (h *vmHost) saved(n nightly, path string) []byte {

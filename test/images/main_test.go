@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/test/harness"
@@ -65,4 +66,16 @@ func ask[T any](t *testing.T, site *mesh.Site, env []string, args ...string) (an
 	t.Helper()
 	harness.Check(t, json.Unmarshal(harness.Exits(t, 0, site, env, args...).LastLine(), &answer))
 	return answer
+}
+
+// loopDevice attaches one until the test ends. The last of losetup's arguments is its file.
+func loopDevice(t *testing.T, args ...string) string {
+	t.Helper()
+	out, err := exec.Command("losetup", append([]string{"--find", "--show"}, args...)...).Output()
+	if err != nil {
+		t.Skip("it needs a loop device:", err)
+	}
+	device := strings.TrimSpace(string(out))
+	t.Cleanup(func() { harness.Check(t, exec.Command("losetup", "--detach", device).Run()) })
+	return device
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -86,13 +85,7 @@ func (d *savedDisk) testRestoreToDevice(t *testing.T) {
 	device := func(size int) (device, behind string) {
 		behind = filepath.Join(t.TempDir(), "device")
 		harness.Check(t, os.WriteFile(behind, bytes.Repeat([]byte{1}, size), 0o600))
-		out, err := exec.Command("losetup", "--find", "--show", behind).CombinedOutput()
-		if err != nil {
-			t.Skipf("no loop device: %v: %s", err, out)
-		}
-		device = strings.TrimSpace(string(out))
-		t.Cleanup(func() { _ = exec.Command("losetup", "--detach", device).Run() })
-		return device, behind
+		return loopDevice(t, behind), behind
 	}
 	small, _ := device(1 << 20)
 	d.refuses(t, "nothing was written", "image", "restore", d.name(), "--target", small)

@@ -65,6 +65,10 @@ func (b *Backup) annotations() map[string]string {
 func (t *task) saveDisk(at *target) {
 	t.describeMadeUp(at)
 	disk, old := at.source().Disk, t.stretch.was[at.index]
+	if disk.Unreadable != nil {
+		t.finish(at, disk.Unreadable)
+		return
+	}
 	if t.old.onlyAlike { // The folder of another machine may well have a disk of this name.
 		old = nil
 	}

@@ -26,8 +26,6 @@ type target interface {
 	nextData(from, to int64) (int64, error)
 }
 
-const qcow2Magic = "QFI\xfb"
-
 // openTarget opens a file, a device or an NBD URI, with room for file. It makes a file that is missing, and gives a file that size.
 func openTarget(ctx context.Context, name, format string, file *browse.File) (target, error) {
 	size := int64(file.Size())
@@ -39,8 +37,8 @@ func openTarget(ctx context.Context, name, format string, file *browse.File) (ta
 		}
 	}
 	switch {
-	case format == "qcow2" && (isURI || rawfile.IsDevice(name)):
-		return nil, fmt.Errorf("only a file can be qcow2, and %s is none", name)
+	case format == "qcow2" && isURI:
+		return nil, fmt.Errorf("only a file or a device can hold qcow2, and %s is neither", name)
 	case format == "qcow2":
 		return openQcow2(ctx, name, size)
 	case format != "raw" && format != "":
@@ -63,17 +61,17 @@ func openTarget(ctx context.Context, name, format string, file *browse.File) (ta
 
 // formatByName never goes by content, which a guest may have written. It fails if content speaks against the name.
 func formatByName(ctx context.Context, name string, file *browse.File) (string, error) {
-	saved, old := make([]byte, len(qcow2Magic)), make([]byte, len(qcow2Magic))
+	saved, old := make([]byte, len(qemu.Qcow2Magic)), make([]byte, len(qemu.Qcow2Magic))
 	if _, err := file.ReadAt(ctx, saved, 0); err != nil {
 		return "", err
 	}
 	if strings.HasSuffix(name, ".qcow2") {
-		if string(saved) == qcow2Magic {
+		if string(saved) == qemu.Qcow2Magic {
 			return "", fmt.Errorf("the saved file looks like a qcow2 file itself; give --format raw to copy it to %s as it is, or --format qcow2 to wrap it", name)
 		}
 		return "qcow2", nil
 	}
-	if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() {
+	if info, err := os.Stat(name); err == nil && info.Mode().IsRegular() || rawfile.IsDevice(name) {
 		f, err := os.Open(name)
 		if err != nil {
 			return "", err
@@ -81,8 +79,8 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 		defer f.Close()
 		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
 	}
-	if string(old) == qcow2Magic && string(saved) != qcow2Magic {
-		return "", fmt.Errorf("%s looks like a qcow2 file; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
+	if string(old) == qemu.Qcow2Magic && string(saved) != qemu.Qcow2Magic {
+		return "", fmt.Errorf("%s looks like a qcow2 image; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
 	}
 	return "raw", nil
 }
@@ -136,14 +134,7 @@ func openExport(ctx context.Context, uri string, size int64) (target, error) {
 }
 
 func openQcow2(ctx context.Context, path string, size int64) (target, error) {
-	file := qemu.File{Path: path, Format: "qcow2", Writable: true}
-	if err := file.SetSize(ctx, size); err != nil {
-		return nil, err
-	}
-	if err := rawfile.SyncName(path); err != nil {
-		return nil, err
-	}
-	served, err := qemu.ServeFile(ctx, file)
+	served, err := qemu.ServeTarget(ctx, path, size)
 	if err != nil {
 		return nil, err
 	}

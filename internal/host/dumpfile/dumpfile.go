@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
@@ -52,6 +53,9 @@ func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) e
 		behind, err := filepath.EvalSymlinks(target)
 		if err != nil {
 			return err
+		}
+		if err := inuse.Check(behind); err != nil { // Its user would go on writing to a file that has no name.
+			return fmt.Errorf("%w, so nothing was written", err)
 		}
 		return replaceFile(behind, buffered)
 	}

@@ -32,6 +32,8 @@ type Disk struct {
 	Changes Changes
 	// Intact, unless nil, is called after the last read. It fails if the export may have changed after all.
 	Intact func() error
+	// Unreadable, unless nil, says why the disk has no Export.
+	Unreadable error
 }
 
 // Changes says that an export's Bitmap marks all that was written since the snapshot Base recorded Checkpoint.

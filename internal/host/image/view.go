@@ -2,6 +2,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -12,12 +13,27 @@ import (
 // View is some disks as they were at one moment.
 type View struct {
 	Disks []*Disk
+	// Omitted are the disks that can't be read. They make the backup partial.
+	Omitted []*Disk
 	// Files are saved with them. It maps paths in the snapshot to files of the host.
 	Files map[string]string
 	// Checkpoint names that moment, or is empty.
 	Checkpoint string
 	// Close must be called once, with the snapshot of them that a site has confirmed, or else zero.
 	Close func(saved record.ID) error
+}
+
+// Omit names a disk that can't be read.
+func (v *View) Omit(path string, why error) {
+	v.Omitted = append(v.Omitted, &Disk{Path: path, Unreadable: why})
+}
+
+// WhyOmitted returns the reasons for all omitted disks.
+func (v *View) WhyOmitted() (all error) {
+	for _, d := range v.Omitted {
+		all = errors.Join(all, fmt.Errorf("%s: %w", d.Path, d.Unreadable))
+	}
+	return all
 }
 
 // NBD is an export whose bitmaps the user manages.

@@ -18,6 +18,9 @@ const (
 	unfrozen   = "the guest's file systems could not be frozen, so the snapshot is as after a power cut: %v"
 )
 
+// errFrozen says that a thaw is still owed. That stops no backup, and each tries again.
+var errFrozen = errors.New("the guest may still be frozen")
+
 // findAgent returns the socket that leads to the guest agent's port, or nothing if the guest has not opened one.
 func (q *qmp) findAgent() string {
 	var sockets []struct {
@@ -25,22 +28,15 @@ func (q *qmp) findAgent() string {
 		Open            bool `json:"frontend-open"`
 	}
 	_ = q.call("query-chardev", nil, &sockets) // qemu-storage-daemon has neither devices nor a guest.
-	for _, folder := range []string{"/machine/peripheral", "/machine/peripheral-anon"} {
-		var devices []struct{ Name, Type string }
-		_ = q.call("qom-list", object{"path": folder}, &devices)
-		for _, d := range devices {
-			get := func(property string) (value string) {
-				_ = q.call("qom-get", object{"path": folder + "/" + d.Name, "property": property}, &value)
-				return value
-			}
-			if d.Type != "child<virtserialport>" || get("name") != agentPort {
-				continue
-			}
-			label := get("chardev")
-			for _, s := range sockets {
-				if _, path, ok := strings.Cut(s.Filename, "unix:"); ok && s.Label == label && s.Open {
-					return strings.TrimSuffix(path, ",server=on")
-				}
+	devices, _ := q.devices()                  // The next command fails too.
+	for _, d := range devices {
+		if d.kind != "virtserialport" || q.property(d.path, "name") != agentPort {
+			continue
+		}
+		label := q.property(d.path, "chardev")
+		for _, s := range sockets {
+			if _, path, ok := strings.Cut(s.Filename, "unix:"); ok && s.Label == label && s.Open {
+				return strings.TrimSuffix(path, ",server=on")
 			}
 		}
 	}
@@ -70,22 +66,29 @@ func (q *qmp) whileFrozen(job Job, agent string, do func() error) error {
 	if status != "thawed" {
 		return do()
 	}
-	if err := q.call("blockdev-add", object{"driver": "null-co", "node-name": frozenMark}, nil); err != nil {
+	if err := q.addMark(frozenMark); err != nil {
 		return err
 	}
 	frozen := askAgent(agent, patience, "guest-fsfreeze-freeze", nil)
-	err := errors.Join(do(), q.thaw(agent))
+	err := errors.Join(do(), q.thaw(agent, patience))
 	if frozen != nil { // Only now, since a terminal may block.
 		job.Notify(unfrozen, frozen)
 	}
 	return err
 }
 
-func (q *qmp) thaw(agent string) error {
+func (q *qmp) thaw(agent string, limit time.Duration) error {
 	if agent != "" { // Otherwise the guest has been restarted since.
-		if err := askAgent(agent, patience, "guest-fsfreeze-thaw", nil); err != nil {
-			return fmt.Errorf("the guest may still be frozen: %w", err)
+		if err := askAgent(agent, limit, "guest-fsfreeze-thaw", nil); err != nil && (!isRefusal(err) || !isThawed(agent)) {
+			return fmt.Errorf("%w: %w", errFrozen, err)
 		}
 	}
 	return q.call("blockdev-del", object{"node-name": frozenMark}, nil)
+}
+
+// isThawed also holds for an agent whose commands for freezing are turned off.
+func isThawed(agent string) bool {
+	var status string
+	err := askAgent(agent, agentGreeting, "guest-fsfreeze-status", &status)
+	return status == "thawed" || isRefusal(err)
 }

@@ -53,6 +53,11 @@ func newCheckpoint() string {
 
 func shortHash(text string) string { return chunk.Sum([]byte(text)).String()[:16] }
 
+// isOurBitmap also knows those that are libvirt's checkpoints.
+func isOurBitmap(name string) bool {
+	return strings.HasPrefix(checkpointName(name), checkpointName("meshvault/"))
+}
+
 func isUnconfirmed(name string) bool {
 	return strings.HasPrefix(name, "meshvault/") && strings.Count(name, "/") == 3
 }
@@ -60,11 +65,14 @@ func isUnconfirmed(name string) bool {
 // prefix begins the names of the job's bitmaps.
 func (j Job) prefix() string { return "meshvault/" + shortHash(j.Host+"/"+j.Dataset) + "/" }
 
-// track plans for a disk that is saved at path. backing is from imageInfo.backingState.
-func (j Job) track(path, backing, checkpoint string, bitmaps []bitmap) tracking {
+// prefixOf begins the names of its bitmaps for the disk that is saved at path.
+func (j Job) prefixOf(path string) string { return j.prefix() + shortHash(path) }
+
+// track plans for a disk that is saved at path.
+func (j Job) track(path string, beneath backing, checkpoint string, bitmaps []bitmap) tracking {
 	ofJob := j.prefix()
-	ofPath := ofJob + shortHash(path)
-	ofDisk := ofPath + backing + "/"
+	ofPath := j.prefixOf(path)
+	ofDisk := ofPath + beneath.hash + "/"
 	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
 	for _, b := range bitmaps {
 		var base record.ID
@@ -84,7 +92,10 @@ func (j Job) track(path, backing, checkpoint string, bitmaps []bitmap) tracking 
 		}
 		t.superseded = append(t.superseded, b.name)
 	}
-	if j.DryRun {
+	if beneath.unknown != "" {
+		t.changes = image.Changes{Unknown: beneath.unknown}
+	}
+	if j.DryRun || beneath.unknown != "" {
 		t.next = ""
 	}
 	return t

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,38 +12,81 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
-// serverSocket is in a session's folder while QEMU's NBD server is that session's.
-const serverSocket = "nbd"
+const (
+	// serverSocket is in a session's folder while QEMU's NBD server is that session's.
+	serverSocket = "nbd"
+	// serverMark is an empty node that says the same from just after the server's start, and outlasts the folder.
+	serverMark = ours + "server"
+)
 
 type job struct{ ID, Status string }
 
 // cleanUp undoes what any backup has done to QEMU, but for the confirmed bitmaps. It goes by
 // what QEMU says that it has, so the same steps follow a success, a failure and a crash.
-func (q *qmp) cleanUp(agent string) (err error) {
+// The outcome of the thaw is apart from that of the rest.
+func (q *qmp) cleanUp(agent string) (thaw, err error) {
 	nodes, err := q.nodes(true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if nodes[frozenMark] != nil {
-		err = q.thaw(agent)
+		thaw = q.thaw(agent, agentGreeting) // The guard tries again, and must not keep a backup from the monitor.
 	}
-	err = errors.Join(err,
-		q.endOurs("query-block-exports", "block-export-del", object{"mode": "hard"}),
-		q.endOurs("query-jobs", "job-cancel", object{}))
+	err = errors.Join(q.endOurs("query-block-exports", "block-export-del", object{"mode": "hard"}), q.endOurs("query-jobs", "job-cancel", object{}))
+	if err = cmp.Or(err, q.stopServer(nodes)); err != nil { // The nodes are the evidence for the next try.
+		return thaw, err
+	}
 	for name, n := range nodes {
-		if view, ok := strings.CutSuffix(name, scratchSuffix); ok && strings.HasPrefix(name, ours) {
+		if view, ok := n.overlay(); ok {
 			err = errors.Join(err, q.dropOverlay(view, filepath.Dir(n.File)))
 		}
 		for _, b := range n.Bitmaps {
-			if strings.HasPrefix(b.Name, ours) || isUnconfirmed(b.Name) {
-				err = errors.Join(err, q.call("block-dirty-bitmap-remove", object{"node": name, "name": b.Name}, nil))
+			if !strings.HasPrefix(b.Name, ours) && !isUnconfirmed(b.Name) {
+				continue
+			}
+			// One that has to stay, as in an image that has become a backing file, is never used.
+			if failed := q.change("block-dirty-bitmap-remove", object{"node": name, "name": b.Name}); !errors.Is(failed, errMigrating) {
+				err = errors.Join(err, unlessRefused(failed))
 			}
 		}
 	}
+	return thaw, err
+}
+
+// overlay returns the name of the overlay whose file the node is, if it is one.
+func (n *node) overlay() (string, bool) {
+	view, ok := strings.CutSuffix(n.Name, scratchSuffix)
+	return view, ok && strings.HasPrefix(view, ours)
+}
+
+func (q *qmp) addMark(name string) error {
+	return q.call("blockdev-add", object{"driver": "null-co", "node-name": name}, nil)
+}
+
+// stopServer stops QEMU's NBD server if a backup has started it. That removes the socket.
+func (q *qmp) stopServer(nodes map[string]*node) (err error) {
+	started := nodes[serverMark] != nil
+	for _, n := range nodes {
+		if _, ok := n.overlay(); ok && exists(filepath.Join(filepath.Dir(n.File), serverSocket)) {
+			started = true
+		}
+	}
+	if started {
+		err = unlessRefused(q.call("nbd-server-stop", nil, nil)) // An earlier try may have stopped it.
+	}
+	if err == nil && nodes[serverMark] != nil {
+		err = q.call("blockdev-del", object{"node-name": serverMark}, nil)
+	}
 	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // endOurs ends each export or job of a backup, and waits until they are gone.
@@ -61,14 +105,8 @@ func (q *qmp) endOurs(query, end string, arguments object) error {
 	return fmt.Errorf("%s has had no effect", end)
 }
 
-// dropOverlay also stops the NBD server, if the overlay's session has started it.
 func (q *qmp) dropOverlay(view, dir string) error {
 	_ = q.call("closefd", object{"fdname": view}, nil) // See connect. There may be none.
-	if _, err := os.Lstat(filepath.Join(dir, serverSocket)); err == nil {
-		if err := q.call("nbd-server-stop", nil, nil); err != nil { // That removes the socket.
-			return err
-		}
-	}
 	if strings.HasPrefix(filepath.Base(dir), ours) {
 		_, _ = os.Remove(filepath.Join(dir, view)), os.Remove(dir) // The folder goes with its last file.
 	}
@@ -110,14 +148,30 @@ func Guard(ctx context.Context, input io.Reader) error {
 	if err = errors.Join(err, json.Unmarshal(text, &o)); err != nil {
 		return err
 	}
+	try := func() error { return o.cleanUpMachine(context.WithoutCancel(ctx)) }
 	if o.Domain != "" {
-		return domainFolder{virsh{domain: o.Domain}, o.Dir}.guard()
+		try = domainFolder{virsh{domain: o.Domain}, o.Dir}.cleanUpForGuard
 	}
-	defer os.RemoveAll(o.Dir)
-	q, err := dialMonitor(context.WithoutCancel(ctx), o.Monitor)
-	if err != nil {
+	// It outwaits a QEMU or an agent that stalls, the last virsh of a dead backup, and a libvirtd that is down.
+	for deadline, pause := time.Now().Add(guardPatience), poll; ; pause = min(2*pause, time.Second) {
+		if err := try(); err == nil || !exists(o.Dir) && !errors.Is(err, errFrozen) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(pause)
+	}
+}
+
+// cleanUpMachine keeps the folder if it fails, for the next try.
+func (o orders) cleanUpMachine(ctx context.Context) error {
+	q, err := dialMonitor(ctx, o.Monitor)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) { // QEMU has ended.
+		return os.RemoveAll(o.Dir)
+	} else if err != nil {
 		return err
 	}
 	defer q.close()
-	return q.cleanUp(o.Agent)
+	if err := errors.Join(q.cleanUp(o.Agent)); err != nil {
+		return err
+	}
+	return os.RemoveAll(o.Dir)
 }

@@ -65,7 +65,7 @@ func (s *session) checkThreads() error {
 	var version struct{ QEMU struct{ Major int } }
 	var objects, commands []item
 	err := cmp.Or(s.call("query-version", nil, &version), s.call("qom-list", object{"path": "/objects"}, &objects))
-	if errors.As(err, new(*refusedError)) { // It has no objects.
+	if isRefusal(err) { // It has no objects.
 		return nil
 	}
 	s.fragile = version.QEMU.Major < 9 && slices.ContainsFunc(objects, func(o item) bool { return o.Type == "child<iothread>" })

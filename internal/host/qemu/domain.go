@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,9 +18,6 @@ import (
 	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/internal/wait"
 )
-
-// definitionFile is the name of a domain's definition, in the backup's folder and in the snapshot.
-const definitionFile = "domain.xml"
 
 // domainBackup is a backup of a Machine that libvirt runs.
 type domainBackup struct {
@@ -43,11 +39,11 @@ func OpenDomain(ctx context.Context, job Job, m Machine, stored string, guard []
 	if b.state, err = (virsh{domain: m.Domain}).describe(); err != nil {
 		return nil, err
 	}
-	if b.disks, err = b.state.disks(m.Disks); err != nil {
+	if err := b.chooseDisks(m.Disks); err != nil {
 		return nil, err
 	}
 	b.domain = b.state.UUID
-	release, err := b.claim(m.Scratch, guard)
+	release, err := b.claim(job, m.Scratch, guard)
 	if err != nil {
 		return nil, err
 	}
@@ -70,67 +66,66 @@ func OpenDomain(ctx context.Context, job Job, m Machine, stored string, guard []
 	return b.view, nil
 }
 
-func (b *domainBackup) pathOf(d diskXML) string { return path.Join(b.stored, d.Target.Name+".raw") }
+func (b *domainBackup) pathOf(d diskXML) string { return diskPath(b.stored, d.Target.Name) }
 
-// addDefinition keeps the console's password, without which a restored machine would be open to all.
-func (b *domainBackup) addDefinition() error {
-	text, err := b.run("dumpxml", "--inactive", "--security-info")
+// chooseDisks keeps those that can be read, and names the others in the view.
+func (b *domainBackup) chooseDisks(names []string) error {
+	chosen, err := b.state.disks(names)
 	if err != nil {
 		return err
 	}
-	b.view.Files = map[string]string{path.Join(b.stored, definitionFile): b.file(definitionFile)}
-	return os.WriteFile(b.file(definitionFile), text, 0o600)
-}
-
-// openStopped reads the files themselves, since libvirt backs up only what runs.
-func (b *domainBackup) openStopped(ctx context.Context) error {
-	for _, d := range b.disks {
-		file := File{Path: cmp.Or(d.Source.File, d.Source.Device), Format: d.Driver.Format}
-		if !filepath.IsAbs(file.Path) || isDevice(file.Path) || cmp.Or(d.Encryption, d.Source.Encryption, d.Source.Slices) != nil {
-			return fmt.Errorf("%s is no plain file, and can be read only while the domain runs; virsh start --paused is enough", d.Target.Name)
+	for _, d := range chosen {
+		var unreadable error
+		if d.Type == "vhostuser" {
+			unreadable = bypassError("vhost-user")
+		} else if b.state.ID == "" {
+			unreadable = checkReadableStopped(d)
 		}
-		one, err := openFile(ctx, b.job, file, b.pathOf(d), b.view.Checkpoint)
-		if err != nil {
-			return err
+		if unreadable != nil {
+			b.view.Omit(b.pathOf(d), unreadable)
+		} else {
+			b.disks = append(b.disks, d)
 		}
-		b.view.Disks, b.closers = append(b.view.Disks, one.Disks...), append(b.closers, one.Close)
-		opened, err := os.Stat(file.Path)
-		if err != nil {
-			return err
+	}
+	if len(names) == 0 {
+		for name, kind := range b.state.otherStorage() {
+			b.view.Omit(diskPath(b.stored, name), bypassError(kind))
 		}
-		one.Disks[0].Intact = func() error { return b.stayedStopped(file.Path, opened.ModTime()) }
+	}
+	if len(b.disks) == 0 {
+		return b.view.WhyOmitted()
 	}
 	return nil
 }
 
-// isDevice reports whether path is a device, whose modification time need not show a write to stayedStopped.
-func isDevice(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Mode()&os.ModeDevice != 0
-}
-
-// stayedStopped fails if the domain runs, or has written to the file. QEMU's locks don't keep it off a raw file that is being read.
-func (b *domainBackup) stayedStopped(file string, modified time.Time) error {
-	now, err := b.describe()
-	if err != nil {
-		return err
+// backingOf takes a disk of a running domain, whose description has the whole chain.
+func backingOf(ctx context.Context, d diskXML) backing {
+	file, _ := chainOf(d)
+	top := &imageInfo{Filename: file.Path, Format: file.Format}
+	for info := top; file.Backing != nil && file.Backing.Path != ""; info = info.Backing {
+		file = file.Backing
+		info.Backing = &imageInfo{Filename: file.Path, Format: file.Format}
+		if file.Format == "qcow2" && isPlainFile(file.Path) { // Only its header tells whether it has a data file.
+			if err := info.Backing.read(ctx, *file); err != nil {
+				return backing{unknown: fmt.Sprintf("a backing file can't be examined: %v", err)}
+			}
+		}
 	}
-	info, err := os.Stat(file)
-	if err == nil && (now.ID != "" || !info.ModTime().Equal(modified)) {
-		err = errors.New("the domain was started, or its disk written to, while that was read")
-	}
-	return err
+	return top.backingOfRunning("/")
 }
 
 // openRunning begins a backup in libvirt's pull mode.
 func (b *domainBackup) openRunning(ctx context.Context) error {
-	if err := b.startBitmaps(); err != nil {
+	if err := b.checkIdle(); err != nil {
+		return err
+	}
+	if err := b.startBitmaps(ctx); err != nil {
 		return err
 	}
 	if err := b.shareWith(b.state.user()); err != nil {
 		return err
 	}
-	if err := b.checkIdle(); err != nil {
+	if err := b.checkIdle(); err != nil { // Starting the bitmaps may have taken long.
 		return err
 	}
 	ctx, disconnect := context.WithCancel(ctx)
@@ -190,7 +185,7 @@ func (b *domainBackup) intact() error {
 }
 
 // startBitmaps adds the disks to the view. Their bitmaps start before its moment, and so may mark too much, which is harmless.
-func (b *domainBackup) startBitmaps() error {
+func (b *domainBackup) startBitmaps(ctx context.Context) error {
 	bitmaps, err := b.bitmaps(b.job)
 	if err != nil {
 		return err
@@ -198,7 +193,7 @@ func (b *domainBackup) startBitmaps() error {
 	var t tracking // Its lists of bitmaps to remove are the same for each disk.
 	var started []string
 	for _, d := range b.disks {
-		t = b.job.track(b.pathOf(d), d.info().backingState("/"), b.view.Checkpoint, bitmaps)
+		t = b.job.track(b.pathOf(d), backingOf(ctx, d), b.view.Checkpoint, bitmaps)
 		if d.Driver.Format != "qcow2" {
 			t.changes = image.Changes{Unknown: "libvirt keeps bitmaps only in qcow2"}
 		} else if t.next != "" {
@@ -246,8 +241,7 @@ func (b *domainBackup) whileFrozen(do func() error) error {
 	if !b.state.hasAgent() {
 		return do()
 	}
-	// A frozen guest does not tell its time. So this spares a freeze that is somebody else's.
-	if _, err := b.run("domtime"); err != nil {
+	if err := b.checkThawed(); err != nil { // This spares a freeze that is somebody else's.
 		b.job.Notify(unfrozen, err)
 		return do()
 	}

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 const (
 	// lockFile is locked while the folder's backup, or a virsh that it has started, lives.
 	lockFile = "lock"
+	// turnFile is locked by whoever cleans up after a dead backup, who is so not taken for a live one.
+	turnFile = "turn"
 	// sharedFolder belongs to QEMU's user, and has the NBD socket and what the guest has overwritten.
 	sharedFolder = "qemu"
 	// guardPatience lasts until the next night's backup, which cleans up too.
@@ -35,12 +38,12 @@ func (f domainFolder) file(names ...string) string {
 func (f domainFolder) socket() string { return f.file(sharedFolder, serverSocket) }
 
 // claim cleans up after the domain's dead backups, makes the folder, and starts its guard.
-func (f *domainFolder) claim(scratch string, guard []string) (release func() error, err error) {
+func (f *domainFolder) claim(job Job, scratch string, guard []string) (release func() error, err error) {
 	if scratch, err = filepath.Abs(scratch); err != nil {
 		return nil, err
 	}
 	prefix := ours + shortHash(f.domain) + "-"
-	if err := f.cleanUpOthers(scratch, prefix); err != nil {
+	if err := f.cleanUpOthers(job, scratch, prefix); err != nil {
 		return nil, err
 	}
 	if f.dir, err = os.MkdirTemp(scratch, prefix); err != nil {
@@ -79,7 +82,7 @@ func (f domainFolder) shareWith(user int) error {
 	return nil
 }
 
-func (f domainFolder) cleanUpOthers(scratch, prefix string) error {
+func (f domainFolder) cleanUpOthers(job Job, scratch, prefix string) error {
 	entries, err := os.ReadDir(scratch)
 	if err != nil {
 		return fmt.Errorf("--scratch: %w", err)
@@ -99,6 +102,8 @@ func (f domainFolder) cleanUpOthers(scratch, prefix string) error {
 		switch err := f.cleanUpDead(); {
 		case errors.Is(err, filelock.ErrLocked):
 			return errors.New("another backup of the domain is running")
+		case errors.Is(err, errFrozen):
+			job.Notify("warning: %v", err)
 		case err != nil:
 			return fmt.Errorf("cleaning up after an earlier backup: %w", err)
 		}
@@ -115,26 +120,42 @@ func (f domainFolder) cleanUpDead() error {
 	if err != nil || !isOwnFolder(info) { // Anybody can make one in /var/tmp.
 		return err
 	}
-	err = f.takeLock()
-	defer f.lock.Close()
-	if err != nil {
+	turn, err := f.awaitTurn()
+	if err == nil {
+		defer turn.Close()
+		err = f.takeLock()
+		defer f.lock.Close()
+	}
+	if errors.Is(err, os.ErrNotExist) { // The other process has finished.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return f.cleanUp()
 }
 
-// guard tries to clean up until the folder is gone. So it outwaits the last virsh of a dead backup, and a libvirtd that is down.
-func (f domainFolder) guard() (err error) {
-	for deadline, pause := time.Now().Add(guardPatience), poll; time.Now().Before(deadline); pause = min(2*pause, time.Second) {
-		if err = reachLibvirt(); err == nil { // If it came back in the middle of jobSocket, the job would seem to have ended.
-			err = f.cleanUpDead()
-		}
-		if _, gone := os.Lstat(f.dir); err == nil || gone != nil {
+func (f domainFolder) cleanUpForGuard() error {
+	if err := reachLibvirt(); err != nil { // If it came back in the middle of jobSocket, the job would seem to have ended.
+		return err
+	}
+	return f.cleanUpDead()
+}
+
+// awaitTurn waits until no other process cleans the folder up.
+func (f domainFolder) awaitTurn() (*os.File, error) {
+	turn, err := os.OpenFile(f.file(turnFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(3 * patience); time.Now().Before(deadline); time.Sleep(poll) {
+		if err = filelock.Try(turn); !errors.Is(err, filelock.ErrLocked) {
 			break
 		}
-		time.Sleep(pause)
 	}
-	return err
+	if err != nil {
+		return nil, errors.Join(err, turn.Close())
+	}
+	return turn, nil
 }
 
 func reachLibvirt() error {
@@ -144,7 +165,7 @@ func reachLibvirt() error {
 
 // cleanUp keeps the folder if it fails, for the next try.
 func (f domainFolder) cleanUp() error {
-	if err := errors.Join(f.endJob(), f.thaw()); err != nil {
+	if err := cmp.Or(f.endJob(), f.thaw()); err != nil {
 		return err
 	}
 	return os.RemoveAll(f.dir)
@@ -154,12 +175,18 @@ func (f domainFolder) thaw() error {
 	if _, err := os.Lstat(f.file(frozenMark)); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	if _, failed := f.run("domfsthaw"); failed != nil {
+	if _, failed := f.run("domfsthaw"); failed != nil && f.checkThawed() != nil {
 		if now, err := f.describe(); err != nil || now.hasAgent() { // Otherwise the guest has been stopped since.
-			return fmt.Errorf("the guest may still be frozen: %w", failed)
+			return fmt.Errorf("%w: %w", errFrozen, failed)
 		}
 	}
 	return os.Remove(f.file(frozenMark))
+}
+
+// checkThawed asks the guest for its time, which a frozen one does not tell.
+func (v virsh) checkThawed() error {
+	_, err := v.run("domtime")
+	return err
 }
 
 // jobSocket returns the NBD socket of the domain's backup job, whoever began it, or nothing.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // node is one of QEMU's block nodes.
@@ -38,49 +39,129 @@ func (q *qmp) nodes(flat bool) (map[string]*node, error) {
 	return nodes, err
 }
 
-type export struct {
-	ID   string
-	Node string `json:"node-name"`
+// guestDisk is a device of the guest, or an export. It stays the same while snapshots and mirrors change its nodes.
+type guestDisk struct {
+	// top is the node that it reads. If that is nil, it bypasses QEMU, and kind is its type.
+	top  *node
+	kind string
 }
 
-// drives returns the chosen disks, or else all that devices and exports can write to.
-// Each goes by the name of its drive, or if it has none of its node.
-func (q *qmp) drives(chosen []string) (map[string]*node, error) {
-	var devices []struct {
-		Device   string
-		Inserted *node
+// guestDisks has a QEMU's disks and its nodes, both by name.
+type guestDisks struct {
+	disks map[string]guestDisk
+	nodes map[string]*node
+}
+
+// add skips a node that has a name already. Drives, devices and exports may have the same IDs.
+func (g guestDisks) add(name string, d guestDisk) {
+	for _, other := range g.disks {
+		if d.top != nil && other.top == d.top {
+			return
+		}
+	}
+	for g.disks[name] != (guestDisk{}) {
+		name += "+"
+	}
+	g.disks[name] = d
+}
+
+// guestDisks names each by the ID of its drive, or else of its device or its export.
+func (q *qmp) guestDisks() (g guestDisks, err error) {
+	type export struct {
+		ID   string
+		Node string `json:"node-name"`
 	}
 	var exports []export
-	nodes, err := q.nodes(false)
-	if err = cmp.Or(err, q.call("query-block", nil, &devices), q.call("query-block-exports", nil, &exports)); err != nil {
-		return nil, err
+	var backends []struct {
+		Device, Qdev string
+		Inserted     *node
 	}
-	names := map[string]string{} // by node
+	g.disks = map[string]guestDisk{}
+	err = cmp.Or(q.call("query-block", nil, &backends), q.call("query-block-exports", nil, &exports))
+	if err != nil {
+		return g, err
+	}
+	if g.nodes, err = q.nodes(false); err != nil {
+		return g, err
+	}
+	for _, b := range backends {
+		if b.Inserted == nil || g.nodes[b.Inserted.Name] == nil {
+			continue
+		}
+		if b.Device == "" {
+			if b.Device, err = q.deviceName(b.Qdev, b.Inserted.Name); err != nil {
+				return g, err
+			}
+		}
+		g.add(b.Device, guestDisk{top: g.nodes[b.Inserted.Name]})
+	}
+	slices.SortFunc(exports, func(a, b export) int { return cmp.Compare(a.ID, b.ID) })
 	for _, e := range exports {
-		names[e.Node] = e.Node
+		if top := g.nodes[e.Node]; top != nil {
+			g.add(e.ID, guestDisk{top: top})
+		}
 	}
+	devices, err := q.devices()
 	for _, d := range devices {
-		if d.Inserted != nil {
-			names[d.Inserted.Name] = cmp.Or(d.Device, d.Inserted.Name)
+		if q.bypassesQEMU(d) {
+			g.add(d.name(), guestDisk{kind: d.kind})
 		}
 	}
-	used := map[string]*node{}
-	for node, name := range names {
-		used[name] = nodes[node]
+	return g, err
+}
+
+// deviceName takes a device's ID or its path. One that has no ID goes by the node at which a backup first
+// found it. QEMU keeps that name until it ends, in an object that only holds a text and that nothing else uses.
+func (q *qmp) deviceName(device, node string) (string, error) {
+	if id, _, _ := strings.Cut(strings.TrimPrefix(device, namedDevices+"/"), "/"); id != "" {
+		return id, nil
 	}
-	drives := map[string]*node{}
-	for _, name := range chosen {
-		if drives[name] = cmp.Or(used[name], nodes[name]); drives[name] == nil {
-			return nil, fmt.Errorf("QEMU has no disk called %.100q, but has %q", name, slices.Sorted(maps.Keys(used)))
+	note := "meshvault.name." + shortHash(device)
+	if name := q.property("/objects/"+note, "identity"); name != "" {
+		return name, nil
+	}
+	return node, unlessRefused(q.call("object-add", object{"qom-type": "authz-simple", "id": note, "identity": node}, nil))
+}
+
+// choose returns the disks that have these names, or else all that can be written to.
+func (g guestDisks) choose(names []string) (_ map[string]guestDisk, err error) {
+	chosen := map[string]guestDisk{}
+	for _, name := range names {
+		if chosen[name], err = g.find(name); err != nil {
+			return nil, err
 		}
 	}
-	for name, n := range used {
-		if len(chosen) == 0 && n != nil && !n.ReadOnly {
-			drives[name] = n
+	for name, d := range g.disks {
+		if len(names) == 0 && (d.top == nil || !d.top.ReadOnly) {
+			chosen[name] = d
 		}
 	}
-	if len(drives) == 0 {
+	if len(chosen) == 0 {
 		return nil, errors.New("QEMU uses no disk that can be written; name one with --qemu-disk")
 	}
-	return drives, nil
+	return chosen, nil
+}
+
+// find takes the name of a node for the one disk that reads it, also as a backing file.
+func (g guestDisks) find(name string) (guestDisk, error) {
+	if d, ok := g.disks[name]; ok {
+		return d, nil
+	}
+	n, names := g.nodes[name], slices.Sorted(maps.Keys(g.disks))
+	if n == nil {
+		return guestDisk{}, fmt.Errorf("QEMU has no disk called %.100q, but has %q", name, names)
+	}
+	var readers []guestDisk
+	for _, d := range g.disks {
+		if d.top == n {
+			return d, nil
+		}
+		if d.top != nil && slices.ContainsFunc(d.top.Image.layers(), func(i *imageInfo) bool { return i.Filename == n.Image.layers()[0].Filename }) {
+			readers = append(readers, d)
+		}
+	}
+	if len(readers) != 1 {
+		return guestDisk{}, fmt.Errorf("%d of the guest's disks read the node %q; name one of %q", len(readers), name, names)
+	}
+	return readers[0], nil
 }

@@ -7,19 +7,23 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/image"
 )
 
 // RawName returns the name for the disk in a qcow2 file. A snapshot has the guest's bytes, and must not pass them off as qcow2.
 func RawName(file string) string { return strings.TrimSuffix(file, ".qcow2") + ".raw" }
 
-// OpenFile opens the disk in a qcow2 file, whose path is absolute, to be saved at stored. QEMU's locks keep machines off it.
+// OpenFile opens the disk in a qcow2 file or device, whose path is absolute, to be saved at stored. It fails if that is being written to.
 func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, error) {
 	return openFile(ctx, job, File{Path: path, Format: "qcow2"}, stored, newCheckpoint())
 }
 
 func openFile(ctx context.Context, job Job, file File, stored, checkpoint string) (*image.View, error) {
-	info, err := inspect(ctx, file.Path, file.Format)
+	if err := inuse.CheckWriters(file.Path); err != nil {
+		return nil, err
+	}
+	info, err := inspect(ctx, file)
 	if err != nil {
 		return nil, err
 	}
@@ -27,23 +31,23 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	for _, b := range info.Specific.Data.Bitmaps {
 		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto"})
 	}
-	t := job.track(stored, info.backingState("."), checkpoint, bitmaps)
+	t := job.track(stored, info.backingOfStopped(), checkpoint, bitmaps)
 	if !info.storesBitmaps() {
 		t = tracking{changes: image.Changes{Unknown: "no bitmap lasts in an image that is raw or empty, has compat=0.10 or has a raw data file"}}
 	}
-	edit := func(name string, steps ...string) error {
-		return change(append(append([]string{"bitmap", "-f", "qcow2"}, steps...), "--", file.Path, name)...)
+	if doubt := inuse.Doubt(file.Path); doubt != "" {
+		t = tracking{changes: image.Changes{Unknown: doubt + ", so no bitmap is written to it"}}
 	}
 	remove := func(names []string) (err error) {
 		for _, name := range names {
-			err = errors.Join(err, edit(name, "--remove"))
+			err = errors.Join(err, file.editBitmap(name, "--remove"))
 		}
 		return err
 	}
 	// It starts before the export. Should a machine run in between, it marks too much, which is harmless.
 	size := "--granularity=" + strconv.Itoa(granularity)
 	if t.next != "" {
-		if err := edit(t.next, "--add", size); err != nil {
+		if err := file.editBitmap(t.next, "--add", size); err != nil {
 			job.Notify(noBitmap, stored, err)
 			t = tracking{changes: t.changes}
 		} else {
@@ -51,16 +55,21 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 		}
 	}
 	file.Bitmap = t.changes.Bitmap
+	version, _, err := inuse.Version(file.Path)
+	if err != nil {
+		return nil, errors.Join(err, remove(t.failed))
+	}
 	served, err := serve(ctx, file)
 	if err != nil {
 		return nil, errors.Join(err, remove(t.failed))
 	}
 	view := &image.View{Disks: []*image.Disk{{Export: served, Path: stored, Changes: t.changes}}, Checkpoint: checkpoint}
+	view.Disks[0].Intact = func() error { return checkUnwritten(file.Path, version) }
 	view.Close = func(saved record.ID) (err error) {
 		_ = served.Close() // It has written nothing.
 		if !saved.IsZero() && t.next != "" {
 			// qemu-img can't rename. If it stops halfway, the copy is not enabled, and so is never used.
-			err = edit(t.confirmed(saved), "--add", size, "--disable", "--merge", t.next, "--enable")
+			err = file.editBitmap(t.confirmed(saved), "--add", size, "--disable", "--merge", t.next, "--enable")
 		}
 		if !saved.IsZero() && err == nil {
 			err = remove(t.superseded)
@@ -68,4 +77,16 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 		return errors.Join(err, remove(t.failed))
 	}
 	return view, nil
+}
+
+// checkUnwritten fails if an image has changed since it had that version. QEMU's locks don't keep a machine off a raw file or a device that is being read.
+func checkUnwritten(path, version string) error {
+	if err := inuse.CheckWriters(path); err != nil {
+		return err
+	}
+	now, _, err := inuse.Version(path)
+	if err == nil && now != version {
+		err = errors.New("the disk was written to while it was read")
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/image"
@@ -28,7 +29,7 @@ type Machine struct {
 	Monitor string
 	// Domain is the name or UUID that libvirt has for it. It goes without Monitor, Agent and Server.
 	Domain string
-	// Disks names the drives or nodes to save, unless all are.
+	// Disks names the drives, devices, exports or nodes to save, unless all are.
 	Disks []string
 	// Agent is the guest agent's socket, unless QEMU is to be asked.
 	Agent string
@@ -45,6 +46,8 @@ type session struct {
 	job Job
 	// fragile says that QEMU may crash if an NBD client leaves.
 	fragile bool
+	// foundFrozen says that an earlier backup's freeze could not be ended.
+	foundFrozen bool
 	// dir is its own folder in Scratch.
 	dir    string
 	drives []*drive
@@ -74,11 +77,11 @@ func OpenMachine(ctx context.Context, job Job, m Machine, stored string, guard [
 		s.close()
 		return nil, err
 	}
-	view := &image.View{Checkpoint: newCheckpoint()}
+	view := &image.View{Checkpoint: newCheckpoint(), Files: map[string]string{}}
 	ctx, disconnect := context.WithCancel(ctx)
 	view.Close = func(saved record.ID) error {
 		disconnect()
-		err := errors.Join(s.confirm(saved), s.cleanUp(s.Agent), os.RemoveAll(s.dir))
+		err := errors.Join(s.confirm(saved), s.undo())
 		s.close()
 		dismiss(err == nil)
 		return err
@@ -87,6 +90,18 @@ func OpenMachine(ctx context.Context, job Job, m Machine, stored string, guard [
 		return nil, errors.Join(err, view.Close(record.ID{}))
 	}
 	return view, nil
+}
+
+// undo keeps the folder if it fails, for the guard.
+func (s *session) undo() error {
+	thaw, err := s.cleanUp(s.Agent)
+	if !s.foundFrozen { // Otherwise each backup would leave one more guard at the monitor.
+		err = errors.Join(thaw, err)
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(s.dir)
 }
 
 // prepare makes the session's folder, and starts its guard.
@@ -105,20 +120,18 @@ func (s *session) prepare(guard []string) (dismiss func(clean bool), err error) 
 }
 
 func (s *session) open(ctx context.Context, view *image.View, stored string) error {
-	if err := s.cleanUp(s.Agent); err != nil {
-		return fmt.Errorf("cleaning up after an earlier backup: %w", err)
-	}
-	if err := s.checkThreads(); err != nil {
-		return err
-	}
-	nodes, err := s.qmp.drives(s.Disks)
+	thaw, err := s.cleanUp(s.Agent)
 	if err != nil {
+		return fmt.Errorf("cleaning up after an earlier backup: %w", err)
+	} else if thaw != nil {
+		s.foundFrozen = true
+		s.job.Notify("warning: %v", thaw)
+	}
+	if err := cmp.Or(s.checkOwner(), s.checkThreads()); err != nil {
 		return err
 	}
-	for i, name := range slices.Sorted(maps.Keys(nodes)) {
-		d := &drive{node: nodes[name], path: path.Join(stored, name+".raw"), view: s.prefix + strconv.Itoa(i)}
-		d.tracking = s.job.track(d.path, d.Image.backingState(workingDir(s.conn)), view.Checkpoint, d.bitmaps())
-		s.drives = append(s.drives, d)
+	if err := s.chooseDrives(view, stored); err != nil {
+		return err
 	}
 	if err := s.addOverlays(); err != nil {
 		return err
@@ -127,6 +140,9 @@ func (s *session) open(ctx context.Context, view *image.View, stored string) err
 	if s.Server == "" {
 		if err := s.call("nbd-server-start", object{"addr": object{"type": "unix", "data": object{"path": server}}}, nil); err != nil {
 			return fmt.Errorf("%w; if QEMU runs an NBD server already, name its socket with --qemu-nbd", err)
+		}
+		if err := s.addMark(serverMark); err != nil {
+			return err
 		}
 	}
 	if err := s.whileFrozen(s.job, s.Agent, s.fixMoment); err != nil {
@@ -140,6 +156,49 @@ func (s *session) open(ctx context.Context, view *image.View, stored string) err
 		view.Disks = append(view.Disks, disk)
 	}
 	return nil
+}
+
+// chooseDrives plans for the disks that can be read, and names the others in the view.
+func (s *session) chooseDrives(view *image.View, stored string) error {
+	all, err := s.guestDisks()
+	if err != nil {
+		return err
+	}
+	chosen, err := all.choose(s.Disks)
+	if err != nil {
+		return err
+	}
+	for i, name := range slices.Sorted(maps.Keys(chosen)) {
+		d := &drive{node: chosen[name].top, path: diskPath(stored, name), view: s.prefix + strconv.Itoa(i)}
+		if d.node == nil {
+			view.Omit(d.path, bypassError(chosen[name].kind))
+			continue
+		}
+		d.tracking = s.job.track(d.path, d.Image.backingOfRunning(workingDir(s.conn)), view.Checkpoint, d.bitmaps())
+		s.drives = append(s.drives, d)
+		if _, taken := chosen[d.Name]; !taken {
+			if err := s.linkFormerPath(view, diskPath(stored, d.Name), d); err != nil {
+				return err
+			}
+		}
+	}
+	if len(s.drives) == 0 {
+		return view.WhyOmitted()
+	}
+	return nil
+}
+
+func diskPath(stored, name string) string { return path.Join(stored, name+".raw") }
+
+// linkFormerPath saves a symlink at the path that is named after the disk's node, if the job's last backup
+// saved the disk there. The latest version of that path would otherwise be an old state of the disk for good.
+func (s *session) linkFormerPath(view *image.View, former string, d *drive) error {
+	if !slices.ContainsFunc(d.superseded, func(name string) bool { return strings.HasPrefix(name, s.job.prefixOf(former)) }) {
+		return nil
+	}
+	s.job.Notify("warning: %s is now saved as %s, after its device", former, d.path)
+	view.Files[former] = filepath.Join(s.dir, d.view+"-link")
+	return os.Symlink(path.Base(d.path), view.Files[former])
 }
 
 // copyOfChanges names the bitmap that has the changes up to the view's moment. The original goes on recording.
@@ -171,7 +230,7 @@ func (s *session) fixMoment() error {
 			actions = append(actions, d.copyBitmap(d.changes.Bitmap, d.copyOfChanges(), false)...)
 		}
 	}
-	return s.call("transaction", object{"actions": actions}, nil)
+	return s.change("transaction", object{"actions": actions})
 }
 
 func (s *session) export(ctx context.Context, server string, d *drive) (*image.Disk, error) {
@@ -181,7 +240,7 @@ func (s *session) export(ctx context.Context, server string, d *drive) (*image.D
 		disk.Changes.Bitmap = d.copyOfChanges()
 		options["bitmaps"], contexts = []string{disk.Changes.Bitmap}, append(contexts, nbd.DirtyBitmap(disk.Changes.Bitmap))
 	}
-	if err := s.call("block-export-add", options, nil); err != nil {
+	if err := s.change("block-export-add", options); err != nil {
 		return nil, err
 	}
 	client, err := s.connect(ctx, server, d.view, contexts)
@@ -192,7 +251,7 @@ func (s *session) export(ctx context.Context, server string, d *drive) (*image.D
 // intact fails unless the old bytes of all that the guest has written so far have been kept.
 func (s *session) intact(d *drive) error {
 	var jobs []job
-	if err := s.call("query-jobs", nil, &jobs); err != nil {
+	if err := cmp.Or(s.checkOwner(), s.call("query-jobs", nil, &jobs)); err != nil {
 		return err
 	}
 	if err := s.scratchError(); err != nil {
@@ -218,5 +277,5 @@ func (s *session) confirm(saved record.ID) error {
 			actions = append(actions, action("block-dirty-bitmap-remove", object{"node": d.Name, "name": name}))
 		}
 	}
-	return s.call("transaction", object{"actions": actions}, nil)
+	return s.change("transaction", object{"actions": actions})
 }

@@ -38,10 +38,19 @@ type qmp struct {
 
 // refusedError is an answer, where any other error leaves open whether the command took effect.
 type refusedError struct {
-	Desc string
+	Class, Desc string
 }
 
 func (e *refusedError) Error() string { return fmt.Sprintf("%.500q", e.Desc) }
+
+func isRefusal(err error) bool { return errors.As(err, new(*refusedError)) }
+
+func unlessRefused(err error) error {
+	if isRefusal(err) {
+		return nil
+	}
+	return err
+}
 
 func dial(ctx context.Context, socket string) (*qmp, error) {
 	conn, err := (&net.Dialer{}).DialContext(ctx, "unix", socket)

@@ -6,6 +6,7 @@ package qemu
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/nbd"
 )
 
@@ -29,6 +32,32 @@ type File struct {
 	Writable bool
 	// Bitmap, unless empty, is exported too.
 	Bitmap string
+	// Backing, unless nil, outranks the backing file that the header names. One with no Path says that there is none.
+	Backing *File
+}
+
+// name returns what QEMU's programs open the image by.
+func (f File) name() string {
+	if f.Backing == nil {
+		return f.Path
+	}
+	text, _ := json.Marshal(f.options()) // It has only strings.
+	return "json:" + string(text)
+}
+
+func (f File) options() object {
+	if f.Path == "" {
+		return nil
+	}
+	protocol := "file"
+	if rawfile.IsDevice(f.Path) {
+		protocol = "host_device"
+	}
+	options := object{"driver": f.Format, "file": object{"driver": protocol, "filename": f.Path}}
+	if f.Backing != nil && takesBacking(f.Format) {
+		options["backing"] = f.Backing.options()
+	}
+	return options
 }
 
 // Served is a connection to a qemu-nbd of its own, with nbd.Allocation.
@@ -45,10 +74,10 @@ func ServeFile(ctx context.Context, file File) (*Served, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := inspect(ctx, path, file.Format); err != nil {
+	file.Path = path
+	if _, err := inspect(ctx, file); err != nil {
 		return nil, err
 	}
-	file.Path = path
 	return serve(ctx, file)
 }
 
@@ -62,12 +91,14 @@ func serve(ctx context.Context, file File) (*Served, error) {
 	socket := filepath.Join(dir, "nbd")
 	args, contexts := []string{"--format", file.Format, "--socket", socket, "--read-only"}, []string{nbd.Allocation}
 	if file.Writable {
-		args[len(args)-1] = "--discard=unmap"
+		args, contexts = append(args[:len(args)-1], "--discard=unmap", "--allocation-depth"), append(contexts, allocationDepth)
+	} else if rawfile.IsDevice(file.Path) {
+		args = append(args, "--nocache") // Another host may have written to it.
 	}
 	if file.Bitmap != "" {
 		args, contexts = append(args, "--bitmap", file.Bitmap), append(contexts, nbd.DirtyBitmap(file.Bitmap))
 	}
-	cmd := exec.CommandContext(ctx, "qemu-nbd", append(args, file.Path)...)
+	cmd := exec.CommandContext(ctx, "qemu-nbd", append(args, file.name())...)
 	cmd.SysProcAttr, cmd.Cancel = endingWithParent(), func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	s := &Served{ended: make(chan struct{})}
 	go func() {
@@ -98,9 +129,17 @@ func (s *Served) Close() error {
 	return errors.Join(err, s.err)
 }
 
-// change runs qemu-img to its end, since killing it would spoil all of an image's bitmaps.
-func change(args ...string) error {
-	cmd := exec.Command("qemu-img", args...)
+// editBitmap takes the steps as qemu-img bitmap does.
+func (f File) editBitmap(name string, steps ...string) error {
+	return f.change(append([]string{"bitmap"}, steps...), name)
+}
+
+// change runs a command of qemu-img on the image, unless that is in use. No context ends it, since a kill would spoil all bitmaps.
+func (f File) change(command []string, operand string) error {
+	if err := inuse.Check(f.Path); err != nil {
+		return err
+	}
+	cmd := exec.Command("qemu-img", append(command, "-f", f.Format, "--", f.Path, operand)...)
 	cmd.SysProcAttr = detached()
 	_, err := output(cmd)
 	return err

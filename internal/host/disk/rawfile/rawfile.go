@@ -2,6 +2,7 @@
 package rawfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/localpath"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 
@@ -43,6 +45,7 @@ func OpenDevice(path string, size uint64) (File, error) {
 		err = fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", path, room, size)
 	} else {
 		_, err = f.Seek(0, io.SeekStart)
+		err = cmp.Or(err, f.dropCache()) // Another host may have written to the device.
 	}
 	if err != nil {
 		_ = f.Close()
@@ -51,6 +54,9 @@ func OpenDevice(path string, size uint64) (File, error) {
 }
 
 func open(path string, flag int) (File, error) {
+	if err := inuse.Check(path); err != nil {
+		return File{}, fmt.Errorf("%w, so nothing was written", err)
+	}
 	f, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
 	if err == nil {
 		if err = filelock.Try(f); err != nil {

@@ -1,0 +1,155 @@
+package qemu
+
+import (
+	"encoding/xml"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// domainXML is what a backup needs of a domain's description.
+type domainXML struct {
+	// ID is empty unless the domain runs.
+	ID       string    `xml:"id,attr"`
+	Name     string    `xml:"name"`
+	UUID     string    `xml:"uuid"`
+	Threads  int       `xml:"iothreads"`
+	Disks    []diskXML `xml:"devices>disk"`
+	Channels []struct {
+		Name  string `xml:"name,attr"`
+		State string `xml:"state,attr"`
+	} `xml:"devices>channel>target"`
+	Labels []struct {
+		Model string `xml:"model,attr"`
+		Label string `xml:"label"`
+	} `xml:"seclabel"`
+	HostDevices []hostDeviceXML `xml:"devices>hostdev"`
+	Memories    []struct {
+		Model string `xml:"model,attr"`
+	} `xml:"devices>memory"`
+}
+
+// hostDeviceXML is a device of the host that the guest is given.
+type hostDeviceXML struct {
+	Type     string    `xml:"type,attr"`
+	ReadOnly *struct{} `xml:"readonly"`
+	Address  struct {
+		Domain   string `xml:"domain,attr"`
+		Bus      string `xml:"bus,attr"`
+		Slot     string `xml:"slot,attr"`
+		Function string `xml:"function,attr"`
+	} `xml:"source>address"`
+}
+
+func (h hostDeviceXML) stores() bool {
+	if a := h.Address; h.Type == "pci" { // libvirt writes each number with as many digits as sysfs has.
+		return isStorageController(strings.ReplaceAll(fmt.Sprintf("/sys/bus/pci/devices/%s:%s:%s.%s", a.Domain, a.Bus, a.Slot, a.Function), "0x", ""))
+	}
+	return h.ReadOnly == nil && (h.Type == "scsi" || h.Type == "scsi_host")
+}
+
+// otherStorage returns the kinds of the devices that store the guest's data and are no disks to libvirt, by made-up names.
+func (d *domainXML) otherStorage() map[string]string {
+	kinds := map[string]string{}
+	for i, h := range d.HostDevices {
+		if h.stores() {
+			kinds[fmt.Sprint("hostdev", i)] = "passed-through " + h.Type
+		}
+	}
+	for i, m := range d.Memories {
+		if m.Model == "nvdimm" || m.Model == "virtio-pmem" {
+			kinds[fmt.Sprint(m.Model, i)] = m.Model
+		}
+	}
+	return kinds
+}
+
+type diskXML struct {
+	layerXML
+	Device string `xml:"device,attr"`
+	Driver struct {
+		Format string `xml:"type,attr"`
+	} `xml:"driver"`
+	Target struct {
+		Name string `xml:"dev,attr"`
+	} `xml:"target"`
+	ReadOnly   *struct{} `xml:"readonly"`
+	Encryption *struct{} `xml:"encryption"`
+}
+
+// layerXML is an image, with those that back it.
+type layerXML struct {
+	Type string `xml:"type,attr"`
+	// Format is that of a backing file.
+	Format struct {
+		Name string `xml:"type,attr"`
+	} `xml:"format"`
+	Source struct {
+		Pool       string    `xml:"pool,attr"`
+		Volume     string    `xml:"volume,attr"`
+		File       string    `xml:"file,attr"`
+		Device     string    `xml:"dev,attr"`
+		Remote     string    `xml:"name,attr"`
+		Encryption *struct{} `xml:"encryption"`
+		Slices     *struct{} `xml:"slices"`
+	} `xml:"source"`
+	Backing *layerXML `xml:"backingStore"`
+}
+
+// definition runs dumpxml.
+func (v virsh) definition(options ...string) ([]byte, *domainXML, error) {
+	d := &domainXML{}
+	text, err := v.run("dumpxml", options...)
+	if err == nil {
+		err = xml.Unmarshal(text, d)
+	}
+	return text, d, err
+}
+
+func (v virsh) describe() (*domainXML, error) {
+	_, d, err := v.definition()
+	if err == nil && d.Name != v.domain && d.UUID != v.domain { // virsh takes a number for the ID of any running domain.
+		err = fmt.Errorf("libvirt takes %q for the domain %q; give the name or UUID of the one that you mean", v.domain, d.Name)
+	}
+	return d, err
+}
+
+// disks returns those with the chosen targets, or else all that the guest can write to.
+func (d *domainXML) disks(chosen []string) (disks []diskXML, _ error) {
+	var all []string
+	for _, disk := range d.Disks {
+		all = append(all, disk.Target.Name)
+		if slices.Contains(chosen, disk.Target.Name) || len(chosen) == 0 && disk.ReadOnly == nil && disk.Device != "floppy" {
+			disks = append(disks, disk)
+		}
+	}
+	for _, name := range chosen {
+		if !slices.Contains(all, name) {
+			return nil, fmt.Errorf("the domain has no disk called %.100q, but has %q", name, all)
+		}
+	}
+	if len(disks) == 0 {
+		return nil, fmt.Errorf("the domain has no disk that can be written; name one of %q with --qemu-disk", all)
+	}
+	return disks, nil
+}
+
+func (d *domainXML) hasAgent() bool {
+	for _, c := range d.Channels {
+		if c.Name == agentPort && c.State == "connected" {
+			return true
+		}
+	}
+	return false
+}
+
+// user returns the ID of QEMU's user, or -1 if that is libvirt's own.
+func (d *domainXML) user() int {
+	user := -1
+	for _, l := range d.Labels {
+		if l.Model == "dac" {
+			_, _ = fmt.Sscanf(l.Label, "+%d:", &user)
+		}
+	}
+	return user
+}

@@ -1,0 +1,77 @@
+//go:build linux
+
+package images
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+)
+
+// guestReads checks a disk of the running domain by a copy that libvirt makes.
+func (d *domain) guestReads(target string, want []byte) {
+	d.Helper()
+	d.virsh("blockcopy", "web", target, d.path("seen"), "--format", "raw", "--transient-job", "--wait", "--finish")
+	if !bytes.Equal(contentOf(d.T, d.path("seen")), want) {
+		d.Errorf("the guest reads other bytes in %s", target)
+	}
+	d.must(os.Remove(d.path("seen")))
+}
+
+// bringBack follows docs/images.md.
+func (d *domain) bringBack(n nightly) {
+	d.Helper()
+	d.virsh("undefine", "web", "--checkpoints-metadata")
+	for i, disk := range d.disks {
+		d.restore(fmt.Sprintf("%s:/vd%c.raw", n.ID, 'a'+i), disk.file, disk.want)
+	}
+	d.must(os.WriteFile(d.path("web.xml"), d.saved(n, "/domain.xml"), 0o600))
+	d.virsh("define", d.path("web.xml"))
+	d.virsh("start", "web")
+	for i, disk := range d.disks {
+		d.guestReads(fmt.Sprintf("vd%c", 'a'+i), disk.want)
+	}
+}
+
+// The header of the active image names no backing file.
+func chainOfTheDefinition(h *vmHost) {
+	d := h.newDomain("qcow2")
+	base, top := *d.disks[0], d.disks[0]
+	top.file = h.path("top.qcow2")
+	h.img("create", "-f", "qcow2", top.file, fmt.Sprint(vmSize))
+	d.virsh("start", "web")
+	d.virsh("snapshot-create-as", "web", "--disk-only", "--no-metadata", "--reuse-external", "--diskspec", "vda,file="+top.file)
+	d.guestWrite(0, 1<<20, 1<<20, 0)
+	d.virsh("destroy", "web", "--graceful")
+	d.night("no bitmap", 0)
+	d.night("", 0)
+	base.touch()
+	n := d.night("backing file", 0)
+
+	// The image is lost, and the definition still has its chain.
+	h.must(os.Remove(top.file))
+	h.restore(n.ID+":/vda.raw", top.file, top.want)
+	d.virsh("start", "web")
+	d.guestReads("vda", top.want)
+}
+
+func domainComesBackWithItsDisks(h *vmHost) {
+	d := h.newDomain("qcow2")
+	base := d.disks[0].file
+	d.disks[0].file, d.disks = h.path("top.qcow2"), append(d.disks, h.newDisk("vdb", "qcow2"))
+	d.virsh("start", "web")
+	d.virsh("snapshot-create-as", "web", "--disk-only", "--no-metadata", "--diskspec", "vda,file="+d.disks[0].file)
+	d.virsh("attach-disk", "web", d.disks[1].file, "vdb", "--subdriver", "qcow2")
+	d.virsh("attach-disk", "web", h.path("not yet there"), "vdc", "--config", "--sourcetype", "file")
+	d.guestWrite(0, 1<<20, 1<<20, 0)
+	d.night("no bitmap", 2)
+	d.day()
+	n := d.night("", 2)
+	for _, lost := range [][]string{nil, {base, d.disks[0].file, d.disks[1].file}} {
+		d.virsh("destroy", "web", "--graceful")
+		for _, file := range lost {
+			h.must(os.Remove(file))
+		}
+		d.bringBack(n)
+	}
+}
