@@ -134,6 +134,16 @@ func TestDamageToAnArchiveCostsOnlyTheFilesThatItHits(t *testing.T) {
 		}
 	})
 	next := w.backup(someFiles(3))
+	w.run("both lists, repaired", func(w world) {
+		dir := w.copyOf(sound)
+		w.flip(dir+"/000000.snapshots", 100)
+		w.flip(dir+"/000000.snapshots-copy", 100)
+		w.export(dir, next.ID, "--repair")
+		w.says(w.offline(1, []string{dir}, "check"), "1 snapshot can't even be listed")
+		w.export(dir, s.ID, "--repair")
+		w.offline(0, []string{dir}, "check")
+		w.holds([]string{dir}, s, next)
+	})
 	w.run("a label that rots into valid JSON", func(w world) {
 		dir := w.copyOf(sound)
 		w.flip(dir+"/meshvault-seed.json", bytes.Index(content["meshvault-seed.json"], []byte("volumes")))
@@ -149,6 +159,44 @@ func TestDamageToAnArchiveCostsOnlyTheFilesThatItHits(t *testing.T) {
 			w.Error("the volume was overwritten")
 		}
 	})
+}
+
+func TestAnExportBuildsOnNoRot(t *testing.T) {
+	w := start(t, mesh.Config{})
+	january, dir := w.backup(someFiles(1)), t.TempDir()
+	w.export(dir, january.ID)
+	w.flip(dir+"/000000.packs", 1_000_000)
+	february := w.backup(files{"more": []byte("new")})
+	w.says(w.online(0, "export", february.ID, "--to", dir), "000000.packs is damaged")
+	w.holds([]string{dir}, january, february)
+	if out := w.export(dir, february.ID); out.Bytes != 0 {
+		t.Errorf("beside a sound copy of what had rotted: %+v", out)
+	}
+}
+
+func TestNoExportOverwritesWhatItsLabelDoesNotCount(t *testing.T) {
+	w := start(t, mesh.Config{Sites: 2})
+	s, sound := w.backup(someFiles(1)), t.TempDir()
+	w.export(sound, s.ID)
+	oldLabel := w.read(sound)["meshvault-seed.json"]
+	w.export(sound, w.backup(someFiles(2)).ID)
+	next := w.backup(someFiles(3))
+	for name, harm := range map[string]func(path string) error{
+		"no label":     os.Remove,
+		"an old label": func(path string) error { return os.WriteFile(path, oldLabel, 0o600) },
+	} {
+		for _, command := range [][]string{{"export", next.ID}, {"seed", "export", "--for", w.mesh.Sites[1].Name}} {
+			w.run(name+"/"+command[0], func(w world) {
+				dir := w.copyOf(sound)
+				w.check(errors.Join(harm(dir+"/meshvault-seed.json"), harm(dir+"/meshvault-seed.copy")))
+				before := w.read(dir)
+				w.says(w.online(1, append(command, "--to", dir)...), "meshvault-seed.json")
+				if changed := w.read(dir).differing(before); len(changed) > 0 {
+					w.Errorf("%q changed", changed)
+				}
+			})
+		}
+	}
 }
 
 func TestAnExportThatFailsHarmsNothing(t *testing.T) {

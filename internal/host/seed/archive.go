@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -35,7 +37,7 @@ func OpenArchive(dir string, keyOf func(*api.SeedKeyRequest) ([32]byte, error), 
 	l, err := readLabel(dir)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%s has lost both %s and %s, and can't be opened without one of them", dir, labelFile, labelCopy)
+		return nil, fmt.Errorf("%s: %w", dir, errNoLabel)
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	case !l.isArchive():
@@ -62,16 +64,19 @@ func (a *Archive) Cipher(id pack.ID) *pack.Cipher { return pack.NewCipher(a.key,
 // Listed is what an archive's lists say.
 type Listed struct {
 	Snapshots []api.SnapshotInfo
-	// Lost counts the records of which neither copy can be read.
+	// Lost counts the records of which no copy can be read.
 	Lost   int
 	copies map[record.ID]int
+	// marks is the label's Marks, made anew for each list that is whole.
+	marks [][]string
 }
 
 // Snapshots reads the lists.
 func (a *Archive) Snapshots(ctx context.Context) Listed {
 	all := Listed{copies: map[record.ID]int{}}
+	anywhere, short := map[string]bool{}, map[int]int{}
 	for list, count := range a.label.Lists {
-		inList := map[record.ID]bool{}
+		inList := map[string]bool{}
 		for _, path := range listPaths(a.dir, list) {
 			found, err := readList(ctx, path, a.key)
 			a.warnIfShort(path, "record", len(found), count, err)
@@ -79,10 +84,26 @@ func (a *Archive) Snapshots(ctx context.Context) Listed {
 				if all.copies[info.ID]++; all.copies[info.ID] == 1 {
 					all.Snapshots = append(all.Snapshots, info)
 				}
-				inList[info.ID] = true
+				inList[markOf(info.ID, a.key)] = true
 			}
 		}
-		all.Lost += max(count-len(inList), 0)
+		maps.Copy(anywhere, inList)
+		var marks []string
+		if len(inList) >= count {
+			marks = slices.Sorted(maps.Keys(inList))
+		} else if short[list] = count - len(inList); list < len(a.label.Marks) {
+			marks = a.label.Marks[list]
+		}
+		all.marks = append(all.marks, marks)
+	}
+	for list, lacking := range short {
+		unknown := a.label.Lists[list]
+		for _, mark := range all.marks[list] {
+			if anywhere[mark] {
+				unknown--
+			}
+		}
+		all.Lost += max(min(lacking, unknown), 0)
 	}
 	return all
 }

@@ -9,13 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/scratch"
 )
 
 const lockFile = "meshvault-seed.lock"
@@ -31,9 +31,9 @@ type Archiving struct {
 	// Snapshots must not be empty.
 	Snapshots []Wanted
 	Dir       string
-	// Repair reads all that the archive holds, so that what is damaged is written again. Otherwise its trailers are believed.
+	// Repair reads all that the archive holds, and not only what these snapshots reuse.
 	Repair bool
-	// Scratch is for about 30 bytes a chunk.
+	// Scratch is for about 100 bytes a chunk.
 	Scratch string
 	Tally   *Tally
 	// Warn hears of each damaged file that is met.
@@ -55,7 +55,11 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 	if err := filelock.Try(lock); err != nil {
 		return 0, fmt.Errorf("%s can't be locked, so another export may be writing to it: %w", a.Dir, err)
 	}
-	archive, err := a.open(ctx)
+	w, err := newWriter(a.Dir)
+	if err != nil {
+		return 0, err
+	}
+	archive, err := a.open(ctx, w)
 	if err != nil {
 		return 0, err
 	}
@@ -63,11 +67,15 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, a.names.close()) }()
-	a.key, a.nodesTwice = archive.key, true
+	places, err := scratch.Open(a.Scratch)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, places.Close()) }()
+	a.key, a.nodesTwice, a.old = archive.key, true, &oldChunks{archive: archive, db: places, warned: map[int]bool{}}
 	if err := a.learnNames(ctx, archive); err != nil {
 		return 0, err
 	}
-	w := &writer{dir: a.Dir, label: archive.label}
 	if err := a.write(ctx, []*writer{w}, a.plan); err != nil {
 		return 0, err
 	}
@@ -90,34 +98,27 @@ func makeDurably(dir string) error {
 }
 
 // open labels a folder that is no archive yet.
-func (a *Archiving) open(ctx context.Context) (*Archive, error) {
+func (a *Archiving) open(ctx context.Context, w *writer) (*Archive, error) {
 	site := a.Snapshots[0].Site
-	keyOf := func(req *api.SeedKeyRequest) ([32]byte, error) {
+	askKey := func(req *api.SeedKeyRequest) ([32]byte, error) {
 		resp, err := client.Call(ctx, site, api.SeedKey, req)
 		if err != nil {
 			return [32]byte{}, err
 		}
 		return resp.Key, nil
 	}
-	if LooksWritten(a.Dir) {
-		return OpenArchive(a.Dir, keyOf, a.Warn)
+	if w.label.Seed != "" {
+		return OpenArchive(a.Dir, askKey, a.Warn)
 	}
 	l := label{Format: labelFormat, Seed: rand.Text(), From: site.Name}
-	key, err := keyOf(&api.SeedKeyRequest{Seed: l.Seed})
+	key, err := askKey(&api.SeedKeyRequest{Seed: l.Seed})
 	if err != nil {
 		return nil, err
 	}
 	l.KeyCheck = keyCheck(key)
 	err = l.write(a.Dir)
+	w.label = l
 	return &Archive{a.Dir, l, key, a.Warn}, err
-}
-
-// LooksWritten reports whether a folder has a label or a volume, as archives and seed disks do.
-func LooksWritten(dir string) bool {
-	files, _ := os.ReadDir(dir) // Whatever is done with it next meets the error again.
-	return slices.ContainsFunc(files, func(f fs.DirEntry) bool {
-		return f.Name() == labelFile || f.Name() == labelCopy || strings.HasSuffix(f.Name(), ".packs")
-	})
 }
 
 // learnNames enters the chunks that the archive holds.
@@ -129,7 +130,7 @@ func (a *Archiving) learnNames(ctx context.Context, archive *Archive) error {
 		return err
 	}
 	if !a.Repair {
-		if err := archive.Trailers(ctx, add); err != nil {
+		if err := archive.Trailers(ctx, a.old.enter); err != nil {
 			return err
 		}
 	}
@@ -153,6 +154,7 @@ func (a *Archiving) plan(ctx context.Context, start func(read)) error {
 // list writes the records that the archive does not have twice, and then the label.
 func (a *Archiving) list(ctx context.Context, archive *Archive, w *writer) (held int, err error) {
 	listed := archive.Snapshots(ctx)
+	w.label.Marks = listed.marks
 	var fresh []api.SnapshotInfo
 	for _, s := range a.Snapshots {
 		if listed.copies[s.ID] < 2 {

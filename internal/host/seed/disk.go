@@ -60,6 +60,9 @@ type label struct {
 	// In an archive, Manifests has the number of packs that each volume holds twice, and Lists the number of snapshots in each list.
 	Manifests []int `json:"manifests,omitempty"`
 	Lists     []int `json:"lists,omitempty"`
+	// Marks has, for each list, the markOf each of its snapshots. So a lost record is known again when a later list has it.
+	// It is outside Sum, and a list may have none, since release 0.4 drops them.
+	Marks [][]string `json:"marks,omitempty"`
 	// Sum keeps a label that has rotted into other valid JSON from having a volume overwritten.
 	Sum string `json:"sum,omitempty"`
 }

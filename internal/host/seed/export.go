@@ -77,18 +77,20 @@ func (e *Export) openDisks(ctx context.Context) (writers []*writer, err error) {
 		if slices.ContainsFunc(folders, func(other fs.FileInfo) bool { return os.SameFile(folder, other) }) {
 			return nil, fmt.Errorf("%s is named twice", dir)
 		}
-		l, err := readLabel(dir)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return nil, fmt.Errorf("%s: %w", dir, err)
+		w, err := newWriter(dir)
+		if err != nil {
+			return nil, err
+		}
+		switch l := w.label; {
+		case l.Seed == "":
+		case l.isArchive():
+			return nil, fmt.Errorf("%s holds an archive; name another folder", dir)
 		case l.For != e.For || set.Seed != "" && l.Seed != set.Seed:
 			return nil, fmt.Errorf("%s holds another export, for site %s; empty it, or name another folder", dir, l.For)
 		default:
 			set.Seed = l.Seed
 		}
-		folders = append(folders, folder)
-		writers = append(writers, &writer{dir: dir, label: l})
+		folders, writers = append(folders, folder), append(writers, w)
 	}
 	set.Seed = cmp.Or(set.Seed, rand.Text())
 	resp, err := client.Call(ctx, e.From, api.SeedKey, &api.SeedKeyRequest{Seed: set.Seed, For: e.For})

@@ -2,12 +2,14 @@ package seed
 
 import (
 	"context"
+	"encoding/hex"
 	"io"
 	"math"
 	"os"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"lukechampine.com/blake3"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -38,7 +40,20 @@ func (w *writer) addList(snapshots []api.SnapshotInfo, key [32]byte) (err error)
 		return err
 	}
 	w.label.Lists = append(w.label.Lists, len(snapshots))
+	var marks []string
+	for _, info := range snapshots {
+		marks = append(marks, markOf(info.ID, key))
+	}
+	slices.Sort(marks)
+	w.label.Marks = append(w.label.Marks, marks)
 	return nil
+}
+
+// markOf stands for a snapshot in a label, which is not encrypted.
+func markOf(id record.ID, key [32]byte) string {
+	var mark [8]byte
+	blake3.DeriveKey(mark[:], "meshvault archive mark 1", append(key[:], id[:]...))
+	return hex.EncodeToString(mark[:])
 }
 
 func writeList(out io.Writer, snapshots []api.SnapshotInfo, key [32]byte) (err error) {

@@ -20,9 +20,11 @@ func newNameSet(dir string) (*nameSet, error) {
 	return &nameSet{db}, err
 }
 
+func keyOf(name chunk.Name) []byte { return name[:16] }
+
 // add reports whether name is new.
 func (s *nameSet) add(name chunk.Name) (bool, error) {
-	key := name[:16]
+	key := keyOf(name)
 	_, value, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return true, s.db.Set(key, nil, pebble.NoSync)

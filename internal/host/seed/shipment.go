@@ -34,6 +34,8 @@ type shipment struct {
 	bases map[datasetName]chunk.Name
 	// nodesTwice gives manifest nodes packs of their own, which are written twice.
 	nodesTwice bool
+	// old, if set, has chunks that are not among the names until they have been read.
+	old *oldChunks
 }
 
 func newShipment(scratch string, tally *Tally) (*shipment, error) {
@@ -126,6 +128,11 @@ func (s *shipment) planSnapshot(ctx context.Context, site *client.Site, info api
 		}
 		if fresh, err := s.names.add(item.Name); err != nil || !fresh {
 			return err
+		}
+		if s.old != nil {
+			if sound, err := s.old.sound(ctx, item.Name); err != nil || sound {
+				return cmp.Or(err, ctx.Err())
+			}
 		}
 		next := &once
 		if item.Node {
