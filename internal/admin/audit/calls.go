@@ -17,6 +17,9 @@ import (
 // tellNothing are the calls that show and commit nothing, so that the node's own state is enough to admit their callers.
 var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path}
 
+// needNoDisks are the calls by which an operator rescues a site whose disks take no writes, so they don't wait to be settled.
+var needNoDisks = []string{api.SeedKey.Path, api.SeedTrash.Path, api.SeedOmitted.Path, api.ChangeDisk.Path, api.AcceptLoss.Path}
+
 // intercept checks each caller against the site's latest state. It records reads of a snapshot's content
 // or names, and every call of an operator that a viewer may not make, so that a new one is covered without asking.
 func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() error) error {
@@ -84,7 +87,7 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	if result, checked := call.Reply().(*api.CheckResponse); checked && err == nil {
 		return l.Record(ctx, NewEvent(ctx, "check/result", describeCheck(result)))
 	}
-	if err == nil {
+	if err == nil && !slices.Contains(needNoDisks, call.Path) {
 		return l.settle(ctx)
 	}
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Unavailable && code != rpc.Busy {

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
@@ -157,6 +158,7 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	for _, n := range s.Nodes {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
 	}
+	h.Problems = append(h.Problems, statecopy.Problems(s.View)...)
 	copies := s.indexCopies()
 	h.Spares = min(h.Spares, copies-1)
 	if copies <= pack.Spares && len(h.Problems) == 0 {

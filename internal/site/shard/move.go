@@ -28,7 +28,7 @@ const (
 	movers = 4
 )
 
-// mover empties flash, draining disks, sparse volumes and the first release's
+// mover empties flash, disks that drain or give way, sparse volumes and the first release's
 // files into the volumes that are being written.
 type mover struct {
 	s *Store
@@ -54,7 +54,7 @@ func (s *Store) moveForever(ctx context.Context) {
 		runs, urgent, err := m.plan()
 		var moved int64
 		var moves errgroup.Group
-		rooms := s.disks.rooms()
+		rooms := s.disks.targets()
 		for i, run := range runs {
 			d := choose(rooms, sizeOfRun(run))
 			if d == nil {
@@ -85,8 +85,9 @@ func (s *Store) moveForever(ctx context.Context) {
 // plan returns the next runs, and whether they must go ahead of reads.
 func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 	s := m.s
-	width := min(len(s.disks.rooms()), movers)
-	volumes, urgent, whole := m.sources()
+	targets := s.disks.targets()
+	width := min(len(targets), movers)
+	volumes, urgent, whole := m.sources(targets)
 	var run []load
 	var size int64
 	add := func(l load) {
@@ -134,7 +135,7 @@ func (m *mover) stays(n Name) bool {
 }
 
 // sources returns the volumes to empty, in order. Unless whole is set, only full runs are due.
-func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
+func (m *mover) sources(targets map[*disk]room) (volumes []*volume, urgent, whole bool) {
 	s := m.s
 	limit := s.flash.disk.limit.Load()
 	s.volumes.mu.Lock()
@@ -148,7 +149,7 @@ func (m *mover) sources() (volumes []*volume, urgent, whole bool) {
 			volumes = append(volumes, v)
 			pinned += v.Length
 			waiting += v.Live
-		case v.disk.draining.Load() || !v.appending && s.volumes.isSparse(v):
+		case v.disk.draining.Load() || v.disk.givesWay(targets) || !v.appending && s.volumes.isSparse(v):
 			v.sealed, others = true, append(others, v)
 		}
 	}

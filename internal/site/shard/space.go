@@ -128,7 +128,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 // writes waiting counts as fuller, so that a burst spreads over them all.
 func choose(rooms map[*disk]room, size int64) (best *disk) {
 	var least float64
-	for d, r := range rooms {
+	for d, r := range preferred(rooms, size) {
 		used, waiting := float64(d.used()), float64(d.writing.Load())/runSize
 		load := (used + float64(size)) / (used + float64(r.free) + 1) * (1 + waiting)
 		if r.reserve >= size && (best == nil || load < least) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 
@@ -107,4 +108,9 @@ func (reg *Registry) pruneState(d *disk, keep func(path string) bool) error {
 		}
 	}
 	return err
+}
+
+// HasRoom reports whether some disk has room for a run of new shards.
+func (reg *Registry) HasRoom() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(reg.disks.rooms())), func(r room) bool { return r.free >= runSize })
 }

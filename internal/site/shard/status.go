@@ -15,6 +15,8 @@ type DiskStatus struct {
 	Spindle bool
 	// Unneeded says of a disk that is away that no pack has a shard on it any more, so that its return would mend nothing.
 	Unneeded bool
+	// RefusesCopy says that the node's last write to its copy of the site's state was to this disk, and failed.
+	RefusesCopy bool `cbor:",omitzero" json:"-"`
 	// Earlier has, by lineage, the folders with shards from the site's other lineages.
 	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
 }
@@ -29,15 +31,20 @@ func (reg *Registry) describe() (status []DiskStatus) {
 		if problem == "" && d.legacy.exist.Load() && d.legacy.unclaimed.Load() {
 			problem = "it holds shards of the first release that the site does not know, which are kept but not used; if no data is missing, delete its folders 00 to 3f"
 		}
-		if last := reg.lastStateWrite.Load(); problem == "" && last != nil && last.disk == d && last.err != nil {
+		last := reg.lastStateWrite.Load()
+		refuses := last != nil && last.disk == d && last.err != nil
+		if problem == "" && refuses {
 			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
+		}
+		if problem == "" && !d.outlastsData() && d.used() > 0 && reg.WasGivenDisk() {
+			problem = "its shards would be lost with the data folder, until they have moved to the node's other disks; add a disk if those are full"
 		}
 		earlier := *d.earlier.Load()
 		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
 				"if you miss no backup from that time, delete it to get the room back", others)
 		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), Earlier: earlier})
+		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), RefusesCopy: refuses, Earlier: earlier})
 	}
 	return status
 }

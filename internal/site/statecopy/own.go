@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -32,6 +33,10 @@ const (
 	unable readiness = iota
 	soon
 	ready
+	// later is for a node that has been writing its base for longer than basePatience.
+	later
+	// diskless is for a node that was given no disk, and so keeps no copy.
+	diskless
 )
 
 // ownCopy is this node's copy of the state. Each process begins a file of its own, and
@@ -45,6 +50,8 @@ type ownCopy struct {
 	// writing holds a token while a file is added to.
 	writing chan struct{}
 	wake    chan struct{}
+	// beginning is set while a base is written.
+	beginning atomic.Bool
 
 	mu sync.Mutex
 	// next, once its base is written, takes the place of present with its first save. Either may be nil.
@@ -98,7 +105,9 @@ func (o *ownCopy) giveUp(f *file) {
 }
 
 func (o *ownCopy) readiness(at consensus.Position) readiness {
-	if !o.Shards.Registry.HasOwnDisk() {
+	if !o.Shards.Registry.WasGivenDisk() {
+		return diskless
+	} else if !o.Shards.Registry.HasOwnDisk() {
 		return unable
 	}
 	o.mu.Lock()
@@ -108,6 +117,8 @@ func (o *ownCopy) readiness(at consensus.Position) readiness {
 		return ready
 	case o.next != nil || o.expected.IsZero() || time.Now().Before(o.expected):
 		return soon
+	case o.beginning.Load():
+		return later
 	}
 	return unable
 }
@@ -196,12 +207,14 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 			tried = ""
 		}
 		tried = homes[(slices.Index(homes, tried)+1)%len(homes)] // the best, or the one after a failure
+		o.beginning.Store(true)
 		last = o.begin(tried)
 		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
 		o.mu.Lock()
 		if o.next = last; last == nil {
 			o.expected = time.Now()
 		}
+		o.beginning.Store(false)
 		o.mu.Unlock()
 		begun()
 	}

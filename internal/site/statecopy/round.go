@@ -1,11 +1,14 @@
 package statecopy
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -33,45 +36,75 @@ type rounds struct {
 	slowToDestage, slowToSave roster.Laggards
 
 	mu sync.Mutex
-	// running is closed when the present round ends, and is nil without one.
-	running chan struct{}
+	// running is the present round, or nil.
+	running *outcome
 	// count is how many there have been. Only the present round uses it.
 	count int
 }
 
-// lead has rounds run until a position is settled.
+// outcome is how a round ends. Its refusal is set once done is closed.
+type outcome struct {
+	done    chan struct{}
+	at      consensus.Position
+	refusal error
+}
+
+// A round ends in a refusal if the disks do not take its position. The codes tell the two kinds apart across the wire.
+var (
+	errNoCopy  = rpc.Errorf(rpc.Full, "no disk takes the copy of its catalog")
+	errOnFlash = rpc.Errorf(rpc.DisksAway, "the disks of more nodes than parity covers take no shards")
+)
+
+func isRefusal(err error) bool {
+	code := rpc.CodeOf(err)
+	return code == rpc.Full || code == rpc.DisksAway
+}
+
+// lead has rounds run until a position is settled or refused.
 func (c *Copies) lead(ctx context.Context, at consensus.Position) error {
 	for r := &c.rounds; c.settled.Load() < at; {
-		if err := c.Group.Wait(ctx, at); err != nil {
+		if err := cmp.Or(ctx.Err(), c.Group.Wait(ctx, at)); err != nil {
 			return err
 		}
 		r.mu.Lock()
-		running := r.running
-		if running == nil {
-			r.running = make(chan struct{})
+		leads := r.running == nil
+		if leads {
+			r.running = &outcome{done: make(chan struct{}), at: c.Group.Applied()}
 		}
+		round := r.running
 		r.mu.Unlock()
-		if running != nil {
-			wait.Nap(ctx, time.Minute, running)
-			continue
+		if leads {
+			if c.settled.Load() < at {
+				round.refusal = c.round(ctx, round.at)
+			}
+			r.mu.Lock()
+			r.running = nil
+			r.mu.Unlock()
+			close(round.done)
 		}
-		if c.settled.Load() < at {
-			c.round(ctx)
+		select {
+		case <-round.done:
+			if round.refusal != nil && round.at >= at {
+				return round.refusal
+			}
+		case <-ctx.Done():
 		}
-		r.mu.Lock()
-		close(r.running)
-		r.running = nil
-		r.mu.Unlock()
 	}
 	return nil
 }
 
-// round tries to settle all that this node has applied.
-func (c *Copies) round(ctx context.Context) {
-	at, began := c.Group.Applied(), time.Now()
-	nodes := c.Roster.View().Where(func(n *roster.Node) bool { return n.Up || c.Group.Up(n.ID) })
-	answers := ask(ctx, c, destageMethod, &c.rounds.slowToDestage, nodes, at)
-	awaited := slices.ContainsFunc(nodes, func(n *roster.Node) bool { return answers[n] == soon })
+// round tries to settle a position that this node has applied.
+func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal error) {
+	view, began := c.Roster.View(), time.Now()
+	nodes := view.Where(func(n *roster.Node) bool { return n.Up || c.Group.Up(n.ID) })
+	answers, stuck := ask(ctx, c, destageMethod, &c.rounds.slowToDestage, nodes, at)
+	some := func(r readiness) bool { return slices.Contains(slices.Collect(maps.Values(answers)), r) }
+	// The shards of a node that is Gone have been made again elsewhere, or soon will be.
+	lacking := view.Where(func(n *roster.Node) bool { _, destaged := answers[n]; return !destaged && !n.Gone })
+	promised := !some(diskless)
+	if promised && stuck > 0 && len(lacking) > pack.Spares && ctx.Err() == nil {
+		return errOnFlash
+	}
 	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
 	// They take turns, so that no disk has the work of every round.
 	first := c.rounds.count * copies % max(len(able), 1)
@@ -80,14 +113,20 @@ func (c *Copies) round(ctx context.Context) {
 	saved, destaged := 0, time.Now()
 	for saved < copies && len(able) > 0 {
 		count := min(copies-saved, len(able))
-		saved, able = saved+len(ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)), able[count:]
+		written, _ := ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)
+		saved, able = saved+len(written), able[count:]
 	}
 	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", time.Since(destaged))
-	if saved < copies && awaited {
+	switch {
+	case ctx.Err() != nil:
+	case saved < copies && some(soon), saved == 0 && promised && some(later):
 		wait.Sleep(ctx, askAgain)
-	} else if ctx.Err() == nil {
+	case saved == 0 && promised:
+		return errNoCopy
+	default:
 		c.noteSettled(at)
 	}
+	return nil
 }
 
 func (c *Copies) rank(n *roster.Node) int {
@@ -97,9 +136,9 @@ func (c *Copies) rank(n *roster.Node) int {
 	return 0
 }
 
-// ask calls some nodes at once, and returns the answers of those that succeed. Once two have, the last node
+// ask calls some nodes at once, and returns the answers of those that succeed, and how many fail. Once two have answered, the last node
 // gets as long again as the others took, or roster.Patience. If it has lately missed that, it gets no time.
-func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Position, Resp], slow *roster.Laggards, nodes []*roster.Node, at consensus.Position) map[*roster.Node]Resp {
+func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Position, Resp], slow *roster.Laggards, nodes []*roster.Node, at consensus.Position) (_ map[*roster.Node]Resp, failed int) {
 	type arrival struct {
 		from *roster.Node
 		resp *Resp
@@ -124,7 +163,7 @@ func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Positi
 	for pending := slices.Clone(nodes); len(pending) > 0; {
 		if len(pending) == 1 && len(answers) >= copies-1 {
 			if impatience = time.After(patience()); slow.Has(pending[0].ID) {
-				return answers
+				return answers, failed
 			}
 		}
 		select {
@@ -132,13 +171,15 @@ func ask[Resp any](ctx context.Context, c *Copies, m rpc.Method[consensus.Positi
 			pending = slices.DeleteFunc(pending, func(n *roster.Node) bool { return n == a.from })
 			if a.err == nil {
 				answers[a.from] = *a.resp
+			} else {
+				failed++
 			}
 		case <-impatience:
 			slow.Mark(pending[0].ID)
-			return answers
+			return answers, failed
 		case <-ctx.Done():
-			return answers
+			return answers, failed
 		}
 	}
-	return answers
+	return answers, failed
 }

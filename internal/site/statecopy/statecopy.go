@@ -8,7 +8,7 @@
 //   - Whoever must not be forgotten calls [Copies.Settle] before it answers. All else is settled within seconds.
 //
 // Settling waits for no node that is down or has no working disk, and not long for the last one, just as the write of a pack does.
-// Each such node counts as one of the two whose disks may be missing.
+// Each such node counts as one of the two whose disks may be missing. But nothing is settled that the disks could not bring back even if none went missing.
 package statecopy
 
 import (
@@ -29,6 +29,9 @@ import (
 
 // lag is how long a change for which nobody waits stays out of the copies.
 const lag = 2 * time.Second
+
+// diskPatience is how long a caller waits for disks that refuse. Each node has tried a new file by then.
+const diskPatience = 2 * retryAfter
 
 // Config is what Copies needs.
 type Config struct {
@@ -70,13 +73,34 @@ func New(cfg Config) *Copies {
 	return c
 }
 
-// Settle returns once all that this node has applied is settled. It fails only if ctx ends or the node stops.
+// Settle returns once all that this node has applied is settled. It fails with rpc.NodesDown if the disks do not take that.
 func (c *Copies) Settle(ctx context.Context) error { return c.SettleUpTo(ctx, c.Group.Applied()) }
 
 // SettleUpTo is Settle for a position that this node has applied.
 func (c *Copies) SettleUpTo(ctx context.Context, at consensus.Position) error {
+	for began := time.Now(); ; {
+		if err := c.try(ctx, at); !isRefusal(err) {
+			return err
+		} else if time.Since(began) > diskPatience || !wait.Sleep(ctx, lag/4) {
+			return rpc.Errorf(rpc.NodesDown, "site %s has the change only in its data folders, since %v; see meshvault status, and then repeat the command", c.Site, err)
+		}
+	}
+}
+
+// MayDelete returns nil once this node may delete the shards that a position gave up. If its disks are full, it does without
+// a copy, for which only that can make room. What took those shards' place has still left flash, and would be found as strays.
+func (c *Copies) MayDelete(ctx context.Context, at consensus.Position) error {
+	err := c.try(ctx, at)
+	if rpc.CodeOf(err) == rpc.Full && !c.Shards.Registry.HasRoom() {
+		return nil
+	}
+	return err
+}
+
+// try fails with the refusal of one round.
+func (c *Copies) try(ctx context.Context, at consensus.Position) error {
 	view := c.Roster.View()
-	if c.settled.Load() >= at || !c.Shards.Registry.HasOwnDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
+	if c.settled.Load() >= at || !c.Shards.Registry.WasGivenDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
 		return nil
 	}
 	// Any node can lead a round. They all ask the site's leader, so that they share its rounds.
@@ -86,6 +110,8 @@ func (c *Copies) SettleUpTo(ctx context.Context, at consensus.Position) error {
 		if settled, err := settleMethod.Call(bound, c.Client, leader.Addr, &at); err == nil {
 			c.noteSettled(*settled)
 			return nil
+		} else if isRefusal(err) {
+			return err
 		}
 	}
 	return c.lead(ctx, at)
@@ -111,7 +137,7 @@ func (c *Copies) Run(ctx context.Context) {
 
 // catchUp takes this node's copy at least to a position.
 func (c *Copies) catchUp(ctx context.Context, at consensus.Position) {
-	if _, led := c.Group.Leader(); led && c.SettleUpTo(ctx, at) == nil {
+	if _, led := c.Group.Leader(); led && c.try(ctx, at) == nil {
 		_ = c.own.save(ctx, c.settled.Load()) // It logs what a disk refuses.
 	}
 }

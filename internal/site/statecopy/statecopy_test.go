@@ -46,6 +46,8 @@ type site struct {
 	// syncs counts those of each node's copy, and fault, if set, may fail or delay one.
 	syncs [6]atomic.Int64
 	fault atomic.Pointer[func(node int, path string) error]
+	// readOnly is how many of the first nodes have disks that take no writes.
+	readOnly atomic.Int64
 }
 
 func start(t *testing.T, nodes int) *site {
@@ -56,6 +58,9 @@ func start(t *testing.T, nodes int) *site {
 			s.files.Store(n.Index, cfg.FS)
 			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
 			cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if n.Index < int(s.readOnly.Load()) && op.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(op.Path, "/disk") {
+					return syscall.EROFS
+				}
 				if op.Kind != errorfs.OpFileWriteAt || !strings.Contains(op.Path, ".state") { // One sync follows each.
 					return nil
 				}
@@ -247,7 +252,12 @@ func TestACopyLeavesADiskThatRefusesIt(t *testing.T) {
 		s := start(t, 3)
 		s.settle(0, "row", "")
 		s.fault.Store(new(func(int, string) error { return syscall.ENOSPC }))
-		s.settle(0, "row", "full") // A full site must still be able to forget.
+		s.set(0, "row", "full")
+		for node := range 3 {
+			if err := s.Store(node).Copies.SettleUpTo(t.Context(), s.Store(0).Group.Applied()); err == nil || s.holders("row", "full") > 0 {
+				t.Errorf("node %d calls a row settled that no disk has", node)
+			}
+		}
 		s.Eventually("a disk to say why it has no copy", func() bool {
 			return strings.Contains(fmt.Sprint(s.Store(0).Keeper.Shards.Disks()), "catalog cannot be written")
 		})
@@ -259,4 +269,24 @@ func TestACopyLeavesADiskThatRefusesIt(t *testing.T) {
 		}))
 		s.Eventually("three copies on the other disks", func() bool { return s.holders("row", "full") == 3 })
 	})
+}
+
+func TestNothingIsSettledWhileThreeNodesKeepShardsOnFlash(t *testing.T) {
+	for stuck, settles := range map[int]bool{2: true, 3: false} {
+		virtual.Run(t, fmt.Sprint(stuck), func(t *testing.T) {
+			s := start(t, 6)
+			s.settle(5, "row", "")
+			s.readOnly.Store(int64(stuck))
+			for node := range stuck {
+				label := shard.Label{Code: pack.Code{Size: 100, Data: 1}, Trailer: 90}
+				if err := s.Store(node).Keeper.Shards.Put(shard.Name{Pack: pack.ID{1}}, label, make([]byte, 100), shard.Handling{}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.set(5, "row", "x")
+			if err := s.Store(5).Copies.Settle(t.Context()); (err == nil) != settles {
+				t.Errorf("settling gave %v", err)
+			}
+		})
+	}
 }

@@ -138,7 +138,7 @@ func Open(cfg Config) (*Store, error) {
 	})
 	s.Keeper = keeper.New(keeper.Config{
 		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
-		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.SettleUpTo, Log: cfg.Log,
+		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.MayDelete, Log: cfg.Log,
 	})
 	s.assemble(cfg)
 	opened.Store(true)

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// smallDisks is a file system with plenty of room, except under /disks.
+type smallDisks struct{ measured }
+
+func (s *smallDisks) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if strings.HasPrefix(path, "/disks") {
+		return s.measured.GetDiskUsage(path)
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
+func TestTheDataFolderHoldsOnlyWhatAnAddedDiskHasNoRoomFor(t *testing.T) {
+	fs := &smallDisks{measured{FS: vfs.NewMem(), total: 100 << 30, left: 50 << 30}}
+	n := start(t, fs)
+	inDataFolder := func(when string, shards int64) {
+		t.Helper()
+		status := n.Disks()[0]
+		if status.Used != shards*FileSize(10_000) || strings.Contains(status.Problem, "data folder") != (shards > 0) {
+			t.Errorf("%s, the data folder has not %d shards: %+v", when, shards, status)
+		}
+	}
+	n.put(10_000)
+	check(t, n.Registry.AddDisk("/disks/a"))
+	for range 10 {
+		n.put(10_000)
+	}
+	inDataFolder("once there is a disk", 1)
+	check(t, n.settle())
+	inDataFolder("after a lull", 0)
+
+	fs.left = 1 << 30
+	n.put(10_000)
+	check(t, n.settle())
+	inDataFolder("while the disk is full", 1)
+	fs.left = 50 << 30
+	check(t, n.settle())
+	inDataFolder("once it has room again", 0)
+	n.expectAll()
+}
