@@ -60,7 +60,8 @@ func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
 		t.Fatalf("exported %+v, of two nights of %d bytes and one that the site has", first, size)
 	}
 
-	// A volume that a stopped export left unfinished is written over.
+	// A volume that a stopped export left unfinished is written over. An export labels each disk before it begins one.
+	w.export(c, b, a, "--backlog")
 	w.check(os.WriteFile(filepath.Join(c, "000000.packs"), []byte("half a volume"), 0o600))
 	w.write("secret.txt", "a sentence that no disk may show")
 	w.backup(w.Sites[0])
