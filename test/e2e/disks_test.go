@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -28,10 +29,16 @@ func (w *world) startAll(nodes ...*mesh.Node) {
 	}
 }
 
+// stop ends nodes gracefully and together. One that outlived two others by seconds would repair their shards.
 func stop(nodes ...*mesh.Node) {
 	for _, n := range nodes {
-		n.Stop()
+		n.Pause()
 	}
+	var stopping sync.WaitGroup
+	for _, n := range nodes {
+		stopping.Go(n.Stop)
+	}
+	stopping.Wait()
 }
 
 // unmount moves folders aside, and leaves empty ones if asked to. Calling mount puts them back.

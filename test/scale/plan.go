@@ -126,7 +126,7 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 		return fmt.Errorf("init needs --kit, positive counts, --fill below --keep and at most %d hosts", mostFolders/2)
 	}
 	if p.Cache = int64(cache); *pattern == "" {
-		if p.Addresses, err = proc.Here().FreeAddresses(p.Nodes + *second); err != nil {
+		if p.Addresses, err = proc.Places(nil, 1)[0].FreeAddresses(p.Nodes + *second); err != nil {
 			return err
 		}
 	} else if !strings.Contains(*pattern, "%d") {

@@ -30,10 +30,7 @@ type protected struct {
 }
 
 func (c *Collector) protectedIn(r kv.Reader) protected {
-	return protected{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool {
-		_, committed := c.Catalog.Snapshots.ByKey(r, t.Key) // A renewal may cross the commit, and open the pin again.
-		return committed
-	})}
+	return protected{recordedInterruptions(r), slices.DeleteFunc(pin.Traces(r), func(t pin.Trace) bool { return c.committed(r, t.Key) })}
 }
 
 // horizon returns the position after which packs are to be protected.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -113,8 +114,8 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	pinned, relied := sentence, map[packtable.Number]bool(nil)
 	if !c.refusesData(ctx) { // On a full site the pins' holders are themselves waiting for room.
 		c.Group.Look(func(r kv.Reader) {
-			pinned = oldestPin(r, sentence)
-			sentence, relied = passPins(r, sentence)
+			pinned = c.oldestPin(r, sentence)
+			sentence, relied = c.passPins(r, sentence)
 		})
 	}
 	goes := map[packtable.Number]bool{}
@@ -136,18 +137,29 @@ func (c *Collector) partReady(ctx context.Context, packs []weight) (ready, waiti
 	return ready, waiting, sentence
 }
 
+// pins returns the open pins of work that still runs.
+func (c *Collector) pins(r kv.Reader) []pin.Pin {
+	return slices.DeleteFunc(pin.All(r), func(p pin.Pin) bool { return c.committed(r, p.Key) })
+}
+
+// committed reports whether a pin's backup is saved. A renewal may cross the commit, and open the pin again.
+func (c *Collector) committed(r kv.Reader, key record.Key) bool {
+	_, saved := c.Catalog.Snapshots.ByKey(r, key)
+	return saved
+}
+
 // oldestPin returns where the oldest open pin began, or limit if that is earlier.
-func oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
-	for _, p := range pin.All(r) {
+func (c *Collector) oldestPin(r kv.Reader, limit consensus.Position) consensus.Position {
+	for _, p := range c.pins(r) {
 		limit = min(limit, p.Since)
 	}
 	return limit
 }
 
 // passPins returns the position up to which the pins let condemned packs go, apart from those that are relied on.
-func passPins(r kv.Reader, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
+func (c *Collector) passPins(r kv.Reader, condemned consensus.Position) (sentence consensus.Position, relied map[packtable.Number]bool) {
 	sentence, relied = condemned, map[packtable.Number]bool{}
-	for _, p := range pin.All(r) {
+	for _, p := range c.pins(r) {
 		if !p.Accounted {
 			sentence = min(sentence, p.Since)
 		}
@@ -162,7 +174,7 @@ func passPins(r kv.Reader, condemned consensus.Position) (sentence consensus.Pos
 func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) {
 	var oldest consensus.Position
 	for deadline := time.Now().Add(c.Timing.Patience); ; {
-		c.Group.Look(func(r kv.Reader) { oldest = oldestPin(r, before) })
+		c.Group.Look(func(r kv.Reader) { oldest = c.oldestPin(r, before) })
 		if oldest == before || time.Now().After(deadline) || !wait.Sleep(ctx, tick/10) {
 			return
 		}

@@ -8,9 +8,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -98,4 +100,20 @@ func testARunningBackupKeepsThePatchesThatItWroteJustAsTheirBasesWereCondemned(t
 		t.Errorf("%d of its %d chunks are left", left, len(edited))
 	}
 	s.Restore(s.backup(edited))
+}
+
+func TestARenewalThatCrossesItsCommitKeepsNoGarbage(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, garbage := startSite(t, options{}), fresh(8)
+		var saved catalog.Entry
+		kept := s.backup(fresh(8))
+		s.View(func(r kv.Reader) { saved, _ = s.Catalog.Snapshots.Lookup(r, kept.ID) })
+		_, err := pin.Renew.Propose(t.Context(), s.Leader().Group, &pin.Pin{Key: saved.Snapshot.Key})
+		meshtest.Must(t, err)
+		s.forget(s.backup(garbage))
+		s.awaitHealth()
+		if s.gc(); s.stored(garbage) > 0 {
+			t.Errorf("%d chunks of garbage are left", s.stored(garbage))
+		}
+	})
 }

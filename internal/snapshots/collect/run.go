@@ -97,7 +97,7 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 	u.enter(ctx, stepMark)
 	var last packtable.Number
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
-		last, u.horizon = packtable.Summarize(r).Last, oldestPin(r, at)
+		last, u.horizon = packtable.Summarize(r).Last, u.oldestPin(r, at)
 		u.pinned = u.horizon
 		if u.protects {
 			u.horizon = min(u.horizon, u.protectedIn(r).horizon())

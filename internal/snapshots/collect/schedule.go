@@ -69,7 +69,7 @@ func (c *Collector) look(r kv.Reader) observation {
 	n, packs := c.Catalog.Snapshots.Counts(r), packtable.Summarize(r)
 	return observation{
 		snapshots: n.Visible + n.Pending + n.Trashed, freed: c.Catalog.Snapshots.Freed(), version: ledger.Version(r) + packs.Last,
-		at: c.Group.Applied(), pins: pin.All(r), starved: c.starved(r), bytes: miniature.Enlarge(packs.Bytes),
+		at: c.Group.Applied(), pins: c.pins(r), starved: c.starved(r), bytes: miniature.Enlarge(packs.Bytes),
 	}
 }
 
