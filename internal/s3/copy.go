@@ -111,7 +111,7 @@ func copyObject(r *request) error {
 	}
 	v := edit.Add
 	r.setNewVersion(v)
-	return r.sendXML("CopyObjectResult", copyResult{text(quoted(v.ETag)), xmlTime(v.Modified), checksumXML(v.Checksum), v.Checksum.Type()})
+	return r.sendXML("CopyObjectResult", copyResult{text(quoted(v.ETag)), xmlTime(v.LastModified()), checksumXML(v.Checksum), v.Checksum.Type()})
 }
 
 // uploadPartCopy reads the range for its MD5, and stores no bytes again.

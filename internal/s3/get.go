@@ -60,7 +60,7 @@ func (r *request) identify(info bucket.Info, v bucket.Version) {
 		header.Set("x-amz-delete-marker", "false")
 		return
 	}
-	header.Set("Last-Modified", v.Modified.UTC().Format(http.TimeFormat))
+	header.Set("Last-Modified", v.LastModified().UTC().Format(http.TimeFormat))
 	if info.Versioning != "" {
 		header.Set("x-amz-version-id", v.PublicID())
 	}

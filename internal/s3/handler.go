@@ -68,14 +68,15 @@ func NewHandler(config Config) http.Handler {
 
 // request is one request and its response.
 type request struct {
-	ctx    context.Context
-	store  bucket.Store
-	conn   *conn
-	id     string
-	method string
-	url    url.URL
-	header http.Header
-	query  url.Values
+	ctx     context.Context
+	store   bucket.Store
+	conn    *conn
+	id      string
+	arrived time.Time
+	method  string
+	url     url.URL
+	header  http.Header
+	query   url.Values
 
 	signature *sigv4.Verified
 	region    string // that the client signed for
@@ -87,7 +88,7 @@ type request struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 	r := &request{
-		ctx: raw.Context(), store: h.Store, conn: newConn(w, raw, h.IdleTimeout), id: rand.Text(),
+		ctx: raw.Context(), store: h.Store, conn: newConn(w, raw, h.IdleTimeout), id: rand.Text(), arrived: time.Now(),
 		method: raw.Method, url: url.URL{Scheme: "https", Host: raw.Host, Path: raw.URL.Path}, header: raw.Header.Clone(),
 	}
 	w.Header().Set("X-Amz-Request-Id", r.id)

@@ -74,7 +74,7 @@ type xmlEntry struct {
 func (r *request) entries(element string, items []bucket.Listed, owner *xmlOwner) []xmlEntry {
 	entries := make([]xmlEntry, len(items))
 	for i, v := range items {
-		e := xmlEntry{XMLName: xml.Name{Local: "DeleteMarker"}, Key: r.encodeKey(v.Key), LastModified: xmlTime(v.Modified), Owner: owner}
+		e := xmlEntry{XMLName: xml.Name{Local: "DeleteMarker"}, Key: r.encodeKey(v.Key), LastModified: xmlTime(v.LastModified()), Owner: owner}
 		if !v.DeleteMarker {
 			e.XMLName.Local, e.ETag, e.Size, e.StorageClass = element, text(quoted(v.ETag)), new(v.Size), storageClass
 			e.ChecksumAlgorithm, e.ChecksumType = v.Checksum.Algorithm, v.Checksum.Type()

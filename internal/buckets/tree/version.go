@@ -53,6 +53,8 @@ type version struct {
 	Parts         int                `cbor:"10,keyasint,omitempty"`
 	// Runs has a count and a size for each.
 	Runs [][2]int64 `cbor:"11,keyasint,omitempty"`
+	// Took is how many seconds before the entry's time its upload began.
+	Took int64 `cbor:"12,keyasint,omitzero" format:"5"`
 
 	key, id  string
 	modified time.Time
@@ -87,6 +89,7 @@ func newVersion(born record.Dot, from *bucket.Version, content manifest.Content)
 		Headers: from.Headers, UploadID: from.UploadID, Parts: from.Layout.Parts,
 		key: from.Key, id: from.ID, modified: from.Modified, content: content,
 	}
+	v.Took = from.Modified.Unix() - from.LastModified().Unix()
 	for _, run := range from.Layout.Runs {
 		v.Runs = append(v.Runs, [2]int64{int64(run.Count), run.Size})
 	}
@@ -172,7 +175,11 @@ func (v *version) item() Item {
 			lives = append(lives, l.Born)
 		}
 	}
+	var began time.Time
+	if v.Took > 0 {
+		began = time.Unix(v.modified.Unix()-v.Took, 0).UTC()
+	}
 	return Item{Content: v.content, Lives: lives, Version: bucket.Version{
-		Key: v.key, ID: v.id, Null: v.null(), DeleteMarker: v.DeleteMarker, Modified: v.modified, Lock: v.lock(), UploadID: v.UploadID, Object: object,
+		Key: v.key, ID: v.id, Null: v.null(), DeleteMarker: v.DeleteMarker, Modified: v.modified, Began: began, Lock: v.lock(), UploadID: v.UploadID, Object: object,
 	}}
 }

@@ -49,10 +49,10 @@ type ReadCondition struct {
 func (c ReadCondition) Check(v Version) error {
 	switch {
 	case c.IfMatch != "" && !c.IfMatch.match(v.ETag),
-		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.Modified.After(c.IfUnmodifiedSince):
+		c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && v.LastModified().After(c.IfUnmodifiedSince):
 		return s3err.PreconditionFailed
 	case c.IfNoneMatch != "" && c.IfNoneMatch.matchWeakly(v.ETag),
-		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !v.Modified.After(c.IfModifiedSince):
+		c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !v.LastModified().After(c.IfModifiedSince):
 		return s3err.NotModified
 	}
 	return nil

@@ -128,7 +128,7 @@ func (c CompleteUpload) decide(s State) (Edit, error) {
 	if object.Checksum, err = c.joinChecksums(u, parts); err != nil {
 		return Edit{}, err
 	}
-	edit, err := push(s, Version{Key: c.Key, Object: object, Lock: withDefault(s, u.Lock), UploadID: u.ID}, c.Condition)
+	edit, err := push(s, Version{Key: c.Key, Object: object, Lock: withDefault(s, u.Lock), UploadID: u.ID, Began: u.Began}, c.Condition)
 	if err != nil {
 		return Edit{}, err
 	}

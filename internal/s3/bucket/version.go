@@ -23,7 +23,8 @@ type Version struct {
 	ID           string // orders the versions of a key, newest first
 	Null         bool   // clients know it as NullID
 	DeleteMarker bool
-	Modified     time.Time
+	Modified     time.Time // when the write was confirmed
+	Began        time.Time `cbor:",omitzero" format:"5"` // when its upload began, if that was in an earlier second
 	Lock         Lock
 	UploadID     string // the multipart upload that made it, if any
 	Object
@@ -44,6 +45,14 @@ func (v Version) PublicID() string {
 		return NullID
 	}
 	return v.ID
+}
+
+// LastModified is the date that clients see. Programs that sync compare it with their file's, so it must be from before they read that.
+func (v Version) LastModified() time.Time {
+	if v.Began.IsZero() {
+		return v.Modified
+	}
+	return v.Began
 }
 
 // CheckKey refuses a key that is empty, too long or not UTF-8. A key is not a path, so dots and slashes are like other characters.
@@ -127,6 +136,8 @@ type Put struct {
 	Lock      Lock
 	Condition WriteCondition
 	Data      Span
+	// Began is when the request arrived.
+	Began time.Time `cbor:",omitzero"`
 }
 
 func (c Put) decide(s State) (Edit, error) {
@@ -134,7 +145,7 @@ func (c Put) decide(s State) (Edit, error) {
 	if err != nil {
 		return Edit{}, err
 	}
-	edit, err := push(s, Version{Key: c.Key, Object: c.Object, Lock: lock}, c.Condition)
+	edit, err := push(s, Version{Key: c.Key, Object: c.Object, Lock: lock, Began: c.Began}, c.Condition)
 	edit.Data = c.Data
 	return edit, err
 }
@@ -149,6 +160,9 @@ func push(s State, v Version, condition WriteCondition) (Edit, error) {
 		return Edit{}, err
 	}
 	v.Modified = s.Stamp().Time.UTC().Truncate(time.Second)
+	if v.Began = v.Began.UTC().Truncate(time.Second); !v.Began.Before(v.Modified) {
+		v.Began = time.Time{}
+	}
 	v.Lock.Retention = v.Lock.counted(s.Stamp().Time, 0)
 	if v.ID, err = newVersionID(s.Stamp(), newest); err != nil {
 		return Edit{}, err
