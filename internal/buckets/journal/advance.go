@@ -119,7 +119,11 @@ func (h *Head) dropPages(tx kv.Tx, id bucket.ID, upTo uint64) {
 
 // takeSetup makes the bucket what its new tree says. A real bucket takes its name from a restore point.
 func (h *Head) takeSetup(tx kv.Tx, id bucket.ID) {
-	if info := h.State.Info(); h.State.Exists() {
+	info := h.State.Info()
+	if kv.Format(tx) < 5 {
+		info = h.State.InfoOfAllSetups()
+	}
+	if h.State.Exists() {
 		h.Setup = Setup{Exists: true, Created: info.Created, Settings: info.Settings}
 	} else if h.Exists {
 		h.Setup = Setup{}

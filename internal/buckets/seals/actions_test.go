@@ -135,6 +135,8 @@ func (w *world) request(x *site, a action) {
 	case a.name == "lock":
 		until := w.now.Add([]time.Duration{3 * time.Second, 10 * time.Second, 24 * time.Hour}[a.c%4]).UTC()
 		w.change(x, bucket.SetRetention{Key: v.Key, VersionID: v.PublicID(), Retention: bucket.Retention{Mode: bucket.Compliance, Until: until}})
+	case a.name == "lift":
+		w.change(x, []bucket.Change{bucket.SetLegalHold{Key: v.Key, VersionID: v.PublicID()}, bucket.SetRetention{Key: v.Key, VersionID: v.PublicID()}}[a.c%2])
 	case a.name == "configure":
 		w.change(x, []bucket.Change{bucket.SetVersioning{Versioning: bucket.Enabled}, bucket.SetVersioning{Versioning: bucket.Suspended}, bucket.EnableLocking{}}[a.c%3])
 	default:

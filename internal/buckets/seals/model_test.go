@@ -105,6 +105,9 @@ func TestSeededHistoriesKeepThePromises(t *testing.T) {
 		"only adding": {scenario{weights: faults.and(weights{"log": 80}), length: 120, mostWiped: 1}, nil, "clash"},
 		"relaying":    {relaying, []string{"retire"}, "clash"},
 
+		"lifting locks":           {scenario{weights: requests.and(weights{"put": 15, "lift": 60}), length: 160, mostWiped: 1, settings: locking}, []string{"a lock beat a delete", "a delete lost"}, ""},
+		"making the bucket again": {scenario{weights: faults.and(weights{"delete": 80}), length: 60, mostWiped: 1, settings: locking}, []string{"made again beside a removal"}, ""},
+
 		"a program beside logs":      {scenario{weights: backups, length: 100}, []string{"clash"}, "broken"},
 		"failover":                   {scenario{weights: failover, length: 150}, []string{"broken"}, ""},
 		"failover with one index":    {scenario{weights: failover, length: 150, rewritesIndex: true}, []string{"broken"}, ""},

@@ -24,6 +24,8 @@ const (
 	apart      violation = "Apart: a clash was missed or made up"
 	rewind     violation = "Rewind: a removed version is gone"
 	locked     violation = "Locked: a locked version is gone"
+	revived    violation = "Deleted: a version is back although no lock kept it"
+	settings   violation = "Deleted: a bucket has the settings of one that was removed"
 	kept       violation = "Saved and Kept: an object lacks its bytes"
 	unusable   violation = "the program's bucket is broken"
 	unreported violation = "the program's bucket is broken without a clash"
@@ -41,11 +43,15 @@ type op struct {
 	saw   set[int]
 	began []*life
 	ended []*life
+	// lifted are the lives that stay, and lose the part of their lock that the write changes.
+	lifted []*life
 }
 
 type life struct {
 	bucket.Version
 	born record.Dot
+	// forLock says that it has only a legal hold or only a retention, which the version got later.
+	forLock bool
 }
 
 func (w *world) livesOf(ops set[int]) (lives []*life) {
@@ -66,7 +72,17 @@ func (w *world) livesOf(ops set[int]) (lives []*life) {
 // expected returns the versions that some operations leave, and the null ones that a newer one outranks.
 func (w *world) expected(ops set[int]) (shown, outranked []bucket.Version) {
 	var all []bucket.Version
-	for _, l := range w.livesOf(ops) {
+	lifted := map[bucket.LockPart]set[*life]{bucket.HoldPart: {}, bucket.RetentionPart: {}}
+	for i := range ops {
+		for _, l := range w.ops[i].lifted {
+			lifted[w.ops[i].write.Relocked][l] = true
+		}
+	}
+	for _, born := range w.livesOf(ops) {
+		l := *born
+		if l.Lock.LegalHold = l.Lock.LegalHold && !lifted[bucket.HoldPart][born]; lifted[bucket.RetentionPart][born] {
+			l.Lock.Retention = bucket.Retention{}
+		}
 		if len(all) == 0 || all[len(all)-1].ID != l.ID {
 			all = append(all, l.Version)
 		}
@@ -99,14 +115,18 @@ func (w *world) record(x *site, write tree.Write) {
 		}
 		o.ended = append(o.ended, slices.DeleteFunc(w.livesOf(x.ops), func(l *life) bool { return l.ID != v.ID })...)
 		if stays {
-			o.began = append(o.began, &life{*v, write.Number})
+			o.began = append(o.began, &life{Version: *v, born: write.Number})
 		}
 	}
 	replace(write.Remove, false)
 	replace(write.Add, true)
-	replace(write.Relock, true)
+	_, outranked := w.expected(x.ops)
+	if write.Relocked == bucket.WholeLock || slices.ContainsFunc(outranked, func(v bucket.Version) bool { return v.ID == write.Relock.ID }) {
+		replace(write.Relock, true)
+	} else {
+		w.relock(x, &o)
+	}
 	if write.Remove != nil && write.Remove.Null {
-		_, outranked := w.expected(x.ops)
 		for _, v := range outranked {
 			if v.Key == write.Remove.Key {
 				w.reached["outranked"]++
@@ -116,6 +136,68 @@ func (w *world) record(x *site, write tree.Write) {
 	}
 	x.ops = x.ops.with(set[int]{len(w.ops): true})
 	w.ops = append(w.ops, o)
+}
+
+// relock records a change of a legal hold or of a retention.
+func (w *world) relock(x *site, o *op) {
+	v, hold := *o.write.Relock, o.write.Relocked == bucket.HoldPart
+	if hold {
+		v.Lock.Retention = bucket.Retention{}
+	} else {
+		v.Lock.LegalHold = false
+	}
+	if v.Lock != (bucket.Lock{}) {
+		o.began = []*life{{v, o.write.Number, true}}
+	}
+	o.lifted = slices.DeleteFunc(w.livesOf(x.ops), func(l *life) bool { return l.ID != v.ID })
+	if o.began == nil && !slices.ContainsFunc(o.lifted, func(l *life) bool { return !l.forLock }) {
+		return // Only locks have kept it, and lifting one is no delete.
+	}
+	for _, l := range o.lifted {
+		over := l.Lock.LegalHold == hold
+		for i := range x.ops {
+			over = over || slices.Contains(w.ops[i].lifted, l) && l.Lock.LegalHold == (w.ops[i].write.Relocked == bucket.HoldPart)
+		}
+		if l.forLock && over {
+			o.ended = append(o.ended, l)
+		}
+	}
+}
+
+// checkDeletes tests, without any lives, that what was deleted stays so.
+func (w *world) checkDeletes(x *site, shown []bucket.Version) {
+	lockedApart := func(removal int) bool {
+		for n := range x.ops {
+			v := w.ops[n].write.Relock
+			if v != nil && v.ID == w.ops[removal].write.Remove.ID && !w.ops[removal].saw[n] && v.Lock != (bucket.Lock{}) {
+				return true
+			}
+		}
+		return false
+	}
+	var setUps []int
+	written := false
+	for n := range x.ops {
+		write := w.ops[n].write
+		written = written || write.Add != nil
+		if write.Remove != nil && slices.ContainsFunc(shown, func(v bucket.Version) bool { return v.ID == write.Remove.ID }) {
+			w.require(lockedApart(n), revived)
+			w.reached["a lock beat a delete"]++
+		}
+		if write.Settings != nil || write.RemoveBucket || !write.Create.IsZero() {
+			setUps = append(setUps, n)
+		}
+	}
+	last := slices.DeleteFunc(slices.Clone(setUps), func(n int) bool {
+		return slices.ContainsFunc(setUps, func(later int) bool { return w.ops[later].saw[n] })
+	})
+	live := slices.DeleteFunc(slices.Clone(last), func(n int) bool { return w.ops[n].write.RemoveBucket })
+	if !written && len(live) == 1 && w.ops[live[0]].write.Settings == nil { // A version brings the settings that it implies.
+		w.require(x.state.Info().Settings == bucket.Settings{}, settings)
+		if len(last) > 1 {
+			w.reached["made again beside a removal"]++
+		}
+	}
 }
 
 // check tests the promises that hold at every moment.
@@ -134,6 +216,7 @@ func (w *world) check(i int) {
 			w.require(!l.Lock.Until.After(w.now) || slices.ContainsFunc(shown, stays) && x.state.Exists() && x.state.Info().Locking, locked)
 		}
 	}
+	w.checkDeletes(x, shown)
 	want, _ := w.expected(x.ops)
 	w.require(reflect.DeepEqual(shown, want) && x.state.Totals.Versions == int64(len(want)), faithful)
 	w.require(w.bytesOf(x.state).within(x.bytes), kept)
@@ -151,8 +234,9 @@ func (w *world) check(i int) {
 func (w *world) checkClash(said bool, ours, theirs *snapshot, merged set[int]) {
 	after, _ := w.expected(merged)
 	lost := false
-	for _, side := range []*snapshot{ours, theirs} {
+	for side, other := range map[*snapshot]*snapshot{ours: theirs, theirs: ours} {
 		before, _ := w.expected(side.ops)
+		lost = lost || w.losesADelete(side, other, after)
 		for _, v := range before {
 			dropped := !slices.ContainsFunc(after, func(other bucket.Version) bool { return other.ID == v.ID })
 			replaced := current(before)[v.Key] == v.ID && current(after)[v.Key] != v.ID
@@ -166,6 +250,35 @@ func (w *world) checkClash(said bool, ours, theirs *snapshot, merged set[int]) {
 		w.reached["merged with a seal that was too old to compare"]++
 	}
 	w.require(w.without != "" || said == (madeApart && lost), apart)
+}
+
+// losesADelete reports whether a merge brings a side an object under a key at which it has removed one, apart from the other.
+// A removal is known for as long as its version is in the hidden folder.
+func (w *world) losesADelete(side, other *snapshot, after []bucket.Version) bool {
+	had := set[string]{}
+	for _, l := range w.livesOf(side.ops) {
+		had[l.ID] = true
+	}
+	gains := func(key string) bool {
+		return slices.ContainsFunc(after, func(v bucket.Version) bool { return v.Key == key && !v.DeleteMarker && !had[v.ID] })
+	}
+	for n := range side.ops {
+		if other.ops[n] {
+			continue
+		}
+		for _, l := range w.ops[n].began {
+			if l.DeleteMarker && had[l.ID] && gains(l.Key) {
+				return true
+			}
+		}
+		for _, l := range w.ops[n].ended {
+			if w.ops[n].write.Remove != nil && !l.DeleteMarker && w.bytesOf(side.State)[l.ID] && gains(l.Key) {
+				w.reached["a delete lost"]++
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // current returns the ID of each key's newest version.

@@ -31,6 +31,8 @@ type Write struct {
 
 	// Of Remove, only Key and ID are read. Of Relock, Null and Lock are too.
 	Remove, Add, Relock *bucket.Version
+	// Relocked is the part of Relock's lock that the write sets.
+	Relocked bucket.LockPart `cbor:",omitzero" format:"5"`
 	// Content has the bytes of Add.
 	Content manifest.Content
 }
@@ -181,8 +183,7 @@ func (b *batch) apply(w Write) error {
 		if err != nil {
 			return err
 		}
-		// A site that removes the version meanwhile has not seen the new life, which therefore survives.
-		b.versions[v.name()] = v.with(livesOf(w.Number, w.Relock.Null, w.Relock.Lock))
+		b.versions[v.name()] = v.relocked(w.Number, w.Relocked, w.Relock)
 	}
 	return nil
 }

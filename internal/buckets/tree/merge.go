@@ -13,7 +13,8 @@ import (
 // Merge returns the state that has the writes of both. Its work grows with their difference, and its memory with the versions of one key.
 //
 // They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
-// That needs no common key: one may have pruned the data that the other's new index names. A clash does not change the result.
+// That needs no common key: one may have pruned the data that the other's new index names.
+// They also clash if one gets an object under a key at which it has deleted one. A clash does not change the result.
 func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
 	return (&merger{nodes: nodes}).merge(ctx, ours, theirs)
 }
@@ -87,7 +88,12 @@ func (m *merger) trees(ctx context.Context, ours, theirs State) (State, error) {
 		return State{}, err
 	}
 	m.totals = ours.Totals
-	if f.versions, err = m.versions(ctx, f.versions, other.versions); err != nil {
+	if m.base != nil {
+		if err := m.noteDeletesSince(ctx, f, other); err != nil {
+			return State{}, err
+		}
+	}
+	if f.versions, err = m.versions(ctx, f.versions, other.versions, m.cursors(f.removed, other.removed)); err != nil {
 		return State{}, err
 	}
 	if f.removed, err = m.removed(ctx, f.removed, other.removed); err != nil {
@@ -105,18 +111,24 @@ func (m *merger) differences(ctx context.Context, ours, theirs manifest.Entry, v
 	if m.base == nil {
 		return m.compare(ctx, ours, theirs, visit)
 	}
-	sides, last := [2]*manifest.Cursor{manifest.NewCursor(m.nodes, &ours), manifest.NewCursor(m.nodes, &theirs)}, ""
+	sides := m.cursors(ours, theirs)
+	return m.changedKeys(ctx, theirs, func(key string) error { return compareKey(ctx, sides, key, visit) })
+}
+
+// changedKeys visits the keys in which a key list of theirs differs from that of the base.
+func (m *merger) changedKeys(ctx context.Context, theirs manifest.Entry, visit func(key string) error) error {
+	last := ""
 	return m.compare(ctx, m.base[theirs.Name], theirs, func(changed pair) error {
 		if changed.either().key == last {
 			return nil
 		}
 		last = changed.either().key
-		return compareKey(ctx, sides, last, visit)
+		return visit(last)
 	})
 }
 
 // compareKey is compare for one key.
-func compareKey(ctx context.Context, sides [2]*manifest.Cursor, key string, visit func(pair) error) (err error) {
+func compareKey(ctx context.Context, sides cursors, key string, visit func(pair) error) (err error) {
 	for from, to := manifest.BeforeKey(key), manifest.AfterKey(key); ; {
 		var next [2]*manifest.Entry
 		name := to
@@ -165,7 +177,7 @@ func (m *merger) compare(ctx context.Context, ours, theirs manifest.Entry, visit
 
 // survivor returns a version with its surviving lives, or nil if it has none.
 func (m *merger) survivor(p pair) *version {
-	if lives := surviving([2][]life{p[0].lives(), p[1].lives()}, m.seen, life.born); len(lives) > 0 {
+	if lives := mergeLives([2][]life{p[0].lives(), p[1].lives()}, m.seen); len(lives) > 0 {
 		return p.either().with(lives)
 	}
 	return nil
@@ -179,13 +191,16 @@ func (m *merger) removed(ctx context.Context, ours, theirs manifest.Entry) (mani
 	return out.finish(ctx)
 }
 
-func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry) (manifest.Entry, error) {
+func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, removed cursors) (manifest.Entry, error) {
 	out := &editor{nodes: m.nodes, dir: ours, count: m.totals.count}
 	around := manifest.NewCursor(m.nodes, &ours)
 	var differing []pair // of one key
 	settle := func() error {
 		if len(differing) == 0 {
 			return nil
+		}
+		if err := m.noteLostDelete(ctx, removed, differing); err != nil {
+			return err
 		}
 		all, err := withCommon(ctx, around, differing)
 		if differing = nil; err != nil {

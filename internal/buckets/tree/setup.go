@@ -31,12 +31,25 @@ func setupOf(born record.Dot, info bucket.Info, removed bool) []Setup {
 
 // Exists reports whether clients see the bucket. A version that was written apart from its removal brings it back.
 func (s State) Exists() bool {
-	return s.Totals.Versions > 0 || slices.ContainsFunc(s.Setups, func(u Setup) bool { return !u.Removed })
+	return s.Totals.Versions > 0 || len(s.liveSetups()) > 0
+}
+
+func (s State) liveSetups() []Setup {
+	return slices.DeleteFunc(slices.Clone(s.Setups), func(u Setup) bool { return u.Removed })
 }
 
 // Info returns the bucket's Created and Settings. Of settings that were made apart, those count that keep more.
 // A bucket also has the settings that its versions imply, though it was made again without them at another site.
-func (s State) Info() (info bucket.Info) {
+// Those of a removed bucket count only if no other has taken its name.
+func (s State) Info() bucket.Info {
+	if live := s.liveSetups(); len(live) > 0 {
+		s.Setups = live
+	}
+	return s.InfoOfAllSetups()
+}
+
+// InfoOfAllSetups is Info as a site's log applies it before format 5. It always counts the removed setups.
+func (s State) InfoOfAllSetups() (info bucket.Info) {
 	info.Locking = s.Totals.Locked > 0
 	if s.Totals.Named > 0 {
 		info.Versioning = bucket.Suspended

@@ -61,7 +61,7 @@ type version struct {
 	content  manifest.Content
 }
 
-// life is one reason to keep a version: the write that made it, that last changed its lock, or that moved it to the hidden folder.
+// life is one reason to keep a version: the write that made it, that gave it a lock, or that moved it to the hidden folder.
 type life struct {
 	Born      record.Dot    `cbor:"1,keyasint"`
 	Null      bool          `cbor:"2,keyasint,omitempty"`
@@ -70,6 +70,8 @@ type life struct {
 	Nanos     int64         `cbor:"5,keyasint,omitempty"`
 	LegalHold bool          `cbor:"6,keyasint,omitempty"`
 	Length    time.Duration `cbor:"8,keyasint,omitempty"`
+	// ForLock marks a life that began only for a legal hold or a retention, and ends with that.
+	ForLock bool `cbor:"9,keyasint,omitzero" format:"5"`
 }
 
 func (l life) born() record.Dot { return l.Born }

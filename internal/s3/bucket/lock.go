@@ -48,6 +48,16 @@ type Lock struct {
 	LegalHold bool
 }
 
+// LockPart names what a change sets of a Lock.
+type LockPart uint8
+
+// The parts.
+const (
+	WholeLock LockPart = iota
+	HoldPart
+	RetentionPart
+)
+
 // DefaultRetention is given to new objects that ask for none. It has days or years. The zero value is none.
 type DefaultRetention struct {
 	Mode        Mode
@@ -142,7 +152,7 @@ func (c SetRetention) decide(s State) (Edit, error) {
 		}
 	}
 	v.Lock.Retention = c.Retention.counted(s.Stamp().Time, s.Stamp().LockLeft)
-	return Edit{Relock: &v}, nil
+	return Edit{Relock: &v, Relocked: RetentionPart}, nil
 }
 
 // SetLegalHold sets or lifts a version's legal hold.
@@ -157,7 +167,7 @@ func (c SetLegalHold) decide(s State) (Edit, error) {
 		return Edit{}, err
 	}
 	v.Lock.LegalHold, v.Lock.Length = c.On, s.Stamp().LockLeft
-	return Edit{Relock: &v}, nil
+	return Edit{Relock: &v, Relocked: HoldPart}, nil
 }
 
 // LookupLockable is Lookup in a bucket that must have Object Lock.

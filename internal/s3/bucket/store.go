@@ -114,6 +114,8 @@ type Edit struct {
 	Remove *Version // remove this version
 	Add    *Version // add this version, with the bytes of Data or Join unless it is a delete marker
 	Relock *Version // replace the record of this version, whose lock has changed
+	// Relocked is the part of that lock which the change has set.
+	Relocked LockPart `cbor:",omitzero"`
 
 	Begin   *Upload // add this upload
 	AddPart *Part   // add or replace this part, with the bytes of Data

@@ -104,7 +104,7 @@ func collect(items iter.Seq2[tree.Item, error]) (all []bucket.Version) {
 // Decide returns the write that a change makes to a state, or S3's refusal.
 func (n *Nodes) Decide(s tree.State, number record.Dot, stamp bucket.Stamp, change bucket.Change) (tree.Write, error) {
 	e, err := bucket.Decide(view{n, s, stamp}, change)
-	w := tree.Write{Number: number, Settings: e.Settings, RemoveBucket: e.RemoveBucket, Remove: e.Remove, Add: e.Add, Relock: e.Relock}
+	w := tree.Write{Number: number, Settings: e.Settings, RemoveBucket: e.RemoveBucket, Remove: e.Remove, Add: e.Add, Relock: e.Relock, Relocked: e.Relocked}
 	if e.Add != nil {
 		w.Content = Content(e.Add)
 	}
