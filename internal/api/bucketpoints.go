@@ -52,6 +52,8 @@ type BucketPoint struct {
 	Bytes   int64 `json:"bytes"`
 	// Removed counts the overwritten and deleted versions that it also has.
 	Removed int64 `json:"removed"`
+	// Damaged means that no site has all of it. Its other objects can still be read.
+	Damaged bool `json:"damaged,omitempty" cbor:"damaged,omitzero"`
 }
 
 // OpenBucketPointRequest names a restore point by the first digits of its ID.

@@ -105,12 +105,12 @@ func (s *Store) check(ctx context.Context, nodes tree.Nodes, state tree.State, b
 }
 
 // Show shows a restore point or a seal as a read-only bucket of its host, at this site, until a client deletes that bucket
-// or the site no longer lists the point. See journal.Shown.
+// or the site no longer has the point. See journal.Shown.
 func (s *Store) Show(ctx context.Context, id bucket.ID, point record.ID, how journal.Rewinding) error {
 	shown := &journal.Shown{ID: point, Rewinding: how}
 	err := s.Group.Read(ctx, func(r kv.Reader) (err error) {
 		e, _ := s.Catalog.Snapshots.Lookup(r, point)
-		if !e.Listed || e.Snapshot.Host != id.Owner {
+		if !s.Catalog.Buckets.CanOpen(r, point) || e.Snapshot.Host != id.Owner {
 			return rpc.Errorf(rpc.NotFound, "site %s lists no restore point %s of host %s", s.Catalog.Site, point.Short(), id.Owner)
 		}
 		shown.State, err = tree.StateOf(&e.Snapshot)

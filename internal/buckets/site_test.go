@@ -143,7 +143,9 @@ func (s site) upload(key string, data []byte) bucket.CompleteUpload {
 	return bucket.CompleteUpload{Key: key, UploadID: part.UploadID, Parts: []bucket.Part{part}}
 }
 
-func (s site) get(n *meshtest.Node, key string) ([]byte, error) {
+func (s site) get(n *meshtest.Node, key string) ([]byte, error) { return s.getFrom(n, id, key) }
+
+func (s site) getFrom(n *meshtest.Node, id bucket.ID, key string) ([]byte, error) {
 	var data bytes.Buffer
 	err := n.Buckets.Read(s.t.Context(), id, func(v bucket.View) error {
 		version, err := bucket.Lookup(v, key, "")

@@ -80,6 +80,9 @@ func printBucketPoints(a *app, points []api.BucketPoint) error {
 			clash = "yes"
 		}
 		table.Row(p.ID.Short(), text.Time(p.Time), p.Origin, fmt.Sprint(p.Objects), text.Bytes(uint64(p.Bytes)), fmt.Sprint(p.Removed), clash)
+		if p.Damaged {
+			a.messages.Printf("restore point %s has lost some objects, and the others can be read; see `meshvault check`", p.ID.Short())
+		}
 	}
 	return table.Flush()
 }

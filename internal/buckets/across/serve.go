@@ -66,16 +66,14 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 	}
 	resp := &api.BucketPointsResponse{}
 	err = s.Group.Read(ctx, func(r kv.Reader) error {
-		for e := range s.Catalog.Snapshots.Visible(r, id.Owner, record.PointsDataset(id.Name), req.After) {
-			if first, _ := s.Catalog.Snapshots.ByKey(r, e.Snapshot.Key); first.Visible() && first.ID != e.ID && first.Held == e.Held {
-				continue // Two sites have found the same clash.
-			}
+		for e := range s.Catalog.Buckets.Points(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}, req.After) {
 			state, err := tree.StateOf(&e.Snapshot)
 			if err != nil {
 				return err
 			}
 			p := api.BucketPoint{ID: e.ID, Clash: e.Snapshot.IsClash() && e.Held, Objects: state.Totals.Objects, Bytes: state.Totals.Bytes, Removed: state.Totals.Removed}
 			p.Origin, p.Time = e.Snapshot.Sealed()
+			p.Damaged = !e.Listed
 			if resp.Points = append(resp.Points, p); len(resp.Points) == page {
 				resp.Next = e.Cursor()
 				break
@@ -96,7 +94,7 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 			return rpc.Errorf(rpc.Invalid, "name a restore point by at least %d digits of its ID", minPrefix)
 		}
 		for e := range s.Catalog.Snapshots.ByPrefix(r, req.Point) {
-			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) {
+			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) && s.Catalog.Buckets.CanOpen(r, e.ID) {
 				found = append(found, e)
 			}
 		}
@@ -107,7 +105,7 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 		return nil, err
 	case len(found) > 1:
 		return nil, rpc.Errorf(rpc.Invalid, "several restore points start with %q; give more digits", req.Point)
-	case len(found) == 0 || !found[0].Listed:
+	case len(found) == 0:
 		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no restore point %q", s.Catalog.Site, req.Point)
 	case found[0].Expired:
 		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is in the trash: run `meshvault undelete %[1]s` first", found[0].ID.Short())

@@ -25,6 +25,9 @@ type view struct {
 func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.MemberNames(r)}}
 	v.PointsForked = c.Snapshots.Forked(r, id.Owner, record.PointsDataset(id.Name))
+	if freed, known := catalog.FreedPoint(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}); known {
+		v.Freed, v.err = tree.StateOf(&freed)
+	}
 	head := journal.Load(r, id)
 	for e := range c.Buckets.Seals(r, id.Owner, id.Name) {
 		if s := v.seal(&e); s != nil {

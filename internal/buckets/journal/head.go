@@ -43,7 +43,7 @@ type Setup struct {
 	Shown *Shown
 }
 
-// Shown is a restore point or a seal that one site shows as a read-only bucket, for as long as it lists it.
+// Shown is a restore point or a seal that one site shows as a read-only bucket, for as long as it has any of it.
 type Shown struct {
 	ID    record.ID
 	State tree.State
@@ -139,8 +139,7 @@ func (j *Journal) Info(r kv.Reader, id bucket.ID, s Setup) (info bucket.Info, ex
 		return info, s.Exists
 	}
 	info.ReadOnly = true
-	_, listed := j.catalog.Snapshots.Tree(r, s.Shown.ID)
-	return info, listed
+	return info, j.catalog.Buckets.CanOpen(r, s.Shown.ID)
 }
 
 // Owned describes the buckets that an owner sees, by name.

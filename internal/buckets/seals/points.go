@@ -32,14 +32,22 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 
 // Saved returns the restore point for which this site should call tree.Empty on its head, or nil: the newest that every member lists.
 // A member that lacked it could switch to the emptied tree, and show a removal without having what was removed.
-func (b *Bucket) Saved(points iter.Seq[*Seal]) *Seal {
+//
+// A member may have no room for a point, or be too slow. Once all have freed that point, none owes what it had. Its tree is gone, so a seal of its writes stands for it.
+func (b *Bucket) Saved(points iter.Seq[*Seal]) (saved *Seal) {
 	if b.Head == nil || b.Head.State.Totals.Removed == 0 || !b.tends(b.Head) {
 		return nil
 	}
 	for p := range points {
 		if !slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
-			return p
+			saved = p
+			break
 		}
 	}
-	return nil
+	for _, s := range b.Seals {
+		if s.isAt(b.Site) && b.Freed.Covers(s.State) && (saved == nil || s.State.Covers(saved.State) && !saved.State.Covers(s.State)) {
+			return s
+		}
+	}
+	return saved
 }

@@ -3,7 +3,7 @@
 //
 //   - A site switches to a seal that it lists and that covers its state. If neither covers the other, it merges them (adopt.go).
 //   - A seal expires only once every member lists one that covers it (spent.go).
-//   - A bucket that has changed gets a restore point. Removed versions leave its tree only once every member lists one that has them (points.go).
+//   - A bucket that has changed gets a restore point. Removed versions leave its tree only once every member lists one that has them, or has freed it (points.go).
 package seals
 
 import (
@@ -41,6 +41,8 @@ type Bucket struct {
 	Seals []*Seal
 	// PointsForked says that sites have made restore points apart, and that no point follows them all.
 	PointsForked bool
+	// Freed is the state of the newest restore point that has been through the trash at every member, or zero.
+	Freed tree.State
 
 	covered map[*Seal]map[*Seal]bool
 }

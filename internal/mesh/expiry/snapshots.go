@@ -68,16 +68,25 @@ func (e *Expiry) prepare(ctx context.Context, ids []record.ID, needsSync bool) e
 
 // forget passes over snapshots that this site has freed since the command found them, as it may have for an earlier copy of the call.
 func (e *Expiry) forget(ctx context.Context, req *api.IDs) (*rpc.Empty, error) {
-	resp, err := e.proposer(e.commands.forget, false)(ctx, req)
-	if rpc.CodeOf(err) != rpc.NotFound || len(req.Lives) == 0 {
-		return resp, err
-	}
+	err := e.prepare(ctx, req.IDs, false)
 	var heard record.Vector
 	e.config.Group.Look(func(r kv.Reader) { heard = ledger.Vector(r) })
-	if slices.ContainsFunc(req.Lives, func(born record.Dot) bool { return !heard.Has(born) }) {
+	freed := rpc.CodeOf(err) == rpc.NotFound && len(req.Lives) > 0 && !slices.ContainsFunc(req.Lives, func(born record.Dot) bool { return !heard.Has(born) })
+	if err != nil && !freed {
 		return nil, err
 	}
-	return e.commands.forget.Propose(ctx, e.config.Group, req)
+	return e.commands.forget.Propose(ctx, e.config.Group, e.withTwins(*req))
+}
+
+// withTwins adds the restore points that `bucket points` shows as one with those named.
+func (e *Expiry) withTwins(named api.IDs) *api.IDs {
+	e.config.Group.Look(func(r kv.Reader) {
+		twins := e.config.Catalog.Buckets.Twins(r, named.IDs)
+		if named.IDs = slices.Concat(named.IDs, twins); len(named.Lives) > 0 {
+			named.Lives = slices.Concat(named.Lives, e.config.Catalog.Lives.Of(r, twins))
+		}
+	})
+	return &named
 }
 
 // requireKnown is for a command that has found its snapshots at another site.

@@ -46,6 +46,8 @@ type applicant struct {
 	replaces catalog.Replacement
 	entitled bool
 	outlook  *outlook
+	// sheds, for a seal, is how much smaller it is than one that will be freed for it. It may take no more than that.
+	sheds uint64
 }
 
 // tendRoom looks after a site for as long as it is closed.
@@ -124,6 +126,7 @@ func (d *director) applicants(space store.Space) (all []applicant) {
 				all = append(all, applicant{id: e.ID, entitled: true})
 			}
 		}
+		all = append(all, d.sheddingSeals(r)...)
 	})
 	replacements, err := d.Replacements(d.ctx)
 	if err != nil && d.ctx.Err() == nil {
@@ -205,7 +208,9 @@ func (d *director) admit(ctx context.Context, a applicant, n *need) error {
 			leave = d.Store.Capacity.Space(ctx).Kept() / 2
 		}
 	}
-	fits := func(bytes uint64) bool { return bytes+leave < d.Store.Capacity.Space(ctx).Free }
+	fits := func(bytes uint64) bool {
+		return (a.sheds == 0 || bytes <= a.sheds) && bytes+leave < d.Store.Capacity.Space(ctx).Free
+	}
 	if !fits(0) {
 		return nil
 	}

@@ -100,6 +100,7 @@ func (u *update) noteBucketChange(s *stored, counted Counts) {
 	if total := func(c Counts) int64 { return c.Visible + c.Pending + c.Trashed }; s.isSeal() {
 		row.Seals += total(counted) - total(s.counted)
 	}
+	u.noteFreedPoint(name, s)
 	u.OfBuckets.Visible += counted.Visible - s.counted.Visible
 	u.OfBuckets.Trashed += counted.Trashed - s.counted.Trashed
 	u.BucketChange++

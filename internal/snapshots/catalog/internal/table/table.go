@@ -56,6 +56,7 @@ const (
 	OwnSealIndex  Table = 'O' // host dataset order ID, if this site also sealed it from its journal
 	SpentIndex    Table = 'X' // dot -> ID, in place of TrashIndex for a seal that has given way to another
 	ClashIndex    Table = 'Z' // host dataset order ID -> commit key, while a clash's restore point is held
+	FreedPoints   Table = 'P' // host bucket -> the newest restore point that has been freed, encoded. Format 5
 )
 
 // The tables of package catalog.

@@ -1,0 +1,65 @@
+//go:build linux
+
+package buckets
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/s3/s3test"
+	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+func TestTheSpaceOfABucketThatOutgrewASiteComesBack(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 2, Trash: "168h"})
+	for i, capacity := range []string{"200MB", "150MB"} {
+		harness.Kill(w.Sites[i].Nodes...)
+		for _, node := range w.Sites[i].Nodes {
+			file := filepath.Join(w.Kit, "nodes", node.Name, "node.toml")
+			text, err := os.ReadFile(file)
+			harness.Check(t, err)
+			harness.Check(t, os.WriteFile(file, fmt.Appendf(nil, "capacity = %q\n%s", capacity, text), 0o600))
+			harness.Check(t, node.Start())
+		}
+	}
+	harness.Check(t, w.WaitHealthy(t.Context()))
+	at := w.atEachSite(t, "db")
+	at[0].create("dumps")
+	at[0].put("dumps", "keep", []byte("keep"))
+	const size = 2 << 20
+	var dumps []string
+	for {
+		name := fmt.Sprint("dump", len(dumps))
+		err := at[0].tryPut("dumps", name, noise(name, size))
+		if s3test.Code(err) == "QuotaExceeded" {
+			break
+		}
+		harness.Check(t, err)
+		dumps = append(dumps, name)
+	}
+	harness.Eventually(t, "the smaller site to be full", func() bool { return siteStatus(t, w.Sites[1]).Storage.RefusesCopies })
+	for _, name := range dumps {
+		at[0].remove("dumps", name)
+	}
+
+	for _, p := range pointsAt(t, w.Sites[0], "db", "dumps", "--make") {
+		harness.Exits(t, 0, w.Sites[0], nil, "forget", p.ID.String())
+	}
+	for _, site := range w.Sites {
+		harness.Eventually(t, "the point to be in the trash at "+site.Name, func() bool { return len(ask[[]any](t, site, "trash", "--host", "db", "--dataset", "dumps+points")) > 0 })
+		harness.Exits(t, 0, site, nil, "trash", "empty", "--all", "--host", "db", "--kit", w.Kit)
+	}
+	for i, site := range w.Sites {
+		harness.Eventually(t, "the space at "+site.Name, func() bool {
+			harness.Run(t, site, nil, "gc")
+			return siteStatus(t, site).Storage.Bytes < 4*size && slices.Equal(at[i].names("dumps"), []string{"keep"})
+		})
+	}
+	at[0].put("dumps", "new", noise("new", size))
+	at[1].await("dumps", "new", noise("new", size))
+}
