@@ -170,3 +170,27 @@ func TestRestorePointsThatWereMadeApartGetACommonSuccessor(t *testing.T) {
 		}
 	})
 }
+
+func TestLiftingAHoldBringsNoDeletedVersionBack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 2, bucket.Settings{Versioning: bucket.Enabled, Locking: true})
+		b := a.other(1)
+		time.Sleep(10 * time.Second) // The latest format comes on.
+		a.put("k", []byte("good"))
+		erased := a.put("k", []byte("erased"))
+		a.apply(bucket.SetLegalHold{Key: "k", On: true})
+		a.put("held", []byte("held"))
+		b.await("held", "held")
+		m.Cut(m.Sites[0], m.Sites[1])
+		for _, s := range []site{a, b} {
+			s.apply(bucket.SetLegalHold{Key: "k"})
+		}
+		b.apply(bucket.Delete{Key: "k", VersionID: erased.ID})
+		a.put("from-a", []byte("a"))
+		m.Heal()
+		for _, s := range []site{a, b} {
+			s.await("from-a", "a")
+			s.await("k", "good")
+		}
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/lockclock"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
@@ -78,6 +79,11 @@ func (d *Draft) Make(edit bucket.Edit, content manifest.Content) (err error) {
 	w := tree.Write{Settings: edit.Settings, RemoveBucket: edit.RemoveBucket, Add: edit.Add, Relock: edit.Relock, Content: content}
 	if edit.Remove != nil {
 		w.Remove = &bucket.Version{Key: edit.Remove.Key, ID: edit.Remove.ID}
+	}
+	if formats.BetweenSites(d.reader) >= 5 {
+		w.Relocked = edit.Relocked
+	} else if w.Add != nil {
+		w.Add.Began = time.Time{}
 	}
 	isWrite := w.Settings != nil || w.RemoveBucket || w.Remove != nil || w.Add != nil || w.Relock != nil
 	switch {
