@@ -165,8 +165,8 @@ func TestWritesOnBothSidesOfACutAreMerged(t *testing.T) {
 			sides = slices.DeleteFunc(pointsAt(t, site, host, "repo"), func(p api.BucketPoint) bool { return !p.Clash })
 			return len(sides) == 2
 		})
-		if warning := clashWarning(t, site); !strings.Contains(warning, ": repo of "+host+";") {
-			t.Errorf("%s must report that one clash: %q", site.Name, warning)
+		if warning := clashWarning(t, site); !strings.Contains(warning, ": repo of "+host+", vault of "+host+";") {
+			t.Errorf("%s must report that clash, the delete that a lock has undone, and no other: %q", site.Name, warning)
 		}
 		for _, p := range sides {
 			harness.Exits(t, 0, site, nil, "bucket", "open", p.ID.String(), "--as", "at-"+p.Origin)
@@ -182,7 +182,9 @@ func TestWritesOnBothSidesOfACutAreMerged(t *testing.T) {
 		harness.Exits(t, 1, site, nil, "forget", sides[0].ID.String())
 	}
 	harness.Eventually(t, "the clash to be dismissed everywhere", func() bool {
-		harness.Exits(t, 0, w.Sites[2], nil, "bucket", "dismiss", "repo", "--host", host) // It covers the points of which that site has heard.
+		for _, bucket := range []string{"repo", "vault"} {
+			harness.Exits(t, 0, w.Sites[2], nil, "bucket", "dismiss", bucket, "--host", host) // It covers the points of which that site has heard.
+		}
 		return !slices.ContainsFunc(w.Sites, func(site *mesh.Site) bool { return clashWarning(t, site) != "" })
 	})
 }
