@@ -19,7 +19,7 @@ const (
 
 // Verdict is what the detector found when it compared a snapshot with earlier ones. It is no part of the snapshot's ID.
 type Verdict struct {
-	// Judged is false while the verdict is pending. The other fields are then zero.
+	// Judged is false until the verdict is reached. The other fields are then zero, or those of the Round before.
 	Judged bool  `cbor:"1,keyasint,omitempty"`
 	Flaws  Flaws `cbor:"2,keyasint,omitempty"`
 	// Compared are the job's snapshots that came just before this one. It was compared with them, and with their Keeps.
@@ -34,6 +34,10 @@ type Verdict struct {
 	// Renewed has the percentage of the bytes, and of the files, that each of the job's latest backups
 	// changed, this one first. Zeros at the end are left out.
 	Renewed [2][]byte `cbor:"7,keyasint"`
+	// Round counts how often the verdict has been reopened, because an earlier snapshot or its verdict came late.
+	Round uint32 `cbor:"8,keyasint,omitzero" format:"5"`
+	// Basis has a digest of each earlier verdict from which this one has taken over, in order.
+	Basis []uint64 `cbor:"9,keyasint,omitzero" format:"5"`
 }
 
 // Kept names an earlier snapshot with content that the judged one has lost.
@@ -41,7 +45,7 @@ type Kept struct {
 	ID ID `cbor:"1,keyasint"`
 	// Flaws are those of the judged snapshot beside this one. They are empty if the loss is too small to report.
 	Flaws Flaws `cbor:"2,keyasint,omitempty"`
-	// Unread means that the site could not read this one, so that the next verdict must make the comparison.
+	// Unread means that the site could not read this one, so that the comparison has yet to be made.
 	Unread bool `cbor:"3,keyasint,omitempty"`
 	// Excused is not zero after a grave loss that has no flag, such as one that a rotation could have made.
 	// It counts the backups for which this one is still kept, the judged one included.
@@ -55,8 +59,21 @@ type Judgement struct {
 	Verdict Verdict
 }
 
-// Pending reports that no site is known to have judged the snapshot.
-func (v Verdict) Pending() bool { return !v.Judged }
+// Pending reports that no site is known to have compared the snapshot with all that it should.
+func (v Verdict) Pending() bool {
+	return !v.Judged || slices.ContainsFunc(v.Keeps, func(k Kept) bool { return k.Unread })
+}
+
+// Reopened begins the next Round, in which the snapshot is also to be compared with some that the verdict has missed.
+func (v Verdict) Reopened(missed ...ID) Verdict {
+	v.Judged, v.Round, v.Compared = false, v.Round+1, slices.Concat(v.Compared, missed)
+	return v
+}
+
+// supersedes reports whether v is of a later Round than the other, or ends the Round that the other began.
+func (v Verdict) supersedes(other Verdict) bool {
+	return v.Round > other.Round || v.Round == other.Round && v.Round > 0 && v.Judged && !other.Judged
+}
 
 // Shrunken reports whether the verdict has that flaw.
 func (v Verdict) Shrunken() bool { return v.Flaws&Shrunken != 0 }
@@ -74,9 +91,15 @@ func (v Verdict) LastGood() (ids []ID) {
 	return ids
 }
 
-// Merge joins two verdicts on one snapshot: the result has every flaw, and keeps every snapshot, that either does.
-// Neither the order of merges nor a repeated one changes it.
+// Merge joins two verdicts on one snapshot. A later Round replaces an earlier one. Otherwise the result has
+// every flaw, and keeps every snapshot, that either does. Neither the order of merges nor a repeated one changes it.
 func (v Verdict) Merge(other Verdict) Verdict {
+	if v.supersedes(other) {
+		other = v
+	} else if other.supersedes(v) {
+		v = other
+	}
+	v.Basis = slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.Basis, other.Basis))))
 	if cmp.Or(cmp.Compare(other.Backups, v.Backups), slices.CompareFunc(other.Renewed[:], v.Renewed[:], bytes.Compare)) > 0 {
 		v.Backups, v.Renewed = other.Backups, other.Renewed
 	}

@@ -23,6 +23,11 @@ func TestVerdictsMergeInAnyOrderAndLoseNothing(t *testing.T) {
 		if other := (Verdict{}).Merge(c.Merge(a)).Merge(b.Merge(a)); !reflect.DeepEqual(all, other) {
 			t.Fatalf("one order gives %+v, and another %+v", all, other)
 		}
+		x, y, z := a.Reopened(), b.Reopened(), c.Reopened(ID{9})
+		y.Judged, z.Judged, z.Round, z.Basis = random.IntN(2) == 0, true, random.Uint32N(3), []uint64{2, 1}
+		if one, other := x.Merge(y).Merge(z), z.Merge(x).Merge(y.Merge(z)); !reflect.DeepEqual(one, other) {
+			t.Fatalf("with rounds, one order gives %+v, and another %+v", one, other)
+		}
 		lost := func(k Kept) bool {
 			return !slices.ContainsFunc(all.Keeps, func(kept Kept) bool {
 				return kept.ID == k.ID && k.Flaws&^kept.Flaws == 0 && kept.Excused >= k.Excused

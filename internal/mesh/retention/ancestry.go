@@ -3,6 +3,8 @@ package retention
 import (
 	"iter"
 	"slices"
+
+	"github.com/meshvault/meshvault/internal/api"
 )
 
 // ancestorsOf returns the snapshots of a series, given newest first, that have a descendant which passes a test.
@@ -16,6 +18,20 @@ func ancestorsOf(series []*candidate, test func(*candidate) bool) map[*candidate
 		}
 	}
 	return found
+}
+
+// lastOf returns the last n of some snapshots of a series, on each branch. It goes by ancestry alone, which no clock can falsify.
+func lastOf(series []*candidate, some []dated, n int) []dated {
+	counted, after := make([]int, len(series)), make([]int, len(series))
+	for _, c := range some {
+		counted[c.place] = 1
+	}
+	for i, c := range series {
+		for _, a := range c.ancestors {
+			after[a.place] = max(after[a.place], after[i]+counted[i])
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(some), func(c dated) bool { return n != api.Unlimited && after[c.place] >= n })
 }
 
 // succession has each snapshot's nearest successors: the descendants that stay, and so could take its place.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 )
 
 // flaws is a set of reasons to prefer another snapshot.
@@ -53,22 +55,38 @@ func (c *candidate) grade() flaws {
 	return grades[slices.IndexFunc(grades, c.flaws.within)]
 }
 
-// markFlaws finds the flaws of a series, given newest first. An import, or a rebuilt site's first backup, may
-// have been judged before the snapshots that precede it arrived. So its size is compared here with the last good one's.
+// markPending finds the snapshots of a series, given newest first, whose verdicts have yet to be reached or may still change.
+func markPending(series []*candidate) {
+	entries := make([]*catalog.Entry, len(series))
+	for i, c := range series {
+		entries[i] = &c.Entry
+	}
+	outdated, reopening := detect.Outdated(entries), map[*candidate]bool{}
+	for _, c := range slices.Backward(series) {
+		_, due := outdated[c.ID]
+		reopening[c] = due || c.Verdict.Round > 0 && !c.Verdict.Judged && !c.Expired && !c.Lost() ||
+			slices.ContainsFunc(c.ancestors, func(a *candidate) bool { return reopening[a] })
+		c.pending = reopening[c] || c.Verdict.Pending()
+		c.counts = c.counts && !c.pending
+	}
+}
+
+// markFlaws finds the flaws of a series, given newest first. A snapshot whose verdict had nothing to compare
+// it with, which in an old record is final, has its size compared here with the last good one's.
 func markFlaws(series []*candidate) {
 	var good *record.Snapshot
 	fallen := false // Those that were compared only with a shrunken one are no better.
 	for _, c := range slices.Backward(series) {
 		s := &c.Snapshot
 		c.flaws = flawsIf(s.Omitted > 0, c.Verdict.Shrunken(), c.Verdict.Rewritten())
-		compared, firstVersion := !s.Imported && len(c.Verdict.Compared) > 0, false
+		compared, firstVersion := len(c.Verdict.Compared) > 0, false
 		if c.old != nil {
 			// Version 1 says of none what it was compared with, and its successors have been judged since.
 			c.flaws, compared, firstVersion = c.flaws|oldFlaws(c.old), c.old.Turnover > 1, c.old.Turnover == 0
 		}
 		small := good != nil && s.FarSmaller(good) && (fallen || !compared) && !s.OfBucket() // See OwnVerdict.
 		if small {
-			c.flaws |= shrunken
+			c.flaws, c.Verdict.Flaws = c.flaws|shrunken, c.Verdict.Flaws|record.Shrunken
 		}
 		fallen = small && (!firstVersion || s.Imported)
 		if !c.Expired && c.Verdict.Judged && (c.flaws == 0 || c.flaws == partial && (good == nil || good.Omitted > 0)) {
@@ -79,25 +97,20 @@ func markFlaws(series []*candidate) {
 
 // objection says why a later snapshot may not take the place of an earlier one. It is empty if it may.
 func objection(later, earlier *candidate) string {
-	s, was := &later.Snapshot, &earlier.Snapshot
 	switch {
 	case later.ignores(earlier):
 		return "no backup has been compared with it since it was imported"
-	case !later.flaws.within(earlier.flaws &^ unproven), later.flaws&shrunken != 0 && s.FarSmaller(was):
-		return "every later snapshot is partial, shrunken, rewritten or not yet known to be good"
-	case s.Changed > 0 && was.Changed == 0:
-		return "it is the last in which no file changed while it was read"
-	case s.Busy && !was.Busy:
-		return "it is the last that can't have missed a moving file"
+	case !(later.flaws & (rewrittenAgain | unproven)).within(earlier.flaws &^ unproven):
+		return catalog.Flawed
 	}
-	return ""
+	return catalog.Objection(&later.Entry, &earlier.Entry)
 }
 
 // keepLastGood keeps the snapshots that the verdict on the newest of each branch names. They may be of any of the series.
 func keepLastGood(jobs [][]*candidate) {
 	named := map[record.ID]bool{}
 	for _, series := range jobs {
-		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts })
+		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts && c.old == nil }) // An old record takes over nothing.
 		for _, c := range series {
 			for _, k := range c.Verdict.Keeps {
 				named[k.ID] = named[k.ID] || !c.Expired && !followed[c]

@@ -7,10 +7,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 func lists(s *gossiptest.Site, id record.ID) bool {
@@ -75,4 +78,35 @@ func TestAFloorThatIsTurnedOnApartWinsAndBringsItsSnapshotsBack(t *testing.T) {
 	for _, s := range m.Sites {
 		s.Eventually("the first snapshot is back", func() bool { return lists(s, m.line[0]) && !lists(s, m.line[1]) })
 	}
+}
+
+func TestAFloorIsTurnedOffOnlyByASwitchThatKnewItWasOn(t *testing.T) {
+	m := startApart(t)
+	m.Heal()
+	m.a.Eventually("the latest format is on", func() (on bool) {
+		m.a.View(func(r kv.Reader) { on = formats.BetweenSites(r) == version.Latest })
+		return on
+	})
+	turnOff := func(patterns ...string) {
+		for _, hosts := range patterns {
+			_, err := api.TurnFloorOff.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), m.a.Leader().Addr, &api.FloorRequest{Hosts: hosts})
+			meshtest.Must(t, err)
+		}
+	}
+	expectLast := func(want api.FloorRule) {
+		t.Helper()
+		m.expectKept()
+		for _, s := range m.Sites {
+			list, err := api.ListPolicies.Call(t.Context(), m.Client(m.Admin(), rpc.Options{}), s.Leader().Addr, nil)
+			if meshtest.Must(t, err); list.Floor[len(list.Floor)-1] != want {
+				t.Errorf("the floor at %s is %v", s.Catalog.Site, list.Floor)
+			}
+		}
+	}
+	m.Cut(m.a, m.b)
+	turnOff("scratch-*", "test-*")
+	call(m, m.b, api.TurnFloorOn, &api.FloorRequest{Hosts: "test-ledger"})
+	expectLast(api.FloorRule{Hosts: "test-ledger", On: true})
+	turnOff("test-*")
+	expectLast(api.FloorRule{Hosts: "test-*"})
 }

@@ -6,9 +6,12 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -21,23 +24,44 @@ type floorSwitch struct {
 	Off   bool
 	// Seq exceeds that of every switch that the site had heard of.
 	Seq uint64
+	// Knew, if it turns the floor off, has the records of the switches in force that turn it on. It is nil before format 5.
+	Knew *[]record.Dot `cbor:",omitzero" format:"5"`
+
+	at record.Dot
 }
 
-// rank orders the switches. Of two with one Seq, the one that turns the floor on is the later.
-func (s floorSwitch) rank() uint64 {
-	if s.Off {
-		return 2 * s.Seq
+// overrides reports whether a switch that turns the floor off was made in the knowledge of one that turns it on.
+func (s floorSwitch) overrides(on floorSwitch) bool {
+	return s.Seq > on.Seq && (s.Knew == nil || slices.Contains(*s.Knew, on.at))
+}
+
+func storedSwitches(r kv.Reader) (switches []floorSwitch) {
+	for _, versions := range settings.Assigned(r, floorTopic) {
+		for _, change := range versions.Changes {
+			if s := (floorSwitch{at: change.At}); kv.Unmarshal(change.Value, &s) == nil {
+				switches = append(switches, s)
+			}
+		}
 	}
-	return 2*s.Seq + 1
+	return switches
 }
 
-// storedFloor returns the switches in force. If one pattern was turned both on and off at sites that were apart, it is on.
+// storedFloor returns the switches in force. One that turns the floor on comes after all that turned it off without knowing of it.
 func storedFloor(r kv.Reader) api.Floor {
-	switches, on := settings.InForce[floorSwitch](r, floorTopic), map[string]bool{}
+	switches, on, rank := storedSwitches(r), map[string]bool{}, map[record.Dot]uint64{}
 	for _, s := range switches {
-		on[s.Hosts] = on[s.Hosts] || !s.Off
+		if rank[s.at] = 2 * s.Seq; s.Off {
+			continue
+		}
+		for _, off := range switches {
+			if off.Off && !off.overrides(s) {
+				rank[s.at] = max(rank[s.at], 2*off.Seq)
+			}
+		}
+		on[s.Hosts] = true
+		rank[s.at]++
 	}
-	slices.SortStableFunc(switches, func(a, b floorSwitch) int { return cmp.Compare(a.rank(), b.rank()) })
+	slices.SortStableFunc(switches, func(a, b floorSwitch) int { return cmp.Compare(rank[a.at], rank[b.at]) })
 	floor := api.Floor{{Hosts: "*", On: true}}
 	for _, s := range switches {
 		if s.Off && on[s.Hosts] {
@@ -73,8 +97,16 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 		return rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	err := t.config.Group.Read(ctx, func(r kv.Reader) error {
-		for _, earlier := range settings.InForce[floorSwitch](r, floorTopic) {
-			s.Seq = max(s.Seq, earlier.Seq+1)
+		knew := []record.Dot{}
+		for _, earlier := range storedSwitches(r) {
+			if s.Seq = max(s.Seq, earlier.Seq+1); !earlier.Off {
+				knew = append(knew, earlier.at)
+			}
+		}
+		if exact := formats.BetweenSites(r) >= 5; exact && s.Off {
+			s.Knew = &knew
+		} else if !exact && !s.Off { // Release 0.4 goes by Seq alone, and no count of switches reaches the date.
+			s.Seq = max(s.Seq, uint64(max(clock.Now().UnixMilli(), 0)))
 		}
 		return nil
 	})

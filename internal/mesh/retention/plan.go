@@ -47,7 +47,9 @@ type candidate struct {
 
 	dating
 	flaws flaws
-	// counts means that every site lists it, that it has been judged, and that it has not expired.
+	// pending means that its verdict has yet to be reached, or may still change.
+	pending bool
+	// counts means that every site lists it, and that it is neither pending nor expired.
 	counts bool
 
 	// It stays if it has reasons, and otherwise gives way to its successor.
@@ -107,7 +109,7 @@ func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*c
 func (p *planner) examine(members []member) []*candidate {
 	all, byID := make([]*candidate, len(members)), map[record.ID]*candidate{}
 	for i, m := range slices.Backward(members) {
-		c := &candidate{member: m, place: i, old: m.Snapshot.Old(), counts: !m.Expired && m.Verdict.Judged && len(p.missing(&m.Entry)) == 0}
+		c := &candidate{member: m, place: i, old: m.Snapshot.Old(), counts: !m.Expired && len(p.missing(&m.Entry)) == 0}
 		link := func(to *[]*candidate, id record.ID) {
 			if earlier := byID[id]; earlier != nil {
 				*to = append(*to, earlier)
@@ -125,6 +127,7 @@ func (p *planner) examine(members []member) []*candidate {
 	}
 	p.examineDates(all)
 	linkImports(all)
+	markPending(all)
 	markFlaws(all)
 	clearUnproven(all)
 	return all
@@ -143,7 +146,7 @@ func (p *planner) fillSlots(policies []*policy, all []*candidate) {
 			series := slices.DeleteFunc(slices.Clone(line), func(c dated) bool { return !c.flaws.within(grade) })
 			for _, start := range append([]int{0}, oldStarts(series)...) {
 				for _, policy := range policies {
-					p.keep(policy, series[start:], grade)
+					p.keep(policy, all, series[start:], grade)
 				}
 			}
 		}
@@ -157,14 +160,18 @@ func (p *planner) missing(e *catalog.Entry) []string {
 
 // keep runs a policy's rules over a series, newest first, and gives reasons to
 // those that it keeps of one grade.
-func (p *planner) keep(policy *policy, series []dated, grade flaws) {
+func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade flaws) {
 	because := func(c dated, rule string) {
 		if c.grade() == grade {
 			c.keep(policy.Name + ": " + strings.TrimSpace(rule))
 		}
 	}
 	for _, period := range api.Periods() {
-		if left := policy.Keep[period]; left != 0 {
+		if left := policy.Keep[period]; left != 0 && period == api.Last {
+			for _, c := range lastOf(all, series, left) {
+				because(c, string(period))
+			}
+		} else if left != 0 {
 			for c, rule := range standIns(period, series) {
 				because(c, rule)
 				if left == 1 {
@@ -231,7 +238,7 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 	if missing := p.missing(&c.Entry); len(missing) > 0 {
 		c.keep("not yet at " + strings.Join(missing, ", "))
 	}
-	if c.Verdict.Pending() {
+	if c.pending {
 		c.keep("verdict pending")
 	}
 	switch {

@@ -222,7 +222,39 @@ func TestWhatIsKept(t *testing.T) {
 			change: func(h history) {
 				for i := range h {
 					h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i].Ancestors, h[i].Snapshot.Files = true, 0, nil, uint64(100-i/3*100)
+					h[i].Verdict.Flaws = record.Shrunken * record.Flaws(i/3)
 				}
+			},
+		},
+		"imports that shrank slowly and were thinned, and then an attack": {
+			nights: 9, policy: api.Policy{Keep: counts{api.Last: 2}, Tags: [][]string{{"audit"}}}, want: []int{0, 5, 6, 7, 8},
+			change: func(h history) {
+				for i := range h {
+					if h[i].Snapshot.Files, h[i].Verdict.Follows = uint64(100-20*min(i, 4)), h[min(max(i, 1), 5)-1].Snapshot.Time.Unix(); i < 5 {
+						h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i+1].Ancestors, h[i].Expired = true, 0, nil, i > 0
+					}
+				}
+				h[0].Snapshot.Tags, h[7].Verdict.Flaws, h[8].Verdict.Flaws = []string{"audit"}, record.Rewritten, record.Rewritten
+			},
+		},
+		"a backup has yet to take over from an import that came after it": {
+			nights: 5, policy: last1, want: []int{1, 3, 4},
+			change: func(h history) {
+				for i := range h[:4] {
+					h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i+1].Ancestors = true, 0, nil
+				}
+				h[3].Verdict.Keeps, h[4].Verdict.Compared = []record.Kept{{ID: h[1].ID}}, nil
+			},
+		},
+		"a backup has yet to take over from a verdict that was reached again": {
+			nights: 5, policy: last1, want: []int{0, 2, 3, 4},
+			change: func(h history) { h[2].Verdict.Round, h[2].Verdict.Keeps = 1, []record.Kept{{ID: h[0].ID}} },
+		},
+		"what could not be compared takes no slot": {
+			nights: 5, policy: api.Policy{Keep: counts{api.Last: 2}}, want: []int{1, 2, 3, 4},
+			change: func(h history) {
+				unread := []record.Kept{{ID: h[2].ID, Unread: true}}
+				h[3].Verdict.Keeps, h[4].Verdict.Keeps = unread, unread
 			},
 		},
 		"one night years ahead":       {nights: 10, policy: daily3, change: redate(years, 8), want: []int{6, 7, 8, 9}},
@@ -373,5 +405,23 @@ func TestOfZonesThatWereSetApartEachKeepsItsOwn(t *testing.T) {
 	p.zones = append(p.zones, zone)
 	if got := kept(h.judgedBy(p)); !slices.Equal(got, []int{13, 14, 19}) {
 		t.Errorf("kept nights %v", got)
+	}
+}
+
+func TestNoClockCostsOneOfTheLastBackups(t *testing.T) {
+	errors := []time.Duration{0, -10 * time.Minute, 10 * time.Minute, -3 * time.Hour, -year, year}
+	for _, wrong := range errors {
+		for _, judge := range errors {
+			h := nights(9)
+			for i := range h {
+				if h[i].Snapshot.Time = monday.Add(time.Duration(i) * time.Minute); 5 <= i && i < 8 {
+					h[i].Snapshot.Time = h[i].Snapshot.Time.Add(wrong)
+				}
+			}
+			got := kept(h.judged(time.UTC, judge, api.Policy{Keep: counts{api.Last: 5}}))
+			if !slices.Equal(got[len(got)-5:], []int{4, 5, 6, 7, 8}) {
+				t.Errorf("with three dates wrong by %s, and the clock by %s, it keeps %v", wrong, judge, got)
+			}
+		}
 	}
 }

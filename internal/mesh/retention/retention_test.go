@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/mesh/upgrade"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
@@ -27,10 +29,11 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 		Loopback: true,
 		Sites:    []string{"a", "b"}, Nodes: 1,
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return slices.Concat(expiry.Commands(c), retention.Commands(c))
+			return slices.Concat(expiry.Commands(c), retention.Commands(c), upgrade.Commands(c))
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
 			n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
+			n.Go(upgrade.Service{Group: n.Group, Catalog: s.Catalog, Log: slog.New(slog.DiscardHandler)}.Run)
 			policies := retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
 			if run {
 				n.Go(policies.Run)

@@ -73,8 +73,12 @@ func (w *world) judge(s *site, chance float64) {
 	var batch []record.Judgement
 	for _, id := range s.Snapshots.Unjudged(s.disk) {
 		if own := s.Site[0]; w.Float64() < chance {
+			var flaws record.Flaws
+			if chance < 1 { // A story's snapshots must be able to replace each other.
+				flaws = record.Flaws(own % 3)
+			}
 			batch = append(batch, record.Judgement{ID: id, Verdict: record.Verdict{
-				Judged: true, Flaws: record.Flaws(own % 3), Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: [2][]byte{{own}},
+				Judged: true, Flaws: flaws, Keeps: []record.Kept{{ID: record.ID{own}}}, Renewed: [2][]byte{{own}},
 			}})
 		}
 	}

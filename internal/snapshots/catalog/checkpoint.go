@@ -131,7 +131,7 @@ func (u *update) abandon(s *stored, l *life) {
 		l.Successors = []record.ID{{}}
 		u.noteDroppedExpiry(s, l)
 	}
-	if !u.old.freeUnreplaced && s.Listed && s.expired() && !s.Covered && !succeeded(u.tx, l.Successors) {
+	if !u.old.freeUnreplaced && s.Listed && s.expired() && !succeeded(u.tx, s, l.Successors) && !coveredFor(u.tx, s, s) {
 		l.Releases = slices.DeleteFunc(l.Releases, func(r release) bool { return r.Site == u.Site })
 	}
 	if !s.Listed || l.releasedBy(u.Site) {

@@ -88,13 +88,3 @@ func (all Histories) Sites(claims Claims) []string {
 	sites, _ := all.view.holders(&stored{Claims: claims.said, Listed: true})
 	return sites
 }
-
-// newestOf returns nil for a dataset that is wholly in the trash.
-func newestOf(r kv.Reader, name DatasetName) *stored {
-	for k := range (selection{name.Host, name.Dataset}).backwards(r, table.DatasetIndex) {
-		if s := load(r, table.LastID(k)); !s.expired() {
-			return s
-		}
-	}
-	return nil
-}

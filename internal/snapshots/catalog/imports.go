@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"iter"
 
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 )
@@ -18,14 +17,6 @@ func (s *stored) follows(old *stored) bool {
 		return bytes.Compare(place(table.DatasetIndex, &s.snapshot, s.id), place(table.DatasetIndex, &old.snapshot, old.id)) > 0
 	}
 	return s.snapshot.Order > old.snapshot.Order
-}
-
-// keptAfterImport returns the newest snapshot that its dataset keeps, if that follows s.
-func keptAfterImport(r kv.Reader, s *stored) []record.ID {
-	if newest := newestOf(r, DatasetName{s.snapshot.Host, s.snapshot.Dataset}); newest != nil && newest.follows(s) {
-		return []record.ID{newest.id}
-	}
-	return nil
 }
 
 // Imports yields a dataset's imported snapshots in any state, newest first.

@@ -145,7 +145,7 @@ func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tra
 		return InUse
 	case doubted(r, s, l):
 		return Doubted
-	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, l.Successors):
+	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, s, l.Successors):
 		return NoSuccessor
 	}
 	return ""
@@ -182,10 +182,10 @@ func trashLeft(now *table.State, l *life, trash time.Duration) time.Duration {
 	return max(0, trash-duration(now.Elapsed-l.Since))
 }
 
-// succeeded reports whether this site can do without a snapshot that has these
-// successors: one of them, or a descendant, is visible here, or an operator
-// has forgotten it.
-func succeeded(r kv.Reader, successors []record.ID) bool {
+// succeeded reports whether this site can do without a snapshot that has these successors: one of them
+// is visible here, or a descendant of one that is a replacement too, or an operator has forgotten it.
+func succeeded(r kv.Reader, old *stored, successors []record.ID) bool {
+	var hidden []*stored
 	seen := map[record.ID]bool{}
 	for todo := slices.Clone(successors); len(todo) > 0; todo = todo[1:] {
 		if todo[0].IsZero() {
@@ -195,17 +195,20 @@ func succeeded(r kv.Reader, successors []record.ID) bool {
 			continue
 		}
 		seen[todo[0]] = true
-		switch s := load(r, todo[0]); {
-		case s == nil:
-		case s.carried():
+		s := load(r, todo[0])
+		if s == nil {
+			continue
+		}
+		if s.visible() {
 			return true
-		case s.expired():
+		}
+		if hidden = append(hidden, s); s.expired() {
 			for _, l := range s.Lives {
 				todo = append(todo, l.Successors...)
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(hidden, func(s *stored) bool { return coveredFor(r, s, old) })
 }
 
 // Release releases those of the lives, as Due returned them, that still have no obstacle.

@@ -117,13 +117,18 @@ func (v *viewer) offers(s *stored) bool {
 
 // replaced reports whether the mesh can do without an expired snapshot. It can if an operator has forgotten the snapshot,
 // or if the chain of its successors leads to one that a member offers, that an operator has forgotten, or that has been freed.
+// A descendant stands in for a successor that is lost only if it is a replacement too.
 func (v *viewer) replaced(s *stored) bool {
 	seen := map[record.ID]bool{}
 	for todo := []*stored{s}; len(todo) > 0; todo = todo[1:] {
 		successors := todo[0].policySuccessors()
 		if !todo[0].expired() {
-			successors = keptBelow(v.r, todo[0])
-		} else if len(successors) == 0 {
+			if standIn(v.r, todo[0], s, v.offers) != nil {
+				return true
+			}
+			continue
+		}
+		if len(successors) == 0 {
 			return true
 		}
 		freed := 0

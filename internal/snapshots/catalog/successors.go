@@ -26,7 +26,7 @@ func displacedBy(r kv.Reader, successor record.ID) iter.Seq[*stored] {
 //
 // A freed successor passes its place on, but only at sites that have the expiry by then.
 // A site that catches up after a checkpoint, or hears late from a retired one, would wait for
-// ever. The snapshot's nearest descendants that are kept take that place.
+// ever. The snapshot's nearest descendant that is a replacement takes that place.
 func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []record.Expiry) {
 	if !table.LoadState(r).Synced {
 		return nil
@@ -36,14 +36,9 @@ func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []
 		if slices.ContainsFunc(l.Successors, exists) || doubted(r, s, l) {
 			continue
 		}
-		successors := keptBelow(r, s)
-		if s.snapshot.Imported {
-			successors = keptAfterImport(r, s)
-		}
-		if len(successors) == 0 {
-			successors = rt.unlinkedSuccessor(r, s)
-		}
-		for _, successor := range successors {
+		if kept := standIn(r, s, s, rt.viewer(r).offers); kept != nil {
+			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: kept.id})
+		} else if successor, found := rt.unlinkedSuccessor(r, s); found {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
 		}
 		if len(expiries) >= rt.limits.batch {
@@ -53,51 +48,31 @@ func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []
 	return expiries
 }
 
-// keptBelow returns the nearest descendants that have not expired.
-func keptBelow(r kv.Reader, s *stored) (kept []record.ID) {
-	seen := map[record.ID]bool{}
-	for todo := slices.Clone(s.Down); len(todo) > 0; todo = todo[1:] {
-		if seen[todo[0]] {
-			continue
-		}
-		seen[todo[0]] = true
-		if child := load(r, todo[0]); child.expired() {
-			todo = append(todo, child.Down...)
-		} else {
-			kept = append(kept, child.id)
-		}
-	}
-	return kept
-}
-
-// unlinkedSuccessor returns the successor of a snapshot that has no known descendant, or nothing if it must wait.
+// unlinkedSuccessor returns the successor of a snapshot that no known descendant replaces, or false if it must wait.
 //
-// If its dataset keeps nothing later, an operator has forgotten the last descendant, since no policy does that.
+// If its job keeps no later replacement, an operator has forgotten the last, since no policy does that.
 // Otherwise a checkpoint may have cut the link to any of the later ones. So every member must list them all,
-// and the successor is then the newest, if possible of the same job. One that is lost, with nothing
-// that builds on it, may be the only descendant. It becomes the successor, and so the snapshot is Stranded.
-func (rt *Retrials) unlinkedSuccessor(r kv.Reader, s *stored) []record.ID {
-	var successor record.ID
-	var sameJob bool
-	members := members.Unretired(members.AllRecorded(r))
+// and the successor is then the newest. One that is lost, with no replacement that builds
+// on it, may be the only descendant. It becomes the successor, and so the snapshot is Stranded.
+func (rt *Retrials) unlinkedSuccessor(r kv.Reader, s *stored) (successor record.ID, found bool) {
+	members, earlier := members.Unretired(members.AllRecorded(r)), judged(r, s)
 	for e := range rt.snapshots.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
-		if e.Snapshot.Order <= s.snapshot.Order {
-			break
-		}
-		if e.Lost() && !load(r, e.ID).Covered {
-			return []record.ID{e.ID}
-		}
-		if e.Expired || e.Lost() {
-			continue
-		}
-		if slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }) {
-			return nil
-		}
-		if same := e.Snapshot.Job() == s.snapshot.Job(); successor.IsZero() || same && !sameJob {
-			successor, sameJob = e.ID, same
+		later := load(r, e.ID)
+		switch {
+		case !later.follows(s):
+			return successor, true
+		case e.Expired || e.Snapshot.Job() != s.snapshot.Job():
+		case e.Lost():
+			if !coveredFor(r, later, s) {
+				return e.ID, true
+			}
+		case slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }):
+			return record.ID{}, false
+		case successor.IsZero() && Objection(&e, earlier) == "":
+			successor = e.ID
 		}
 	}
-	return []record.ID{successor}
+	return successor, true
 }
 
 // Restate writes those of the expiries, as NewSuccessors returned them, whose lives still exist.

@@ -10,12 +10,16 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
 
-// Judge records the detector's verdicts and tells the other sites. It passes over snapshots that are unknown or judged already.
+// Judge records the detector's verdicts and tells the other sites. It passes over snapshots that are unknown, or judged already in that round.
 func (ls *Listings) Judge(tx kv.Tx, judgements ...record.Judgement) {
 	u := ls.log.begin(tx)
 	u.announceVerdicts(slices.DeleteFunc(slices.Clone(judgements), func(j record.Judgement) bool {
 		s := load(tx, j.ID)
-		return s == nil || verdictOf(tx, s).Judged
+		if s == nil {
+			return true
+		}
+		v := verdictOf(tx, s)
+		return j.Verdict.Round < v.Round || j.Verdict.Round == v.Round && v.Judged
 	}))
 	u.finish()
 }
@@ -46,9 +50,10 @@ func (u *update) announceVerdicts(judgements []record.Judgement) {
 // applyVerdicts merges each verdict with those that other sites have reached meanwhile.
 func (u *update) applyVerdicts(judgements []record.Judgement) {
 	for _, j := range judgements {
-		if s := load(u.tx, j.ID); s != nil && j.Verdict.Judged {
+		if s := load(u.tx, j.ID); s != nil && (j.Verdict.Judged || j.Verdict.Round > 0) {
 			kv.Store(u.tx, table.Verdicts.Key().ID(s.id), new(verdictOf(u.tx, s).Merge(j.Verdict)))
 			u.tx.Delete(place(table.UnjudgedIndex, &s.snapshot, s.id))
+			u.indexUnjudged(s)
 		}
 	}
 }
@@ -66,7 +71,7 @@ func (u *update) restateVerdicts() {
 	u.announceVerdicts(known)
 }
 
-// indexUnjudged is for a snapshot that has become visible, or ceased to be.
+// indexUnjudged is for a snapshot that has become visible or ceased to be, or whose verdict was reopened.
 func (u *update) indexUnjudged(s *stored) {
 	switch k := place(table.UnjudgedIndex, &s.snapshot, s.id); {
 	case verdictOf(u.tx, s).Judged:

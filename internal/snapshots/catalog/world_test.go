@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // world is a mesh of real catalogs and links, on tables in memory and a network
@@ -126,6 +127,7 @@ func (w *world) coldStart(s *site) {
 		}
 	}
 	w.apply(s, func(tx kv.Tx) {
+		kv.Store(tx, []byte(kv.FormatKey), version.Latest)
 		s.Log.Open(tx, nonce)
 		rebuild.Start(s.Mesh, s.Log, tx, rebuild.Beginning{Founders: s.Mesh.Unintroduced(tx)})
 	})

@@ -30,7 +30,7 @@ const (
 	standIn = 5 * time.Second
 	// A node that has been asked for a verdict steps in after hurry, and the caller gives up after maxWait.
 	hurry, maxWait = 2 * time.Second, 8 * time.Second
-	// tries is how often a node tries to read what it compares, before it leaves that to the job's next verdict.
+	// tries is how often a node tries to read what it compares, before it records that the comparison is pending.
 	tries = 5
 	// workers is how many datasets one node judges at once.
 	workers = 16
@@ -85,6 +85,7 @@ func Command(cat *catalog.Catalog) consensus.Command[[]record.Judgement, rpc.Emp
 func (d *Detector) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { d.Group.WhileLeader(ctx, d.review) })
 	for ctx.Err() == nil {
 		changed := d.Group.Changed()
 		wake := d.wake
@@ -184,9 +185,9 @@ func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending 
 }
 
 func (d *Detector) work(ctx context.Context, t *task) {
-	var c *comparison
-	d.Group.View(func(r kv.Reader, _ consensus.Position) { c = prepare(d.Catalog, r, t.oldest) })
-	verdict, err := c.judge(ctx, trees{d.Nodes, d.Chunks})
+	var judge Judge
+	d.Group.View(func(r kv.Reader, _ consensus.Position) { judge = Prepare(d.Catalog, r, t.oldest) })
+	judgements, err := judge(ctx, d.Nodes, d.Chunks)
 
 	defer d.nudge()
 	d.mu.Lock()
@@ -199,8 +200,21 @@ func (d *Detector) work(ctx context.Context, t *task) {
 		}
 		d.Log.Warn("a snapshot could not be compared with an earlier one, which policies keep meanwhile", "snapshot", t.oldest.Short(), "error", err)
 	}
-	d.reached = append(d.reached, record.Judgement{ID: t.oldest, Verdict: verdict})
+	d.reached = append(d.reached, judgements...)
 }
+
+// Prepare reads from the catalog what it takes to judge a snapshot. The function that it returns does the
+// judging. Even after an error its judgements are safe to record, since they keep what could not be compared.
+func Prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) Judge {
+	c := prepare(cat, r, id)
+	return func(ctx context.Context, nodes, chunks chunk.Source) ([]record.Judgement, error) {
+		verdict, err := c.judge(ctx, trees{nodes, chunks})
+		return c.conclude(verdict), err
+	}
+}
+
+// Judge compares a snapshot with earlier ones, given sources of manifests and of file data.
+type Judge func(ctx context.Context, nodes, chunks chunk.Source) ([]record.Judgement, error)
 
 // AwaitAll waits, as Await does, for the verdicts that are pending now.
 func (d *Detector) AwaitAll(ctx context.Context) {
@@ -227,7 +241,7 @@ func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]re
 					continue
 				}
 				e, _ := d.Catalog.Snapshots.Lookup(r, id)
-				if verdicts[id] = e.Verdict; e.Visible() && e.Verdict.Pending() && d.Catalog.Mesh.MaySpeak(r) == nil {
+				if verdicts[id] = e.Verdict; e.Visible() && !e.Verdict.Judged && d.Catalog.Mesh.MaySpeak(r) == nil {
 					waiting = append(waiting, catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset})
 				}
 			}

@@ -23,6 +23,16 @@ type comparison struct {
 	// otherJobs has, for a job's first snapshot, a comparison with each of the dataset's latest jobs.
 	otherJobs []*comparison
 	follows   int64
+
+	// subject is the judged snapshot, with its reopened verdict if it has one, and later are those of its job that come after it.
+	subject *catalog.Entry
+	later   []*catalog.Entry
+	// gone are the snapshots just before it that have expired, and recalled is what only the reopened verdict can tell.
+	gone     []record.ID
+	recalled record.Verdict
+	// basis has the digests of the previous verdicts. It is recorded if the mesh revises verdicts.
+	basis   []uint64
+	revises bool
 }
 
 // earlier is a snapshot that is compared with a new one.
@@ -32,6 +42,8 @@ type earlier struct {
 	was record.Kept
 	// backups is 1 if no other lies between the two. idle adds the days for which that number is not known.
 	backups, idle int
+	// skipped counts those between a previous snapshot and the new one that have expired.
+	skipped int
 	// late marks an import that arrived after the job's backups had begun.
 	late bool
 }
@@ -46,14 +58,16 @@ type finder struct {
 // prepare finds what a snapshot is to be compared with. It reads the catalog back to the job's previous snapshot.
 func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
 	e, known := cat.Snapshots.Lookup(r, id)
-	f := finder{&comparison{now: &e.Snapshot}, cat, r}
+	f := finder{&comparison{now: &e.Snapshot, subject: &e, revises: mayReopen(r)}, cat, r}
 	if !known {
 		return f.comparison
 	}
+	f.recall()
+	f.addLater(&e)
 	f.addAncestors(&e)
 	if len(f.previous) == 0 && !f.now.Imported { // Its site had not heard of the others, or did not list them.
 		for other := range f.before(&e) {
-			if !other.Snapshot.Imported && other.Snapshot.Job() == f.now.Job() && f.add(other) {
+			if !other.Snapshot.Imported && other.Snapshot.Job() == f.now.Job() && f.add(other, f.skipped(&other)) {
 				break
 			}
 		}
@@ -93,7 +107,7 @@ func (f finder) addAncestors(e *catalog.Entry) {
 			continue
 		}
 		delete(open, a.ID)
-		enough := covered[a.ID] || a.ID != e.ID && exists(&a) && a.Snapshot.Job() == f.now.Job() && f.add(a)
+		enough := covered[a.ID] || a.ID != e.ID && exists(&a) && a.Snapshot.Job() == f.now.Job() && f.add(a, f.skipped(&a))
 		for _, id := range a.Ancestors {
 			if covered[id] = covered[id] || enough; covered[id] {
 				delete(open, id)
@@ -107,16 +121,43 @@ func (f finder) addAncestors(e *catalog.Entry) {
 // addImport adds the job's newest import from before e, unless an ancestor has been compared with it. Imports have no ancestry.
 func (f finder) addImport(e *catalog.Entry) {
 	passed := !f.now.Imported
+	var between []catalog.Entry
 	for other := range f.cat.Snapshots.Imports(f.r, catalog.DatasetName{Host: f.now.Host, Dataset: f.now.Dataset}) {
-		if was := &other.Snapshot; passed && exists(&other) && was.Job() == f.now.Job() && !was.Time.After(f.now.Time) {
-			if was.Time.Unix() > f.follows || len(f.previous) == 0 {
-				f.add(other)
-				f.follows = was.Time.Unix()
-			}
-			return
+		was := &other.Snapshot
+		if !passed || was.Job() != f.now.Job() || was.Time.After(f.now.Time) {
+			passed = passed || other.ID == e.ID
+			continue
 		}
-		passed = passed || other.ID == e.ID
+		if !exists(&other) {
+			between = append(between, other)
+			continue
+		}
+		due := was.Time.Unix() > f.follows
+		if e.Verdict.Round > 0 {
+			due = slices.Contains(e.Verdict.Compared, other.ID)
+		}
+		if due || len(f.previous) == 0 {
+			skipped := f.skipped(&other)
+			if shrankSlowly(f.now, between, was) {
+				skipped, f.gone = max(few, len(between)), append(f.gone, between[0].ID)
+			}
+			f.add(other, skipped)
+			f.follows = was.Time.Unix()
+		}
+		return
 	}
+}
+
+// shrankSlowly reports whether now is far smaller than was, but by no single step of the expired imports between them, given newest first.
+func shrankSlowly(now *record.Snapshot, between []catalog.Entry, was *record.Snapshot) bool {
+	later := now
+	for i := range between {
+		if later.FarSmaller(&between[i].Snapshot) {
+			return false
+		}
+		later = &between[i].Snapshot
+	}
+	return now.FarSmaller(was) && !later.FarSmaller(was)
 }
 
 func (f finder) addOtherJobs(e *catalog.Entry) {
@@ -127,21 +168,22 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 		}
 		if job := other.Snapshot.Job(); other.Listed && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
 			seen[job] = true
-			g := finder{&comparison{now: f.now}, f.cat, f.r}
-			g.add(other)
+			g := finder{&comparison{now: f.now, subject: f.subject}, f.cat, f.r}
+			g.add(other, 0)
 			f.otherJobs = append(f.otherJobs, g.comparison)
 		}
 	}
 }
 
 // add takes in a previous snapshot and those that it keeps. It reports whether that one answers for its ancestors.
-func (f finder) add(e catalog.Entry) (enough bool) {
+func (f finder) add(e catalog.Entry, skipped int) (enough bool) {
 	enough = e.Listed && e.Verdict.Judged
 	if !enough && len(f.previous) >= maxKeeps {
 		return false
 	}
+	f.basis = append(f.basis, digest(e.ID, e.Verdict))
 	e.Verdict.Keeps = append(e.Verdict.Keeps, f.keptByOldRecord(&e)...)
-	p := &earlier{Entry: withOldHistory(e), backups: 1}
+	p := &earlier{Entry: withOldHistory(e), backups: 1 + skipped, skipped: skipped}
 	if len(f.previous) > 0 {
 		p.idle, p.late = daysBetween(&e.Snapshot, &f.previous[0].Snapshot), e.Snapshot.Imported
 	} else if e.Snapshot.Imported && !f.now.Imported {
@@ -154,10 +196,13 @@ func (f finder) add(e catalog.Entry) (enough bool) {
 			good, k.Unread = f.newestBefore(&e, func(other *catalog.Entry) bool {
 				return other.Verdict.Flaws&k.Flaws == 0 && !slices.ContainsFunc(other.Verdict.Keeps, func(o record.Kept) bool { return o.ID == k.ID })
 			}), true
+			if f.subject.Verdict.Round > 0 && !f.keptBefore(good.ID) {
+				continue // It may have expired long after this backup, when the flaw had ended.
+			}
 		}
 		if exists(&good) && !slices.ContainsFunc(f.kept, func(other *earlier) bool { return other.was == k }) {
 			good = withOldHistory(good)
-			f.kept = append(f.kept, &earlier{Entry: good, was: k, backups: 1 + max(1, int(p.Verdict.Backups)-int(good.Verdict.Backups))})
+			f.kept = append(f.kept, &earlier{Entry: good, was: k, backups: p.backups + max(1, int(p.Verdict.Backups)-int(good.Verdict.Backups))})
 		}
 	}
 	return enough

@@ -129,7 +129,9 @@ func (c *comparison) oldestFirst() []*earlier {
 func (c *comparison) after(e *earlier, d difference) record.Verdict {
 	v := record.Verdict{Judged: true, Follows: c.follows}
 	for _, p := range c.previous {
-		v.Compared = append(v.Compared, p.ID)
+		if p.skipped == 0 {
+			v.Compared = append(v.Compared, p.ID)
+		}
 	}
 	if c.now.Files <= 1 && c.now.Bytes == 0 && e.Verdict.Shrunken() && len(e.Verdict.Keeps) == 0 {
 		v.Flaws = record.Shrunken // The job has been empty from the start.
@@ -148,7 +150,7 @@ func (c *comparison) after(e *earlier, d difference) record.Verdict {
 		renewed := append([]byte{byte(100 * min(1, changed))}, e.Verdict.Renewed[unit]...)
 		v.Renewed[unit] = bytes.TrimRight(renewed[:min(len(renewed), remembered)], "\x00")
 	}
-	v.Backups = e.Verdict.Backups + 1
+	v.Backups = e.Verdict.Backups + 1 + uint32(e.skipped)
 	return v
 }
 

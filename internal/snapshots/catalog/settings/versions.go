@@ -49,7 +49,16 @@ type Versions struct {
 	Values [][]byte
 	// Removed says that one of the changes is a removal.
 	Removed bool
+	// Changes are all but the removals, even if their values are alike.
+	Changes []Change
 	label   string
+}
+
+// Change is one assignment of a value.
+type Change struct {
+	Value []byte
+	// At is the position of its record.
+	At record.Dot
 }
 
 // Disputed reports whether the changes disagree, and so were made at sites that were apart.
@@ -123,26 +132,27 @@ func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 // Assigned returns the settings of a topic that have a value, in order of name.
 func Assigned(r kv.Reader, topic string) (all []Versions) {
 	byName := map[string]Versions{}
-	add := func(name string, one version) {
+	add := func(name string, one version, at record.Dot) {
 		v := byName[name]
 		v.Name, v.label = name, max(v.label, one.Label)
 		if len(one.Value) == 0 {
 			v.Removed = true
 		} else {
-			v.Values = append(v.Values, one.Value)
+			v.Values, v.Changes = append(v.Values, one.Value), append(v.Changes, Change{Value: one.Value, At: at})
 		}
 		byName[name] = v
 	}
 	for _, value := range kv.Prefix(r, settingKey(topic, "")) {
 		plain := kv.Decode[Stamped](value)
 		if _, counts := unreplaced(r, topic, plain); counts {
-			add(plain.Key, version{Value: plain.Value})
+			add(plain.Key, version{Value: plain.Value}, plain.Stamp.At)
 		}
 	}
-	for setting := range Under(r, versionsTopic, versionKey(topic, ""), "") {
+	for _, value := range kv.Prefix(r, settingKey(versionsTopic, versionKey(topic, ""))) {
 		var one version
-		if _, name := splitVersionKey(setting.Key); kv.Unmarshal(setting.Value, &one) == nil && !replaced(r, setting.Key) {
-			add(name, one)
+		setting := kv.Decode[Stamped](value)
+		if _, name := splitVersionKey(setting.Key); len(setting.Value) > 0 && kv.Unmarshal(setting.Value, &one) == nil && !replaced(r, setting.Key) {
+			add(name, one, setting.Stamp.At)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {

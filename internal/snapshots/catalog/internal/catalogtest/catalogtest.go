@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // Site is a catalog and its tables.
@@ -48,6 +49,7 @@ func (s *Site) StartOn(disk *kv.Memory) {
 	s.Disk = disk
 	s.starts++
 	nonce := sha256.Sum256(fmt.Append(nil, s.Site, s.starts))
+	kv.Store(disk, []byte(kv.FormatKey), version.Latest)
 	s.Log.Open(disk, [16]byte(nonce[:]))
 	rebuild.Start(s.Mesh, s.Log, disk, rebuild.Beginning{Founders: s.Mesh.Unintroduced(disk)})
 }

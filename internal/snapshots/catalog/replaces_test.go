@@ -1,0 +1,46 @@
+package catalog_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+func TestOnlyAReplacementStandsInForALostSuccessor(t *testing.T) {
+	good := record.Verdict{Judged: true}
+	for name, c := range map[string]struct {
+		later    record.Snapshot
+		verdict  record.Verdict
+		replaces bool
+	}{
+		"the next backup": {record.Snapshot{}, good, true},
+		"another job":     {record.Snapshot{MadeBy: record.Job{1}}, good, false},
+		"a partial one":   {record.Snapshot{Omitted: 1}, good, false},
+		"a torn one":      {record.Snapshot{Changed: 1}, good, false},
+		"a busy one":      {record.Snapshot{Busy: true}, good, false},
+		"a shrunken one":  {record.Snapshot{}, record.Verdict{Judged: true, Flaws: record.Shrunken}, false},
+		"a rewritten one": {record.Snapshot{}, record.Verdict{Judged: true, Flaws: record.Rewritten}, false},
+		"a pending one":   {record.Snapshot{}, record.Verdict{}, false},
+	} {
+		a, _, _, talk := lockers(t)
+		old := a.commit("db")
+		lost := a.commit("db", old)
+		c.later.Host, c.later.Dataset, c.later.Parents = "db", "d", []record.ID{lost}
+		later, err := a.Listings.Commit(a.Disk, c.later)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for id, verdict := range map[record.ID]record.Verdict{old: good, lost: good, later: c.verdict} {
+			a.Listings.Judge(a.Disk, record.Judgement{ID: id, Verdict: verdict})
+		}
+		a.Lives.Displace(a.Disk, []catalog.Displacement{{ID: old, Successor: lost}})
+		a.Listings.Withdraw(a.Disk, lost)
+		talk()
+		back, released := slices.Contains(a.Retrials.Stranded(a.Disk), old), a.empties(old)
+		if back == c.replaces || released != c.replaces {
+			t.Errorf("after %s, the expired snapshot comes back: %t, and is released: %t", name, back, released)
+		}
+	}
+}

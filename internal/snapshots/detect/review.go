@@ -1,0 +1,99 @@
+package detect
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/follow"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// The leader's reviews take at most one part in reviewRatio of the time, and are at most reviewEvery apart.
+const reviewRatio, reviewEvery = 50, 10 * time.Minute
+
+// mayReopen reports whether all sites understand a verdict's Round.
+func mayReopen(r kv.Reader) bool { return formats.BetweenSites(r) >= 5 }
+
+// review reopens the outdated verdicts of each dataset that changes, until ctx ends.
+func (d *Detector) review(ctx context.Context) {
+	var mark follow.Mark
+	due := map[catalog.DatasetName]time.Time{}
+	for rest := follow.Pause; wait.Sleep(ctx, rest); {
+		began := time.Now()
+		d.Group.Look(func(r kv.Reader) {
+			if !mayReopen(r) || d.Catalog.Mesh.MaySpeak(r) != nil || rebuild.Halfway(r) {
+				mark, due = follow.Mark{}, map[catalog.DatasetName]time.Time{}
+				return
+			}
+			names, all, next := catalog.DatasetChanges.Since(r, mark)
+			if mark = next; all {
+				names = slices.Collect(d.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}))
+			}
+			for _, name := range names {
+				if _, waits := due[name]; !waits && !name.OfBucket() {
+					due[name] = began
+				}
+			}
+		})
+		for name, at := range due {
+			if at.After(began) || ctx.Err() != nil {
+				continue
+			}
+			if round := d.reopen(ctx, name); round == 0 {
+				delete(due, name)
+			} else { // Data that stays unreadable is tried less and less often.
+				due[name] = time.Now().Add(time.Second << min(round, 10))
+			}
+		}
+		rest = max(follow.Pause, wait.Times(reviewRatio, began, reviewEvery))
+	}
+}
+
+// reopen returns the highest Round that it has tried to begin in a dataset, or zero.
+func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round uint32) {
+	var batch []record.Judgement
+	d.Group.View(func(r kv.Reader, _ consensus.Position) { batch = Review(d.Catalog, r, name) })
+	if len(batch) == 0 {
+		return 0
+	}
+	if _, err := Command(d.Catalog).Propose(ctx, d.Group, &batch); err != nil {
+		d.Log.Debug("verdicts were not reopened", "error", err)
+	}
+	d.Committed(name)
+	for _, j := range batch {
+		round = max(round, j.Verdict.Round)
+	}
+	return round
+}
+
+// Review reopens the verdicts of a dataset that this site can now improve on.
+func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopened []record.Judgement) {
+	jobs, absent := map[record.Job][]*catalog.Entry{}, map[record.ID]bool{}
+	for e := range cat.Snapshots.Dataset(r, name.Host, name.Dataset) {
+		jobs[e.Snapshot.Job()], absent[e.ID] = append(jobs[e.Snapshot.Job()], &e), exists(&e) && !e.Listed
+	}
+	for _, job := range jobs {
+		outdated := Outdated(job)
+		var first *catalog.Entry
+		for _, e := range slices.Backward(job) {
+			v := e.Verdict
+			readable := v.Pending() && e.Listed && !slices.ContainsFunc(v.Keeps, func(k record.Kept) bool { return k.Unread && absent[k.ID] })
+			notFirst := len(v.Compared) == 0 && first != nil && first.Snapshot.Order < e.Snapshot.Order
+			if missed, is := outdated[e.ID]; is || settled(e) && (readable || notFirst) {
+				reopened = append(reopened, record.Judgement{ID: e.ID, Verdict: v.Reopened(missed...)})
+			}
+			if first == nil && exists(e) && !e.Snapshot.Imported && e.Undeleted == 0 {
+				first = e
+			}
+		}
+	}
+	slices.SortFunc(reopened, func(a, b record.Judgement) int { return a.ID.Compare(b.ID) })
+	return reopened
+}
