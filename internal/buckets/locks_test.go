@@ -66,3 +66,18 @@ func TestTheMeshsLongestLockBindsBuckets(t *testing.T) {
 		}
 	})
 }
+
+func TestADefaultRetentionIsCutToTheLongestLock(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, m := start(t, 1, bucket.Settings{Versioning: bucket.Enabled, Locking: true})
+		s.apply(bucket.EnableLocking{Default: bucket.DefaultRetention{Mode: bucket.Compliance, Days: 365}})
+		for _, longest := range []time.Duration{48 * time.Hour, 0} {
+			_, err := api.SetLongestLock.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), s.Lead().Addr, &api.LongestLockRequest{Length: longest})
+			s.must(err)
+			lock := s.apply(bucket.Put{Key: "k"}).Add.Lock
+			if max(time.Until(lock.Until), 0).Round(time.Hour) != longest || lock.Length > longest {
+				t.Errorf("with a longest lock of %s, an object has %+v", longest, lock)
+			}
+		}
+	})
+}

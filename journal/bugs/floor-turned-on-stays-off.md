@@ -6,7 +6,7 @@
 
 **Cause.** A counter of the switches that a site had heard of was taken for their order.
 
-**Fix.** A switch that turns the floor off names the records of those that it knew to turn it on, and overrides only those. Before format 5, turning it on raises the counter to the date.
+**Fix.** A switch that turns the floor off names the records of those that it knew to turn it on, and overrides only those. For switches from before format 5, turning it on also raises the counter to the date.
 
 **Test.** `TestAFloorIsTurnedOffOnlyByASwitchThatKnewItWasOn`.
 

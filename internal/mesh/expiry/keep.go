@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -29,11 +30,10 @@ func (e *Expiry) keeper(command consensus.Command[api.IDs, rpc.Empty]) func(cont
 	}
 }
 
-// hold also undeletes what was in the trash, so that policies leave that alone for a while after the hold.
-// Both are one change, since a call that is repeated would no longer find it in the trash.
+// hold also undeletes what was in the trash, for sites with release 0.4. Their policies would otherwise give it no reprieve.
 func hold(c *catalog.Catalog, tx kv.Tx, ids []record.ID) error {
 	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired })
-	if err := c.Lives.Hold(tx, ids...); err != nil || len(trashed) == 0 {
+	if err := c.Lives.Hold(tx, ids...); err != nil || len(trashed) == 0 || formats.BetweenSites(tx) >= 5 {
 		return err
 	}
 	return c.Lives.Undelete(tx, trashed...)

@@ -104,8 +104,9 @@ func TestAFloorIsTurnedOffOnlyByASwitchThatKnewItWasOn(t *testing.T) {
 		}
 	}
 	m.Cut(m.a, m.b)
-	turnOff("scratch-*", "test-*")
 	call(m, m.b, api.TurnFloorOn, &api.FloorRequest{Hosts: "test-ledger"})
+	call(m, m.a, api.TurnFloorOn, &api.FloorRequest{Hosts: "db"})
+	turnOff("scratch-*", "test-*")
 	expectLast(api.FloorRule{Hosts: "test-ledger", On: true})
 	turnOff("test-*")
 	expectLast(api.FloorRule{Hosts: "test-*"})

@@ -103,9 +103,9 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 				knew = append(knew, earlier.at)
 			}
 		}
-		if exact := formats.BetweenSites(r) >= 5; exact && s.Off {
+		if s.Off && formats.BetweenSites(r) >= 5 {
 			s.Knew = &knew
-		} else if !exact && !s.Off { // Release 0.4 goes by Seq alone, and no count of switches reaches the date.
+		} else if !s.Off { // A switch without Knew goes by Seq alone, and no count of switches reaches the date.
 			s.Seq = max(s.Seq, uint64(max(clock.Now().UnixMilli(), 0)))
 		}
 		return nil

@@ -173,7 +173,11 @@ func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty
 }
 
 func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc.Empty, error) {
-	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, settings.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true})
+	a := settings.Assignment{Topic: policyTopic, Name: name, Value: value, Label: "policy " + name, Retains: true}
+	if t.config.Group.Format() >= 5 { // A site with an earlier release ignores the date.
+		a.Date = clock.Now().UnixMilli()
+	}
+	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, a)
 }
 
 func (t *Retention) setZone(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {

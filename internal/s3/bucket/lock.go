@@ -105,9 +105,15 @@ func checkLock(s State, lock Lock) error {
 // newLock returns the lock of a new object that asks for this one.
 func newLock(s State, asked Lock) (Lock, error) { return withDefault(s, asked), checkLock(s, asked) }
 
+// withDefault gives every new object its lock. The LongestLock may have been lowered since the default was set, or an upload began.
 func withDefault(s State, lock Lock) Lock {
 	if lock.Mode == "" {
 		lock.Retention = s.Info().Default.from(s.Stamp().Time)
+	}
+	if longest := s.Info().LongestLock; longest == 0 {
+		lock.Retention = Retention{}
+	} else if end := s.Stamp().Time.UTC().Add(longest); lock.Until.After(end) {
+		lock.Until = end.Truncate(time.Millisecond)
 	}
 	return lock
 }

@@ -136,7 +136,7 @@ func (u *update) applyCommit(r *record.Record) {
 		u.noteClaim(s, r, true)
 		u.applyLock(s, s.snapshot.Lock())
 		if r.At.Log != u.Log {
-			u.newcomers = append(u.newcomers, s)
+			u.noteNewcomer(s)
 		}
 		if added := r.Body.Added; added != nil {
 			first := len(s.snapshot.Parents) == 0 && !s.snapshot.Imported

@@ -42,30 +42,69 @@ func CheckLockLength(r kv.Reader, length time.Duration) error {
 	return nil
 }
 
-// policyLock returns for how long the policies lock a new snapshot, or zero.
-func policyLock(r kv.Reader, s *record.Snapshot) (length time.Duration) {
-	if s.Kind == record.KindSeal {
-		return 0
+// policyLock returns for how long the policies lock a snapshot that this site commits, or zero.
+func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
+	return longestOfPolicies(r, func(policy settings.Change) time.Duration { return lockBy(policy.Value, s) })
+}
+
+// lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
+// policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
+func lateLock(r kv.Reader, s *record.Snapshot) time.Duration {
+	committed := s.Time
+	if !s.ImportedAt.IsZero() {
+		committed = s.LockFrom() // That date is in whole seconds.
 	}
+	return longestOfPolicies(r, func(policy settings.Change) time.Duration {
+		return min(lockBy(policy.Value, s), lockBy(policy.ValueOn(committed), s))
+	})
+}
+
+// longestOfPolicies returns the longest lock that any policy gives, cut to the LongestLock.
+// A policy may ask for more if the two were set apart.
+func longestOfPolicies(r kv.Reader, lock func(policy settings.Change) time.Duration) (length time.Duration) {
 	for _, versions := range settings.Assigned(r, PolicyTopic) {
-		for _, value := range versions.Values {
-			var p api.Policy
-			if json.Unmarshal(value, &p) == nil && p.Lock() > length && p.Covers(s.Host, s.Dataset) {
-				length = p.Lock()
-			}
+		for _, policy := range versions.Changes {
+			length = max(length, lock(policy))
 		}
 	}
-	return length
+	if length == 0 || kv.Format(r) < 5 {
+		return length
+	}
+	return min(length, LongestLock(r))
+}
+
+func lockBy(policy []byte, s *record.Snapshot) time.Duration {
+	var p api.Policy
+	if s.Kind == record.KindSeal || json.Unmarshal(policy, &p) != nil || !p.Covers(s.Host, s.Dataset) {
+		return 0
+	}
+	return p.Lock()
+}
+
+// newcomer is a snapshot whose commit has arrived from another log, and its lateLock.
+type newcomer struct {
+	*stored
+	lock time.Duration
+}
+
+func (u *update) noteNewcomer(s *stored) {
+	came := newcomer{stored: s}
+	if !table.LoadRebuild(u.tx).Replaying() { // A rebuild's summaries bring policies early.
+		came.lock = lateLock(u.tx, &s.snapshot)
+	}
+	u.newcomers = append(u.newcomers, came)
 }
 
 // lockNewcomers locks the snapshots that have just arrived from a site which had not heard of a locking policy.
-// Records arrive in causal order, so none of these is older than the policy, except in a rebuild, whose summaries bring policies early.
 func (u *update) lockNewcomers() {
 	if len(u.newcomers) == 0 || table.LoadRebuild(u.tx).Replaying() || u.Mesh.MaySpeak(u.tx) != nil {
 		return
 	}
 	for _, came := range u.newcomers {
-		from, length := came.snapshot.LockFrom(), policyLock(u.tx, &came.snapshot)
+		from, length := came.snapshot.LockFrom(), came.lock
+		if kv.Format(u.tx) < 5 { // All nodes must apply the log alike.
+			length = policyLock(u.tx, &came.snapshot)
+		}
 		if length == 0 || !lockedUntil(u.tx, came.id).Before(from.Add(length)) {
 			continue
 		}

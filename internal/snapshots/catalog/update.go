@@ -22,7 +22,7 @@ type update struct {
 	// revived holds those whose verdicts it must repeat.
 	revived []record.ID
 	// newcomers holds the snapshots whose commits have arrived from other logs.
-	newcomers []*stored
+	newcomers []newcomer
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
 	agreed *members.Agreement
 }

@@ -35,11 +35,16 @@ type Assignment struct {
 	Try
 	// Retains says that policies go by the setting, so that the expiries which this change has not heard of are InDoubt.
 	Retains bool `cbor:",omitempty"`
+	// Date, in Unix milliseconds, is for a setting of which Change.ValueOn is asked.
+	Date int64 `cbor:",omitzero" format:"5"`
 }
 
 type version struct {
 	Value []byte
 	Label string
+	Date  int64 `cbor:",omitzero" format:"5"`
+	// Earlier has the values that it has replaced, if it has a Date.
+	Earlier []dated `cbor:",omitzero" format:"5"`
 }
 
 // Versions are the changes to a setting of which none has replaced another.
@@ -52,13 +57,6 @@ type Versions struct {
 	// Changes are all but the removals, even if their values are alike.
 	Changes []Change
 	label   string
-}
-
-// Change is one assignment of a value.
-type Change struct {
-	Value []byte
-	// At is the position of its record.
-	At record.Dot
 }
 
 // Disputed reports whether the changes disagree, and so were made at sites that were apart.
@@ -105,7 +103,7 @@ func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 		knew = ledger.Vector(tx)
 	}
 	// The new version goes first, so that no site is ever without one.
-	if err := SetKnowing(w, tx, versionsTopic, key, kv.Encode(version{a.Value, a.Label}), knew); err != nil {
+	if err := SetKnowing(w, tx, versionsTopic, key, kv.Encode(versionOf(tx, a)), knew); err != nil {
 		return err
 	}
 	for _, old := range olds {
@@ -138,7 +136,8 @@ func Assigned(r kv.Reader, topic string) (all []Versions) {
 		if len(one.Value) == 0 {
 			v.Removed = true
 		} else {
-			v.Values, v.Changes = append(v.Values, one.Value), append(v.Changes, Change{Value: one.Value, At: at})
+			v.Values = append(v.Values, one.Value)
+			v.Changes = append(v.Changes, Change{one.Value, at, append(one.Earlier, dated{one.Value, one.Date})})
 		}
 		byName[name] = v
 	}

@@ -1,0 +1,77 @@
+package catalog_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+)
+
+// locksFor sets a policy that locks for so many hours, at an hour by the site's clock.
+func (l locker) locksFor(hours, clock int) {
+	err := settings.Assign(l.Log, l.Disk, settings.Assignment{
+		Topic: catalog.PolicyTopic, Name: "p", Value: fmt.Appendf(nil, `{"hosts": ["*"], "lock_s": %d}`, 3600*hours),
+		Try: settings.Try{Key: record.NewKey()}, Date: atHour(clock).UnixMilli(),
+	})
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
+	longest := string(kv.Encode(2 * time.Hour))
+	for name, c := range map[string]struct {
+		// Site a commits and forgets a snapshot between the two, at hour 0. No site hears of another until the end.
+		before, after func(a, b locker)
+		hours         int
+	}{
+		"set later at its site, by a slow clock": {after: func(a, _ locker) { a.locksFor(10, -5) }},
+		"set later at another":                   {after: func(_, b locker) { b.locksFor(10, 5) }},
+		"set earlier at another":                 {before: func(_, b locker) { b.locksFor(10, -5) }, hours: 10},
+		"and lengthened later": {
+			before: func(_, b locker) { b.locksFor(10, -5) }, hours: 10,
+			after: func(_, b locker) {
+				for hour := range 40 {
+					b.locksFor(99, 1+hour)
+				}
+			},
+		},
+		"too long at its site": {before: func(a, _ locker) { a.Set(catalog.LongestLockTopic, "", longest); a.locksFor(10, -5) }, hours: 2},
+		"too long at another":  {before: func(_, b locker) { b.Set(catalog.LongestLockTopic, "", longest); b.locksFor(10, -5) }, hours: 2},
+	} {
+		a, b, third, talk := lockers(t)
+		if c.before != nil {
+			c.before(a, b)
+		}
+		id := a.commit("web")
+		if _ = a.Lives.Forget(a.Disk, id); c.after != nil {
+			c.after(a, b)
+		}
+		talk()
+		for _, site := range []locker{a, b, third} {
+			if e := site.entry(id); e.Expired != (c.hours == 0) || e.LockedUntil.IsZero() != e.Expired || !e.Expired && !e.LockedUntil.Equal(atHour(c.hours)) {
+				t.Errorf("%s: at %s it is locked until %s, and has expired: %t", name, site.Catalog.Site, e.LockedUntil, e.Expired)
+			}
+		}
+	}
+}
+
+func TestWhateverTakesASnapshotFromTheTrashCountsAsAnUndelete(t *testing.T) {
+	for name, keep := range map[string]func(locker, record.ID){
+		"lock": func(l locker, id record.ID) { l.lock(id, 0, 1) },
+		"hold": func(l locker, id record.ID) { _ = l.Lives.Hold(l.Disk, id) },
+	} {
+		a, b, _, talk := lockers(t)
+		trashed, kept := a.commit("web"), a.commit("db")
+		a.forgets(trashed, true)
+		keep(a, trashed)
+		keep(a, kept)
+		if talk(); b.entry(trashed).Undeleted == 0 || b.entry(kept).Undeleted != 0 {
+			t.Errorf("after a %s, the two were undeleted at %s and %s", name, b.entry(trashed).Undeleted, b.entry(kept).Undeleted)
+		}
+	}
+}

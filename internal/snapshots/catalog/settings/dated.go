@@ -1,0 +1,60 @@
+package settings
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+// Change is one assignment of a value.
+type Change struct {
+	Value []byte
+	// At is the position of its record.
+	At record.Dot
+	// history has the values that it has replaced, the oldest first, and then its own.
+	history []dated
+}
+
+// dated is a value, and the Date of its Assignment.
+type dated struct {
+	Value []byte
+	Date  int64
+}
+
+// maxEarlier is how many replaced values a version remembers. The first stays, and those after it go.
+const maxEarlier = 16
+
+// ValueOn returns what the setting was on a date, by this change or those that it replaced. It is nil before the first.
+func (c Change) ValueOn(date time.Time) []byte {
+	for _, d := range slices.Backward(c.history) {
+		if d.Date == 0 || d.Date <= date.UnixMilli() {
+			return d.Value
+		}
+	}
+	return nil
+}
+
+// versionOf returns the version that an assignment makes.
+func versionOf(r kv.Reader, a Assignment) version {
+	v := version{Value: a.Value, Label: a.Label, Date: a.Date}
+	if a.Date == 0 || len(a.Value) == 0 {
+		return v
+	}
+	for _, versions := range Assigned(r, a.Topic) {
+		for _, c := range versions.Changes {
+			if versions.Name == a.Name {
+				v.Earlier = append(v.Earlier, c.history...)
+			}
+		}
+	}
+	slices.SortStableFunc(v.Earlier, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
+	for n := len(v.Earlier); n > maxEarlier || n > 0 && len(kv.Encode(v)) > ledger.MaxValueSize/2; n-- {
+		drop := min(1, n-1)
+		v.Earlier = slices.Delete(v.Earlier, drop, drop+1)
+	}
+	return v
+}
