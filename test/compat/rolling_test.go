@@ -98,17 +98,10 @@ func demandRefusal(t *testing.T, n *mesh.Node, program string) {
 	n.Stop()
 }
 
-func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
-	old, err := os.Executable()
-	harness.Check(t, err)
-	next := filepath.Join(t.TempDir(), "meshvault")
-	harness.Check(t, overlay.BuildMeshvault(t.Context(), next, nextRelease(t)))
-	m := harness.Start(t, mesh.Config{Sites: 3})
-	first, second, away := m.Sites[0], m.Sites[1], m.Sites[2]
-
-	l := newLoad(operator{t, next})
-	defer l.stop()
-	for _, site := range []*mesh.Site{first, second} {
+// addClients starts S3 clients, and hosts with either program, at some sites.
+func (l *load) addClients(old, next string, sites ...*mesh.Site) {
+	t := l.t
+	for _, site := range sites {
 		l.add("s3", site.Name, newBucket(t, "steady", site.Nodes...))
 		anew := newBucket(t, "anew", site.Nodes...)
 		anew.transport.DisableKeepAlives = true // So it often meets a node that is stopping or starting.
@@ -119,6 +112,40 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 		}
 	}
 	l.awaitRound()
+}
+
+// awaitSnapshots waits until the sites list all that the stopped load has saved.
+func (l *load) awaitSnapshots(sites []*mesh.Site) {
+	snapshots, _ := l.totals()
+	for _, site := range sites {
+		l.awaitStatus(site, "to list every snapshot", func(s status) bool { return s.Healthy && !s.Rebuilding && s.Snapshots.Listed == int64(snapshots) })
+	}
+}
+
+// verifyMesh has a program read everything back at each site, and demands that no node's state has ever differed.
+func (l *load) verifyMesh(program string, m *mesh.Mesh) {
+	for _, site := range m.Sites {
+		harness.Exits(l.t, 0, site, nil, "check", "--read-data")
+	}
+	l.verify(program, m.Sites)
+	for _, n := range m.Nodes() {
+		if log, err := os.ReadFile(n.LogFile); err != nil || strings.Contains(string(log), "of the site's state") {
+			l.t.Errorf("the state of %s differed from that of its site (%v)", n.Name, err)
+		}
+	}
+}
+
+func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
+	old, err := os.Executable()
+	harness.Check(t, err)
+	next := filepath.Join(t.TempDir(), "meshvault")
+	harness.Check(t, overlay.BuildMeshvault(t.Context(), next, nextRelease(t)))
+	m := harness.Start(t, mesh.Config{Sites: 3})
+	first, second, away := m.Sites[0], m.Sites[1], m.Sites[2]
+
+	l := newLoad(operator{t, next})
+	defer l.stop()
+	l.addClients(old, next, first, second)
 
 	t.Log("Until the last node has the new program, any other can go back.")
 	l.install(next, first.Nodes[:2]...)
@@ -177,20 +204,12 @@ func TestAMeshIsUpgradedNodeByNodeAndNoRequestFails(t *testing.T) {
 
 	l.stop()
 	snapshots, objects := l.totals()
-	for _, site := range m.Sites {
-		l.awaitStatus(site, "to list every snapshot", func(s status) bool { return s.Healthy && !s.Rebuilding && s.Snapshots.Listed == int64(snapshots) })
-	}
+	l.awaitSnapshots(m.Sites)
 	tally := l.awaitFormats(first, newFormat, newFormat).Tally
 	for _, site := range m.Sites {
 		l.awaitFormats(site, newFormat, newFormat)
 		l.awaitStatus(site, "to have every record of the new format", func(s status) bool { return s.Tally >= tally })
-		harness.Exits(t, 0, site, nil, "check", "--read-data")
 	}
-	l.verify(old, m.Sites)
-	for _, n := range m.Nodes() {
-		if log, err := os.ReadFile(n.LogFile); err != nil || strings.Contains(string(log), "of the site's state") {
-			t.Errorf("the state of %s differed from that of its site (%v)", n.Name, err)
-		}
-	}
+	l.verifyMesh(old, m)
 	t.Logf("%d backups, %d objects, %d records of the new format; the slowest rounds took %v", snapshots, objects, tally, l.slowest)
 }
