@@ -25,7 +25,7 @@ func (w *workload) archivists(kit string) []actor {
 	if !w.does(Archives) {
 		return nil
 	}
-	a := &archivist{workload: w, rng: w.stream(courierStream + 1), dir: filepath.Join(w.dir, "archive"), kit: kit}
+	a := &archivist{workload: w, rng: w.stream(courierStream + 1), dir: filepath.Join(w.scratch, "archive"), kit: kit}
 	return []actor{{a.rng, 100 * time.Millisecond, time.Second, a.move}}
 }
 

@@ -193,7 +193,12 @@ func (c *client) restore(ctx context.Context, site, id string, t *tree) {
 	if id != "" {
 		r.Kind, r.args = checker.Restore, []string{"restore", c.full(id) + ":" + t.dir, "--target", target}
 	}
-	r.inspect = func(e *checker.Event) { e.Digest, e.Files = c.digest(target) }
+	r.inspect = func(e *checker.Event) {
+		if e.Exit != 0 { // What it left unfinished has the kernel's time.
+			_ = backdate(target)
+		}
+		e.Digest, e.Files = c.digest(target)
+	}
 	c.do(ctx, r)
 }
 

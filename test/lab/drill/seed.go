@@ -17,7 +17,7 @@ func (w *workload) courier(rng *rand.Rand) actor {
 	return actor{rng, 100 * time.Millisecond, 2 * time.Second, func(ctx context.Context) error {
 		order, journey, fresh := rng.Perm(len(w.sites)), between(rng, 0, 3*time.Second), oneIn(rng, 2)
 		from, to := w.sites[order[0]], w.sites[order[1]]
-		disk := filepath.Join(w.dir, "disk-for-"+to)
+		disk := filepath.Join(w.scratch, "disk-for-"+to)
 		var err error
 		if fresh {
 			err = os.RemoveAll(disk)
