@@ -18,7 +18,7 @@ func Storage(upkeep *repair.Repair) Section {
 		s.Storage = api.StorageStatus{
 			Survives: h.Survives, RepairHalted: h.Halted, ScrubPeriodSeconds: repair.ScrubPeriod.Seconds(),
 			Spares: h.Spares, Packs: h.Packs, Chunks: h.Chunks, Bytes: h.Bytes, UsedBytes: h.UsedBytes, FreeBytes: h.FreeBytes,
-			RepairingPacks: h.ShortPacks + h.DegradedPacks + h.ExposedPacks + h.UnreadablePacks, MovingPacks: h.MovingPacks,
+			RepairingPacks: h.ShortPacks + h.BunchedPacks + h.DegradedPacks + h.ExposedPacks + h.UnreadablePacks, MovingPacks: h.MovingPacks,
 		}
 		for _, problem := range h.Problems {
 			if strings.HasSuffix(problem, repair.AcceptLossCommand) {

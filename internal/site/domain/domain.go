@@ -46,15 +46,19 @@ type Layout struct {
 // LayoutOf returns the layout of a site's nodes.
 func LayoutOf(nodes []Place) (l Layout) {
 	for level := range levels {
-		sizes, width := count(nodes, level), 0
-		for _, size := range sizes {
-			width += min(size, pack.Spares)
-		}
-		if len(sizes) >= least && len(sizes) < len(nodes) {
+		if sizes := count(nodes, level); len(sizes) >= least && len(sizes) < len(nodes) {
+			width := widthOf(sizes)
 			l.counted, l.width = append(l.counted, level), min(cmp.Or(l.width, width), width)
 		}
 	}
 	return l
+}
+
+func widthOf(sizes map[string]int) (width int) {
+	for _, size := range sizes {
+		width += min(size, pack.Spares)
+	}
+	return width
 }
 
 func count(nodes []Place, level Level) map[string]int {
@@ -74,6 +78,31 @@ func (l Layout) MostData() int {
 		return pack.MaxData
 	}
 	return l.width - pack.Spares
+}
+
+// MostDataOn is l.MostData for a pack that may use only some of the nodes. Below one, no pack on them outlasts any one domain.
+func MostDataOn[T any](l Layout, nodes []T, place func(T) Place) int {
+	most := l.MostData()
+	for _, level := range l.counted {
+		sizes := map[string]int{}
+		for _, n := range nodes {
+			sizes[place(n)[level]]++
+		}
+		most = min(most, widthOf(sizes)-pack.Spares)
+	}
+	return most
+}
+
+// Outlasts reports whether a pack with so many data shards can be read without any one domain that counts.
+func (l Layout) Outlasts(holders []Place, data int) bool {
+	for _, level := range l.counted {
+		for _, size := range count(holders, level) {
+			if len(holders)-size < data {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // Excess weighs the shards that holders have in some domain beyond two. A fourth weighs more than a

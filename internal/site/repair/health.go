@@ -44,6 +44,8 @@ type Health struct {
 	DegradedPacks   uint64 `json:"degraded_packs"`
 	ExposedPacks    uint64 `json:"exposed_packs"`
 	UnreadablePacks uint64 `json:"unreadable_packs"`
+	// BunchedPacks have two spares, but would be lost with one rack or machine.
+	BunchedPacks uint64 `json:"bunched_packs"`
 	// ShortPacks have two spares, and are about to get their third back.
 	ShortPacks uint64 `json:"short_packs"`
 	// DamagedPacks have lost chunks, and the snapshots have yet to be audited for them.
@@ -137,12 +139,18 @@ func (s *assessment) health(summary packtable.Summary) Health {
 			h.ExposedPacks += g.Packs
 		case spares < pack.Spares:
 			h.DegradedPacks += g.Packs
+		case s.bunched(g.Shape):
+			h.BunchedPacks += g.Packs
 		}
 	}
+	var spreading uint64 // Of the bunched packs, those that repair has room for.
 	for _, c := range s.backlogs() {
-		if c.shape.Third && s.ShapeSpares(c.shape) == pack.Spares {
+		switch {
+		case s.bunched(c.shape):
+			spreading += c.packs
+		case c.shape.Third && s.ShapeSpares(c.shape) == pack.Spares:
 			h.ShortPacks += c.packs
-		} else if c.urgency >= leaving && c.urgency < lopsided {
+		case c.urgency >= leaving && c.urgency < lopsided:
 			h.MovingPacks += c.packs
 		}
 	}
@@ -154,6 +162,11 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	h.countPacks(unchecked, "unreadable until their nodes have finished checking their disks")
 	h.countPacks(h.ExposedPacks, "without a spare; stop no other node")
 	h.countPacks(h.DegradedPacks, "down to one spare")
+	if state := "placed so that they would be lost with one rack or machine"; spreading < h.BunchedPacks && s.complete() {
+		h.countPacks(h.BunchedPacks, state+"; to spread them the site needs more room, so run gc, or add disks or nodes where it is fullest")
+	} else {
+		h.countPacks(h.BunchedPacks, state)
+	}
 	h.countPacks(h.ShortPacks, "down to two spares")
 	for _, n := range s.Nodes {
 		h.addNode(n, s.load[n.ID] == 0, summary.Last)
@@ -170,6 +183,11 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	}
 	h.Healthy = len(h.Problems) == 0
 	return h
+}
+
+// bunched reports whether packs of a shape have two spares, but would be lost with one rack or machine.
+func (s *assessment) bunched(shape packtable.Shape) bool {
+	return s.ShapeSpares(shape) >= pack.Spares && !s.wellSpread(shape.Data, s.members(shape))
 }
 
 func (h *Health) countPacks(packs uint64, state string) {

@@ -29,8 +29,8 @@ type urgency int
 const (
 	exposed  urgency = iota // no spare, or beyond parity
 	degraded                // one spare
-	leaving                 // two spares, but a third is lost, or a shard is on a node that is being drained
-	bunched                 // a rack or a machine has more shards than can be spared
+	leaving                 // two spares, but a third is lost, a shard is on a node that is being drained, or the pack depends on one rack or machine
+	bunched                 // a rack or a machine has more than its share of the shards
 	narrow                  // a wider code would save space
 	thirdDue                // there is room for a third parity shard
 	lopsided                // a node holds much more than another
@@ -98,8 +98,22 @@ func (s *assessment) holders(shape packtable.Shape, match func(*roster.Node) boo
 	return slices.DeleteFunc(slices.Clone(shape.Holders), func(id uint64) bool { return !match(s.Node(id)) })
 }
 
-// plan decides what packs of a shape and size need, if it can be done now.
+// members returns the holders that the site still has, up or not.
+func (s *assessment) members(shape packtable.Shape) []uint64 {
+	return s.holders(shape, func(n *roster.Node) bool { return n != nil })
+}
+
+// plan decides what packs of a shape and size need, if it can be done now. Packs
+// that have two spares and outlast any rack or machine get no layout that doesn't.
 func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
+	p, ok := s.propose(shape, size)
+	if ok && p.urgency >= leaving && s.wellSpread(shape.Data, s.holders(shape, (*roster.Node).Stays)) {
+		ok = s.wellSpread(p.data, p.kept, p.targets...)
+	}
+	return p, ok
+}
+
+func (s *assessment) propose(shape packtable.Shape, size uint32) (plan, bool) {
 	p := plan{data: shape.Data, third: shape.Third, beyond: s.Beyond(shape)}
 	spares := len(s.holders(shape, s.present)) - shape.Data
 	if p.short = spares < 0; p.short && !p.beyond && !s.HasStrays() {
@@ -113,7 +127,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	cramped := func(n *roster.Node) bool { return !n.Report.Space.FitsBesideKept(room.Shard) }
 	roomy := !slices.ContainsFunc(room.Now, cramped)
 	if p.allowance == standInRoom {
-		room.Now = slices.DeleteFunc(room.Now, cramped)
+		room = room.Sparing(cramped)
 	}
 	free := slices.DeleteFunc(slices.Clone(room.Now), func(n *roster.Node) bool { return slices.Contains(p.kept, n.ID) })
 
@@ -130,8 +144,10 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	}
 
 	// nodes is how many could hold a shard in the long run.
-	nodes := room.Soon + len(s.holders(shape, func(n *roster.Node) bool { return n.Stays() && !n.Expected() && !slices.Contains(room.Now, n) }))
-	ideal := min(stripe.DataShards(nodes), room.Widest, shape.MostData)
+	nodes := room.Soon() + len(s.holders(shape, func(n *roster.Node) bool {
+		return n.Stays() && !slices.Contains(room.Away, n) && !slices.Contains(room.Now, n)
+	}))
+	ideal := room.Ideal(nodes, shape.MostData)
 	recodable := len(room.Now) >= ideal+pack.Spares
 	third := len(room.Now) > ideal+pack.Spares && (shape.Third && room.Third() || s.givesThird(room))
 	switch {
@@ -150,7 +166,7 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 		return p.recode(ideal, third, room), true
 	case worthWidening(shape.Data, ideal) && len(s.Where((*roster.Node).Expected)) > 0:
 		return p, false // It can be done when the node is back. If nodes are full instead, moving shards makes room for it.
-	case shape.Data > room.Widest:
+	case shape.Data > s.Layout.MostData():
 		// The narrower code takes more space, which a site that is filling up needs more.
 		p.urgency = bunched
 		return p.recode(ideal, third, room), recodable && s.fullness(room.Now[len(room.Now)-1]) < roomyBelow

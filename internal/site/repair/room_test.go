@@ -76,8 +76,16 @@ func TestNoPackIsWrittenThatRoomWouldKeepAtOneSpare(t *testing.T) {
 		t.Errorf("with a node full of shards: %q", code)
 	}
 	p.nodes[0].Up = false
+	if code := place(); code != rpc.Full {
+		t.Errorf("while that node restarts: %q", code)
+	}
+	p.nodes[0].Gone = true
 	if code := place(); code != "" {
-		t.Errorf("with that node down: %q", code)
+		t.Errorf("with that node gone: %q", code)
+	}
+	p.nodes[0].Gone, p.nodes[0].Report.Space = false, spaceWith(nodeSize/2)
+	if code := place(); code != "" {
+		t.Errorf("while a node with room restarts: %q", code)
 	}
 }
 

@@ -17,11 +17,26 @@ func (s *assessment) excess(holders []uint64, more ...uint64) int {
 	if s.Layout.Flat() {
 		return 0
 	}
-	var places []domain.Place
-	for _, id := range slices.Concat(holders, more) {
+	return s.Layout.Excess(s.places(slices.Concat(holders, more)))
+}
+
+func (s *assessment) places(holders []uint64) (places []domain.Place) {
+	for _, id := range holders {
 		places = append(places, s.Node(id).Place())
 	}
-	return s.Layout.Excess(places)
+	return places
+}
+
+// wellSpread is domain.Layout.Outlasts for a pack on its holders and some targets.
+func (s *assessment) wellSpread(data int, holders []uint64, targets ...*roster.Node) bool {
+	if s.Layout.Flat() {
+		return true
+	}
+	places := s.places(holders)
+	for _, n := range targets {
+		places = append(places, n.Place())
+	}
+	return s.Layout.Outlasts(places, data)
 }
 
 // leastCrowding returns those of the nodes that add the least excess to holders, in their order.
@@ -39,12 +54,16 @@ func (s *assessment) leastCrowding(holders []uint64, nodes []*roster.Node) (best
 }
 
 // unbunch moves one shard out of a rack or machine that has too many, if another has room.
+// That can wait only if the pack would outlast them all the same.
 func (s *assessment) unbunch(p plan, free []*roster.Node) (plan, bool) {
 	excess := s.excess(p.kept)
 	for i := 0; i < len(p.kept) && excess > 0; i++ {
 		others := slices.Delete(slices.Clone(p.kept), i, i+1)
 		if targets := s.leastCrowding(others, free); len(targets) > 0 && s.excess(others, targets[0].ID) < excess {
-			p.urgency, p.kept, p.targets = bunched, others, targets[:1]
+			if s.wellSpread(p.data, p.kept) {
+				p.urgency = bunched
+			}
+			p.kept, p.targets = others, targets[:1]
 			return p, true
 		}
 	}

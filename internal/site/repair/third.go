@@ -63,7 +63,7 @@ func (s *assessment) addThird(p plan, shape packtable.Shape, size uint32, room s
 func (s *assessment) closeGap(p plan, shape packtable.Shape, size uint32) (plan, bool) {
 	room := stripe.RoomFor(&s.emptiestFirst, size, false)
 	leavers := s.holders(shape, func(n *roster.Node) bool { return n == nil || n.Draining })
-	if room.Soon > len(room.Now) || len(room.Now) < shape.Data+pack.Spares || len(leavers) == 0 && !s.complete() {
+	if slices.ContainsFunc(s.Nodes, (*roster.Node).Expected) || len(room.Now) < shape.Data+pack.Spares || len(leavers) == 0 && !s.complete() {
 		return p, false
 	}
 	if p.allowance = freeRoom; s.givesThird(room) {

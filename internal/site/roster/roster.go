@@ -109,6 +109,9 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 		// Until then this node's table may name shards that the disk has lost.
 		report.Counted = report.Counted && r.group.Applied() >= report.CountedAt
 		report.Recounting = report.Recounting || r.group.Applied() < report.RecountedAt
+		if report.Booted == 0 && report.Space.Failure == "" && p.Report.Space.Failure == "" {
+			report.Space = p.Report.Space // A node that is starting has yet to add up its shards.
+		}
 		p.Report = *report
 	}
 	r.publish()

@@ -68,7 +68,7 @@ func (c *Capacity) spaceIn(v *roster.View) Space {
 		used, free = used+uint64(max(n.Report.Space.Used, 0)), free+uint64(max(n.Report.Space.Free, 0))
 	}
 	data := stripe.DataShards(len(nodes))
-	width := uint64(pack.Width(data, stripe.Room{Soon: len(nodes)}.Third()))
+	width := uint64(pack.Width(data, stripe.Room{Now: nodes}.Third()))
 	return Space{Stored: c.table.Summary().Bytes, Free: free / width * uint64(data), Size: (used + free) / width * uint64(data)}
 }
 
