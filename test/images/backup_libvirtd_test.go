@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,10 +16,16 @@ import (
 	"github.com/meshvault/meshvault/test/harness"
 )
 
+// besideLibvirtd returns a path in the folder of its socket.
+func (d *domain) besideLibvirtd(name string) string {
+	_, socket, _ := strings.Cut(d.uri, "socket=")
+	return filepath.Join(filepath.Dir(socket), name)
+}
+
 // killLibvirtd ends the process behind the test's own socket, and keeps it down.
 func (d *domain) killLibvirtd() {
-	d.must(os.Mkdir(d.path("down"), 0o700))
-	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: d.path("libvirt-sock")})
+	d.must(os.Mkdir(d.besideLibvirtd("down"), 0o700))
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: d.besideLibvirtd("libvirt-sock")})
 	d.must(err)
 	defer conn.Close()
 	file, err := conn.File()
