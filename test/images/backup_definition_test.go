@@ -75,3 +75,18 @@ func domainComesBackWithItsDisks(h *vmHost) {
 		d.bringBack(n)
 	}
 }
+
+func stoppedDomainHasOtherStorage(h *vmHost) {
+	d := h.newDomain()
+	d.disks = append(d.disks, h.newDisk("vda", "qcow2"))
+	attach := func(device string) {
+		h.must(os.WriteFile(h.path("device.xml"), []byte(device), 0o600))
+		d.virsh("attach-device", "web", h.path("device.xml"), "--config")
+	}
+	d.virsh("pool-create-as", "images", "dir", "--target", h.dir)
+	attach(`<disk type="volume"><driver name="qemu" type="qcow2"/><source pool="images" volume="vda.qcow2"/><target dev="vda"/></disk>`)
+	d.night("no bitmap", 0)
+	attach(`<hostdev mode="subsystem" type="scsi"><source><adapter name="scsi_host99"/><address bus="0" target="0" unit="0"/></source></hostdev>`)
+	h.backup("", append(d.flags, "--qemu-disk", "vda")...)
+	h.partial("not saved: /hostdev0.raw", d.flags...)
+}

@@ -67,8 +67,17 @@ func guestThatMigrates(h *vmHost) {
 	moved := h.startMachine(d, ",file.locking=off", "-incoming", "unix:"+h.path("migration"))
 	h.fails("migrating", moved.flags...)
 	old.do("migrate-set-capabilities", `"capabilities": [{"capability": "pause-before-switchover", "state": true}]`)
+	slow := h.home.Command(h.env, append([]string{"backup", "--dataset", "slow", "--limit-upload", "1KiB"}, old.flags...)...)
+	h.must(slow.Start())
+	h.Cleanup(func() { _ = slow.Process.Kill() })
+	old.await("query-block-exports", "meshvault")
 	old.do("migrate", `"uri": "unix:%s"`, h.path("migration"))
 	old.await("query-migrate", "pre-switchover")
+	old.await("query-jobs", "[]")
+	_ = slow.Process.Kill() // It may have ended.
+	if slow.Wait() == nil {
+		h.Error("a backup that gave way has succeeded")
+	}
 	h.fails("migrating", old.flags...)
 	old.do("migrate-continue", `"state": "pre-switchover"`)
 	moved.await("query-status", `"status": "running"`)

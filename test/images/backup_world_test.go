@@ -66,6 +66,7 @@ func TestBackups(t *testing.T) {
 		"an agent that refuses libvirt":        agentThatRefusesLibvirt,
 		"the chain of the definition":          chainOfTheDefinition,
 		"a domain comes back with its disks":   domainComesBackWithItsDisks,
+		"a stopped domain has other storage":   stoppedDomainHasOtherStorage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

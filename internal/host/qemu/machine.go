@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/image"
@@ -79,8 +80,10 @@ func OpenMachine(ctx context.Context, job Job, m Machine, stored string, guard [
 	}
 	view := &image.View{Checkpoint: newCheckpoint(), Files: map[string]string{}}
 	ctx, disconnect := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
 	view.Close = func(saved record.ID) error {
 		disconnect()
+		watcher.Wait()
 		err := errors.Join(s.confirm(saved), s.undo())
 		s.close()
 		dismiss(err == nil)
@@ -89,6 +92,7 @@ func OpenMachine(ctx context.Context, job Job, m Machine, stored string, guard [
 	if err := s.open(ctx, view, stored); err != nil {
 		return nil, errors.Join(err, view.Close(record.ID{}))
 	}
+	watcher.Go(func() { s.giveWayToMigration(ctx) })
 	return view, nil
 }
 

@@ -2,9 +2,13 @@ package qemu
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 var errMigrating = errors.New("the guest is migrating or has migrated, so its disks may be another QEMU's")
@@ -41,4 +45,14 @@ func (q *qmp) change(command string, arguments object) error {
 		return err
 	}
 	return q.call(command, arguments, nil)
+}
+
+// giveWayToMigration gives up the backup once a migration begins, which the backup's jobs would make fail at its end.
+func (s *session) giveWayToMigration(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second/4) {
+		if errors.Is(s.checkOwner(), errMigrating) {
+			_, _ = s.cleanUp(s.Agent) // The view's Close tries again.
+			return
+		}
+	}
 }
