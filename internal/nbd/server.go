@@ -8,7 +8,10 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 const (
@@ -49,6 +52,8 @@ type Server struct {
 	Disk Disk
 	// Warn hears of each request that the disk fails, and each client that breaks the protocol.
 	Warn func(error)
+
+	cutOff atomic.Bool
 }
 
 // errBadClient ends a connection whose next bytes can't be understood.
@@ -65,10 +70,16 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	places := make(chan struct{}, maxClients)
 	for {
 		conn, err := l.Accept()
-		if err != nil && ctx.Err() != nil {
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
 			return nil
-		} else if err != nil {
+		case errors.Is(err, net.ErrClosed):
 			return err
+		default: // A lack of descriptors passes, and must not cost the other clients their disk.
+			s.Warn(err)
+			wait.Sleep(ctx, time.Second)
+			continue
 		}
 		select {
 		case places <- struct{}{}:
@@ -77,6 +88,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 				if err := s.serveConn(ctx, conn); errors.Is(err, errBadClient) {
 					s.Warn(err)
 				}
+				if ctx.Err() != nil {
+					s.cutOff.Store(true)
+				}
 			})
 		default:
 			s.Warn(fmt.Errorf("refused an NBD client, since %d are connected", maxClients))
@@ -84,6 +98,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 	}
 }
+
+// HasCutOffAClient reports whether one was still connected when Serve ended.
+func (s *Server) HasCutOffAClient() bool { return s.cutOff.Load() }
 
 // session is one client's connection.
 type session struct {

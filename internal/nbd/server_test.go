@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -58,7 +59,7 @@ func (scriptedClient) Close() error { return nil }
 
 func converse(ctx context.Context, disk Disk, script []byte) ([]byte, error) {
 	var out bytes.Buffer
-	err := (&Server{disk, func(error) {}}).serveConn(ctx, scriptedClient{bytes.NewReader(script), &out})
+	err := (&Server{Disk: disk, Warn: func(error) {}}).serveConn(ctx, scriptedClient{bytes.NewReader(script), &out})
 	return out.Bytes(), err
 }
 
@@ -130,4 +131,25 @@ func FuzzServer(f *testing.F) {
 			t.Error(err)
 		}
 	})
+}
+
+// starvedListener is out of descriptors once, and then closed.
+type starvedListener struct {
+	net.Listener
+	calls int
+}
+
+func (l *starvedListener) Accept() (net.Conn, error) {
+	if l.calls++; l.calls == 1 {
+		return nil, syscall.EMFILE
+	}
+	return nil, net.ErrClosed
+}
+
+func (*starvedListener) Close() error { return nil }
+
+func TestAServerOutlastsALackOfDescriptors(t *testing.T) {
+	if err := (&Server{Warn: func(error) {}}).Serve(t.Context(), &starvedListener{}); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("it ended with %v", err)
+	}
 }
