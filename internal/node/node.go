@@ -38,6 +38,9 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 		case err := <-ended:
 			return err
 		case err := <-reserve.Failed():
+			if headroom.IsFull(err) {
+				return fmt.Errorf("the storage under data folder %s is full, and has lost a write: %w; free some space there, and start the node again", dir, err)
+			}
 			return fmt.Errorf("the disk of data folder %s has failed: %w; give the node an empty folder on a sound one, and the site will fill it", dir, err)
 		case <-stopping:
 			stopping, look = nil, time.Tick(time.Second)
@@ -51,21 +54,22 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	}
 }
 
-// serveAfresh serves, and starts again as an empty node if the disk's history is not the site's.
+// serveAfresh serves, and starts again as an empty node if the disk's history is not the site's, or its copy of the state is damaged.
 func serveAfresh(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.Headroom, log *slog.Logger) error {
 	for {
-		switch err := serve(ctx, cfg, dir, reserve, log); {
-		case errors.Is(err, consensus.ErrRemoved):
-			return fmt.Errorf("%w; to bring it back, run: meshvault node add %s %s --site %s --kit KIT", err, cfg.Name, cfg.Addr, cfg.Site)
-		case !errors.Is(err, consensus.ErrDiverged):
-			return err
+		reason := serve(ctx, cfg, dir, reserve, log)
+		switch {
+		case errors.Is(reason, consensus.ErrRemoved):
+			return fmt.Errorf("%w; to bring it back, run: meshvault node add %s %s --site %s --kit KIT", reason, cfg.Name, cfg.Addr, cfg.Site)
+		case !errors.Is(reason, consensus.ErrDiverged) && !errors.Is(reason, consensus.ErrDamaged):
+			return reason
 		}
 		aside, err := setAside(vfs.Default, dir)
 		if err != nil {
-			return fmt.Errorf("%w, and setting it aside failed: %w", consensus.ErrDiverged, err)
+			return fmt.Errorf("%w, and setting it aside failed: %w", reason, err)
 		}
 		log.Warn("starting again as an empty node; delete the old data once the site is healthy",
-			"reason", consensus.ErrDiverged, "old_data", aside)
+			"reason", reason, "old_data", aside)
 	}
 }
 

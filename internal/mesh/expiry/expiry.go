@@ -121,10 +121,10 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Trash.Tick(tx, *now)
 			return nil
 		}),
-		release: consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
+		release: consensus.Irreversible(consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
 			c.Trash.Release(tx, req.Lives, req.Trash)
 			return nil
-		}),
+		})),
 		restate: consensus.Change("catalog.restate", func(tx kv.Tx, expiries *[]record.Expiry) error {
 			c.Retrials.Restate(tx, *expiries)
 			return nil

@@ -21,3 +21,9 @@ func Revocation[Req any](kind string, apply func(tx kv.Tx, req *Req) error) Comm
 	c.Revokes = true
 	return c
 }
+
+// Irreversible returns c, marked as Irreversible.
+func Irreversible[Req, Resp any](c Command[Req, Resp]) Command[Req, Resp] {
+	c.Irreversible = true
+	return c
+}

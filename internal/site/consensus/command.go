@@ -30,6 +30,8 @@ type Command[Req, Resp any] struct {
 	Apply func(tx kv.Tx, at Position, req *Req) (*Resp, error)
 	// Revokes says that it may end an operator's access. A node that has yet to apply it can't judge who may recover the site.
 	Revokes bool
+	// Irreversible says that it gives data up for good. Propose first checks that most voters hold the state on which this node decided so.
+	Irreversible bool
 	// Format is the one that brought it, if it is later than version.Base. Propose refuses it until that is on.
 	Format version.Format
 }
@@ -63,6 +65,11 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 	}
 	if err := g.mayPropose(c.Format, req); err != nil {
 		return nil, err
+	}
+	if c.Irreversible {
+		if err := g.confirmState(ctx); err != nil {
+			return nil, err
+		}
 	}
 	body := kv.Encode(req)
 	if len(body) > MaxCommandBytes {

@@ -36,10 +36,13 @@ func TestDamageToATableIsReportedInPlaceOfAPanic(t *testing.T) {
 		}))
 		reported := make(chan error, 1)
 		go func() {
-			_, _ = openDisk(fs, "dir", 0, log, func(err error) { reported <- err; select {} })
-			reported <- nil
+			_, err := openDisk(fs, "dir", 0, log, func(err error) { reported <- err; select {} })
+			if !errors.Is(err, ErrDamaged) {
+				err = nil
+			}
+			reported <- err
 		}()
-		if err := <-reported; err == nil || errors.Is(err, syscall.EIO) != badSector {
+		if err := <-reported; errors.Is(err, ErrDamaged) == badSector || errors.Is(err, syscall.EIO) != badSector {
 			t.Fatalf("got %v", err)
 		}
 	}

@@ -28,12 +28,14 @@ import (
 //	00 'i'         this disk's ID
 //	00 'l' index   a log entry                     \
 //	00 't'         the last entry truncated away    | replaced as a whole
-//	01 … fe        the replicated state            /  by a state transfer
+//	00 'w'         the digest of the whole state    | by a state transfer
+//	01 … fe        the replicated state            /
 const (
 	pledgesKey   = "\x00e"
 	identityKey  = "\x00i"
 	entryPrefix  = "\x00l"
 	truncatedKey = "\x00t"
+	digestKey    = "\x00w"
 	stateStart   = "\x01"
 	stateEnd     = "\xff"
 )
@@ -45,8 +47,10 @@ type disk struct {
 	dir     string
 	id      atomic.Uint64
 	hot     hotRows
+	digests digests
 }
 
+// openDisk fails with ErrDamaged unless the database is whole. It tells damaged of bad sectors, and of rot that shows later.
 func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged func(error)) (*disk, error) {
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't compact the site's state yet", "error", err) })
 	options := &pebble.Options{
@@ -55,17 +59,20 @@ func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged
 		EventListener: &pebble.EventListener{BackgroundError: paced.Failed},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	if damaged != nil {
-		reportDamage(options, damaged)
-	}
+	var proven atomic.Bool
+	reportDamage(options, &proven, damaged)
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
-	if damaged != nil && (pebble.IsCorruptionError(err) || vfsutil.IsDiskFault(err)) {
+	if damaged != nil && vfsutil.IsDiskFault(err) {
 		damaged(fmt.Errorf("%s is damaged: %w", dir, err))
 	}
 	if err != nil {
-		return nil, err
+		return nil, asDamage(err)
 	}
+	if err := proveWhole(reader{db}); err != nil {
+		return nil, errors.Join(asDamage(err), db.Close())
+	}
+	proven.Store(true)
 	d := &disk{db: db, options: options, fs: fs, dir: dir}
 	d.hot.rows.Limit = hotBytes
 	if id, known := kv.Load[uint64](reader{db}, []byte(identityKey)); known {
@@ -167,6 +174,7 @@ func (r reader) scan(lo, hi []byte, first, next func(*pebble.Iterator) bool) ite
 type tx struct {
 	reader
 	batch *pebble.Batch
+	disk  *disk
 	hot   *hotRows
 	// before is the position of the state that it started from.
 	before  Position
@@ -175,11 +183,12 @@ type tx struct {
 
 func (d *disk) begin(before Position) tx {
 	batch := d.db.NewIndexedBatch()
-	return tx{reader{batch}, batch, &d.hot, before, map[string]hotRow{}}
+	return tx{reader{batch}, batch, d, &d.hot, before, map[string]hotRow{}}
 }
 
 // commit makes the writes the state at a position.
 func (t tx) commit(at Position) {
+	t.writeDigest(at)
 	for key, row := range t.written {
 		row.since = at
 		t.hot.put(key, row)

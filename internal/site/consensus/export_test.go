@@ -2,12 +2,15 @@ package consensus
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // AddrAfterForwarding has g take a read of origin's that a follower has passed on,
@@ -63,4 +66,17 @@ const MaxLogStretch = maxLogStretch
 func (g *Group) LogLength() uint64 {
 	first := g.entries.firstIndex()
 	return g.LastIndex() + 1 - first
+}
+
+// LoseRow removes a row of the state, as damage to the database would.
+func (g *Group) LoseRow(key string) error { return g.disk.db.Delete([]byte(key), nil) }
+
+// ReadFolder opens the files of a member as Open does, and reads their state.
+func ReadFolder(fs vfs.FS, read func(r kv.Reader, applied Position)) error {
+	d, _, err := openFolder(&Config{FS: fs, Dir: "consensus", Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return err
+	}
+	read(reader{d.db}, appliedOf(reader{d.db}).Index)
+	return d.db.Close()
 }

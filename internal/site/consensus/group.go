@@ -61,7 +61,7 @@ type Config struct {
 	Client   *rpc.Client
 	// ExtraCache is memory for caching a large state, in bytes.
 	ExtraCache int64
-	// Damaged, if set, is told of rot or a bad sector in Dir, in place of a panic. It must not return.
+	// Damaged, if set, is told of a bad sector in Dir, or of rot that shows after Open, in place of a panic. It must not return.
 	Damaged func(error)
 	// Commands must be the same on every member, but for those of a format that is not on.
 	Commands []AnyCommand
@@ -119,8 +119,8 @@ type Group struct {
 	copy     atomic.Pointer[foundCopy] // nil while it is sought
 }
 
-// Open starts a member. It returns at once, and the member becomes Ready when it
-// has joined its site.
+// Open starts a member. It reads the whole state first, and fails with ErrDamaged unless
+// that is whole. The member becomes Ready when it has joined its site.
 func Open(cfg Config) (*Group, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -140,11 +140,11 @@ func Open(cfg Config) (*Group, error) {
 		}
 		commands[c.kind()] = c
 	}
-	d, err := openDisk(cfg.FS, cfg.Dir, cfg.ExtraCache, cfg.Log, cfg.Damaged)
+	d, entries, err := openFolder(&cfg)
 	if err != nil {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
-	g := &Group{cfg: cfg, disk: d, entries: openLog(d), changing: make(chan struct{}, 1)}
+	g := &Group{cfg: cfg, disk: d, entries: entries, changing: make(chan struct{}, 1)}
 	g.activity.began = time.Now()
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
@@ -166,6 +166,7 @@ func Open(cfg Config) (*Group, error) {
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
 	leaveMethod.Handle(cfg.Mux, g.serveLeave)
 	raftFeed.Handle(cfg.Mux, g.acceptFeed)
+	digestMethod.Handle(cfg.Mux, g.serveDigest)
 	pageMethod.Handle(cfg.Mux, g.servePage)
 	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)
 	g.workers.Go(g.live)

@@ -91,6 +91,7 @@ func (m *machine) load() {
 	h := headOf(reader{m.disk.db})
 	m.feed.Store(follow.NewFeed(h.applied.Index))
 	m.setHead(h)
+	m.disk.loadDigest()
 	m.changed.fire()
 }
 

@@ -81,8 +81,9 @@ func (r *replica) sendPages(addr string, m *pb.Message, state reader) error {
 		p.Number, p.Pairs = p.Number+1, p.Pairs[:0]
 		return err
 	}
-	size := 0
+	size, sent := 0, digest{At: head.applied.Index}
 	for key, value := range state.Scan(nil, nil) {
+		sent.Sum += hashRow(key, value)
 		p.Pairs = append(p.Pairs, [2][]byte{key, value})
 		size += len(key) + len(value)
 		if size >= pageBytes {
@@ -91,6 +92,10 @@ func (r *replica) sendPages(addr string, m *pb.Message, state reader) error {
 			}
 			size = 0
 		}
+	}
+	if err := sent.matchStored(state); err != nil { // The receiver takes nothing in without the last page.
+		r.g.stop(asDamage(err))
+		return err
 	}
 	p.Message = marshal(m)
 	return send()

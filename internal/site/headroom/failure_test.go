@@ -3,6 +3,7 @@ package headroom
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -15,16 +16,27 @@ import (
 
 // Left to itself, Pebble ends the process over some of these with "unlock of unlocked mutex".
 func TestEveryFailedWriteOfADatabaseIsReported(t *testing.T) {
+	for _, fault := range []error{syscall.EIO, syscall.EBADMSG} {
+		expectReported(t, fault, errorfs.OpCreate, errorfs.OpReuseForWrite, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData)
+	}
+}
+
+// A thinly provisioned disk whose pool is full takes the write, and fails the sync.
+func TestEveryFailedSyncIsReportedWhateverItsError(t *testing.T) {
+	for _, fault := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.ESTALE} {
+		expectReported(t, fault, errorfs.OpFileSync, errorfs.OpFileSyncData)
+	}
+}
+
+// expectReported has the operations of some kinds fail, from each one on in turn.
+func expectReported(t *testing.T, fault error, kinds ...errorfs.OpKind) {
+	t.Helper()
 	for working := int32(0); ; working++ {
 		var writes atomic.Int32
-		fault := []error{syscall.EIO, syscall.EBADMSG}[working%2]
 		h := Reserve(vfs.NewMem(), "spare", slog.New(slog.DiscardHandler))
 		h.fs = errorfs.Wrap(h.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			switch op.Kind { //nolint:exhaustive // The others read.
-			case errorfs.OpCreate, errorfs.OpReuseForWrite, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData:
-				if writes.Add(1) > working {
-					return fault
-				}
+			if slices.Contains(kinds, op.Kind) && writes.Add(1) > working {
+				return fault
 			}
 			return nil
 		}))

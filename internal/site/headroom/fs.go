@@ -14,8 +14,8 @@ const (
 )
 
 // FS returns a file system on which no write fails for lack of space, but for
-// those to files of the given kinds. A sync that fails stays failed, since
-// the kernel may have dropped the data.
+// those to files of the given kinds. A sync that fails for any reason stops
+// the node, since the kernel may have dropped the data.
 func (h *Headroom) FS(except ...vfs.DiskWriteCategory) vfs.FS { return &guardedFS{h.fs, h, except} }
 
 // guardedFS is used by pointer, because Pebble compares file systems with ==.
@@ -79,14 +79,14 @@ func (g guardedFile) Write(p []byte) (written int, err error) {
 		written += max(n, 0)
 		return err
 	})
-	return written, err
+	return written, g.headroom.must(err)
 }
 
-func (g guardedFile) Sync() error     { return g.headroom.check(g.File.Sync()) }
-func (g guardedFile) SyncData() error { return g.headroom.check(g.File.SyncData()) }
-func (g guardedFile) Close() error    { return g.headroom.check(g.File.Close()) }
+func (g guardedFile) Sync() error     { return g.headroom.must(g.File.Sync()) }
+func (g guardedFile) SyncData() error { return g.headroom.must(g.File.SyncData()) }
+func (g guardedFile) Close() error    { return g.headroom.must(g.File.Close()) }
 
 func (g guardedFile) SyncTo(length int64) (bool, error) {
 	full, err := g.File.SyncTo(length)
-	return full, g.headroom.check(err)
+	return full, g.headroom.must(err)
 }

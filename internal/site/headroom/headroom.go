@@ -87,6 +87,14 @@ func (h *Headroom) check(err error) error {
 	return err
 }
 
+// must is check for a call that may have lost written data, whichever error the system gave.
+func (h *Headroom) must(err error) error {
+	if _, failed := errors.AsType[syscall.Errno](err); failed {
+		h.Fail(err)
+	}
+	return err
+}
+
 // Fail tells the node that its disk has failed, and never returns.
 func (h *Headroom) Fail(err error) {
 	h.failed <- err
@@ -113,7 +121,7 @@ func (h *Headroom) refill() {
 			err = errors.Join(f.Preallocate(0, pieceSize), f.Close())
 		}
 	}
-	h.held, h.short = pieces, isFull(err)
+	h.held, h.short = pieces, IsFull(err)
 	if err != nil {
 		h.log.Warn("can't set space aside for a full disk", "error", err)
 	}
@@ -134,21 +142,22 @@ func (h *Headroom) release() bool {
 	return false
 }
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+// IsFull reports whether err is for lack of space.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // retry repeats op for as long as it finds the disk full.
 func (h *Headroom) retry(op func() error) error {
 	err := op()
-	for isFull(err) && h.release() {
+	for IsFull(err) && h.release() {
 		err = op()
 	}
-	if !isFull(err) {
+	if !IsFull(err) {
 		return h.check(err)
 	}
 	h.log.Error("this node cannot serve", "reason", ErrFull, "error", err)
 	h.waiting.Add(1)
 	defer h.waiting.Add(-1)
-	for ; isFull(err); err = op() {
+	for ; IsFull(err); err = op() {
 		time.Sleep(retryEvery)
 	}
 	return h.check(err)

@@ -75,7 +75,7 @@ func TestWritesOutlastAFullDisk(t *testing.T) {
 		}
 
 		disk.free.Store(10)
-		if err := write(Compactions, 100); !isFull(err) {
+		if err := write(Compactions, 100); !IsFull(err) {
 			t.Fatalf("a compaction on a full disk: %v", err)
 		}
 		expect("after a compaction", pieces, nil)

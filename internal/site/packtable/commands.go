@@ -33,12 +33,12 @@ var (
 	Pardon = command("pack.pardon", (*edit).pardon)
 	// Drop removes those of the packs that are still under the same
 	// condemnation, and on which no other pack depends.
-	Drop = command("pack.drop", (*edit).drop)
+	Drop = consensus.Irreversible(command("pack.drop", (*edit).drop))
 	// Declare removes a pack that is beyond parity, and records the damage.
 	// It is refused with Conflict while another pack depends on it.
 	Declare = command("pack.damaged", (*edit).declare)
 	// Abandon forgets the remains of packs, and has their shards deleted.
-	Abandon = command("pack.abandon", (*edit).abandon)
+	Abandon = consensus.Irreversible(command("pack.abandon", (*edit).abandon))
 	// Claim gives a member the shards that it has found, if they were another's that has
 	// left the site. It also undoes MarkBad for those that it has verified.
 	Claim = command("pack.claim", (*edit).claim)

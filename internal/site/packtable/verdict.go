@@ -47,14 +47,14 @@ func (b Bits) With(i int) Bits {
 var ErrVoid = rpc.Errorf(rpc.Conflict, "data has been lost since the chunks were marked, so they have to be marked again")
 
 // Judge stores the verdicts on those packs that were condemned before they were marked.
-var Judge = command("pack.judge", func(e *edit, verdicts *[]Verdict) (*rpc.Empty, error) {
+var Judge = consensus.Irreversible(command("pack.judge", func(e *edit, verdicts *[]Verdict) (*rpc.Empty, error) {
 	for _, v := range *verdicts {
 		if p := Get(e.tx, v.Pack); p != nil && p.Condemned != 0 && p.Condemned <= v.Marked {
 			kv.Store(e.tx, key(kindVerdict, v.Pack), v)
 		}
 	}
 	return &rpc.Empty{}, nil
-})
+}))
 
 // Revival names more entries of a pack that are live.
 type Revival struct {

@@ -41,7 +41,7 @@ type coveredDrop struct {
 var errOvertaken = rpc.Errorf(rpc.Conflict, "the site has heard of a snapshot since the drop was proven safe")
 
 func dropCommand(c *catalog.Catalog) consensus.Command[coveredDrop, uint64] {
-	return consensus.Command[coveredDrop, uint64]{Kind: "collect.drop", Apply: func(tx kv.Tx, at consensus.Position, req *coveredDrop) (*uint64, error) {
+	return consensus.Command[coveredDrop, uint64]{Kind: "collect.drop", Irreversible: true, Apply: func(tx kv.Tx, at consensus.Position, req *coveredDrop) (*uint64, error) {
 		returned := func(id record.ID) bool {
 			e, _ := c.Snapshots.Lookup(tx, id)
 			return e.Seq != 0 && !e.Lost()
