@@ -18,7 +18,7 @@ Two costs were not measured. Sites that catch up at once stop at different seals
 
 ## Seals while a member is away
 
-The absent member may have built on any seal that it has, so none is freed. Each takes about 8 KB, and the leader reads all of a bucket's records when it looks for those to expire.
+The absent member may have built on any seal that it has, so none is freed. Each takes about 8 KB. The leader used to read all their records at each change, and now skips those that it can't act on before the member returns.
 
 | Beyond 500 seals, seal every | Seals of a busy bucket after three days | Outcome |
 |---|---|---|

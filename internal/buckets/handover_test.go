@@ -49,12 +49,22 @@ func TestAnAbsentSiteDoesNotKeepWritesFromTheOthers(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, m := start(t, 3, bucket.Settings{})
 		m.Cut(m.Sites[2], m.Sites[0], m.Sites[1])
-		a.makeManySeals()
+		for range 5 {
+			a.makeManySeals()
+		}
+		a.other(2).put("apart", []byte("apart"))
 		for _, key := range []string{"first", "second", "third"} {
 			a.put(key, []byte(key))
 			time.Sleep(buckets.SealAwaited + 2*time.Second)
 			a.other(1).has(key, []byte(key))
 		}
+		m.Heal()
+		a.await("apart", "apart")
+		a.other(2).await("third", "third")
+		a.Eventually("all seals but one to expire", func() (done bool) {
+			a.View(func(r kv.Reader) { done = len(slices.Collect(a.Catalog.Buckets.Seals(r, id.Owner, id.Name))) == 1 })
+			return done
+		})
 	})
 }
 

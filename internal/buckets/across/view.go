@@ -25,11 +25,12 @@ type view struct {
 func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.MemberNames(r)}}
 	v.PointsForked = c.Snapshots.Forked(r, id.Owner, record.PointsDataset(id.Name))
-	if freed, known := catalog.FreedPoint(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}); known {
+	freed, known := catalog.FreedPoint(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name})
+	if known {
 		v.Freed, v.err = tree.StateOf(&freed)
 	}
 	head := journal.Load(r, id)
-	for e := range c.Buckets.Seals(r, id.Owner, id.Name) {
+	for _, e := range relevantSeals(r, c, id, v.Members, freed.Order) {
 		if s := v.seal(&e); s != nil {
 			if v.Seals = append(v.Seals, s); s.ID == head.Seal {
 				v.Head = s
