@@ -37,6 +37,8 @@ type Bucket struct {
 	Changed time.Time `json:"changed,omitzero"`
 	// ReadOnly means that it is a restore point which was opened at this site.
 	ReadOnly bool `json:"read_only,omitempty"`
+	// Awaited has, for each of its newest seals whose writes the site lacks, the members that list it. Only the report uses it.
+	Awaited [][]string `json:"-" cbor:"-"`
 }
 
 // BucketFigures describe one bucket, or several together.

@@ -108,3 +108,20 @@ func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has r
 	}
 	return has, newest
 }
+
+// Awaited returns the newest seals of a bucket, at each member and in all, that have a write which this site does not show.
+func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
+	newest, shown := first(recentSeals, c.Buckets.Seals(r, id.Owner, id.Name)), journal.Load(r, id).State
+	if len(newest) == recentSeals {
+		for _, site := range c.Mesh.MemberNames(r) {
+			newest = append(newest, first(1, c.Buckets.SealsAt(r, id.Owner, id.Name, site))...)
+		}
+	}
+	known := shown.Writes.Vector()
+	return slices.DeleteFunc(newest, func(e catalog.Entry) bool {
+		state, err := tree.StateOf(&e.Snapshot)
+		covered := err == nil && state.Writes.Within(known) // Sites pass older seals by, so few list those.
+		known.Merge(state.Writes.Vector())
+		return e.Listed || e.Expired || covered
+	})
+}

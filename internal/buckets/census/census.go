@@ -5,14 +5,17 @@ package census
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -34,14 +37,49 @@ func (c Census) Serve(mux *rpc.Mux, links *gossip.Gossip) {
 	api.ListBuckets.Handle(mux, gossip.WithCatalog(links, c.list))
 }
 
-// All yields the buckets of a host in order, or those of all hosts if it is empty.
-func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
+// shown yields the buckets that the site shows of a host, in order, or those of all hosts if it is empty.
+func (c Census) shown(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
 		return exists || len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0 // A clash needs a look even if it removed the bucket.
 	})
 }
 
-// deleted is All for the buckets of which only restore points are left.
+// All is for the report. It is shown with each bucket's Awaited, and then the buckets of which nothing has arrived yet.
+func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
+	all := slices.Collect(c.shown(r, host, now))
+	for i, b := range all {
+		for _, e := range across.Awaited(r, c.Catalog, bucket.ID{Owner: b.Host, Name: b.Name}) {
+			all[i].Awaited = append(all[i].Awaited, e.Sites)
+		}
+	}
+	names, _ := c.Catalog.Buckets.Changed(r, 0)
+	for _, name := range names {
+		id := bucket.ID{Owner: name.Host, Name: name.Bucket}
+		if head := journal.Load(r, id); head.Exists || !head.Seal.IsZero() || host != "" && host != name.Host {
+			continue
+		}
+		if awaited := across.Awaited(r, c.Catalog, id); len(awaited) > 0 {
+			if state, err := tree.StateOf(&awaited[0].Snapshot); err != nil || state.Exists() {
+				all = append(all, c.unarrived(r, &awaited[0], id, now))
+			}
+		}
+	}
+	return slices.Values(all)
+}
+
+// unarrived describes a bucket by its newest seal.
+func (c Census) unarrived(r kv.Reader, seal *catalog.Entry, id bucket.ID, now time.Time) api.Bucket {
+	b := api.Bucket{Host: id.Owner, Name: id.Name, Changed: seal.Snapshot.Time, Awaited: [][]string{seal.Sites}}
+	b.Objects, b.Bytes, b.Behind = int64(seal.Snapshot.Files), int64(seal.Snapshot.Bytes), api.Lags{}
+	for _, site := range c.Catalog.Mesh.MemberNames(r) {
+		if !slices.Contains(seal.Sites, site) {
+			b.Behind[site] = max(now.Sub(b.Changed), time.Millisecond).Seconds()
+		}
+	}
+	return b
+}
+
+// deleted is shown for the buckets of which only restore points are left.
 func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
 		return !exists && c.Catalog.Buckets.HasPoints(r, name)
@@ -80,7 +118,7 @@ func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.Buckets
 	if caller := rpc.Caller(ctx); caller.Role == trust.Host && caller.Name != req.Host {
 		return nil, rpc.Errorf(rpc.Denied, "%s may list only its own buckets", caller)
 	}
-	resp, buckets := &api.BucketsResponse{}, c.All
+	resp, buckets := &api.BucketsResponse{}, c.shown
 	if req.Deleted {
 		buckets = c.deleted
 	}
@@ -108,7 +146,7 @@ func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 			totals.Behind[site] = 0
 		}
 		delete(totals.Behind, c.Catalog.Site)
-		for b := range c.All(r, "", clock.Now()) {
+		for b := range c.shown(r, "", clock.Now()) {
 			if !b.ReadOnly {
 				totals.Count, totals.Objects, totals.Bytes = totals.Count+1, totals.Objects+b.Objects, totals.Bytes+b.Bytes
 			}

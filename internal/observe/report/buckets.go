@@ -29,7 +29,10 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		}
 	}
 	expected := j.expected.of(b.Host, b.Name)
+	inReach := func(site string) bool { return !slices.Contains(j.Away, site) }
 	holds := map[api.Finding]bool{
+		api.Nowhere:       slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) == 0 }),
+		api.OutOfReach:    slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) > 0 && !slices.ContainsFunc(sites, inReach) }),
 		api.Clash:         b.Clashes > 0,
 		api.Late:          !expected.Never && !row.Revoked && j.now.Sub(b.Changed).Abs() > expected.Within,
 		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,

@@ -41,6 +41,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		if err := group.CatchUp(ctx); err != nil {
 			return err
 		}
+		readable := links.Readable()
 		group.Look(func(r kv.Reader) {
 			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Snapshots.Counts(r), trash.Shortfall(r)
@@ -60,6 +61,11 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 			s.Holdbacks = trash.Holdbacks(r)
 			describeStanding(s, cat.Mesh, r, contacts, links.Unsealed(r))
 			describePeers(s, contacts, r, short)
+			if !readable { // Any of its own copies may be lost.
+				for i := range s.Peers {
+					s.Peers[i].OnlyThere += counts.Visible + counts.Trashed
+				}
+			}
 		})
 		return nil
 	}
