@@ -32,9 +32,7 @@ func (f *folder) update(e *saved, u *folderUpdate) {
 	if u.Now != nil {
 		now := saved{Entry: *u.Now, spilled: u.Spilled}
 		f.readBack(f.spill.load(&now))
-		if !narrow(&e.Entry, &now.Entry) {
-			f.report(Notice, f.path, e.Name, "its owner or rights changed during the backup, so in the snapshot it admits only those who could enter both before and after")
-		}
+		f.narrowTo(f.path, &e.Entry, &now.Entry)
 		if u.ID != 0 {
 			e.ModTime, e.Flags, e.id = now.ModTime, now.Flags, u.ID
 		}
@@ -83,24 +81,31 @@ func (f *folder) amend(at *target, item *cache.Item, n note, found *findings) *f
 
 // describeAgain gives u the metadata of f, which may guard what the sweep has added better than the saved metadata does.
 func (f *folder) describeAgain(at *target, u *folderUpdate) {
-	if at.info.Type != manifest.Dir {
-		return
+	if now := f.describeNow(at, f.dir); now != nil {
+		f.spill.store(now)
+		u.Now, u.Spilled = &now.Entry, now.spilled
 	}
-	now := saved{Entry: f.owners.Describe(u.Name, &at.info)}
+}
+
+// describeNow returns the metadata of the folder that at has just looked at, or nil if it is gone. dir is that folder, if it is open.
+func (f *folder) describeNow(at *target, dir *scan.File) *saved {
+	if at.info.Type != manifest.Dir {
+		return nil
+	}
+	now := &saved{Entry: f.owners.Describe(f.path.Name(), &at.info)}
 	var err error
-	if f.dir != nil {
-		now.Xattrs, err = f.dir.Xattrs()
-		now.Flags = f.dir.Flags()
+	if dir != nil {
+		now.Xattrs, err = dir.Xattrs()
+		now.Flags = dir.Flags()
 	} else {
 		now.Xattrs, err = at.dir.XattrsOf(at.name + "/")
 	}
 	if gone(err) {
-		return
+		return nil
 	} else if err != nil {
 		now.Xattrs = acl.Marked(now.Xattrs, !errors.Is(err, scan.ErrBesidesACL))
 	}
-	f.spill.store(&now)
-	u.Now, u.Spilled = &now.Entry, now.spilled
+	return now
 }
 
 // merger joins the entries that a folder was saved with and those that a sweep saves. It is the nameSource of the latter.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,6 +25,9 @@ func (f *folder) noteIfBusy(now *scan.Info, listed manifest.Time) {
 	case now.ChangeTime != listed:
 		f.partial.Store(true) // A restore must not delete a file that was missed here.
 		f.sweep.busy.Store(true)
+		if f.mayHaveMissed() {
+			f.watchForEscapes(now)
+		}
 	case listed.Nsec == 0: // Whole seconds may hide a change.
 		f.sweep.unsettled.Store(true)
 	}
@@ -74,8 +78,10 @@ func (p *pass) isBusy() bool {
 // reportRestless makes the snapshot partial if files keep moving, so that the last complete snapshot stays.
 // It counts nothing as dropped, or a host whose files always move would keep every snapshot.
 func (p *pass) reportRestless() {
-	if !p.isBusy() || p.sightings.restless == "" {
+	if !p.isBusy() {
 		return
 	}
-	p.report(Omitted, manifest.NewPath(p.sightings.restless), "", "it keeps moving, so it or others like it may be missing; back up such files from a file system snapshot")
+	if path := cmp.Or(p.sightings.restless, p.escaped()); path != "" {
+		p.report(Omitted, manifest.NewPath(path), "", "it keeps moving, so it or others like it may be missing; back up such files from a file system snapshot")
+	}
 }

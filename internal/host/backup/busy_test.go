@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // inEachPass calls step in the walk and in each sweep, after the folders before "m" and ahead of those after it,
@@ -64,7 +66,7 @@ func TestAFileThatStopsMovingIsSavedWithoutAMark(t *testing.T) {
 	h.expectSomewhere([]byte("work"))
 }
 
-// The backup sees the same in all these cases as it would of a file that is never where it looks.
+// The folders look the same in all these cases as they would after a file that is never where the backup looks.
 func TestChangesDuringTheLastSweepMarkTheSnapshotWithoutAnAlarm(t *testing.T) {
 	for name, change := range map[string]func(h *host, staged string){
 		"an upload":       func(h *host, staged string) { h.must(os.Rename(staged, h.path("z/"+filepath.Base(staged)))) },
@@ -111,4 +113,77 @@ func TestAFileThatIsRotatedOntoAUsedNameAndChangesAgainIsSaved(t *testing.T) {
 	})
 	h.save()
 	h.expectSomewhere([]byte("z/log"))
+}
+
+func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T) {
+	if watcher, err := scan.WatchRenames(); err != nil || os.Geteuid() != 0 {
+		t.Skip("it needs root, and fanotify:", err)
+	} else {
+		watcher.Close()
+	}
+	for name, c := range map[string]struct {
+		before, begin, end string
+		omitted            uint64
+	}{
+		"a file":              {before: "put z/job work", omitted: 1},
+		"a folder":            {before: "put z/job/file work", omitted: 1},
+		"one that is younger": {begin: "put z/job work"},
+		"one that is deleted": {before: "put z/job work", end: "rm a/job"},
+		"one that is large":   {before: "truncate -s 2M z/job"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.mountDisk("", "ext4")
+			h.options.Exclude.LargerThan = 1 << 20
+			h.sh("rmdir lost+found; mkdir a z; for i in 0 1 2 3 4 5 6 7 8 9; do put 0/$i/waiting; done; " + c.before)
+			h.inEachPass(func(pass int) bool {
+				if pass == 0 {
+					time.Sleep(2 * tick)
+					h.sh(c.begin)
+				}
+				h.rename("z/job", "a/job")
+				h.rename(fmt.Sprintf("0/%d/waiting", pass), fmt.Sprintf("0/%d/first", pass))
+				if pass == 4 {
+					h.sh(c.end)
+				}
+				return true
+			})
+			midway := h.options.Notify
+			h.options.Notify = func(e backup.Event) {
+				if midway(e); e.Kind == backup.New && filepath.Base(e.Path) == "first" {
+					h.rename("a/job", "z/job")
+				}
+			}
+			if h.saveWith(c.omitted, 0); !h.entry("a").IsEmptyDir() || !h.entry("z").IsEmptyDir() {
+				t.Error("the file did not evade the backup")
+			}
+		})
+	}
+}
+
+func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
+	h := newHost(t)
+	h.sh("mkdir a; put y/other; put z/job work")
+	h.adjust = (*backup.Backup).UseOneWorker
+	h.duringSweep("y/other", "a", func() { h.rename("z/job", "y/job") }, func() { h.rename("y/job", "a/job") })
+	h.afterReading("y/early", func() { time.Sleep(2 * tick) }) // The file that arrives in "a" is then a new one.
+	h.write("y/early")
+	h.saveWith(0, 0)
+	h.expectSomewhere([]byte("work"))
+}
+
+func TestALiveServerRaisesNoAlarm(t *testing.T) {
+	h := newHost(t)
+	h.must(h.options.Exclude.Patterns.Add("*.old", false))
+	h.sh("for d in a z; do put $d/log; put $d/log.1; put $d/audit day; put $d/state; mkdir $d/new $d/cur; done")
+	h.inEachPass(func(pass int) bool {
+		if time.Sleep(2 * tick); pass == 0 {
+			h.sh("for d in a z; do mv $d/log.1 $d/log.2; mv $d/log $d/log.1; mv $d/audit $d/audit.old; done")
+		}
+		h.sh(fmt.Sprintf(`for d in a z; do echo >>$d/log; echo >>$d/audit; put $d/tmp new; mv $d/tmp $d/state; put $d/lock/pid; rm -r $d/lock
+			for mail in $d/new/*; do [ ! -e $mail ] || mv $mail $d/cur; done; put $d/tmp; mv $d/tmp $d/new/%d; done`, pass))
+		return true
+	})
+	h.saveWith(0, 0)
+	h.expectContent("a/audit", []byte("day"))
 }

@@ -33,23 +33,31 @@ type contest struct {
 	missable, doubtful bool
 	// leftOut says that the saved file still exists, under a name that the backup leaves out.
 	leftOut bool
+	// folder is the saved item if that is a folder, or else nil.
+	folder *cache.Item
 }
 
 // home is where the snapshot has a file, as a hash of the path. The zero home is that of a file which has given way.
-type home struct{ path, size uint64 }
+type home struct {
+	path, size uint64
+	// A folder's entries may differ between two of its names, so its home decides no contest.
+	isFolder bool
+}
 
 func hashOf(path *manifest.Path) uint64 { return max(1, xxhash.Sum64String(path.String())) }
 
 // ledger is what the sweeps of a pass know of the files that have moved. It is safe for concurrent use, except for settle.
 type ledger struct {
 	mu sync.Mutex
-	// homes has the files that a sweep has saved, and those that have left the names under which they were saved. It has no folders.
+	// homes has the files that a sweep has saved, and those that have left the names under which they were saved.
 	homes    map[fileKey]home
 	contests []contest
 	// winners has the newcomer that this sweep is to save at each path's hash.
 	winners map[uint64]fileKey
 	// losers are the last sweep's contests whose newcomers the snapshot lacks.
 	losers []contest
+	// displaced are some of the contests in which a saved file gave way without being known elsewhere.
+	displaced []contest
 }
 
 // noteSaved records that a sweep has saved a file.
@@ -79,20 +87,25 @@ func (l *ledger) homeOf(file fileKey) home {
 }
 
 // noteDeparture records the homes of an item of dir, and of all inside it, once its name has gone from the disk.
-func (p *pass) noteDeparture(dir *manifest.Path, disk uint64, item *cache.Item) (room bool) {
+func (p *pass) noteDeparture(dir *manifest.Path, disk uint64, item *cache.Item) {
+	p.eachHome(dir, disk, item, p.ledger.noteLeft)
+}
+
+// eachHome visits an item of dir and all inside it, for as long as visit returns true.
+func (p *pass) eachHome(dir *manifest.Path, disk uint64, item *cache.Item, visit func(fileKey, home) bool) bool {
 	path := dir.Child(item.Name)
 	if item.Folder == 0 {
-		return p.ledger.noteLeft(fileKey{disk, item.ID}, home{hashOf(path), item.Size})
+		return visit(fileKey{disk, item.ID}, home{path: hashOf(path), size: item.Size})
 	}
 	items := p.sweep.saved.Folder(item.Folder)
 	defer items.Close()
 	disk = noteOf(item).disk
 	for inside := range items.Rest() {
-		if !p.noteDeparture(path, disk, inside) {
+		if !p.eachHome(path, disk, inside, visit) {
 			return false
 		}
 	}
-	return true
+	return visit(fileKey{disk, item.ID}, home{path: hashOf(path), isFolder: true})
 }
 
 // contend reports whether at, which has taken the name of item in f, has won it. If not, it enters the contest.
@@ -113,7 +126,9 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		return false
 	}
 	if item.Folder == 0 {
-		l.noteLeft(c.saved, home{path, item.Size})
+		l.noteLeft(c.saved, home{path: path, size: item.Size})
+	} else {
+		c.folder = new(*item)
 	}
 	if f.mayHaveMissed() {
 		// A move between disks, or out of an overlay's lower layer, makes a new file with the old time.
@@ -174,8 +189,8 @@ func (f *folder) hasLeftOut(at *target, n *note, id uint64) bool {
 
 // hasElsewhere reports whether the snapshot has the saved file under another name too.
 func (l *ledger) hasElsewhere(c *contest) bool {
-	path := l.homes[c.saved].path
-	return c.sure && path != 0 && path != hashOf(c.path)
+	h := l.homes[c.saved]
+	return c.sure && !h.isFolder && h.path != 0 && h.path != hashOf(c.path)
 }
 
 func (l *ledger) gaveWay(file fileKey) bool {
@@ -186,22 +201,41 @@ func (l *ledger) gaveWay(file fileKey) bool {
 // lacksNewcomer reports whether the snapshot has it under no name, or has only what may be half a copy from another disk.
 func (p *pass) lacksNewcomer(c *contest) bool {
 	h := p.ledger.homes[c.newcomer]
-	return !c.sure || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
+	return !c.sure || h.isFolder || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
 }
 
 // settleContests decides those of the sweep that has ended, and reports whether any newcomer has won.
-// With final, only files that have given way elsewhere can win, so that the sweeps come to an end.
-func (p *pass) settleContests(final bool) (won bool) {
-	l := &p.ledger
+// After maxSweeps, only files that have given way elsewhere can win, so that the sweeps come to an end.
+func (p *pass) settleContests() (won bool) {
+	l, final := &p.ledger, p.sweep.number > maxSweeps
+	// A newcomer that has moved during a busy sweep may have left a folder that was already swept. The next sweep then finds its home.
+	waited := map[fileKey]bool{}
+	for _, c := range l.losers {
+		waited[c.newcomer] = true
+	}
 	l.winners, l.losers = map[uint64]fileKey{}, nil
 	byNewcomer := map[fileKey]*contest{}
 	var due []*contest
 	for i := range l.contests {
 		c := &l.contests[i]
 		byNewcomer[c.newcomer] = c
-		if c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c)) {
+		if c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c) && (waited[c.newcomer] || !p.isBusy())) {
 			due = append(due, c)
 		}
+	}
+	// A file that gives way needs the name that it has moved to, if it was not deleted.
+	giveWay := func(file fileKey, at home) bool {
+		h, known := l.homes[file]
+		if known && h.path != at.path {
+			return true
+		}
+		if next := byNewcomer[file]; next != nil {
+			due = append(due, next)
+		}
+		if known {
+			l.homes[file] = home{}
+		}
+		return true
 	}
 	for ; len(due) > 0; due = due[1:] {
 		c := due[0]
@@ -209,19 +243,22 @@ func (p *pass) settleContests(final bool) (won bool) {
 		if _, decided := l.winners[path]; decided || c.leftOut && !elsewhere {
 			continue
 		}
-		l.winners[path] = c.newcomer
-		if !elsewhere { // The saved file now needs the name that it has moved to, if it was not deleted.
-			l.homes[c.saved] = home{}
-			if next := byNewcomer[c.saved]; next != nil {
-				due = append(due, next)
-			}
+		if l.winners[path] = c.newcomer; elsewhere {
+			continue
+		}
+		if len(l.displaced) < maxNamed {
+			l.displaced = append(l.displaced, *c)
+		}
+		l.homes[c.saved] = home{path: path}
+		if giveWay(c.saved, home{path: path}); c.folder != nil {
+			p.eachHome(c.path.Dir(), 0, c.folder, giveWay)
 		}
 	}
 	for _, c := range l.contests {
 		if _, decided := l.winners[hashOf(c.path)]; decided || !p.lacksNewcomer(&c) {
 			continue
 		}
-		if !final && l.hasElsewhere(&c) {
+		if p.sweep.number < maxSweeps && l.hasElsewhere(&c) {
 			l.winners[hashOf(c.path)] = c.newcomer
 		} else if c.missable || c.doubtful {
 			l.losers = append(l.losers, c)
@@ -231,8 +268,13 @@ func (p *pass) settleContests(final bool) (won bool) {
 	return len(l.winners) > 0
 }
 
-// reportLosers marks the snapshot if it lacks a newcomer that the walk may have missed.
+// reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.
 func (p *pass) reportLosers() {
+	for _, c := range p.ledger.displaced {
+		if c.folder != nil || p.ledger.gaveWay(c.saved) {
+			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")
+		}
+	}
 	for _, c := range p.ledger.losers {
 		p.sweep.busy.Store(true)
 		if c.leftOut {

@@ -171,6 +171,7 @@ func (f *folder) save(at *target, old origin) error {
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {
 			f.changedDisks.add(note.disk)
+			f.narrowAfterWalk(at, now)
 			if f.sweep != nil {
 				f.noteIfBusy(&now, manifest.Time{})
 			}

@@ -77,6 +77,7 @@ type pass struct {
 	sweep     *sweep
 	sightings sightings
 	ledger    ledger
+	escapes   escapeWatch
 	// ownCache is the folder of Cache.
 	ownCache fileKey
 	// readTwice counts the bytes of the files that were read again because they changed.

@@ -13,8 +13,8 @@ import (
 
 // A folder that a sweep could not look at is not unchanged. Every such case goes through passOver.
 
-// maxPassedOver bounds the folders that one backup names for that.
-const maxPassedOver = 100
+// maxNamed bounds the paths that the sweeps of one backup name for any one reason.
+const maxNamed = 100
 
 var errOtherDisk = errors.New("its disk is no longer mounted here")
 
@@ -30,7 +30,7 @@ func (f *folder) passOver(why error) {
 	s := &f.sweep.passedOver
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.why) < maxPassedOver {
+	if len(s.why) < maxNamed {
 		s.why[f.path.String()] = why
 	}
 }

@@ -84,6 +84,15 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 	}
 }
 
+func TestAFileWhoseSavedFolderGivesWayIsSavedUnderItsNewName(t *testing.T) {
+	h := newHost(t)
+	h.adjust = (*backup.Backup).UseOneWorker
+	h.sh("put a/file work; put b/file other; put m/trigger; put z/missed late")
+	h.duringSweep("m/trigger", "a", func() { h.sh("mv z/missed ../outside") }, func() { h.sh("mv a/file b/file; rm -r a; mv ../outside a") })
+	h.saveWith(0, 0)
+	h.expectSomewhere([]byte("work"))
+}
+
 func TestASourceThatIsRotatedStaysAsItWasSaved(t *testing.T) {
 	h := newHost(t)
 	h.write("dump", []byte("whole"))
@@ -174,6 +183,19 @@ func TestTheSecondLookGivesNoFileMoreReaders(t *testing.T) {
 			h.save()
 			if e := h.entry("a"); fmt.Sprintf("%d %o", e.UID, e.Mode) != c.want {
 				t.Errorf("the folder has owner %d and mode %o, want %s", e.UID, e.Mode, c.want)
+			}
+		})
+	}
+}
+
+func TestAFolderThatIsClosedDuringItsWalkIsSavedClosed(t *testing.T) {
+	for _, change := range []string{"chmod 700 m; put m/vault/secret", "mv m private/deep; put private/deep/m/vault/secret"} {
+		t.Run(change, func(t *testing.T) {
+			h := newHost(t)
+			h.sh("mkdir -p m/vault private/deep; chmod 700 private")
+			h.midway(change)
+			if h.save(); h.entry("m").Mode != 0o700 {
+				t.Errorf("the folder has mode %o", h.entry("m").Mode)
 			}
 		})
 	}

@@ -43,6 +43,7 @@ type sweep struct {
 // sweepRoot brings root, which the walk has saved, up to date.
 func (p *pass) sweepRoot(root *saved) {
 	p.spill.open() // Its folder may lie in a source, and must not change during a sweep.
+	defer p.escapes.close()
 	for number, more := 1, true; more && p.ctx.Err() == nil; number++ {
 		if number > 1 || p.changedDisks.hasOtherThan(0) {
 			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this sweep.
@@ -52,6 +53,7 @@ func (p *pass) sweepRoot(root *saved) {
 			p.reportUnswept(manifest.NewPath("/"), cacheUnreadable(err))
 			return
 		}
+		p.escapes.nextSweep()
 		p.sweep = &sweep{number: number, began: time.Now(), saved: state, passedOver: passedOver{why: map[string]error{}}}
 		item, top := root.item(), p.newRoot()
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
@@ -70,7 +72,7 @@ func (p *pass) sweepRoot(root *saved) {
 // endSweep reports whether another sweep must follow.
 func (p *pass) endSweep() (more bool) {
 	s := p.sweep
-	won := p.settleContests(s.number >= maxSweeps)
+	won := p.settleContests()
 	switch {
 	case won && s.number == maxSweeps+extraSweeps:
 		p.reportUnswept(manifest.NewPath("/"), errManyContests)
@@ -259,7 +261,9 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 		}
 	}
 	if at.info, err = at.dir.LookAfresh(at.name, at.follow); err != nil {
-		if !gone(err) {
+		if gone(err) {
+			f.noteDeparture(f.path, f.savedDisk, item)
+		} else {
 			f.passOver(err)
 		}
 		return false

@@ -1,0 +1,244 @@
+//go:build linux
+
+package backup_test
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/backup"
+)
+
+// liveTree changes a host's files at random, and knows what a backup owes them. Each file has a text of its own.
+type liveTree struct {
+	*host
+	random *rand.Rand
+	serial int
+	// By text: owed are the files that the snapshot must have, moved those that have had their one move,
+	// public those that all users could once read, included those that are not excluded now, and hidden those that
+	// have been since before the backup.
+	owed, moved, public, included, hidden map[string]bool
+	// files has the present text at each path, and readAt the path at which the backup first read each text.
+	files, readAt map[string]string
+	// free are names that something has left, and targets those that something has moved to.
+	folders, free, targets []string
+	steps                  []string
+}
+
+const marker = ".nobackup"
+
+// survey looks at the tree as it is now.
+func (l *liveTree) survey() {
+	l.files, l.folders, l.included = map[string]string{}, nil, map[string]bool{}
+	var visit func(dir string, open, included, hidden bool)
+	visit = func(dir string, open, included, hidden bool) {
+		info, err := os.Stat(l.path(dir))
+		l.must(err)
+		entries, err := os.ReadDir(l.path(dir))
+		l.must(err)
+		l.folders, open = append(l.folders, dir), open && info.Mode()&1 != 0
+		mark, err := os.ReadFile(l.path(dir + "/" + marker))
+		included, hidden = included && err != nil && !strings.HasSuffix(dir, ".old"), hidden || len(mark) > 0
+		for _, e := range entries {
+			if path := filepath.Join(dir, e.Name()); e.IsDir() {
+				visit(path, open, included, hidden)
+			} else if e.Type().IsRegular() && e.Name() != marker {
+				data, err := os.ReadFile(l.path(path))
+				l.must(err)
+				text := string(data)
+				l.files[path], l.public[text] = text, l.public[text] || open
+				l.hidden[text] = l.hidden[text] && hidden
+				l.included[text] = l.included[text] || included && !strings.HasSuffix(path, ".old")
+			}
+		}
+	}
+	visit(".", true, true, false)
+}
+
+func (l *liveTree) pick(among []string) string { return among[l.random.IntN(len(among))] }
+
+func (l *liveTree) newName() string {
+	l.serial++
+	return filepath.Join(l.pick(l.folders), fmt.Sprintf("%c%d", 'a'+l.random.IntN(26), l.serial))
+}
+
+func (l *liveTree) create(path string) {
+	l.serial++
+	l.write(path, fmt.Appendf(nil, "text %d.", l.serial))
+}
+
+func within(path, dir string) bool { return strings.HasPrefix(path+"/", dir+"/") }
+
+// textsIn returns those of the files at or below a path.
+func (l *liveTree) textsIn(at string) (texts []string) {
+	for path, text := range l.files {
+		if within(path, at) {
+			texts = append(texts, text)
+		}
+	}
+	return texts
+}
+
+// move renames what has not moved yet, in place of whatever has the new name. It reports whether it could.
+func (l *liveTree) move(from, to string) bool {
+	if len(l.textsIn(from)) == 0 || within(to, from) || within(from, to) || slices.ContainsFunc(l.textsIn(from), func(text string) bool { return l.moved[text] }) {
+		return false
+	}
+	for _, text := range l.textsIn(to) {
+		delete(l.owed, text)
+	}
+	for _, text := range l.textsIn(from) {
+		l.moved[text] = true
+	}
+	l.must(os.RemoveAll(l.path(to)))
+	l.targets = append(l.targets, to)
+	l.rename(from, to)
+	l.steps = append(l.steps, "mv "+from+" "+to)
+	return true
+}
+
+// step makes one change.
+func (l *liveTree) step() {
+	paths := slices.Clone(l.folders[1:])
+	for path := range l.files {
+		paths = append(paths, path)
+	}
+	slices.Sort(paths)
+	some, folder, kind := l.pick(paths), l.pick(l.folders), l.random.IntN(11)
+	l.steps = append(l.steps, fmt.Sprintf("change %d to %s or %s", kind, some, folder))
+	l.free = slices.DeleteFunc(l.free, func(path string) bool { return !slices.Contains(l.folders, filepath.Dir(path)) })
+	_, isFile := l.files[some]
+	switch {
+	case kind <= 1 && l.move(some, l.newName()), kind <= 3 && len(l.free) > 0 && l.move(some, l.pick(l.free)):
+		l.free = append(l.free, some)
+	case kind == 4:
+		l.move(some, l.pick(paths))
+	case kind == 5 && isFile && l.move(some, some+l.pick([]string{".1", ".old"})):
+		l.create(some)
+	case kind == 6 && !isFile && l.move(some, l.newName()):
+		if l.random.IntN(2) == 0 {
+			l.create(some + "/same")
+		} else {
+			l.must(os.Symlink("elsewhere", l.path(some)))
+		}
+	case kind == 7 && isFile:
+		l.must(os.Link(l.path(some), l.path(l.newName())))
+	case kind == 8 && folder != ".":
+		l.must(os.Chmod(l.path(folder), []fs.FileMode{0o700, 0o755}[l.random.IntN(2)]))
+	case kind == 9 && folder != "." && os.Remove(l.path(folder+"/"+marker)) != nil:
+		l.write(folder + "/" + marker)
+	case kind == 10:
+		l.create(l.newName())
+	}
+	was := l.included
+	l.survey()
+	for text, included := range was { // To the backup, a file that stops being excluded has moved in.
+		l.moved[text] = l.moved[text] || !included && l.included[text]
+	}
+	for text := range l.owed { // A file that is excluded before it is read did not exist throughout.
+		l.owed[text] = l.owed[text] && (l.included[text] || l.readAt[text] != "")
+	}
+}
+
+// hasNoNameLeft reports whether a file's new name is excluded, something else has moved to its old one, and the backup has said so.
+func (l *liveTree) hasNoNameLeft(text string) bool {
+	for at := l.readAt[text]; at != "" && at != "." && !l.included[text]; at = filepath.Dir(at) {
+		if l.reported(backup.Notice, at) {
+			return slices.ContainsFunc(l.targets, func(to string) bool { return within(at, to) })
+		}
+	}
+	return false
+}
+
+// check compares the snapshot with what is owed.
+func (l *liveTree) check(omitted uint64) {
+	entries := l.walk(l.entry(""), "", map[string]*manifest.Entry{})
+	for path, e := range entries {
+		if e.Type != manifest.File || e.Name == marker {
+			continue
+		}
+		text, open := string(l.content(e)), true
+		for dir := filepath.Dir(path); dir != "."; dir = filepath.Dir(dir) {
+			open = open && entries[dir].Mode&1 != 0
+		}
+		if delete(l.owed, text); open && !l.public[text] {
+			l.Errorf("%q was always private, and anybody can read it at %s", text, path)
+		}
+		if l.hidden[text] {
+			l.Errorf("%q was always excluded, and is saved at %s", text, path)
+		}
+	}
+	for text, owed := range l.owed {
+		if owed && omitted == 0 && !l.hasNoNameLeft(text) {
+			l.Errorf("%q is under none of its names", text)
+		}
+	}
+	// The one alarm that single moves may raise is for two old files that both need one name.
+	for _, e := range l.events {
+		if e.Kind == backup.Omitted && !strings.HasPrefix(e.Text, "an older file took this name") {
+			l.Errorf("the backup is partial: %v", e)
+		}
+	}
+	if l.Failed() {
+		l.Logf("the files are %q, after:\n%s", l.files, strings.Join(l.steps, "\n"))
+	}
+}
+
+func TestATreeThatChangesDuringItsBackupLosesAndExposesNothing(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h := newHost(t)
+			l := &liveTree{
+				host: h, random: rand.New(rand.NewPCG(seed, 0)), folders: []string{"."},
+				owed: map[string]bool{}, moved: map[string]bool{}, public: map[string]bool{}, hidden: map[string]bool{},
+				readAt: map[string]string{},
+			}
+			h.must(os.Chmod(h.dir, 0o755))
+			for i := range 8 {
+				folder := l.newName()
+				l.create(folder + "/same")
+				if l.folders = append(l.folders, folder); i%3 == 0 {
+					h.must(os.Chmod(h.path(folder), 0o700))
+				}
+			}
+			for range 12 {
+				l.create(l.newName())
+			}
+			h.write(l.folders[8]+"/"+marker, []byte("from before the backup"))
+			l.survey()
+			for text, included := range l.included {
+				l.owed[text], l.hidden[text] = included, !included
+			}
+			h.options.Exclude.Markers = []backup.Marker{{Name: marker}}
+			h.must(h.options.Exclude.Patterns.Add("*.old", false))
+			h.adjust = (*backup.Backup).UseOneWorker
+			record, changes := h.options.Notify, 0
+			h.options.Notify = func(e backup.Event) {
+				if record(e); e.Kind != backup.New {
+					return
+				}
+				if len(l.steps) == 0 {
+					time.Sleep(tick) // What is made from now on is younger than the backup.
+				}
+				path := strings.TrimPrefix(e.Path, h.dir+"/")
+				l.steps = append(l.steps, "read "+path)
+				if text := l.files[path]; !l.moved[text] { // A file that has moved may be in another's place.
+					l.readAt[text] = cmp.Or(l.readAt[text], path)
+				}
+				for ; changes < 40 && l.random.IntN(2) == 0; changes++ {
+					l.step()
+				}
+			}
+			l.check(h.save().Omitted.Load())
+		})
+	}
+}
