@@ -66,6 +66,8 @@ type folder struct {
 	savedDisk     uint64
 	onOtherVolume bool
 	leftOut       leftOutFiles
+	// watchesAll means that the sweep looks at each of its files.
+	watchesAll bool
 	// besideSources means that some source lies outside it.
 	besideSources bool
 	// inNamedKit means that it lies in a source that is a recovery kit.

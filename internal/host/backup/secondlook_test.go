@@ -93,6 +93,14 @@ func TestAFileWhoseSavedFolderGivesWayIsSavedUnderItsNewName(t *testing.T) {
 	h.expectSomewhere([]byte("work"))
 }
 
+func TestAMoveBetweenDisksThatOverwritesAFileInPlaceIsSaved(t *testing.T) {
+	h := withShare(t, 0)
+	h.write("a/ledger", noise(3, 100))
+	h.backup()
+	h.midway("cp -p z/ledger a/ledger; rm z/ledger")
+	h.backup()
+}
+
 func TestASourceThatIsRotatedStaysAsItWasSaved(t *testing.T) {
 	h := newHost(t)
 	h.write("dump", []byte("whole"))

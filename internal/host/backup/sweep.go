@@ -88,6 +88,9 @@ func (p *pass) endSweep() (more bool) {
 func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	n := noteOf(item)
 	f.savedDisk = n.disk
+	// A move between disks may overwrite a file in place, which changes no folder on this disk. If the walk missed the original, that is over by now.
+	f.watchesAll = n.listed && f.sweep.number == 1 && f.changedDisks.hasOtherThan(n.disk)
+	n.watchesInside = n.watchesInside || f.watchesAll
 	changed := n.listed && f.reopen(at, item, &n)
 	if f.dir != nil {
 		defer f.dir.Close()
@@ -165,7 +168,8 @@ func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates 
 	var folders []cache.Item
 	for i := range items {
 		switch item := &items[i]; {
-		case !isWatched(item.Note) || f.ctx.Err() != nil || f.marked && f.place.child(item.Name) == nil:
+		case !isWatched(item.Note) && (!f.watchesAll || item.Folder != 0):
+		case f.ctx.Err() != nil || f.marked && f.place.child(item.Name) == nil:
 		case item.Folder != 0:
 			folders = append(folders, *item)
 		case files && f.needsSaving(item.Name, item):
@@ -276,9 +280,19 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 		return f.contend(at, item, &n)
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
+	if f.watchesAll && f.wasOverwrittenByOlder(at, item, &n) {
+		return true
+	}
 	// The walk may have met half a copy and no original. An edit since then would hide the earlier time.
 	return n.watched && at.info.Type == manifest.File && (at.info.ModTime.Time().Before(n.modified.Time()) ||
 		uint64(at.info.Size) > item.Size && f.changedDisks.hasOtherThan(at.info.Disk()))
+}
+
+// wasOverwrittenByOlder reports whether a file that the walk has read has changed since, and has a time from before the pass.
+func (f *folder) wasOverwrittenByOlder(at *target, item *cache.Item, n *note) bool {
+	wasRead := item.Stamp != 0 || item.Size > 0 && n.carriedSince == manifest.Time{}
+	return wasRead && at.info.Type == manifest.File && at.info.ChangeTime.Time().After(f.began) && at.info.ModTime.Time().Before(f.began) &&
+		item.Stamp != f.stamp(at, &manifest.Entry{})
 }
 
 // holdsAnother reports whether at, which has been looked at, is no longer the file that was saved as item.

@@ -38,8 +38,10 @@ func TestVerifyPassesAFileWithMoreNamesThanItHadLinks(t *testing.T) {
 	for _, policy := range []Overwrite{Always, IfChanged, IfNewer, Never} {
 		f := newFixture(t)
 		f.opts.Overwrite = policy
-		for range 2 {
-			f.restore(mt.Tree{"/alice/cur": moved, "/alice/new": moved, "/bob/new": moved})
+		for round := range 2 {
+			if sum := f.restore(mt.Tree{"/alice/cur": moved, "/alice/new": moved, "/bob/new": moved}); round > 0 && sum.FetchedBytes > 0 {
+				t.Errorf("%s fetched what the target has", policy)
+			}
 			_, err := f.pass(t.Context(), Verify)
 			f.must(err)
 			f.expect(Failed)
