@@ -41,6 +41,9 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 		if e.Carried != nil {
 			a.LeftOut(path, DescribeCarry(e.Carried))
 		}
+		if e.Changed {
+			a.LeftOut(path, Torn)
+		}
 		name := strings.TrimPrefix(path, "/")
 		switch {
 		case name == "", e.Omitted != "" && e.Type != manifest.Dir:

@@ -39,3 +39,12 @@ func TestAnArchiveNamesWhatIsCarried(t *testing.T) {
 		t.Errorf("it said %q: %v", said, err)
 	}
 }
+
+func TestAnArchiveNamesWhatIsTorn(t *testing.T) {
+	store, said := chunk.Map{}, ""
+	root := manifest.Root(mt.Tree{"/db": mt.File("x").With(func(e *manifest.Entry) { e.Changed = true }), "/f": mt.File("y")}.Build(store))
+	err := Archive{Source: store, Path: "/", Entry: root, LeftOut: func(path, why string) { said += path + ": " + why }}.WriteTar(t.Context(), io.Discard)
+	if err != nil || said != "/db: it changed while it was backed up" {
+		t.Errorf("it said %q: %v", said, err)
+	}
+}

@@ -69,6 +69,7 @@ func (n *node) announce(s *browse.Sweep) (foreseen []string) {
 		return nil
 	}
 	n.warnIfCarried()
+	n.warnIfTorn()
 	return s.Opened(n.fsys.lifetime, n.path(), n.up.entry, n.entry)
 }
 
@@ -79,6 +80,12 @@ func (n *node) warnIfCarried() {
 	}
 	if n != nil && !n.warned.Swap(true) {
 		n.fsys.Warn(fmt.Errorf("%s: %s", n.Path(nil), browse.DescribeCarry(n.entry.Carried)))
+	}
+}
+
+func (n *node) warnIfTorn() {
+	if n.entry.Changed {
+		n.fsys.Warn(fmt.Errorf("%s: %s", n.Path(nil), browse.Torn))
 	}
 }
 

@@ -61,3 +61,13 @@ func TestACarriedFolderIsNamedOnceWhenItsFilesAreRead(t *testing.T) {
 		t.Errorf("the warnings are %v", warnings)
 	}
 }
+
+func TestATornFileIsNamedWhenItIsRead(t *testing.T) {
+	for _, torn := range []bool{false, true} {
+		warned := false
+		in := &tree{fsys: &filesystem{Config: Config{Warn: func(error) { warned = true }}}}
+		if (&node{tree: in, entry: &manifest.Entry{Changed: torn}}).warnIfTorn(); warned != torn {
+			t.Errorf("torn is %v, and warned is %v", torn, warned)
+		}
+	}
+}

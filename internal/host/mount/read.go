@@ -59,7 +59,7 @@ func (n *node) handOver(ctx context.Context, names []string) {
 	for _, name := range names {
 		// A file that is announced hands over no others, so no two reads wait for each other.
 		if child := n.GetChild(name); child != nil {
-			if file, ok := child.Operations().(*node); ok && file.entry.Carried == nil && !file.announced.Swap(true) {
+			if file, ok := child.Operations().(*node); ok && file.entry.Carried == nil && !file.entry.Changed && !file.announced.Swap(true) {
 				files = append(files, file)
 			}
 		}
