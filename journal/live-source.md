@@ -14,7 +14,7 @@ the code kept finding cases, and each fix added a clause that caused the next bu
 
 Unchanged files had the same history. Times were trusted except on a list of file systems, and squashfuse and an overlay on tmpfs were not on the list.
 
-Four rules replace all that.
+Four rules replace all that. [Later work](second-look.md) has changed how a name passes to another file, and what a busy snapshot may lack.
 
 ## 1. A sweep that only adds
 
