@@ -208,6 +208,9 @@ type CommitRequest struct {
 	Began uint64
 	// Private becomes the snapshot's.
 	Private bool `cbor:",omitempty"`
+	// Config and Patterns, unless empty, become its record.NoteConfig and record.NotePatterns.
+	Config   string `cbor:"Config?,omitzero"`
+	Patterns string `cbor:"Patterns?,omitzero"`
 	// Annotations become the snapshot's. A host may set only those of disks.
 	Annotations map[string]string `cbor:",omitempty"`
 

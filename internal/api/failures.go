@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -41,8 +42,10 @@ type FailureRequest struct {
 	// Dataset is empty if the host could not find out which jobs it has.
 	Dataset string
 	// Job is zero if the host could not find out which paths the snapshot would have had. Recipe is then the one that it would have had.
-	Job     record.Job
-	Recipe  uint64 `cbor:"Recipe?,omitempty"`
+	Job    record.Job
+	Recipe uint64 `cbor:"Recipe?,omitempty"`
+	// Config is the record.NoteConfig of a config file that could not be read.
+	Config  string `cbor:"Config?,omitzero" format:"5"`
 	Cause   Cause
 	Message string
 }
@@ -60,7 +63,7 @@ func FailureMessage(message string) string {
 	return strings.ToValidUTF8(message[:half]+gap+message[len(message)-half:], "")
 }
 
-// Failure is the last failed backup of a dataset.
+// Failure is the last failed backup of a job.
 type Failure struct {
 	Cause Cause `json:"cause"`
 	// Message is the host's own text.
@@ -77,4 +80,17 @@ type FailureGroup struct {
 	Datasets int   `json:"datasets"`
 	// Message is the commonest of theirs.
 	Message string `json:"message"`
+}
+
+const hiddenMessage = "(the error may name a file, so a viewer does not see it)"
+
+// HideNames implements redact.Namer.
+func (f *Failure) HideNames() { f.Message = hiddenMessage }
+
+// HideNames implements redact.Namer.
+func (g *FailureGroup) HideNames() { g.Message = hiddenMessage }
+
+// FailuresBy returns the dataset's failures of one cause.
+func (r *DatasetReport) FailuresBy(cause Cause) []Failure {
+	return slices.DeleteFunc(slices.Clone(r.Failures), func(f Failure) bool { return f.Cause != cause })
 }

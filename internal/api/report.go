@@ -127,8 +127,9 @@ type DatasetReport struct {
 	Bytes       uint64     `json:"bytes"`
 	Omitted     uint64     `json:"omitted"`
 	TestRestore TestRecord `json:"test_restore"`
-	// Failure goes with the finding Failed.
-	Failure *Failure `json:"failure,omitempty"`
+	// Failures go with the finding Failed. They are all that stand, the oldest first, and Failure is the last of them.
+	Failures []Failure `cbor:",omitzero" json:"failures,omitempty"`
+	Failure  *Failure  `json:"failure,omitempty"`
 }
 
 // SiteState sums a site up.

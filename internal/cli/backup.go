@@ -47,7 +47,7 @@ first repair the host's old data is tried last.`,
 			}
 			loaded, err := a.loadJobs(&flags, cmd.InheritedFlags(), args)
 			if err != nil {
-				all := &backupJob{backupFlags: backupFlags{host: flags.host, date: flags.date, dryRun: flags.dryRun}}
+				all := &backupJob{backupFlags: backupFlags{host: flags.host, config: flags.config, date: flags.date, dryRun: flags.dryRun}}
 				// The error may quote the file, whose scripts may hold passwords.
 				a.reportFailure(cmd.Context(), all, jobs.WithCause(api.CauseConfig, fmt.Errorf("the jobs in %s could not be read", flags.config)))
 				return err
@@ -67,13 +67,13 @@ type savedBackup struct {
 	took  time.Duration
 }
 
-func (a *app) backup(ctx context.Context, flags *backupFlags, args []string, recipe uint64) (*savedBackup, error) {
-	started := time.Now()
+func (a *app) backup(ctx context.Context, job *backupJob, args []string) (*savedBackup, error) {
+	flags, started := &job.backupFlags, time.Now()
 	options, err := flags.options(a, args)
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseConfig, err)
 	}
-	options.Recipe = recipe
+	options.Recipe, options.Config, options.Patterns = job.recipeOfSuccess(), job.configNote(), job.patternsNote()
 	var firstOmitted atomic.Pointer[backup.Event]
 	options.Notify = func(e backup.Event) {
 		if e.Kind == backup.Omitted {

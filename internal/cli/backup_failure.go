@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -73,6 +75,37 @@ func (j *backupJob) recipe() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// configNote returns the record.NoteConfig of the backup, or "" if it has no config file.
+func (f *backupFlags) configNote() string {
+	whole, err := filepath.Abs(f.config)
+	if f.config == "" || err != nil {
+		return ""
+	}
+	return noteOf(whole)
+}
+
+// patternsNote returns the record.NotePatterns of the backup, or "" if it has no patterns, or they can't be told.
+func (j *backupJob) patternsNote() string {
+	if len(j.Paths)+len(j.globbed) == 0 || j.recipeOfSuccess() == 0 {
+		return ""
+	}
+	written := slices.Clone(j.Paths)
+	for _, list := range j.lists() {
+		lines, err := os.ReadFile(list)
+		if err != nil {
+			return ""
+		}
+		here, _ := os.Getwd() // The backup fails if it needs that.
+		written = append(written, here, string(lines))
+	}
+	return noteOf(fmt.Sprint(j.recipe(), os.ExpandEnv("$HOME\x00"+strings.Join(written, "\x00"))))
+}
+
+func noteOf(text string) string {
+	sum := chunk.Sum([]byte(text))
+	return hex.EncodeToString(sum[:8])
+}
+
 // recipeOfSuccess is zero if a list comes from a pipe, which may carry the paths of any job.
 func (j *backupJob) recipeOfSuccess() uint64 {
 	if !j.listsAreFiles() {
@@ -127,6 +160,9 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	}
 	if req.Job == (record.Job{}) {
 		req.Recipe = job.recipe()
+	}
+	if job.dataset == "" {
+		req.Config = job.configNote()
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportPatience)
 	defer cancel()

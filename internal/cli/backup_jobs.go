@@ -71,5 +71,5 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 	if err != nil {
 		return nil, err
 	}
-	return a.backup(ctx, &job.backupFlags, args, job.recipeOfSuccess())
+	return a.backup(ctx, job, args)
 }

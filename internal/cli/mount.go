@@ -34,6 +34,13 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
 					return among.list(ctx, site, req, false)
 				}
+				cfg.Resolve = func(ctx context.Context, prefix string) error {
+					_, err := site.Resolve(ctx, api.ResolveRequest{Spec: prefix})
+					if err != nil {
+						a.warn(err)
+					}
+					return err
+				}
 				cfg.Ready = func() {
 					_ = a.result(map[string]string{"mounted": cfg.Dir, "site": site.Name}, // The mount works without this line.
 						"ready: serving %s's snapshots at %s; press Ctrl-C or unmount it to stop", site.Name, cfg.Dir)

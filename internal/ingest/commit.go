@@ -159,7 +159,7 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	s := record.Snapshot{
 		Host: req.Host, Dataset: req.Dataset, Time: clock.Now(), Key: req.Key, Paths: req.Paths, Tags: req.Tags, Private: req.Private,
 		Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, MadeBy: cmp.Or(req.Job, record.JobOf(req.Paths)),
-		Busy: req.Busy, Unread: req.Unread, Recipe: req.Recipe, Annotations: req.Annotations,
+		Busy: req.Busy, Unread: req.Unread, Recipe: req.Recipe, Annotations: annotationsOf(req),
 	}
 	if !req.Time.IsZero() { // Imported history follows nothing.
 		s.Time, s.Imported, s.ImportedAt = req.Time, true, s.Time

@@ -1,6 +1,9 @@
 package ingest
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -24,10 +27,20 @@ func checkLabels(req *api.CommitRequest) error {
 	if size := LabelBytes(req.Paths, req.Tags); size > maxLabelBytes {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
 	}
-	for name, value := range req.Annotations {
-		if name != record.NoteCheckpoint && name != record.NoteUnlisted || record.CheckNote(value) != nil {
+	for name, value := range annotationsOf(req) {
+		if !slices.Contains(hostNotes, name) || record.CheckNote(value) != nil {
 			return rpc.Errorf(rpc.Invalid, "a backup may not have the annotation %.100q = %.100q", name, value)
 		}
 	}
 	return nil
+}
+
+// hostNotes are the annotations that a host may set.
+var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns}
+
+func annotationsOf(req *api.CommitRequest) map[string]string {
+	notes := map[string]string{record.NoteConfig: req.Config, record.NotePatterns: req.Patterns}
+	maps.DeleteFunc(notes, func(_, value string) bool { return value == "" })
+	maps.Copy(notes, req.Annotations)
+	return notes
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -75,6 +76,9 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		}
 		if resp == nil {
 			resp = new(Resp)
+		}
+		if Caller(ctx).Role == trust.Viewer {
+			resp = redact.Names(resp)
 		}
 		if carrier, ok := any(resp).(bulkCarrier); ok {
 			*sent = *carrier.bulk()

@@ -42,8 +42,28 @@ func Count[N ~int | ~int64 | ~uint64](n N, noun string) string {
 	return humanize.Comma(int64(n)) + " " + noun
 }
 
-// Time formats an instant in the local time zone.
-func Time(t time.Time) string { return t.Local().Format(time.DateTime) }
+// Time formats an instant in the local time zone, with the offset if the clocks show that time twice.
+func Time(t time.Time) string {
+	if _, twice := Twin(t); twice {
+		return t.Local().Format(time.DateTime + "Z07:00")
+	}
+	return t.Local().Format(time.DateTime)
+}
+
+// Twin returns the other instant at which local clocks show the same as at t. There is one around the end of summer time.
+func Twin(t time.Time) (twin time.Time, exists bool) {
+	offsetAt := func(t time.Time) time.Duration {
+		_, offset := t.Local().Zone()
+		return time.Duration(offset) * time.Second
+	}
+	for _, near := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		own, other := offsetAt(t), offsetAt(t.Add(near))
+		if twin = t.Add(own - other); own != other && offsetAt(twin) == other {
+			return twin, true
+		}
+	}
+	return t, false
+}
 
 // Elapsed formats a duration with a precision that suits its size.
 func Elapsed(d time.Duration) string {

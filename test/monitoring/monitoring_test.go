@@ -148,6 +148,7 @@ func testFailures(t *testing.T, a, b *mesh.Site) {
 	for _, c := range cases[:len(cases)-1] {
 		harness.Exits(t, 0, b, env, "backup", "--dataset", c.dataset, small, "--map-path", small+"="+cmp.Or(storedAs[c.dataset], small))
 	}
+	harness.Exits(t, 0, b, env, append([]string{"backup"}, job("broken", "")...)...)
 	harness.Eventually(t, "the failures to end", func() bool { return len(failed(t, a, "db"))+len(failed(t, b, "db")) == 0 })
 	f := failUntilSeen(t, a, "db", "before", func() { harness.Exits(t, 1, a, env, "backup", "--dataset", "before", large) })
 	if f.Cause != api.CauseRefused || !strings.Contains(f.Message, "quota") {

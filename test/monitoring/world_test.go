@@ -49,10 +49,10 @@ func writeNoise(t testing.TB, dir, name string, seed uint64, size int) string {
 }
 
 // browse signs in at a site on loopback, and returns a function that gets a page, or the metrics.
-func browse(t testing.TB, site *mesh.Site) (get func(page string) string) {
+func browse(t testing.TB, site *mesh.Site, flags ...string) (get func(page string) string) {
 	t.Helper()
 	dir := t.TempDir()
-	say(t, site, "credential", "export", "--out", dir)
+	say(t, site, append([]string{"credential", "export", "--out", dir}, flags...)...)
 	ca, err := os.ReadFile(filepath.Join(dir, "ca.pem"))
 	harness.Check(t, err)
 	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, "client.pem"), filepath.Join(dir, "client.pem"))
@@ -73,6 +73,6 @@ func browse(t testing.TB, site *mesh.Site) (get func(page string) string) {
 		}
 		return string(body)
 	}
-	send(http.MethodPost, strings.TrimSpace(say(t, site, "console")))
+	send(http.MethodPost, strings.TrimSpace(say(t, site, append([]string{"console"}, flags...)...)))
 	return func(page string) string { return send(http.MethodGet, "https://"+site.Nodes[0].Address+page) }
 }

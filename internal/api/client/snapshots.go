@@ -59,7 +59,7 @@ func (s *Site) Latest(ctx context.Context, req *api.LatestRequest) (*api.LatestR
 }
 
 func (s *Site) verify(info *api.SnapshotInfo) error {
-	if info.Snapshot.ID() != info.ID {
+	if !info.Snapshot.NamesHidden() && info.Snapshot.ID() != info.ID {
 		return fmt.Errorf("site %s sent a record that doesn't match snapshot %s", s.Name, info.ID.Short())
 	}
 	return nil

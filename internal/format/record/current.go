@@ -1,6 +1,9 @@
 package record
 
 import (
+	"bytes"
+	"cmp"
+	"regexp"
 	"slices"
 	"time"
 )
@@ -22,8 +25,8 @@ type Jobs[T any] struct {
 	// A newer one of a folder further up does not count, since it may have left this job's part out. Only
 	// the manifests can tell whether one of these has something that the newer ones exclude.
 	Replaced []T
-	// Idle have not run lately, and have not been replaced. They used to take turns with a current job, or they run so
-	// seldom that a policy may have expired the snapshots that would show it.
+	// Idle have not run lately, and have not been replaced. They used to take turns with a current job, have run once beside one,
+	// or run so seldom that a policy may have expired the snapshots that would show it.
 	Idle []T
 }
 
@@ -32,10 +35,11 @@ type Jobs[T any] struct {
 // a policy may have thinned that one more than the others.
 func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before time.Time) (found Jobs[T]) {
 	jobs, runs, goesOn := make([]Job, len(newestFirst)), map[Job][]int{}, map[Job]bool{}
+	merged := wildcardJobs{map[string]Job{}, map[Job]Job{}}
 	var eligible []int
 	for i := range newestFirst {
 		s := snapshot(&newestFirst[i])
-		jobs[i] = s.Job()
+		jobs[i] = merged.jobOf(s)
 		runs[jobs[i]] = append(runs[jobs[i]], i)
 		if !before.IsZero() && s.Time.After(before) {
 			goesOn[jobs[i]] = true
@@ -54,7 +58,7 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 		lately = lately || at.After(since) && !at.After(now)
 		recent[jobs[i]] = recent[jobs[i]] || lately || at.After(since) || goesOn[jobs[i]]
 	}
-	seen, namers := map[Job]bool{}, map[string][]int{}
+	seen, shapes, namers := map[Job]bool{}, map[string]bool{}, map[string][]int{}
 	var current []Job
 	seldom := func(i int) bool {
 		own := runs[jobs[i]]
@@ -63,7 +67,12 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 	}
 	for _, i := range eligible {
 		s, job := snapshot(&newestFirst[i]), jobs[i]
-		if seen[job] || !recent[job] && len(runs[job]) == 1 {
+		if seen[job] {
+			continue
+		}
+		shape, once := s.withoutDigits(), len(runs[job]) == 1
+		dated := shapes[shape]
+		if shapes[shape] = true; !recent[job] && once && dated {
 			continue
 		}
 		seen[job] = true
@@ -83,22 +92,47 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 		case recent[job]:
 			found.Current, current = append(found.Current, newestFirst[i]), append(current, job)
 		case named:
-		case seldom(i), slices.ContainsFunc(current, func(other Job) bool { return takeTurns(runs[job], runs[other]) }):
+		case seldom(i), slices.ContainsFunc(current, func(other Job) bool {
+			return takeTurns(runs[job], runs[other]) || once && ranWithin(runs[job], runs[other])
+		}):
 			found.Idle = append(found.Idle, newestFirst[i])
 		}
 	}
 	return found
 }
 
-// takeTurns reports whether each of two jobs has run between two runs of the other. It gets their places in the history, in order.
-// If only one has, that has stood in for a while, as when a name that a wildcard matches comes and goes.
-func takeTurns(a, b []int) bool {
-	within := func(inner, outer []int) bool {
-		next, _ := slices.BinarySearch(inner, outer[0])
-		return next < len(inner) && inner[next] < outer[len(outer)-1]
-	}
-	return within(a, b) && within(b, a)
+// wildcardJobs takes the jobs that one set of patterns has made for one.
+type wildcardJobs struct {
+	byPatterns map[string]Job
+	byPaths    map[Job]Job
 }
+
+// jobOf is given the snapshots newest first. It returns the job of the newest one with the same paths or patterns.
+func (w wildcardJobs) jobOf(s *Snapshot) Job {
+	own, patterns := s.Job(), s.Annotations[NotePatterns]
+	job := cmp.Or(w.byPaths[own], w.byPatterns[patterns], own)
+	if w.byPaths[own] = job; patterns != "" {
+		w.byPatterns[patterns] = job
+	}
+	return job
+}
+
+// withoutDigits is equal for the paths of a job that has a date in them.
+func (s *Snapshot) withoutDigits() string {
+	return digits.ReplaceAllString(string(bytes.Join(s.Paths, []byte{0})), "")
+}
+
+var digits = regexp.MustCompile(`[0-9]+`)
+
+// ranWithin reports whether one job has run between two runs of another. It gets their places in the history, in order.
+func ranWithin(inner, outer []int) bool {
+	next, _ := slices.BinarySearch(inner, outer[0])
+	return next < len(inner) && inner[next] < outer[len(outer)-1]
+}
+
+// takeTurns reports whether each of two jobs has run between two runs of the other.
+// If only one has, that has stood in for a while, as when a name that a wildcard matches comes and goes.
+func takeTurns(a, b []int) bool { return ranWithin(a, b) && ranWithin(b, a) }
 
 // listed returns the sources, or none if they were too many to list.
 func (s *Snapshot) listed() [][]byte {
@@ -117,3 +151,11 @@ func (s *Snapshot) NamesAllOf(other *Snapshot) bool {
 	others := other.listed()
 	return len(others) > 0 && !slices.ContainsFunc(others, func(path []byte) bool { return !own[string(path)] })
 }
+
+// Continues reports whether s seems to come from the same command as other, although their paths may differ.
+func (s *Snapshot) Continues(other *Snapshot) bool {
+	return s.SameRecipe(other) || s.NamesAllOf(other) || other.NamesAllOf(s)
+}
+
+// SameRecipe reports whether two snapshots are known to have been told their sources in the same words, such as by one wildcard.
+func (s *Snapshot) SameRecipe(other *Snapshot) bool { return s.Recipe != 0 && s.Recipe == other.Recipe }

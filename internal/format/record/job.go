@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -64,3 +65,18 @@ func Abridge(paths []string) (listed [][]byte) {
 	}
 	return [][]byte{common[:max(1, bytes.LastIndexByte(common, '/'))]}
 }
+
+// noteHidden marks what HideNames has made.
+const noteHidden = "names_hidden"
+
+// HideNames implements redact.Namer. It abridges the paths to the root folder, so the result has another ID.
+func (s *Snapshot) HideNames() {
+	if len(s.Paths) > 0 {
+		notes := map[string]string{noteHidden: "true"}
+		maps.Copy(notes, s.Annotations)
+		s.MadeBy, s.Paths, s.Annotations, s.encoded = s.Job(), [][]byte{[]byte("/")}, notes, ""
+	}
+}
+
+// NamesHidden reports whether s comes from HideNames.
+func (s *Snapshot) NamesHidden() bool { return s.Annotations[noteHidden] != "" }

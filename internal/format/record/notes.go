@@ -13,6 +13,14 @@ const (
 	NoteUnlisted = "unlisted_change"
 )
 
+// The annotations that tell which command made a backup.
+const (
+	// NoteConfig is a hash of the path of its config file.
+	NoteConfig = "config"
+	// NotePatterns is a hash of its sources as they were written, before any wildcard was matched.
+	NotePatterns = "patterns"
+)
+
 // maxNote is the longest name of a bitmap in a qcow2 file.
 const maxNote = 1023
 

@@ -146,7 +146,7 @@ func (b *Backup) attempt(ctx context.Context, site *client.Site, last *cache.Sta
 	}
 	commit := &api.CommitRequest{
 		Host: b.Host, Dataset: b.Dataset, Key: record.NewKey(), Tags: b.Tags, Time: b.Time,
-		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths), Recipe: b.Recipe,
+		Paths: record.Abridge(b.sources.paths), Job: record.JobOf(b.sources.paths), Recipe: b.Recipe, Config: b.Config, Patterns: b.Patterns,
 	}
 	commit.Key = cmp.Or(b.committing, commit.Key)
 	diskBase, err := b.findDiskBase(ctx, site)

@@ -21,6 +21,8 @@ type Options struct {
 	Exclude       Exclusions
 	// Recipe becomes the snapshot's.
 	Recipe uint64
+	// Config and Patterns are as in api.CommitRequest.
+	Config, Patterns string
 	// Time, unless zero, imports the snapshot as history of that date.
 	Time time.Time
 	// Started is when a command began that may have frozen the files. If it is zero, the backup starts with its first try.

@@ -91,6 +91,7 @@ func (d *datasetRestore) restoreJob(ctx context.Context, i int) {
 	older, newer := d.note.onlyHere(job, d.plan)
 	var err error
 	if !d.DryRun && !slices.ContainsFunc(newer, func(h *heldSnapshot) bool { return h.Whole && h.Job == jobOf(info) }) {
+		d.removeLeftovers(ctx, job)
 		if err = d.note.begin(job, d.plan); err == nil {
 			err = d.writeBetween(ctx, job, layers(d.plan[:i], older), layers(d.plan[i+1:], newer))
 		}

@@ -121,8 +121,14 @@ func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) 
 	}
 	for _, row := range report {
 		out := Outcome{Host: row.Host, Dataset: row.Dataset, State: Failed}
+		matches := slices.ContainsFunc(r.Hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) })
 		switch {
-		case len(r.Among.Tags)+len(r.Among.Paths) > 0 || !r.Among.Covers(row.Host, row.Dataset) || r.Fleet.Has(row.Host, row.Dataset):
+		case !matches || len(r.Among.Tags)+len(r.Among.Paths) > 0 || !r.Among.Covers(row.Host, row.Dataset):
+			continue
+		case row.Bucket:
+			r.warn(fmt.Errorf("host %s has the bucket %s, which is not restored here; restore it with the program that wrote it", row.Host, row.Dataset))
+			continue
+		case r.Fleet.Has(row.Host, row.Dataset):
 			continue
 		case slices.Contains(row.Findings, api.InTrash):
 			out.Reason = "all of its snapshots are in the trash, from where undelete may bring one back"
@@ -131,9 +137,7 @@ func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) 
 		default:
 			continue
 		}
-		if slices.ContainsFunc(r.Hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) }) {
-			outcomes, named[row.Host] = append(outcomes, out), true
-		}
+		outcomes, named[row.Host] = append(outcomes, out), true
 	}
 	for _, pattern := range r.Fleet.Unmatched {
 		if !named[pattern] {

@@ -33,6 +33,8 @@ type heldSnapshot struct {
 	Imported bool      `json:"imported"`
 	Busy     bool      `json:"busy,omitempty"`
 	Time     time.Time `json:"time"`
+	// Patterns is its record.NotePatterns.
+	Patterns string `json:"patterns,omitempty"`
 	// Paths are its sources, even those that its record is too short to list.
 	Paths [][]byte `json:"paths"`
 	// Whole says that its restore has succeeded, and that no older job has been let at its files since.
@@ -49,6 +51,14 @@ func (h *heldSnapshot) info() *api.SnapshotInfo {
 	return &api.SnapshotInfo{ID: h.ID, Snapshot: record.Snapshot{Order: h.Order, Imported: h.Imported, Busy: h.Busy, Time: h.Time, Paths: h.Paths}}
 }
 
+// isOf reports whether it comes from the same job, whatever that one's wildcards matched.
+func (h *heldSnapshot) isOf(job *locatedJob) bool {
+	return h.Job == jobOf(job.info) || h.Patterns != "" && h.Patterns == job.info.Snapshot.Annotations[record.NotePatterns]
+}
+
+// precedes reports whether it is the job's snapshot, or an earlier one.
+func (h *heldSnapshot) precedes(job *locatedJob) bool { return h.isOf(job) && h.givesWayTo(job) }
+
 // hides reports whether a restore of the job could replace its files by older ones.
 func (h *heldSnapshot) hides(job *locatedJob) bool {
 	return h.info().Compare(job.info) > 0 && job.layer.Overlaps(h.layer)
@@ -60,7 +70,7 @@ func (h *heldSnapshot) givesWayTo(jobs ...*locatedJob) bool {
 	unnamed := func(path string) bool {
 		return !slices.ContainsFunc(jobs, func(job *locatedJob) bool { return job.layer.Names(path) })
 	}
-	return slices.ContainsFunc(jobs, func(job *locatedJob) bool { return h.Job == jobOf(job.info) }) || !h.Beside && !slices.ContainsFunc(h.layer.Sources(), unnamed)
+	return slices.ContainsFunc(jobs, func(job *locatedJob) bool { return h.isOf(job) }) || !h.Beside && !slices.ContainsFunc(h.layer.Sources(), unnamed)
 }
 
 // readNote returns an empty note if the folder has gone, or if the note is damaged and may be ignored.
@@ -111,11 +121,12 @@ func (n *targetNote) dropNewer(job *locatedJob) {
 // that the plan will write again are not whole until it has.
 func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 	info, s := job.info, &job.info.Snapshot
-	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.Job == jobOf(info) && h.givesWayTo(job) })
+	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.precedes(job) })
 	for _, h := range n.held {
 		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
 	}
 	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Busy: s.Busy, Time: s.Time, layer: job.layer}
+	h.Patterns = s.Annotations[record.NotePatterns]
 	for _, source := range job.layer.Sources() {
 		h.Paths = append(h.Paths, []byte(source))
 	}

@@ -209,7 +209,7 @@ func ofDataset(jobs []api.SnapshotInfo, host, dataset string) []api.SnapshotInfo
 func (f *Fleet) Report(ctx context.Context) (rows []api.DatasetReport, err error) {
 	for _, site := range f.sites {
 		var report *api.ReportResponse
-		if report, err = client.Call(ctx, site, api.Report, &api.ReportRequest{}); err == nil && report.Incomplete == "" {
+		if report, err = client.Call(ctx, site, api.Report, &api.ReportRequest{All: true}); err == nil && report.Incomplete == "" {
 			return report.Datasets, nil
 		} else if err == nil {
 			err = errors.New(report.Incomplete)

@@ -21,7 +21,9 @@ type Config struct {
 	Dir string
 	// Snapshots lists what to show. It is called again as the list ages.
 	Snapshots func(context.Context) iter.Seq2[api.SnapshotInfo, error]
-	Source    func(record.ID) chunk.Source
+	// Resolve fails unless exactly one snapshot that the site knows has an ID with the prefix.
+	Resolve func(ctx context.Context, prefix string) error
+	Source  func(record.ID) chunk.Source
 	// AllowOther lets other users in, as far as the recorded permissions do.
 	AllowOther bool
 	// Ready is called once the files can be read, and Warn when one could not.

@@ -133,19 +133,18 @@ func mayBePrivate(s *record.Snapshot) bool {
 	return s.Private || !s.KnowsMounts() && slices.ContainsFunc(s.Paths, func(source []byte) bool { return string(source) == "/" })
 }
 
-func (x index) find(dir, name string) (found choice, ok bool) {
-	if found, ok = x[dir][name]; ok || dir != "/ids" || len(name) < 4 {
+// find looks a name up in a folder of the index. Only the site can tell what the prefix of an ID means:
+// the snapshot that is meant may be in the trash, or on its way.
+func (fsys *filesystem) find(ctx context.Context, x index, dir, name string) (choice, bool) {
+	if found, ok := x[dir][name]; ok || dir != "/ids" || len(name) < 4 {
 		return found, ok
 	}
 	for _, c := range x[dir] {
-		if strings.HasPrefix(c.id.String(), name) {
-			if ok {
-				return choice{}, false
-			}
-			found, ok = c, true
+		if id := c.id.String(); strings.HasPrefix(id, name) {
+			return c, id == name || fsys.Resolve(ctx, name) == nil
 		}
 	}
-	return found, ok
+	return choice{}, false
 }
 
 // menu is a folder of the index.
@@ -171,7 +170,7 @@ func (m *menu) Readdir(ctx context.Context) (fs.DirStream, syscall.Errno) {
 
 func (m *menu) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	x, err := m.fsys.snapshots(m.fsys.lifetime)
-	c, ok := x.find(m.path, name)
+	c, ok := m.fsys.find(m.fsys.lifetime, x, m.path, name)
 	if !ok {
 		return nil, m.fsys.errno(ctx, cmp.Or(err, manifest.ErrNotFound))
 	}

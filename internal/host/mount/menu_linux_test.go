@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"testing"
 	"time"
@@ -25,8 +26,21 @@ func TestAFolderNeverBecomesAnotherSnapshot(t *testing.T) {
 		if err != nil || len(x["/snapshots"]) != len(listed)+1 {
 			t.Fatalf("%d snapshots give %v, %v", len(listed), x["/snapshots"], err)
 		}
-		if c, ok := x.find("/snapshots", first.Time.Format(time.RFC3339)); ok && c.id != first.ID() {
+		if c, ok := fsys.find(t.Context(), x, "/snapshots", first.Time.Format(time.RFC3339)); ok && c.id != first.ID() {
 			t.Errorf("among %d snapshots, another has the first one's name", len(listed))
+		}
+	}
+}
+
+func TestAPrefixThatTheSiteRefusesNamesNoSnapshot(t *testing.T) {
+	listed := &snapshot{id: new(record.Snapshot{Host: "a"}).ID()}
+	x := index{}
+	x.add(givenNames{}, "/ids", listed.id.Short(), listed)
+	for _, refusal := range []error{nil, errors.New("one in the trash starts with that too")} {
+		fsys := &filesystem{}
+		fsys.Resolve = func(context.Context, string) error { return refusal }
+		if _, found := fsys.find(t.Context(), x, "/ids", listed.id.String()[:4]); found != (refusal == nil) {
+			t.Errorf("the site answers %v, and the prefix is found: %v", refusal, found)
 		}
 	}
 }

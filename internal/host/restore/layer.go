@@ -46,6 +46,15 @@ func (l *Layer) touches(path *manifest.Path) bool {
 	return l.set.covers(path) || l.above[path.String()]
 }
 
+// MayHave reports whether the layer has an entry at a path, or can't tell.
+func (l *Layer) MayHave(ctx context.Context, path *manifest.Path) bool {
+	if !l.touches(path) || l.src == nil {
+		return l.touches(path)
+	}
+	_, err := manifest.Lookup(ctx, l.src, l.snapshot.Root, path.String())
+	return !errors.Is(err, manifest.ErrNotFound)
+}
+
 // Overlaps reports whether a source of one layer is, or lies in, a source of the other.
 func (l *Layer) Overlaps(other *Layer) bool {
 	return slices.ContainsFunc(other.sources, func(source string) bool { return l.touches(manifest.NewPath(source)) })

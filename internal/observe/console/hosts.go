@@ -57,7 +57,7 @@ func (c *console) hosts(v *visit) error {
 	}
 	query := strings.ToLower(p.Query)
 	for _, row := range p.Hosts.Datasets {
-		if p.Host != "" && row.Host != p.Host || p.Cause != "" && (row.Failure == nil || row.Failure.Cause != p.Cause) {
+		if p.Host != "" && row.Host != p.Host || p.Cause != "" && len(row.FailuresBy(p.Cause)) == 0 {
 			continue
 		}
 		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !strings.Contains(strings.ToLower(row.Host+"/"+row.Dataset), query) {
@@ -78,9 +78,9 @@ type datasetPage struct {
 	Heads []catalog.Entry
 	Rows  []historyRow
 	// Away are the sites that are out of contact.
-	Away    []string
-	Largest uint64
-	Failure *api.Failure
+	Away     []string
+	Largest  uint64
+	Failures []api.Failure
 }
 
 func (c *console) dataset(v *visit) error {
@@ -92,7 +92,7 @@ func (c *console) dataset(v *visit) error {
 	var lines lanes
 	known := 0
 	c.Group.Look(func(r kv.Reader) {
-		p.Failure = failures.Book{Catalog: c.Catalog}.Standing(r, p.DatasetName)
+		p.Failures = failures.Book{Catalog: c.Catalog}.Standing(r, p.DatasetName)
 		for _, head := range c.Catalog.Snapshots.Heads(r, p.Host, p.Dataset) {
 			if len(c.Catalog.Snapshots.Siblings(r, &head)) > 0 {
 				p.Heads = append(p.Heads, head)

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -69,6 +70,9 @@ func (c *console) render(v *visit, code int, page, title string, data any) error
 	var rebuilding string
 	if v.user.Role != "" && !v.stale {
 		c.Group.Look(func(r kv.Reader) { rebuilding = rebuild.StatusOf(c.Catalog.Mesh, r).String() })
+	}
+	if v.user.Role == trust.Viewer {
+		data = redact.Names(data)
 	}
 	if err := c.pages[page].Execute(&html, frame{
 		Page: page, Title: title, Site: c.Catalog.Site, Node: c.Group.Self().Name,

@@ -21,6 +21,8 @@ import (
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -35,15 +37,18 @@ const (
 // Record is a failure as the catalog has it.
 type Record struct {
 	api.Failure
-	// Dataset is empty for a failure of the whole host, which any later backup ends.
+	// Dataset is empty if the host could not read its jobs. A snapshot of any dataset can then end the failure.
 	Dataset string `json:"dataset"`
 	// After is the Order of the dataset's newest snapshot that the site knew.
 	After uint64 `json:"after"`
 	// Only a snapshot of Job ends the failure before Until. Later any does, since the job may have other paths by now.
-	// Recipe stands in for a Job that the host could not tell.
+	// Recipe or Config stands in for a Job that the host could not tell.
 	Job    record.Job `json:"job"`
 	Recipe uint64     `json:"recipe,omitempty"`
 	Until  time.Time  `json:"until"`
+	Config string     `json:"config,omitzero" cbor:"config,omitzero" format:"5"`
+	// Unsynced says that the site may have been rolled back, and so may not have known all of its own snapshots.
+	Unsynced bool `json:"unsynced,omitzero" cbor:"unsynced,omitzero" format:"5"`
 
 	key string
 	sum chunk.Name
@@ -56,19 +61,21 @@ type Success struct {
 	Time   time.Time
 	Job    record.Job
 	Recipe uint64
+	Config string
 }
 
 // SuccessOf describes a snapshot.
 func SuccessOf(s *record.Snapshot) Success {
-	return Success{s.Order, s.Origin, s.Time, s.Job(), s.Recipe}
+	return Success{s.Order, s.Origin, s.Time, s.Job(), s.Recipe, s.Annotations[record.NoteConfig]}
 }
 
 // Stands reports whether none of the snapshots ends the failure. They must include the newest of each recent job.
 func (f Record) Stands(snapshots iter.Seq[Success]) bool {
 	for s := range snapshots {
-		// Only the clocks can place a snapshot of another site that the failure's own had yet to hear of.
-		later := s.Order > f.After && (s.Site == f.Site || !s.Time.Before(f.Time))
-		if later && (s.Job == f.Job || f.Recipe != 0 && s.Recipe == f.Recipe || s.Time.After(f.Until)) {
+		// Only the clocks can place a snapshot that the failure's site had yet to hear of.
+		later := s.Order > f.After && (s.Site == f.Site && !f.Unsynced || !s.Time.Before(f.Time))
+		sameJob := s.Job == f.Job || f.Recipe != 0 && s.Recipe == f.Recipe || f.Config != "" && s.Config == f.Config
+		if later && (sameJob || s.Time.After(f.Until)) {
 			return false
 		}
 	}
@@ -180,20 +187,23 @@ func (b Book) stands(r kv.Reader, host string, f Record) bool {
 	})
 }
 
-// Standing returns a dataset's last failure that stands, or nil.
-func (b Book) Standing(r kv.Reader, name catalog.DatasetName) *api.Failure {
-	for _, f := range slices.Backward(under(r, name.Host+"/")) {
+// Standing returns a dataset's failures that stand, the oldest first.
+func (b Book) Standing(r kv.Reader, name catalog.DatasetName) (standing []api.Failure) {
+	for _, f := range under(r, name.Host+"/") {
 		if f.Dataset == name.Dataset && b.stands(r, name.Host, f) {
-			return &f.Failure
+			standing = append(standing, f.Failure)
 		}
 	}
-	return nil
+	return standing
 }
 
 // keyFor returns the key that a report should get, or "" if it only repeats one of the last hour.
 func (b Book) keyFor(r kv.Reader, report *Report) (key string, err error) {
 	own := under(r, keyPrefix(report.Host, b.Catalog.Site))
 	sameJob := func(f Record) bool {
+		if report.Config != "" {
+			return f.Config == report.Config
+		}
 		return f.Dataset == report.Dataset && f.Job == report.Job && f.Recipe == report.Recipe
 	}
 	if i := slices.IndexFunc(own, sameJob); i >= 0 {
@@ -232,7 +242,10 @@ func (b Book) Add(tx kv.Tx, report *Report) error {
 	}
 	if report.Dataset != "" {
 		f.Job, f.Recipe, f.Until = report.Job, report.Recipe, report.Time.Add(report.LateAfter)
+	} else if report.Config != "" {
+		f.Config, f.Until = report.Config, report.Time.Add(report.LateAfter)
 	}
+	f.Unsynced = formats.BetweenSites(tx) >= 5 && !ledger.Synced(tx)
 	return settings.Set(b.Catalog.Log, tx, topic, key, kv.Encode(&f))
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -41,6 +42,9 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
 		group.Look(func(r kv.Reader) {
 			report.LateAfter = lateAfter(r, req.Host, req.Dataset)
+			if formats.BetweenSites(r) < 5 {
+				report.Config = ""
+			}
 			key, err = b.keyFor(r, report)
 		})
 		if key == "" { // A flood does not reach the Raft log either.

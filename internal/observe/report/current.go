@@ -81,16 +81,50 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 			jobs[job] = e
 		}
 	}
-	turns = slices.Compact(turns)
-	// A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
+	c.due = dueJobs(history, recent, jobs, oldest, slices.Compact(turns), func(e *catalog.Entry) (regular, fresh bool) {
+		return runs[e.Snapshot.Job()] > 1 || ranBefore(e), newest.Sub(e.Snapshot.Time) <= 2*within
+	})
+	return c
+}
+
+// dueJobs returns the last snapshot of each job that should still run.
+// A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
+func dueJobs(history catalog.History, recent []*catalog.Entry, jobs map[record.Job]*catalog.Entry, oldest map[record.Job]debut, turns []record.Job,
+	weigh func(*catalog.Entry) (regular, fresh bool),
+) (due []*catalog.Entry) {
 	for job, e := range jobs {
 		first := recent[0].Snapshot.Job()
-		counts := runs[job] > 1 || ranBefore(e) || newest.Sub(e.Snapshot.Time) <= 2*within
-		if job == first || counts && oldest[first].mayPrecede(history, recent, e) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
-			c.due = append(c.due, e)
+		if job == first {
+			due = append(due, e)
+			continue
+		}
+		regular, fresh := weigh(e)
+		beside := (regular || fresh) && oldest[first].mayPrecede(history, recent, e) || regular && leftBehind(recent, jobs, oldest, e)
+		if beside && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
+			due = append(due, e)
 		}
 	}
-	return c
+	return due
+}
+
+// leftBehind reports whether no later job has taken over from that of e, while one that ran beside it has gone on, perhaps with other paths.
+func leftBehind(recent []*catalog.Entry, jobs map[record.Job]*catalog.Entry, oldest map[record.Job]debut, e *catalog.Entry) bool {
+	at := slices.Index(recent, e)
+	lastOfEachJob := func(entries []*catalog.Entry) []*catalog.Entry {
+		return slices.DeleteFunc(slices.Clone(entries), func(other *catalog.Entry) bool { return jobs[other.Snapshot.Job()] != other })
+	}
+	older, goesOn := lastOfEachJob(recent[at+1:]), false
+	for _, newer := range lastOfEachJob(recent[:at]) {
+		takesOver := func(from *catalog.Entry) bool {
+			return newer.Snapshot.Continues(&from.Snapshot) || takesIn(&newer.Snapshot, &from.Snapshot)
+		}
+		beganBefore := oldest[newer.Snapshot.Job()].newer > at
+		if !beganBefore && takesOver(e) {
+			return false
+		}
+		goesOn = goesOn || beganBefore || slices.ContainsFunc(older, takesOver)
+	}
+	return goesOn
 }
 
 func withOlderHeads(history catalog.History, recent []*catalog.Entry) []*catalog.Entry {

@@ -23,3 +23,26 @@ func TestANameThatAWildcardMatchedForAWhileIsNoJob(t *testing.T) {
 	}
 	s.shows("between[late] other[late] away[] guest[]")
 }
+
+func TestANewNameInOneJobDoesNotHideAnotherThatHasStopped(t *testing.T) {
+	s := newSite(t, "a")
+	for host, srvFirst := range map[string]bool{"srv-first": true, "srv-last": false} {
+		var parents []record.ID
+		run := func(age int, paths ...[]byte) {
+			parents = []record.ID{s.commit(host, time.Duration(age)*day, record.Snapshot{Paths: paths, Parents: parents})}
+		}
+		homes := [][]byte{[]byte("/home/ann")}
+		for age := 6; age >= 0; age-- {
+			if age == 3 {
+				homes = append(homes, []byte("/home/bob"))
+			}
+			if age > 3 && srvFirst {
+				run(age, []byte("/srv"))
+			}
+			if run(age, homes...); age > 3 && !srvFirst {
+				run(age, []byte("/srv"))
+			}
+		}
+	}
+	s.shows("srv-first[late] srv-last[late]")
+}

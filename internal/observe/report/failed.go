@@ -15,19 +15,19 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// sortFailures returns each dataset's last failure that stands, and the hosts with one that does not. It needs an update.
-func (f *figures) sortFailures() (standing map[catalog.DatasetName]*api.Failure, ended []string) {
+// sortFailures returns each dataset's failures that stand, and the hosts with one that does not. It needs an update.
+func (f *figures) sortFailures() (standing map[catalog.DatasetName][]api.Failure, ended []string) {
 	newest := map[catalog.DatasetName][]failures.Success{}
 	for name, d := range f.datasets.Values {
 		if host := (catalog.DatasetName{Host: name.Host}); f.failures.Values[name.Host] != nil {
 			newest[name], newest[host] = d.newest, append(newest[host], d.newest...)
 		}
 	}
-	standing = map[catalog.DatasetName]*api.Failure{}
+	standing = map[catalog.DatasetName][]api.Failure{}
 	for host, records := range f.failures.Values {
 		for _, failure := range records {
 			if name := (catalog.DatasetName{Host: host, Dataset: failure.Dataset}); failure.Stands(slices.Values(newest[name])) {
-				standing[name] = &failure.Failure
+				standing[name] = append(standing[name], failure.Failure)
 			} else {
 				ended = append(ended, host)
 			}
@@ -37,7 +37,7 @@ func (f *figures) sortFailures() (standing map[catalog.DatasetName]*api.Failure,
 }
 
 // withFailures adds the finding to the rows, and a row for each failure that has none.
-func (j *judge) withFailures(rows []api.DatasetReport, standing map[catalog.DatasetName]*api.Failure) []api.DatasetReport {
+func (j *judge) withFailures(rows []api.DatasetReport, standing map[catalog.DatasetName][]api.Failure) []api.DatasetReport {
 	for name := range standing {
 		if j.revoked(name.Host) || j.expected.of(name.Host, name.Dataset).Never {
 			delete(standing, name)
@@ -46,12 +46,17 @@ func (j *judge) withFailures(rows []api.DatasetReport, standing map[catalog.Data
 	for i := range rows {
 		row := &rows[i]
 		if name := (catalog.DatasetName{Host: row.Host, Dataset: row.Dataset}); standing[name] != nil && !row.Bucket {
-			row.Failure, row.Findings = standing[name], gravestFirst(append(row.Findings, api.Failed))
+			row.Failures, row.Findings = standing[name], gravestFirst(append(row.Findings, api.Failed))
 			delete(standing, name)
 		}
 	}
-	for name, failure := range standing {
-		rows = append(rows, api.DatasetReport{Host: name.Host, Dataset: name.Dataset, Findings: []api.Finding{api.Failed}, Failure: failure})
+	for name, all := range standing {
+		rows = append(rows, api.DatasetReport{Host: name.Host, Dataset: name.Dataset, Findings: []api.Finding{api.Failed}, Failures: all})
+	}
+	for i := range rows {
+		if all := rows[i].Failures; len(all) > 0 {
+			rows[i].Failure = &all[len(all)-1]
+		}
 	}
 	return rows
 }
@@ -62,9 +67,10 @@ func byCause(rows []api.DatasetReport) []api.FailureGroup {
 	for _, cause := range api.Causes() {
 		group, hosts, messages := api.FailureGroup{Cause: cause}, map[string]bool{}, map[string]int{}
 		for i := range rows {
-			if f := rows[i].Failure; f != nil && f.Cause == cause {
+			failed := rows[i].FailuresBy(cause)
+			group.Datasets += min(len(failed), 1)
+			for _, f := range failed {
 				hosts[rows[i].Host] = true
-				group.Datasets++
 				if messages[f.Message]++; messages[f.Message] > messages[group.Message] {
 					group.Message = f.Message
 				}

@@ -10,8 +10,11 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/observe/failures"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 func (s *site) report(host, dataset string, cause api.Cause, message string) error {
@@ -196,5 +199,20 @@ func TestAHostCannotFloodTheCatalogWithFailures(t *testing.T) {
 	s.fail("quiet", "second", api.CauseOther, "no")
 	if hosts := s.kept.judge(s.tx, morning, s.sites); len(hosts.Datasets) != 2+1+64 {
 		t.Errorf("the report has %d rows", len(hosts.Datasets))
+	}
+}
+
+func TestASnapshotThatARolledBackSiteGetsBackEndsNoLaterFailure(t *testing.T) {
+	s := newSite(t, "a", "b")
+	kv.Store(s.tx, []byte(kv.FormatKey), version.Latest)
+	s.check(formats.Use(s.Log, s.tx, version.Latest))
+	standing := func() int { return s.kept.judge(s.tx, morning, s.sites).Counts[api.Failed] }
+	s.fail("db", "default", api.CauseCommand, "no") // The site has yet to hear from the other.
+	forgotten := s.commit("db", 2*time.Hour, record.Snapshot{})
+	if standing() != 1 {
+		t.Error("an earlier snapshot ended the failure")
+	}
+	if s.commitAfter(forgotten, "db", "", 0); standing() != 0 {
+		t.Error("a later snapshot did not end the failure")
 	}
 }

@@ -129,3 +129,6 @@ func Superseded(r kv.Reader) bool {
 	_, superseded := r.Get(table.SupersededRow.Key())
 	return superseded
 }
+
+// Synced reports whether every member has acknowledged the site's log. Until then the site may have been rolled back.
+func Synced(r kv.Reader) bool { return table.LoadState(r).Synced }

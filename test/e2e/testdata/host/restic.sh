@@ -84,3 +84,7 @@ same "$(meshvault ls latest "$here/srv/shop/db" --json --host "$HOST-foreign" | 
 # A copy that was forgotten is not made again.
 meshvault forget "$(meshvault snapshots --json --host "$HOST-dot" | jq -r '.[0].id')"
 same "$("$examples/import-restic" --host "$HOST-dot")" ""
+
+# Nor is one that restic has given another ID along with a tag.
+restic -q tag --host "$HOST-dot" --add kept
+same "$("$examples/import-restic" --host "$HOST-dot")" ""

@@ -1,0 +1,58 @@
+// Package redact takes the names of files out of what a viewer is told. Every reply to a call, and every page of the console, passes through it.
+package redact
+
+import "reflect"
+
+// Namer is a value that may hold the name of a host's file.
+type Namer interface {
+	// HideNames replaces the fields that may. It leaves alone what those refer to.
+	HideNames()
+}
+
+// Names returns a copy of a value, in which each Namer has hidden its names. The value must have no cycle among its exported fields.
+func Names[T any](value T) T {
+	hide(reflect.ValueOf(&value).Elem())
+	return value
+}
+
+// hide changes v, which it owns, and first copies whatever v refers to.
+func hide(v reflect.Value) {
+	switch kind := v.Kind(); {
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.IsExported() || field.Anonymous {
+				hide(value)
+			}
+		}
+		if v.CanSet() {
+			if namer, ok := v.Addr().Interface().(Namer); ok {
+				namer.HideNames()
+			}
+		}
+	case !v.CanSet() || v.IsZero():
+	case kind == reflect.Pointer:
+		v.Set(hidden(v.Elem()).Addr())
+	case kind == reflect.Interface:
+		v.Set(hidden(v.Elem()))
+	case kind == reflect.Map:
+		own := reflect.MakeMapWithSize(v.Type(), v.Len())
+		for key, value := range v.Seq2() {
+			own.SetMapIndex(key, hidden(value))
+		}
+		v.Set(own)
+	case (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() != reflect.Uint8:
+		if kind == reflect.Slice {
+			v.Set(reflect.AppendSlice(reflect.MakeSlice(v.Type(), 0, v.Len()), v))
+		}
+		for i := range v.Len() {
+			hide(v.Index(i))
+		}
+	}
+}
+
+func hidden(v reflect.Value) reflect.Value {
+	own := reflect.New(v.Type()).Elem()
+	own.Set(v)
+	hide(own)
+	return own
+}
