@@ -21,8 +21,9 @@ func forgetCommand(a *app) *cobra.Command {
 		Short: "Put snapshots in the trash, at every site",
 		Long: `Put snapshots in the trash. They are hidden at once, and can be undeleted for the
 site's trash period. Their space is reclaimed once every site has let go of them.
+Those that the floor needs stay in the trash for up to a year, unless you run "trash empty".
 
-If one of the snapshots is unknown or held, none is forgotten. To expire
+If one of the snapshots is unknown, held or locked, none is forgotten. To expire
 snapshots by age, see "meshvault policy".`,
 		Args: cobra.MinimumNArgs(1),
 	}

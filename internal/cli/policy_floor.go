@@ -24,7 +24,10 @@ the policies say. Within five weeks there is one at most a week older than the l
 backup, and within a year one at most three months older. It is on for every host at first.
 
 It is a defence against a stolen administrator's profile too, so turning it off takes the
-recovery kit. Of the patterns that match a host, the one that was given last decides.`,
+recovery kit, and a forgotten snapshot that it needs stays in the trash for up to a year.
+
+Of the patterns that match a host, the one that was given last decides. If the floor was
+turned on and off at sites that were apart, it is on.`,
 		Example: "  meshvault policy floor --host 'scratch-*' --off --kit KIT",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -6,12 +6,12 @@
 
 **Cause.** A policy counts only snapshots that every site lists, and a site that is down to its kept room took no new one until an old one had gone.
 
-**Fix.** Such a site runs its policies as if it had the newest or the oldest snapshot that it lacks of each job. If that lets at least as many bytes go as it brings, by what the backups added, the site fetches the manifest and counts the missing bytes.
-It takes the snapshot into the kept room if those fit. Half of that room stays for the site's hosts. One snapshot may go further, when all that were replaced earlier have been freed.
+**The first fix** left that cycle in place. The full site planned as if it had the newest, the oldest or the oldest two of the snapshots that it lacked, and fetched them into its kept room if enough would go. The bug came back with the next reason to keep a snapshot. Its test did not notice, because it had been changed to turn the floor off.
 
-Letting the policy count snapshots that the full site lacks was rejected. It needs no room, but a site would give up history for snapshots that it does not have.
+**Fix.** A site says in the catalog that it is full, and policies then count snapshots that it lacks. It releases an expired snapshot that it never had, or if it has another of that job which is no worse. Its last copy waits in the trash for the successor that the policy chose, which it fetches into the kept room. Nothing is guessed.
 
-**Test.** `TestAReplacementFreesAtLeastWhatItBrings`, `TestAFullSiteTakesOnlyTheReplacementsThatFit` and `TestAFullSiteTakesTheSnapshotThatLetsAPolicyMakeRoom`.
+Keeping the newest copy in every case was tried. A site of 72 MiB with nights of 19 and 34 MB then never took one of 18. Dropping even the last copy was rejected, since the loss of the other site would cost the whole job.
 
-**Cost.** The site's own hosts lack that room until the trash period is over.
-A site stays full if no replacement fits or would free as much as it brings. What the policy keeps is then more than the site holds.
+**Test.** `TestAFullSiteEndsUpWithWhatThePolicyKeeps`, on the default floor, `TestAPolicyWaitsForNoFullSite` and `TestAFullSiteReleasesAllButItsLastCopy`.
+
+**Cost.** A full site gives up history for snapshots that only other sites have. It stays behind on a job if the successor of its last copy does not fit beside that, or brings more than it frees. The other sites still expire and free the rest.

@@ -91,11 +91,11 @@ func TestASnapshotComesBackIfItsSuccessorWasForgottenMeanwhile(t *testing.T) {
 	w, network := cutOff(t, 0, 1000)
 	first, second := w.Sites[0], w.Sites[1]
 	network.Heal()
+	w.backup(first, "--wait-for", "all") // The floor keeps this one.
 	old := w.backup(first, "--wait-for", "all")
 	bad := w.backup(first, "--wait-for", "all")
 	network.Partition(1)
 	w.run(second, "forget", bad)
-	w.floorOff(first)
 	w.run(first, "policy", "set", "all", "--host", "*", "--keep-last", "1")
 	w.eventually("the policy to expire the older one", func() bool {
 		return first.Ask(w.ctx, nil, "policy", "apply") == nil && strings.Contains(string(w.run(first, "trash")), old)

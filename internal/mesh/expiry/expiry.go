@@ -62,6 +62,7 @@ type commands struct {
 
 	tick    consensus.Command[time.Duration, rpc.Empty]
 	release consensus.Command[releaseRequest, rpc.Empty]
+	prolong consensus.Command[[]record.Dot, rpc.Empty]
 	restate consensus.Command[[]record.Expiry, rpc.Empty]
 	tidy    consensus.Command[rpc.Empty, rpc.Empty]
 	tally   consensus.Command[rpc.Empty, rpc.Empty]
@@ -87,7 +88,7 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
-		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks,
+		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks, all.prolong,
 	}
 }
 
@@ -106,6 +107,10 @@ func newCommands(c *catalog.Catalog) commands {
 		return consensus.Change(kind, func(tx kv.Tx, req *api.IDs) error { return apply(tx, req.IDs...) })
 	}
 	return commands{
+		prolong: consensus.Command[[]record.Dot, rpc.Empty]{Kind: "catalog.prolong", Format: 5, Apply: func(tx kv.Tx, _ consensus.Position, lives *[]record.Dot) (*rpc.Empty, error) {
+			c.Trash.Prolong(tx, *lives)
+			return &rpc.Empty{}, nil
+		}},
 		forget:   UnlessOvertaken(c, "catalog.forget.2", c.Lives.Forget),
 		undelete: byID("catalog.undelete.2", c.Lives.Undelete),
 		hold:     consensus.Change("catalog.hold.2", func(tx kv.Tx, req *api.IDs) error { return hold(c, tx, req.IDs) }),

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -94,13 +95,16 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 // releaseDue releases a batch of what is due and tidies a little, and reports
 // whether there was anything to do.
 func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
-	var due []record.Dot
+	var due, floor []record.Dot
 	var successors []record.Expiry
 	var orphans []record.ID
 	var untidy bool
 	c := e.config.Catalog
 	e.config.Group.Look(func(r kv.Reader) {
 		due, untidy = c.Trash.Due(r, e.config.Trash), c.Log.Untidy(r)
+		if kv.Format(r) >= 5 {
+			floor = retention.FloorNeeds(c, r, due, e.config.Trash)
+		}
 		var next time.Duration
 		orphans, next = c.Retrials.Orphaned(r, due, time.Duration(e.examined.Load()))
 		e.examined.Store(int64(next))
@@ -113,6 +117,8 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	case len(orphans) > 0:
 		e.config.Log.Warn("undeleting snapshots that a policy expired while their successors were being forgotten", "snapshots", len(orphans), "first", orphans[0].Short())
 		_, err = e.commands.undelete.Propose(ctx, e.config.Group, &api.IDs{IDs: orphans})
+	case len(floor) > 0:
+		_, err = e.commands.prolong.Propose(ctx, e.config.Group, &floor)
 	case len(due) > 0:
 		_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
 	case len(successors) > 0:

@@ -80,6 +80,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.wg.Go(d.followRemains)
 	d.wg.Go(d.keepPinned)
 	d.wg.Go(d.tendRoom)
+	d.wg.Go(d.announceRoom)
 
 	var tuned time.Time
 	var capped *[]api.Limit

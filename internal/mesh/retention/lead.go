@@ -25,7 +25,7 @@ const (
 	rotation = 10
 )
 
-var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic)
+var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic, catalog.FullTopic)
 
 // datasets yields the datasets that a plan is for, in order, after one that is zero at first.
 type datasets func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName]

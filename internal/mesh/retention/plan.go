@@ -23,7 +23,9 @@ type planner struct {
 	// zones has several if they were set at sites that were apart.
 	zones   []*time.Location
 	members []string
-	floor   api.Floor
+	// full are the members that have no room for copies.
+	full  []string
+	floor api.Floor
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
 	elapsed time.Duration
@@ -49,7 +51,7 @@ type candidate struct {
 	flaws flaws
 	// pending means that its verdict has yet to be reached, or may still change.
 	pending bool
-	// counts means that every site lists it, and that it is neither pending nor expired.
+	// counts means that every site with room lists it, and that it is neither pending nor expired.
 	counts bool
 
 	// It stays if it has reasons, and otherwise gives way to its successor.
@@ -153,9 +155,11 @@ func (p *planner) fillSlots(policies []*policy, all []*candidate) {
 	}
 }
 
-// missing returns the members that do not list a snapshot.
+// missing returns the members that do not list a snapshot. A full one is not waited for, if another has it.
 func (p *planner) missing(e *catalog.Entry) []string {
-	return slices.DeleteFunc(slices.Clone(p.members), func(site string) bool { return slices.Contains(e.Sites, site) })
+	return slices.DeleteFunc(slices.Clone(p.members), func(site string) bool {
+		return slices.Contains(e.Sites, site) || len(e.Sites) > 0 && slices.Contains(p.full, site)
+	})
 }
 
 // keep runs a policy's rules over a series, newest first, and gives reasons to

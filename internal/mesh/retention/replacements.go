@@ -5,56 +5,44 @@ import (
 	"context"
 	"slices"
 
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// replacement is a snapshot that the site lacks, and one of those that a policy would let go for it.
+// replacement is a snapshot that the site lacks, and those in its trash that wait for it.
 type replacement struct {
 	catalog.Replacement
 	// gain estimates the bytes that go, less those that come.
 	gain int64
 }
 
-// Replacements returns the ways in which a full site can make room. If it fetches a Successor, a policy
+// Replacements returns the ways in which a full site can make room. If it fetches a Successor, it
 // lets go of that ID and of at least as many bytes as came, by estimate. Those that gain most
 // come first, and those whose gain the catalog can't tell last.
 func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacement, err error) {
-	now, err := t.meshTime(ctx)
-	if err != nil {
-		return nil, err
-	}
 	c, lacking := t.config.Catalog, map[catalog.DatasetName]bool{}
-	var p *planner
-	err = t.config.Group.Read(ctx, func(r kv.Reader) (err error) {
-		if t.mayApply(r) != nil {
-			return nil
-		}
+	err = t.config.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range c.Snapshots.Pending(r, 0) {
 			lacking[catalog.DatasetName{Host: e.Snapshot.Host, Dataset: e.Snapshot.Dataset}] = true
 		}
-		p, err = t.planner(r, &api.PlanRequest{}, now)
-		return err
+		return nil
 	})
-	if err != nil || p == nil {
+	if err != nil {
 		return nil, err
 	}
-	p.jobs, p.members = &t.jobs, []string{c.Site} // Any other site that lacks a replacement comes to the same choice.
 	var all []replacement
 	for name := range lacking {
-		covering := p.covering(name)
-		if len(covering) == 0 || ctx.Err() != nil {
-			continue
+		if ctx.Err() != nil {
+			break
 		}
 		var entries []catalog.Entry
 		var added map[record.ID]uint64
 		t.config.Group.Look(func(r kv.Reader) {
 			entries, added = slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)), addedBy(r, name.Host)
 		})
-		for _, series := range p.byJob(entries) {
-			all = append(all, p.replacements(covering, series, added)...)
+		for _, series := range (&planner{jobs: &t.jobs}).byJob(entries) {
+			all = append(all, replacements(series, added)...)
 		}
 	}
 	slices.SortFunc(all, func(a, b replacement) int {
@@ -66,89 +54,76 @@ func (t *Retention) Replacements(ctx context.Context) (best []catalog.Replacemen
 	return best, ctx.Err()
 }
 
-// replacements tries two of a job's snapshots that the site lacks: the newest, which takes
-// the place of most, and the oldest, which brings least. If neither frees anything, the floor may keep
-// the snapshot that would have gone, so it tries the oldest two. added has what each backup stored.
-func (p *planner) replacements(policies []*policy, series []member, added map[record.ID]uint64) (found []replacement) {
-	var lacking []int
-	for i, e := range series {
-		if !e.Listed && !e.Expired && !e.Lost() {
-			lacking = append(lacking, i)
-		}
-	}
-	if len(lacking) == 0 {
-		return nil
-	}
-	anyway := p.displaced(policies, series)
-	// try plans as if the site had fetched some snapshots. It also returns the place of the largest that goes, or zero.
-	try := func(fetched ...int) (r replacement, displaced map[record.ID]bool, largest int) {
-		with := slices.Clone(series)
-		r.Successor = series[fetched[0]].ID
-		for _, i := range fetched {
-			r.gain -= brings(with[i:], added)
-			with[i].Listed, with[i].Sites = true, p.members
-		}
-		displaced, r.Brings = p.displaced(policies, with), uint64(-r.gain)
-		for j := 1; j < len(series); j++ {
-			if e := &series[j]; displaced[e.ID] && !anyway[e.ID] {
-				r.ID, r.gain = e.ID, r.gain+holdsAlone(e, &series[j-1], added)
-				r.Goes = append(r.Goes, e.ID)
-				if largest == 0 || added[e.ID] >= added[series[largest].ID] {
-					largest = j
+// replacements returns the snapshots of a job for which the site's copies of expired ones wait. added has what each backup stored.
+func replacements(series []member, added map[record.ID]uint64) (found []replacement) {
+	waiting := map[int][]int{}
+	var kept []int
+	for j := range series {
+		switch e := &series[j].Entry; {
+		case !e.Expired && !e.Lost():
+			kept = append(kept, j)
+		case e.Listed && !e.Released && !e.Forgotten && e.Snapshot.Kind != record.KindSeal:
+			for _, i := range slices.Backward(kept) {
+				if catalog.Objection(&series[i].Entry, e) == "" {
+					waiting[i] = append(waiting[i], j)
+					break
 				}
 			}
 		}
-		return r, displaced, largest
 	}
-	for _, i := range slices.Compact([]int{lacking[0], lacking[len(lacking)-1]}) {
-		r, displaced, largest := try(i, i)
-		brought := r.Brings
-		if largest == 0 {
+	for i, going := range waiting {
+		if series[i].Listed {
 			continue
 		}
-		if r.gain < 0 {
-			// A snapshot that added little may have taken over much, or may only compress well. Its manifest tells which.
-			e := &series[largest]
-			r.ID, r.Beside = e.ID, series[nextKept(series, largest, i, displaced)].ID
-			switch size := uint64(bytesOf(e.Snapshot.Bytes)); {
-			case added[e.ID] >= brought:
-				r.Alone = uint64(float64(size) * float64(brought) / float64(added[e.ID]))
-			case len(e.Snapshot.Parents) > 0 && size >= brought:
-				// What it took over was paid for by a snapshot that may be gone. It is worth the risk only if most of it goes.
-				r.Alone = max(brought, size/2)
-			default:
-				continue
+		r, pays := exchange(series, i, going, added)
+		if newest := &series[kept[0]].Entry; !newest.Listed && catalog.Objection(newest, &series[i].Entry) == "" {
+			if better, _ := exchange(series, kept[0], going, added); better.gain >= 0 { // There may be no room for both.
+				r, pays = better, true
 			}
 		}
-		found = append(found, r)
-	}
-	if n := len(lacking); len(found) == 0 && n >= 2 {
-		if r, _, largest := try(lacking[n-1], lacking[n-2]); largest > 0 && r.gain >= 0 {
-			return []replacement{r}
+		if pays {
+			found = append(found, r)
 		}
-	}
-	if unsure := func(r replacement) bool { return r.gain < 0 }; len(found) > 1 && unsure(found[0]) != unsure(found[1]) {
-		return slices.DeleteFunc(found, unsure)
 	}
 	return found
 }
 
+// exchange weighs the snapshot at one place of a series against those that go for it.
+func exchange(series []member, comes int, going []int, added map[record.ID]uint64) (r replacement, pays bool) {
+	r.Successor, r.gain = series[comes].ID, -brings(series[comes:], added)
+	r.Brings = uint64(-r.gain)
+	largest := going[0]
+	for _, j := range going {
+		e := &series[j]
+		r.ID, r.Goes, r.gain = e.ID, append(r.Goes, e.ID), r.gain+holdsAlone(e, &series[j-1], added)
+		if added[e.ID] >= added[series[largest].ID] {
+			largest = j
+		}
+	}
+	if r.gain >= 0 {
+		return r, true
+	}
+	// A snapshot that added little may have taken over much, or may only compress well. Its manifest tells which.
+	e := &series[largest]
+	r.ID, r.Beside = e.ID, series[nextKept(series, largest, comes)].ID
+	size := uint64(bytesOf(e.Snapshot.Bytes))
+	if added[e.ID] >= r.Brings {
+		r.Alone = uint64(float64(size) * float64(r.Brings) / float64(added[e.ID]))
+		return r, true
+	}
+	// What it took over was paid for by a snapshot that may be gone. It is worth the risk only if most of it goes.
+	r.Alone = max(r.Brings, size/2)
+	return r, len(e.Snapshot.Parents) > 0 && size >= r.Brings
+}
+
 // nextKept returns the place of the nearest later snapshot than that at from which the site will have, once it has that at fetched.
-func nextKept(series []member, from, fetched int, displaced map[record.ID]bool) int {
+func nextKept(series []member, from, fetched int) int {
 	for j := from - 1; j > fetched; j-- {
-		if e := &series[j]; e.Visible() && !displaced[e.ID] {
+		if series[j].Visible() {
 			return j
 		}
 	}
 	return fetched
-}
-
-func (p *planner) displaced(policies []*policy, series []member) map[record.ID]bool {
-	ids := map[record.ID]bool{}
-	for _, v := range p.decisions(p.planJobs(policies, series)) {
-		ids[v.ID] = !v.Keep
-	}
-	return ids
 }
 
 // brings estimates what the first of a series adds to the nearest earlier one that the site lists.

@@ -12,6 +12,7 @@ import (
 
 func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 	type nightOf = map[int]int
+	secondStaysPartial := func(h history) { h[1].Held, h[1].Snapshot.Omitted = true, 1 }
 	for name, c := range map[string]struct {
 		// The site lists the first two nights.
 		sizes, added []uint64
@@ -22,16 +23,16 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		// alone is the bytes that this must prove to hold alone, if it is in doubt.
 		alone uint64
 	}{
-		"dumps that have shrunk":    {sizes: []uint64{65, 65, 35, 35, 35}, added: []uint64{65, 65, 35, 35, 35}, keep: 2, want: nightOf{2: 0, 4: 0}},
+		"dumps that have shrunk":    {sizes: []uint64{65, 65, 35, 35, 35}, added: []uint64{65, 65, 35, 35, 35}, keep: 2, want: nightOf{4: 0}},
 		"dumps that have grown":     {sizes: []uint64{35, 35, 65}, added: []uint64{35, 35, 65}, keep: 2},
-		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{2: 0}},
-		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 2, want: nightOf{2: 0}, alone: 5},
-		"dumps that now compress":   {sizes: []uint64{65, 96, 96}, added: []uint64{65, 8, 8}, keep: 2, want: nightOf{2: 0}, alone: 8},
+		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{3: 0}},
+		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 1, want: nightOf{2: 0}, alone: 5, change: secondStaysPartial},
+		"dumps that now compress":   {sizes: []uint64{65, 96, 96}, added: []uint64{65, 8, 8}, keep: 1, want: nightOf{2: 0}, alone: 8, change: secondStaysPartial},
 		"a dump after a quiet night": {
-			sizes: []uint64{64, 66, 66}, added: []uint64{0, 8, 8}, keep: 2, want: nightOf{2: 0}, alone: 32,
-			change: func(h history) { h[0].Snapshot.Parents = []record.ID{{0xff}} },
+			sizes: []uint64{64, 66, 66}, added: []uint64{0, 8, 8}, keep: 1, want: nightOf{2: 0}, alone: 32,
+			change: func(h history) { secondStaysPartial(h); h[0].Snapshot.Parents = []record.ID{{0xff}} },
 		},
-		"a first dump that is tiny": {sizes: []uint64{64, 66, 66}, added: []uint64{1, 8, 8}, keep: 2},
+		"a first dump that is tiny": {sizes: []uint64{64, 66, 66}, added: []uint64{1, 8, 8}, keep: 1, change: secondStaysPartial},
 		"a policy that keeps more":  {sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 3},
 		"the old one is held": {
 			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[0].Held = true },
@@ -51,10 +52,13 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 			c.change(h)
 		}
 		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: c.keep}})
-		p.members = []string{"a"}
+		p.full = []string{"a"}
+		for _, d := range h.judgedBy(p) {
+			h[night(d.ID)].Expired = !d.Keep
+		}
 		slices.Reverse(h)
 		got := nightOf{}
-		for _, r := range p.replacements(p.policies, p.byJob(h)[0], added) {
+		for _, r := range replacements(p.byJob(h)[0], added) {
 			got[night(r.Successor)] = night(r.ID)
 			if !slices.Contains(r.Goes, r.ID) || r.Brings == 0 || r.Alone != c.alone || (c.alone > 0) != !r.Beside.IsZero() || c.alone > 0 && night(r.Beside) != 1 {
 				t.Errorf("%s: got %+v", name, r)
@@ -66,29 +70,24 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 	}
 }
 
-// The floor keeps the first night for a year, so the third frees nothing. The fourth frees the large second one.
-func TestAFullSiteLooksPastASnapshotThatTheFloorKeeps(t *testing.T) {
-	for second, want := range map[uint64][]int{100: {2, 3}, 15: nil} {
-		h, added := nights(6), map[record.ID]uint64{}
-		for i, size := range []uint64{30, second, 10, 10, 10, 10} {
-			if h[i].Snapshot.Bytes, added[h[i].ID] = size, size; i >= 2 {
-				h[i].Listed, h[i].Sites = false, []string{"b"}
-			}
+func TestAPolicyWaitsForNoFullSite(t *testing.T) {
+	for name, c := range map[string]struct {
+		full, sites []string
+		want        []int
+	}{
+		"it has room":      {nil, []string{"b"}, []int{0, 1, 2, 3, 4, 5}},
+		"it is full":       {[]string{"a"}, []string{"b"}, []int{0, 4, 5}},
+		"both are":         {[]string{"a", "b"}, []string{"b"}, []int{0, 4, 5}},
+		"no site has them": {[]string{"a", "b"}, nil, []int{0, 1, 2, 3, 4, 5}},
+	} {
+		h := nights(6)
+		for i := 2; i < len(h); i++ {
+			h[i].Listed, h[i].Sites = false, c.sites
 		}
 		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: 2}})
-		p.members, p.floor = []string{"a"}, nil
-		var fetched []int
-		for next := 2; next < 4; next++ {
-			newestFirst := slices.Clone(h)
-			slices.Reverse(newestFirst)
-			if slices.ContainsFunc(p.replacements(p.policies, p.byJob(newestFirst)[0], added), func(r replacement) bool {
-				return night(r.Successor) == next && night(r.ID) == 1
-			}) {
-				h[next].Listed, h[next].Sites, fetched = true, p.members, append(fetched, next)
-			}
-		}
-		if !slices.Equal(fetched, want) {
-			t.Errorf("with a second night of %d it fetches %v, want %v", second, fetched, want)
+		p.full, p.floor = c.full, nil
+		if got := kept(h.judgedBy(p)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: kept %v, want %v", name, got, c.want)
 		}
 	}
 }

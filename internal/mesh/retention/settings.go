@@ -68,6 +68,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return nil, err
 	}
 	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
+	p.full = slices.DeleteFunc(slices.Clone(p.members), func(site string) bool { return !catalog.IsFull(r, site) })
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)
 		if err != nil {

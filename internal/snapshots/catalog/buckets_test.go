@@ -10,7 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 )
 
 func commitSeal(t *testing.T, s *catalogtest.Site, parents ...record.ID) record.ID {

@@ -65,14 +65,14 @@ func (lv *Lives) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 type Displacement struct{ ID, Successor record.ID }
 
 // DisplaceKnowing expires snapshots on behalf of a policy that has gone by the records in a vector, and returns
-// how many. It passes over any that is held, locked or expired, or whose successor is not visible.
+// how many. It passes over any that is held, locked or expired, or whose successor is not visible, unless this site is full.
 func (lv *Lives) DisplaceKnowing(tx kv.Tx, knew record.Vector, displacements []Displacement) int {
 	var expiries []record.Expiry
-	n := 0
+	n, view := 0, lv.viewer(tx)
 	for _, d := range displacements {
 		s, successor := load(tx, d.ID), load(tx, d.Successor)
 		if s == nil || s.held() || locked(tx, s) || s.expired() ||
-			successor == nil || !successor.visible() || !successor.follows(s) {
+			successor == nil || !view.mayBeSuccessor(successor) || !successor.follows(s) {
 			continue
 		}
 		n++

@@ -37,6 +37,8 @@ type Entry struct {
 	// for good, so that no new work may pin it.
 	Expired, Released bool
 	Held              bool
+	// Forgotten means in the trash because an operator has put it there.
+	Forgotten bool
 	// LockedUntil is the date of its lock, for as long as that is in force at this site, and otherwise zero.
 	LockedUntil time.Time
 	// Undeletable means in the trash, where some member can still undelete it.
@@ -175,6 +177,7 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted), LockedUntil: lockedUntil(v.r, s.id),
 	}
 	e.Sites, e.Holders = v.holders(s)
+	e.Forgotten = s.expired() && slices.ContainsFunc(s.Lives, func(l life) bool { return !l.Abandoned && slices.Contains(l.Successors, record.ID{}) })
 	e.Undeletable = s.trashed() && v.undeletable(s)
 	e.Refetched = s.trashed() && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
 	if !e.Refetched && e.Undeletable && !e.Listed {

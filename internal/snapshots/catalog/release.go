@@ -125,6 +125,7 @@ type Obstacle string
 // The obstacles, in the order in which they are checked.
 const (
 	InTrash     Obstacle = "trash period"
+	Floor       Obstacle = "the floor needs it"
 	Locked      Obstacle = "its lock has not ended at this site"
 	NotSynced   Obstacle = "site has not heard from every member since it restarted"
 	InUse       Obstacle = "in use by a backup, restore or transfer"
@@ -136,6 +137,9 @@ const (
 func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	switch {
 	case trashLeft(now, l, trash) > 0 && !s.spent(l):
+		if prolonged(r, l.Born) {
+			return Floor
+		}
 		return InTrash
 	case s.expired() && locked(r, s):
 		return Locked
@@ -145,7 +149,7 @@ func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tra
 		return InUse
 	case doubted(r, s, l):
 		return Doubted
-	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, s, l.Successors):
+	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, s, l.Successors) && !tr.viewer(r).makesRoom(s):
 		return NoSuccessor
 	}
 	return ""
@@ -286,6 +290,9 @@ func (u *update) end(s *stored, l *life) {
 	u.History.Lives--
 	u.dropPolicyExpiry(s, born)
 	u.dropForget(s, born)
+	if prolonged(u.tx, born) {
+		u.tx.Delete(table.Prolonged.Key().Dot(born))
+	}
 	u.passExposureOn(s, born)
 	s.lastSuccessors = l.Successors
 	s.Lives = slices.DeleteFunc(s.Lives, func(l life) bool { return l.Born == born })
@@ -350,6 +357,9 @@ func (tr *Trash) All(r kv.Reader, trash time.Duration, position []byte) iter.Seq
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
 						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(r, &now, s, l, trash))
 					}
+				}
+				if t.Obstacle == Floor {
+					t.Left = 0 // The period that it has now need not be its last.
 				}
 				if !yield(t) {
 					return

@@ -33,8 +33,13 @@ func judged(r kv.Reader, s *stored) *Entry {
 	return &Entry{Snapshot: s.snapshot, Verdict: verdictOf(r, s)}
 }
 
-// standIn returns the nearest unexpired descendant of from that is a replacement for s and passes a test, or nil.
+// standIn is replacementBelow for the snapshots that have not expired.
 func standIn(r kv.Reader, from, s *stored, test func(*stored) bool) *stored {
+	return replacementBelow(r, from, s, func(later *stored) bool { return !later.expired() && test(later) })
+}
+
+// replacementBelow returns the nearest descendant of from that is a replacement for s and passes a test, or nil.
+func replacementBelow(r kv.Reader, from, s *stored, test func(*stored) bool) *stored {
 	seen, earlier := map[record.ID]bool{}, judged(r, s)
 	anyWillDo := kv.Format(r) < 5 // All nodes must apply the log alike.
 	for todo := slices.Clone(from.Down); len(todo) > 0; todo = todo[1:] {
@@ -42,7 +47,7 @@ func standIn(r kv.Reader, from, s *stored, test func(*stored) bool) *stored {
 			continue
 		}
 		child := load(r, todo[0])
-		if !child.expired() && (anyWillDo || Objection(judged(r, child), earlier) == "") && test(child) {
+		if test(child) && (anyWillDo || Objection(judged(r, child), earlier) == "") {
 			return child
 		}
 		seen[child.id], todo = true, append(todo, child.Down...)

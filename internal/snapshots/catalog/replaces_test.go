@@ -44,3 +44,31 @@ func TestOnlyAReplacementStandsInForALostSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullSiteReleasesAllButItsLastCopy(t *testing.T) {
+	a, b, _, talk := lockers(t)
+	nights := []record.ID{a.commit("db")}
+	for i := range 3 {
+		nights = append(nights, a.commit("db", nights[i]))
+	}
+	talk()
+	b.Listings.List(b.Disk, nights[:2]...)
+	for _, id := range nights[:3] {
+		a.Lives.Displace(a.Disk, []catalog.Displacement{{ID: id, Successor: nights[3]}})
+	}
+	if talk(); slices.ContainsFunc(nights[:3], b.empties) {
+		t.Error("a site with room has released a snapshot whose successor it lacks")
+	}
+	b.Set(catalog.FullTopic, "b", "1")
+	for night, want := range []bool{true, false, true} {
+		if b.empties(nights[night]) != want {
+			t.Errorf("night %d is released: %t", night, !want)
+		}
+	}
+	if err := a.Lives.Undelete(a.Disk, nights[0]); err != nil {
+		t.Fatal(err)
+	}
+	if talk(); !b.empties(nights[1]) {
+		t.Error("it keeps an expired copy beside one that has not expired")
+	}
+}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 )
 

@@ -71,6 +71,9 @@ func datasetOf(s *record.Snapshot) catalog.DatasetName {
 func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) {
 	for _, r := range written {
 		w.noteRecord(s, r)
+		if set := r.Body.Setting; set != nil && set.Topic == catalog.FullTopic {
+			w.saidFull = append(w.saidFull, r.Site)
+		}
 		for _, born := range r.Body.Release {
 			w.judgeRelease(s, before.snapshots[w.lives[born].id])
 		}
@@ -188,6 +191,7 @@ func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
 }
 
 // judgeRelease demands that a site lets go of what a policy has expired only while it offers something later.
+// For a full site it is enough that another does, if it still has some other snapshot of the dataset.
 func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 	if e != nil && e.Listed && e.Snapshot.Kind == record.KindSeal {
 		w.judgeSealRelease(s, e)
@@ -196,8 +200,14 @@ func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 	if e == nil || !e.Listed || !e.Expired || w.manual[datasetOf(&e.Snapshot)] {
 		return
 	}
-	for _, later := range s.snapshots {
-		if later.Visible() && datasetOf(&later.Snapshot) == datasetOf(&e.Snapshot) && later.Snapshot.Compare(&e.Snapshot) > 0 {
+	var elsewhere, hasOther bool
+	for _, other := range s.snapshots {
+		if datasetOf(&other.Snapshot) != datasetOf(&e.Snapshot) {
+			continue
+		}
+		later := other.Snapshot.Compare(&e.Snapshot) > 0
+		elsewhere, hasOther = elsewhere || later && !other.Expired && !other.Lost(), hasOther || other.Listed && !other.Released
+		if later && other.Visible() || elsewhere && hasOther && slices.Contains(w.saidFull, s.name()) {
 			return
 		}
 	}

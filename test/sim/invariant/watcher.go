@@ -43,6 +43,8 @@ type Watcher struct {
 	Broken func()
 	// Filled says that a fault has taken the room of some disk.
 	Filled bool
+	// saidFull are the sites that have said they had no room for copies.
+	saidFull []string
 
 	machines Machines
 	began    time.Time

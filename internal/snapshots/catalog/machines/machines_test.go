@@ -3,7 +3,7 @@ package machines_test
 import (
 	"testing"
 
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"

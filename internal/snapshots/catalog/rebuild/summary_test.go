@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )

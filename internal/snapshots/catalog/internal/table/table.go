@@ -84,5 +84,6 @@ const (
 	PolicyChanges  Table = 'i' // log -> the position of its last change of the policies
 	Locks          Table = 'L' // ID -> lock, while it is in force here
 	LockIndex      Table = 'M' // stage, when that ends, ID
+	Prolonged      Table = 'W' // dot -> when the life's first trash period began, if it has had another
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 )

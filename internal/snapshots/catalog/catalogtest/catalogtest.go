@@ -1,4 +1,4 @@
-// Package catalogtest runs real catalogs in memory, for the tests of the packages below catalog.
+// Package catalogtest runs real catalogs in memory, for tests.
 package catalogtest
 
 import (
