@@ -132,6 +132,7 @@ type StorageStatus struct {
 	Packs        uint64 `json:"packs"`
 	Chunks       uint64 `json:"chunks"`
 	// Bytes is the compressed data. UsedBytes and FreeBytes are on the disks, parity included.
+	// FreeBytes leaves out the room that too few nodes or racks have for a pack to be placed in it.
 	Bytes     uint64 `json:"bytes"`
 	UsedBytes int64  `json:"used_bytes"`
 	FreeBytes int64  `json:"free_bytes"`

@@ -83,7 +83,7 @@ func (g gauges) storage(s *api.SiteStatus) {
 	g.set("storage_spares", "Nodes that can stop with everything still readable.", float64(st.Spares))
 	g.set("storage_data_bytes", "Compressed data, before coding.", float64(st.Bytes))
 	g.set("storage_used_bytes", "Space used on the site's disks.", float64(st.UsedBytes))
-	g.set("storage_free_bytes", "Space left on the site's disks.", float64(st.FreeBytes))
+	g.set("storage_free_bytes", "Space left on the site's disks in which it can store data with full redundancy.", float64(st.FreeBytes))
 	g.set("storage_repairing_packs", "Packs that lack a spare or more.", float64(st.RepairingPacks))
 	g.set("scrub_period_seconds", "How long a page may go unchecked.", st.ScrubPeriodSeconds)
 	if st.DaysUntilFull != nil {

@@ -4,6 +4,7 @@ package domain
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -123,6 +124,48 @@ func (l Layout) Domain(p Place) string {
 		return ""
 	}
 	return p[l.counted[0]]
+}
+
+// Shares returns how often, from 0 to 1, each of the candidates is among n that Spread chooses from them in random order.
+func Shares[T comparable](candidates []T, n int, place func(T) Place) map[T]float64 {
+	shares := map[T]float64{}
+	var divide func([]T, float64, Level)
+	divide = func(among []T, shards float64, level Level) {
+		if level == levels || len(among) == 1 {
+			for _, c := range among {
+				shares[c] = shards / float64(len(among))
+			}
+			return
+		}
+		members := map[string][]T{}
+		for _, c := range among {
+			name := place(c)[level]
+			members[name] = append(members[name], c)
+		}
+		// Each domain gets an equal part, and the larger ones what the smaller have no nodes for.
+		domains := slices.SortedFunc(maps.Values(members), func(a, b []T) int { return len(a) - len(b) })
+		for i, inside := range domains {
+			part := min(shards/float64(len(domains)-i), float64(len(inside)))
+			divide(inside, part, level+1)
+			shards -= part
+		}
+	}
+	divide(candidates, float64(n), Rack)
+	return shares
+}
+
+// Alternate returns the nodes in an order in which the domains of the widest level that counts take turns.
+func Alternate[T any](l Layout, nodes []T, place func(T) Place) []T {
+	if l.Flat() {
+		return slices.Clone(nodes)
+	}
+	turns, seen := make([][]T, len(nodes)), map[string]int{}
+	for _, n := range nodes {
+		name := l.Domain(place(n))
+		turns[seen[name]] = append(turns[seen[name]], n)
+		seen[name]++
+	}
+	return slices.Concat(turns...)
 }
 
 // Spread returns up to n of the candidates. Each is the first of those in the rack,

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statecopy"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // Health describes a site's storage. Its cost does not grow with the store.
@@ -35,7 +36,7 @@ type Health struct {
 	Packs  uint64 `json:"packs"`
 	Chunks uint64 `json:"chunks"`
 	// Bytes is the compressed data before coding. UsedBytes and FreeBytes are on
-	// the nodes' disks, coding included.
+	// the nodes' disks, coding included. FreeBytes is only the room in which packs can be placed.
 	Bytes     uint64 `json:"bytes"`
 	UsedBytes int64  `json:"used_bytes"`
 	FreeBytes int64  `json:"free_bytes"`
@@ -119,6 +120,8 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		Spares: min(len(s.Where(func(n *roster.Node) bool { return n.Counts(0) }))-1, pack.Spares),
 		Packs:  summary.Packs, Chunks: summary.Chunks, Bytes: summary.Bytes, DamagedPacks: summary.Unaudited,
 	}
+	_, free := stripe.Usable(s.View)
+	h.FreeBytes = int64(free.Disk)
 	var unchecked uint64 // Of the unreadable packs, those that have enough holders up.
 	for _, g := range s.groups {
 		spares, checking := s.ShapeSpares(g.Shape), 0
@@ -207,9 +210,6 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished, OldestUnchecked: report.Scrub.OldestUnchecked,
 	})
 	h.UsedBytes += report.Space.Used
-	if n.Up && !n.Draining {
-		h.FreeBytes += report.Space.Free
-	}
 	switch {
 	case !n.Up:
 		h.Problems = append(h.Problems, n.Name+" is down")

@@ -80,12 +80,16 @@ func TestNoPackIsWrittenThatRoomWouldKeepAtOneSpare(t *testing.T) {
 		t.Errorf("while that node restarts: %q", code)
 	}
 	p.nodes[0].Gone = true
-	if code := place(); code != "" {
+	if code := place(); code != rpc.Full {
 		t.Errorf("with that node gone: %q", code)
 	}
-	p.nodes[0].Gone, p.nodes[0].Report.Space = false, spaceWith(nodeSize/2)
-	if code := place(); code != "" {
-		t.Errorf("while a node with room restarts: %q", code)
+	for _, space := range []shard.Space{spaceWith(nodeSize / 2), {Used: nodeSize / 2, Overrun: true}} {
+		for _, gone := range []bool{false, true} {
+			p.nodes[0].Gone, p.nodes[0].Report.Space = gone, space
+			if code := place(); code != "" {
+				t.Errorf("with a node down that had %+v: %q", space, code)
+			}
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -38,6 +40,8 @@ type Roster struct {
 
 	mu    sync.Mutex
 	peers map[uint64]*peer
+	// stored is the bytes of the site's packs, as of the last poll.
+	stored uint64
 }
 
 // peer is what is remembered of a member from one View to the next.
@@ -50,6 +54,7 @@ type peer struct {
 	worked   time.Time
 	polling  bool
 	nextPoll time.Time
+	room     lastRoom
 }
 
 // New returns a roster that counts a node as gone once it has been down for
@@ -92,9 +97,12 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 	timed, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	report, err := reportMethod.Call(timed, r.client, m.Addr, nil)
+	var stored uint64
+	r.group.Look(func(table kv.Reader) { stored = packtable.Summarize(table).Bytes })
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.stored = stored
 	p := r.peers[m.ID]
 	if p == nil {
 		return
@@ -109,10 +117,9 @@ func (r *Roster) poll(ctx context.Context, m consensus.Member) {
 		// Until then this node's table may name shards that the disk has lost.
 		report.Counted = report.Counted && r.group.Applied() >= report.CountedAt
 		report.Recounting = report.Recounting || r.group.Applied() < report.RecountedAt
-		if report.Booted == 0 && report.Space.Failure == "" && p.Report.Space.Failure == "" {
-			report.Space = p.Report.Space // A node that is starting has yet to add up its shards.
+		if p.Report = *report; report.Booted != 0 {
+			p.room = lastRoom{space: report.Space, stored: stored}
 		}
-		p.Report = *report
 	}
 	r.publish()
 	if settled := p.Up && p.Report.Counted && p.Report.Held == p.Report.Whole; settled || time.Since(p.Since) > settleFor {
@@ -145,7 +152,11 @@ func (r *Roster) publish() {
 			p.worked = time.Now()
 		}
 		p.Diskless = time.Since(p.worked) > r.grace
-		nodes = append(nodes, new(p.Node))
+		n := new(p.Node)
+		if (!n.Up || n.Report.Booted == 0) && n.Report.Space.Failure == "" {
+			n.Report.Space = p.room.at(r.stored, len(members))
+		}
+		nodes = append(nodes, n)
 	}
 	for _, n := range nodes {
 		n.Gone = !n.Up && time.Since(n.Since) > r.grace && inMajority && !seenByMost(nodes, n.ID)

@@ -3,8 +3,8 @@ package store
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
-	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -19,6 +19,14 @@ type Capacity struct {
 	roster  *roster.Roster
 	stripes *stripe.Stripes
 	table   *Table
+
+	measured atomic.Pointer[measure]
+}
+
+// measure is the usable room in one view. Every upload asks for it.
+type measure struct {
+	view       *roster.View
+	used, free stripe.Amount
 }
 
 // Room returns the error that a write of a whole pack would meet now, if any.
@@ -52,7 +60,7 @@ func (s Space) Kept() uint64 { return shard.Kept(s.Size) }
 // Low is the room below which the site is running out.
 func (s Space) Low() uint64 { return max(s.Size/5, s.Kept()) }
 
-// Space returns the site's room. Nodes that are away count as they last reported.
+// Space returns the room in which the site can place packs.
 func (c *Capacity) Space(ctx context.Context) Space {
 	v := c.roster.View()
 	if space := c.spaceIn(v); space.Free >= ample {
@@ -62,14 +70,13 @@ func (c *Capacity) Space(ctx context.Context) Space {
 }
 
 func (c *Capacity) spaceIn(v *roster.View) Space {
-	var used, free uint64
-	nodes := v.Where(func(n *roster.Node) bool { return !n.Draining })
-	for _, n := range nodes {
-		used, free = used+uint64(max(n.Report.Space.Used, 0)), free+uint64(max(n.Report.Space.Free, 0))
+	m := c.measured.Load()
+	if m == nil || m.view != v {
+		m = &measure{view: v}
+		m.used, m.free = stripe.Usable(v)
+		c.measured.Store(m)
 	}
-	data := stripe.DataShards(len(nodes))
-	width := uint64(pack.Width(data, stripe.Room{Now: nodes}.Third()))
-	return Space{Stored: c.table.Summary().Bytes, Free: free / width * uint64(data), Size: (used + free) / width * uint64(data)}
+	return Space{Stored: c.table.Summary().Bytes, Free: m.free.Data, Size: m.used.Data + m.free.Data}
 }
 
 // RoomForCopies refuses if the site is full, or keeps the rest of its room for its own hosts.

@@ -36,10 +36,11 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 	if len(full) > 0 && !room.suffices() {
 		return code, nil, noRoom(v, room, refused, full)
 	}
-	first := rand.IntN(len(v.Nodes))
+	// With a rack's nodes side by side, the one at its edge would come first from most starts, and fill first.
+	ring, first := domain.Alternate(v.Layout, v.Nodes, (*roster.Node).Place), rand.IntN(len(v.Nodes))
 	var quick, slow []*roster.Node
 	for _, distance := range scatter(len(v.Nodes)) {
-		switch n := v.Nodes[(first+distance)%len(v.Nodes)]; {
+		switch n := ring[(first+distance)%len(ring)]; {
 		case !slices.Contains(room.Now, n):
 		case s.slowWriters.Has(n.ID):
 			slow = append(slow, n)

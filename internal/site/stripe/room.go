@@ -34,7 +34,7 @@ type Room struct {
 	Now []*roster.Node
 	// Away are expected back, and were not full when they last reported.
 	Away []*roster.Node
-	// gone have been down or without a disk for long. They or their replacements are taken to have room.
+	// gone have been down or without a disk for long. They were not full either.
 	gone   []*roster.Node
 	layout domain.Layout
 	// Shard is about the size of one.
@@ -65,10 +65,10 @@ func RoomFor(v *roster.View, size uint32, reserve bool) Room {
 	return room
 }
 
-// roomKnown reports whether a node's last report tells how much it will take. A restart does not change that.
+// roomKnown reports whether a node's last report tells how much it will take. That holds while it is down too.
 func roomKnown(n *roster.Node) bool {
 	space := n.Report.Space
-	return n.Stays() && space.Failure == "" && (n.Report.Booted != 0 || space.Used+space.Free > 0)
+	return !n.Draining && space.Failure == "" && (n.Report.Booted != 0 || space.Used+space.Free > 0)
 }
 
 func lacksRoom(n *roster.Node, shard uint32, reserve bool) bool {
