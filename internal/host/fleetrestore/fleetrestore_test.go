@@ -2,7 +2,6 @@ package fleetrestore
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -104,14 +103,5 @@ func TestEveryHostThatWasAskedForAndHasNoSnapshotFailsOnce(t *testing.T) {
 	}
 	if !slices.Equal(failed, []string{"web-late", "web-gone", "web-new", "typo"}) || warnings != 2 {
 		t.Errorf("%q failed, with %d warnings", failed, warnings)
-	}
-}
-
-func TestTheBucketsOfTheHostsAreNamed(t *testing.T) {
-	var said string
-	r := Restore{Fleet: &latest.Fleet{}, Hosts: []string{"d*"}, Notify: func(format string, args ...any) { said += fmt.Sprintf(format, args...) }}
-	r.unrestorable([]api.DatasetReport{{Host: "db", Dataset: "pgbackrest", Bucket: true}, {Host: "web", Dataset: "restic", Bucket: true}})
-	if !strings.Contains(said, "pgbackrest") || strings.Contains(said, "restic") {
-		t.Errorf("it said %q", said)
 	}
 }

@@ -205,7 +205,7 @@ func ofDataset(jobs []api.SnapshotInfo, host, dataset string) []api.SnapshotInfo
 	return jobs[first:end]
 }
 
-// Report returns the datasets that have a finding, from the first site in reach that can judge them.
+// Report returns all datasets and buckets with their findings, from the first site in reach that can judge them.
 func (f *Fleet) Report(ctx context.Context) (rows []api.DatasetReport, err error) {
 	for _, site := range f.sites {
 		var report *api.ReportResponse
