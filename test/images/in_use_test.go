@@ -59,6 +59,25 @@ func disksInUse(h *vmHost) {
 	h.Cleanup(func() { _ = syscall.Unmount(h.path("mnt"), syscall.MNT_DETACH) })
 	refused(h.path("mnt"), h.path("mounted"), h.path("mounted"), h.path("link"), loop)
 
+	for _, name := range []string{"guest", "mounted"} {
+		other, before := shortDir(h.T), contentOf(h.T, h.path(name))
+		tool(h.T, "cp", small, filepath.Join(other, name))
+		r := harness.Run(h.T, h.home, h.env, "restore", h.backup("", other).ID+":"+other, "--target", h.dir, "--overwrite", "always")
+		if r.Exit == 0 || !bytes.Contains(r.Stderr, []byte("in use by")) || !bytes.Equal(contentOf(h.T, h.path(name)), before) {
+			h.Errorf("a restore of files over %s exits %d: %s", name, r.Exit, r.Stderr)
+		}
+	}
+
+	folder := shortDir(h.T)
+	tool(h.T, "cp", small, folder)
+	older := h.backup("", folder).ID
+	tool(h.T, "cp", small, folder+"/newer")
+	exportOf(h.T, "raw", folder+"/newer")
+	if r := harness.Run(h.T, h.home, h.env, "restore", older+":"+folder, "--target", folder, "--delete"); !bytes.Contains(r.Stderr, []byte("in use by")) {
+		h.Errorf("--delete exits %d: %s", r.Exit, r.Stderr)
+	}
+	contentOf(h.T, folder+"/newer")
+
 	lower := loopDevice(h.T, volume("stacked"))
 	refused(loopDevice(h.T, lower), h.path("stacked"), lower)
 

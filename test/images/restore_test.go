@@ -34,7 +34,11 @@ func exportOf(t *testing.T, format, path string, args ...string) (uri string, st
 	t.Helper()
 	socket := filepath.Join(shortDir(t), "s")
 	p := daemon(t, socket, exec.Command("qemu-nbd", append(args, "--persistent", "--shared=4", "--format", format, "--socket", socket, path)...))
-	return nbd.SocketURI(socket, ""), p.Kill
+	uri = nbd.SocketURI(socket, "")
+	client, err := nbd.Dial(t.Context(), uri) // qemu-nbd listens before it opens the file.
+	harness.Check(t, err)
+	harness.Check(t, client.Close())
+	return uri, p.Kill
 }
 
 func (d *savedDisk) testRestoreToFiles(t *testing.T) {

@@ -108,7 +108,7 @@ func created(existed bool) Action {
 
 func (r *restorer) makeDir(parent *dirfs.Dir, e *manifest.Entry, replace bool) (dir *dirfs.Dir, err error) {
 	if replace {
-		if err := parent.Remove(e.Name); err != nil {
+		if err := r.unlink(parent, e.Name); err != nil {
 			return nil, err
 		}
 	}

@@ -180,8 +180,10 @@ func (r *restorer) clearPlace(it *item) error {
 			return errors.New("this file system takes another restored name for the same one")
 		}
 	}
-	if !it.exists || it.old.Type != manifest.Dir {
+	if !it.exists {
 		return nil
+	} else if it.old.Type != manifest.Dir {
+		return r.checkDetached(it.old)
 	}
 	if err := it.in.dir.RemoveDir(it.Name); err != nil {
 		if r.Delete {
@@ -190,6 +192,23 @@ func (r *restorer) clearPlace(it *item) error {
 		return fmt.Errorf("a folder is in the way; remove it, or restore with --delete (%w)", err)
 	}
 	return nil
+}
+
+// checkDetached fails for a file that is a disk in use. Its guest would go on writing to a file that has no name.
+func (r *restorer) checkDetached(old dirfs.Info) error {
+	if old.Type != manifest.File {
+		return nil
+	}
+	return r.attached.Check(old.ID.Device, old.ID.Inode)
+}
+
+// unlink removes what is no folder, unless it is a disk in use.
+func (r *restorer) unlink(dir *dirfs.Dir, name string) error {
+	old, err := dir.Lstat(name)
+	if err = cmp.Or(err, r.checkDetached(old)); err != nil {
+		return err
+	}
+	return dir.Remove(name)
 }
 
 // firstFailure prefers an error that is a failure to one that is only inexact.

@@ -238,7 +238,7 @@ func (r *restorer) remove(ctx context.Context, dir *dirfs.Dir, path *manifest.Pa
 	case info.Type == manifest.Dir:
 		err = dir.RemoveDir(name)
 	default:
-		err = dir.Remove(name)
+		err = r.unlink(dir, name)
 	}
 	r.conclude(path, info.Type, Deleted, err)
 	return err == nil

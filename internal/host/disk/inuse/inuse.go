@@ -4,6 +4,7 @@ package inuse
 
 import (
 	"fmt"
+	"sync"
 	"time"
 )
 
@@ -30,4 +31,30 @@ type Process struct {
 	// Run differs between any two runs in one boot of the host.
 	Run     string
 	Started time.Time
+}
+
+// surveyLife is how long Disks goes by one look at the host.
+const surveyLife = 5 * time.Second
+
+// Disks is Check for a caller that replaces many files of any kind, and can't search the host for each.
+// It minds only the users that take a file for a disk: QEMU and loop devices. The zero value is ready.
+type Disks struct {
+	mu    sync.Mutex
+	taken time.Time
+	// users has them by the file's device and inode.
+	users map[[2]uint64]string
+}
+
+// Check fails, and names the user, if a file is the disk of one.
+func (d *Disks) Check(device, inode uint64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.taken) > surveyLife {
+		d.users = usersOfDisks()
+		d.taken = time.Now()
+	}
+	if user := d.users[[2]uint64{device, inode}]; user != "" {
+		return fmt.Errorf("it is a disk in use by %s", user)
+	}
+	return nil
 }

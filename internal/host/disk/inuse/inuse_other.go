@@ -24,3 +24,5 @@ func Version(path string) (string, time.Time, error) {
 	}
 	return fmt.Sprint(info.Size(), info.ModTime().UnixNano()), info.ModTime(), nil
 }
+
+func usersOfDisks() map[[2]uint64]string { return nil }

@@ -64,8 +64,8 @@ var (
 	// writable and locking match the fdinfo of a descriptor.
 	writable = regexp.MustCompile(`(?m)^flags:\s+\d*[12]$`)
 	locking  = regexp.MustCompile(`(?m)^lock:.* (OFDLCK|POSIX) `)
-	// emulator matches the names of QEMU's programs.
-	emulator = regexp.MustCompile(`^(qemu|kvm$)`)
+	// emulator matches the names of QEMU's programs that open disks.
+	emulator = regexp.MustCompile(`^(qemu-(system|kvm|storage|nbd|img|io)|qemu$|kvm$)`)
 )
 
 func (s search) process(all procfs.Procs) string {
@@ -112,6 +112,26 @@ func (s search) device() string {
 
 func (a storage) isBuiltOn(o object) bool {
 	return slices.Contains(a.path, o) || slices.ContainsFunc(a.within, func(lower storage) bool { return lower.isBuiltOn(o) })
+}
+
+func usersOfDisks() map[[2]uint64]string {
+	users := map[[2]uint64]string{}
+	folders, _ := filepath.Glob(string(hostSysfs) + "/block/loop*")
+	for _, folder := range folders {
+		if o, ok := behindLoop(folder); ok {
+			users[[2]uint64{o.device, o.inode}] = "the device " + nodeOf(folder)
+		}
+	}
+	processes, _ := procfs.AllProcs() // A rescue system may have no /proc, and then has no guests.
+	for _, p := range processes {
+		if name, _ := p.Comm(); emulator.MatchString(name) {
+			open, _ := openObjects(p)
+			for _, o := range open {
+				users[[2]uint64{o.device, o.inode}] = fmt.Sprintf("process %d (%q)", p.PID, name)
+			}
+		}
+	}
+	return users
 }
 
 // WhoHasOpen returns the oldest process that has all the files open that now have these names.
