@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/sourcelist"
 )
@@ -18,6 +19,8 @@ type Job struct {
 	// Args are paths or a command, as on the command line. Paths are as the config file has them.
 	Args, Paths   []string
 	Before, After Hook
+	// Matched has the indexes of those results of Expand that come from wildcards.
+	Matched []int
 }
 
 // Hook is a command and its arguments.
@@ -37,9 +40,10 @@ func newHook(values []string, isList, strict bool) Hook {
 	return Hook{"/bin/sh", "-c", values[0]}
 }
 
-// Expand returns the job's arguments, and what its paths match.
+// Expand returns the job's arguments, and what its paths match. It sets Matched.
 func (j *Job) Expand() ([]string, error) {
 	args := slices.Clip(j.Args)
+	j.Matched = nil
 	for _, path := range j.Paths {
 		if path == "" {
 			return nil, WithCause(api.CauseConfig, sourcelist.ErrEmptyPath)
@@ -48,7 +52,12 @@ func (j *Job) Expand() ([]string, error) {
 		if err != nil {
 			return nil, WithCause(api.CauseSource, fmt.Errorf("%s: path %.300q: %w", j.File, path, err))
 		}
-		args = append(args, found...)
+		for _, match := range found {
+			if glob.HasMeta(path) {
+				j.Matched = append(j.Matched, len(args))
+			}
+			args = append(args, match)
+		}
 	}
 	return args, nil
 }

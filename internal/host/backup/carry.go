@@ -54,8 +54,8 @@ func (t *task) carryVersion(at *target, v version, inBase *manifest.Entry) (carr
 	if at.out.Type == manifest.Dir && !at.out.IsEmptyDir() || at.place != nil && len(at.place.children) > 0 {
 		return false, old.Omitted == ""
 	}
-	keepsKit := t.isInNamedKit(old.Name) || at.source() != nil && t.isOldNamedKit(nodes, old)
-	if t.excludesOld(at.cursor, old) || !keepsKit && at.place == nil && t.isOldKit(nodes, v.dir, old) {
+	keepsKit := t.isInNamedKit(old.Name) || at.source() != nil && !at.source().Found && t.isOldNamedKit(nodes, old)
+	if t.excludesOld(at.cursor, old) || !keepsKit && !at.place.isNamed() && t.isOldKit(nodes, v.dir, old) {
 		return false, false
 	}
 	size, err := t.trim(nodes, emit, old, at.cursor, keepsKit)

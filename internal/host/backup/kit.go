@@ -3,6 +3,7 @@ package backup
 import (
 	"io"
 	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -15,20 +16,34 @@ import (
 // maxRootKey is far more bytes than the file of a root key has.
 const maxRootKey = 64 << 10
 
-const kitLeftOut = "this belongs to a recovery kit, and is left out; to save it, name it as a source"
+const kitLeftOut = "this belongs to a recovery kit, and is left out; to save it, name it as a source, without a wildcard or a list"
 
 // isUnnamedKit reports whether an entry holds secrets of a recovery kit, and was not asked for.
 // Whoever may restore the snapshot could otherwise take over the mesh.
 func (f *folder) isUnnamedKit(at *target) bool {
 	switch {
-	case at.place != nil:
+	case f.inNamedKit:
 		return false
+	case at.place != nil:
+		return !at.place.named && !f.isInNamedKit(filepath.Base(at.place.path)) && f.liesInUnnamedKit(at.place.path)
 	case slices.Contains(kit.Entries, at.name):
 		return isRootKey(at.dir, kit.RootFile) && !f.isNamedKit(kit.Entries)
 	case at.name == path.Base(kit.RootFile): // The folder around it may be a copy under another name.
 		// Under its own name it is either a source, or has passed the case above.
-		wanted := f.path.Name() == path.Dir(kit.RootFile) && (f.isSource() || f.place == nil)
+		wanted := f.path.Name() == path.Dir(kit.RootFile) && (f.isNamedSource() || f.place == nil)
 		return !wanted && isRootKey(at.dir, at.name) && !f.isNamedKit(kit.RecoveryEntries)
+	}
+	return false
+}
+
+// liesInUnnamedKit reports whether a path on this host is one of a kit's entries, or lies below one with no named source in between.
+func (p *pass) liesInUnnamedKit(at string) bool {
+	for ; at != filepath.Dir(at) && !p.sources.named[at]; at = filepath.Dir(at) {
+		name := filepath.Base(at)
+		if slices.Contains(kit.Entries, name) && isRootKey(scan.Top(), filepath.Join(filepath.Dir(at), kit.RootFile)) ||
+			name == path.Base(kit.RootFile) && isRootKey(scan.Top(), at) {
+			return true
+		}
 	}
 	return false
 }
@@ -36,7 +51,7 @@ func (f *folder) isUnnamedKit(at *target) bool {
 // isNamedKit reports whether f is a source that holds only the given entries.
 // Whoever names a home folder does not mean a kit that was written straight into it.
 func (f *folder) isNamedKit(entries []string) bool {
-	only := f.isSource()
+	only := f.isNamedSource()
 	return only && f.dir.EachName(func(name string) { only = only && slices.Contains(entries, name) }) == nil && only
 }
 
@@ -48,7 +63,9 @@ func (f *folder) isInNamedKit(name string) bool {
 	return f.inNamedKit || among(kit.Entries) || among(kit.RecoveryEntries)
 }
 
-func (f *folder) isSource() bool { return f.place != nil && f.place.source != nil }
+func (f *folder) isNamedSource() bool {
+	return f.place != nil && f.place.source != nil && !f.place.source.Found
+}
 
 func isRootKey(dir *scan.File, name string) bool {
 	info, err := dir.Look(name, false)

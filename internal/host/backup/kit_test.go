@@ -44,3 +44,30 @@ func TestARecoveryKitIsSavedOnlyIfItIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWildcardOrAListDoesNotNameARecoveryKit(t *testing.T) {
+	h := newHost(t)
+	h.write("kit/recovery/root.pem", h.rootKey())
+	for _, name := range []string{"kit/admin.profile", "kit/nodes/one/key", "letter"} {
+		h.write(name, noise(1, 10))
+	}
+	for _, c := range []struct {
+		named, found string
+		files        uint64
+	}{
+		{"letter", "kit", 1},
+		{"letter", "kit/admin.profile kit/nodes kit/recovery", 1},
+		{"letter", "kit/admin.profile kit/nodes/one/key kit/recovery/root.pem", 1},
+		{".", "kit/nodes/one/key", 1},
+		{"kit", "kit kit/nodes/one/key kit/recovery", 3},
+		{"kit/nodes", "kit/nodes/one/key kit/recovery", 1},
+	} {
+		h.options.Sources = []backup.Source{{Path: h.path(c.named)}}
+		for name := range strings.FieldsSeq(c.found) {
+			h.options.Sources = append(h.options.Sources, backup.Source{Path: h.path(name), Found: true})
+		}
+		if r := h.save(); r.Files.Load() != c.files || r.Omitted.Load() != 0 {
+			t.Errorf("%+v: %d files were saved, and %d omitted", c, r.Files.Load(), r.Omitted.Load())
+		}
+	}
+}

@@ -62,6 +62,8 @@ type Source struct {
 	MappedFrom string
 	// MadeUp means that the folder at Path only holds the data, and that its own metadata says nothing.
 	MadeUp bool
+	// Found means that it comes from a wildcard or a list, so that nobody may have meant this very path.
+	Found bool
 	// Follow saves what a symlink at Path points to, in place of the link.
 	Follow bool
 	// ReadDevice saves a block device at Path, or behind a symlink there, as a

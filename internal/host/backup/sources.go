@@ -19,6 +19,8 @@ type sourceTree struct {
 	// paths are those of the sources in the snapshot, sorted.
 	paths   []string
 	streams bool
+	// named has the paths on this host of the sources that are not Found.
+	named map[string]bool
 }
 
 // place is a path in the snapshot that is a source, leads to one, or both.
@@ -30,6 +32,8 @@ type place struct {
 	// inCopy says that path lies below a folder that was said to stand for another.
 	inCopy   bool
 	children map[string]*place
+	// named says that it is, or leads to, a source that is not Found.
+	named bool
 }
 
 // bypassSavedLinks gives its real path to each source that lies behind a symlink which is itself
@@ -93,7 +97,7 @@ func arrange(sources []Source) (*sourceTree, error) {
 	if len(sources) == 0 {
 		return nil, errors.New("nothing to back up: name at least one path")
 	}
-	t := &sourceTree{root: &place{}}
+	t := &sourceTree{root: &place{}, named: map[string]bool{}}
 	for i := range sources {
 		s := &sources[i]
 		names := filter.Components(cmp.Or(s.As, s.Path))
@@ -106,10 +110,19 @@ func arrange(sources []Source) (*sourceTree, error) {
 			return nil, fmt.Errorf("both %q and %q would be stored as %q", at.path, s.Path, stored)
 		}
 		if earlier := at.source; earlier != nil { // The data behind it is saved if any mention asks for that.
+			s.Found = s.Found && earlier.Found
 			s.Follow, s.ReadDevice = s.Follow || earlier.Follow, s.ReadDevice || earlier.ReadDevice
 		}
 		at.source = s
 		at.locate(s.Path, s)
+		if !s.Found {
+			t.named[s.Path] = true
+			way := t.root
+			for _, name := range names {
+				way = way.children[name]
+				way.named = true
+			}
+		}
 		t.paths = append(t.paths, stored)
 		t.streams = t.streams || s.Stream != nil
 	}
@@ -147,6 +160,8 @@ func (p *place) grow(names []string, path string, s *Source) *place {
 func (p *place) locate(path string, s *Source) {
 	p.path, p.inCopy = path, s.MappedFrom != "" && len(path) > len(s.MappedFrom)
 }
+
+func (p *place) isNamed() bool { return p != nil && p.named }
 
 func (p *place) child(name string) *place {
 	if p == nil {

@@ -21,6 +21,8 @@ type Options struct {
 	Mappings []string
 	// MadeUp are the sources that were made only to hold their contents.
 	MadeUp []string
+	// Matched has the indexes of the arguments that a wildcard has found.
+	Matched []int
 }
 
 // Sources returns a source for each argument, and then for each path that was read from a list.
@@ -38,7 +40,10 @@ func (o Options) Sources(args, listed []string) ([]backup.Source, error) {
 		if len(paths) == 1 && absolute == "/dev/stdin" || filepath.Dir(absolute) == "/dev/fd" && !namesFolder(given) && i < len(args) {
 			return nil, fmt.Errorf("%s would be saved as a link, without the data behind it; use --stdin-from-command or --stdin", given)
 		}
-		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: true}
+		sources[i] = backup.Source{Path: absolute, Follow: namesFolder(given), ReadDevice: true, Found: i >= len(args)}
+	}
+	for _, i := range o.Matched {
+		sources[i].Found = true
 	}
 	skipFoundDevices(sources[len(args):])
 	return sources, errors.Join(o.markMadeUp(sources), o.mapPaths(sources))

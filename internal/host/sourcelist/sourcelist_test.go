@@ -13,17 +13,17 @@ import (
 )
 
 func TestPathsBecomeSources(t *testing.T) {
-	o := Options{Mappings: []string{"/snap/a=b=/srv", "/snap=/"}, MadeUp: []string{"/dumps/"}}
+	o := Options{Mappings: []string{"/snap/a=b=/srv", "/snap=/"}, MadeUp: []string{"/dumps/"}, Matched: []int{3}}
 	got, err := o.Sources([]string{"/link/", "/snap/a=b/db", "/snap/etc", "/snapshots", "/dumps"}, []string{"/found", "/found/sda", "/dev/sdb"})
 	want := []backup.Source{
 		{Path: "/link", Follow: true, ReadDevice: true},
 		{Path: "/snap/a=b/db", As: "/srv/db", MappedFrom: "/snap/a=b", ReadDevice: true},
 		{Path: "/snap/etc", As: "/etc", MappedFrom: "/snap", ReadDevice: true},
-		{Path: "/snapshots", ReadDevice: true},
+		{Path: "/snapshots", ReadDevice: true, Found: true},
 		{Path: "/dumps", MadeUp: true, ReadDevice: true},
-		{Path: "/found", ReadDevice: true},
-		{Path: "/found/sda"},
-		{Path: "/dev/sdb", ReadDevice: true},
+		{Path: "/found", ReadDevice: true, Found: true},
+		{Path: "/found/sda", Found: true},
+		{Path: "/dev/sdb", ReadDevice: true, Found: true},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the sources are %+v: %v", got, err)
