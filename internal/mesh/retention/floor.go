@@ -130,13 +130,16 @@ func near(a, b *candidate, gap time.Duration) bool {
 }
 
 // floorAges returns how old each snapshot of a series is at least. That is the site's running time since it arrived,
-// which no wrong date can hurry. It stops at the job's latest arrival, so a host that has stopped keeps all that it has.
+// which no wrong date can hurry. It stops at the job's last backup, so a host that has stopped keeps all that it has.
 //
-// An import was old when it arrived. Its age is counted up to the earliest date that any clock gives for that latest arrival.
+// An import was old when it arrived. Its age is counted up to the earliest date that any clock gives for the job's latest arrival.
 func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duration {
-	var latest time.Duration
+	var latest, lastBackup time.Duration
 	var newest time.Time
 	for _, c := range series {
+		if !c.Expired && !c.Snapshot.Imported {
+			lastBackup = max(lastBackup, c.Arrived)
+		}
 		if !c.Expired {
 			if latest = max(latest, c.Arrived); c.Snapshot.Time.After(newest) {
 				newest = c.Snapshot.Time
@@ -158,6 +161,6 @@ func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duratio
 		if c.Snapshot.Imported {
 			return present.Sub(c.Snapshot.Time)
 		}
-		return latest - c.Arrived
+		return lastBackup - c.Arrived
 	}
 }

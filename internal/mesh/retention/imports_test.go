@@ -47,3 +47,18 @@ func TestAnImportGivesWayToNoBackupThatCameBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALateImportAgesNoBackupOfAJobThatHasStopped(t *testing.T) {
+	var want []int
+	for _, arrived := range []time.Duration{0, 2 * year} {
+		h := nights(30)
+		h[0].Snapshot.Imported, h[0].Snapshot.Order, h[0].Arrived, h[1].Ancestors = true, 0, arrived, nil
+		p := h.planner(time.UTC, 2*year, api.Policy{Keep: counts{api.Last: 1}})
+		p.floor, p.elapsed = nil, 2*year
+		if got := kept(h.judgedBy(p)); want == nil {
+			want = got
+		} else if !slices.Equal(got, want) {
+			t.Errorf("the floor keeps %v, want %v", got, want)
+		}
+	}
+}
