@@ -8,9 +8,11 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -38,6 +40,9 @@ func (s *Store) Create(ctx context.Context, id bucket.ID, settings bucket.Settin
 func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 	if err := bucket.CheckName(id.Name); err != nil {
 		return err
+	}
+	if o.Show != nil && !bucket.IsDate(o.Show.Before) {
+		return s3err.InvalidArgument.Withf("The time must be before the year 10000.")
 	}
 	results, err := s.submit(ctx, id, []order{o})
 	if err != nil {
@@ -92,6 +97,9 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]buc
 	var size uint64
 	for i := range orders {
 		size += orders[i].Content.Size
+		if caller := rpc.Caller(ctx); caller.Role == trust.BucketKey {
+			orders[i].By = caller.Key
+		}
 	}
 	if size >= largeCall {
 		s.send(ctx, id, []*call{c})

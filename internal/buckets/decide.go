@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -14,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/lockclock"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -76,6 +78,7 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	if err != nil {
 		return 0, err
 	}
+	refusals := s.admit(id.Owner, waiting)
 	var draft *journal.Draft
 	s.Group.Look(func(r kv.Reader) {
 		draft = s.Journal.View(ctx, r, id).Draft(now)
@@ -84,7 +87,11 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 		for _, d := range waiting {
 			d.reply.Answers = make([]answer, len(d.Orders))
 			for i := range d.Orders {
-				d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i]))
+				if refusal := refusals[d.Orders[i].By]; refusal != nil {
+					d.reply.Answers[i] = answerOf(bucket.Edit{}, refusal)
+				} else {
+					d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i]))
+				}
 			}
 			draft.EndRequest(d.Ticket, d.Claim, kv.Encode(d.reply.Answers))
 		}
@@ -106,6 +113,20 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 		refused.reply.Answers = slices.Repeat([]answer{answerOf(bucket.Edit{}, progress.Refusal)}, len(refused.Orders))
 	}
 	return progress.Applied + 1, nil
+}
+
+// admit judges the keys behind some requests once more, since a client chooses how long its request takes to get here.
+func (s *Store) admit(owner string, waiting []*decision) map[trust.Fingerprint]error {
+	refusals := map[trust.Fingerprint]error{"": nil}
+	for _, d := range waiting {
+		for i := range d.Orders {
+			key := d.Orders[i].By
+			if _, judged := refusals[key]; !judged {
+				refusals[key] = content.ExplainAdmission(s.Mux.AdmitGuest(trust.Identity{Role: trust.BucketKey, Name: owner, Key: key}))
+			}
+		}
+	}
+	return refusals
 }
 
 // awaitRoom waits a little if the bucket's journal is full.

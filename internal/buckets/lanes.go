@@ -26,8 +26,12 @@ type lane[Job any] struct {
 type waiter[Job any] struct {
 	job  Job
 	size int
-	done chan struct{}
+	// served is set before done is closed, unless the run has panicked.
+	served bool
+	done   chan struct{}
 }
+
+var errBroken = rpc.Errorf(rpc.Unavailable, "a request that ran together with this one hit a bug")
 
 func (ls *lanes[Job]) enter(id bucket.ID, w ...*waiter[Job]) *lane[Job] {
 	ls.mu.Lock()
@@ -79,27 +83,32 @@ func (ls *lanes[Job]) hold(ctx context.Context, id bucket.ID) (release func(), e
 // share returns nil once some caller's run has had the job. A run gets the oldest jobs, until their sizes add up to limit.
 // After an error, one may still be using the job.
 func (ls *lanes[Job]) share(ctx context.Context, id bucket.ID, job Job, size, limit int, run func([]Job)) error {
-	w := &waiter[Job]{job, size, make(chan struct{})}
-	for l := ls.enter(id, w); ; {
+	w := &waiter[Job]{job: job, size: size, done: make(chan struct{})}
+	l := ls.enter(id, w)
+	defer ls.leave(id, w)
+	for {
 		select {
 		case <-w.done:
-			ls.leave(id, nil)
+			if !w.served {
+				return errBroken
+			}
 			return nil
 		case <-ctx.Done():
-			ls.leave(id, w)
 			return gaveUp(ctx)
 		case l.turn <- struct{}{}:
 			select {
 			case <-w.done:
+				<-l.turn
 			default:
 				ls.serve(l, limit, run)
 			}
-			<-l.turn
 		}
 	}
 }
 
+// serve uses the turn, and gives it back.
 func (ls *lanes[Job]) serve(l *lane[Job], limit int, run func([]Job)) {
+	defer func() { <-l.turn }()
 	var jobs []Job
 	ls.mu.Lock()
 	for _, w := range l.waiting {
@@ -111,8 +120,13 @@ func (ls *lanes[Job]) serve(l *lane[Job], limit int, run func([]Job)) {
 	taken := slices.Clone(l.waiting[:len(jobs)])
 	l.waiting = slices.Delete(l.waiting, 0, len(jobs))
 	ls.mu.Unlock()
+	served := false
+	defer func() {
+		for _, w := range taken {
+			w.served = served
+			close(w.done)
+		}
+	}()
 	run(jobs)
-	for _, w := range taken {
-		close(w.done)
-	}
+	served = true
 }

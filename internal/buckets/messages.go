@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 var askLeader = rpc.Method[request, reply]{Path: "/buckets/decide", Allow: rpc.SiteNodes, MaxBytes: 24 << 20}
@@ -46,6 +47,9 @@ type order struct {
 	EnableLocking  *bucket.EnableLocking  `cbor:",omitzero"`
 	SetVersioning  *bucket.SetVersioning  `cbor:",omitzero"`
 	RemoveBucket   *bucket.RemoveBucket   `cbor:",omitzero"`
+
+	// By is the bucket key that asks for the change, if one does.
+	By trust.Fingerprint `cbor:",omitzero"`
 
 	Content content.Ref `cbor:",omitzero"`
 	// Joined is the sumOf the parts from which Content was made.

@@ -8,7 +8,6 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -30,18 +29,15 @@ type view struct {
 // open returns the view of a bucket that clients can see.
 func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View) (*view, error) {
 	info, exists := v.Describe()
-	switch {
-	case !info.ReadOnly && s.awaits(r, id, v.Seal):
-		return nil, s3err.Rebuilding
-	case !exists:
+	if !info.ReadOnly {
+		if err := s.mayAnswer(r, id, v.Seal, v.State); err != nil {
+			return nil, err
+		}
+	}
+	if !exists {
 		return nil, s3err.NoSuchBucket
 	}
 	return &view{View: v, store: s, owner: id.Owner, info: info}, nil
-}
-
-// awaits reports whether a rebuilding site has yet to get a bucket, or with no name any of an owner's.
-func (s *Store) awaits(r kv.Reader, id bucket.ID, seal record.ID) bool {
-	return s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, seal)
 }
 
 func (v *view) Info() bucket.Info { return v.info }
@@ -109,9 +105,7 @@ func (s *Store) Buckets(ctx context.Context, owner string) (owned []bucket.Info,
 		return nil, content.Explain(err)
 	}
 	s.Group.Look(func(r kv.Reader) {
-		if s.awaits(r, bucket.ID{Owner: owner}, record.ID{}) {
-			err = s3err.Rebuilding
-		} else {
+		if err = s.mayList(r, owner); err == nil {
 			owned = s.Journal.Owned(r, owner)
 		}
 	})

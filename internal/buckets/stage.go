@@ -13,7 +13,14 @@ import (
 // Stage implements bucket.Store.
 func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
 	source := content.Source{Bucket: id, Size: size, Data: data, At: at}
-	s.Group.Look(func(r kv.Reader) { source.Sealed = journal.Load(r, id).State })
+	var refusal error
+	s.Group.Look(func(r kv.Reader) {
+		head := journal.Load(r, id)
+		source.Sealed, refusal = head.State, s.mayAnswer(r, id, head.Seal, head.State)
+	})
+	if refusal != nil {
+		return nil, refusal
+	}
 	staged, err := s.charge(ctx, id, size, func() (*content.Held, uint64, error) { return s.content.Stage(ctx, source) })
 	if err != nil {
 		return nil, err

@@ -31,6 +31,14 @@ func Authenticated(ctx context.Context, user string) {
 	}
 }
 
+// AdmitGuest holds a user of the Guest to the Guard and the Screen, as the Mux does every caller.
+func (m *Mux) AdmitGuest(user trust.Identity) error {
+	if err := m.Vet(user); err != nil {
+		return err
+	}
+	return m.screened(user, "")
+}
+
 func (m *Mux) isForGuest(r *http.Request) bool {
 	if m.Guest == nil {
 		return false

@@ -110,6 +110,7 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 }
 
 // Screen sets a check that every call of a host or an operator must pass before its handler runs.
+// A request of the Guest has the empty path.
 func (m *Mux) Screen(check func(path string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -151,17 +152,25 @@ func (m *Mux) Intercept(intercept Interceptor) {
 
 func (m *Mux) intercepted(ctx context.Context, call Request, handle func() error) error {
 	m.mu.RLock()
-	screen, intercept := m.screen, m.intercept
+	intercept := m.intercept
 	m.mu.RUnlock()
-	if screen != nil && Caller(ctx).Role != trust.Node {
-		if err := screen(call.Path); err != nil {
-			return err
-		}
+	if err := m.screened(Caller(ctx), call.Path); err != nil {
+		return err
 	}
 	if intercept == nil {
 		return handle()
 	}
 	return intercept(ctx, call, handle)
+}
+
+func (m *Mux) screened(caller trust.Identity, path string) error {
+	m.mu.RLock()
+	screen := m.screen
+	m.mu.RUnlock()
+	if screen == nil || caller.Role == trust.Node {
+		return nil
+	}
+	return screen(path)
 }
 
 // Observe adds a function that is told of every call, and must not block.

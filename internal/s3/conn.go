@@ -15,6 +15,8 @@ import (
 const (
 	maxDrain  = 128 << 20 // more than the parts and single writes of known clients
 	writeSize = 64 << 10  // what a client must receive within the idle timeout
+
+	recheckEvery = time.Second
 )
 
 // conn reads a request's raw body and writes its response, and gives up on a client that stalls.
@@ -31,6 +33,21 @@ type conn struct {
 	status    int
 	onSuccess http.Header // headers that an error response must not have
 	started   bool
+
+	recheck func() error // may be nil
+	checked time.Time    // when it last passed
+}
+
+// mayGoOn refuses a client that has lost its access during the request.
+func (c *conn) mayGoOn() error {
+	if c.recheck == nil || time.Since(c.checked) < recheckEvery {
+		return nil
+	}
+	err := c.recheck()
+	if err == nil {
+		c.checked = time.Now()
+	}
+	return err
 }
 
 func newConn(w http.ResponseWriter, r *http.Request, idle time.Duration) *conn {
@@ -48,6 +65,9 @@ func newConn(w http.ResponseWriter, r *http.Request, idle time.Duration) *conn {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	if c.readErr == nil {
+		c.readErr = c.mayGoOn()
+	}
 	if c.readErr != nil {
 		return 0, c.readErr
 	}
@@ -80,7 +100,7 @@ func (c *conn) start() {
 		return
 	}
 	c.started = true
-	if c.readErr == nil {
+	if c.readErr != io.EOF && !errors.Is(c.readErr, s3err.RequestTimeout) { //nolint:errorlint // Read never wraps it.
 		// net/http reads some of an unread body before it answers.
 		_ = c.control.SetReadDeadline(time.Now().Add(c.idle))
 	}
@@ -91,6 +111,11 @@ func (c *conn) start() {
 
 func (c *conn) Write(p []byte) (written int, err error) {
 	for piece := range slices.Chunk(p, writeSize) {
+		if c.started { // An answer always begins, so that the client learns of a refusal, or of a change that was made.
+			if err := c.mayGoOn(); err != nil {
+				return written, err
+			}
+		}
 		c.start()
 		_ = c.control.SetWriteDeadline(time.Now().Add(c.idle))
 		n, err := c.ResponseWriter.Write(piece)

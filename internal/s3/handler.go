@@ -38,7 +38,10 @@ type Config struct {
 	// Keys looks up an access key. It returns s3err.InvalidAccessKeyID for one that is unknown.
 	Keys func(ctx context.Context, accessKey string) (Key, error)
 	// Authorize can refuse a request whose signature holds. Work that strangers must not cause belongs here, and not in Keys.
-	Authorize func(ctx context.Context, accessKey, owner string) error
+	// The request goes on under the context that it returns.
+	Authorize func(ctx context.Context, accessKey, owner string) (context.Context, error)
+	// Recheck can end an authorized request. It is called every second or so while a body is sent or received.
+	Recheck func(ctx context.Context) error
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
 	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 10 MiB. One owner may use a quarter.
@@ -132,9 +135,14 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		return err
 	}
 	if h.Authorize != nil {
-		if err := h.Authorize(r.ctx, claim.AccessKey, key.Owner); err != nil {
+		authorized, err := h.Authorize(r.ctx, claim.AccessKey, key.Owner)
+		if err != nil {
 			return err
 		}
+		r.ctx = authorized
+	}
+	if h.Recheck != nil {
+		r.conn.recheck, r.conn.checked = func() error { return h.Recheck(r.ctx) }, time.Now()
 	}
 	r.bucket.Owner, r.region = key.Owner, claim.Region
 	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.Domains)

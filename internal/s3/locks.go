@@ -30,7 +30,7 @@ func (w wireRetention) parse() (r bucket.Retention, ok bool) {
 		return r, true
 	}
 	until, err := time.Parse(time.RFC3339, w.RetainUntilDate)
-	return bucket.Retention{Mode: w.Mode, Until: until.UTC()}, err == nil && w.Mode.Valid()
+	return bucket.Retention{Mode: w.Mode, Until: until.UTC()}, err == nil && w.Mode.Valid() && bucket.IsDate(until)
 }
 
 // lockHeaders returns the lock that a new object asks for.

@@ -83,9 +83,9 @@ func (id Identity) MayReadFiles() bool { return id.Role == Admin || id.Role == R
 
 // Expired reports whether the credential has run out. A node's never does: the
 // node holds the authority that signs it, so a date would protect nothing, and
-// would let one wrong clock cut a site off.
+// would let one wrong clock cut a site off. A bucket key has no date either.
 func (id Identity) Expired(now time.Time) bool {
-	return id.Role != Node && now.After(id.Expires)
+	return id.Role != Node && id.Role != BucketKey && now.After(id.Expires)
 }
 
 // String names the holder for messages and logs, as in "host web-1".

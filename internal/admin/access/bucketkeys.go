@@ -90,6 +90,9 @@ func (reg Register) asker(r kv.Reader, key api.Credential) (host api.Credential,
 
 // bucketKeyState is the state of a key that is not revoked in its own right.
 func (reg Register) bucketKeyState(r kv.Reader, key api.Credential) api.CredentialState {
+	if reg.unheardOf(r, key) {
+		return api.CredentialRevoked
+	}
 	if host, found := reg.asker(r, key); found {
 		return reg.State(r, host, host.Expires) // A host that only speaks S3 never renews its credential.
 	}
@@ -134,27 +137,38 @@ func (s *Service) awaitStart(ctx context.Context) {
 
 const startPatience = 10 * time.Second
 
-// CheckBucketKey refuses a key whose holder has shown its secret, if the site knows of a reason to.
-// A key that the site has not heard of passes, so that it works at a site that is cut off. That ends
-// once any node is revoked, since the node's thief can make up such keys.
-func (s *Service) CheckBucketKey(ctx context.Context, key trust.AccessKey, host string) error {
+// CatchUp returns once Check knows of every revocation that the site has confirmed.
+func (s *Service) CatchUp(ctx context.Context) error {
 	s.awaitStart(ctx)
 	if !s.group.Ready() || s.group.CatchUp(ctx) != nil {
 		return rpc.Errorf(rpc.Unavailable, "this node has not caught up with its site")
 	}
-	c, entered, state := api.Credential{Role: trust.BucketKey, Name: host, Key: key.Fingerprint()}, false, api.CredentialValid
-	s.group.Look(func(r kv.Reader) {
-		if entry, ok := s.register.lookup(r, c); ok {
-			c, entered = entry, true
-		}
-		state = s.register.State(r, c, time.Now())
-	})
-	switch {
-	case state != api.CredentialValid:
-		s.remember() // What this node has once refused, it refuses on any data disk.
-		return rpc.Errorf(rpc.Denied, "the key is %s", state)
-	case !entered && len(*s.revokedNodes.Load()) > 0:
-		return rpc.Errorf(rpc.Unavailable, "this site has not heard of the key yet")
-	}
 	return nil
+}
+
+// errUnheardOf is no final refusal, since the key's entry may be on its way.
+var errUnheardOf = rpc.Errorf(rpc.Unavailable, "this site has not heard of the key, which a revocation may cover; if that lasts, get a new key here")
+
+// unheardOf reports whether c is a bucket key without an entry, which a revocation may have meant.
+// Other keys without an entry pass, so that they work at a site that is cut off.
+func (reg Register) unheardOf(r kv.Reader, c api.Credential) bool {
+	if c.Role != trust.BucketKey || reg.entered(r, c) {
+		return false
+	}
+	for host := range reg.Credentials(r, trust.Host, c.Name, "") {
+		if reg.revoked(r, host) {
+			return true
+		}
+	}
+	return reg.has(r, revokedKeysTopic, nameKey(c.Name)) || len(reg.revokedNodes(r)) > 0 // A node's thief can make up keys.
+}
+
+func nameKey(host string) trust.Fingerprint { return trust.FingerprintOf([]byte(host)) }
+
+// hasSeen reports whether the register has any row of a bucket key.
+func (reg Register) hasSeen(r kv.Reader, key api.Credential) bool {
+	for range reg.rows(r, keyOf(key), "") {
+		return key.Role == trust.BucketKey
+	}
+	return false
 }

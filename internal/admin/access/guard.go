@@ -18,11 +18,12 @@ const nodeRefresh = 500 * time.Millisecond
 // Check refuses a credential that this node knows to be revoked or contested.
 // It runs on every call, so a connection that is open gives no respite.
 func (s *Service) Check(id trust.Identity) error {
-	state, rival := api.CredentialValid, claim{}
+	state, rival, unheardOf := api.CredentialValid, claim{}, false
 	if id.Role != trust.Node {
 		s.group.Look(func(r kv.Reader) {
 			c, registered := s.register.recordOf(r, credentialOf(id))
 			state = s.register.State(r, c, time.Now())
+			unheardOf = state == api.CredentialRevoked && s.register.unheardOf(r, c) && !s.register.revoked(r, c)
 			if state == api.CredentialContested {
 				rival, _ = s.register.rival(r, c)
 			}
@@ -35,6 +36,9 @@ func (s *Service) Check(id trust.Identity) error {
 	}
 	if state == api.CredentialRevoked && id.Role != trust.Node {
 		s.remember() // What this node has once refused, it refuses on any data disk.
+	}
+	if unheardOf {
+		return errUnheardOf
 	}
 	switch state {
 	case api.CredentialValid:
@@ -64,16 +68,18 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) copyRevokedNodes() {
+	s.group.Look(func(r kv.Reader) { s.revokedNodes.Store(new(s.register.revokedNodes(r))) })
+}
+
+func (reg Register) revokedNodes(r kv.Reader) map[trust.Fingerprint]bool {
 	revoked := map[trust.Fingerprint]bool{}
-	for rev := range s.register.remembered {
+	for rev := range reg.remembered {
 		if rev.Topic == revokedNodeTopic {
 			revoked[rev.Key] = true
 		}
 	}
-	s.group.Look(func(r kv.Reader) {
-		for setting := range settings.All(r, revokedNodeTopic) {
-			revoked[trust.Fingerprint(setting.Key)] = true
-		}
-	})
-	s.revokedNodes.Store(&revoked)
+	for setting := range settings.All(r, revokedNodeTopic) {
+		revoked[trust.Fingerprint(setting.Key)] = true
+	}
+	return revoked
 }

@@ -54,7 +54,7 @@ type history struct {
 
 // record returns the credential as it was issued, with the signer and the expiry of its last certificate.
 func (h history) record() api.Credential {
-	if len(h.certificates) == 0 {
+	if len(h.certificates) == 0 || h.entry != nil && h.entry.Role == trust.BucketKey {
 		return *h.entry
 	}
 	c, last := slices.MinFunc(h.certificates, byIssue), slices.MaxFunc(h.certificates, byIssue)

@@ -28,7 +28,7 @@ import (
 
 // revocationTopics is in the order in which a key is entered again: what qualifies a revocation comes before
 // it, so that no site sees one without the other, wherever a batch or an exchange ends.
-var revocationTopics = []string{completeTopic, revokedOperatorsTopic, revokedHostsTopic, revokedWithSignerTopic, revokedNodeTopic, revokedTopic}
+var revocationTopics = []string{completeTopic, revokedKeysTopic, revokedOperatorsTopic, revokedHostsTopic, revokedWithSignerTopic, revokedNodeTopic, revokedTopic}
 
 // revocation is a key of one of the revocationTopics, and a line of the file.
 type revocation struct {

@@ -141,6 +141,11 @@ func (s *Service) carryOut(ctx context.Context, req *api.RevokeRequest) (*api.Re
 	}); err != nil {
 		return nil, err
 	}
+	if backsUp(req.Role) && req.Key == "" {
+		if err := s.enterRevocations(ctx, []revocation{{revokedKeysTopic, nameKey(req.Name)}}); err != nil {
+			return nil, err
+		}
+	}
 	// The holder comes first, so that it can issue nothing more.
 	for batch := range slices.Chunk(resp.Revoked, revocationsAtOnce) {
 		change := revokingOf(req, resp, batch, audit.NewEvent(ctx, "access/revoke", ""))

@@ -18,7 +18,11 @@ const registerTimeout = 5 * time.Second
 
 // wantsToKnow reports whether to note a certificate that has no entry. Besides the kit's, that is one of an enrolled host, whose
 // entry may have been lost with its site: the claims on its name judge it, so later claims and revocations must know of it.
+// The entry of a bucket key may have been lost too, and administrators must see every key that is in use.
 func (reg Register) wantsToKnow(r kv.Reader, shown api.Credential, state api.CredentialState) bool {
+	if shown.Role == trust.BucketKey {
+		return state == api.CredentialValid && !reg.hasSeen(r, shown)
+	}
 	if shown.Token != "" {
 		return (state == api.CredentialValid || state == api.CredentialContested) && !reg.accountsFor(r, shown)
 	}
@@ -36,9 +40,12 @@ func (s *Service) registerSeen(ctx context.Context) (err error) {
 	s.seen.Range(func(key, value any) bool {
 		c := value.(api.Credential)
 		var known bool
-		s.group.Look(func(r kv.Reader) { known = s.register.accountsFor(r, c) })
+		s.group.Look(func(r kv.Reader) { known = s.register.accountsFor(r, c) || s.register.hasSeen(r, c) })
 		switch {
 		case known:
+		case c.Role == trust.BucketKey: // It has no certificate, so its first use stands for its issue.
+			c.Site, c.Issued = s.register.Catalog.Site, time.Now().UTC().Truncate(time.Second)
+			fallthrough
 		case c.Role == trust.Host:
 			_, err = s.register.see().Propose(ctx, s.group, &c)
 		default:

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -43,14 +42,8 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		}
 		return l.RecordRead(ctx, id)
 	}
-	if commit, ok := call.Body.(*api.CommitRequest); ok && role == trust.Admin {
-		detail := fmt.Sprintf("a backup of %.300s/%.300s", commit.Host, commit.Dataset)
-		if !commit.Time.IsZero() {
-			detail += ", dated " + commit.Time.UTC().Format(time.RFC3339)
-		}
-		if err := l.Record(ctx, NewEvent(ctx, "snapshots/commit", detail)); err != nil {
-			return err
-		}
+	if req, ok := call.Body.(api.Audited); ok && (role != trust.Host && role != trust.Node || !req.Audit().Routine) {
+		return l.recordChange(ctx, req.Audit(), call, handle)
 	}
 	if !privileged {
 		return handle()
@@ -90,6 +83,27 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 	if err == nil && !slices.Contains(needNoDisks, call.Path) {
 		return l.settle(ctx)
 	}
+	return l.recordFailure(ctx, e, err)
+}
+
+// recordChange runs a call that has declared its change. The entry comes first, so that no crash leaves the change without one.
+func (l *Log) recordChange(ctx context.Context, change api.AuditedChange, call rpc.Request, handle func() error) error {
+	e := NewEvent(ctx, change.Action, change.Detail)
+	if err := l.Record(ctx, e); err != nil {
+		return err
+	}
+	err := handle()
+	if opened, reads := call.Reply().(*api.OpenedBucketPoint); reads && err == nil {
+		return l.RecordRead(ctx, opened.ID)
+	}
+	if change.Routine {
+		return err
+	}
+	return l.recordFailure(ctx, e, err)
+}
+
+// recordFailure adds to an event why its call was refused, if it was, and returns err.
+func (l *Log) recordFailure(ctx context.Context, e Event, err error) error {
 	if code := rpc.CodeOf(err); err != nil && code != rpc.Unavailable && code != rpc.Busy {
 		e.Entry.Error = fmt.Sprintf("%.*s", maxError, strings.ToValidUTF8(err.Error(), "?"))
 		if err := l.Record(ctx, e); err != nil {

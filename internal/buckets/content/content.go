@@ -105,7 +105,20 @@ func Explain(err error) error {
 		return s3err.Full.Withf("%v", err)
 	case code == rpc.Busy || code == rpc.Unavailable || errors.Is(err, fair.ErrFull):
 		return s3err.Overloaded.Withf("%v", err)
+	case code == rpc.Retired || code == rpc.Rebuilding || code == rpc.DisksAway || code == rpc.NodesDown:
+		return s3err.Rebuilding.Withf("%v", err)
 	default:
 		return err
 	}
+}
+
+// ExplainAdmission is Explain for the reason why the holder of a key is not served.
+func ExplainAdmission(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case rpc.CodeOf(err) == rpc.Denied:
+		return s3err.InvalidAccessKeyID.Withf("%v", err)
+	}
+	return s3err.Rebuilding.Withf("%v", err)
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3"
@@ -23,8 +24,8 @@ type Config struct {
 	Node  *config.Node
 	Mux   *rpc.Mux
 	Store bucket.Store
-	// CheckKey returns rpc.Denied for a key that has ended, and another error if the node cannot tell.
-	CheckKey func(ctx context.Context, key trust.AccessKey, host string) error
+	// CatchUp is access.Service.CatchUp.
+	CatchUp func(context.Context) error
 	// Observe is as in s3.Config.
 	Observe func(method, code string)
 	Log     *slog.Logger
@@ -42,7 +43,9 @@ func Serve(c Config) error {
 	if err != nil {
 		return err
 	}
-	c.Mux.Guest = door{s3.NewHandler(s3.Config{Store: c.Store, Keys: c.key, Authorize: c.authorize, Domains: c.Node.S3.Domains, Observe: c.Observe, Log: c.Log}), own}
+	c.Mux.Guest = door{s3.NewHandler(s3.Config{
+		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Observe: c.Observe, Log: c.Log,
+	}), own}
 	return nil
 }
 
@@ -64,13 +67,19 @@ func (c Config) key(_ context.Context, accessKey string) (s3.Key, error) {
 	return s3.Key{Owner: host, Secret: c.Node.Credentials.SecretKey(key)}, nil
 }
 
-func (c Config) authorize(ctx context.Context, accessKey, host string) error {
-	switch err := c.CheckKey(ctx, trust.AccessKey(accessKey), host); {
-	case rpc.CodeOf(err) == rpc.Denied:
-		return s3err.InvalidAccessKeyID.Withf("Ask an administrator for a new key: %v.", err)
-	case err != nil:
-		return s3err.Rebuilding.Withf("Try again later: %v.", err)
+// authorize makes the key's holder the rpc.Caller, whom the leader admits once more when it decides a change.
+func (c Config) authorize(ctx context.Context, accessKey, host string) (context.Context, error) {
+	if err := c.CatchUp(ctx); err != nil {
+		return nil, content.ExplainAdmission(err)
+	}
+	ctx = rpc.WithCaller(ctx, trust.Identity{Role: trust.BucketKey, Name: host, Key: trust.AccessKey(accessKey).Fingerprint()})
+	if err := c.admit(ctx); err != nil {
+		return nil, err
 	}
 	rpc.Authenticated(ctx, host)
-	return nil
+	return ctx, nil
+}
+
+func (c Config) admit(ctx context.Context) error {
+	return content.ExplainAdmission(c.Mux.AdmitGuest(rpc.Caller(ctx)))
 }

@@ -83,3 +83,9 @@ func (RemoveBucket) decide(s State) (Edit, error) {
 	}
 	return Edit{RemoveBucket: true}, nil
 }
+
+// IsDate reports whether a client's time can be stored. Its year must have four digits in UTC too.
+func IsDate(t time.Time) bool {
+	year := t.UTC().Year()
+	return year >= 0 && year <= 9999
+}

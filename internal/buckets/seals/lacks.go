@@ -1,0 +1,20 @@
+package seals
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// Lacks reports whether a member lists a seal with a write of one of the chosen logs that the head lacks.
+func (b *Bucket) Lacks(chosen func(record.Log) bool) bool {
+	has := record.Vector{}
+	for s := range b.coveredBy(b.Head) {
+		for _, d := range s.State.Writes.Recent {
+			has[d.Log] = max(has[d.Log], d.Seq)
+		}
+	}
+	return slices.ContainsFunc(b.Seals, func(s *Seal) bool {
+		return len(s.Sites) > 0 && slices.ContainsFunc(s.State.Writes.Recent, func(d record.Dot) bool { return !has.Has(d) && chosen(d.Log) })
+	})
+}

@@ -1,0 +1,23 @@
+# One admission for S3 and for calls
+
+**The problem.** S3 requests left the Mux before its rules, and the door had copied some of them. Testers found five that it lacked or applied only once.
+
+**The choice.** A bucket key is a `trust.Identity`, and passes the Mux's own guard and screen. The leader does that again as it decides a change.
+We rejected a second check at the client's node: to be current it needs another round trip to the leader for each write, and the leader's check needs none.
+
+**Keys that no site remembers.** A key must work at a cut-off site, and carries neither its date nor its issuer.
+
+- Recording it at first use is not enough, since a thief can wait until after the revocation.
+- Refusing every unknown key breaks failover during a cut.
+- A date inside the key would help no existing key, and would rest on clocks.
+
+So a key with no entry passes only while no revocation may have meant it. The refusal is 503, since the key may be new and its entry a second away. Revoking one key by `--key` does not affect the others.
+
+**A site that may lack what it confirmed.** Calls can say that an answer is incomplete, and S3 cannot.
+
+- Refusing for the whole rebuild can take days, though most buckets are whole much sooner.
+- Waiting for the site's own seals misses those that expired in favour of another site's.
+
+So the site compares writes, and waits for those of its own logs. Before it has all catalogs it can't know which those are, and refuses everything.
+
+**A wrong step.** The check during transfers first ran before every write of a response. It then refused to send the 403 itself, and the HTTP server sent an empty 200 in its place. The test of open requests caught that.
