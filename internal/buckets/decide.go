@@ -3,11 +3,13 @@ package buckets
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -27,6 +29,8 @@ type decision struct {
 	*request
 	reply reply
 	err   error
+	// charged says that its records have been counted, so that a new draft needn't.
+	charged bool
 }
 
 func (s *Store) serve(ctx context.Context, req *request) (*reply, error) {
@@ -57,14 +61,10 @@ func (s *Store) decideAll(waiting []*decision) {
 
 // confirm proposes one entry for the requests, and returns how many of them that has settled.
 func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, err error) {
-	id, places, creates := waiting[0].Bucket, map[bucket.Position]bool{}, false
-	for _, d := range waiting {
-		for i := range d.Orders {
-			change, at := d.Orders[i].change()
-			if creates = creates || change == nil; at.Key != "" {
-				places[at] = true
-			}
-		}
+	id, creates := waiting[0].Bucket, false
+	for o := range ordersOf(waiting) {
+		change, _ := o.change()
+		creates = creates || change == nil
 	}
 	if creates {
 		release, err := s.creating.hold(ctx, bucket.ID{Owner: id.Owner})
@@ -78,24 +78,10 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	if err != nil {
 		return 0, err
 	}
-	refusals := s.admit(id.Owner, waiting)
-	var draft *journal.Draft
-	s.Group.Look(func(r kv.Reader) {
-		draft = s.Journal.View(ctx, r, id).Draft(now)
-		draft.Prefetch(places)
-		longestLock := catalog.LongestLock(r)
-		for _, d := range waiting {
-			d.reply.Answers = make([]answer, len(d.Orders))
-			for i := range d.Orders {
-				if refusal := refusals[d.Orders[i].By]; refusal != nil {
-					d.reply.Answers[i] = answerOf(bucket.Edit{}, refusal)
-				} else {
-					d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i]))
-				}
-			}
-			draft.EndRequest(d.Ticket, d.Claim, kv.Encode(d.reply.Answers))
-		}
-	})
+	draft, err := s.chargedDraft(ctx, now, waiting)
+	if err != nil {
+		return 0, err
+	}
 	progress, err := draft.Propose(ctx)
 	if err != nil {
 		return 0, err
@@ -115,15 +101,73 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	return progress.Applied + 1, nil
 }
 
+// chargedDraft decides some requests, and counts their records. If those don't fit the quota, it refuses the changes that would add any.
+func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, waiting []*decision) (*journal.Draft, error) {
+	for b := new(bill); ; {
+		draft := s.draft(ctx, now, waiting, b)
+		if b.optional+b.needed == 0 {
+			return draft, nil
+		}
+		err := s.Meter.ChargeRecords(ctx, waiting[0].Bucket.Owner, b.optional, b.needed)
+		if rpc.CodeOf(err) != rpc.Full || b.refusal != nil {
+			for _, d := range waiting {
+				d.charged = d.charged || err == nil && b.refusal == nil
+			}
+			return draft, err
+		}
+		b = &bill{refusal: err}
+	}
+}
+
+func (s *Store) draft(ctx context.Context, now lockclock.Reading, waiting []*decision, b *bill) (draft *journal.Draft) {
+	id, places := waiting[0].Bucket, map[bucket.Position]bool{}
+	for o := range ordersOf(waiting) {
+		if _, at := o.change(); at.Key != "" {
+			places[at] = true
+		}
+	}
+	refusals := s.admit(id.Owner, waiting)
+	s.Group.Look(func(r kv.Reader) {
+		draft = s.Journal.View(ctx, r, id).Draft(now)
+		draft.Prefetch(places)
+		longestLock := catalog.LongestLock(r)
+		for _, d := range waiting {
+			owed := b
+			if d.charged {
+				owed = new(bill)
+			}
+			d.reply.Answers = make([]answer, len(d.Orders))
+			for i := range d.Orders {
+				if refusal := refusals[d.Orders[i].By]; refusal != nil {
+					d.reply.Answers[i] = answerOf(bucket.Edit{}, refusal)
+				} else {
+					d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i], owed))
+				}
+			}
+			draft.EndRequest(d.Ticket, d.Claim, kv.Encode(d.reply.Answers))
+		}
+	})
+	return draft
+}
+
+func ordersOf(waiting []*decision) iter.Seq[*order] {
+	return func(yield func(*order) bool) {
+		for _, d := range waiting {
+			for i := range d.Orders {
+				if !yield(&d.Orders[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // admit judges the keys behind some requests once more, since a client chooses how long its request takes to get here.
 func (s *Store) admit(owner string, waiting []*decision) map[trust.Fingerprint]error {
 	refusals := map[trust.Fingerprint]error{"": nil}
-	for _, d := range waiting {
-		for i := range d.Orders {
-			key := d.Orders[i].By
-			if _, judged := refusals[key]; !judged {
-				refusals[key] = content.ExplainAdmission(s.Mux.AdmitGuest(trust.Identity{Role: trust.BucketKey, Name: owner, Key: key}))
-			}
+	for o := range ordersOf(waiting) {
+		if _, judged := refusals[o.By]; !judged {
+			refusals[o.By] = content.ExplainAdmission(s.Mux.AdmitGuest(trust.Identity{Role: trust.BucketKey, Name: owner, Key: o.By}))
 		}
 	}
 	return refusals
@@ -144,14 +188,14 @@ func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) {
 }
 
 // decide adds the edit of one order to a draft.
-func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, longestLock time.Duration, o *order) (bucket.Edit, error) {
+func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, longestLock time.Duration, o *order, b *bill) (bucket.Edit, error) {
 	v, err := s.open(r, id, draft.View)
 	change, _ := o.change()
 	switch {
 	case change == nil && err == nil:
 		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
 	case change == nil && errors.Is(err, s3err.NoSuchBucket):
-		return bucket.Edit{}, s.create(r, id, draft, o)
+		return bucket.Edit{}, s.create(r, id, draft, o, b)
 	case err != nil:
 		return bucket.Edit{}, err
 	case v.info.ReadOnly && o.RemoveBucket != nil:
@@ -167,18 +211,18 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
 		return bucket.Edit{}, errPartsChanged
 	}
-	return edit, draft.Make(edit, o.Content)
+	return edit, b.addEdit(v, edit, o.Content, func() error { return draft.Make(edit, o.Content) })
 }
 
 // create decides an order that makes a bucket whose name is free.
-func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order) error {
+func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order, b *bill) error {
 	// Restore points are counted apart, or a stolen key could leave no room to open one.
-	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(b bucket.Info) bool { return b.Name == id.Name || b.ReadOnly != (o.Show != nil) })
+	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(i bucket.Info) bool { return i.Name == id.Name || i.ReadOnly != (o.Show != nil) })
 	switch err := bucket.CheckCreate(others, id.Name); {
 	case err != nil:
 		return err
 	case o.Create != nil:
-		return draft.Create(*o.Create)
+		return b.add(bucketBytes, func() error { return draft.Create(*o.Create) })
 	case o.Show != nil:
 		draft.Show(o.Show)
 		return nil

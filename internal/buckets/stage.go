@@ -30,7 +30,7 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 
 // charge calls store, which takes size bytes from a client, if the owner's quota allows. It counts what that adds to the site.
 func (s *Store) charge(ctx context.Context, id bucket.ID, size int64, store func() (*content.Held, uint64, error)) (held *content.Held, err error) {
-	err = s.Charge(ctx, id.Owner, size, func() (added uint64, err error) {
+	err = s.Meter.ChargeObject(ctx, id.Owner, size, func() (added uint64, err error) {
 		held, added, err = store()
 		return added, err
 	})

@@ -42,8 +42,7 @@ type Config struct {
 	Client     *rpc.Client // for calls inside the site
 	Clock      *lockclock.Clock
 	Log        *slog.Logger
-	// Charge is usage.Service.ChargeObject.
-	Charge func(ctx context.Context, host string, size int64, store func() (added uint64, err error)) error
+	Meter      Meter
 }
 
 // Commands returns what the site's Raft group must know to apply.

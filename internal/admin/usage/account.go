@@ -140,7 +140,12 @@ func (all account) takeOver(own, other *attempt, most uint64) uint64 {
 	taken := min(most, all.left(other))
 	if taken > 0 {
 		wire := min(taken, other.wire)
-		own.Took, own.wire, other.wire = append(own.Took, taking{other.ID, taken}), own.wire+wire, other.wire-wire
+		own.wire, other.wire = own.wire+wire, other.wire-wire
+		if i := slices.IndexFunc(own.Took, func(t taking) bool { return t.From == other.ID }); i >= 0 {
+			own.Took[i].Bytes += taken
+		} else {
+			own.Took = append(own.Took, taking{other.ID, taken})
+		}
 	}
 	return taken
 }

@@ -91,7 +91,9 @@ func (l *book) look(read func(kv.Reader) error) (err error) {
 func (l *book) own(r kv.Reader, host string) account {
 	l.touched[host] = true
 	attempts, known := l.attempts[host]
-	if !known {
+	if known {
+		attempts = attempts.regain(l.told(r, host, true))
+	} else {
 		attempts = l.load(r, host)
 	}
 	l.attempts[host] = l.stillCounting(r, attempts)

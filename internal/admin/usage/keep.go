@@ -65,11 +65,8 @@ func encodeKept(all account) []byte {
 
 // load returns a host's attempts as the last leader left them.
 func (l *book) load(r kv.Reader, host string) (all account) {
-	rows, found := kv.Load[[]keptAttempt](r, []byte(keptPrefix+host))
+	rows, _ := kv.Load[[]keptAttempt](r, []byte(keptPrefix+host))
 	told := l.told(r, host, true)
-	if !found { // A site that was rebuilt has only what it told the others.
-		return told
-	}
 	for _, row := range rows {
 		a := row.Attempt
 		a.sent, a.plain, a.wire, a.presumed, a.told = row.Sent, row.Plain, row.Wire, row.Presumed, row.Told
@@ -78,6 +75,19 @@ func (l *book) load(r kv.Reader, host string) (all account) {
 			a.told = told[i].told
 		}
 		all = append(all, a)
+	}
+	return all.regain(told)
+}
+
+// regain adds what a site that was rebuilt or rolled back had told the others. That may come back at any time.
+func (all account) regain(told account) account {
+	for _, t := range told {
+		switch i := slices.IndexFunc(all, func(a *attempt) bool { return a.ID == t.ID }); {
+		case i < 0 && len(all) < maxAttempts: // A full account may have dropped it.
+			all = append(all, t)
+		case i >= 0 && t.Objects && t.total() > all[i].total():
+			all[i] = t
+		}
 	}
 	return all
 }

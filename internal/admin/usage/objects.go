@@ -21,15 +21,25 @@ import (
 
 // All that a host writes to its buckets in one hour at one site is one attempt, which counts as saved from its start.
 // Seals carry no cost, so neither the book nor the catalog grows with the number of writes.
+// What the quota refuses after it was stored is a second attempt, which is never saved. A later write that reuses it pays for it.
 
-// objectsEvery is how often the leader records the writes of hosts that have no quota. The others' are recorded before they are confirmed.
-const objectsEvery = time.Second
+const (
+	// objectsEvery is how often the leader records the writes of hosts that have no quota. The others' bodies are recorded before they are confirmed.
+	objectsEvery = time.Second
+	// A write must leave spareFactor times its size of the quota, or one part in spareFactor if that is less.
+	// So a program whose backup has met the quota can still write its small locks and indexes, to restore or to prune.
+	spareFactor = 16
+)
 
-// object is an object or a part of one.
+// object is an object or a part of one, or else some records of a bucket.
 type object struct {
 	Host string
 	// Size is its size as it came. Added is what storing it has added to the site, and zero before that.
 	Size, Added uint64
+	// Stored says that it has been stored, though that may have added nothing.
+	Stored bool `cbor:",omitzero"`
+	// Records says that it is keys, headers and the like. Size then needs room in the quota, and Added counts without.
+	Records bool `cbor:",omitzero"`
 }
 
 var objectMethod = rpc.Method[object, rpc.Empty]{Path: "/usage/object", Allow: rpc.SiteNodes}
@@ -42,8 +52,12 @@ func (s *Service) ChargeObject(ctx context.Context, host string, size int64, sto
 		return err
 	}
 	var failure error
-	if o.Added, failure = store(); o.Added == 0 {
+	if o.Added, failure = store(); o.Added == 0 && (failure != nil || size == 0 || !s.HasQuota(host)) {
 		return failure
+	}
+	o.Stored = true
+	if failure != nil { // The rest of it has reused nothing.
+		o.Size = min(o.Size, o.Added)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin) // Hanging up must not save a client the charge.
 	defer cancel()
@@ -51,23 +65,38 @@ func (s *Service) ChargeObject(ctx context.Context, host string, size int64, sto
 	return cmp.Or(failure, err)
 }
 
+// ChargeRecords counts the bytes that some changes add to a bucket's own lists. If the optional
+// ones don't fit the host's quota, it counts nothing and returns rpc.Full.
+func (s *Service) ChargeRecords(ctx context.Context, host string, optional, needed uint64) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Size: optional, Added: needed, Records: true})
+	return err
+}
+
 // chargeObject judges an object by its size as it came, as charge does. It does so again after it is stored, since others may have overtaken it.
 func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) {
 	space := l.Space(ctx)
-	var quota *api.Quota
+	mustRecord := false
 	refusal := l.look(func(r kv.Reader) (err error) {
-		if quota = loadQuotas(r).of(o.Host); quota != nil {
+		quota := loadQuotas(r).of(o.Host)
+		if quota != nil && (o.Size > 0 || !o.Records) {
 			err = l.checkQuota(r, o, quota)
 		}
-		if o.Added > 0 {
-			l.count(r, o)
-		} else if err == nil {
+		switch stored := o.Stored || o.Added > 0; {
+		case o.Records:
+			if err == nil {
+				l.count(r, o.Host, o.Size+o.Added, true)
+			}
+		case stored:
+			own := l.count(r, o.Host, o.Added, err == nil)
+			reuses := quota != nil && err == nil && l.account(r, o.Host).reuse(own, o.Size-min(o.Size, o.Added))
+			mustRecord = reuses || quota != nil && o.Added > 0
+		case err == nil:
 			brought := l.own(r, o.Host).sum(func(a *attempt) bool { return a.Objects || l.isUnsavedHere(a) })
 			err = l.checkShare(r, space, &Upload{Backup: Backup{Host: o.Host}, Sent: o.Size}, brought)
 		}
 		return err
 	})
-	if quota != nil && o.Added > 0 {
+	if mustRecord {
 		_ = l.recordObjects(ctx, o.Host) // watchObjects tries again. A repeated call would count the object twice.
 	}
 	return nil, refusal
@@ -75,20 +104,37 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 
 func (l *book) checkQuota(r kv.Reader, o *object, quota *api.Quota) error {
 	spent := l.account(r, o.Host).spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled })
-	if spent+o.Size <= quota.NightlyBytes {
+	if spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes {
 		return nil
 	}
-	return rpc.Errorf(rpc.Full, "this write would take host %s past its quota %q of %s a night; ask an administrator to raise the quota",
-		o.Host, quota.Name, text.Bytes(quota.NightlyBytes))
+	return rpc.Errorf(rpc.Full, "this write would take host %s past its quota %q of %s a night, less a little that is kept for smaller writes; "+
+		"ask an administrator to raise the quota", o.Host, quota.Name, text.Bytes(quota.NightlyBytes))
 }
 
-func (l *book) count(r kv.Reader, o *object) {
-	hour := sha256.Sum256(fmt.Appendln(nil, "objects", o.Host, l.Catalog.Site, clock.Now().Truncate(time.Hour).Unix()))
-	own, _ := l.attempt(r, Backup{o.Host, record.Key(hour[:len(record.Key{})])})
-	own.Objects, own.Settled, own.Saved = true, true, true
-	own.Added += o.Added
-	l.unrecorded[o.Host] = true
+// count adds bytes to one of the two attempts of this hour, and returns that.
+func (l *book) count(r kv.Reader, host string, bytes uint64, saved bool) *attempt {
+	kind := "objects"
+	if !saved {
+		kind = "refused objects"
+	}
+	hour := sha256.Sum256(fmt.Appendln(nil, kind, host, l.Catalog.Site, clock.Now().Truncate(time.Hour).Unix()))
+	own, _ := l.attempt(r, Backup{host, record.Key(hour[:len(record.Key{})])})
+	own.Objects, own.Settled, own.Saved, own.Refused = true, saved, saved, !saved
+	own.Added += bytes
+	l.unrecorded[host] = true
 	wait.Wake(l.counted)
+	return own
+}
+
+// reuse has an hour's writes pay for up to so many bytes that unsaved attempts have left at the site. It reports whether there were any.
+func (all account) reuse(own *attempt, most uint64) bool {
+	left := most
+	for _, other := range all {
+		if own.inherits(other) {
+			left -= all.takeOver(own, other, left)
+		}
+	}
+	return left < most
 }
 
 // watchObjects runs until ctx ends.

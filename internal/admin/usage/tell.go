@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -44,7 +45,11 @@ func (l *book) tell(ctx context.Context, host string) error {
 	l.telling <- struct{}{}
 	defer func() { <-l.telling }()
 	var value []byte
+	early := false
 	_ = l.look(func(r kv.Reader) error {
+		if early = rebuild.LacksSettings(r); early { // It would replace what the site had told before its rebuild.
+			return nil
+		}
 		attempts := l.own(r, host)
 		for _, a := range attempts {
 			a.told = a.total()
@@ -54,6 +59,9 @@ func (l *book) tell(ctx context.Context, host string) error {
 		}
 		return nil
 	})
+	if early {
+		return nil
+	}
 	return l.Gossip.Set(ctx, attemptsTopic, host+"/"+l.Catalog.Site, value)
 }
 
