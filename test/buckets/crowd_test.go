@@ -4,6 +4,7 @@ package buckets
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,4 +157,29 @@ func TestAFullSiteStopsWritersAndStillDeletes(t *testing.T) {
 	if left := c.names("logs"); len(left) > 0 {
 		t.Errorf("the bucket has %q", left)
 	}
+}
+
+func TestAHostsStalledTransfersDoNotHoldUpItsNext(t *testing.T) {
+	t.Parallel()
+	const size = 24 << 20
+	site := start(t, mesh.Config{Sites: 1}).Sites[0]
+	stall(t, site, "db", size, 100, 0)
+	c := newKey(t, site, "db").at(t, site.Nodes[0], once)
+	var bodies []io.Reader
+	for range 20 {
+		out, err := c.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: new("logs"), Key: new("large")})
+		harness.Check(t, err)
+		defer out.Body.Close()
+		bodies = append(bodies, out.Body)
+	}
+	got := make([]byte, 1<<20)
+	for want := range slices.Chunk(noise("large", size), len(got)) {
+		for i, body := range bodies {
+			if _, err := io.ReadFull(body, got); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("download %d has other bytes: %v", i, err)
+			}
+		}
+	}
+	c.put("logs", "dump", noise("dump", size))
+	c.has("logs", "dump", noise("dump", size))
 }

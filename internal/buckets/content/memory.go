@@ -11,12 +11,15 @@ import (
 const (
 	// These are the sizes of a memory's two parts, and one owner's share of the second.
 	commonMemory, reservedMemory, ownerShare = 128 << 20, 128 << 20, 4 << 20
+	// ownMemory is within what the S3 handler has admitted each transfer with, and above chunk.Lookahead.
+	ownMemory = 416 << 10
 	// maxWaiting bounds the requests that wait for memory.
 	maxWaiting = 1 << 14
 )
 
 // memory bounds the bytes of objects that a node holds for its clients. A client that stalls keeps what it has.
-// So any may take the common part while it is free, and none gets more than a little of the reserve.
+// So any may take the common part while it is free, but the reserve is never held while the node waits for a client.
+// A transfer that finds the common part taken waits for its client with only ownMemory.
 type memory struct {
 	common  *semaphore.Weighted
 	reserve *fair.Queue

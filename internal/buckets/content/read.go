@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"context"
 	"io"
 
@@ -53,17 +54,20 @@ type reader struct {
 	next     *batch
 }
 
-func (r *reader) add(c cut) error {
-	if r.next.cuts = append(r.next.cuts, c); !c.Hole() {
-		r.next.size += int64(c.Size)
+func (b *batch) add(c cut) {
+	if b.cuts = append(b.cuts, c); !c.Hole() {
+		b.size += int64(c.Size)
 	}
-	if r.next.size < readStep {
+}
+
+func (r *reader) add(c cut) error {
+	if r.next.add(c); r.next.size < readStep {
 		return nil
 	}
 	return r.fetchNext()
 }
 
-// reserve reads ahead only with memory that is free, and waits for memory only while it holds none.
+// reserve takes common memory, for which it may write what was read ahead. It returns nil if even that frees none.
 func (r *reader) reserve(size int64) (free func(), err error) {
 	for len(r.fetching) > 0 {
 		if len(r.fetching) < readsAhead {
@@ -75,27 +79,57 @@ func (r *reader) reserve(size int64) (free func(), err error) {
 			return nil, err
 		}
 	}
-	return r.reading.take(r.ctx, r.owner, size)
+	return r.reading.tryTake(size), nil
 }
 
 func (r *reader) fetchNext() (err error) {
 	b := r.next
+	r.next = &batch{}
 	if b.free, err = r.reserve(b.size); err != nil {
 		return err
 	}
-	b.done, r.fetching, r.next = make(chan struct{}), append(r.fetching, b), &batch{}
+	if b.free == nil {
+		return r.trickle(b.cuts)
+	}
+	b.done, r.fetching = make(chan struct{}), append(r.fetching, b)
 	go func() {
 		defer close(b.done)
-		var names []chunk.Name
-		for _, c := range b.cuts {
-			if !c.Hole() {
-				names = append(names, c.Name)
-			}
-		}
-		if len(names) > 0 {
-			b.chunks, b.err = r.chunks.Lenient.Lend(r.ctx, names, &b.loan)
-		}
+		r.fetch(b)
 	}()
+	return nil
+}
+
+func (r *reader) fetch(b *batch) {
+	var names []chunk.Name
+	for _, c := range b.cuts {
+		if !c.Hole() {
+			names = append(names, c.Name)
+		}
+	}
+	if len(names) > 0 {
+		b.chunks, b.err = r.chunks.Lenient.Lend(r.ctx, names, &b.loan)
+	}
+}
+
+// trickle writes cuts in steps that fit the transfer's own memory.
+func (r *reader) trickle(cuts []cut) (err error) {
+	for len(cuts) > 0 {
+		b := &batch{}
+		for ; len(cuts) > 0 && (b.size == 0 || cuts[0].Hole() || b.size+int64(cuts[0].Size) <= ownMemory); cuts = cuts[1:] {
+			b.add(cuts[0])
+		}
+		if b.free, err = r.reading.take(r.ctx, r.owner, b.size); err != nil {
+			return err
+		}
+		r.fetch(b)
+		for i, data := range b.chunks { // Each may keep a whole block in memory.
+			b.chunks[i] = bytes.Clone(data)
+		}
+		b.end()
+		if err := r.write(b); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -103,7 +137,12 @@ func (r *reader) writeFirst() error {
 	b := r.fetching[0]
 	r.fetching[0], r.fetching = nil, r.fetching[1:]
 	defer b.end()
-	if <-b.done; b.err != nil {
+	<-b.done
+	return r.write(b)
+}
+
+func (r *reader) write(b *batch) error {
+	if b.err != nil {
 		return b.err
 	}
 	for _, c := range b.cuts {

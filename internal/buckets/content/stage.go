@@ -137,19 +137,8 @@ func (st *stream) read(src *Source) error {
 func (st *stream) cut(src *Source, next func(window)) error {
 	var rest []byte // the uncut end of the last window
 	for size, left := src.Size, src.Size; left > 0; {
-		count := int(min(left+int64(len(rest)), windowSize))
-		free, err := st.writing.take(st.ctx, src.Bucket.Owner, int64(count))
+		data, n, release, err := st.receive(src, &rest, left)
 		if err != nil {
-			return err
-		}
-		data := buffer.Get(count)
-		release := func() {
-			buffer.Put(data)
-			free()
-		}
-		n, err := io.ReadFull(src.Data, data[copy(data, rest):])
-		if err := cmp.Or(err, st.ctx.Err()); err != nil {
-			release()
 			return err
 		}
 		if left == size {
@@ -158,9 +147,39 @@ func (st *stream) cut(src *Source, next func(window)) error {
 		left -= int64(n)
 		parts, uncut := chunk.Split(data, left == 0)
 		rest = append(rest[:0], uncut...)
-		next(window{data[count-n:], parts, uint64(size - left), release})
+		next(window{data[len(data)-n:], parts, uint64(size - left), release})
 	}
 	return nil
+}
+
+// receive returns a window's bytes: rest, and then n more of those that are left in the stream.
+func (st *stream) receive(src *Source, rest *[]byte, left int64) (data []byte, n int, release func(), err error) {
+	had := len(*rest)
+	count := int(min(left+int64(had), windowSize))
+	free := st.writing.tryTake(int64(count))
+	if free == nil {
+		if count = min(count, ownMemory); cap(*rest) < count {
+			*rest = append(make([]byte, 0, count), *rest...)
+		}
+		*rest = (*rest)[:count]
+		if _, err = io.ReadFull(src.Data, (*rest)[had:]); err == nil {
+			free, err = st.writing.take(st.ctx, src.Bucket.Owner, int64(count))
+		}
+		if err != nil {
+			return nil, 0, nil, err
+		}
+	}
+	window := buffer.Get(count)
+	release = func() {
+		buffer.Put(window)
+		free()
+	}
+	_, err = io.ReadFull(src.Data, window[copy(window, *rest):])
+	if err := cmp.Or(err, st.ctx.Err()); err != nil {
+		release()
+		return nil, 0, nil, err
+	}
+	return window, count - had, release, nil
 }
 
 // start begins to store the stream's next window.
