@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
@@ -73,12 +74,12 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 		}
 		defer release()
 	}
-	s.awaitRoom(ctx, id)
+	noRoom := s.awaitRoom(ctx, id)
 	now, err := s.Clock.Now()
 	if err != nil {
 		return 0, err
 	}
-	draft, err := s.chargedDraft(ctx, now, waiting)
+	draft, err := s.chargedDraft(ctx, now, noRoom, waiting)
 	if err != nil {
 		return 0, err
 	}
@@ -102,9 +103,9 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 }
 
 // chargedDraft decides some requests, and counts their records. If those don't fit the quota, it refuses the changes that would add any.
-func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, waiting []*decision) (*journal.Draft, error) {
+func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, noRoom error, waiting []*decision) (*journal.Draft, error) {
 	for b := new(bill); ; {
-		draft := s.draft(ctx, now, waiting, b)
+		draft := s.draft(ctx, now, noRoom, waiting, b)
 		if b.optional+b.needed == 0 {
 			return draft, nil
 		}
@@ -119,7 +120,7 @@ func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, waiting
 	}
 }
 
-func (s *Store) draft(ctx context.Context, now lockclock.Reading, waiting []*decision, b *bill) (draft *journal.Draft) {
+func (s *Store) draft(ctx context.Context, now lockclock.Reading, noRoom error, waiting []*decision, b *bill) (draft *journal.Draft) {
 	id, places := waiting[0].Bucket, map[bucket.Position]bool{}
 	for o := range ordersOf(waiting) {
 		if _, at := o.change(); at.Key != "" {
@@ -129,6 +130,7 @@ func (s *Store) draft(ctx context.Context, now lockclock.Reading, waiting []*dec
 	refusals := s.admit(id.Owner, waiting)
 	s.Group.Look(func(r kv.Reader) {
 		draft = s.Journal.View(ctx, r, id).Draft(now)
+		draft.NoRoom = noRoom
 		draft.Prefetch(places)
 		longestLock := catalog.LongestLock(r)
 		for _, d := range waiting {
@@ -173,18 +175,23 @@ func (s *Store) admit(owner string, waiting []*decision) map[trust.Fingerprint]e
 	return refusals
 }
 
-// awaitRoom waits a little if the bucket's journal is full.
-func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) {
+// awaitRoom waits a little if the bucket's journal is full. If the site is full too, it returns the site's refusal instead.
+func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) (noRoom error) {
+	room := sync.OnceValue(func() error { return s.Chunks.Capacity.Room(ctx) })
 	for deadline := time.Now().Add(roomPatience); time.Now().Before(deadline); {
 		full := false
 		s.Group.Look(func(r kv.Reader) {
 			h := journal.Load(r, id)
 			full = h.Fullness(r) >= 1
 		})
+		if full && rpc.CodeOf(room()) == rpc.Full {
+			return room()
+		}
 		if !full || !wait.Sleep(ctx, roomPatience/100) {
-			return
+			break
 		}
 	}
+	return nil
 }
 
 // decide adds the edit of one order to a draft.

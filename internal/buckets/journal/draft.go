@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -25,6 +26,9 @@ var (
 // Draft is an entry of the site's log in the making. Its View shows each edit as soon as it is made.
 type Draft struct {
 	*View
+	// NoRoom, if set, says why the site stores nothing. A full journal then takes deletes, and gives other writes this answer.
+	NoRoom error
+
 	now   time.Time
 	full  bool
 	entry entry
@@ -46,7 +50,7 @@ func (d *Draft) NextWrite() string { return fmt.Sprintf("%016x%x", uint64(d.entr
 // Create makes the bucket, which must not exist.
 func (d *Draft) Create(settings bucket.Settings) error {
 	if d.full {
-		return errFull
+		return cmp.Or(d.NoRoom, errFull)
 	}
 	d.Numbered++
 	created := d.now.UTC().Truncate(time.Second)
@@ -86,9 +90,11 @@ func (d *Draft) Make(edit bucket.Edit, content manifest.Content) (err error) {
 		w.Add.Began = time.Time{}
 	}
 	isWrite := w.Settings != nil || w.RemoveBucket || w.Remove != nil || w.Add != nil || w.Relock != nil
+	deletes := w.RemoveBucket || w.Add == nil && w.Remove != nil || w.Add != nil && w.Add.DeleteMarker
 	switch {
+	case deletes && d.NoRoom != nil && sizeOfAll(d.reader) < maxWithDeletes:
 	case isWrite && d.full && !d.removesLost(w):
-		return errFull
+		return cmp.Or(d.NoRoom, errFull)
 	case (edit.Begin != nil || edit.AddPart != nil) && d.UploadRows >= maxUploadRows:
 		return errTooManyUploads
 	case w.Relock != nil:

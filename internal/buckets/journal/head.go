@@ -13,6 +13,9 @@ import (
 // The pages of one bucket, and of all, take no more writes beyond these sizes in bytes. A small write has about 400.
 const maxSize, maxSiteSize = 16 << 20, 64 << 20
 
+// maxWithDeletes is the size up to which the pages of all buckets take deletes, while the site has no room to seal them.
+const maxWithDeletes = 2 * maxSiteSize
+
 // Head is a bucket's row. It outlasts the bucket, whose later writes must follow its earlier ones.
 // The zero value is that of a bucket which this site has never had.
 type Head struct {
@@ -89,8 +92,7 @@ func Load(r kv.Reader, id bucket.ID) Head {
 func (h *Head) save(tx kv.Tx, id bucket.ID, was *Head) {
 	kv.Store(tx, bucketKey(heads, id), h)
 	if grown := h.Backlog.Size - was.Backlog.Size; grown != 0 {
-		size, _ := kv.Load[int64](tx, []byte(siteSize))
-		kv.Store(tx, []byte(siteSize), size+grown)
+		kv.Store(tx, []byte(siteSize), sizeOfAll(tx)+grown)
 	}
 	switch {
 	case h.IsSealed() && !was.IsSealed():
@@ -128,8 +130,12 @@ func (h *Head) Fullness(r kv.Reader) float64 {
 	if h.IsSealed() { // Buckets that can't be sealed must not stop those that can.
 		return 0
 	}
+	return max(float64(h.Backlog.Size)/maxSize, float64(sizeOfAll(r))/maxSiteSize)
+}
+
+func sizeOfAll(r kv.Reader) int64 {
 	size, _ := kv.Load[int64](r, []byte(siteSize))
-	return max(float64(h.Backlog.Size)/maxSize, float64(size)/maxSiteSize)
+	return size
 }
 
 // Info describes a bucket as clients see it, and reports whether they see one.

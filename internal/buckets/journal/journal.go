@@ -63,7 +63,7 @@ type Journal struct {
 // New returns the Journal of a node whose group knows Commands. It reads trees from nodes.
 func New(group *consensus.Group, cat *catalog.Catalog, nodes chunk.Source) *Journal {
 	j := &Journal{rules: rules{cat}, group: group, nodes: nodes}
-	j.overlays.buckets.Limit = 2 * maxSiteSize
+	j.overlays.buckets.Limit = maxWithDeletes + maxSiteSize
 	return j
 }
 

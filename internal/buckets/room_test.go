@@ -1,0 +1,43 @@
+package buckets_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestAFullSiteThatCannotSealStillDeletes(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, all := meshtest.Start(t, meshtest.Options{Capacity: 24 << 20})
+		s := site{Site: all[0], t: t}
+		s.Eventually("the bucket", func() bool {
+			return s.Lead().Buckets.Create(t.Context(), id, bucket.Settings{Versioning: bucket.Enabled}) == nil
+		})
+		base := s.put("base", []byte("base"))
+		defer s.holdSeals()()
+		for seed := byte(0); s.Lead().Store.Capacity.Room(t.Context()) == nil; seed++ {
+			_ = s.Lead().Store.Writer.Write(t.Context(), block.Build([]chunk.Chunk{chunk.New(noise(seed, 1<<20))}))
+		}
+		for batch := 0; s.head().Backlog.Size < 20<<20; batch++ { // A journal is full at 16 MiB.
+			var deletes []bucket.Change
+			for i := range 500 {
+				deletes = append(deletes, bucket.Delete{Key: fmt.Sprint(batch, i, strings.Repeat("k", 1000))})
+			}
+			results, err := s.Follower().Buckets.Apply(t.Context(), id, deletes...)
+			s.must(err)
+			s.must(results[0].Err)
+		}
+		s.apply(bucket.Delete{Key: "base", VersionID: base.ID})
+		if _, err := s.try(s.Follower(), bucket.Put{Key: "empty"}); !errors.Is(err, s3err.Full) {
+			t.Errorf("a write got %v", err)
+		}
+	})
+}
