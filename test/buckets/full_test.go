@@ -14,19 +14,24 @@ import (
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
+// limit restarts a site's nodes with that capacity.
+func (w world) limit(t *testing.T, site *mesh.Site, capacity string) {
+	t.Helper()
+	harness.Kill(site.Nodes...)
+	for _, node := range site.Nodes {
+		file := filepath.Join(w.Kit, "nodes", node.Name, "node.toml")
+		text, err := os.ReadFile(file)
+		harness.Check(t, err)
+		harness.Check(t, os.WriteFile(file, fmt.Appendf(nil, "capacity = %q\n%s", capacity, text), 0o600))
+		harness.Check(t, node.Start())
+	}
+}
+
 func TestTheSpaceOfABucketThatOutgrewASiteComesBack(t *testing.T) {
 	t.Parallel()
 	w := start(t, mesh.Config{Sites: 2, Trash: "168h"})
-	for i, capacity := range []string{"200MB", "150MB"} {
-		harness.Kill(w.Sites[i].Nodes...)
-		for _, node := range w.Sites[i].Nodes {
-			file := filepath.Join(w.Kit, "nodes", node.Name, "node.toml")
-			text, err := os.ReadFile(file)
-			harness.Check(t, err)
-			harness.Check(t, os.WriteFile(file, fmt.Appendf(nil, "capacity = %q\n%s", capacity, text), 0o600))
-			harness.Check(t, node.Start())
-		}
-	}
+	w.limit(t, w.Sites[0], "200MB")
+	w.limit(t, w.Sites[1], "150MB")
 	harness.Check(t, w.WaitHealthy(t.Context()))
 	at := w.atEachSite(t, "db")
 	at[0].create("dumps")

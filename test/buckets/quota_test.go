@@ -93,3 +93,25 @@ func TestARetryAtARebuildingSiteKeepsTheQuota(t *testing.T) {
 		t.Errorf("the second write of 3 MiB got %v", err)
 	}
 }
+
+func TestAHostBeyondItsShareCanWriteLocksButLittleElse(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 1})
+	site := w.Sites[0]
+	w.limit(t, site, "150MB")
+	harness.Check(t, w.WaitHealthy(t.Context()))
+	harness.Exits(t, 0, site, nil, "backup", "--host", "web", folderWith(t, noise("file", 1000)))
+	c := w.atEachSite(t, "db")[0]
+	c.create("repo")
+	for _, size := range []int{2 << 20, 64 << 10} {
+		var err error
+		for i := 0; err == nil; i++ {
+			err = c.tryPut("repo", fmt.Sprint(size, i), noise(fmt.Sprint(size, i), size))
+		}
+		if !strings.Contains(err.Error(), "its share") {
+			t.Fatal(err)
+		}
+	}
+	harness.Exits(t, 0, site, nil, "backup", "--host", "web", folderWith(t, noise("more", 4<<20)))
+	c.put("repo", "lock", noise("lock", 200))
+}

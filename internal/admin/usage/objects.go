@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -29,6 +30,8 @@ const (
 	// A write must leave spareFactor times its size of the quota, or one part in spareFactor if that is less.
 	// So a program whose backup has met the quota can still write its small locks and indexes, to restore or to prune.
 	spareFactor = 16
+	// smallObject is half the size of restic's packs.
+	smallObject = 8 << 20
 )
 
 // object is an object or a part of one, or else some records of a bucket.
@@ -91,8 +94,7 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 			reuses := quota != nil && err == nil && l.account(r, o.Host).reuse(own, o.Size-min(o.Size, o.Added))
 			mustRecord = reuses || quota != nil && o.Added > 0
 		case err == nil:
-			brought := l.own(r, o.Host).sum(func(a *attempt) bool { return a.Objects || l.isUnsavedHere(a) })
-			err = l.checkShare(r, space, &Upload{Backup: Backup{Host: o.Host}, Sent: o.Size}, brought)
+			err = l.checkObjectsShare(r, space, o)
 		}
 		return err
 	})
@@ -100,6 +102,21 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 		_ = l.recordObjects(ctx, o.Host) // watchObjects tries again. A repeated call would count the object twice.
 	}
 	return nil, refusal
+}
+
+// checkObjectsShare lets a host that is beyond its share write small objects, up to one part in spareFactor of the site's room.
+// Its program must write before it can prune.
+func (l *book) checkObjectsShare(r kv.Reader, space store.Space, o *object) error {
+	brought := l.own(r, o.Host).sum(func(a *attempt) bool { return a.Objects || l.isUnsavedHere(a) })
+	switch err := l.checkShare(r, space, &Upload{Backup: Backup{Host: o.Host}, Sent: o.Size}, brought); {
+	case err == nil:
+		delete(l.beyondShare, o.Host)
+	case o.Size <= smallObject && l.beyondShare[o.Host]+o.Size*spareFactor <= space.Free/spareFactor:
+		l.beyondShare[o.Host] += o.Size
+	default:
+		return err
+	}
+	return nil
 }
 
 func (l *book) checkQuota(r kv.Reader, o *object, quota *api.Quota) error {
