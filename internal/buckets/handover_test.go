@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/across"
+	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -171,5 +172,22 @@ func TestEverySiteKnowsWhichOthersLackWhatItShows(t *testing.T) {
 		}
 		m.Heal()
 		a.Eventually("no site to be behind", func() bool { return a.lagOf(c)+b.lagOf(c)+a.lagOf(b)+c.lagOf(a) == 0 })
+	})
+}
+
+func TestTheReportIsGivenABucketOfWhichNothingHasArrived(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, all := meshtest.Start(t, meshtest.Options{Sites: 2, Idle: []string{"replicate"}})
+		a, b := all[0], all[1]
+		a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		var given []api.Bucket
+		c := census.Census{Catalog: b.Catalog, Journal: b.Lead().Buckets.Journal}
+		b.Eventually("its record", func() bool {
+			b.View(func(r kv.Reader) { given = slices.Collect(c.All(r, "", time.Now())) })
+			return len(given) > 0
+		})
+		if got := given[0]; !slices.Equal(slices.Concat(got.Awaited...), []string{"a"}) || got.Behind["b"] == 0 || got.Behind["a"] != 0 {
+			t.Errorf("the bucket is %+v", got)
+		}
 	})
 }

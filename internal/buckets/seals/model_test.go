@@ -140,6 +140,14 @@ func TestAHeadWhoseSuccessorIsLostIsSealedAnew(t *testing.T) {
 	}
 }
 
+// In this history a merge brings a version under a deleted key, but a newer one hides it, so no delete has lost.
+func TestAHiddenVersionMakesNoClash(t *testing.T) {
+	plain := scenario{weights: requests, length: 120, mostWiped: 1}
+	if _, broken := plain.play(plain.history(118)); broken != "" {
+		t.Error(broken)
+	}
+}
+
 func TestEachRuleIsNeeded(t *testing.T) {
 	plain, locks := scenario{weights: requests, length: 120, mostWiped: 1}, scenario{weights: requests, length: 120, settings: locking}
 	for without, test := range map[rule]struct {

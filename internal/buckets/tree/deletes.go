@@ -18,8 +18,11 @@ func (m *merger) cursors(ours, theirs manifest.Entry) cursors {
 // gets an object under that key from the other, which did not know. pairs has the versions in which they differ.
 func (m *merger) noteLostDelete(ctx context.Context, removed cursors, pairs []pair) error {
 	for side := range 2 {
-		gains := func(p pair) bool { return p[side] == nil && !p.either().DeleteMarker && m.survivor(p) != nil }
-		if m.clash || !slices.ContainsFunc(pairs, gains) {
+		gains := false
+		for p, v := range m.survivors(pairs) {
+			gains = gains || p[side] == nil && shown(v) && !v.DeleteMarker
+		}
+		if m.clash || !gains {
 			continue
 		}
 		m.clash = slices.ContainsFunc(pairs, func(p pair) bool { return p.either().DeleteMarker && m.isNews(side, p[side]) })

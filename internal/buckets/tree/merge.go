@@ -3,6 +3,7 @@ package tree
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
@@ -199,11 +200,11 @@ func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, remo
 		if len(differing) == 0 {
 			return nil
 		}
-		if err := m.noteLostDelete(ctx, removed, differing); err != nil {
-			return err
-		}
 		all, err := withCommon(ctx, around, differing)
 		if differing = nil; err != nil {
+			return err
+		}
+		if err := m.noteLostDelete(ctx, removed, all); err != nil {
 			return err
 		}
 		return m.key(ctx, out, all)
@@ -257,16 +258,29 @@ func withCommon(ctx context.Context, ours *manifest.Cursor, pairs []pair) ([]pai
 	return pairs, nil
 }
 
+// survivors yields the versions of one key, which come newest first, each with what the merge leaves of it.
+func (m *merger) survivors(pairs []pair) iter.Seq2[pair, *version] {
+	return func(yield func(pair, *version) bool) {
+		hasNull := false
+		for _, p := range pairs {
+			v := m.survivor(p)
+			if v != nil && v.bornNull() {
+				v.Outranked, hasNull = hasNull, true
+			}
+			if !yield(p, v) {
+				return
+			}
+		}
+	}
+}
+
+func shown(v *version) bool { return v != nil && !v.hidden() }
+
 // key merges the versions of one key, which come newest first.
 func (m *merger) key(ctx context.Context, out *editor, pairs []pair) error {
-	shown := func(v *version) bool { return v != nil && !v.hidden() }
-	var hasNull, hasCurrent bool
+	var hasCurrent bool
 	var hadCurrent [2]bool
-	for _, p := range pairs {
-		v := m.survivor(p)
-		if v != nil && v.bornNull() {
-			v.Outranked, hasNull = hasNull, true
-		}
+	for p, v := range m.survivors(pairs) {
 		for side, was := range p {
 			if !shown(was) {
 				continue
