@@ -29,5 +29,5 @@ A backing file's time of modification can be set back, so its time of change cou
 
 To write a block's state at once is unsafe in a power cut, and to sync before each costs a sync for each new block. A second set of states, valid for one boot, costs neither.
 
-A pin lapses after 30 seconds, and a guest can't start over as a restore can. A longer lease would still let a timer free the data. A copy into the overlay fails just when the server is cut off. So the site keeps a row with no lease, which holds the snapshot and stops no collection.
-The price is that a server which dies for good holds back one snapshot until `trash empty`. A site that had already released the snapshot when serving began can't take that back.
+A pin lapses after 30 seconds, and a guest can't start over as a restore can. A longer lease would still let a timer free the data. A copy into the overlay fails just when the server is cut off. A row at the site with no lease, which holds the snapshot until its server is done, kept the data in a test on real processes.
+But a server that dies for good then holds back its snapshot until `trash empty`. The simulation abandons its servers and demands the space back, so 4 of 4 seeds of the world `images` failed. The row was taken back, and this is still open.

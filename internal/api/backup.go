@@ -96,8 +96,6 @@ type RenewRequest struct {
 	Key record.Key
 	// Snapshot is kept from collection while the pin lasts. It may be zero.
 	Snapshot record.ID
-	// Server, unless zero, serves a disk of Snapshot. The site then keeps that with no lease, until an EndRequest names both.
-	Server record.Key `cbor:"Server?,omitzero"`
 }
 
 // RenewResponse says how long the pin now lasts.
@@ -112,8 +110,6 @@ type RenewResponse struct {
 // EndRequest gives up the pin Key.
 type EndRequest struct {
 	Key record.Key
-	// Served, unless zero, says that Key is a RenewRequest's Server, which is done with this snapshot.
-	Served record.ID `cbor:"Served?,omitzero"`
 }
 
 // UploadRequest stores chunks. Its bulk part is encoded blocks that hold

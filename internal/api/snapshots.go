@@ -56,8 +56,6 @@ type ResolveRequest struct {
 	Spec string
 	// Host and Dataset narrow the choice unless they are empty.
 	Host, Dataset string
-	// Served also finds a snapshot in the trash that the site keeps for the server of a disk.
-	Served bool `cbor:"Served?,omitzero"`
 }
 
 // ResolveResponse is the snapshot.

@@ -53,7 +53,6 @@ With --overlay the disk takes writes, which last in that file. The snapshot neve
 			return errors.New("name the socket to make with --socket")
 		}
 		boundMemoryOf(2)
-		c.Served = true
 		s, image, err := c.chooseImage(cmd.Context(), args[0])
 		if err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -75,9 +74,6 @@ func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewRes
 		if _, err := f.listed(ctx, req.Snapshot); err != nil {
 			return nil, err
 		}
-		if err := f.serve(ctx, &pin.Serving{Snapshot: req.Snapshot, Server: req.Server}); err != nil {
-			return nil, err
-		}
 	}
 	_, err := pin.Renew.Propose(ctx, f.Group, &pin.Pin{Key: req.Key, Snapshot: req.Snapshot})
 	return &api.RenewResponse{Lease: pin.Lease, Nodes: f.liveNodes(), Sites: f.sites()}, err
@@ -89,21 +85,7 @@ func (f *front) sites() (sites []api.SiteNodes) {
 }
 
 func (f *front) end(ctx context.Context, req *api.EndRequest) (*rpc.Empty, error) {
-	if req.Served.IsZero() {
-		return pin.End.Propose(ctx, f.Group, &[]pin.Pin{{Key: req.Key}})
-	}
-	if _, err := f.listed(ctx, req.Served); err != nil {
-		return nil, err
-	}
-	return &rpc.Empty{}, f.serve(ctx, &pin.Serving{Snapshot: req.Served, Server: req.Key, Done: true})
-}
-
-// serve does nothing until the format is on. A server asks again with each new pin.
-func (f *front) serve(ctx context.Context, s *pin.Serving) (err error) {
-	if s.Server != (record.Key{}) && f.Group.Format() >= pin.Serve.Format {
-		_, err = pin.Serve.Propose(ctx, f.Group, s)
-	}
-	return err
+	return pin.End.Propose(ctx, f.Group, &[]pin.Pin{{Key: req.Key}})
 }
 
 // await answers when enough sites list the snapshot, or after api.AwaitPoll.

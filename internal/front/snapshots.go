@@ -9,7 +9,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -98,7 +97,7 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 			continue
 		case matched: // The one that is meant may be in the trash, or on its way.
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-		case e.Expired && (!req.Served || pin.CountServers(r, e.ID) == 0):
+		case e.Expired:
 			why, advice = "has", " in its trash; `meshvault undelete` brings it back"
 		case !e.Listed:
 			why = "does not yet hold all of"

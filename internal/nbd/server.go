@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/wait"
@@ -52,8 +51,6 @@ type Server struct {
 	Disk Disk
 	// Warn hears of each request that the disk fails, and each client that breaks the protocol.
 	Warn func(error)
-
-	cutOff atomic.Bool
 }
 
 // errBadClient ends a connection whose next bytes can't be understood.
@@ -88,9 +85,6 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 				if err := s.serveConn(ctx, conn); errors.Is(err, errBadClient) {
 					s.Warn(err)
 				}
-				if ctx.Err() != nil {
-					s.cutOff.Store(true)
-				}
 			})
 		default:
 			s.Warn(fmt.Errorf("refused an NBD client, since %d are connected", maxClients))
@@ -98,9 +92,6 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		}
 	}
 }
-
-// HasCutOffAClient reports whether one was still connected when Serve ended.
-func (s *Server) HasCutOffAClient() bool { return s.cutOff.Load() }
 
 // session is one client's connection.
 type session struct {

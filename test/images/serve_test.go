@@ -121,13 +121,11 @@ func scribble(t *testing.T, disks ...string) {
 func TestASavedDisk(t *testing.T) {
 	t.Parallel()
 	need(t, "qemu-img", "qemu-io", "qemu-nbd", "nbdinfo", "nbdcopy")
-	m := harness.Start(t, mesh.Config{Sites: 1, Trash: "0s"})
-	site := m.Sites[0]
+	site := harness.Start(t, mesh.Config{Sites: 1, Trash: "0s"}).Sites[0]
 	d := saveDisk(t, site, newHostEnv(t, site, "hypervisor"), sparseDisk(t, 1))
 	t.Run("is served to other programs", d.testClients)
 	t.Run("keeps writes in its overlay", d.testOverlay)
 	t.Run("outlasts its snapshot", d.testPin)
-	t.Run("keeps its snapshot while its server is down", func(t *testing.T) { d.testServerDown(t, m.Kit) })
 	t.Run("boots and moves", d.testGuest)
 	t.Run("is restored to files", d.testRestoreToFiles)
 	t.Run("is restored to an export", d.testRestoreToExport)
@@ -192,42 +190,6 @@ func (d *savedDisk) testPin(t *testing.T) {
 		return bytes.Contains(harness.Run(t, d.site, d.env, "ls", idle.id).Stderr, []byte("does not list"))
 	})
 	sameRawDisks(t, served.path, uri)
-}
-
-// A killed server leaves a pin, which lapses. Once the site has let that snapshot go, no pin keeps the others.
-func (d *savedDisk) testServerDown(t *testing.T, kit string) {
-	dir := shortDir(t)
-	freed := func(s *savedDisk) bool {
-		harness.Exits(t, 0, d.site, nil, "gc")
-		return bytes.Contains(harness.Run(t, d.site, d.env, "ls", s.id).Stderr, []byte("does not list"))
-	}
-	var disks []*savedDisk
-	for i, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL, syscall.SIGKILL} {
-		s := saveDisk(t, d.site, d.env, sparseDisk(t, byte(4+i)))
-		server, uri := s.serve(t, filepath.Join(dir, fmt.Sprint(i)))
-		_, err := nbd.Dial(t.Context(), uri)
-		harness.Check(t, err)
-		harness.Exits(t, 0, d.site, nil, "forget", s.id)
-		server.Signal(signal)
-		<-server.Done()
-		disks = append(disks, s)
-	}
-	harness.Eventually(t, "the abandoned snapshot to be freed", func() bool {
-		harness.Run(t, d.site, nil, "trash", "empty", disks[2].id, "--kit", kit)
-		return freed(disks[2])
-	})
-	for i, s := range disks[:2] {
-		if freed(s) {
-			t.Fatalf("snapshot %d was freed under its guest", i)
-		}
-		socket := filepath.Join(dir, fmt.Sprint(i))
-		server, uri := s.serve(t, socket)
-		sameRawDisks(t, s.path, uri)
-		server.Kill()
-		server, _ = s.serve(t, socket) // This one is sure to have no client.
-		server.Signal(syscall.SIGTERM)
-		harness.Eventually(t, "the snapshot to be freed after its guest", func() bool { return freed(s) })
-	}
 }
 
 func TestAServedDiskOutlivesNodesAndSites(t *testing.T) {

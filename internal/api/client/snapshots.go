@@ -130,12 +130,7 @@ const pinGrace = time.Second
 
 // Pin keeps a snapshot from being collected until release is called.
 func (s *Site) Pin(ctx context.Context, snapshot record.ID) (release func(), err error) {
-	return s.PinServed(ctx, snapshot, record.Key{})
-}
-
-// PinServed is Pin for the server of a disk, on whose account the snapshot also stays after release. See api.RenewRequest.
-func (s *Site) PinServed(ctx context.Context, snapshot record.ID, server record.Key) (release func(), err error) {
-	req := api.RenewRequest{Key: record.NewKey(), Snapshot: snapshot, Server: server}
+	req := api.RenewRequest{Key: record.NewKey(), Snapshot: snapshot}
 	// A call that is broken off may still open the pin, and nobody would end it.
 	opening, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

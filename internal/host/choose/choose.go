@@ -30,8 +30,6 @@ type Chooser struct {
 	Notify func(format string, args ...any)
 	// Much says that the caller may well read a whole tree.
 	Much bool
-	// Served is as in api.ResolveRequest.
-	Served bool
 
 	// widened is the site to which connections were last opened for that.
 	widened string
@@ -83,7 +81,7 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 	answers := map[string]error{}
 	err = failover.Runner{Sites: c.Sites, Notify: c.Notify, Declined: rpc.NotFound}.Run(ctx, func(sites []*client.Site) error {
 		c.Widen(ctx, sites[0])
-		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset, Served: c.Served})
+		resp, err := sites[0].Resolve(ctx, api.ResolveRequest{Spec: prefix, Host: among.Host, Dataset: among.Dataset})
 		answers[sites[0].Name], among.Before = err, time.Time{}
 		switch {
 		case err != nil:

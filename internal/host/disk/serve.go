@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/disk/overlay"
 	"github.com/meshvault/meshvault/internal/host/fetch"
@@ -63,46 +61,17 @@ func (s *Server) Run(ctx context.Context) (err error) {
 		defer func() { err = cmp.Or(err, o.Close()) }()
 		server.Disk = o
 	}
-	key, err := s.key()
+	release, err := fetch.Hold(ctx, s.Sites, s.Snapshot)
+	defer release()
 	if err != nil {
-		return err
+		return fmt.Errorf("the snapshot can't be kept from being freed: %w", err)
 	}
 	l, err := listen(ctx, s.Socket)
 	if err != nil {
 		return err
 	}
-	defer l.Close()
-	release, err := fetch.Hold(ctx, s.Sites, s.Snapshot, key)
-	if err != nil {
-		release()
-		return fmt.Errorf("the snapshot can't be kept from being freed: %w", err)
-	}
 	s.Ready()
-	err = server.Serve(ctx, l)
-	if release(); !server.HasCutOffAClient() { // Otherwise a guest may be waiting for the next server.
-		s.letGo(context.WithoutCancel(ctx), key)
-	}
-	return err
-}
-
-// key is the same for each server that a guest could connect to in place of this one.
-func (s *Server) key() (key record.Key, _ error) {
-	host, err := os.Hostname()
-	if err != nil {
-		return key, err
-	}
-	socket, err := filepath.Abs(s.Socket)
-	hash := chunk.Sum([]byte(host + "\x00" + socket))
-	copy(key[:], hash[:])
-	return key, err
-}
-
-func (s *Server) letGo(ctx context.Context, key record.Key) {
-	ctx, cancel := context.WithTimeout(ctx, sitePatience)
-	defer cancel()
-	if err := fetch.LetGo(ctx, s.Sites, s.Snapshot, key); err != nil {
-		s.Warn(fmt.Errorf("a site may keep the snapshot until this command is run and stopped again: %w", err))
-	}
+	return server.Serve(ctx, l)
 }
 
 // listen makes a socket that only its owner can use. It replaces one that a dead server has left.

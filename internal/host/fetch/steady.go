@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -63,37 +62,21 @@ func (s *Sites) anyAway() bool {
 const pinLife, pinRetry = 5 * time.Minute, 10 * time.Second
 
 // Hold keeps a snapshot pinned at each of the sites that lists it, until release is called.
-// They keep it even then, and after the death of the caller, until LetGo names the same server.
 // One pin is enough to keep it, so Hold fails only if no site grants any. Every site is tried again and again.
-func Hold(ctx context.Context, sites []*client.Site, id record.ID, server record.Key) (release func(), err error) {
+func Hold(ctx context.Context, sites []*client.Site, id record.ID) (release func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var holders sync.WaitGroup
 	answers := make([]chan error, len(sites))
 	for i, site := range sites {
 		answers[i] = make(chan error, 1)
 		holders.Go(func() {
-			keepPinned(ctx, func() (func(), error) { return site.PinServed(ctx, id, server) }, answers[i])
+			keepPinned(ctx, func() (func(), error) { return site.Pin(ctx, id) }, answers[i])
 		})
 	}
 	return func() {
 		cancel()
 		holders.Wait()
 	}, awaitSuccess(answers)
-}
-
-// LetGo tells the sites that a server needs a snapshot no more. Its Hold must have been released.
-func LetGo(ctx context.Context, sites []*client.Site, id record.ID, server record.Key) error {
-	var calls sync.WaitGroup
-	failures := make([]error, len(sites))
-	for i, site := range sites {
-		calls.Go(func() {
-			if _, err := client.Call(ctx, site, api.End, &api.EndRequest{Key: server, Served: id}); rpc.CodeOf(err) != rpc.NotFound {
-				failures[i] = err
-			}
-		})
-	}
-	calls.Wait()
-	return errors.Join(failures...)
 }
 
 // awaitSuccess takes the answers in turn, and returns the first one's error if all have one.

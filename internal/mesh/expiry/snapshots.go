@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -225,15 +224,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	}
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		var lives []record.Dot
-		var served []record.ID
-		e.config.Group.Look(func(r kv.Reader) {
-			ids := e.stillMeant(r, req)
-			lives, err = c.Trash.Expiries(r, ids)
-			served = slices.DeleteFunc(slices.Clone(ids), func(id record.ID) bool { return pin.CountServers(r, id) == 0 })
-		})
-		if err == nil && len(served) > 0 { // A server that still runs has a pin too.
-			_, err = pin.Unserve.Propose(ctx, e.config.Group, &served)
-		}
+		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Trash.Expiries(r, e.stillMeant(r, req)) })
 		if err == nil {
 			_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives})
 		}

@@ -150,7 +150,7 @@ func ending(kind string, leave tracer) consensus.Command[[]Pin, rpc.Empty] {
 
 // Commands returns what the Raft group must know to apply.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Renew, End, Extend, Finish, Rely, Serve, Unserve}
+	return []consensus.AnyCommand{Renew, End, Extend, Finish, Rely}
 }
 
 // Expire revokes abandoned pins whenever this node leads, until ctx ends.
