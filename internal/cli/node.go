@@ -100,6 +100,11 @@ func writeNode(ctx context.Context, a *app, dir, rack string, req *api.AdmitRequ
 	if err != nil {
 		return "", err
 	}
+	// The node would count as a rack of its own, and packs would grow too wide to outlast the rack that it is in.
+	if !req.Replace && cmp.Or(rack, admitted.Rack) == "" && len(admitted.Racks) >= max(len(admitted.Others), 1) {
+		return "", fmt.Errorf("the nodes of site %s are in racks (%s); say with --rack which one %s is in",
+			a.siteName, strings.Join(slices.Compact(slices.Sorted(maps.Values(admitted.Racks))), ", "), req.Name)
+	}
 	if err := k.AddNode(a.siteName, req.Name, admitted.Addr); err != nil {
 		return "", err
 	}

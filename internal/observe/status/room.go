@@ -13,7 +13,11 @@ func Room(capacity *store.Capacity) Section {
 	return func(ctx context.Context, s *api.SiteStatus) error {
 		st := &s.Storage
 		st.Full = rpc.CodeOf(capacity.Room(ctx)) == rpc.Full
+		if !st.Full && capacity.NeedsEveryNode() {
+			s.StopRisk("with one node fewer, too few would have a working disk with room for backups")
+		}
 		if st.Full && capacity.LacksDisks() {
+			s.StopRisk("too few nodes have a working disk")
 			st.Full = false
 			s.Warn("the site refuses backups and copies, since too few of its nodes have a working disk")
 			return nil

@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -67,5 +68,23 @@ func testASiteWithoutWorkingDisksIsNotCalledFull(t *testing.T) {
 	}
 	if rpc.CodeOf(refusal) != rpc.Full || !strings.Contains(refusal.Error(), "working disk") {
 		t.Errorf("a backup is told: %v", refusal)
+	}
+}
+
+func TestNoNodeMayStopWhileOnlyTwoTakeData(t *testing.T) {
+	for nodes, risky := range map[int]bool{3: true, 4: false} {
+		virtual.Run(t, fmt.Sprint(nodes), func(t *testing.T) {
+			site := storetest.Start(t, storetest.Options{Options: consensustest.Options{Nodes: nodes}})
+			st := site.Store(0)
+			site.Disk(2).FailWrites.Store(true)
+			site.Eventually("the site to know of the disk", func() bool {
+				site.Write(0, storetest.Chunks(1, 4, 64<<10))
+				return !st.Roster.Refresh(t.Context()).Node(site.Nodes[2].Group.Self().ID).ReportsRoom()
+			})
+			var s api.SiteStatus
+			if err := status.Room(st.Capacity)(t.Context(), &s); err != nil || len(s.StopRisks) > 0 != risky {
+				t.Errorf("the risks are %q: %v", s.StopRisks, err)
+			}
+		})
 	}
 }

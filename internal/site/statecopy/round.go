@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -106,9 +107,7 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 		return errOnFlash
 	}
 	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
-	// They take turns, so that no disk has the work of every round.
-	first := c.rounds.count * copies % max(len(able), 1)
-	able, c.rounds.count = slices.Concat(able[first:], able[:first]), c.rounds.count+1
+	able, c.rounds.count = inTurn(view.Layout, able, c.rounds.count), c.rounds.count+1
 	slices.SortStableFunc(able, func(a, b *roster.Node) int { return c.rank(a) - c.rank(b) })
 	saved, destaged := 0, time.Now()
 	for saved < copies && len(able) > 0 {
@@ -127,6 +126,14 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 		c.noteSettled(at)
 	}
 	return nil
+}
+
+// inTurn returns the nodes in the order in which a round asks them for a copy. The first
+// are in different racks, and change from round to round, so that no disk has the work of them all.
+func inTurn(layout domain.Layout, nodes []*roster.Node, round int) []*roster.Node {
+	ring, first := domain.Alternate(layout, nodes, (*roster.Node).Place), round*copies%max(len(nodes), 1)
+	// The ring ends with the rest of the largest rack.
+	return domain.Alternate(layout, slices.Concat(ring[first:], ring[:first]), (*roster.Node).Place)
 }
 
 func (c *Copies) rank(n *roster.Node) int {

@@ -50,10 +50,15 @@ type site struct {
 	readOnly atomic.Int64
 }
 
-func start(t *testing.T, nodes int) *site {
+func start(t *testing.T, nodes int, racks ...string) *site {
 	s := &site{t: t}
+	inRack := func(node int, cfg *consensus.Config) {
+		if node < len(racks) {
+			cfg.Rack = racks[node]
+		}
+	}
 	s.Site = storetest.Start(t, storetest.Options{
-		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set}, LogEntries: 20},
+		Options: consensustest.Options{Nodes: nodes, Commands: []consensus.AnyCommand{set}, LogEntries: 20, Configure: inRack},
 		Configure: func(n *consensustest.Node, cfg *store.Config) {
 			s.files.Store(n.Index, cfg.FS)
 			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
@@ -91,18 +96,24 @@ func (s *site) settle(node int, key, value string) {
 
 // holders counts the nodes whose disks have a row.
 func (s *site) holders(key, value string) (count int) {
-	for _, files := range s.files.Range {
-		fs := files.(vfs.FS)
-		if c, _ := statefile.Newest(s.t.Context(), fs, shard.StateDirs(fs, disks, ""), secret); c != nil {
-			_ = c.Rows(s.t.Context(), "t"+key, func(k, v []byte) error {
-				if string(k) == "t"+key && string(v) == value {
-					count++
-				}
-				return nil
-			})
+	for node := range s.files.Range {
+		if s.holds(node.(int), key, value) {
+			count++
 		}
 	}
 	return count
+}
+
+func (s *site) holds(node int, key, value string) (found bool) {
+	files, _ := s.files.Load(node)
+	fs := files.(vfs.FS)
+	if c, _ := statefile.Newest(s.t.Context(), fs, shard.StateDirs(fs, disks, ""), secret); c != nil {
+		_ = c.Rows(s.t.Context(), "t"+key, func(k, v []byte) error {
+			found = found || string(k) == "t"+key && string(v) == value
+			return nil
+		})
+	}
+	return found
 }
 
 func TestCallersShareRoundsAndEachGetsThreeCopies(t *testing.T) {

@@ -42,6 +42,11 @@ func (c *Capacity) Room(ctx context.Context) error {
 // LacksDisks reports whether too few nodes have a working disk for the site to store a pack.
 func (c *Capacity) LacksDisks() bool { return stripe.LacksDisks(c.roster.View()) }
 
+// NeedsEveryNode reports whether the site could store no pack with one node fewer, since a pack needs a spare at once.
+func (c *Capacity) NeedsEveryNode() bool {
+	return len(stripe.RoomFor(c.roster.View(), PackSize, false).Now) <= 2
+}
+
 // Crowded reports whether a node may have to refuse the next pack for lack of room. Its free space seldom
 // reaches zero, since a shard must fit whole. One that is starting, drains or has no working disk is not full.
 func Crowded(n *roster.Node) bool {

@@ -183,7 +183,11 @@ func (l *lane) add(ctx context.Context) error {
 	node := l.site.NewNode(l.named, addresses[0])
 	l.site.Nodes = append(l.site.Nodes, node)
 	return l.take(ctx, step{Event: on(node, checker.NodeHurt), strike: func() error {
-		if err := l.insist(ctx, l.site, "node", "add", node.Name, node.Address, "--kit", l.mesh.Kit); err != nil {
+		command := []string{"node", "add", node.Name, node.Address, "--kit", l.mesh.Kit}
+		if l.founders[0].Rack != "" {
+			command = append(command, "--rack", node.Name) // No fault of a founder's rack takes it.
+		}
+		if err := l.insist(ctx, l.site, command...); err != nil {
 			return err
 		}
 		return l.start(node)
