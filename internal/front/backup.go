@@ -97,12 +97,13 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	defer cancel()
 	resp := &api.AwaitResponse{}
 	var members []string
+	var expired bool
 	for version, replaying := uint64(0), true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
 			if v := ledger.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
-				version, resp.Sites, members = v, e.Sites, f.Catalog.Mesh.MemberNames(r)
+				version, resp.Sites, expired, members = v, e.Sites, e.Expired, f.Catalog.Mesh.MemberNames(r)
 				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
 					members = append(members, f.Catalog.Site)
 				}
@@ -118,6 +119,9 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 		}
 		if resp.Done {
 			return resp, nil
+		}
+		if expired {
+			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s has been moved to the trash", req.ID.Short())
 		}
 		select {
 		case <-ctx.Done():

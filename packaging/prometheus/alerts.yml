@@ -24,8 +24,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} takes no backups. Run meshvault status."
+      # A node that is cut off calls itself up, so it has no say while another has a leader.
       - alert: MeshvaultNodeDown
-        expr: max by (site, node) (meshvault_node_up) == 0
+        expr: >-
+          max by (site, node) (meshvault_node_up unless ignoring (node)
+          (meshvault_site_has_leader == 0 and on (site) meshvault_site_has_leader == 1)) == 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -103,9 +106,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Backups of {{ $value }} hosts have failed ({{ $labels.cause }}). Run meshvault report."
-      # A site that is cut off sees the others' hosts as late, so all sites must agree.
+      # A site that is cut off sees the others' hosts as late, so all sites must agree on that. It misses their other findings.
       - alert: MeshvaultHostsNeedALook
-        expr: min by (finding) (meshvault_hosts_with_finding{finding=~"late|shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown"}) > 0
+        expr: >-
+          min by (finding) (meshvault_hosts_with_finding{finding="late"}) > 0 or
+          max by (finding) (meshvault_hosts_with_finding{finding=~"shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

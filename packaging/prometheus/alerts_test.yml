@@ -67,6 +67,21 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, node: n1, severity: warning}
             exp_annotations: {summary: "Node n1 is down or catching up."}
+  - name: NodeCutOff
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_node_up{site="a",node="n1",instance="n1"}', values: 1x40}
+      - {series: 'meshvault_node_up{site="a",node="n2",instance="n1"}', values: 0x40}
+      - {series: 'meshvault_site_has_leader{site="a",instance="n1"}', values: 0x40}
+      - {series: 'meshvault_node_up{site="a",node="n1",instance="n2"}', values: 0x40}
+      - {series: 'meshvault_node_up{site="a",node="n2",instance="n2"}', values: 1x40}
+      - {series: 'meshvault_site_has_leader{site="a",instance="n2"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: MeshvaultNodeDown
+        exp_alerts:
+          - exp_labels: {site: a, node: n1, severity: warning}
+            exp_annotations: {summary: "Node n1 is down or catching up."}
   - name: NoSpare
     interval: 1m
     input_series:
@@ -220,6 +235,15 @@ tests:
         exp_alerts:
           - exp_labels: {finding: late, severity: warning}
             exp_annotations: {summary: "Some backups are late. Run meshvault report."}
+          - exp_labels: {finding: partial, severity: warning}
+            exp_annotations: {summary: "Some backups are partial. Run meshvault report."}
+  - name: HostsLateOnlyAtACutOffSite
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_with_finding{site="a",finding="late"}', values: 9x70}
+      - {series: 'meshvault_hosts_with_finding{site="b",finding="late"}', values: 0x70}
+    alert_rule_test:
+      - {eval_time: 65m, alertname: MeshvaultHostsNeedALook}
   - name: HostsNeverSeen
     interval: 1m
     input_series:

@@ -100,6 +100,8 @@ func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Si
 			return listed, nil
 		case err == nil:
 			continue
+		case rpc.CodeOf(err) == rpc.Conflict:
+			return nil, ErrSnapshotForgotten
 		case !errors.Is(err, ErrUnreachable) && rpc.CodeOf(err) != rpc.NotFound:
 			return listed, err
 		}
@@ -124,6 +126,9 @@ func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Si
 
 // ErrSnapshotGone ends a wait for copies of a snapshot that its own site no longer has.
 var ErrSnapshotGone = errors.New("the snapshot may be lost, since no site is known to have it any more")
+
+// ErrSnapshotForgotten ends a wait for copies of a snapshot that no site will fetch.
+var ErrSnapshotForgotten = errors.New("the snapshot has been moved to the trash, so it is no longer copied")
 
 // pinGrace is how long a command that has finished waits to leave no pin behind.
 const pinGrace = time.Second

@@ -107,3 +107,8 @@ func (g *Gossip) updateContact(site string, change func(c *Contact, now time.Tim
 	change(&c, now)
 	g.contacts[site] = c
 }
+
+// InContact reports whether a site serves this node, which leads.
+func (g *Gossip) InContact(site string) bool {
+	return slices.ContainsFunc(g.Contacts(), func(c Contact) bool { return c.Site == site && c.Serving().Up })
+}

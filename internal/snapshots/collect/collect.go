@@ -59,6 +59,8 @@ type Config struct {
 	Release func(context.Context) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
 	FetchManifest func(context.Context, record.ID) error
+	// InContact, if set, reports whether the leader is in contact with another site.
+	InContact func(site string) bool
 	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.
 	PauseRecords func(ctx context.Context, limit time.Duration) (resume func())
 	// Unsealed, if set, yields the chunks and subtrees that a state keeps outside any snapshot, and what needs each. They have passed the gate.

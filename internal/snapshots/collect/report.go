@@ -120,7 +120,7 @@ func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Col
 	})
 	t.covered = u.covered
 	report.Blocked, report.WaitingFor = t.marked.Blocked, union(holdingBack(report), t.marked.WaitingFor)
-	u.explain(report)
+	u.explain(report, u.InContact)
 	report.FreedBytes, report.CopiedBytes = report.FreedBytes+u.freed, report.CopiedBytes+u.copied
 	report.DeferredBytes = t.marked.DeferredBytes + u.deferred
 	return err
@@ -168,7 +168,7 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
 		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}
-	u.explain(&report)
+	u.explain(&report, u.InContact)
 	return report
 }
 
@@ -183,7 +183,7 @@ func holdingBack(report *api.Collection) (sites []string) {
 }
 
 // explain adds the obstacles, if there are any, to a report.
-func (o *obstacles) explain(report *api.Collection) {
+func (o *obstacles) explain(report *api.Collection, inContact func(site string) bool) {
 	if len(o.blocked) == 0 {
 		return
 	}
@@ -193,6 +193,9 @@ func (o *obstacles) explain(report *api.Collection) {
 	}
 	if o.behind {
 		remedy = "let the site catch up, or " + remedy
+	}
+	if inContact != nil && len(o.holders) > 0 && !slices.ContainsFunc(o.holders, func(site string) bool { return !inContact(site) }) {
+		remedy = "let the site catch up"
 	}
 	report.Blocked, report.WaitingFor = o.blocked[:min(len(o.blocked), mostShown)], union(report.WaitingFor, o.holders)
 	report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",
