@@ -62,9 +62,11 @@ The other site listed the snapshot 5 s after the cap was lifted. Both sites then
 A node notes when it last read each of the 64 parts of its shards, on a clock of its own running time, and saves that each minute. The greater of running time and wall time would also count a site's downtime,
 but a clock that jumps a year would then make every node unhealthy for two weeks. So downtime is not counted, nor is the time before an upgrade. The scrub's place is saved too. It used to start at a random part after 22 minutes, so a node that restarted more often never scrubbed.
 
-## What is left
+## No limit after all
 
-At a site that is alone or cut off, a backup that reuses over 2 GiB is lost if one page has rotted on two nodes, and a third is lost before the scrub gets there: `storage/lone-site-confirms-much-on-rot`. Those are three faults against two parities, and only reading everything could rule them out.
+With the limit, a backup at a lone site that reused over 2 GiB [could be confirmed on rot](bugs/lone-site-confirms-much-on-rot.md). Only reading everything rules that out, and we now pay for it. The 2 GiB only bound one step of the check, and no commit calls on the scrub.
+
+Packs from after a backup's start were all trusted, [however long ago that was](bugs/long-backup-confirmed-on-rot-in-newer-packs.md). Trusting none would have each commit read all its new data again. Recording who wrote each pack needs a new format, and still trusts a long backup's first packs. So a pack is trusted if it is under an hour old and no snapshot uses it yet.
 
 ## Tests
 

@@ -75,7 +75,7 @@ func (in *Service) mayBuildOn(ctx context.Context, id record.ID, onePass bool) (
 		return may
 	}
 	// The commit must not ask for any of it again.
-	if in.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID}) != nil {
+	if in.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID, OnlyIfSmall: true}) != nil {
 		return false
 	}
 	in.Group.Look(func(r kv.Reader) { may = in.Store.Health.SoundFor(r, base.Snapshot.Host) })

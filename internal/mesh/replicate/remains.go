@@ -28,8 +28,8 @@ type remainsSearch struct {
 	pause time.Duration
 }
 
-// followRemains mends the snapshots that are damaged here and that no site lists, from what
-// is left of them at the others. Plans and segments are of no use for that: they come whole or not at all.
+// followRemains mends the snapshots that are damaged here and that no site lists, from
+// whichever of their chunks the others have. Plans and segments are of no use for that: they come whole or not at all.
 func (d *director) followRemains() {
 	var searches map[record.ID]remainsSearch
 	for began := time.Now(); d.Group.Rest(d.ctx, remainsEvery+wait.Times(restFactor, began, 10*time.Second)); {
@@ -66,17 +66,18 @@ func (d *director) followRemains() {
 	}
 }
 
-// remainsOf returns the sites in reach that keep the remains of a snapshot, if this site does too.
+// remainsOf returns the sites to ask, if this site keeps the remains of a snapshot that no site lists.
+// Those are all in reach: one that has never had the snapshot may hold its chunks for another.
 func (d *director) remainsOf(id record.ID) (e catalog.Entry, sites []string) {
 	d.Group.Look(func(r kv.Reader) {
 		if d.Catalog.Snapshots.KeepsRemains(r, id) {
 			e, _ = d.Catalog.Snapshots.Lookup(r, id)
 		}
 	})
-	return e, slices.DeleteFunc(slices.Clone(e.Damaged), func(site string) bool {
-		p := d.Peers.get(site)
-		return p == nil || !p.Reachable()
-	})
+	if e.ID != id || !e.Lost() {
+		return e, nil
+	}
+	return e, d.sitesInReach()
 }
 
 // completeFromRemains stores whatever some sites have of what this one lacks of a tree, and reports whether that is whole now.

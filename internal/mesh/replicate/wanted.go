@@ -26,16 +26,19 @@ func (r *Replicator) supplyWanted(ctx context.Context) {
 	}
 }
 
-// copyHere stores those of the chunks that a site in reach has.
-func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
-	var sites []string
+func (r *Replicator) sitesInReach() (sites []string) {
 	for _, p := range r.Peers.all() {
 		if p.Reachable() {
 			sites = append(sites, p.site)
 		}
 	}
 	slices.Sort(sites)
-	came, err := r.copyFrom(ctx, r.nodesWith(sites), names)
+	return sites
+}
+
+// copyHere stores those of the chunks that a site in reach has.
+func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
+	came, err := r.copyFrom(ctx, r.nodesWith(r.sitesInReach()), names)
 	if len(came) > 0 {
 		r.Log.Warn("chunks have rotted while a node or disk is away, so they were fetched from another site", "chunks", len(came))
 	}

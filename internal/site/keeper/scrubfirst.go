@@ -14,6 +14,7 @@ import (
 )
 
 // ScrubFirst has a node read a host's data out of turn. It returns at once.
+// Only nodes of release 0.4 call it, for a commit that reuses more than they check.
 var ScrubFirst = rpc.Method[packtable.Host, rpc.Empty]{Path: "/store/scrub-first", Allow: rpc.SiteNodes}
 
 // mostFirst bounds the hosts that wait for ScrubFirst, and so the size of the scrub's file.

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 )
@@ -21,6 +22,8 @@ const leastInspected = 4 << 10
 type Inspection struct {
 	reader  *Reader
 	lastOld packtable.Number
+	// old has what isOld has said of the later packs.
+	old map[packtable.Number]bool
 	// names are the chunks to look at, in order, and frames where those are.
 	names  []chunk.Name
 	added  map[chunk.Name]bool
@@ -37,12 +40,22 @@ type frameID struct {
 	offset uint32
 }
 
-// NewInspection returns an empty Inspection. Unless lastOld is zero it trusts the later packs, which have only just been written.
+// NewInspection returns an empty Inspection. Unless lastOld is zero, it trusts those later
+// packs that have only just been written, and that no snapshot uses yet.
 func (rd *Reader) NewInspection(lastOld packtable.Number) *Inspection {
-	return &Inspection{reader: rd, lastOld: lastOld, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
+	return &Inspection{reader: rd, lastOld: lastOld, old: map[packtable.Number]bool{}, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
 }
 
-func (in *Inspection) isOld(n packtable.Number) bool { return in.lastOld == 0 || n <= in.lastOld }
+func (in *Inspection) isOld(n packtable.Number) bool {
+	if in.lastOld == 0 || n <= in.lastOld {
+		return true
+	}
+	if _, known := in.old[n]; !known {
+		table := in.reader.table
+		table.group.Look(func(r kv.Reader) { in.old[n] = !table.ages.isFresh(n) || packtable.FirstUser(r, n) != 0 })
+	}
+	return in.old[n]
+}
 
 // Concerns reports whether a chunk in pack n may be old data, or a patch on such.
 func (in *Inspection) Concerns(n packtable.Number) bool {

@@ -2,13 +2,11 @@ package store
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/keeper"
-	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -96,17 +94,4 @@ func (h *Health) askForReviews(ctx context.Context, patience time.Duration) (hea
 		}
 	}
 	return heard, ctx.Err()
-}
-
-// ScrubFirst asks the nodes to scrub a host's data out of turn. One that does not hear of it reads that data in its turn.
-func (h *Health) ScrubFirst(ctx context.Context, host string) {
-	var calls sync.WaitGroup
-	for _, n := range h.roster.View().Where(func(n *roster.Node) bool { return n.Up }) {
-		calls.Go(func() {
-			ctx, cancel := n.BindFor(ctx, time.Second)
-			defer cancel()
-			_, _ = keeper.ScrubFirst.Call(ctx, h.client, n.Addr, new(packtable.HostOf(host)))
-		})
-	}
-	calls.Wait()
 }

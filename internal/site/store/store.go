@@ -187,7 +187,7 @@ func (s *Store) Run(ctx context.Context, canRefetch func(context.Context) bool) 
 	sortStrays := func(ctx context.Context) { s.Salvager.sortStraysForever(ctx, canRefetch) }
 	sortUsers := func(ctx context.Context) { s.Group.WhileLeader(ctx, s.Table.sortUsers) }
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, sortStrays, sortUsers} {
+	for _, loop := range []func(context.Context){s.Roster.Run, s.Keeper.Run, s.Index.Run, s.Copies.Run, s.Table.noteAges, sortStrays, sortUsers} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

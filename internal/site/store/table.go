@@ -16,6 +16,7 @@ import (
 
 // Table reads the site's pack table and the packs' trailers, and keeps account of the damage that awaits an audit.
 type Table struct {
+	ages    ages
 	group   *consensus.Group
 	stripes *stripe.Stripes
 	log     *slog.Logger

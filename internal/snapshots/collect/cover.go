@@ -135,6 +135,10 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	if !u.needsRoom() {
 		sites = nil
 	}
+	for _, e := range todo {
+		sites = union(sites, e.Damaged)
+	}
+	u.unheard = nil
 	c := &cohort{bases: map[record.ID]chunk.Name{}}
 	u.Group.View(func(r kv.Reader, _ consensus.Position) {
 		for e, root := range treewalk.RootsOf(slices.Values(todo)) {
@@ -157,7 +161,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 		for _, root := range c.roots {
 			e, known := u.Catalog.Snapshots.Lookup(r, root.ID)
 			shielded := e.Lost() && e.Seq <= u.marked // by the mark, if it had to be
-			if broken[root.Tree] && known && !e.Listed && needsManifest(r, e) && !shielded {
+			if broken[root.Tree] && known && !e.Listed && (needsManifest(r, e) && !shielded || u.awaitsRemains(e)) {
 				u.block(e)
 			} else {
 				u.covered.walked[root.ID] = !broken[root.Tree]
@@ -200,6 +204,7 @@ func (u *sweeper) revive(ctx context.Context, c *cohort, sites []string) (map[ch
 		}
 		mu.Lock()
 		maps.Copy(broken, found.Broken)
+		u.unheard = union(u.unheard, found.Unheard)
 		for _, v := range found.Revivals {
 			u.revived[v.Pack] = true
 		}
@@ -218,6 +223,8 @@ type neededGarbage struct {
 	Revivals []packtable.Revival
 	// Broken has the trees that lack part of their manifest.
 	Broken map[chunk.Name]bool
+	// Unheard are those of the order's sites that may have more of the Broken trees.
+	Unheard []string `cbor:",omitzero"`
 }
 
 var doFindNeeded = rpc.Method[walkOrder, neededGarbage]{Path: "/collect/find-needed", Allow: rpc.SiteNodes}
@@ -235,7 +242,7 @@ func (c *Collector) findNeeded(ctx context.Context, o *walkOrder) (*neededGarbag
 		return nil, c.findDead(ctx, treewalk.Names(refs), found)
 	}
 	broken, err := o.follow(ctx, w, layout)
-	result := &neededGarbage{Broken: broken}
+	result := &neededGarbage{Broken: broken, Unheard: source.Unheard()}
 	for _, n := range slices.Sorted(maps.Keys(found)) {
 		result.Revivals = append(result.Revivals, packtable.Revival{Pack: n, Live: found[n]})
 	}

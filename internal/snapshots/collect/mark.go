@@ -51,6 +51,8 @@ type obstacles struct {
 	holders []string
 	// behind says that they are so many that they were not asked for.
 	behind bool
+	// unheard are the sites that were asked for manifest nodes, and may have more than they gave.
+	unheard []string
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
@@ -206,7 +208,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 			if e.Listed {
 				root.Listed = true
 				arrived = append(arrived, root)
-			} else if known && needsManifest(r, e) && !m.shield(r, e) {
+			} else if known && (needsManifest(r, e) && !m.shield(r, e) || m.awaitsRemains(e)) {
 				m.block(e)
 			}
 		}
@@ -217,10 +219,10 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 
 // markLacking marks roots whose manifests are at other sites, and returns those that it could not. A site that has room stores
 // the manifests, as it soon would anyway. One that has none only reads them, since it may need this collection to get any.
-// Neither asks for those of the trash.
+// Neither asks for those of the trash. Both read what other sites have left of a snapshot that no site lists.
 func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.Root) ([]treewalk.Root, error) {
 	var ids []record.ID
-	holders := map[string]bool{}
+	var sites, holders []string
 	var trash []treewalk.Root
 	m.Group.Look(func(r kv.Reader) {
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
@@ -229,19 +231,15 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 				trash = append(trash, root)
 				return true
 			}
-			ids = append(ids, e.ID)
-			for _, site := range e.Holders {
-				holders[site] = true
-			}
+			ids, sites, holders = append(ids, e.ID), union(sites, e.Damaged), union(holders, e.Holders)
 			return false
 		})
 	})
 	if !m.needsRoom() {
 		m.askForManifests(ctx, ids)
 	}
-	var sites []string
 	if m.needsRoom() { // The manifests may have taken the last of it.
-		sites = slices.Sorted(maps.Keys(holders))
+		sites = union(sites, holders)
 	}
 	partial, err := m.markRoots(ctx, c, partial, sites)
 	return append(partial, trash...), err
@@ -276,9 +274,10 @@ func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root
 	var mu sync.Mutex
 	workers, pass := m.active(), rand.Uint32()|1
 	err := treewalk.Spread(ctx, workers, treewalk.Batches(roots, len(workers)), func(ctx context.Context, w worker, batch []treewalk.Root) error {
-		done, err := m.markBatch(ctx, w, c, batch, pass, sites)
+		done, unheard, err := m.markBatch(ctx, w, c, batch, pass, sites)
 		mu.Lock()
 		defer mu.Unlock()
+		m.unheard = union(m.unheard, unheard)
 		m.add(&done)
 		return err
 	})
@@ -296,17 +295,17 @@ func (m *marker) markRoots(ctx context.Context, c *cohort, roots []treewalk.Root
 }
 
 // markBatch has one worker walk a batch. It tells all workers before, and after.
-func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []treewalk.Root, pass treewalk.Pass, sites []string) (progress, error) {
+func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []treewalk.Root, pass treewalk.Pass, sites []string) (_ progress, unheard []string, _ error) {
 	p := newProgress()
 	for _, root := range batch {
 		p.Snapshots[root.ID] = false
 	}
 	if err := m.tellAll(ctx, p); err != nil {
-		return p, err
+		return p, nil, err
 	}
 	result, err := send(ctx, m.coordinator, w, doWalk, c.orderFor(batch, pass, sites))
 	if err != nil {
-		return p, err
+		return p, nil, err
 	}
 	for _, root := range batch {
 		p.Snapshots[root.ID] = !result.Broken[root.Tree]
@@ -317,7 +316,7 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	for _, site := range c.waitingFor {
 		p.Held[site] = result.Fresh
 	}
-	return p, m.tellAll(ctx, p)
+	return p, result.Unheard, m.tellAll(ctx, p)
 }
 
 func (m *marker) tellAll(ctx context.Context, p progress) error {
@@ -353,8 +352,16 @@ func needsManifest(r kv.Reader, e catalog.Entry) bool {
 	return true // Either a site has it and will be back, or what is left here is all there is.
 }
 
+// unheardKeepers returns the sites that keep the remains of a snapshot, and have not shown all that they may have of its manifest.
+func (o *obstacles) unheardKeepers(e catalog.Entry) []string {
+	return slices.DeleteFunc(slices.Clone(e.Damaged), func(site string) bool { return !slices.Contains(o.unheard, site) })
+}
+
+// awaitsRemains reports whether this site can't tell yet if it has the last copy of a chunk that would mend a snapshot elsewhere.
+func (o *obstacles) awaitsRemains(e catalog.Entry) bool { return len(o.unheardKeepers(e)) > 0 }
+
 func (o *obstacles) block(e catalog.Entry) {
-	o.blocked, o.holders = append(o.blocked, e.ID), union(o.holders, e.Sites)
+	o.blocked, o.holders = append(o.blocked, e.ID), union(o.holders, union(e.Sites, o.unheardKeepers(e)))
 }
 
 // union returns the sites of two lists, in order. It is never nil.

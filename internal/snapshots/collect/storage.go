@@ -3,7 +3,6 @@ package collect
 import (
 	"log/slog"
 
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/site/roster"
@@ -22,7 +21,7 @@ type storage struct {
 	Roster   *roster.Roster
 	Index    *index.Index
 	// nodes reads manifest nodes with proof of their absence, and then at some other sites.
-	nodes    func(sites []string) (chunk.Source, treewalk.Layout)
+	nodes    func(sites []string) (*elsewhere.Nodes, treewalk.Layout)
 	newPacer func() *pace.Pacer
 	busy     func() bool
 }
@@ -30,7 +29,7 @@ type storage struct {
 func storageOf(s *store.Store, log *slog.Logger) storage {
 	return storage{
 		Reclaimer: s.Reclaimer, Table: s.Table, Health: s.Health, Capacity: s.Capacity, Roster: s.Roster, Index: s.Index,
-		nodes: func(sites []string) (chunk.Source, treewalk.Layout) {
+		nodes: func(sites []string) (*elsewhere.Nodes, treewalk.Layout) {
 			here := s.Reclaimer.ProvenNodes()
 			return elsewhere.NodesWith(here, s.Group, s.Client, sites, log), here
 		},

@@ -34,6 +34,8 @@ type walkResult struct {
 	Broken map[chunk.Name]bool
 	// Fresh is the plain bytes that the walk was the first to mark.
 	Fresh uint64
+	// Unheard are those of the order's sites that may have more of the Broken trees.
+	Unheard []string `cbor:",omitzero"`
 }
 
 var doWalk = orderMethod[walkOrder, walkResult]("walk")
@@ -58,6 +60,7 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 		return nil, err
 	}
 	result.Broken, err = o.follow(ctx, w, layout)
+	result.Unheard = source.Unheard()
 	return result, err
 }
 

@@ -52,6 +52,7 @@ type Nodes struct {
 	mu sync.Mutex
 	// sites are those that have not failed, and unsure those that may have more than they sent.
 	sites, unsure []string
+	failed        []string
 	moved         uint64
 }
 
@@ -79,6 +80,13 @@ func (m *Nodes) Unsure() []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.unsure)
+}
+
+// Unheard returns the sites that may have a node which was absent: those that failed, and the Unsure.
+func (m *Nodes) Unheard() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Concat(m.failed, m.unsure)
 }
 
 // Get implements chunk.Source.
@@ -152,6 +160,7 @@ func (m *Nodes) ask(ctx context.Context, site string, names []chunk.Name, came c
 		return nil
 	}
 	m.log.Info("can't read chunks at another site", "site", site, "error", why)
+	m.failed = append(m.failed, site)
 	m.sites = slices.DeleteFunc(m.sites, func(other string) bool { return other == site })
 	return ctx.Err()
 }

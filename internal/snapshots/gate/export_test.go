@@ -1,4 +1,4 @@
 package gate
 
-// InspectAtMost lowers the limit of CheckReuse.
-func (g *Gate) InspectAtMost(bytes uint64) { g.mostInspected = bytes }
+// InspectAtOnce lowers the size of CheckReuse's steps.
+func (g *Gate) InspectAtOnce(bytes uint64) { g.inspectedAtOnce = bytes }

@@ -42,8 +42,8 @@ type Gate struct {
 	shown    atomic.Pointer[shown]
 	counted  func(context.Context) catalog.Counted
 	addSpare func(context.Context, packtable.Number) error
-	// mostInspected is lower in tests.
-	mostInspected uint64
+	// inspectedAtOnce is lower in tests.
+	inspectedAtOnce uint64
 }
 
 // New returns the gate of a node whose group was opened with rules.Commands.
@@ -53,7 +53,7 @@ func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
 ) *Gate {
 	return &Gate{
 		group: group, store: chunks, rules: rules, counted: counted, addSpare: addSpare,
-		mostInspected: mostInspected, listings: listings{turn: make(chan struct{}, 1)},
+		inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
 	}
 }
 

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/miniature"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -15,8 +17,8 @@ import (
 
 // journal/rot.md has the reasons for these limits, which are in the bytes of store.Inspection.
 const (
-	// mostInspected is the most reused data that the nodes check on their disks during a commit.
-	mostInspected = 2 << 30
+	// inspectedAtOnce is the reused data that the nodes check on their disks in one step. It bounds a commit's memory.
+	inspectedAtOnce = 2 << 30
 	// mostAuthenticated is the most that is also read and authenticated.
 	mostAuthenticated = 96 << 20
 	// mostCandidates bounds the search of a dataset for a snapshot that another site lists.
@@ -29,16 +31,16 @@ var errTooMuchReused = errors.New("the snapshot reuses too much to check now")
 type Reuse struct {
 	Snapshot *record.Snapshot
 	Base     record.ID
-	// LastOld, unless zero, is the last pack from before the backup began. Later ones have had no time to rot.
+	// LastOld, unless zero, is the last pack from before the backup began. Later ones may be the backup's own.
 	LastOld packtable.Number
 	// Proof, if the snapshot has one, can save a walk of its tree.
 	Proof *Proof
+	// OnlyIfSmall is for a look ahead, on which no confirmation rests. It reads nothing if there is more than one step's worth.
+	OnlyIfSmall bool
 }
 
 // CheckReuse looks for silent rot in the old data that a snapshot reuses, unless another site lists that data: rot
 // then costs only a fetch. It fails with Busy once the site's log has what it found, so a new Check allows for that.
-//
-// If there is too much to read now, it has the scrub read it next.
 func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 	if miniature.Enabled() { // Even a lone site then stands for one of several.
 		return nil
@@ -49,17 +51,31 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 		return nil
 	}
 	ctx = store.Expecting(ctx, u.Snapshot.Root)
-	switch err := g.findReused(ctx, in, u.Proof, copiedRoot, u.Snapshot.Root); {
+	var rotten error
+	small := true
+	err := g.eachReused(ctx, u.Proof, copiedRoot, u.Snapshot.Root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
+		if err := in.Add(ctx, names, replaced); err != nil || in.Bytes() <= g.inspectedAtOnce {
+			return err
+		}
+		if u.OnlyIfSmall {
+			return errTooMuchReused
+		}
+		err := in.Run(ctx)
+		in, small = g.store.Lenient.NewInspection(u.LastOld), false
+		if rpc.CodeOf(err) == rpc.Busy { // It goes on, so that one more try allows for all the rot.
+			rotten, err = err, nil
+		}
+		return err
+	})
+	switch {
 	case errors.Is(err, errTooMuchReused):
-		g.store.Health.ScrubFirst(ctx, u.Snapshot.Host)
 		return nil
 	case err != nil:
 		return err
-	}
-	if in.Bytes() <= mostAuthenticated {
+	case small && in.Bytes() <= mostAuthenticated:
 		in.Authenticate(ctx)
 	}
-	return in.Run(ctx)
+	return cmp.Or(in.Run(ctx), rotten)
 }
 
 // copiedElsewhere returns the base, or else the job's newest snapshot, that both this site and one that counts list.
@@ -84,17 +100,14 @@ func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse) (id record.ID, root
 	return id, root
 }
 
-// findReused adds to an inspection what the tree at root has, and the one at copied lacks.
-func (g *Gate) findReused(ctx context.Context, in *store.Inspection, proof *Proof, copied, root chunk.Name) error {
+// eachReused gives add, in batches, what the tree at root has, and the one at copied lacks.
+func (g *Gate) eachReused(ctx context.Context, proof *Proof, copied, root chunk.Name, add func(names []chunk.Name, replaced map[chunk.Name]bool) error) error {
 	var names []chunk.Name
 	replaced := map[chunk.Name]bool{} // These chunks of copied are the usual bases of the patches among names.
 	flush := func() error {
-		err := in.Add(ctx, names, replaced)
+		err := add(names, replaced)
 		names = names[:0]
 		clear(replaced)
-		if err == nil && in.Bytes() > g.mostInspected {
-			return errTooMuchReused
-		}
 		return err
 	}
 	err := g.eachChanged(ctx, proof, copied, root, func(item changed) error {

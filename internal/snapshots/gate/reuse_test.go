@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
@@ -14,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
@@ -32,22 +34,22 @@ func adding(tree manifesttest.Tree, seed uint64) manifesttest.Tree {
 	return grown
 }
 
-// commitReads commits a tree, and returns how many MiB each node was asked to check, and how often the scrub was called on.
-func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base record.ID) (snap *meshtest.Snapshot, inspected, scrubs int64) {
+// commitReads commits a tree, and returns how many MiB each node was asked to check. It calls meanwhile, if set, after the upload.
+func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base record.ID, meanwhile func()) (snap *meshtest.Snapshot, inspected int64) {
 	t.Helper()
 	lastOld := s.Lead().Store.Table.Summary().Last
 	snap = s.Upload(meshtest.Build(tree))
-	var bytes, calls atomic.Int64
+	if meanwhile != nil {
+		meanwhile()
+	}
+	var bytes atomic.Int64
 	s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-		switch call.Path {
-		case keeper.Inspect.Path:
+		if call.Path == keeper.Inspect.Path {
 			if req := call.Body.(*keeper.ReadRequest); req.Node == s.Nodes[0].Group.Self().ID {
 				for _, want := range req.Wants {
 					bytes.Add(int64(want.Ranges[0].Length))
 				}
 			}
-		case keeper.ScrubFirst.Path:
-			calls.Add(1)
 		}
 		return handle()
 	})
@@ -55,7 +57,7 @@ func commitReads(t *testing.T, s *meshtest.Site, tree manifesttest.Tree, base re
 	meshtest.Must(t, err)
 	reuse := gate.Reuse{Snapshot: &record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Root: snap.Root}, Base: base, LastOld: lastOld, Proof: proof}
 	meshtest.Must(t, s.Lead().Gate.CheckReuse(t.Context(), reuse))
-	return s.Admit(snap, base), (bytes.Load() + mib/2) / mib, calls.Load()
+	return s.Admit(snap, base), (bytes.Load() + mib/2) / mib
 }
 
 func TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
@@ -67,7 +69,7 @@ func testACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
 	a, b := sites[0], sites[1]
 	expect := func(what string, tree manifesttest.Tree, base record.ID, want int64) *meshtest.Snapshot {
 		t.Helper()
-		snap, got, _ := commitReads(t, a, tree, base)
+		snap, got := commitReads(t, a, tree, base, nil)
 		if got != want {
 			t.Errorf("%s: the commit checks %d MiB, and must check %d", what, got, want)
 		}
@@ -102,33 +104,65 @@ func testACommitChecksOnlyTheOldDataThatNoOtherSiteLists(t *testing.T) {
 	expect("when b has no leader", first, copied.ID, 2)
 }
 
-func TestTheLimitCountsStoredBytesAndTheScrubTakesTheRest(t *testing.T) {
-	virtual.Test(t, testTheLimitCountsStoredBytesAndTheScrubTakesTheRest)
+func TestACommitChecksAllThatItReusesHoweverMuch(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) { n.Gate.InspectAtOnce(3 * mib / 2) }})
+		s, tree := sites[0], adding(nil, 1)
+		for i := range 64 { // 4 MiB that compress to nothing
+			tree[fmt.Sprint("/text/", i)] = manifesttest.File(strings.Repeat(fmt.Sprintf("%8d", i), 8<<10))
+		}
+		base := s.Save(meshtest.Build(tree))
+		for want := int64(1); want <= 3; want++ {
+			var inspected int64
+			tree = adding(tree, uint64(want+1))
+			if base, inspected = commitReads(t, s, tree, base.ID, nil); inspected != want {
+				t.Errorf("the commit reuses %d MiB, and checks %d", want, inspected)
+			}
+		}
+	})
 }
 
-func testTheLimitCountsStoredBytesAndTheScrubTakesTheRest(t *testing.T) {
-	_, sites := meshtest.Start(t, meshtest.Options{Setup: func(_ *meshtest.Site, n *meshtest.Node) { n.Gate.InspectAtMost(3 * mib / 2) }})
-	s, tree := sites[0], adding(nil, 1)
-	other := meshtest.Build(adding(adding(adding(nil, 7), 8), 9))
-	other.Host = "other"
-	s.Save(other)
-	for i := range 64 { // 4 MiB that compress to nothing
-		tree[fmt.Sprint("/text/", i)] = manifesttest.File(strings.Repeat(fmt.Sprintf("%8d", i), 8<<10))
-	}
-	base := s.Save(meshtest.Build(tree))
-	tree = adding(tree, 2)
-	base, inspected, scrubs := commitReads(t, s, tree, base.ID)
-	if inspected != 1 || scrubs != 0 {
-		t.Errorf("under the limit, the commit checks %d MiB, and calls on the scrub %d times", inspected, scrubs)
-	}
-	if _, inspected, _ = commitReads(t, s, tree, base.ID); inspected != 0 {
-		t.Errorf("over the limit, the commit checks %d MiB", inspected)
-	}
-	for _, n := range s.Nodes { // The ordinary scrub begins after 22 minutes, and the other host's pack comes first.
-		var report roster.Report
-		s.Eventually("the scrub to read the host's data", func() bool { s.Parts(n).Store.Keeper.Report(&report); return report.Scrub.Bytes >= 2*mib })
-		if report.Scrub.Bytes >= 3*mib {
-			t.Errorf("%s has scrubbed %d bytes, and the host has 2 MiB", n.Name, report.Scrub.Bytes)
+func TestALongBackupTrustsOnlyFreshPacksOfItsOwn(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := meshtest.Start(t, meshtest.Options{})
+		s := sites[0]
+		s.Save(meshtest.Build(adding(nil, 9)))
+		for i, c := range []struct {
+			what      string
+			meanwhile func(tree manifesttest.Tree)
+			want      int64
+		}{
+			{"nothing happens", func(manifesttest.Tree) {}, 0},
+			{"another host saves the same", func(tree manifesttest.Tree) {
+				other := meshtest.Build(tree)
+				other.Host = "other"
+				s.Save(other)
+			}, 1},
+			{"an hour passes", func(manifesttest.Tree) { time.Sleep(time.Hour + time.Second) }, 1},
+		} {
+			tree := adding(nil, uint64(i))
+			if _, got := commitReads(t, s, tree, record.ID{}, func() { c.meanwhile(tree) }); got != c.want {
+				t.Errorf("%s before the commit, which checks %d MiB and must check %d", c.what, got, c.want)
+			}
 		}
-	}
+	})
+}
+
+func TestTheScrubReadsAHostsDataOutOfTurnWhenAsked(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := meshtest.Start(t, meshtest.Options{})
+		s, other := sites[0], meshtest.Build(adding(adding(adding(nil, 7), 8), 9))
+		other.Host = "other"
+		s.Save(other)
+		host := packtable.HostOf(s.Save(meshtest.Build(adding(adding(nil, 1), 2))).Host)
+		for _, n := range s.Nodes { // The ordinary scrub begins after 22 minutes, and the other host's pack comes first.
+			_, err := keeper.ScrubFirst.Call(t.Context(), n.Client, n.Addr, &host)
+			meshtest.Must(t, err)
+			var report roster.Report
+			s.Eventually("the scrub to read the host's data", func() bool { s.Parts(n).Store.Keeper.Report(&report); return report.Scrub.Bytes >= 2*mib })
+			if report.Scrub.Bytes >= 3*mib {
+				t.Errorf("%s has scrubbed %d bytes, and the host has 2 MiB", n.Name, report.Scrub.Bytes)
+			}
+		}
+	})
 }
