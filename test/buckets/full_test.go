@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/s3/s3test"
@@ -67,4 +68,31 @@ func TestTheSpaceOfABucketThatOutgrewASiteComesBack(t *testing.T) {
 	}
 	at[0].put("dumps", "new", noise("new", size))
 	at[1].await("dumps", "new", noise("new", size))
+}
+
+func TestClientsAreToldToRetryWhileDisksAreAway(t *testing.T) {
+	t.Parallel()
+	site := start(t, mesh.Config{Sites: 1, Disks: 1}).Sites[0]
+	k := newKey(t, site, "db")
+	k.at(t, site.Nodes[0]).create("logs")
+	k.at(t, site.Nodes[0]).put("logs", "first", noise("first", 1<<20))
+	pointsAt(t, site, "db", "logs", "--make")
+	harness.Kill(site.Nodes...)
+	for i, node := range site.Nodes {
+		if i > 0 {
+			harness.Check(t, os.Rename(node.Disks[0], node.Disks[0]+".away"))
+		}
+		harness.Check(t, node.Start())
+	}
+	c := k.at(t, site.Nodes[0], once)
+	var err error
+	harness.Eventually(t, "the site to know of its disks", func() bool {
+		err = c.tryPut("logs", "second", noise("second", 1000))
+		return err != nil && strings.Contains(err.Error(), "working disk")
+	})
+	for _, err := range []error{err, failure(c.tryGet("logs", "first"))} {
+		if code := s3test.Code(err); err != nil && code != "ServiceUnavailable" && code != "SlowDown" {
+			t.Error(err)
+		}
+	}
 }

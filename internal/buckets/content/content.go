@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
@@ -101,6 +102,10 @@ func Explain(err error) error {
 		return err
 	}
 	switch code := rpc.CodeOf(err); {
+	case errors.Is(err, stripe.ErrNoDisks):
+		return s3err.Rebuilding.Withf("%v", err)
+	case errors.As(err, new(*manifest.MissingError)):
+		return s3err.Rebuilding.Withf("%v: %v", errMissing, err)
 	case code == rpc.Full:
 		return s3err.Full.Withf("%v", err)
 	case code == rpc.Busy || code == rpc.Unavailable || errors.Is(err, fair.ErrFull):

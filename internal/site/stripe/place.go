@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -53,6 +54,9 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 	return code, nodes, nil
 }
 
+// ErrNoDisks tells a site that LacksDisks from one that is full. Both refuse with rpc.Full.
+var ErrNoDisks = errors.New("too few of the site's nodes have a working disk")
+
 // LacksDisks reports whether so many nodes have no working disk that no amount of free space would help.
 func LacksDisks(v *roster.View) bool {
 	failed := func(n *roster.Node) bool { return n.Up && !n.Draining && n.Report.Space.Failure != "" }
@@ -79,7 +83,7 @@ func noRoom(v *roster.View, room Room, refused map[uint64]error, full []*roster.
 		return rpc.Errorf(rpc.Unavailable, "fewer than two of the site's nodes are up, so nothing can be stored safely")
 	}
 	if LacksDisks(v) { // The code sends a host on to another site.
-		return rpc.Errorf(rpc.Full, "too few of the site's nodes have a working disk: %s; bring the disks back, or replace them", strings.Join(reasons, ", "))
+		return rpc.Errorf(rpc.Full, "%w: %s; bring the disks back, or replace them", ErrNoDisks, strings.Join(reasons, ", "))
 	}
 	return rpc.Errorf(rpc.Full, "the site has no room for more data: %s; add or replace nodes, or raise capacity in node.toml if that is the limit; "+
 		"gc frees what interrupted backups left, but a forgotten snapshot only after every site's trash period", strings.Join(reasons, ", "))
