@@ -66,7 +66,7 @@ func lacked(name chunk.Name) error {
 // refuseFor records a loss, and returns the error that it gives a seal.
 func (s *Store) refuseFor(ctx context.Context, loss journal.Loss) error {
 	var known journal.Loss
-	s.Group.Look(func(r kv.Reader) { known = journal.LossOf(r, loss.Bucket) })
+	s.Group.Look(func(r kv.Reader) { known = s.Journal.LossOf(r, loss.Bucket) })
 	if known.More != loss.More || !slices.Equal(known.Versions, loss.Versions) {
 		if err := s.Journal.NoteLoss(ctx, loss); err != nil {
 			return err
@@ -78,7 +78,7 @@ func (s *Store) refuseFor(ctx context.Context, loss journal.Loss) error {
 // waitsForDeletes reports whether lost objects keep a bucket's journal from being sealed.
 func (s *Store) waitsForDeletes(id bucket.ID) (waits bool) {
 	s.Group.Look(func(r kv.Reader) {
-		waits = len(journal.LossOf(r, id).Versions) > 0 && !new(journal.Load(r, id)).IsSealed()
+		waits = len(s.Journal.LossOf(r, id).Versions) > 0 && !new(journal.Load(r, id)).IsSealed()
 	})
 	return waits
 }

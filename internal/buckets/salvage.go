@@ -32,7 +32,7 @@ func (s *Store) AcceptLoss(ctx context.Context, id bucket.ID) (before, after int
 	var writes []tree.Write
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
-		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
+		writes = slices.Collect(s.Journal.Writes(r, id, h.SealedPage, h.LastPage))
 		if salvage.Seals, err = statesOf(s.Catalog.Buckets.Seals(r, id.Owner, id.Name)); err == nil {
 			salvage.Points, err = statesOf(s.Catalog.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)))
 		}

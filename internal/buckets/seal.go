@@ -33,7 +33,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 	var writes []tree.Write
 	s.Group.Look(func(r kv.Reader) {
 		h = journal.Load(r, id)
-		writes = slices.Collect(journal.Writes(r, id, h.SealedPage, h.LastPage))
+		writes = slices.Collect(s.Journal.Writes(r, id, h.SealedPage, h.LastPage))
 		last, known := s.Catalog.Snapshots.Lookup(r, h.Seal)
 		replaceLost = replaceLost && known && !last.Listed && last.Lost()
 	})

@@ -61,7 +61,7 @@ func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest
 				Group: n.Group, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client,
 				Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: n.Buckets.Journal.Roots,
 			}).Run, verify.New(verify.Config{
-				Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Unsealable,
+				Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: at.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer(), Unsealable: census.Census{Journal: n.Buckets.Journal}.Unsealable,
 			}).Run)
 		},
 	})

@@ -28,6 +28,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // Config is what a node gives a Store.
@@ -41,6 +42,7 @@ type Config struct {
 	Mux        *rpc.Mux
 	Client     *rpc.Client // for calls inside the site
 	Clock      *lockclock.Clock
+	Sealer     trust.Sealer
 	Log        *slog.Logger
 	Meter      Meter
 }
@@ -84,7 +86,7 @@ type term struct {
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
-		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes()),
+		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes(), cfg.Sealer),
 		manySeals: manySeals, stepBytes: stepBytes, sealSlowly: sealSlowly, firstHold: firstHold,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}

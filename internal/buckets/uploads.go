@@ -57,7 +57,7 @@ func (s *Store) expireUploads(ctx context.Context) {
 	for {
 		old, count := map[bucket.ID][]bucket.Change{}, 0
 		s.Group.Look(func(r kv.Reader) {
-			for id, u := range journal.UploadsBefore(r, s.now().Add(-bucket.UploadLifetime)) {
+			for id, u := range s.Journal.UploadsBefore(r, s.now().Add(-bucket.UploadLifetime)) {
 				old[id] = append(old[id], bucket.AbortUpload{Key: u.Key, UploadID: u.ID})
 				if count++; count == maxExpired {
 					return

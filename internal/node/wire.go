@@ -98,9 +98,10 @@ func (n *node) wire() error {
 		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, Unsealed: parts.Buckets.Journal.Roots,
 	})
 	n.run(collector.Run)
+	buckets := census.Census{Group: group, Catalog: cat, Journal: parts.Buckets.Journal}
 	verifier := verify.New(verify.Config{
 		Group: group, Store: chunks, Repair: upkeep, Catalog: cat, Mux: mux, Client: n.client, Sealer: creds.Sealer(), Log: log,
-		Unsealable: census.Unsealable,
+		Unsealable: buckets.Unsealable,
 	})
 	n.run(verifier.Run)
 
@@ -124,7 +125,6 @@ func (n *node) wire() error {
 	if err := door.Serve(door.Config{Node: cfg, Mux: mux, Store: parts.Buckets, CatchUp: guard.CatchUp, Observe: s3Requests.Observe, Log: log}); err != nil {
 		return err
 	}
-	buckets := census.Census{Group: group, Catalog: cat, Journal: parts.Buckets.Journal}
 	buckets.Serve(mux, links)
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),

@@ -29,9 +29,10 @@ type Draft struct {
 	// NoRoom, if set, says why the site stores nothing. A full journal then takes deletes, and gives other writes this answer.
 	NoRoom error
 
-	now   time.Time
-	full  bool
-	entry entry
+	now     time.Time
+	full    bool
+	entry   entry
+	encrypt encryption
 	// These belong to the request that is being decided.
 	outcome outcome
 	writes  []tree.Write
@@ -41,7 +42,7 @@ type Draft struct {
 // Draft begins an entry on a view, which it takes over.
 func (v *View) Draft(now lockclock.Reading) *Draft {
 	e := entry{Bucket: v.id, Revision: v.Revision, Log: ledger.Now(v.reader).Log, Running: now.Running}
-	return &Draft{View: v, now: now.Clock, full: v.Fullness(v.reader) >= 1, entry: e}
+	return &Draft{View: v, now: now.Clock, full: v.Fullness(v.reader) >= 1, entry: e, encrypt: v.journal.encrypt(v.reader)}
 }
 
 // NextWrite returns the bucket.Stamp.Write of the next edit.
@@ -74,7 +75,7 @@ func (d *Draft) setUp(s Setup) { d.Setup, d.outcome.Setup = s, &s }
 
 func (d *Draft) write(w tree.Write) {
 	w.Number = record.Dot{Log: d.entry.Log, Seq: d.Numbered}
-	d.writes = append(d.writes, w)
+	d.writes = append(d.writes, codeWrite(d.encrypt, w))
 	overwrite(&d.versions, w)
 }
 
@@ -128,18 +129,23 @@ func (d *Draft) editUploads(edit bucket.Edit, content manifest.Content) {
 	var e uploadEdit
 	switch {
 	case edit.Begin != nil:
-		e.Begin = edit.Begin
-		d.uploads.set(uploadPlace(*e.Begin), e.Begin)
+		e.Begin = new(codeUpload(d.encrypt, *edit.Begin))
+		d.uploads.set(uploadPlace(*edit.Begin), edit.Begin)
 	case edit.AddPart != nil:
 		e.AddPart = &Part{*edit.AddPart, content}
 		d.parts.set(partPlace(*e.AddPart), e.AddPart)
 	case edit.End != nil:
-		e.End = new(uploadPlace(*edit.End))
-		d.uploads.remove(*e.End)
+		stored, found := d.uploadRow(uploadPlace(*edit.End))
+		if !found { // This draft has begun it.
+			stored = codeUpload(d.encrypt, *edit.End)
+		}
+		e.End = new(uploadPlace(stored))
+		d.uploads.remove(uploadPlace(*edit.End))
 	case edit.RemoveBucket:
 		e.EndAll = true
-		for u := range d.Uploads("", "") { //nolint:errcheck // Rows of the state give no errors.
-			d.uploads.remove(uploadPlace(u))
+		d.uploads = layer[bucket.Upload]{}
+		for at := range d.uploadPlaces {
+			d.uploads.remove(at)
 		}
 	default:
 		return
@@ -153,7 +159,7 @@ func (d *Draft) EndRequest(ticket Ticket, claim gate.Claim, answer []byte) {
 	o := d.outcome
 	o.Ticket, o.Claim, o.Numbered = ticket, claim, d.Numbered
 	if kv.Format(d.reader) >= 5 {
-		o.Answer = answer
+		o.Answer = []byte(d.encrypt.text(string(answer)))
 	}
 	if len(d.writes) > 0 {
 		o.Page = &page{Writes: kv.Encode(d.writes), Tally: d.tally, Time: d.now}
@@ -165,5 +171,9 @@ func (d *Draft) EndRequest(ticket Ticket, claim gate.Claim, answer []byte) {
 
 // Propose commits the requests that have ended. It no longer needs the view's reader.
 func (d *Draft) Propose(ctx context.Context) (*Progress, error) {
-	return d.journal.write().Propose(ctx, d.journal.group, &d.entry)
+	progress, err := d.journal.write().Propose(ctx, d.journal.group, &d.entry)
+	if err == nil && progress.FirstAnswer != nil {
+		progress.FirstAnswer = []byte(d.journal.decrypt.text(string(progress.FirstAnswer)))
+	}
+	return progress, err
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 // A bucket stands in a key as its owner and its name, each ended by a zero byte.
@@ -58,11 +59,12 @@ type Journal struct {
 	group    *consensus.Group
 	nodes    chunk.Source
 	overlays overlays
+	decrypt  decryption
 }
 
 // New returns the Journal of a node whose group knows Commands. It reads trees from nodes.
-func New(group *consensus.Group, cat *catalog.Catalog, nodes chunk.Source) *Journal {
-	j := &Journal{rules: rules{cat}, group: group, nodes: nodes}
+func New(group *consensus.Group, cat *catalog.Catalog, nodes chunk.Source, sealer trust.Sealer) *Journal {
+	j := &Journal{rules: rules{cat}, group: group, nodes: nodes, decrypt: decryption{sealer}}
 	j.overlays.buckets.Limit = maxWithDeletes + maxSiteSize
 	return j
 }

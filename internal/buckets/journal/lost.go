@@ -23,16 +23,16 @@ type Loss struct {
 }
 
 // LossOf returns the zero value for a bucket that has none.
-func LossOf(r kv.Reader, id bucket.ID) Loss {
+func (j *Journal) LossOf(r kv.Reader, id bucket.ID) Loss {
 	l, _ := kv.Load[Loss](r, bucketKey(losses, id))
-	return l
+	return codeLoss(j.decrypt, l)
 }
 
 // Losses yields those of all buckets.
-func Losses(r kv.Reader) iter.Seq[Loss] {
+func (j *Journal) Losses(r kv.Reader) iter.Seq[Loss] {
 	return func(yield func(Loss) bool) {
 		for _, value := range kv.Prefix(r, []byte(losses)) {
-			if !yield(kv.Decode[Loss](value)) {
+			if !yield(codeLoss(j.decrypt, kv.Decode[Loss](value))) {
 				return
 			}
 		}
@@ -41,6 +41,7 @@ func Losses(r kv.Reader) iter.Seq[Loss] {
 
 // NoteLoss replaces a bucket's Loss.
 func (j *Journal) NoteLoss(ctx context.Context, l Loss) error {
+	j.group.Look(func(r kv.Reader) { l = codeLoss(j.encrypt(r), l) })
 	_, err := j.noteLoss().Propose(ctx, j.group, &l)
 	return err
 }
@@ -57,5 +58,5 @@ func (rules) noteLoss() consensus.Command[Loss, rpc.Empty] {
 
 // removesLost reports whether a write removes a version of the bucket's Loss. Even a full journal takes that, or it would stay full.
 func (d *Draft) removesLost(w tree.Write) bool {
-	return w.Remove != nil && slices.Contains(LossOf(d.reader, d.id).Versions, bucket.Position{Key: w.Remove.Key, ID: w.Remove.ID})
+	return w.Remove != nil && slices.Contains(d.journal.LossOf(d.reader, d.id).Versions, bucket.Position{Key: w.Remove.Key, ID: w.Remove.ID})
 }

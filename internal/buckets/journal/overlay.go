@@ -34,11 +34,12 @@ type history struct {
 	kept []overlay
 }
 
-// of returns the caller's own copy of what a bucket's pages change.
-func (o *overlays) of(r kv.Reader, id bucket.ID, h *Head) layer[tree.Item] {
+// overlay returns the caller's own copy of what a bucket's pages change.
+func (j *Journal) overlay(r kv.Reader, id bucket.ID, h *Head) layer[tree.Item] {
 	if h.IsSealed() {
 		return layer[tree.Item]{}
 	}
+	o := &j.overlays
 	o.mu.Lock()
 	past, known := o.buckets.Get(id)
 	if !known {
@@ -57,7 +58,7 @@ func (o *overlays) of(r kv.Reader, id bucket.ID, h *Head) layer[tree.Item] {
 	}
 	if best.upTo < h.LastPage {
 		best.versions = best.versions.clone()
-		for w := range Writes(r, id, best.upTo, h.LastPage) {
+		for w := range j.Writes(r, id, best.upTo, h.LastPage) {
 			overwrite(&best.versions, w)
 		}
 		best.upTo = h.LastPage

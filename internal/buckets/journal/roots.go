@@ -20,7 +20,7 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
 			if root, _ := j.catalog.Snapshots.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
 				return
 			}
-			for w := range Writes(r, id, h.SealedPage, h.LastPage) {
+			for w := range EncryptedWrites(r, id, h.SealedPage, h.LastPage) {
 				if !yieldRefs(w.Content, holder, yield) {
 					return
 				}

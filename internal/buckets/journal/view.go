@@ -31,12 +31,14 @@ type View struct {
 	parts   layer[Part]
 	// fetched has the tree's first item from each of some places on, or nil if there is none.
 	fetched map[bucket.Position]*tree.Item
+	// sorted is the stretch of the stored uploads that was last put in order, or nil.
+	sorted *uploadStretch
 }
 
 // View returns a bucket, which need not exist, as of r.
 func (j *Journal) View(ctx context.Context, r kv.Reader, id bucket.ID) *View {
 	v := &View{Head: Load(r, id), journal: j, ctx: ctx, reader: r, id: id}
-	v.versions = j.overlays.of(r, id, &v.Head)
+	v.versions = j.overlay(r, id, &v.Head)
 	return v
 }
 
@@ -115,8 +117,22 @@ func (v *View) ContentOf(version *bucket.Version) (manifest.Content, error) {
 
 // Uploads yields the uploads from a place on.
 func (v *View) Uploads(key, id string) iter.Seq2[bucket.Upload, error] {
-	stored := rows[bucket.Upload](v.reader, uploadKey(v.id, key, id), bucketKey(uploads, v.id))
-	return v.uploads.over(stored, bucket.Position{Key: key, ID: id}, uploadPlace)
+	from := bucket.Position{Key: key, ID: id}
+	return v.uploads.over(v.storedUploads(from), from, uploadPlace)
+}
+
+// Upload returns one upload, or nil.
+func (v *View) Upload(key, id string) *bucket.Upload {
+	at := bucket.Position{Key: key, ID: id}
+	if v.uploads.changes != nil {
+		if c, found := v.uploads.first(at); found && c.at == at {
+			return c.item
+		}
+	}
+	if stored, found := v.uploadRow(at); found {
+		return new(codeUpload(v.journal.decrypt, stored))
+	}
+	return nil
 }
 
 // StoredParts yields the parts of an upload from a number on.

@@ -33,7 +33,18 @@ func loadPage(r kv.Reader, id bucket.ID, n uint64) page {
 }
 
 // Writes yields the writes in a bucket's pages after one number, up to another. The bucket must have those pages.
-func Writes(r kv.Reader, id bucket.ID, after, upTo uint64) iter.Seq[tree.Write] {
+func (j *Journal) Writes(r kv.Reader, id bucket.ID, after, upTo uint64) iter.Seq[tree.Write] {
+	return func(yield func(tree.Write) bool) {
+		for w := range EncryptedWrites(r, id, after, upTo) {
+			if !yield(codeWrite(j.decrypt, w)) {
+				return
+			}
+		}
+	}
+}
+
+// EncryptedWrites is Writes with the keys and headers as they are stored.
+func EncryptedWrites(r kv.Reader, id bucket.ID, after, upTo uint64) iter.Seq[tree.Write] {
 	return func(yield func(tree.Write) bool) {
 		for n := after + 1; n <= upTo; n++ {
 			for _, w := range kv.Decode[[]tree.Write](loadPage(r, id, n).Writes) {

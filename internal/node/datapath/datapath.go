@@ -131,7 +131,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
-		Clock: clock, Meter: p.Meter,
+		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
 	})
 	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil

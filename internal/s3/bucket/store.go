@@ -60,6 +60,8 @@ type State interface {
 	Versions(key, id string) iter.Seq2[Version, error]
 	// Uploads goes on to the end of the bucket.
 	Uploads(key, id string) iter.Seq2[Upload, error]
+	// Upload returns one of them, or nil. Unlike Uploads, it is quick however many there are.
+	Upload(key, id string) *Upload
 	// Parts lists the parts of one upload.
 	Parts(uploadID string, number int) iter.Seq2[Part, error]
 }

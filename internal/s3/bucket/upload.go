@@ -42,11 +42,8 @@ type Part struct {
 
 // LookupUpload returns an upload.
 func LookupUpload(s State, key, id string) (Upload, error) {
-	u, err := first(s.Uploads(key, id))
-	if err != nil {
-		return Upload{}, err
-	}
-	if u == nil || u.Key != key || u.ID != id {
+	u := s.Upload(key, id)
+	if u == nil {
 		return Upload{}, s3err.NoSuchUpload
 	}
 	return *u, nil

@@ -182,6 +182,15 @@ func (v view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
 	return v.versions.from(key, id, 0)
 }
 
+func (v view) Upload(key, id string) *bucket.Upload {
+	for u, err := range v.Uploads(key, id) {
+		if err == nil && u.Key == key && u.ID == id {
+			return &u
+		}
+	}
+	return nil
+}
+
 func (v view) Uploads(key, id string) iter.Seq2[bucket.Upload, error] {
 	return v.uploads.from(key, id, 0)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/test/lab/checker"
 )
 
@@ -31,11 +32,11 @@ func (s *site) readBuckets(r kv.Reader) *buckets {
 	b := &buckets{heads: map[bucket.ID]journal.Head{}, unsealed: map[bucket.ID][]record.Dot{}}
 	for id, h := range journal.Heads(r, "") {
 		b.heads[id] = h
-		for w := range journal.Writes(r, id, h.SealedPage, h.LastPage) {
+		for w := range journal.EncryptedWrites(r, id, h.SealedPage, h.LastPage) {
 			b.unsealed[id] = append(b.unsealed[id], w.Number)
 		}
 	}
-	for ref := range journal.New(nil, s.catalog, nil).Roots(r) {
+	for ref := range journal.New(nil, s.catalog, nil, trust.Sealer{}).Roots(r) {
 		b.needed = append(b.needed, ref)
 	}
 	return b

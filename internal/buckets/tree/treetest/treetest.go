@@ -153,6 +153,8 @@ func (v view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
 	}
 }
 
+func (view) Upload(string, string) *bucket.Upload { return nil }
+
 func (view) Uploads(string, string) iter.Seq2[bucket.Upload, error] {
 	return func(func(bucket.Upload, error) bool) {}
 }
