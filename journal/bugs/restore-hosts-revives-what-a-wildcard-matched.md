@@ -6,7 +6,7 @@
 
 **Cause.** Each set of matched names counted as a job of its own.
 
-**Fix.** A snapshot carries a hash of its patterns as they were written, and `JobsAt` takes snapshots with one hash for one job. The recipe could not serve: it is the same for two jobs that rewrite one list, or differ in a variable.
+**Fix.** A snapshot carries a hash of its patterns as they were written, and the command leaves out an older job with the same hash if all that it adds was surely deleted. The recipe could not serve: it is the same for two jobs that rewrite one list, or differ in a variable.
 Snapshots of release 0.4 have no such hash, and neither have those whose wildcard the shell matched.
 
 **Test.** `TestAsAnAdministratorWould/restore-hosts-one-night`.

@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"regexp"
 	"slices"
 	"time"
@@ -35,11 +34,10 @@ type Jobs[T any] struct {
 // a policy may have thinned that one more than the others.
 func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before time.Time) (found Jobs[T]) {
 	jobs, runs, goesOn := make([]Job, len(newestFirst)), map[Job][]int{}, map[Job]bool{}
-	merged := wildcardJobs{map[string]Job{}, map[Job]Job{}}
 	var eligible []int
 	for i := range newestFirst {
 		s := snapshot(&newestFirst[i])
-		jobs[i] = merged.jobOf(s)
+		jobs[i] = s.Job()
 		runs[jobs[i]] = append(runs[jobs[i]], i)
 		if !before.IsZero() && s.Time.After(before) {
 			goesOn[jobs[i]] = true
@@ -99,22 +97,6 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 		}
 	}
 	return found
-}
-
-// wildcardJobs takes the jobs that one set of patterns has made for one.
-type wildcardJobs struct {
-	byPatterns map[string]Job
-	byPaths    map[Job]Job
-}
-
-// jobOf is given the snapshots newest first. It returns the job of the newest one with the same paths or patterns.
-func (w wildcardJobs) jobOf(s *Snapshot) Job {
-	own, patterns := s.Job(), s.Annotations[NotePatterns]
-	job := cmp.Or(w.byPaths[own], w.byPatterns[patterns], own)
-	if w.byPaths[own] = job; patterns != "" {
-		w.byPatterns[patterns] = job
-	}
-	return job
 }
 
 // withoutDigits is equal for the paths of a job that has a date in them.

@@ -51,6 +51,7 @@ func (r *Restore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) [
 	}
 	d.planJobs(ctx, jobs)
 	slices.SortStableFunc(d.plan, func(a, b *locatedJob) int { return a.info.Compare(b.info) })
+	d.dropUnmatched(ctx)
 	d.plan = byFreshness(ctx, d.plan)
 	for i := 0; i < len(d.plan) && ctx.Err() == nil; i++ {
 		d.restoreJob(ctx, i)
@@ -71,13 +72,17 @@ func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) 
 		job.out.Reason = err.Error()
 		return
 	}
-	s := choose.Open(*job.info, "/", job.sites, d.warn)
+	job.layer = d.layerOf(ctx, job.info, job.sites)
+	d.plan = append(d.plan, job)
+}
+
+func (d *datasetRestore) layerOf(ctx context.Context, info *api.SnapshotInfo, sites []*client.Site) *restore.Layer {
+	s := choose.Open(*info, "/", sites, d.warn)
 	sources, err := s.Sources(ctx)
 	if err != nil { // The restore names what is damaged.
 		sources = choose.SourcePaths(&s.Snapshot)
 	}
-	job.layer = restore.NewLayer(&s.Snapshot, sources, s.Src)
-	d.plan = append(d.plan, job)
+	return restore.NewLayer(&s.Snapshot, sources, s.Src)
 }
 
 func (d *datasetRestore) restoreJob(ctx context.Context, i int) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -102,4 +103,22 @@ func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, s
 		}
 	}
 	return gap, false, nil
+}
+
+// dropUnmatched takes out of the sorted plan each job that differs from a newer one only in names that
+// the same wildcards matched, and that have been deleted since.
+func (d *datasetRestore) dropUnmatched(ctx context.Context) {
+	newest := map[string]*locatedJob{}
+	for _, job := range slices.Backward(slices.Clone(d.plan)) {
+		patterns := job.info.Snapshot.Annotations[record.NotePatterns]
+		successor := newest[patterns]
+		if patterns == "" || successor == nil {
+			newest[patterns] = job
+			continue
+		}
+		if _, all, err := successor.layer.Deleted(ctx, job.layer); all && err == nil {
+			d.plan = slices.DeleteFunc(d.plan, func(other *locatedJob) bool { return other == job })
+			d.outcomes = slices.DeleteFunc(d.outcomes, func(out *Outcome) bool { return out == job.out })
+		}
+	}
 }

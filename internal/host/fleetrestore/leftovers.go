@@ -1,6 +1,7 @@
 package fleetrestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,9 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/restore"
+	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
 
 // removeLeftovers removes what an earlier run restored for a job, and the job's newer snapshot lacks, so that the target
@@ -42,17 +44,12 @@ func (d *datasetRestore) goneSince(ctx context.Context, h *heldSnapshot, job *lo
 	if err != nil {
 		return nil, err
 	}
-	old, now := choose.Open(found.Snapshot, "/", job.sites, d.warn), choose.Open(*job.info, "/", job.sites, d.warn)
 	older, newer := d.note.onlyHere(job, d.plan)
 	others := layers(slices.DeleteFunc(slices.Clone(d.plan), func(other *locatedJob) bool { return other == job }), append(older, newer...))
-	top := manifest.Change{Path: manifest.NewPath("/"), Old: manifest.Root(old.Snapshot.Root), New: manifest.Root(now.Snapshot.Root)}
-	err = manifest.Compare(ctx, old.Src, now.Src, top, nil, func(c manifest.Change) error {
-		if c.New == nil && !slices.ContainsFunc(others, func(l *restore.Layer) bool { return l.MayHave(ctx, c.Path) }) {
-			gone = append(gone, c)
-		}
-		return nil
-	})
-	return gone, err
+	gone, _, err = job.layer.Deleted(ctx, d.layerOf(ctx, &found.Snapshot, job.sites))
+	return slices.DeleteFunc(gone, func(c manifest.Change) bool {
+		return slices.ContainsFunc(others, func(l *restore.Layer) bool { return l.MayHave(ctx, c.Path) })
+	}), err
 }
 
 // removeUnchanged removes the files that are as they were restored, and the folders that this leaves empty.
@@ -62,14 +59,44 @@ func removeUnchanged(target string, gone []manifest.Change) error {
 		return err
 	}
 	defer root.Close()
+	var attached inuse.Disks
 	for _, c := range slices.Backward(gone) {
 		name := filepath.FromSlash(c.Path.String()[1:])
-		if info, err := root.Lstat(name); err != nil || !isAsRestored(info, c.Old) {
-			continue
+		if info, failure := root.Lstat(name); failure == nil && isAsRestored(info, c.Old) {
+			if info.Mode().IsRegular() {
+				failure = checkDetached(&attached, filepath.Join(target, name))
+			}
+			if failure == nil {
+				failure = remove(root, name)
+			}
+			err = cmp.Or(err, failure)
 		}
-		if err := root.Remove(name); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
+	}
+	return err
+}
+
+// checkDetached fails if a file is a disk in use.
+func checkDetached(attached *inuse.Disks, path string) error {
+	dir, err := dirfs.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	info, err := dir.Lstat(filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	return attached.Check(info.ID.Device, info.ID.Inode)
+}
+
+// remove removes a file or an empty folder, also from a folder that is read-only.
+func remove(root *os.Root, name string) error {
+	dir := filepath.Dir(name)
+	if info, err := root.Stat(dir); err == nil && info.Mode()&0o200 == 0 && root.Chmod(dir, info.Mode()|0o200) == nil {
+		defer root.Chmod(dir, info.Mode()) //nolint:errcheck // The restore sets the folder's mode too.
+	}
+	if err := root.Remove(name); !errors.Is(err, fs.ErrExist) {
+		return err
 	}
 	return nil
 }

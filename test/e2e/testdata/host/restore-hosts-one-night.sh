@@ -20,3 +20,8 @@ for dataset in wild plain; do
 done
 meshvault restore-hosts "$HOST" --target again --verify
 same "$(names again wild), $(names again plain)" "data edited new, data edited new"
+
+# What the newer backup has left out was not deleted.
+backup db --dataset plain --exclude 7
+meshvault restore-hosts "$HOST" --target again
+same "$(cat "again/$HOST/plain$here/db/data/7")" rows
