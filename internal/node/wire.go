@@ -95,7 +95,8 @@ func (n *node) wire() error {
 	// Their upkeep.
 	collector := collect.New(parts.Store, collect.Config{
 		Group: group, Catalog: cat, Mux: mux, Client: n.client, Log: log,
-		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, Unsealed: parts.Buckets.Journal.Roots,
+		Release: trash.ReleaseNow, FetchManifest: replicator.FetchManifest, PauseRecords: links.Pause, InContact: links.InContact,
+		Unsealed: parts.Buckets.Journal.Roots,
 	})
 	n.run(collector.Run)
 	buckets := census.Census{Group: group, Catalog: cat, Journal: parts.Buckets.Journal}
