@@ -24,6 +24,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [aged-restores](aged-restores.md) | Where the seeks go when many hosts restore from an old store |
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
 | [live-source](live-source.md) | Files that move, change or cannot be read |
+| [second-look](second-look.md) | What a backup keeps and adds when files move under it |
+| [disks-in-use](disks-in-use.md) | One check before any write to a disk |
 | [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
 | [what-delete-may-delete](what-delete-may-delete.md) | Which mounted disks `--delete` may enter |
 | [small-files](small-files.md) | The host's share of a night of small files |
@@ -38,6 +40,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [cold-reads](cold-reads.md) | Cold restores and cold nights |
 | [exact-reads](exact-reads.md) | When a spindle reads exactly, and the last walks of unchanged trees |
 | [absent-disks](absent-disks.md) | What seems lost may only be away |
+| [whole-state](whole-state.md) | How a node proves its state whole |
+| [room](room.md) | A site's room is what it can place safely |
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
 | [rebuild-on-spindles](rebuild-on-spindles.md) | Stretches of packs, shared syncs and pacing by load |
@@ -91,6 +95,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [forked-logs](forked-logs.md) | A catalog log for each leader |
 | [cross-site-expiry](cross-site-expiry.md) | Freeing a snapshot with no timer |
 | [retention](retention.md) | Retention under wrong clocks |
+| [reopened-verdicts](reopened-verdicts.md) | Judging a snapshot again when its neighbours arrive late |
 | [retention-floor](retention-floor.md) | A floor that no later backup can lower |
 | [locks](locks.md) | When a lock ends, and why no record ends it |
 | [detector](detector.md) | One detector after the commit, against the old heuristics |
@@ -109,6 +114,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
 | [objects](objects.md) | Objects in the pipeline of snapshots, their delta bases, and buckets beside MinIO |
 | [bucket-journal](bucket-journal.md) | Who decides a write, when a lock ends, and what small PUTs cost |
+| [s3-admission](s3-admission.md) | One admission for S3 and for calls |
+| [bucket-quota](bucket-quota.md) | What a quota counts of a bucket |
+| [bucket-steps](bucket-steps.md) | Fetching a bucket's backlog in steps |
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
 | [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
