@@ -19,6 +19,8 @@ type DiskRequest struct {
 // AcceptedLoss counts the packs that will be given up.
 type AcceptedLoss struct {
 	Packs uint64 `json:"packs"`
+	// Copies counts those of the catalog that had changes which the site lacks, and are now deleted.
+	Copies int `json:"catalog_copies,omitempty" cbor:",omitzero"`
 }
 
 // DiskStatus describes one of a node's disks, or its tier on flash.

@@ -51,7 +51,10 @@ func acceptLossCommand(a *app) *cobra.Command {
 When more disks are away than parity makes up for, repair gives up nothing, since they
 may only be unmounted. This lets it go on: the snapshots that need the lost data are
 hidden, and fetched again from the other sites. What is left of that data stays on the
-disks until no snapshot lacks it.`,
+disks until no snapshot lacks it.
+
+It also deletes any copies of the catalog that status names for having changes which the
+site lacks. The backups that only they list are then lost.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := a.chooseSiteOf("the lost disk"); err != nil {
@@ -60,6 +63,9 @@ disks until no snapshot lacks it.`,
 			accepted, err := call(cmd.Context(), a, api.AcceptLoss, &rpc.Empty{})
 			if err != nil {
 				return err
+			}
+			if accepted.Copies > 0 {
+				return a.result(accepted, "Giving up %s, and the changes that only old copies of the catalog had.", text.Count(accepted.Packs, "pack"))
 			}
 			if accepted.Packs == 0 {
 				return a.result(accepted, "No data is beyond parity, so there is nothing to give up.")

@@ -55,9 +55,9 @@ func (n *node) wire() error {
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,
 		FS: n.reserve.FS(headroom.Compactions), Dir: filepath.Join(n.dir, consensusDir), Stalled: n.reserve.Err, Damaged: n.reserve.Fail,
 		ExtraCache: stateCache(cfg), Mux: mux, Client: n.client, Log: log, WhyNotForm: func() string { return whyNotForm(cfg) },
-		FindCopy: func(ctx context.Context, after statefile.Stamp) (*statefile.Copy, error) {
-			return statefile.NewestAfter(ctx, vfs.Default, shard.StateDirs(vfs.Default, cfg.Disks, ownerOf(cfg).label()), creds.Secret("pack"), after)
-		},
+		Copies: &consensus.Copies{Secret: creds.Secret("pack"), Files: func() ([]statefile.File, error) {
+			return statefile.FilesIn(vfs.Default, shard.StateDirs(vfs.Default, cfg.Disks, ownerOf(cfg).label()))
+		}},
 		Commands: slices.Concat(
 			collect.Commands(cat),
 			verify.Commands(cat),

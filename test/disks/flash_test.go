@@ -135,12 +135,17 @@ func volumeBytes(t *testing.T, n *mesh.Node) (size int64) {
 // awaitCopies waits until the disks of each node show a snapshot.
 func awaitCopies(t *testing.T, m *mesh.Mesh, site *mesh.Site, s saved) {
 	t.Helper()
+	awaitRows(t, m, site, func(e catalog.Entry) bool { return e.ID.String() == s.id && e.Visible() })
+}
+
+func awaitRows(t *testing.T, m *mesh.Mesh, site *mesh.Site, wanted func(catalog.Entry) bool) {
+	t.Helper()
 	for _, n := range site.Nodes {
 		cfg, err := config.LoadNode(filepath.Join(m.Kit, "nodes", n.Name, "node.toml"))
 		harness.Check(t, err)
 		harness.Eventually(t, "the copy on "+n.Name, func() bool {
 			found, err := ondisks.Read(t.Context(), vfs.Default, n.Disks, cfg.Credentials.Secret("pack"))
-			return err == nil && slices.ContainsFunc(slices.Collect(found.Snapshots()), func(e catalog.Entry) bool { return e.ID.String() == s.id && e.Visible() })
+			return err == nil && slices.ContainsFunc(slices.Collect(found.Snapshots()), wanted)
 		})
 	}
 }

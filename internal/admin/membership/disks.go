@@ -17,5 +17,9 @@ func (s *Service) changeDisk(ctx context.Context, req *api.DiskRequest) (*rpc.Em
 
 func (s *Service) acceptLoss(ctx context.Context, _ *rpc.Empty) (*api.AcceptedLoss, error) {
 	packs, err := s.Repair.AcceptLoss(ctx)
-	return &api.AcceptedLoss{Packs: packs}, err
+	if err != nil {
+		return nil, err
+	}
+	copies, err := s.Repair.GiveUpCopies(ctx)
+	return &api.AcceptedLoss{Packs: packs, Copies: copies}, err
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -96,6 +97,7 @@ func Open(cfg Config) (*Parts, error) {
 	cat, group, mux, client, log := cfg.Catalog, cfg.Store.Group, cfg.Store.Mux, cfg.Store.Client, cfg.Log
 	p, peers := &Parts{mesh: cat.Mesh}, new(replicate.Peers)
 	cfg.Store.Site, cfg.Store.Secret, cfg.Store.Log = cat.Site, cfg.Credentials.Secret("pack"), log
+	cfg.Store.CompareCopy = ondisks.CompareRecords
 	opened, err := store.Open(cfg.Store)
 	if err != nil {
 		return nil, err

@@ -47,6 +47,8 @@ type plan struct {
 	resumed map[string]uint64
 	// replaced, if there is no epoch to found, are the nodes that answer, and whose earlier disks are needed, or that are rivals.
 	replaced []string
+	// gather, if there is no epoch to found, says that all nodes are there to have their copies read together.
+	gather bool
 }
 
 // planEpoch decides whether this node should found an epoch now. If not, it

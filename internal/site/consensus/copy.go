@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -60,27 +62,33 @@ type foundCopy struct {
 	members membership
 	// epochs are the last ones of its history.
 	epochs []epoch
+	// damaged says that the node's own files may hold more than Copy, and that it has yet to read them together with those of the others.
+	damaged   bool
+	gathering atomic.Bool
 }
 
 // seekCopy has the disks looked at.
 func (g *Group) seekCopy() {
-	if g.cfg.FindCopy == nil {
+	if g.cfg.Copies == nil {
 		g.copy.Store(new(foundCopy))
 		return
 	}
 	last := g.entries.lastID()
 	own := statefile.Stamp{Lineage: g.membership().Lineage, Term: last.Term, Index: last.Index}
 	go func() { // It is no worker, since a disk may hang.
-		found, err := g.findCopy(own)
-		if err != nil && g.ctx.Err() == nil {
+		files, unlisted := g.cfg.Copies.Files()
+		found, err := g.findCopy(files, own)
+		found.damaged = err != nil || found.Copy != nil && found.Later != nil
+		if err = errors.Join(err, unlisted); err != nil && g.ctx.Err() == nil {
 			g.cfg.Log.Error("can't read the copy of the site's state on this node's disks", "error", err)
 		}
-		g.copy.Store(&found)
+		g.copy.Store(found)
 	}()
 }
 
-func (g *Group) findCopy(after statefile.Stamp) (found foundCopy, err error) {
-	c, err := g.cfg.FindCopy(g.ctx, after)
+func (g *Group) findCopy(files []statefile.File, after statefile.Stamp) (*foundCopy, error) {
+	found := new(foundCopy)
+	c, err := statefile.NewestOf(g.ctx, files, g.cfg.Copies.Secret, after)
 	if c == nil {
 		return found, err
 	}
@@ -106,6 +114,7 @@ func (f *foundCopy) note(key, value []byte) error {
 // describeCopy completes the hello of a waiting node.
 func (g *Group) describeCopy(h *hello, empty bool) {
 	found := g.copy.Load()
+	h.Gathering = empty && found != nil && found.damaged
 	if h.Seeking = found == nil; h.Seeking || found.Copy == nil {
 		return
 	}
@@ -123,11 +132,14 @@ func (g *Group) describeCopy(h *hello, empty bool) {
 func (s coldStartState) newestCopy(members membership) (holder string, seeking []string) {
 	for _, m := range members.Members {
 		switch h := s.heard[m.Name]; {
-		case h.Seeking:
+		case h.Seeking || h.Gathering:
 			seeking = append(seeking, m.Name)
 		case h.Copy != nil && (holder == "" || h.Copy.Compare(*s.heard[holder].Copy) > 0):
 			holder = m.Name
 		}
+	}
+	if len(seeking) > 0 {
+		return "", seeking
 	}
 	lacking := 0
 	for _, m := range members.Members {
@@ -139,6 +151,39 @@ func (s coldStartState) newestCopy(members membership) (holder string, seeking [
 		return "", seeking
 	}
 	return holder, seeking
+}
+
+func allEmpty(heard map[string]hello) bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(heard)), func(h hello) bool { return h.Last.Index > 0 })
+}
+
+// lateDisks returns the nodes that show no copy, if they may between them have every copy of a later state than this node's.
+func (s coldStartState) lateDisks() (names []string) {
+	lacking, excused := 0, excusedBy(s.heard, true)
+	for _, m := range s.copy.members.Members {
+		h, answers := s.heard[m.Name]
+		if h.Copy != nil && h.Copy.Lineage == s.copy.Lineage {
+			continue
+		}
+		if lacking++; answers && !slices.Contains(excused, m.Name) { // Otherwise an operator has rebuilt the site without it.
+			names = append(names, m.Name)
+		}
+	}
+	if lacking <= pack.Spares {
+		return nil
+	}
+	return names
+}
+
+// Includes reports whether this node's history has all that a file of its lineage has. What is torn counts
+// as more only if the site went on from just there by force, and so without a log that had it.
+func (g *Group) Includes(e *statefile.End) bool {
+	if applied := g.Applied(); e.Index > applied || e.Torn && e.Index == applied {
+		return false
+	}
+	next, changes := kv.Load[uint64](reader{g.disk.db}, numberKey(termPrefix, e.Index+1))
+	cut := e.Torn && changes && epochOf(next)>>randomBits > epochOf(e.Term)>>randomBits+forcedLeap
+	return !cut && g.inHistory(entryID{Index: e.Index, Term: e.Term})
 }
 
 // behindCopies says why the site must not go on from the best log, or returns "". A copy of another history

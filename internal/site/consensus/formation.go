@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // expects returns the nodes that this one, while it is empty, takes its site to have.
@@ -60,7 +61,7 @@ func (s coldStartState) planFormation() (plan, string) {
 	case len(members.Members) == 0:
 		return plan{}, "waiting for the site's first node to form it"
 	case len(seeking) > 0:
-		return plan{}, "every data folder is empty; waiting for " + listOf(seeking) + " to look for the site's state on the disks"
+		return plan{gather: true}, "every data folder is empty; waiting for " + listOf(seeking) + " to look for the site's state on the disks"
 	case holder != "" && holder != s.self:
 		return plan{}, "every data folder is empty; waiting for " + holder + " to bring the site back from its disks" + s.heard[holder].says()
 	case holder == "" && members.Members[0].Name != s.self:
@@ -68,6 +69,10 @@ func (s coldStartState) planFormation() (plan, string) {
 	case s.waited < 2*s.probeGap:
 		return plan{}, "listening for nodes that were added to the site later"
 	case holder != "":
+		if late := s.lateDisks(); len(late) > 0 {
+			return plan{}, fmt.Sprintf("every data folder is empty, and the site's last changes may be only on the disks of %s; mount those and restart their nodes, "+
+				"or if they are gone for good, run: meshvault node recover --without %s --kit KIT", listOf(late), strings.Join(distinct(late), ","))
+		}
 		return s.planReturn(members), ""
 	}
 	return s.staff(members), ""

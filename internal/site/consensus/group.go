@@ -15,7 +15,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/version"
 )
 
@@ -53,12 +52,12 @@ type Config struct {
 	LastMembers []Peer
 	// WhyNotForm, if set, may give a reason why the founders must not form the site.
 	WhyNotForm func() string
-	// FindCopy, if set, is statefile.NewestAfter for this node's other disks.
-	FindCopy func(ctx context.Context, after statefile.Stamp) (*statefile.Copy, error)
-	FS       vfs.FS
-	Dir      string
-	Mux      *rpc.Mux
-	Client   *rpc.Client
+	// Copies is set if the node may have disks beside its data folder.
+	Copies *Copies
+	FS     vfs.FS
+	Dir    string
+	Mux    *rpc.Mux
+	Client *rpc.Client
 	// ExtraCache is memory for caching a large state, in bytes.
 	ExtraCache int64
 	// Damaged, if set, is told of a bad sector in Dir, or of rot that shows after Open, in place of a panic. It must not return.
@@ -163,6 +162,7 @@ func Open(cfg Config) (*Group, error) {
 	helloMethod.Handle(cfg.Mux, g.peers.serveHello)
 	echoMethod.Handle(cfg.Mux, serveEcho)
 	joinMethod.Handle(cfg.Mux, g.serveJoin)
+	cfg.Copies.serve(cfg.Mux)
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
 	leaveMethod.Handle(cfg.Mux, g.serveLeave)
 	raftFeed.Handle(cfg.Mux, g.acceptFeed)

@@ -60,6 +60,9 @@ func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error 
 	if r := g.current.Load(); r.replica.Load() == nil {
 		members = r.latest()
 	}
+	if found := g.copy.Load(); len(members.Members) == 0 && found != nil && found.Copy != nil && allEmpty(heard) {
+		members = found.members
+	}
 	if len(members.Members) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "node %s is empty, so the site cannot be recovered from it", g.cfg.Self.Name)
 	}

@@ -63,6 +63,8 @@ type hello struct {
 	CopyEpochs []epoch          `cbor:",omitempty"`
 	Copy       *statefile.Stamp `cbor:",omitempty"`
 	Seeking    bool             `cbor:",omitempty"`
+	// Gathering says that it is empty and its copy damaged, and that it has yet to read the other nodes' files.
+	Gathering bool `cbor:",omitzero"`
 	// Endings are those that it holds, and Pledges its open ones, if it has no leader.
 	Endings []ending  `cbor:",omitempty"`
 	Pledges []pledged `cbor:",omitempty"`

@@ -322,6 +322,9 @@ func (g *Group) seekEpoch(r *run) {
 	if why != "" {
 		why += leftBehind(successors) + keptApart(quarantined)
 	}
+	if plan.gather {
+		g.gatherCopies(heard)
+	}
 	g.replaced.Store(&plan.replaced)
 	g.blocked.Store(&why)
 	if why == "" {

@@ -101,7 +101,9 @@ type Config struct {
 	OrphanAge time.Duration
 	// Settle returns once the copies of the table on the site's disks have reached a position.
 	Settle func(context.Context, consensus.Position) error
-	Log    *slog.Logger
+	// KeepStrays reports whether strays may be the data of backups that the site has lost and not given up.
+	KeepStrays func() bool
+	Log        *slog.Logger
 }
 
 // Keeper looks after one node's shards.

@@ -66,8 +66,12 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 // the fence past them, so that a writer that was only slow is refused.
 func (k *Keeper) reapOrphans(ctx context.Context, self uint64) error {
 	var orphans []shard.Name
+	lists := []*[]freshFile{&k.fresh, &k.released}
+	if k.KeepStrays() {
+		lists = lists[:1]
+	}
 	k.mu.Lock()
-	for _, files := range []*[]freshFile{&k.fresh, &k.released} {
+	for _, files := range lists {
 		for ; len(*files) > 0 && time.Since((*files)[0].written) >= k.OrphanAge; *files = (*files)[1:] {
 			orphans = append(orphans, (*files)[0].name)
 		}

@@ -45,6 +45,11 @@ func (r *Repair) giveUp(ctx context.Context, old *packtable.Pack) error {
 	})
 }
 
+// GiveUpCopies deletes the copies of the site's state that have changes which the site lacks, and returns how many those are.
+func (r *Repair) GiveUpCopies(ctx context.Context) (int, error) {
+	return r.store.Copies.AcceptLoss(ctx)
+}
+
 // AcceptLoss lets repair give up the packs that are beyond parity now, and returns how many those are.
 func (r *Repair) AcceptLoss(ctx context.Context) (packs uint64, err error) {
 	err = r.store.Group.Decide(ctx, func(ctx context.Context) error {

@@ -42,6 +42,8 @@ type Report struct {
 	Held, Whole partition.Set
 	Indexed     packtable.Number
 	Scrub       Scrub
+	// CopiesAhead are its copies of the site's state that have changes which the site lacks.
+	CopiesAhead []string `cbor:",omitzero"`
 	// Unseen are the members that are not Up in its own view, in order of name.
 	Unseen []uint64
 }

@@ -68,6 +68,19 @@ func (reg *Registry) StateHomes(ctx context.Context) (dirs []string) {
 	return dirs
 }
 
+// StateFolders returns where the disks that are there may have copies of this lineage.
+func (reg *Registry) StateFolders(ctx context.Context) (dirs []string) {
+	if reg.awaitLoad(ctx) != nil {
+		return nil
+	}
+	for _, d := range reg.disks.all() {
+		if state, _ := d.state(); !state.Away() && d.outlastsData() {
+			dirs = append(dirs, reg.stateDirOn(d))
+		}
+	}
+	return dirs
+}
+
 // stateWrite is the outcome of a WriteState.
 type stateWrite struct {
 	disk *disk

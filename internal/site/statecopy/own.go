@@ -40,10 +40,11 @@ const (
 )
 
 // ownCopy is this node's copy of the state. Each process begins a file of its own, and
-// deletes the others only once that has reached a settled position.
+// deletes the others only once that has reached a settled position. It keeps those that are ahead.
 type ownCopy struct {
 	Config
 	changes backlog
+	old     *oldFiles
 	// life ends when the node stops. A write is bound to that, and not to a caller, since a write that is given up costs the file.
 	life context.Context
 	end  context.CancelFunc
@@ -76,7 +77,8 @@ func (f *file) spent(idle bool) bool {
 
 func newOwnCopy(cfg Config) *ownCopy {
 	o := &ownCopy{Config: cfg, writing: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
-	o.life, o.end = context.WithCancel(context.Background())
+	o.old = &oldFiles{Config: cfg, known: map[string]*oldFile{}}
+	o.life, o.end = context.WithCancel(context.Background()) //nolint:gosec // run ends it.
 	return o
 }
 
@@ -169,7 +171,9 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 		o.changes.saved(at, first)
 	}
 	if err == nil && first {
-		o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool { return path == f.Path() || statefile.IsDraft(path) }))
+		o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool {
+			return path == f.Path() || statefile.IsDraft(path) || !o.old.mayGo(o.life, path)
+		}))
 	}
 	o.complain("can't add to the copy of the site's state on a disk", err)
 	return err
@@ -231,7 +235,7 @@ func (o *ownCopy) begin(dir string) *file {
 			return o.Shards.Registry.WriteState(o.life, dir, background, work)
 		}
 		f.at = consensus.StampOf(r)
-		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, r.Scan(nil, nil))
+		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, f.at.Position(), r.Scan(nil, nil))
 	})
 	if o.complain("can't copy the site's state to a disk", err); err != nil {
 		return nil

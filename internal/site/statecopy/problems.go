@@ -2,6 +2,7 @@ package statecopy
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -15,6 +16,16 @@ func Problems(v *roster.View) (problems []string) {
 	}
 	if len(up) > 0 && !slices.ContainsFunc(up, writes) {
 		problems = append(problems, "no disk takes the copy of the site's catalog, so no backup or change is confirmed; free some space on the disks, or replace them")
+	}
+	var files []string
+	for _, n := range up {
+		for _, path := range n.Report.CopiesAhead {
+			files = append(files, path+" on "+n.Name)
+		}
+	}
+	if len(files) > 0 {
+		problems = append(problems, "some copies of the catalog have changes that the site lacks, so confirmed backups, holds, locks or revocations may be lost: "+strings.Join(files, ", ")+
+			"; to get the backups, stop the nodes and read all their disks with `meshvault snapshots --from`; repeat the other changes, and then run: meshvault disk accept-loss")
 	}
 	return problems
 }

@@ -44,7 +44,9 @@ type Config struct {
 	FS     vfs.FS
 	// Secret is the one that seals the packs.
 	Secret [32]byte
-	Log    *slog.Logger
+	// Compare, if set, lets a site that has lost some changes see that it has got them again.
+	Compare Comparer
+	Log     *slog.Logger
 }
 
 // Copies is one node's part in keeping the copies.
@@ -70,6 +72,7 @@ func New(cfg Config) *Copies {
 	saveMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*rpc.Empty, error) {
 		return &rpc.Empty{}, c.own.save(ctx, *at)
 	})
+	discardMethod.Handle(cfg.Mux, c.discard)
 	return c
 }
 
@@ -127,6 +130,7 @@ func (c *Copies) noteSettled(at consensus.Position) {
 func (c *Copies) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	loops.Go(func() { c.own.old.run(ctx) })
 	loops.Go(func() { c.own.run(ctx, func() { c.catchUp(ctx, c.Group.Applied()) }) })
 	for c.Group.Rest(ctx, lag/4) {
 		if at := c.Group.Applied(); c.own.lacks(at) && wait.Sleep(ctx, lag) {

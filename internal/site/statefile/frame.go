@@ -1,7 +1,7 @@
 // Package statefile writes and reads the copies of a site's replicated state that nodes keep beside their shards.
 //
 // A file has all the rows at one position of the site's log, its base, and then the changes since. Each
-// write ends with a [Stamp], and a reader believes a file up to its last stamp before any damage.
+// write ends with a [Stamp]. A reader puts a state together from the sound frames of all the files that it has.
 // docs/formats/state.md has the bytes.
 package statefile
 
@@ -35,7 +35,8 @@ const (
 	suffix, draftSuffix = ".state", ".new"
 )
 
-var errDamaged = errors.New("a frame is damaged, or is of another mesh")
+// ErrDamaged says that a frame does not open.
+var ErrDamaged = errors.New("a frame is damaged, or is of another mesh")
 
 // Row is a key of the state with its value, or else the key's deletion.
 type Row struct {
@@ -60,6 +61,15 @@ type Stamp struct {
 	Written int64 `cbor:"6,keyasint"`
 }
 
+// Position names one entry of a lineage's log.
+type Position struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Index uint64
+}
+
+// Position returns that of the state's last entry.
+func (s Stamp) Position() Position { return Position{Term: s.Term, Index: s.Index} }
+
 // Compare orders states from old to new. Only clocks can order two lineages. A wrong one
 // costs no data, since a site never touches the files of another lineage.
 func (s Stamp) Compare(other Stamp) int {
@@ -74,6 +84,10 @@ type frame struct {
 	Rows  []Row  `cbor:"1,keyasint,omitempty"`
 	Base  bool   `cbor:"2,keyasint,omitempty"`
 	Stamp *Stamp `cbor:"3,keyasint,omitempty"`
+	// From and EndsBase let a reader use a frame whose neighbours are damaged. From is the state of the
+	// base in each of its frames, and in the first frame of a write the state that the write follows.
+	From     *Position `cbor:"4,keyasint,omitempty"`
+	EndsBase bool      `cbor:"5,keyasint,omitempty"`
 }
 
 type fileID [16]byte
@@ -115,7 +129,7 @@ func readHeader(from io.ReaderAt, offset int64) (id fileID, length int, err erro
 	}
 	rest, ok := bytes.CutPrefix(header, []byte(magic))
 	if length = int(binary.BigEndian.Uint32(header[headerSize-4:])); !ok || length > maxFrame {
-		return id, 0, errDamaged
+		return id, 0, ErrDamaged
 	}
 	return fileID(rest), length, nil
 }
@@ -128,10 +142,10 @@ func (s sealer) open(from io.ReaderAt, offset int64) (f frame, next int64, err e
 	}
 	data := make([]byte, length)
 	if n, err := from.ReadAt(data, offset+int64(headerSize)); n < length {
-		return f, 0, err
+		return f, 0, cmp.Or(err, io.ErrUnexpectedEOF)
 	}
 	if data, err = s.aead.Open(data[:0], nonceAt(offset), data, nil); err != nil {
-		return f, 0, errDamaged
+		return f, 0, ErrDamaged
 	}
 	if data, err = snappy.Decode(nil, data); err != nil {
 		return f, 0, err

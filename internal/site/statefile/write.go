@@ -37,17 +37,19 @@ type Writer struct {
 	// base is the length of the base, and changes the memory that the rest takes.
 	base, changes int64
 	published     bool
+	// at is the state that the frames lead to.
+	at Position
 }
 
 // Turn runs some writing when the disk has time for it. It may give up on work that goes on.
 type Turn func(background bool, work func() error) error
 
 // Create writes a base to a new file in dir, whose parent must exist. Readers pass the file over until the first Append.
-func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
+func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at Position, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
 	var id fileID
 	_, _ = rand.Read(id[:]) // It never fails.
-	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn}
-	f, size := frame{Base: true}, 0
+	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn, at: at}
+	f, size := frame{Base: true, From: &at}, 0
 	for key, value := range rows {
 		row := Row{Key: key, Value: value}
 		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
@@ -60,6 +62,7 @@ func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, rows iter.Seq2[[]
 			}
 		}
 	}
+	f.EndsBase = true
 	w.add(f) // The first Append writes the rest.
 	w.base = w.end + int64(len(w.pending))
 	return w, nil
@@ -75,15 +78,16 @@ func (w *Writer) Worn() bool {
 
 // Append adds the changes that lead to the state of a stamp, and returns once they would survive a power cut.
 func (w *Writer) Append(changes []Row, stamp Stamp) error {
-	first, size := 0, 0
+	first, size, from := 0, 0, new(w.at)
+	w.at = stamp.Position()
 	for i, row := range changes {
 		w.changes += int64(row.Size())
 		if size += row.Size(); size >= frameRows {
-			w.add(frame{Rows: changes[first : i+1]})
-			first, size = i+1, 0
+			w.add(frame{Rows: changes[first : i+1], From: from})
+			first, size, from = i+1, 0, nil
 		}
 	}
-	w.add(frame{Rows: changes[first:], Stamp: &stamp})
+	w.add(frame{Rows: changes[first:], From: from, Stamp: &stamp})
 	return w.turn(false, func() error {
 		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), mostAhead)); err != nil || w.published {
 			return err

@@ -53,6 +53,8 @@ type Config struct {
 	IndexFS, MapFS vfs.FS
 	// Secret encrypts the packs. It is the same on every node.
 	Secret [32]byte
+	// CompareCopy is as in statecopy.Config.
+	CompareCopy statecopy.Comparer
 	// Capacity, if not zero, limits the bytes of shards on this node.
 	Capacity int64
 	// CacheSize is the memory for caching the index and manifest nodes: 256 MiB.
@@ -121,6 +123,7 @@ func Open(cfg Config) (*Store, error) {
 		if opened.Load() {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
+			r.CopiesAhead = s.Copies.Ahead()
 			r.Readmitting = s.Keeper.Readmitting()
 		}
 		return r
@@ -134,11 +137,11 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.Copies = statecopy.New(statecopy.Config{
-		Site: cfg.Site, Group: cfg.Group, Roster: s.Roster, Shards: shards, Client: cfg.Client, Mux: cfg.Mux, FS: cfg.FS, Secret: cfg.Secret, Log: cfg.Log,
+		Site: cfg.Site, Group: cfg.Group, Roster: s.Roster, Shards: shards, Client: cfg.Client, Mux: cfg.Mux, FS: cfg.FS, Secret: cfg.Secret, Compare: cfg.CompareCopy, Log: cfg.Log,
 	})
 	s.Keeper = keeper.New(keeper.Config{
 		Group: cfg.Group, Mux: cfg.Mux, Shards: shards, Attachment: s.Index.Accept, FS: cfg.FS, Dir: cfg.Dir,
-		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.MayDelete, Log: cfg.Log,
+		OrphanAge: cmp.Or(cfg.OrphanAge, 30*time.Second), Settle: s.Copies.MayDelete, KeepStrays: s.Copies.AnyAhead, Log: cfg.Log,
 	})
 	s.assemble(cfg)
 	opened.Store(true)

@@ -15,11 +15,12 @@ import (
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
-// catalogRows begins the keys of the catalog in a site's state.
-const catalogRows = "c"
+// catalogRows begins the keys of the catalog in a site's state, and headRows those that say how much of each log it holds.
+const catalogRows, headRows = "c", "cv"
 
 // ErrNoCatalog says that none of the folders has a copy of a catalog.
 var ErrNoCatalog = errors.New("no copy of a site's catalog is there; name the folders that its nodes were given with --disk")
@@ -61,7 +62,11 @@ func read(ctx context.Context, fs vfs.FS, stateDirs []string, secret [32]byte) (
 		return nil, ErrNoCatalog
 	}
 	c := &Catalog{Copy: newest}
-	return c, newest.Rows(ctx, catalogRows, func(key, value []byte) error {
+	return c, c.load(ctx, catalogRows)
+}
+
+func (c *Catalog) load(ctx context.Context, prefix string) error {
+	return c.Rows(ctx, prefix, func(key, value []byte) error {
 		c.rows.Set(key, value)
 		return nil
 	})
@@ -71,4 +76,12 @@ func read(ctx context.Context, fs vfs.FS, stateDirs []string, secret [32]byte) (
 // not Listed was on its way from another site. It is whole if the site listed it in its last seconds, which only its chunks can show.
 func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
 	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Snapshots.Roots(&c.rows)
+}
+
+// CompareRecords returns a test for whether a site's state has every record that a copy has.
+func CompareRecords(ctx context.Context, of *statefile.Copy) (func(kv.Reader) bool, error) {
+	c := &Catalog{Copy: of}
+	err := c.load(ctx, headRows)
+	had := ledger.Vector(&c.rows)
+	return func(r kv.Reader) bool { return ledger.Vector(r).Covers(had) }, err
 }
