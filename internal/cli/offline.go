@@ -63,6 +63,9 @@ func (a *app) checkOffline(ctx context.Context) error {
 	if found.LostRecords > 0 {
 		failures = append(failures, fmt.Errorf("%s can't even be listed", text.Count(found.LostRecords, "snapshot")))
 	}
+	if found.CatalogCutShort {
+		failures = append(failures, errors.New("the catalog is damaged, so the site's last snapshots may be missing; if it has other disks, name them too"))
+	}
 	if len(failures) == 0 {
 		statusLine(&out, "Every snapshot is whole.")
 	}

@@ -28,6 +28,8 @@ type Report struct {
 	api.CheckResponse
 	// LostRecords counts the snapshots that can't even be named.
 	LostRecords int `json:"lost_records"`
+	// CatalogCutShort says that damage hides what a site did last, and so any number of snapshots.
+	CatalogCutShort bool `json:"catalog_cut_short"`
 	// Faults name the damaged files of the folders themselves. They need not have cost anything.
 	Faults []string `json:"faults"`
 }
@@ -58,7 +60,7 @@ func (s *Site) Check(ctx context.Context) (*Report, error) {
 		}
 	}
 	if s.disks != nil {
-		r.BadShards = s.disks.badShards.Load()
+		r.BadShards, r.CatalogCutShort = s.disks.badShards.Load(), s.disks.cutShort
 	}
 	if s.disks != nil && len(r.Damaged) > 0 {
 		if err := s.disks.warnOfShortPacks(ctx, s.chunks.index); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,8 @@ type disks struct {
 	volumes  [][]string
 	surveyed bool
 	mended   mended
+	// cutShort says that damage hides the end of the catalog.
+	cutShort bool
 	// badShards counts those that a scan has found rotten.
 	badShards atomic.Uint64
 }
@@ -72,18 +75,23 @@ func openDisks(ctx context.Context, folders []string, secret [32]byte, warn func
 	} else if err != nil {
 		return nil, nil, err
 	}
-	if found.Later != nil {
+	for _, err := range found.Faults {
+		warn(err)
+	}
+	if d.cutShort = found.Later != nil; d.cutShort {
 		warn(fmt.Errorf("damage hides what site %s did after %s", found.Site, text.Time(time.Unix(0, found.Written))))
 	}
 	entries := slices.Collect(found.Snapshots())
-	for earlier, err := range found.OtherLineages(ctx, vfs.Default, there, secret) {
-		if err != nil {
-			warn(err)
-			continue
-		}
-		for e := range earlier.Snapshots() {
-			e.Listed, e.Head = false, false // Most of its disks may be gone, so only its chunks can show that it is whole.
-			entries = append(entries, e)
+	for _, others := range []iter.Seq2[*ondisks.Catalog, error]{found.OtherLineages(ctx, vfs.Default, there, secret), found.Forks(ctx, vfs.Default, there, secret)} {
+		for earlier, err := range others {
+			if err != nil {
+				warn(err)
+				continue
+			}
+			for e := range earlier.UnknownTo(found) {
+				e.Listed, e.Head = false, false // Most of its disks may be gone, so only its chunks can show that it is whole.
+				entries = append(entries, e)
+			}
 		}
 	}
 	return d, entries, nil

@@ -14,7 +14,8 @@ func (r *Repair) Drained(id uint64) bool {
 }
 
 // Needing counts the packs that have a good shard on a node, or lack one that may be
-// there: on a disk that is away, or that the node has yet to read.
+// there: on a disk that is away, or that the node has yet to read. The remains of
+// a lost pack count too, since nothing can move them, and a disk that returns may make them whole.
 func (r *Repair) Needing(id uint64) (packs uint64) {
 	v := r.store.Roster.View()
 	r.store.Group.Look(func(table kv.Reader) {
@@ -27,6 +28,11 @@ func (r *Repair) Needing(id uint64) (packs uint64) {
 				spareless = append(spareless, g)
 			default:
 				others = append(others, g)
+			}
+		}
+		for p := range packtable.Remains(table) {
+			if slices.ContainsFunc(p.Shards, func(s packtable.Shard) bool { return s.Node == id && !s.Bad }) {
+				packs++
 			}
 		}
 		// Of packs that are too many to look at, only those without a spare keep the node.

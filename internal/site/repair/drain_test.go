@@ -2,8 +2,11 @@ package repair_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -33,4 +36,33 @@ func TestANodeIsNotDrainedWhilePacksNeedItsDiskThatIsAway(t *testing.T) {
 			s.Expect(0, store.Durable, chunks)
 		})
 	}
+}
+
+func TestANodeIsNotDrainedWhileItHasTheRemainsOfALostPack(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, options{nodes: 4})
+		s.fill(1, 1)
+		s.Eventually("2+2", func() bool { return s.everyPack(whole(4)) })
+		for _, n := range s.Nodes[:3] {
+			s.check(errors.Join(n.FS.Rename("/shards", "/away"), n.FS.MkdirAll("/shards", 0o700)))
+		}
+		s.Eventually("the pack to be given up", func() (lost bool) {
+			for i := range s.Nodes {
+				_, _ = s.repair(i).AcceptLoss(t.Context()) // Only the leader can, and only once the disks are missed.
+			}
+			s.Nodes[0].Group.Look(func(r kv.Reader) { lost = packtable.HasRemains(r) })
+			return lost
+		})
+		leaver := s.Nodes[3].Group.Self()
+		s.check(s.Nodes[0].Group.Drain(t.Context(), leaver.Name, true))
+		s.Eventually("what was salvaged to leave the node", func() (left bool) {
+			s.Nodes[0].Group.Look(func(r kv.Reader) {
+				left = !slices.ContainsFunc(packtable.Groups(r), func(g packtable.Group) bool { return slices.Contains(g.Shape.Holders, leaver.ID) })
+			})
+			return left
+		})
+		if packs := s.repair(0).Needing(leaver.ID); packs != 1 {
+			t.Errorf("%d packs need the node that has the last shard of one", packs)
+		}
+	})
 }

@@ -42,7 +42,8 @@ func (reg *Registry) describe() (status []DiskStatus) {
 		earlier := *d.earlier.Load()
 		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+
-				"if you miss no backup from that time, delete it to get the room back", others)
+				"it may have the only copy of some backups, so before you delete it, stop the nodes, "+
+				"list the backups on all their disks with `meshvault snapshots --from`, and export any that the site lacks", others)
 		}
 		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), RefusesCopy: refuses, Earlier: earlier})
 	}

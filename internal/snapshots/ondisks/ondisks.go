@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statefile"
@@ -74,14 +75,64 @@ func (c *Catalog) load(ctx context.Context, prefix string) error {
 
 // Snapshots yields every snapshot that the site had not freed, by ID. One that is Expired was in the trash. One that is
 // not Listed was on its way from another site. It is whole if the site listed it in its last seconds, which only its chunks can show.
+// One that the site had hidden for its damage counts as Listed.
 func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
-	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Snapshots.Roots(&c.rows)
+	return func(yield func(catalog.Entry) bool) {
+		all := c.queries()
+		for e := range all.Roots(&c.rows) {
+			if e.Listed = e.Listed || all.Withdrawn(&c.rows, e.ID); !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// UnknownTo yields the snapshots of which a later catalog has not heard all. That one has the others, or has freed them.
+func (c *Catalog) UnknownTo(later *Catalog) iter.Seq[catalog.Entry] {
+	return func(yield func(catalog.Entry) bool) {
+		all, heard := c.queries(), ledger.Vector(&later.rows)
+		for e := range c.Snapshots() {
+			if !all.BornWithin(&c.rows, e.ID, heard) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// Forks yields the catalogs of the same lineage that the disks hold from before the site went on without their last changes.
+func (c *Catalog) Forks(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) iter.Seq2[*Catalog, error] {
+	return func(yield func(*Catalog, error) bool) {
+		files, _ := statefile.FilesIn(fs, shard.StateDirs(fs, disks, "")) // StateDirs has just listed them.
+		for _, f := range files {
+			// A file of the same term has no more than this one.
+			if end, err := statefile.ReadEnd(ctx, f, secret); err != nil || end.Lineage != c.Lineage || end.Term == c.Term {
+				continue
+			}
+			found, err := statefile.NewestOf(ctx, []statefile.File{f}, secret, statefile.Stamp{})
+			fork := &Catalog{Copy: found}
+			if found != nil {
+				err = fork.load(ctx, catalogRows)
+			} else if err == nil {
+				continue
+			}
+			if !yield(fork, err) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Catalog) queries() *catalog.Snapshots {
+	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Snapshots
 }
 
 // CompareRecords returns a test for whether a site's state has every record that a copy has.
 func CompareRecords(ctx context.Context, of *statefile.Copy) (func(kv.Reader) bool, error) {
 	c := &Catalog{Copy: of}
 	err := c.load(ctx, headRows)
-	had := ledger.Vector(&c.rows)
+	had := record.Vector{}
+	for log, head := range ledger.Heads(&c.rows) {
+		had[log] = head.Seq
+	}
 	return func(r kv.Reader) bool { return ledger.Vector(r).Covers(had) }, err
 }
