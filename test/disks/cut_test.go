@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -73,7 +74,11 @@ func TestCopiesWithDamageInDifferentPlacesLoseNothing(t *testing.T) {
 	t.Parallel()
 	m := harness.Start(t, mesh.Config{Sites: 1, Disks: 1})
 	site := m.Sites[0]
-	first, last := backUp(t, site, "a", 1000), backUp(t, site, "b", 1000)
+	first := backUp(t, site, "a", 1000)
+	harness.Eventually(t, "format 5", func() bool { return ask[api.SiteStatus](t, site, "status").Formats.InSite >= 5 })
+	harness.Kill(site.Nodes...) // Each node then begins a file of that format.
+	harness.Heal(t, site)
+	last := backUp(t, site, "b", 1000)
 	for _, host := range []string{"c", "d", "e"} {
 		harness.Exits(t, 0, site, nil, "lock", first.id, "--for", "1h")
 		last = backUp(t, site, host, 1000)

@@ -235,7 +235,11 @@ func (o *ownCopy) begin(dir string) *file {
 			return o.Shards.Registry.WriteState(o.life, dir, background, work)
 		}
 		f.at = consensus.StampOf(r)
-		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, f.at.Position(), r.Scan(nil, nil))
+		var at *statefile.Position
+		if kv.Format(r) >= 5 {
+			at = new(f.at.Position())
+		}
+		f.Writer, err = statefile.Create(o.FS, dir, o.Secret, turn, at, r.Scan(nil, nil))
 	})
 	if o.complain("can't copy the site's state to a disk", err); err != nil {
 		return nil

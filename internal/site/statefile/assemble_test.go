@@ -14,7 +14,7 @@ import (
 // follow writes another node's file of the same history, with its base at the first of some positions and a stamp at the others.
 func (h *history) follow(t *testing.T, fs vfs.FS, dir string, term uint64, positions ...int) string {
 	base := h.states[positions[0]]
-	w, err := Create(fs, dir, secret, atOnce, Position{Index: uint64(positions[0])}, func(yield func(_, _ []byte) bool) {
+	w, err := Create(fs, dir, secret, atOnce, &Position{Index: uint64(positions[0])}, func(yield func(_, _ []byte) bool) {
 		for _, key := range slices.Sorted(maps.Keys(base)) {
 			yield([]byte(key), []byte(base[key]))
 		}

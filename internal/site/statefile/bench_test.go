@@ -33,7 +33,7 @@ func BenchmarkPackTable(b *testing.B) {
 	}
 	for b.Loop() {
 		dir, began := b.TempDir(), time.Now()
-		w, err := statefile.Create(vfs.Default, dir, [32]byte{}, func(_ bool, work func() error) error { return work() }, statefile.Position{}, state.Scan(nil, nil))
+		w, err := statefile.Create(vfs.Default, dir, [32]byte{}, func(_ bool, work func() error) error { return work() }, nil, state.Scan(nil, nil))
 		check(err)
 		check(w.Append(nil, statefile.Stamp{}))
 		written := time.Now()

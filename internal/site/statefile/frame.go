@@ -86,8 +86,8 @@ type frame struct {
 	Stamp *Stamp `cbor:"3,keyasint,omitempty"`
 	// From and EndsBase let a reader use a frame whose neighbours are damaged. From is the state of the
 	// base in each of its frames, and in the first frame of a write the state that the write follows.
-	From     *Position `cbor:"4,keyasint,omitempty"`
-	EndsBase bool      `cbor:"5,keyasint,omitempty"`
+	From     *Position `cbor:"4,keyasint,omitzero" format:"5"`
+	EndsBase bool      `cbor:"5,keyasint,omitzero" format:"5"`
 }
 
 type fileID [16]byte

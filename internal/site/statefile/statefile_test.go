@@ -46,7 +46,7 @@ func begin(t *testing.T, fs vfs.FS, dir string, seed uint64, rows int) *history 
 		state[string(r.Key)] = string(r.Value)
 	}
 	var err error
-	h.Writer, err = Create(fs, dir, secret, atOnce, Position{}, func(yield func(_, _ []byte) bool) {
+	h.Writer, err = Create(fs, dir, secret, atOnce, nil, func(yield func(_, _ []byte) bool) {
 		for _, key := range slices.Sorted(maps.Keys(state)) {
 			yield([]byte(key), []byte(state[key]))
 		}

@@ -37,19 +37,20 @@ type Writer struct {
 	// base is the length of the base, and changes the memory that the rest takes.
 	base, changes int64
 	published     bool
-	// at is the state that the frames lead to.
-	at Position
+	// at is the state that the frames lead to, if they are to say so.
+	at *Position
 }
 
 // Turn runs some writing when the disk has time for it. It may give up on work that goes on.
 type Turn func(background bool, work func() error) error
 
 // Create writes a base to a new file in dir, whose parent must exist. Readers pass the file over until the first Append.
-func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at Position, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
+// at is the state of the rows. It is nil before format 5, whose frames name it.
+func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at *Position, rows iter.Seq2[[]byte, []byte]) (*Writer, error) {
 	var id fileID
 	_, _ = rand.Read(id[:]) // It never fails.
 	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn, at: at}
-	f, size := frame{Base: true, From: &at}, 0
+	f, size := frame{Base: true, From: at}, 0
 	for key, value := range rows {
 		row := Row{Key: key, Value: value}
 		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
@@ -62,7 +63,7 @@ func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at Position, rows
 			}
 		}
 	}
-	f.EndsBase = true
+	f.EndsBase = at != nil
 	w.add(f) // The first Append writes the rest.
 	w.base = w.end + int64(len(w.pending))
 	return w, nil
@@ -78,8 +79,10 @@ func (w *Writer) Worn() bool {
 
 // Append adds the changes that lead to the state of a stamp, and returns once they would survive a power cut.
 func (w *Writer) Append(changes []Row, stamp Stamp) error {
-	first, size, from := 0, 0, new(w.at)
-	w.at = stamp.Position()
+	first, size, from := 0, 0, w.at
+	if from != nil {
+		w.at = new(stamp.Position())
+	}
 	for i, row := range changes {
 		w.changes += int64(row.Size())
 		if size += row.Size(); size >= frameRows {
