@@ -23,7 +23,11 @@ Only the last was built. It replaced the rules about what had changed during a s
 One case has no right answer. The saved file leaves the sources, and a file that the walk missed takes its name. Unless the first is still in that folder, this looks exactly like
 `mv new old`. The newcomer wins, and the backup names the path. If the first is still there, it stays, and the backup exits 3.
 
-A folder that is swapped for a new one during a backup now keeps the files that the walk had read, where it used to get the new ones. The result can mix two deployments.
+These rules alone were wrong twice. They [lost a log that was compressed onto the head of a chain](bugs/rotated-log-is-in-no-file.md), and they [mixed a swapped folder with its successor](bugs/swapped-folder-is-saved-as-a-mixture.md).
+Letting every successor win would lose a whole folder that was rotated out of the sources. So it wins only if the old folder both changed and moved while the walk was in it.
+
+A missed file that moves onto a saved name and is then rewritten, as by `sed -i`, leaves a new file under that name and no trace of the saved one. So does a log that is rotated out of the sources.
+The saved file stays, since the next backup gets the newcomer, while the saved one might be lost for good.
 
 `TestATreeThatChangesDuringItsBackupLosesAndExposesNothing` makes up to 40 changes in a backup. 18b3fb4c fails 54 of its 200 seeds. The first version of these rules still failed a few
 of 4,000. A folder that was moved under a private one during its own walk kept its open mode. A file counted as saved in a folder that then gave way. And a newcomer won although the

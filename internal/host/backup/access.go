@@ -14,7 +14,7 @@ import (
 // folder may have taken its name. So it may admit only those who could enter it both before and after.
 
 // narrowAfterWalk narrows the entry of f, which was opened as at. now describes f after all inside it was saved.
-func (f *folder) narrowAfterWalk(at *target, now scan.Info) {
+func (f *folder) narrowAfterWalk(at *target, now scan.Info, moved bool) {
 	out := at.out
 	if out.Type != manifest.Dir { // "/" has no entry.
 		return
@@ -25,7 +25,7 @@ func (f *folder) narrowAfterWalk(at *target, now scan.Info) {
 	if present := f.describeNow(&target{info: now}, f.dir); present != nil {
 		f.narrowTo(f.path.Dir(), &out.Entry, &present.Entry)
 	}
-	if named, err := at.dir.Look(at.name, at.follow); err == nil && keyOf(&named) == keyOf(&now) {
+	if !moved {
 		return
 	}
 	// f was moved while it was open, so its later entries were also guarded by the folders that are now above it.

@@ -28,9 +28,12 @@ type contest struct {
 	saved, newcomer fileKey
 	sure            bool
 	size            uint64 // of the newcomer
-	// missable says that the newcomer may have been in a folder ahead of the walk. If it is only doubtful, it looks
-	// new, but so would such a file that was edited after its move.
-	missable, doubtful bool
+	// missable says that the newcomer may have been in a folder ahead of the walk.
+	missable bool
+	// derived says that the newcomer was given the time of an earlier file, as a compressed log is.
+	derived bool
+	// supersedes is that of the newcomer's folder.
+	supersedes bool
 	// leftOut says that the saved file still exists, under a name that the backup leaves out.
 	leftOut bool
 	// folder is the saved item if that is a folder, or else nil.
@@ -58,6 +61,8 @@ type ledger struct {
 	losers []contest
 	// displaced are some of the contests in which a saved file gave way without being known elsewhere.
 	displaced []contest
+	// replaced has, by the hash of its path, the sweep that is to save the successor of a folder which was not saved whole.
+	replaced map[uint64]int
 }
 
 // noteSaved records that a sweep has saved a file.
@@ -113,7 +118,7 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	l, info, kind := &f.ledger, &at.info, f.kindOf(at)
 	c := contest{
 		path: f.path.Child(item.Name), saved: fileKey{f.savedDisk, item.ID}, newcomer: fileKey{info.Disk(), info.ID()},
-		sure: kind.ShowsRenames() && info.BirthTime != manifest.Time{}, size: uint64(info.Size),
+		sure: kind.ShowsRenames() && info.BirthTime != manifest.Time{}, size: uint64(info.Size), supersedes: f.supersedes,
 	}
 	if n.byPath {
 		c.saved.device = n.disk
@@ -134,7 +139,7 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		// A move between disks, or out of an overlay's lower layer, makes a new file with the old time.
 		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
 		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.ModTime.Time().Before(f.began)
-		c.doubtful = info.ID() != item.ID && info.Size > 0 && (mayBeCopy || !c.sure)
+		c.derived = info.ModTime.Time().Before(info.BirthTime.Time())
 	}
 	c.leftOut = c.missable && c.sure && f.hasLeftOut(at, n, item.ID)
 
@@ -219,7 +224,7 @@ func (p *pass) settleContests() (won bool) {
 	for i := range l.contests {
 		c := &l.contests[i]
 		byNewcomer[c.newcomer] = c
-		if c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c) && (waited[c.newcomer] || !p.isBusy())) {
+		if c.supersedes && !final || c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c) && (waited[c.newcomer] || !p.isBusy())) {
 			due = append(due, c)
 		}
 	}
@@ -246,9 +251,7 @@ func (p *pass) settleContests() (won bool) {
 		if l.winners[path] = c.newcomer; elsewhere {
 			continue
 		}
-		if len(l.displaced) < maxNamed {
-			l.displaced = append(l.displaced, *c)
-		}
+		l.noteDisplaced(c)
 		l.homes[c.saved] = home{path: path}
 		if giveWay(c.saved, home{path: path}); c.folder != nil {
 			p.eachHome(c.path.Dir(), 0, c.folder, giveWay)
@@ -258,14 +261,50 @@ func (p *pass) settleContests() (won bool) {
 		if _, decided := l.winners[hashOf(c.path)]; decided || !p.lacksNewcomer(&c) {
 			continue
 		}
-		if p.sweep.number < maxSweeps && l.hasElsewhere(&c) {
-			l.winners[hashOf(c.path)] = c.newcomer
-		} else if c.missable || c.doubtful {
+		if won := p.sweep.number < maxSweeps && l.shiftChain(&c, byNewcomer); !won && c.missable {
 			l.losers = append(l.losers, c)
 		}
 	}
 	l.contests = nil
 	return len(l.winners) > 0
+}
+
+// shiftChain lets the newcomer of first win if each saved file in its way can follow its own rename, as rotated logs can.
+// The last of them may be gone from the sources. That one gives way only to a derived file, whose original the walk may have missed.
+// Each contest that shiftChain follows becomes nil in byNewcomer, so that none is followed twice.
+func (l *ledger) shiftChain(first *contest, byNewcomer map[fileKey]*contest) (won bool) {
+	chain := []*contest{first}
+	for c := first; !l.hasElsewhere(c); {
+		if !c.sure || c.folder != nil {
+			return false
+		}
+		next, renamed := byNewcomer[c.saved]
+		if !renamed && c != first && first.derived && !c.leftOut {
+			l.noteDisplaced(c)
+			l.homes[c.saved] = home{}
+			break
+		}
+		if next == nil {
+			return false
+		}
+		if _, decided := l.winners[hashOf(next.path)]; decided {
+			return false // The next sweep saves the file there, and then it has a second name.
+		}
+		byNewcomer[c.saved] = nil
+		c, chain = next, append(chain, next)
+	}
+	for i, c := range chain {
+		if l.winners[hashOf(c.path)] = c.newcomer; i > 0 {
+			l.homes[c.newcomer] = home{}
+		}
+	}
+	return true
+}
+
+func (l *ledger) noteDisplaced(c *contest) {
+	if len(l.displaced) < maxNamed {
+		l.displaced = append(l.displaced, *c)
+	}
 }
 
 // reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.

@@ -33,6 +33,8 @@ const (
 // folder is a folder of the snapshot while it is being saved.
 type folder struct {
 	*pass
+	// parent is nil for "/".
+	parent *folder
 	// dir is nil unless the folder's own entries are saved. Without it, the
 	// folder holds only the children of place.
 	dir *scan.File
@@ -66,6 +68,11 @@ type folder struct {
 	savedDisk     uint64
 	onOtherVolume bool
 	leftOut       leftOutFiles
+	// disturbed is set if names came or went in it, or in a folder inside it, since it was opened to be saved.
+	disturbed atomic.Bool
+	opened    time.Time
+	// supersedes means that it, or a folder above it, has replaced one of which the snapshot may have only a part.
+	supersedes bool
 	// watchesAll means that the sweep looks at each of its files.
 	watchesAll bool
 	// besideSources means that some source lies outside it.
@@ -97,8 +104,9 @@ func (e *saved) item() cache.Item {
 // newChild returns the folder that is saved under a name in f, and found at at.
 func (f *folder) newChild(name string, at *target) *folder {
 	return &folder{
-		pass: f.pass, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device,
+		pass: f.pass, parent: f, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device,
 		besideSources: f.besideSources || f.place != nil && len(f.place.children) > 1, inNamedKit: f.isInNamedKit(name),
+		supersedes: f.supersedes,
 	}
 }
 
@@ -142,7 +150,7 @@ func (f *folder) countDropped() {
 // listing was cut short, and the tree then holds what came before.
 func (f *folder) save(at *target, old origin) error {
 	out := at.out
-	f.old = old
+	f.old, f.opened = old, time.Now()
 	f.old.top = nil
 	note := f.noteFolder(at)
 	f.counts.Folders.Add(1)
@@ -173,7 +181,9 @@ func (f *folder) save(at *target, old origin) error {
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {
 			f.changedDisks.add(note.disk)
-			f.narrowAfterWalk(at, now)
+			moved := at.hasLost(&now)
+			f.narrowAfterWalk(at, now, moved)
+			f.noteDisturbance(at, &now, moved)
 			if f.sweep != nil {
 				f.noteIfBusy(&now, manifest.Time{})
 			}

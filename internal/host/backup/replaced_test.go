@@ -3,6 +3,7 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,18 +40,33 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 			h := newHost(t)
 			h.deploy()
 			h.options.Sources = []backup.Source{{Path: h.path(c.source)}}
-			before, err := os.ReadFile(h.path("site/pages/a"))
-			h.must(err)
-			h.during("site/pages/a", func() { h.must(os.RemoveAll(filepath.Join(h.deploy(), c.deleted))) })
-			h.saveWith(0, 0)
-			h.expect("site site/pages site/pages/a site/pages/b site/pages/c")
-			after, err := os.ReadFile(h.path("site/pages/a"))
-			h.must(err)
-			// What the walk has read stays, and the rest comes from the new folder.
-			h.expectContent("site/pages/a", before)
-			h.expectContent("site/pages/b", after)
-			h.expectContent("site/pages/c", map[bool][]byte{false: before, true: after}[c.deleted == ""])
+			h.afterReading("site/pages/a", sync.OnceFunc(func() {
+				before, err := os.Stat(h.path("site"))
+				h.must(errors.Join(err, os.RemoveAll(filepath.Join(h.deploy(), c.deleted))))
+				if c.source == "site/pages" { // A folder that only leads to a source is described once.
+					h.must(os.Chtimes(h.path("site"), time.Time{}, before.ModTime()))
+				}
+			}))
 			h.backup()
+		})
+	}
+}
+
+func TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole(t *testing.T) {
+	for name, c := range map[string]struct{ before, change, want string }{
+		"the old one is deleted":               {"true", "fill next new; rm -r m; mv next m", "new"},
+		"only a subfolder is emptied":          {"true", "fill next new; mv m ../last; mv next m; rm ../last/z/toc", "new"},
+		"the new one was saved under its name": {"fill b new", "rm -r m; mv b m", "new"},
+		"the old one leaves the sources whole": {"true", "fill next new; mv m ../last; mv next m", "old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const fill = "fill() { put $1/a/accounts $2; put $1/z/toc $2; }; "
+			h := newHost(t)
+			h.sh(fill + "fill m old; " + c.before)
+			h.midway(fill + c.change)
+			h.saveWith(0, 0)
+			h.expectContent("m/a/accounts", []byte(c.want))
+			h.expectContent("m/z/toc", []byte(c.want))
 		})
 	}
 }
@@ -58,9 +74,7 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 func TestAFolderThatKeepsBeingReplacedIsPartial(t *testing.T) {
 	h := newHost(t)
 	h.deploy()
-	for _, page := range []string{"a", "b", "c"} {
-		h.afterReading("site/pages/"+page, func() { h.must(os.RemoveAll(h.deploy())) })
-	}
+	h.afterReading("site/pages/a", func() { h.must(os.RemoveAll(h.deploy())) })
 	if h.save(); !h.entry("site/pages").Partial || !h.reported(backup.Vanished, "site/pages/b") {
 		t.Errorf("a restore with --delete would remove what %+v lacks, after %v", h.entry("site/pages"), h.events)
 	}

@@ -16,7 +16,10 @@ import (
 // maxNamed bounds the paths that the sweeps of one backup name for any one reason.
 const maxNamed = 100
 
-var errOtherDisk = errors.New("its disk is no longer mounted here")
+var (
+	errOtherDisk = errors.New("its disk is no longer mounted here")
+	errNewMount  = errors.New("another disk has been mounted here")
+)
 
 // passedOver has the reason for each path at which a sweep could not look.
 type passedOver struct {
@@ -74,7 +77,14 @@ func (f *folder) reopen(at *target, item *cache.Item, n *note) (changed bool) {
 		// A subvolume is renamed as any folder is. What lies under a mount point, or over it, must not join the saved disk's files.
 		if f.onOtherVolume = at.info.Mount() == n.mount && n.mount != 0 && !at.info.MountRoot && !n.mountRoot; !f.onOtherVolume {
 			f.dir.Close()
-			f.dir, err = nil, errOtherDisk
+			switch f.dir = nil; {
+			case n.mountRoot || !at.info.MountRoot:
+				err = errOtherDisk
+			case at.place == nil && f.stopsAt(at): // The walk too would have left out this disk, and what it hides.
+				f.partial.Store(true)
+			default:
+				err = errNewMount
+			}
 		}
 	}
 	if gone(err) && n.mountRoot {

@@ -63,6 +63,14 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 		"a missed file starts a long chain": {
 			"for i in 1 2 3 4 5 6 7 8; do put a/$i f$i; done; put z/0 f0",
 			"for i in 8 7 6 5 4 3 2 1; do mv a/$i a/$((i+1)); done; mv z/0 a/1", []string{"f0", "f1", "f2", "f3", "f4", "f5", "f6", "f7", "f8"}, 0},
+		"a missed log is compressed onto the first name of a chain": {
+			"put a/1 tue; put a/2 mon; put z/log wed", "mv a/2 a/3; mv a/1 a/2; cp z/log a/1; rm z/log", []string{"mon", "tue", "wed"}, 0},
+		"the same, and the oldest log is deleted": {
+			"put a/1 tue; put a/2 mon; put a/3 sun; put z/log wed", "mv a/2 a/3; mv a/1 a/2; cp -p z/log a/1; rm z/log", []string{"mon", "tue", "wed"}, 0},
+		"the same, and the oldest log is now excluded": {
+			"put a/1 tue; put a/2 mon; put z/log wed", "mv a/2 a/2.old; mv a/1 a/2; cp -p z/log a/1", []string{"mon", "tue", "wed"}, 0},
+		"a new log starts a chain that leaves the sources": {
+			"put a/1 tue; put a/2 mon", "mv a/2 ../outside; mv a/1 a/2; put a/1 wed", []string{"mon", "tue"}, 0},
 		"a missed file takes the name of one that is now excluded": {
 			"put a/dump first; put z/next second", "mv a/dump a/dump.old; mv z/next a/dump", []string{"first"}, 1},
 		"a folder replaces a marked one": {
@@ -156,6 +164,31 @@ func TestADiskIsKnownHoweverItIsMountedAndNamedIfItIsGone(t *testing.T) {
 				h.expectSomewhere([]byte("work"))
 			}
 		})
+	}
+}
+
+func TestADiskThatIsMountedBehindTheWalkIsNamedUnlessItIsLeftOut(t *testing.T) {
+	for leftOut, omitted := range map[bool]uint64{true: 0, false: 1} {
+		t.Run(fmt.Sprint(leftOut), func(t *testing.T) {
+			h := newHost(t)
+			h.mountDisk("../spare", "ext4")
+			h.Cleanup(func() { _ = unix.Unmount(h.path("a"), unix.MNT_DETACH) })
+			h.options.Exclude.OtherFileSystems = leftOut
+			h.sh("mkdir a z")
+			h.midway("mount --bind ../spare a; put z/new")
+			h.saveWith(omitted, 0)
+			h.expect("a m m/trigger z z/new")
+		})
+	}
+}
+
+func TestAFileThatIsReplacedOnceDoesNotMakeTheBackupBusy(t *testing.T) {
+	h := newHost(t)
+	h.mountDisk("z", "ext4")
+	h.sh("put a/settings first")
+	h.midway("sed -i s/first/second/ a/settings; put z/new")
+	if h.save().Snapshot.Snapshot.Busy {
+		t.Error("the snapshot is busy")
 	}
 }
 

@@ -87,7 +87,7 @@ func (p *pass) endSweep() (more bool) {
 // sweepFolder sweeps f, which is found at at and was saved as item. It returns nil if f stays as it is.
 func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	n := noteOf(item)
-	f.savedDisk = n.disk
+	f.savedDisk, f.supersedes = n.disk, f.supersedes || f.wasReplacedMidway()
 	// A move between disks may overwrite a file in place, which changes no folder on this disk. If the walk missed the original, that is over by now.
 	f.watchesAll = n.listed && f.sweep.number == 1 && f.changedDisks.hasOtherThan(n.disk)
 	n.watchesInside = n.watchesInside || f.watchesAll

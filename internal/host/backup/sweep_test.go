@@ -193,16 +193,28 @@ func TestAFolderThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
 }
 
 func TestAFileThatIsMadeDuringTheSweepReplacesNothing(t *testing.T) {
-	h := newHost(t)
-	h.write("log", []byte("yesterday"))
-	h.write("old/trigger")
-	h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
-		h.must(os.Rename(h.path("log"), h.TempDir()+"/log"))
-		time.Sleep(tick)
-		h.write("log", []byte("today"))
-	})
-	h.save()
-	h.expectContent("log", []byte("yesterday"))
+	for name, c := range map[string]struct {
+		rotated string
+		want    map[string]string
+	}{
+		"within the sources": {"old/log", map[string]string{"old/log": "yesterday", "log": "today"}},
+		"out of the sources": {"../outside", map[string]string{"log": "yesterday"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.write("log", []byte("yesterday"))
+			h.write("old/trigger")
+			h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
+				h.rename("log", c.rotated)
+				time.Sleep(tick)
+				h.write("log", []byte("today"))
+			})
+			h.save()
+			for name, text := range c.want {
+				h.expectContent(name, []byte(text))
+			}
+		})
+	}
 }
 
 func TestAnUnmountDuringTheBackupReplacesNothing(t *testing.T) {
