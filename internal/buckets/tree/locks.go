@@ -22,8 +22,9 @@ func (v *version) relocked(write record.Dot, part bucket.LockPart, as *bucket.Ve
 	for _, l := range v.Lives {
 		lives = append(lives, l.keeping(part != bucket.HoldPart, part != bucket.RetentionPart))
 	}
-	if rest := slices.DeleteFunc(slices.Clone(lives), life.lifted); len(rest) > 0 { // Otherwise a lock has brought it back, and it stays.
-		lives = rest
+	// A version that locks have brought back keeps all its lives, since another site may be lifting the lock that is left.
+	if len(lives) > len(v.Lives) || slices.ContainsFunc(lives, func(l life) bool { return !l.ForLock }) {
+		lives = slices.DeleteFunc(lives, life.lifted)
 	}
 	slices.SortFunc(lives, func(a, b life) int { return compareDots(a.Born, b.Born) })
 	return v.with(lives)

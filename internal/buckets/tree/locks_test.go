@@ -60,3 +60,25 @@ func TestLocksThatWereChangedApart(t *testing.T) {
 		}
 	}
 }
+
+func TestLiftingLocksApartDeletesNothing(t *testing.T) {
+	hold, lift, release := bucket.SetLegalHold{Key: "k", On: true}, bucket.SetLegalHold{Key: "k"}, bucket.SetRetention{Key: "k"}
+	retain := bucket.SetRetention{Key: "k", Retention: bucket.Retention{Mode: bucket.Compliance, Until: epoch.Add(time.Hour)}}
+	for _, changes := range [][]bucket.Change{{lift}, {lift, lift}, {hold, lift}} {
+		n := treetest.NewNodes()
+		a, b, s := twoSites(n, bucket.Settings{Versioning: bucket.Enabled, Locking: true})
+		s = a.change(t, n, s, bucket.Put{Key: "k"})
+		s, _ = n.Merge(a.change(t, n, s, bucket.Delete{Key: "k", VersionID: n.Versions(s)[0].ID}), b.change(t, n, s, hold, retain))
+		released, err := n.Decide(s, b.number(), bucket.Stamp{Time: epoch.Add(2 * time.Hour)}, release)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ours, theirs := a.change(t, n, s, changes...), n.Apply(s, released)
+		for _, sides := range [][2]tree.State{{ours, theirs}, {theirs, ours}} {
+			merged, clash := n.Merge(sides[0], sides[1])
+			if got := n.Versions(merged); len(got) != 1 || got[0].Lock != (bucket.Lock{}) || clash {
+				t.Errorf("after %+v the merge has %+v, clash %t", changes, got, clash)
+			}
+		}
+	}
+}
