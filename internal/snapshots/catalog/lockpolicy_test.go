@@ -40,6 +40,22 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 				}
 			},
 		},
+		"and set again and again": {
+			before: func(_, b locker) { b.locksFor(0, -9); b.locksFor(10, -5) }, hours: 10,
+			after: func(_, b locker) {
+				for hour := range 40 {
+					b.locksFor(10+hour/20, 1+hour)
+				}
+			},
+		},
+		"and changed more often than is remembered": {
+			before: func(_, b locker) { b.locksFor(0, -9); b.locksFor(50, -5) }, hours: 10,
+			after: func(_, b locker) {
+				for hour := range 40 {
+					b.locksFor(49-hour, 1+hour)
+				}
+			},
+		},
 		"too long at its site": {before: func(a, _ locker) { a.Set(catalog.LongestLockTopic, "", longest); a.locksFor(10, -5) }, hours: 2},
 		"too long at another":  {before: func(_, b locker) { b.Set(catalog.LongestLockTopic, "", longest); b.locksFor(10, -5) }, hours: 2},
 	} {

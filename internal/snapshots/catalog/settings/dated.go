@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -19,7 +20,7 @@ type Change struct {
 	history []dated
 }
 
-// dated is a value, and the Date of its Assignment.
+// dated is a value, and the Date from which it counts.
 type dated struct {
 	Value []byte
 	Date  int64
@@ -44,17 +45,33 @@ func versionOf(r kv.Reader, a Assignment) version {
 	if a.Date == 0 || len(a.Value) == 0 {
 		return v
 	}
+	var history []dated
 	for _, versions := range Assigned(r, a.Topic) {
 		for _, c := range versions.Changes {
 			if versions.Name == a.Name {
-				v.Earlier = append(v.Earlier, c.history...)
+				history = append(history, c.history...)
 			}
 		}
 	}
-	slices.SortStableFunc(v.Earlier, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
-	for n := len(v.Earlier); n > maxEarlier || n > 0 && len(kv.Encode(v)) > ledger.MaxValueSize/2; n-- {
-		drop := min(1, n-1)
-		v.Earlier = slices.Delete(v.Earlier, drop, drop+1)
+	slices.SortStableFunc(history, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
+	history = append(history, dated{v.Value, v.Date})
+	for i := len(history) - 2; i >= 0; i-- {
+		if bytes.Equal(history[i].Value, history[i+1].Value) {
+			history = without(history, i)
+		}
 	}
-	return v
+	for {
+		n := len(history) - 1
+		v.Earlier, v.Date = history[:n], history[n].Date
+		if n == 0 || n <= maxEarlier && len(kv.Encode(v)) <= ledger.MaxValueSize/2 {
+			return v
+		}
+		history = without(history, min(1, n-1))
+	}
+}
+
+// without drops a value from a history, and gives its time to the next.
+func without(history []dated, i int) []dated {
+	history[i+1].Date = min(history[i].Date, history[i+1].Date)
+	return slices.Delete(history, i, i+1)
 }
