@@ -2,9 +2,11 @@ package buckets
 
 import (
 	"context"
+	"errors"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -20,7 +22,7 @@ const bucketBytes = 1 << 10
 // bill adds up the records that a draft makes the site keep: versions, delete markers, uploads, parts and buckets.
 // Bodies are charged as they are staged.
 type bill struct {
-	// needed are the markers that hide an object. No quota refuses those, and there is at most one for each object.
+	// needed are the markers that hide or replace an object. No quota refuses those, and there are at most two for each object.
 	optional, needed uint64
 	// refusal, if set, is the answer to every change that would add to optional.
 	refusal error
@@ -38,17 +40,21 @@ func (b *bill) add(bytes uint64, change func() error) error {
 	return err
 }
 
-// addEdit is add for an edit of a state, whose bytes are at ref.
-func (b *bill) addEdit(state bucket.State, edit bucket.Edit, ref content.Ref, change func() error) error {
+// addEdit is add for an edit of a state, whose bytes are at ref. It returns the edit that was made.
+// No delete is refused: one that would only add a marker that hides nothing makes no edit instead.
+func (b *bill) addEdit(state bucket.State, edit bucket.Edit, ref content.Ref, change func() error) (bucket.Edit, error) {
 	if edit.Add == nil && edit.Begin == nil && edit.AddPart == nil {
-		return change()
+		return edit, change()
 	}
 	bytes := uint64(len(kv.Encode([]any{edit.Add, edit.Begin, edit.AddPart, ref})))
 	if edit.Add != nil && edit.Add.DeleteMarker {
-		if _, err := bucket.Lookup(state, edit.Add.Key, ""); err == nil {
+		switch _, err := bucket.Lookup(state, edit.Add.Key, ""); {
+		case err == nil || edit.Remove != nil && !edit.Remove.DeleteMarker:
 			b.needed += bytes
-			return change()
+			return edit, change()
+		case b.refusal != nil && errors.Is(err, s3err.NoSuchKey):
+			return bucket.Edit{}, nil
 		}
 	}
-	return b.add(bytes, change)
+	return edit, b.add(bytes, change)
 }

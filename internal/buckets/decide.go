@@ -218,7 +218,7 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
 		return bucket.Edit{}, errPartsChanged
 	}
-	return edit, b.addEdit(v, edit, o.Content, func() error { return draft.Make(edit, o.Content) })
+	return b.addEdit(v, edit, o.Content, func() error { return draft.Make(edit, o.Content) })
 }
 
 // create decides an order that makes a bucket whose name is free.

@@ -30,9 +30,6 @@ func TestAQuotaCountsEveryKindOfRecord(t *testing.T) {
 		"copies": {1000, func(c client, _ *string, i int) error {
 			return failure(c.CopyObject(t.Context(), &sdk.CopyObjectInput{Bucket: repo, Key: long(i), CopySource: new("repo/log")}))
 		}},
-		"markers": {1000, func(c client, _ *string, i int) error {
-			return failure(c.DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: repo, Key: long(i)}))
-		}},
 		"uploads": {1000, func(c client, _ *string, i int) error {
 			return failure(c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: repo, Key: long(i)}))
 		}},
@@ -65,6 +62,33 @@ func TestAQuotaCountsEveryKindOfRecord(t *testing.T) {
 			c.remove("repo", *long(-1))
 			harness.Check(t, failure(c.AbortMultipartUpload(t.Context(), &sdk.AbortMultipartUploadInput{Bucket: repo, Key: new("log"), UploadId: upload.UploadId})))
 		})
+	}
+}
+
+func TestAtTheQuotaADeleteThatHidesNothingSucceedsWithoutAMarker(t *testing.T) {
+	t.Parallel()
+	const most = 64 << 10 / 1000
+	site, host, repo := shared(t).Sites[0], newHost(), new("repo")
+	long := func(i int) string { return fmt.Sprint(strings.Repeat("k", 1000), i) }
+	c := newKey(t, site, host).at(t, site.Nodes[0])
+	c.create("repo")
+	harness.Check(t, failure(c.PutBucketVersioning(t.Context(), &sdk.PutBucketVersioningInput{
+		Bucket: repo, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})))
+	c.put("repo", long(-1), nil)
+	harness.Exits(t, 0, site, nil, "quota", "set", host, "--host", host, "--nightly", "64KiB")
+	for i := range most + 1 {
+		c.remove("repo", long(i))
+	}
+	c.remove("repo", long(-1))
+	c.remove("repo", long(-1))
+	if _, err := c.GetObject(t.Context(), &sdk.GetObjectInput{Bucket: repo, Key: new(long(-1))}); s3test.Code(err) != "NoSuchKey" {
+		t.Errorf("a read of the deleted object got %v", err)
+	}
+	listed, err := c.ListObjectVersions(t.Context(), &sdk.ListObjectVersionsInput{Bucket: repo})
+	harness.Check(t, err)
+	if n := len(listed.DeleteMarkers); n < 2 || n > most {
+		t.Errorf("the bucket has %d markers, where at most %d fit", n, most)
 	}
 }
 
