@@ -73,7 +73,10 @@ func load(f file, length int64, name, boot string, base nbd.Disk) (*Overlay, err
 	case length != o.closedLength() && length != o.openLength():
 		return nil, fmt.Errorf("it is damaged: it has %d bytes, and should have %d", length, o.closedLength())
 	}
-	err := o.readPages(0, func(n int64, p *page) { o.states.pages[n] = p })
+	err := o.readPages(0, func(n int64, p *page) error {
+		o.states.pages[n] = p
+		return nil
+	})
 	if err == nil && length == o.openLength() {
 		err = o.readTail()
 	}
@@ -106,7 +109,7 @@ func (o *Overlay) create(header []byte) error {
 }
 
 // readPages visits the pages that are not empty, of the states that follow the header at an offset.
-func (o *Overlay) readPages(offset int64, visit func(n int64, p *page)) error {
+func (o *Overlay) readPages(offset int64, visit func(n int64, p *page) error) error {
 	for at := o.file.NextData(offset + pageAt(0)); at < offset+o.start; {
 		n, p := (at-offset)/pageSize-1, new(page)
 		if _, err := o.file.ReadAt(p[:], offset+pageAt(n)); err != nil {
@@ -118,7 +121,9 @@ func (o *Overlay) readPages(offset int64, visit func(n int64, p *page)) error {
 			}
 		}
 		if *p != (page{}) {
-			visit(n, p)
+			if err := visit(n, p); err != nil {
+				return err
+			}
 		}
 		at = o.file.NextData(offset + pageAt(n+1))
 	}

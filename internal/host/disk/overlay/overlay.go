@@ -119,11 +119,7 @@ func (o *Overlay) zero(ctx context.Context, offset, length int64) error {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err := o.setStates(from, to, zeroed); err != nil {
-		return err
-	}
-	_ = o.file.Punch(o.start+from, to-from) // It only saves space.
-	return nil
+	return o.putStretch(nil, stretch{from, to, zeroed})
 }
 
 // wholeBlocks narrows a stretch so that what it leaves on each side lies within one block.
@@ -153,10 +149,26 @@ func (o *Overlay) patch(ctx context.Context, p []byte, offset int64) error {
 }
 
 // put writes whole blocks. The caller holds mu.
+// It calls no block of zeros written, since that is how recoverBlocks knows a lost one.
 func (o *Overlay) put(blocks []byte, offset int64) error {
-	_, err := o.file.WriteAt(blocks, o.start+offset)
+	for _, s := range byContent(blocks, offset) {
+		if err := o.putStretch(blocks[s.from-offset:s.to-offset], s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putStretch needs no data for a zeroed stretch. The caller holds mu.
+func (o *Overlay) putStretch(data []byte, s stretch) (err error) {
+	if s.state == written {
+		_, err = o.file.WriteAt(data, o.start+s.from)
+	}
 	if err == nil {
-		err = o.setStates(offset, offset+int64(len(blocks)), written)
+		err = o.setStates(s.from, s.to, s.state)
+	}
+	if err == nil && s.state == zeroed {
+		_ = o.file.Punch(o.start+s.from, s.to-s.from) // It only saves space.
 	}
 	return err
 }

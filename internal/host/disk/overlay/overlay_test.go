@@ -269,3 +269,38 @@ func TestAnOverlayOpensOnlyWholeAloneAndOnItsOwnDisk(t *testing.T) {
 	must(t, os.Truncate(path, 1<<30))
 	refused(name, "damaged")
 }
+
+// The storage drops out and is mounted again in the same boot. It has the tail, and none of the unflushed blocks.
+func TestATailThatOutlastsItsBlocksSpoilsNothing(t *testing.T) {
+	base, f := memoryDisk{data: bytes.Repeat([]byte{1}, 3*blockSize+100)}, &fragileFile{steps: 100}
+	o, err := load(f, 0, "disk", "boot", base)
+	must(t, err)
+	must(t, errors.Join(o.WriteAt(t.Context(), []byte{2}, 0), o.Flush()))
+	want := contents(t, o)
+	must(t, o.WriteAt(t.Context(), bytes.Repeat([]byte{3}, 2*blockSize), blockSize+50))
+	copy(f.now[:o.tail()], f.synced)
+	o, err = load(f, int64(len(f.now)), "disk", "boot", base)
+	if must(t, err); !bytes.Equal(contents(t, o), want) {
+		t.Error("the disk has bytes that nobody wrote")
+	}
+}
+
+func TestWrittenZerosAreNotTakenForALostBlock(t *testing.T) {
+	base := memoryDisk{data: bytes.Repeat([]byte{1}, 4*blockSize+100)}
+	want := make([]byte, len(base.data))
+	want[2*blockSize] = 3
+	for steps := range 10 {
+		f := &fragileFile{steps: 100}
+		o, err := load(f, 0, "disk", "boot", base)
+		must(t, err)
+		must(t, o.WriteAt(t.Context(), bytes.Repeat([]byte{2}, len(want)), 0))
+		f.steps = steps
+		answered := o.WriteAt(t.Context(), want, 0) == nil
+		f.steps = 100
+		o, err = load(f, int64(len(f.now)), "disk", "boot", base)
+		must(t, err)
+		if got := contents(t, o); slices.Contains(got, 1) || answered && !bytes.Equal(got, want) {
+			t.Errorf("a server that died after %d steps has lost a write", steps)
+		}
+	}
+}

@@ -8,7 +8,8 @@ import (
 
 // A guest can outlive its server, and does not write again what was answered before the server died. So while an
 // overlay is open, its file has a tail with the recent states, which are written at once. They may reach the
-// disk before their blocks, and so count only until the host boots again.
+// disk before their blocks, and so count only until the host boots again. Storage that drops out loses
+// unsynced blocks within one boot too. Those read as zeros, and so a written block of zeros does not count.
 
 // thisBoot returns what tells this boot of the host from all others, or nothing if the system has no such thing.
 func thisBoot() string {
@@ -35,7 +36,28 @@ func (o *Overlay) readTail() error {
 	if _, err := o.file.ReadAt(got, o.tail()); err != nil || o.boot == "" || !bytes.Equal(got, o.tailHeader()) {
 		return err
 	}
-	return o.readPages(o.tail(), o.states.merge)
+	return o.readPages(o.tail(), o.recoverBlocks)
+}
+
+// recoverBlocks takes over the states in a page of the tail, except those of blocks that never reached the file.
+func (o *Overlay) recoverBlocks(n int64, p *page) error {
+	recent, buffer := states{pages: []*page{p}}, make([]byte, blockSize)
+	for i := range int64(pageBlocks) {
+		next, from := recent.of(i), (n*pageBlocks+i)*blockSize
+		if next == inBase || next == o.states.of(from/blockSize) || from >= o.Size() {
+			continue
+		}
+		if block := buffer[:min(blockSize, o.Size()-from)]; next == written {
+			if _, err := o.file.ReadAt(block, o.start+from); err != nil {
+				return err
+			}
+			if bytes.Equal(block, zeroBlock[:len(block)]) {
+				continue
+			}
+		}
+		o.states.set(from, from+blockSize, next)
+	}
+	return nil
 }
 
 // startTail replaces any tail by an empty one.

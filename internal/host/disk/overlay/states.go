@@ -1,6 +1,10 @@
 package overlay
 
-import "iter"
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
 
 // state says where a block's bytes are. The values are part of the format.
 type state byte
@@ -48,16 +52,6 @@ func (s *states) set(from, to int64, next state) {
 	}
 }
 
-// merge takes over the states of a page that are not inBase.
-func (s *states) merge(n int64, p *page) {
-	newer := states{pages: []*page{p}}
-	for x := range newer.between(0, pageBlocks*blockSize) {
-		if start := n * pageBlocks * blockSize; x.state != inBase {
-			s.set(start+x.from, start+x.to, x.state)
-		}
-	}
-}
-
 // takeDirty returns copies of the dirty pages, by their numbers, and takes them for clean.
 func (s *states) takeDirty() map[int64]*page {
 	copies := make(map[int64]*page, len(s.dirty))
@@ -89,4 +83,22 @@ func (s *states) between(from, to int64) iter.Seq[stretch] {
 			at = next * blockSize
 		}
 	}
+}
+
+var zeroBlock [blockSize]byte
+
+// byContent divides the blocks at an offset into those that are all zeros, and the written ones.
+func byContent(blocks []byte, offset int64) (list []stretch) {
+	for block := range slices.Chunk(blocks, blockSize) {
+		next := written
+		if bytes.Equal(block, zeroBlock[:len(block)]) {
+			next = zeroed
+		}
+		if len(list) == 0 || list[len(list)-1].state != next {
+			list = append(list, stretch{from: offset, state: next})
+		}
+		offset += int64(len(block))
+		list[len(list)-1].to = offset
+	}
+	return list
 }
