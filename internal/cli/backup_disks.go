@@ -113,9 +113,25 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 	return open(ctx, job, f.machine, stored, []string{self, guardName})
 }
 
+// lastSavedWithout is for a qemu.Job. Once a call has failed it says no, and the next backup asks again.
+func (a *app) lastSavedWithout(ctx context.Context, host, dataset string) func(stored, other string) bool {
+	failed := false
+	return func(stored, other string) bool {
+		if failed {
+			return false
+		}
+		last, err := call(ctx, a, api.FindLatest, &api.LatestRequest{Host: host, Dataset: dataset, Paths: []string{stored}})
+		failed = err != nil
+		return !failed && last.Listed != nil && !api.Encloses(&last.Listed.Snapshot, other)
+	}
+}
+
 // backupDisks lets go of the disks before any wait for other sites.
 func (a *app) backupDisks(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
-	view, err := flags.openDisks(ctx, qemu.Job{Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun, Notify: a.messages.Printf})
+	view, err := flags.openDisks(ctx, qemu.Job{
+		Host: options.Host, Dataset: options.Dataset, DryRun: options.DryRun,
+		LastSavedWithout: a.lastSavedWithout(ctx, options.Host, options.Dataset), Notify: a.messages.Printf,
+	})
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseImage, fmt.Errorf("nothing was saved: %w", err))
 	}

@@ -8,7 +8,7 @@
 
 **Cause:** `internal/host/qemu/drives.go` names such a disk by its top node, which changes, and not by the guest's device, which does not. A new path makes a new job.
 
-**Fix:** A disk goes by the ID of its drive, device or export. For a device with no ID, QEMU keeps the first name until it ends. The first backup under a new name leaves a symlink at the old one, if the disk still has its bitmap.
+**Fix:** A disk goes by the ID of its drive, device or export. For a device with no ID, QEMU keeps the first name until it ends. The first backup under a new name leaves a symlink at the old one.
 
 **Test:** `TestBackups`: `a disk keeps its name`, and `a disk that went by its node`.
 

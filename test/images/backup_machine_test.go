@@ -135,6 +135,31 @@ func diskThatWentByItsNode(h *vmHost) {
 	}
 }
 
+// A raw disk has no bitmap once QEMU has restarted. Nor has a new file.
+func renamedDiskWithNoBitmap(h *vmHost) {
+	v := h.startMachine(h.newDisk("a", "qcow2"), "")
+	h.backup("no bitmap", append(v.flags, "--qemu-disk", "data")...)
+	v.quit()
+	v = h.startMachine(h.newDisk("b", "qcow2"), "")
+	for night, why := range []string{"no bitmap", ""} {
+		if said := h.backup(why, v.flags...).said; strings.Contains(said, "/data.raw is now saved as /vda.raw") != (night == 0) {
+			h.Errorf("night %d said %q", night, said)
+		}
+		if said := harness.Exits(h.T, 1, h.home, h.env, "image", "restore", "latest:/data.raw", "--target", h.path("out")).Stderr; !bytes.Contains(said, []byte("symlink")) {
+			h.Errorf("it said %q", said)
+		}
+	}
+}
+
+func nodeWithNoDevice(h *vmHost) {
+	d, monitor := h.newDisk("a", "raw"), h.path("qmp")
+	daemon(h.T, monitor, exec.Command("qemu-storage-daemon", "--blockdev", "driver=raw,node-name=data,file.driver=file,file.filename="+d.file,
+		"--chardev", "socket,id=qmp,server=on,wait=off,path="+monitor, "--monitor", "chardev=qmp"))
+	flags := []string{"--qemu", monitor, "--scratch", h.dir}
+	h.fails("name one with --qemu-disk", flags...)
+	h.holds(h.backup("no bitmap", append(flags, "--qemu-disk", "data")...), "/data.raw", d.want)
+}
+
 func diskThatBypassesQEMU(h *vmHost) {
 	d := h.newDisk("a", "qcow2")
 	daemon(h.T, h.path("vhost"), exec.Command("qemu-storage-daemon", "--blockdev", "null-co,node-name=b",

@@ -60,6 +60,8 @@ func TestBackups(t *testing.T) {
 		"templates under a running guest":      templatesUnderARunningGuest,
 		"a disk keeps its name":                diskKeepsItsName,
 		"a disk that went by its node":         diskThatWentByItsNode,
+		"a renamed disk with no bitmap":        renamedDiskWithNoBitmap,
+		"a node with no device":                nodeWithNoDevice,
 		"a disk that bypasses QEMU":            diskThatBypassesQEMU,
 		"a monitor that does not answer":       monitorThatDoesNotAnswer,
 		"an agent that refuses":                agentThatRefuses,

@@ -27,6 +27,8 @@ type Job struct {
 	Host, Dataset string
 	// DryRun starts no bitmap.
 	DryRun bool
+	// LastSavedWithout reports whether the dataset has snapshots with one path, and the last of them lacks another.
+	LastSavedWithout func(path, other string) bool
 	// Notify tells the user something.
 	Notify func(format string, args ...any)
 }

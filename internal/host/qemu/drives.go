@@ -143,6 +143,7 @@ func (g guestDisks) choose(names []string) (_ map[string]guestDisk, err error) {
 }
 
 // find takes the name of a node for the one disk that reads it, also as a backing file.
+// If QEMU has disks and none reads the node, it is refused: one of them may have moved away from it.
 func (g guestDisks) find(name string) (guestDisk, error) {
 	if d, ok := g.disks[name]; ok {
 		return d, nil
@@ -150,6 +151,9 @@ func (g guestDisks) find(name string) (guestDisk, error) {
 	n, names := g.nodes[name], slices.Sorted(maps.Keys(g.disks))
 	if n == nil {
 		return guestDisk{}, fmt.Errorf("QEMU has no disk called %.100q, but has %q", name, names)
+	}
+	if len(g.disks) == 0 {
+		return guestDisk{top: n}, nil
 	}
 	var readers []guestDisk
 	for _, d := range g.disks {

@@ -197,7 +197,9 @@ func diskPath(stored, name string) string { return path.Join(stored, name+".raw"
 // linkFormerPath saves a symlink at the path that is named after the disk's node, if the job's last backup
 // saved the disk there. The latest version of that path would otherwise be an old state of the disk for good.
 func (s *session) linkFormerPath(view *image.View, former string, d *drive) error {
-	if !slices.ContainsFunc(d.superseded, func(name string) bool { return strings.HasPrefix(name, s.job.prefixOf(former)) }) {
+	// A raw disk's bitmap ends with QEMU, and a site may not answer.
+	hasBitmap := slices.ContainsFunc(d.superseded, func(name string) bool { return strings.HasPrefix(name, s.job.prefixOf(former)) })
+	if !hasBitmap && !s.job.LastSavedWithout(former, d.path) {
 		return nil
 	}
 	s.job.Notify("warning: %s is now saved as %s, after its device", former, d.path)
