@@ -17,7 +17,10 @@ import (
 var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path}
 
 // needNoDisks are the calls by which an operator rescues a site whose disks take no writes, so they don't wait to be settled.
-var needNoDisks = []string{api.SeedKey.Path, api.SeedTrash.Path, api.SeedOmitted.Path, api.ChangeDisk.Path, api.AcceptLoss.Path}
+var needNoDisks = []string{
+	api.SeedKey.Path, api.SeedTrash.Path, api.SeedOmitted.Path, api.ChangeDisk.Path, api.AcceptLoss.Path,
+	api.Collect.Path, api.AdmitNode.Path, api.EnterNode.Path,
+}
 
 // intercept checks each caller against the site's latest state. It records reads of a snapshot's content
 // or names, and every call of an operator that a viewer may not make, so that a new one is covered without asking.

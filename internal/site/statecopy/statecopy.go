@@ -90,6 +90,14 @@ func (c *Copies) SettleUpTo(ctx context.Context, at consensus.Position) error {
 	}
 }
 
+// SettleForRead is SettleUpTo for a caller that changes nothing. It goes on at the first refusal, since a site whose disks are full still serves restores.
+func (c *Copies) SettleForRead(ctx context.Context, at consensus.Position) error {
+	if err := c.try(ctx, at); !isRefusal(err) {
+		return err
+	}
+	return nil
+}
+
 // MayDelete returns nil once this node may delete the shards that a position gave up. If its disks are full, it does without
 // a copy, for which only that can make room. What took those shards' place has still left flash, and would be found as strays.
 func (c *Copies) MayDelete(ctx context.Context, at consensus.Position) error {

@@ -14,8 +14,8 @@ type shown struct {
 	at      consensus.Position
 }
 
-// SettleShown returns once the snapshots that this node has shown would be listed again from the disks alone.
-// It costs nothing while the catalog stays as it is.
+// SettleShown returns once the snapshots that this node has shown would be listed again from the disks alone,
+// or the disks have refused that. It costs nothing while the catalog stays as it is.
 func (g *Gate) SettleShown(ctx context.Context) error {
 	last := g.shown.Load()
 	g.group.View(func(r kv.Reader, at consensus.Position) {
@@ -24,5 +24,5 @@ func (g *Gate) SettleShown(ctx context.Context) error {
 			g.shown.Store(last)
 		}
 	})
-	return g.store.Copies.SettleUpTo(ctx, last.at)
+	return g.store.Copies.SettleForRead(ctx, last.at)
 }
