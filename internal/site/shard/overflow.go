@@ -33,6 +33,7 @@ func (d *disk) givesWay(targets map[*disk]room) bool {
 }
 
 // WasGivenDisk reports whether the node has a disk that would outlast its data folder, even if that does not work now.
+// One that the operator has removed does not count.
 func (reg *Registry) WasGivenDisk() bool {
-	return slices.ContainsFunc(reg.disks.all(), (*disk).outlastsData)
+	return slices.ContainsFunc(reg.disks.all(), func(d *disk) bool { return d.outlastsData() && !d.draining.Load() })
 }
