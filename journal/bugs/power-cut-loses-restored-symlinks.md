@@ -10,8 +10,10 @@
 
 **Cause:** A folder's sync writes a new symlink's name. Only a journal makes it write the inode too.
 
-**Fix:** A restore that makes a symlink or special file ends with a flush, unless the file system is known to have a journal. The folders that it makes above the target are synced too. No test shows that those were ever lost.
+**Still open.** A fix was tried and undone. It ended such a restore with `syncfs`, since a symlink can't be opened and synced by itself. That kept the symlinks.
+But `syncfs` waits for all that other programs have written to the disk, and no signal ends it. On a busy machine, small restores in `TestShortDrill` then took 82 s in one run and over 8 minutes in another.
+The backup still has what the power cut takes, so the hang was judged worse. Not tried: syncing the block device alone, which needs root, or a file whose inode shares the symlink's block.
 
-**Test:** `TestARestoreSurvivesAPowerCutWithOrWithoutAJournal`.
+The folders that a restore makes above its target are now synced. No test shows that those were ever lost.
 
-**Cost:** Except on XFS and journaled ext4, such a restore waits for what other programs have written to that disk.
+**Test:** `test/known/files/power-cut-loses-restored-symlinks`, and `TestSpecialFilesAndNewFoldersSurviveAPowerCut` for what holds.

@@ -41,8 +41,6 @@ type fileSystem struct {
 	path *manifest.Path
 	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
 	flushesAll bool
-	// journaled says that the sync of a folder also covers the inodes that were made in it.
-	journaled bool
 
 	entries atomic.Int64 // finished so far
 	// dirty says that the restore must end with a flush.
@@ -106,7 +104,7 @@ func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
 	return err
 }
 
-// syncItem does the same for a placed item. The sync of its folder covers its name.
+// syncItem does the same for a placed item. The sync of its folder covers its name, and with a journal the whole of a new symlink or special file.
 func (s *fileSystem) syncItem(it *item, action Action) {
 	switch {
 	case s.count():
@@ -119,11 +117,7 @@ func (s *fileSystem) syncItem(it *item, action Action) {
 		} else {
 			s.dirty.Store(true)
 		}
-	case action != Unchanged: // A new symlink or special file can't be synced by itself.
-		if !s.journaled {
-			s.dirty.Store(true)
-		}
-	default: // It can't be opened, so only a flush covers new metadata.
+	case action == Unchanged: // It can't be opened, so only a flush covers new metadata.
 		if now, err := it.in.dir.Lstat(it.Name); err != nil || now != it.old {
 			s.dirty.Store(true)
 		}
@@ -160,7 +154,7 @@ func (r *restorer) beginWriting(f *folder) error {
 	if err != nil {
 		return err
 	}
-	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll(), journaled: dir.Journaled()}
+	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll()}
 	f.on.dirty.Store(!f.on.flushesAll)
 	f.on.syncs.SetLimit(max(1, min(mostSyncs, dirfs.MaxOpen()/16)))
 	r.fileSystems[info.ID.Device] = f.on

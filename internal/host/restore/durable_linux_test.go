@@ -242,7 +242,7 @@ func TestAFolderThatTheTargetShowsTwice(t *testing.T) {
 	f.holds(tree)
 }
 
-func TestARestoreSurvivesAPowerCutWithOrWithoutAJournal(t *testing.T) {
+func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 	special := mt.Tree{"/fifo": mt.File().With(func(e *manifest.Entry) { e.Type = manifest.FIFO })}
 	for i := range 100 {
 		special[fmt.Sprint("/links/", i)] = mt.Symlink(strings.Repeat("x", 1+i))
@@ -250,11 +250,9 @@ func TestARestoreSurvivesAPowerCutWithOrWithoutAJournal(t *testing.T) {
 	for name, c := range map[string]struct {
 		features, target string
 		tree             mt.Tree
-		flushes          uint64
 	}{
-		"special files":                {"^has_journal", "", special, 1},
-		"special files with a journal": {"has_journal", "", special, 0},
-		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1), 0},
+		"special files with a journal": {"has_journal", "", special},
+		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, image, disk := newFixture(t), filepath.Join(t.TempDir(), "image"), t.TempDir()
@@ -278,8 +276,8 @@ func TestARestoreSurvivesAPowerCutWithOrWithoutAJournal(t *testing.T) {
 			f.must(err)
 			f.expect(Failed)
 			for _, s := range r.fileSystems {
-				if flushes := s.begun.Load(); flushes != c.flushes {
-					t.Errorf("%d flushes of the whole file system, want %d", flushes, c.flushes)
+				if flushes := s.begun.Load(); flushes != 0 {
+					t.Errorf("%d flushes of the whole file system", flushes)
 				}
 			}
 		})

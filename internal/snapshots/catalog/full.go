@@ -34,7 +34,12 @@ func (v *viewer) makesRoom(s *stored) bool {
 	}
 	dataset, going := selection{s.snapshot.Host, s.snapshot.Dataset}, judged(v.r, s)
 	for k, visible := range dataset.backwards(v.r, table.DatasetIndex) {
-		if visible[0] == 1 && Objection(judged(v.r, load(v.r, table.LastID(k))), going) == "" {
+		if visible[0] != 1 {
+			continue
+		}
+		// No verdict compares an earlier snapshot with a later one, so their sizes must tell.
+		other := load(v.r, table.LastID(k))
+		if Objection(judged(v.r, other), going) == "" && 2*other.snapshot.Files >= s.snapshot.Files && 2*other.snapshot.Bytes >= s.snapshot.Bytes {
 			return true
 		}
 	}

@@ -72,3 +72,22 @@ func TestAFullSiteReleasesAllButItsLastCopy(t *testing.T) {
 		t.Error("it keeps an expired copy beside one that has not expired")
 	}
 }
+
+func TestAFullSiteGivesUpNoCopyForAFarSmallerEarlierOne(t *testing.T) {
+	a, b, _, talk := lockers(t)
+	nights := []record.ID{a.commit("db")}
+	for i := range 2 {
+		id, err := a.Listings.Commit(a.Disk, record.Snapshot{Host: "db", Dataset: "d", Key: record.NewKey(), Time: atHour(0), Parents: nights[i:], Files: 30})
+		if err != nil {
+			t.Fatal(err)
+		}
+		nights = append(nights, id)
+	}
+	talk()
+	b.Listings.List(b.Disk, nights[:2]...)
+	a.Lives.Displace(a.Disk, []catalog.Displacement{{ID: nights[1], Successor: nights[2]}})
+	talk()
+	if b.Set(catalog.FullTopic, "b", "1"); b.empties(nights[1]) {
+		t.Error("the site has kept only the job's first, empty, night")
+	}
+}

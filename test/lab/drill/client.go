@@ -40,6 +40,8 @@ type client struct {
 	calm atomic.Int32
 	// unaided is set during a fault from which a site must heal without an operator.
 	unaided atomic.Bool
+	// unmounted has the sites whose disks are away, and will return.
+	unmounted sync.Map
 	// heldUntil is when a lasting disturbance ended, by the history's clock. It is Forever during one, and zero before.
 	heldUntil atomic.Int64
 
@@ -290,6 +292,9 @@ func (c *client) heed(ctx context.Context, site, reply string) {
 		return
 	}
 	for _, args := range advised(reply) {
+		if _, returning := c.unmounted.Load(site); returning && args[0] == "disk" {
+			continue // That advice is for disks that are gone for good.
+		}
 		if c.addAgain != nil && slices.Equal(args, []string{"site", "add", site, "--kit", "KIT"}) {
 			c.addAgain(ctx, site)
 		} else if args[0] != "node" && args[0] != "site" {

@@ -124,7 +124,9 @@ func (l *lane) absentDisks(ctx context.Context) error {
 	}
 	s := l.restart(wholeSite(checker.DisksAway), l.outage()+3*time.Second, nil, l.site.Nodes...)
 	stop := s.strike
+	defer l.unmounted.Delete(l.site.Name)
 	s.strike = func() error {
+		l.unmounted.Store(l.site.Name, true)
 		err := stop()
 		for _, dir := range folders {
 			err = errors.Join(err, l.disks.Rename(dir, aside(dir)))

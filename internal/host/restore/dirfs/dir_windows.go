@@ -209,6 +209,3 @@ func (d *Dir) Sync() error {
 
 // Dup returns d, which needs no closing.
 func (d *Dir) Dup() (*Dir, error) { return d, nil }
-
-// Journaled is false, since it is not known here.
-func (d *Dir) Journaled() bool { return false }

@@ -31,6 +31,3 @@ func syncBy(fd, command int) error {
 	}
 	return err
 }
-
-// Journaled is false, since it is not known here.
-func (d *Dir) Journaled() bool { return false }
