@@ -9,6 +9,8 @@ The test's own failure did not repeat in those runs. The earlier guess, a dead l
 
 **Fix.** Collection already passed over the traces of such pins. It now passes over the pins too, by the same function.
 
+`TestLife` failed once more after this fix, at a load of over 300, so there is a second cause. A renewal that crosses the end of a failed backup would have the same effect. Sixteen further runs with the pins logged all passed.
+
 **Test.** `TestARenewalThatCrossesItsCommitKeepsNoGarbage`.
 
 **Cost.** One look-up for each open pin.

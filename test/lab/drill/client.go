@@ -292,7 +292,7 @@ func (c *client) heed(ctx context.Context, site, reply string) {
 		return
 	}
 	for _, args := range advised(reply) {
-		if _, returning := c.unmounted.Load(site); returning && args[0] == "disk" {
+		if _, returning := c.unmounted.Load(site); returning && args[0] == "disk" && slices.Contains(args, "accept-loss") {
 			continue // That advice is for disks that are gone for good.
 		}
 		if c.addAgain != nil && slices.Equal(args, []string{"site", "add", site, "--kit", "KIT"}) {

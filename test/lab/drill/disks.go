@@ -124,7 +124,6 @@ func (l *lane) absentDisks(ctx context.Context) error {
 	}
 	s := l.restart(wholeSite(checker.DisksAway), l.outage()+3*time.Second, nil, l.site.Nodes...)
 	stop := s.strike
-	defer l.unmounted.Delete(l.site.Name)
 	s.strike = func() error {
 		l.unmounted.Store(l.site.Name, true)
 		err := stop()
@@ -138,6 +137,7 @@ func (l *lane) absentDisks(ctx context.Context) error {
 		for _, dir := range folders {
 			err = errors.Join(err, l.putBack(dir))
 		}
+		l.unmounted.Delete(l.site.Name)
 		return errors.Join(err, l.start(l.site.Nodes...))
 	}
 	return l.take(ctx, s)

@@ -72,7 +72,9 @@ func (w *Watcher) judgeExpiry(s *site, before *state, written []*record.Record) 
 	for _, r := range written {
 		w.noteRecord(s, r)
 		if set := r.Body.Setting; set != nil && set.Topic == catalog.FullTopic {
-			w.saidFull = append(w.saidFull, r.Site)
+			if w.saidFull = slices.DeleteFunc(w.saidFull, func(site string) bool { return site == r.Site }); len(set.Value) > 0 {
+				w.saidFull = append(w.saidFull, r.Site)
+			}
 		}
 		for _, born := range r.Body.Release {
 			w.judgeRelease(s, before.snapshots[w.lives[born].id])
@@ -206,7 +208,7 @@ func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 			continue
 		}
 		later := other.Snapshot.Compare(&e.Snapshot) > 0
-		elsewhere, hasOther = elsewhere || later && !other.Expired && !other.Lost(), hasOther || other.Listed && !other.Released
+		elsewhere, hasOther = elsewhere || later && !other.Expired && !other.Lost(), hasOther || other.ID != e.ID && other.Listed && !other.Released
 		if later && other.Visible() || elsewhere && hasOther && slices.Contains(w.saidFull, s.name()) {
 			return
 		}

@@ -43,7 +43,7 @@ type Watcher struct {
 	Broken func()
 	// Filled says that a fault has taken the room of some disk.
 	Filled bool
-	// saidFull are the sites that have said they had no room for copies.
+	// saidFull are the sites whose last word is that they have no room for copies.
 	saidFull []string
 
 	machines Machines
