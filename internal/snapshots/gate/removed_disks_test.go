@@ -1,4 +1,4 @@
-package statecopy_test
+package gate_test
 
 import (
 	"testing"
