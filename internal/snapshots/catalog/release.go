@@ -186,9 +186,24 @@ func trashLeft(now *table.State, l *life, trash time.Duration) time.Duration {
 	return max(0, trash-duration(now.Elapsed-l.Since))
 }
 
+// onlyHeadReplaces reports whether a snapshot's dataset has one head, which is a replacement for it.
+// That head descends from every snapshot that has a visible descendant, so no chain need be walked.
+func onlyHeadReplaces(r kv.Reader, s *stored) bool {
+	dataset := selection{s.snapshot.Host, s.snapshot.Dataset}
+	var head *stored
+	for k := range dataset.backwards(r, table.HeadIndex) {
+		if head != nil {
+			return false
+		}
+		head = load(r, table.LastID(k))
+	}
+	return head != nil && !s.snapshot.Imported && Objection(judged(r, head), judged(r, s)) == ""
+}
+
 // succeeded reports whether this site can do without a snapshot that has these successors: one of them
 // is visible here, or a descendant of one that is a replacement too, or an operator has forgotten it.
 func succeeded(r kv.Reader, old *stored, successors []record.ID) bool {
+	headWillDo := onlyHeadReplaces(r, old)
 	var hidden []*stored
 	seen := map[record.ID]bool{}
 	for todo := slices.Clone(successors); len(todo) > 0; todo = todo[1:] {
@@ -203,7 +218,7 @@ func succeeded(r kv.Reader, old *stored, successors []record.ID) bool {
 		if s == nil {
 			continue
 		}
-		if s.visible() {
+		if s.visible() || s.Covered && headWillDo {
 			return true
 		}
 		if hidden = append(hidden, s); s.expired() {

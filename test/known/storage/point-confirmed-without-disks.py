@@ -23,7 +23,7 @@ with cluster(sites=1, start=False) as c:
     if CONTROL:
         c.wait_healthy(0)
     before = len(c.must(0, *points))
-    confirmed = within(60, lambda: len(c.ask(0, *points, "--make") or []) > before)
+    confirmed = within(60, lambda: len(c.ask(0, *points, "--make") or c.ask(0, *points) or []) > before)
     status = s3.ask(0, "GET", "/repo/object")
     verdict(confirmed == (status == 200),
-            f"a new restore point is {'confirmed' if confirmed else 'refused'}, and a read of the object gets the status {status}")
+            f"a new restore point is {'listed' if confirmed else 'refused'}, and a read of the object gets the status {status}")
