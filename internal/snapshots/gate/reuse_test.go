@@ -156,6 +156,10 @@ func TestTheScrubReadsAHostsDataOutOfTurnWhenAsked(t *testing.T) {
 		s.Save(other)
 		host := packtable.HostOf(s.Save(meshtest.Build(adding(adding(nil, 1), 2))).Host)
 		for _, n := range s.Nodes { // The ordinary scrub begins after 22 minutes, and the other host's pack comes first.
+			// A commit waits for neither the last node's shards nor its copy of the log.
+			s.Eventually("every shard", func() bool { return s.Parts(n).Repair.Health(t.Context()).Healthy })
+			meshtest.Must(t, n.Group.CatchUp(t.Context()))
+			time.Sleep(time.Second) // On virtual time, that lets every write end.
 			_, err := keeper.ScrubFirst.Call(t.Context(), n.Client, n.Addr, &host)
 			meshtest.Must(t, err)
 			var report roster.Report
