@@ -63,7 +63,7 @@ func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
 	// A volume that a stopped export left unfinished is written over. An export labels each disk before it begins one.
 	w.export(c, b, a, "--backlog")
 	w.check(os.WriteFile(filepath.Join(c, "000000.packs"), []byte("half a volume"), 0o600))
-	w.write("secret.txt", "a sentence that no disk may show")
+	w.write(filepath.Join(w.source, "secret.txt"), "a sentence that no disk may show")
 	w.backup(w.Sites[0])
 	second := w.export(c, b, a, "--backlog")
 	if second.Snapshots != 3 || second.Bytes > size/4 {
