@@ -94,3 +94,11 @@ func (g *FailureGroup) HideNames() { g.Message = hiddenMessage }
 func (r *DatasetReport) FailuresBy(cause Cause) []Failure {
 	return slices.DeleteFunc(slices.Clone(r.Failures), func(f Failure) bool { return f.Cause != cause })
 }
+
+// WhyFailed explains a failure that stands although its dataset has a later backup. It returns "" if there is none.
+func (r *DatasetReport) WhyFailed() string {
+	if !slices.ContainsFunc(r.Failures, func(f Failure) bool { return r.LastBackup.After(f.Time) }) {
+		return ""
+	}
+	return "The later backup has other paths, so it is another job's. If the failed job runs no more, its failure ends with the first backup after it would have been late."
+}

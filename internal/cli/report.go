@@ -175,6 +175,9 @@ func reportFailures(out *bytes.Buffer, r *api.HostReport) {
 			for _, f := range row.FailuresBy(group.Cause) {
 				statusLine(out, "  %s  %s: %s", text.Time(f.Time), path.Join(row.Host, row.Dataset), f.Message)
 			}
+			if why := row.WhyFailed(); why != "" && row.Failures[0].Cause == group.Cause {
+				statusLine(out, "    %s", why)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -47,7 +48,13 @@ func (m *Mux) isForGuest(r *http.Request) bool {
 		return true
 	}
 	_, pattern := m.pages.Handler(r)
-	return pattern == ""
+	return pattern == "" && !m.isAstray(r)
+}
+
+// isAstray reports whether a request is for NoSuchPage.
+func (m *Mux) isAstray(r *http.Request) bool {
+	_, pattern := m.pages.Handler(r)
+	return m.NoSuchPage != nil && pattern == "" && r.Method == http.MethodGet && strings.HasPrefix(r.Header.Get("Accept"), "text/html")
 }
 
 // welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs

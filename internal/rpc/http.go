@@ -26,6 +26,10 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Mux) servePage(w http.ResponseWriter, r *http.Request, caller trust.Identity) {
+	if m.isAstray(r) {
+		m.NoSuchPage.ServeHTTP(w, r)
+		return
+	}
 	if m.Vet(caller) != nil {
 		caller = trust.Identity{}
 	}

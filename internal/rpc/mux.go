@@ -25,6 +25,8 @@ type Mux struct {
 	Dial Dialer
 	// Guest, if set, shares the port. Set it before Serve.
 	Guest Guest
+	// NoSuchPage, if set, answers a browser that asks for no page, and that the Guest does not claim. Set it before Serve.
+	NoSuchPage http.Handler
 
 	creds *trust.Credentials
 	self  trust.Identity

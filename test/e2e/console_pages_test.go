@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -57,4 +59,26 @@ func TestTheConsoleDescribesFilesAndHostsAsTheyAre(t *testing.T) {
 			t.Errorf("%s must say %q, and not %q:\n%s", c.page, c.says, c.never, body)
 		}
 	}
+}
+
+func TestTheConsoleExplainsItself(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	browser := w.signIn(w.Profile)
+	for page, want := range map[string]string{"/hots": "There is no such page", "/logout": "Sign out"} {
+		req, err := http.NewRequestWithContext(w.ctx, http.MethodGet, at(site.Nodes[0], page), nil)
+		w.check(err)
+		req.Header.Set("Accept", "text/html,*/*;q=0.8")
+		resp, err := browser.client.Do(req)
+		w.check(err)
+		body, err := io.ReadAll(resp.Body)
+		w.check(errors.Join(err, resp.Body.Close()))
+		w.contains(string(body), want)
+	}
+	w.contains(browser.ask(http.StatusOK, http.MethodGet, w.link(w.Profile)), "as <b>admin</b>.")
+	w.backupExits(1, w.source+"-typo")
+	w.backup(site)
+	w.eventually("the page to say why the failure stands", func() bool {
+		return strings.Contains(browser.ask(http.StatusOK, http.MethodGet, at(site.Nodes[0], "/hosts")), "another job")
+	})
 }

@@ -78,6 +78,7 @@ func Serve(config Config) (run func(context.Context), err error) {
 		"GET /login":         c.offerLogin,
 		"POST /login":        c.login,
 		"POST /logout":       c.signedIn(c.logout),
+		"GET /logout":        goHome,
 		"GET /{$}":           c.signedIn(c.overview),
 		"GET /hosts":         c.signedIn(upToDate(c.hosts)),
 		"GET /dataset":       c.signedIn(upToDate(c.dataset)),
@@ -86,7 +87,13 @@ func Serve(config Config) (run func(context.Context), err error) {
 	} {
 		c.Mux.HandlePage(pattern, sameOrigin.Handler(c.handler(page)))
 	}
+	c.Mux.NoSuchPage = c.handler(func(*visit) error { return rpc.Errorf(rpc.NotFound, "there is no such page") })
 	return c.recordEnds, nil
+}
+
+func goHome(v *visit) error {
+	http.Redirect(v.w, v.Request, "/", http.StatusSeeOther)
+	return nil
 }
 
 func (c *console) handler(page func(*visit) error) http.HandlerFunc {

@@ -55,12 +55,11 @@ func (c *console) hosts(v *visit) error {
 		Host: v.FormValue("host"), Query: strings.TrimSpace(v.FormValue("q")), Finding: api.Finding(v.FormValue("finding")),
 		Cause: api.Cause(v.FormValue("cause")),
 	}
-	query := strings.ToLower(p.Query)
 	for _, row := range p.Hosts.Datasets {
 		if p.Host != "" && row.Host != p.Host || p.Cause != "" && len(row.FailuresBy(p.Cause)) == 0 {
 			continue
 		}
-		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !strings.Contains(strings.ToLower(row.Host+"/"+row.Dataset), query) {
+		if p.Finding != "" && !slices.Contains(row.Findings, p.Finding) || !matches(&row, p.Query) {
 			continue
 		}
 		if p.shows(p.Matches) {
@@ -69,6 +68,11 @@ func (c *console) hosts(v *visit) error {
 		p.Matches++
 	}
 	return c.render(v, http.StatusOK, "hosts", "Hosts", p)
+}
+
+func matches(row *api.DatasetReport, query string) bool {
+	has := func(name string) bool { return strings.Contains(strings.ToLower(name), strings.ToLower(query)) }
+	return has(row.Host+"/"+row.Dataset) || row.Bucket && has("s3://"+row.Dataset)
 }
 
 type datasetPage struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 func TestPagesShowBadNews(t *testing.T) {
@@ -54,5 +55,32 @@ func TestEveryHostIsBackedUpOnlyIfEverySiteHasTheBackups(t *testing.T) {
 		if !strings.Contains(html.String(), heading+"</h1>") {
 			t.Errorf("the heading must end in %q:\n%s", heading, &html)
 		}
+	}
+}
+
+func TestASearchFindsARowAsTheListWritesIt(t *testing.T) {
+	for query, want := range map[string][2]bool{"s3://Logs": {false, true}, "web/logs": {true, true}, "db": {}} {
+		for i, bucket := range []bool{false, true} {
+			if got := matches(&api.DatasetReport{Host: "web", Dataset: "logs", Bucket: bucket}, query); got != want[i] {
+				t.Errorf("%q finds it: %v, where bucket is %v", query, got, bucket)
+			}
+		}
+	}
+}
+
+func TestASitesBacklogIsShownOnce(t *testing.T) {
+	const backlog = 777 << 20
+	sites := []api.SiteReport{{Name: "a"}, {Name: "b"}, {Name: "c", Status: &api.SiteStatus{
+		Site: "c", Leader: "c-1", Peers: []api.PeerStatus{{Site: "a"}, {Site: "b"}},
+		Replication: &api.Replication{QueuedBytes: backlog, Links: []api.InboundLink{{Site: "a", BacklogBytes: backlog}, {Site: "b", BacklogBytes: backlog}}},
+	}}}
+	links := report.Links(sites)
+	var html strings.Builder
+	page := overviewPage{ReportResponse: &api.ReportResponse{}, Links: links, Map: drawMap(sites, links)}
+	if err := parseTemplates()["overview"].Execute(&html, frame{Data: page}); err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(html.String(), text.Bytes(backlog)); n != 1 {
+		t.Errorf("the backlog is shown %d times:\n%s", n, &html)
 	}
 }

@@ -32,7 +32,10 @@ func (c *console) offerLogin(v *visit) error {
 	if err != nil {
 		return err
 	}
-	form := struct{ Holder, Ticket, Form string }{holder.String(), v.FormValue("ticket"), rand.Text()}
+	form := struct {
+		Holder       trust.Identity
+		Ticket, Form string
+	}{holder, v.FormValue("ticket"), rand.Text()}
 	return c.render(v, http.StatusOK, "login", "Sign in", form)
 }
 

@@ -15,6 +15,8 @@ type Link struct {
 	RoundTrip time.Duration
 	// Rate and Limit are in bytes a second.
 	Rate, Limit, Backlog int64
+	// Queued is all that the receiving site lacks. Each link's Backlog may include the same bytes.
+	Queued int64
 	// Measured is false if the receiving site has not said what it lacks.
 	Measured bool
 }
@@ -38,11 +40,12 @@ func Links(sites []api.SiteReport) (links []Link) {
 // LinksInto joins what a status says of each peer's contact and of its traffic.
 func LinksInto(s *api.SiteStatus) (links []Link) {
 	var inbound []api.InboundLink
+	var queued int64
 	if s.Replication != nil {
-		inbound = s.Replication.Links
+		inbound, queued = s.Replication.Links, s.Replication.QueuedBytes
 	}
 	for _, peer := range s.Peers {
-		link := Link{From: peer.Site, To: s.Site, Up: peer.InContact, Measured: s.Replication != nil}
+		link := Link{From: peer.Site, To: s.Site, Up: peer.InContact, Queued: queued, Measured: s.Replication != nil}
 		if link.Up {
 			link.RoundTrip = time.Duration(peer.RoundTripMS * float64(time.Millisecond))
 		}
