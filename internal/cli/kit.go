@@ -107,6 +107,9 @@ those files and KIT/recovery/mesh.toml.`,
 			if err != nil {
 				return err
 			}
+			if err := k.CheckApart(site); err != nil {
+				a.messages.Printf("warning: %v; unless the first one's site is retired, repeat this command with another address", err)
+			}
 			configs, rackless := map[string]string{}, []string{}
 			for _, node := range site.Members() {
 				configs[node.Name] = k.NodeConfig(node.Name)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/kit"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -71,6 +73,26 @@ func siteState(here string, site *api.MeshSite) string {
 	return "in contact since " + text.Time(site.Since)
 }
 
+// addToKit records a new site, which may take over the addresses of retired ones.
+func (a *app) addToKit(ctx context.Context, k *kit.Kit, site config.MeshSite) error {
+	if clash := k.CheckApart(site); clash != nil {
+		mesh, err := call(ctx, a, api.ListSites, nil)
+		if err != nil {
+			return errors.Join(clash, err)
+		}
+		var retired []string
+		for _, other := range mesh.Sites {
+			if other.Retired {
+				retired = append(retired, other.Name)
+			}
+		}
+		if err := k.CheckApart(site, retired...); err != nil {
+			return err
+		}
+	}
+	return k.AddSite(site)
+}
+
 func siteAddCommand(a *app) *cobra.Command {
 	var dir string
 	var trash config.Duration
@@ -93,7 +115,7 @@ Without addresses, this adds a site that the kit already has, such as a retired 
 				site.Trash = new(trash.String())
 			}
 			if len(site.Nodes) > 0 {
-				if err := k.AddSite(site); err != nil {
+				if err := a.addToKit(cmd.Context(), k, site); err != nil {
 					return err
 				}
 			} else if site.Trash != nil {

@@ -141,7 +141,7 @@ func (m *Mesh) Save(path string) error {
 	return writeTOML(path, "The sites of a Meshvault mesh.", m)
 }
 
-// Check refuses a mesh that could not run.
+// Check refuses a mesh that could not run. Two sites may list one address, since one of them may be retired.
 func (m *Mesh) Check() error {
 	sites := make([]Site, len(m.Sites))
 	for i, site := range m.Sites {
@@ -150,7 +150,7 @@ func (m *Mesh) Check() error {
 	if err := checkSites(sites); err != nil {
 		return err
 	}
-	owners, names := map[string]string{}, map[string]bool{}
+	names := map[string]bool{}
 	for _, site := range m.Sites {
 		if len(site.Nodes) < MinNodes {
 			return fmt.Errorf("site %s has %d nodes, and needs 3 to survive the loss of one; nodes may share a machine and differ by port", site.Name, len(site.Nodes))
@@ -166,15 +166,32 @@ func (m *Mesh) Check() error {
 				return fmt.Errorf("site %s: %w", site.Name, err)
 			}
 		}
+		if err := CheckApart(site); err != nil {
+			return err
+		}
 		for _, node := range site.Members() {
-			canonical, _ := canonicalAddr(node.Addr) // checkSites has passed it.
-			if other, taken := owners[canonical]; taken {
-				return fmt.Errorf("nodes %s and %s both have the address %s", other, node.Name, node.Addr)
-			}
 			if names[node.Name] {
 				return fmt.Errorf("two nodes are called %s", node.Name)
 			}
-			owners[canonical], names[node.Name] = node.Name, true
+			names[node.Name] = true
+		}
+	}
+	return nil
+}
+
+// CheckApart refuses sites among whose nodes two have one address.
+func CheckApart(sites ...MeshSite) error {
+	owners := map[string]string{}
+	for _, site := range sites {
+		for _, node := range site.Members() {
+			canonical, err := canonicalAddr(node.Addr)
+			if err != nil {
+				return fmt.Errorf("site %s: %w", site.Name, err)
+			}
+			if other, taken := owners[canonical]; taken {
+				return fmt.Errorf("nodes %s and %s both have the address %s", other, node.Name, node.Addr)
+			}
+			owners[canonical] = node.Name
 		}
 	}
 	return nil

@@ -49,7 +49,7 @@ type Kit struct {
 
 // Create founds a mesh and writes its kit into dir. It overwrites nothing.
 func Create(dir string, mesh *config.Mesh) (*Kit, error) {
-	if err := mesh.Check(); err != nil {
+	if err := cmp.Or(mesh.Check(), config.CheckApart(mesh.Sites...)); err != nil {
 		return nil, err
 	}
 	if dir == "" {
@@ -245,6 +245,19 @@ func (k *Kit) AddSite(site config.MeshSite) error {
 		return nil
 	}
 	return k.update(append(slices.Clone(k.Mesh.Sites), site), site)
+}
+
+// CheckApart refuses a site that has an address of another in the kit, unless that one is among the retired, which the kit does not know.
+func (k *Kit) CheckApart(site config.MeshSite, retired ...string) error {
+	for _, other := range k.Mesh.Sites {
+		if other.Name == site.Name || slices.Contains(retired, other.Name) {
+			continue
+		}
+		if err := config.CheckApart(withNodes(other, lastKnown(other)), site); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // update writes the folders of the site that changed, and then the list of sites.

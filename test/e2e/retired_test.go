@@ -59,3 +59,14 @@ func TestHostsMoveOnFromARetiredSite(t *testing.T) {
 		t.Errorf("%s lists %.8s after a backup that said %q", second.Name, w.listed(second), said)
 	}
 }
+
+func TestARetiredSitesAddressesCanBeUsedAgain(t *testing.T) {
+	w := start(t, 2, 4)
+	kept, gone := w.Sites[0], w.Sites[1]
+	add := []string{"site", "add", "new", gone.Nodes[0].Address, gone.Nodes[1].Address, gone.Nodes[2].Address, "--kit", w.Kit}
+	w.refused(kept, "both have the address", add...)
+	kill(gone.Nodes...)
+	w.run(kept, "site", "retire", gone.Name, "--force")
+	w.run(kept, "kit", "rebuild-site", kept.Name, kept.Nodes[0].Address, kept.Nodes[1].Address, gone.Nodes[3].Address, "--kit", w.Kit)
+	w.run(kept, add...)
+}
