@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +33,7 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 			return a.listAt(cmd.Context(), func(site *client.Site) error {
 				pins := &fetch.Pins{Site: site}
 				defer pins.Close()
-				cfg.Dir, cfg.Source = args[0], pins.Source
+				cfg.Dir, cfg.Source, cfg.Latest = args[0], pins.Source, a.latestForMount(req, pins)
 				cfg.Snapshots = func(ctx context.Context) iter.Seq2[api.SnapshotInfo, error] {
 					return among.list(ctx, site, req, false)
 				}
@@ -52,4 +55,29 @@ They are under ids/, snapshots/, hosts/, datasets/ and tags/. Only what is read 
 	among = newSnapshotFilter(a, cmd)
 	cmd.Flags().BoolVar(&cfg.AllowOther, "allow-other", false, "let other users read what the recorded permissions allow")
 	return cmd
+}
+
+// latestForMount finds a folder's latest as every command does, and gives each warning once. Its calls must not overlap.
+func (a *app) latestForMount(among api.LatestRequest, pins *fetch.Pins) func(context.Context, *mount.Scope) (*api.SnapshotInfo, error) {
+	said := map[string]bool{}
+	return func(ctx context.Context, scope *mount.Scope) (*api.SnapshotInfo, error) {
+		req := among
+		req.Host, req.Dataset = cmp.Or(scope.Host, req.Host), cmp.Or(scope.Dataset, req.Dataset)
+		if scope.Tag != "" {
+			req.Tags = []string{scope.Tag}
+			for i, tags := range among.Tags {
+				req.Tags = append(req.Tags[:i], tags+","+scope.Tag)
+			}
+		}
+		info, sites, err := a.findLatest(ctx, req, func(format string, args ...any) {
+			if line := fmt.Sprintf(format, args...); strings.HasPrefix(line, "warning:") && !said[line] {
+				said[line] = true
+				a.messages.Printf("%s", line)
+			}
+		})
+		if err == nil {
+			pins.Locate(info.ID, sites[0])
+		}
+		return info, err
+	}
 }

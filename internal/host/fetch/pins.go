@@ -18,6 +18,8 @@ const maxPins, pinIdle = 16, time.Hour
 // Pins is for a reader that goes from one snapshot to another, and does not know when it has done with one.
 type Pins struct {
 	Site *client.Site
+	// located has the sites that Locate has named.
+	located sync.Map
 
 	mu sync.Mutex
 	// held are in the order of their last use.
@@ -33,9 +35,19 @@ type heldPin struct {
 	release context.CancelFunc
 }
 
+// Locate says from which site to read a snapshot, in place of p.Site.
+func (p *Pins) Locate(id record.ID, site *client.Site) { p.located.Store(id, site) }
+
+func (p *Pins) siteOf(id record.ID) *client.Site {
+	if site, ok := p.located.Load(id); ok {
+		return site.(*client.Site)
+	}
+	return p.Site
+}
+
 // Source reads a snapshot, and keeps it from being freed meanwhile. Reading goes on if that can't be had.
 func (p *Pins) Source(id record.ID) chunk.Source {
-	src := p.Site.Source(id)
+	src := p.siteOf(id).Source(id)
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		if held := p.use(ctx, id); held != nil {
 			select {
@@ -72,7 +84,7 @@ func (p *Pins) take(ctx context.Context, id record.ID) *heldPin {
 	ctx, release := context.WithCancel(ctx)
 	held := &heldPin{id: id, tried: make(chan struct{}), idle: time.AfterFunc(pinIdle, release), release: release}
 	p.holders.Go(func() {
-		unpin, err := p.Site.Pin(ctx, id)
+		unpin, err := p.siteOf(id).Pin(ctx, id)
 		if code := rpc.CodeOf(err); err != nil && code != rpc.Denied && code != rpc.NotFound {
 			held.idle.Stop() // So the next read tries again.
 			release()

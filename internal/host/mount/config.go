@@ -23,10 +23,15 @@ type Config struct {
 	Snapshots func(context.Context) iter.Seq2[api.SnapshotInfo, error]
 	// Resolve fails unless exactly one snapshot that the site knows has an ID with the prefix.
 	Resolve func(ctx context.Context, prefix string) error
-	Source  func(record.ID) chunk.Source
+	// Latest returns the newest snapshot at any site.
+	Latest func(context.Context, *Scope) (*api.SnapshotInfo, error)
+	Source func(record.ID) chunk.Source
 	// AllowOther lets other users in, as far as the recorded permissions do.
 	AllowOther bool
 	// Ready is called once the files can be read, and Warn when one could not.
 	Ready func()
 	Warn  func(error)
 }
+
+// Scope says which snapshots a folder shows. What is empty matches all.
+type Scope struct{ Host, Dataset, Tag string }

@@ -30,6 +30,12 @@ type snapshot struct {
 	private bool
 }
 
+func newSnapshot(r *record.Snapshot) *snapshot {
+	return &snapshot{r.ID(), r.Root, r.Time, r.Order, mayBePrivate(r)}
+}
+
+func (s *snapshot) date() string { return s.time.Local().Format(time.RFC3339) }
+
 // compare is record.Snapshot.Compare, with ties broken by ID.
 func (s *snapshot) compare(other *snapshot) int {
 	age := func(s *snapshot) *record.Snapshot {
@@ -44,7 +50,8 @@ type index map[string]map[string]choice
 // choice is a snapshot, a symlink to one, or else another folder of the index.
 type choice struct {
 	*snapshot
-	link string
+	link  string
+	scope *Scope
 }
 
 func (c choice) mode() uint32 {
@@ -68,21 +75,26 @@ func (x index) folder(dir string) map[string]choice {
 // givenNames has the snapshot that each folder and name was first given to. A program may be reading it there, so no other gets it.
 type givenNames map[[2]string]record.ID
 
-func (x index) add(given givenNames, dir, name string, s *snapshot) string {
+func (given givenNames) take(dir, name string, s *snapshot) string {
 	if first, taken := given[[2]string{dir, name}]; !taken {
 		given[[2]string{dir, name}] = s.id
 	} else if first != s.id {
 		name += "-" + s.id.String()
 	}
+	return name
+}
+
+func (x index) add(given givenNames, dir, name string, s *snapshot) string {
+	name = given.take(dir, name, s)
 	x.folder(dir)[name] = choice{snapshot: s}
 	return name
 }
 
 // addDated adds s under its time. Which is latest never depends on that time.
-func (x index) addDated(given givenNames, dir string, s *snapshot) {
-	name := x.add(given, dir, s.time.Local().Format(time.RFC3339), s)
+func (x index) addDated(given givenNames, dir string, scope Scope, s *snapshot) {
+	name := x.add(given, dir, s.date(), s)
 	if latest := x[dir]["latest"]; latest.snapshot == nil || s.compare(latest.snapshot) > 0 {
-		x[dir]["latest"] = choice{s, name}
+		x[dir]["latest"] = choice{s, name, &scope}
 	}
 }
 
@@ -114,13 +126,13 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 			break
 		}
 		r := &info.Snapshot
-		s := &snapshot{r.ID(), r.Root, r.Time, r.Order, mayBePrivate(r)}
+		s := newSnapshot(r)
 		x.add(fsys.given, "/ids", s.id.Short(), s)
-		x.addDated(fsys.given, "/snapshots", s)
-		x.addDated(fsys.given, "/hosts"+component(r.Host), s)
-		x.addDated(fsys.given, "/datasets"+component(r.Host)+component(r.Dataset), s)
+		x.addDated(fsys.given, "/snapshots", Scope{}, s)
+		x.addDated(fsys.given, "/hosts"+component(r.Host), Scope{Host: r.Host}, s)
+		x.addDated(fsys.given, "/datasets"+component(r.Host)+component(r.Dataset), Scope{Host: r.Host, Dataset: r.Dataset}, s)
 		for _, tag := range r.Tags {
-			x.addDated(fsys.given, "/tags"+component(tag), s)
+			x.addDated(fsys.given, "/tags"+component(tag), Scope{Tag: tag}, s)
 		}
 	}
 	fsys.index, fsys.listed = x, time.Now()
@@ -136,6 +148,9 @@ func mayBePrivate(s *record.Snapshot) bool {
 // find looks a name up in a folder of the index. Only the site can tell what the prefix of an ID means:
 // the snapshot that is meant may be in the trash, or on its way.
 func (fsys *filesystem) find(ctx context.Context, x index, dir, name string) (choice, bool) {
+	if s, ok := fsys.admitted.Load([2]string{dir, name}); ok {
+		return choice{snapshot: s.(*snapshot)}, true
+	}
 	if found, ok := x[dir][name]; ok || dir != "/ids" || len(name) < 4 {
 		return found, ok
 	}
@@ -180,7 +195,7 @@ func (m *menu) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs
 	switch {
 	case c.link != "":
 		out.Size = uint64(len(c.link))
-		link := &fs.MemSymlink{Data: []byte(c.link), Attr: out.Attr}
+		link := &latestLink{MemSymlink: fs.MemSymlink{Attr: out.Attr}, fsys: m.fsys, dir: m.path, listed: c}
 		return m.NewInode(ctx, link, fs.StableAttr{Mode: c.mode(), Ino: inode(0, where+"/"+c.link)}), fs.OK
 	case c.snapshot == nil:
 		return m.NewInode(ctx, &menu{fsys: m.fsys, path: where}, fs.StableAttr{Mode: c.mode(), Ino: inode(0, where)}), fs.OK

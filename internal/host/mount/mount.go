@@ -42,6 +42,9 @@ type filesystem struct {
 	handing      chan struct{}
 	owner        fuse.Owner
 	inodeEvictor *inodeEvictor
+	answers      answers
+	// admitted has, by folder and name, the snapshots at other sites to which a "latest" has led.
+	admitted sync.Map
 
 	mu     sync.Mutex
 	index  index
@@ -62,7 +65,7 @@ func serveWith(ctx context.Context, cfg Config, f *inodeEvictor) error {
 	defer cancel()
 	fsys := &filesystem{
 		Config: cfg, lifetime: ctx, cache: fetch.NewCache(cacheSize), handing: make(chan struct{}, maxHanding),
-		owner: *fuse.CurrentOwner(), inodeEvictor: f, given: givenNames{},
+		owner: *fuse.CurrentOwner(), inodeEvictor: f, given: givenNames{}, answers: answers{byFolder: map[string]answer{}},
 	}
 	if _, err := fsys.snapshots(ctx); err != nil {
 		return err

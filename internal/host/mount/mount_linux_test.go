@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,6 +34,10 @@ func serve(t *testing.T, f *inodeEvictor, store chunk.Source, snapshots ...recor
 						yield(api.SnapshotInfo{ID: s.ID(), Snapshot: s}, nil)
 					}
 				}
+			},
+			Latest: func(context.Context, *Scope) (*api.SnapshotInfo, error) {
+				newest := slices.MaxFunc(snapshots, func(a, b record.Snapshot) int { return newSnapshot(&a).compare(newSnapshot(&b)) })
+				return &api.SnapshotInfo{ID: newest.ID(), Snapshot: newest}, nil
 			},
 			Ready: func() { close(ready) }, Warn: func(error) {},
 		}, f)
