@@ -73,10 +73,10 @@ func Serve(c Config) {
 	handle(f, api.SeedOmitted, f.seedOmitted)
 }
 
-// handle serves a method only once the node has caught up with its site.
+// handle serves a method only while the node keeps up with its site.
 func handle[Req, Resp any](f *front, m rpc.Method[Req, Resp], handler func(context.Context, *Req) (*Resp, error)) {
 	m.Handle(f.Mux, func(ctx context.Context, req *Req) (*Resp, error) {
-		if !f.Group.Ready() {
+		if !f.Group.KeepsUp() {
 			return nil, rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", f.Group.Self().Name, f.Group.Blocked())
 		}
 		resp, err := handler(ctx, req)
@@ -143,7 +143,7 @@ func (f *front) listed(ctx context.Context, id record.ID) (e catalog.Entry, err 
 }
 
 func (f *front) liveNodes() (addrs []string) {
-	for _, m := range f.Group.Live() {
+	for _, m := range f.Group.Current() {
 		addrs = append(addrs, m.Addr)
 	}
 	return addrs

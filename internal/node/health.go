@@ -16,7 +16,7 @@ func (n *node) serveHealth(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
 	defer cancel()
 	w.Header().Set("Cache-Control", "no-store")
-	if !n.group.Ready() {
+	if !n.group.KeepsUp() {
 		http.Error(w, "catching up with its site", http.StatusServiceUnavailable)
 	} else if _, err := n.group.Barrier(ctx); err != nil {
 		http.Error(w, "out of touch with a majority of its site", http.StatusServiceUnavailable)

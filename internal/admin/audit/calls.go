@@ -126,7 +126,7 @@ func (l *Log) vetAfresh(ctx context.Context) error {
 
 // vetSoon is vetAfresh for a call that another node should get if this one can't serve.
 func (l *Log) vetSoon(ctx context.Context) error {
-	if !l.group.Ready() || l.group.CatchUp(ctx) != nil {
+	if !l.group.KeepsUp() || l.group.CatchUp(ctx) != nil {
 		return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", l.group.Self().Name, cmp.Or(l.group.Blocked(), "it has not caught up with its leader"))
 	}
 	return l.mux.Vet(rpc.Caller(ctx))

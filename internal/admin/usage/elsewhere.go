@@ -19,7 +19,7 @@ import (
 var holdsMethod = rpc.Method[[]chunk.Name, []bool]{Path: "/usage/holds", Allow: rpc.MeshNodes}
 
 func (s *Service) holds(ctx context.Context, names *[]chunk.Name) (*[]bool, error) {
-	if !s.Group.Ready() {
+	if !s.Group.KeepsUp() || s.Group.CatchUp(ctx) != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", s.Catalog.Site)
 	}
 	presence, err := s.Have(ctx, *names, 0)

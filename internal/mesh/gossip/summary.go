@@ -60,7 +60,7 @@ func (g *Gossip) mayAnswer() (err error) {
 func (g *Gossip) caughtUp() error {
 	started := false
 	g.config.Group.Look(func(r kv.Reader) { started = g.config.Catalog.Mesh.Unintroduced(r) == nil })
-	if !started || !g.config.Group.Ready() {
+	if !started || !g.config.Group.KeepsUp() {
 		return rpc.Errorf(rpc.Unavailable, "the node is catching up with site %s", g.config.Catalog.Site)
 	}
 	return nil

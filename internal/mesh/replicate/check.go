@@ -168,7 +168,7 @@ func (c *check) settle() (*settleResult, error) {
 	}
 	defer checkers.Release(1)
 	// The node that last worked on it has most of what the gate will read. After a failure, others take their turns.
-	live := c.Group.Live()
+	live := c.Group.Current()
 	c.node = c.anyNode(c.view.spread)
 	if i := slices.IndexFunc(live, func(m consensus.Member) bool { return m.ID == c.Node }); i >= 0 && (c.Failures == 0 || c.Resume.Skip > 0) {
 		c.node = live[i]

@@ -133,7 +133,7 @@ func (d *director) tune() {
 
 // dispatch starts all the work for which there is room, and reports whether none is left.
 func (d *director) dispatch() (idle bool) {
-	limit := unpackingPerNode * len(d.Group.Live())
+	limit := unpackingPerNode * len(d.Group.Current())
 	coming := map[string][]segment.ID{} // by origin
 	d.mu.Lock()
 	for t := d.queue.NextCheck(); t != nil; t = d.queue.NextCheck() {
@@ -223,10 +223,10 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers(), MaxSegment: d.maxSegment()}, nil
 }
 
-// anyNode returns one of the site's live nodes.
+// anyNode returns one of the nodes that may be given work.
 func (r *Replicator) anyNode(spread int) consensus.Member {
 	leader, _ := r.Group.Leader()
-	if live := workers(r.Group.Live(), leader); len(live) > 0 {
+	if live := workers(r.Group.Current(), leader); len(live) > 0 {
 		return live[spread%len(live)]
 	}
 	return r.Group.Self()

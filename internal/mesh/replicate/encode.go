@@ -170,7 +170,7 @@ func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *s
 func (r *Replicator) storedBlocks(ctx context.Context, names []chunk.Name) ([]block.Block, error) {
 	distinct := len(slices.Compact(slices.SortedFunc(slices.Values(names), chunk.Name.Compare)))
 	for start := time.Now(); ; {
-		encoded, err := r.Store.Lenient.GetBlocks(ctx, names)
+		encoded, err := r.Store.Current.GetBlocks(ctx, names)
 		if err != nil {
 			return nil, err
 		}

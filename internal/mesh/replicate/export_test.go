@@ -46,6 +46,12 @@ func (r *Replicator) ServePlan(ctx context.Context, id record.ID, root chunk.Nam
 	return err
 }
 
+// Export answers as if another site had asked for one chunk of a snapshot.
+func (r *Replicator) Export(ctx context.Context, id record.ID, name chunk.Name) error {
+	_, err := r.export(ctx, &segmentRequest{Snapshot: &id, Segment: &segment.Segment{Names: []chunk.Name{name}}})
+	return err
+}
+
 // Ahead returns the pending snapshots that a new leader would let go before history.
 func (r *Replicator) Ahead() (ids []record.ID) {
 	pending, _ := (&director{Replicator: r}).pendingAfter(0, false)

@@ -74,7 +74,7 @@ func (r *Replicator) importSegment(ctx context.Context, o *importOrder) (*segmen
 // export answers another site's request with the help of the node that announced
 // the segment. If none did, its ID picks one, so that all sites share one encoding.
 func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *segmentReply, err error) {
-	live, holder, began := r.Group.Live(), r.Group.Self(), time.Now()
+	live, holder, began := r.Group.Current(), r.Group.Self(), time.Now()
 	if i := slices.IndexFunc(live, func(m consensus.Member) bool { return m.Addr == req.Node }); i >= 0 {
 		holder = live[i]
 	} else if req.Segment != nil {
@@ -91,9 +91,6 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		r.reportMiss(ctx, *req.Snapshot)
 	}
 	if err != nil {
-		if _, led := r.Group.Leader(); !led && req.Segment != nil { // Another node may well have what this one can't find.
-			err = rpc.Errorf(rpc.Unavailable, "the node is out of touch with site %s: %w", r.site, err)
-		}
 		return nil, err
 	}
 	if p := r.Peers.get(rpc.Caller(ctx).Site); p != nil {

@@ -34,7 +34,7 @@ func (r *Replicator) gateway(p *peer, turn int) consensus.Member {
 	rank := int(p.gateway.Load()) + turn
 	members := r.Group.Members()
 	for i := range members {
-		if m := members[(rank+i)%len(members)]; r.Group.Up(m.ID) {
+		if m := members[(rank+i)%len(members)]; r.Group.IsCurrent(m) {
 			return m
 		}
 	}

@@ -64,7 +64,7 @@ func (r *Replicator) betterConnected(ctx context.Context) (better []consensus.Me
 		return nil
 	}
 	own, _ := r.reachableSites(ctx, nil) // It can't fail.
-	for _, m := range r.Group.Live() {
+	for _, m := range r.Group.Current() {
 		if !m.Voter {
 			continue
 		}

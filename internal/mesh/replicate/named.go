@@ -34,16 +34,23 @@ func (r *Replicator) serveRemains(ctx context.Context, names *[]chunk.Name) (*re
 	if len(*names) > elsewhere.NamesAtOnce {
 		return nil, rpc.Errorf(rpc.Invalid, "ask for at most %d chunks at a time", elsewhere.NamesAtOnce)
 	}
-	encoded, err := r.Store.Lenient.GetBlocks(ctx, *names)
-	if err != nil {
-		return nil, err
+	encoded, whole, err := r.readRemains(ctx, *names)
+	unsure := err == nil && !whole && !r.Store.Health.AllPresent(ctx)
+	if err == nil && !whole && !unsure { // The node may have caught up, or a disk returned, only since the read.
+		encoded, _, err = r.readRemains(ctx, *names)
 	}
-	lacking := len(*names)
+	return &remainsReply{Bulk: rpc.Bulk{Parts: encoded}, Unsure: unsure}, err
+}
+
+// readRemains returns the blocks of those of the chunks that can be read now, and whether that is all of them.
+func (r *Replicator) readRemains(ctx context.Context, names []chunk.Name) (encoded [][]byte, whole bool, err error) {
+	encoded, err = r.Store.Lenient.GetBlocks(ctx, names)
+	lacking := len(names)
 	for _, part := range encoded {
 		count, _, _ := block.Measure(part) // The caller refuses a damaged one.
 		lacking -= count
 	}
-	return &remainsReply{Bulk: rpc.Bulk{Parts: encoded}, Unsure: lacking > 0 && !r.Store.Health.AllPresent(ctx)}, nil
+	return encoded, lacking <= 0, err
 }
 
 // withinCaps runs a fetch of about that many bytes from a site, once the caps allow.

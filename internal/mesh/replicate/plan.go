@@ -19,8 +19,6 @@ import (
 const (
 	// storeWait is how long a request waits for chunks that were announced before they were stored.
 	storeWait = 2 * time.Second
-	// busyWaits is how many times that a plan waits for a busy site.
-	busyWaits = 5
 	// A page of a plan has about that many names. The first is short, since it is
 	// fetched before the snapshot has its place in the order. The others weigh half a segment.
 	firstPageNames, laterPageNames = 2048, segmentSize / 2 / chunk.NameSize
@@ -47,8 +45,8 @@ type planner struct {
 
 // servePlan sends a page of the manifest nodes by which two trees differ, cut into segments of deltas against those they replace.
 func (r *Replicator) servePlan(ctx context.Context, req *planRequest) (*planReply, error) {
-	if err := r.confirmState(ctx); err != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "site %s can't confirm its state: %w", r.site, err)
+	if !r.Group.KeepsUp() || r.Group.CatchUp(ctx) != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "the node has not caught up with site %s", r.site)
 	}
 	began, key := time.Now(), planRequest{Root: req.Root, Base: req.Base}
 	reply, next, err := r.plans.page(ctx, key, req.Skip, func(ctx context.Context, emit func(*planReply, int) error) (*planReply, error) {
@@ -196,19 +194,4 @@ func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
 	if e.Listed {
 		_ = r.Store.Table.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
 	}
-}
-
-// confirmState waits until this node has all that its site has committed. Without a
-// leader it gives up long before the plan's own timeout. With one the site is only
-// busy, and a refusal would move the asker to a node and a connection that are no better.
-func (r *Replicator) confirmState(ctx context.Context) (err error) {
-	for range busyWaits {
-		current, cancel := context.WithTimeout(ctx, storeWait)
-		_, err = r.Group.Barrier(current)
-		cancel()
-		if _, led := r.Group.Leader(); err == nil || !led {
-			break
-		}
-	}
-	return err
 }

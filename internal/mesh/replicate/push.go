@@ -247,7 +247,7 @@ func (r *Replicator) pushTo(ctx context.Context, p *peer, o *pushOrder) ticket {
 	if time.Now().UnixNano() < route.resume.Load() {
 		return 0
 	}
-	live, result := r.Group.Live(), &pushResult{Wait: pushRest}
+	live, result := r.Group.Current(), &pushResult{Wait: pushRest}
 	for rank, tries := route.rank.Load(), min(len(live), pushSearch); tries > 0 && ctx.Err() == nil; rank, tries = rank+1, tries-1 {
 		route.rank.Store(rank)
 		if got, err := consensus.CallMember(ctx, r.Group, r.Client, live[rank%int64(len(live))], doPush, o); err == nil && *got != (pushResult{}) {

@@ -125,7 +125,7 @@ func (r *Reporter) describeNodes(s *api.SiteStatus) {
 			n.State = api.NodeDown
 		case s.Leader == "":
 			n.State = api.NodeWaiting
-		case !r.Group.Up(m.ID) || applied+lagLimit < r.Group.Applied():
+		case !r.Group.IsCurrent(m) || applied+lagLimit < r.Group.Applied():
 			n.State = api.NodeCatchingUp
 		}
 		if why := r.Group.Impaired(m); why != "" {

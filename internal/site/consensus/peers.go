@@ -93,6 +93,7 @@ type stage struct {
 	Led     bool // it has a leader, or is one
 	Ready   bool
 	Leads   bool
+	Lags    bool `cbor:",omitzero"`
 }
 
 var helloMethod = rpc.Method[hello, hello]{Path: "/consensus/hello", Allow: rpc.SiteNodes, MaxBytes: 64 << 10, Prompt: true}

@@ -23,7 +23,7 @@ const (
 	// leaderSilence is when a node that has not stood for election counts as having no leader.
 	leaderSilence = 2 * electionTicks * tick
 
-	// maxLag is how long after the others a node may sync an entry and stay ready, or apply one and hold them up as their leader.
+	// maxLag is how long after the others a node may sync an entry and stay ready, or apply one and still serve.
 	maxLag = 2 * time.Second
 
 	// logBytes is to bytes what Config.LogEntries is to entries.
@@ -43,6 +43,7 @@ type replica struct {
 	workers sync.WaitGroup
 
 	ready   atomic.Bool
+	lags    atomic.Bool
 	termLed atomic.Uint64 // nonzero while this run leads, and has applied an entry of its term
 	lead    atomic.Uint64
 	heard   atomic.Pointer[time.Time] // when the leader last spoke, or else when the replica started
@@ -241,11 +242,15 @@ func (r *replica) keepTime() {
 			behind, backlogged = r.diskLags(), r.backlogged()
 		})
 		applying.check(r.g.Applied(), r.g.furthestVoter())
+		follows := r.lead.Load() != r.id
+		if lags := follows && applying.behind; r.lags.Swap(lags) != lags {
+			r.g.role.fire()
+		}
 		switch {
-		case r.lead.Load() != r.id:
+		case follows:
 		case behind || r.g.Impaired(r.g.Self()) != "":
 			r.g.stepAside(r, 0)
-		case backlogged && applying.behind: // The site waits for this node's applier, and need not.
+		case applying.behind && (backlogged || r.termLed.Load() == 0): // The site waits for this node's applier, and need not.
 			r.g.stepAside(r, max(applying.goal, r.g.Applied()+1))
 		}
 	}

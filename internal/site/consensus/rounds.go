@@ -47,14 +47,12 @@ func (r *replica) nextRound() {
 // backlogged reports whether this node's applier is over maxBacklog behind its log.
 func (r *replica) backlogged() bool { return r.appended > r.raft.BasicStatus().Applied+maxBacklog }
 
-// furthestVoter returns the last entry that any voter is known to have applied.
+// furthestVoter returns the last entry that any other voter is known to have applied.
 func (g *Group) furthestVoter() (furthest Position) {
 	for _, m := range g.membership().Members {
-		if !m.Voter {
-			continue
-		}
-		if applied, answers := g.Progress(m); answers {
-			furthest = max(furthest, applied)
+		// Another run may have another history.
+		if h, answers := g.peers.at(m.Addr); answers && m.Voter && h.Run == m.Run {
+			furthest = max(furthest, h.Applied.Index)
 		}
 	}
 	return furthest

@@ -115,7 +115,7 @@ func (g *Group) hello() hello {
 	}
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
-		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0}
+		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0, Lags: r.lags.Load()}
 		h.Unreached = g.unreachedMembers(head.membership)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()
@@ -338,8 +338,8 @@ func (g *Group) seekEpoch(r *run) {
 // Stalled says why a member that runs cannot do its part, or returns "" if it knows of no reason.
 func (g *Group) Stalled(m Member) string { return g.peers.heard()[m.Name].Stalled }
 
-// Blocked says why this node cannot serve, or returns "" if it is ready and has a leader.
-func (g *Group) Blocked() string {
+// outOfTouch says why this node cannot catch up with its site, or returns "" if it is ready and has a leader.
+func (g *Group) outOfTouch() string {
 	r := g.replica()
 	switch stalled := g.hindrance(r); {
 	case stalled != nil:

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -108,7 +109,15 @@ func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remov
 }
 
 func (r *Repair) health(v *roster.View, summary packtable.Summary) Health {
+	var misses int
+	r.store.Group.Look(func(table kv.Reader) {
+		misses = len(packtable.Misses(table))
+		summary.Unaudited = packtable.Summarize(table).Unaudited - uint64(misses)
+	})
 	h := r.assess(v).health(summary)
+	if misses > 0 { // Only the audit can tell whether anything is damaged.
+		h.Healthy, h.Problems = false, append(h.Problems, "a read has missed data of a listed snapshot; the site is checking whether that is lost")
+	}
 	for i, n := range h.Nodes {
 		h.Nodes[i].Drained = n.Drained && r.Needing(n.ID) == 0
 	}

@@ -21,10 +21,10 @@ const (
 	noProof
 )
 
-// asking returns a Reader that shares the caches of rd, and needs another proof.
+// asking returns a Reader that shares the caches of rd, and needs a current state and that proof.
 func (rd *Reader) asking(p proof) *Reader {
 	other := *rd
-	other.proof = p
+	other.proof, other.current = p, true
 	return &other
 }
 

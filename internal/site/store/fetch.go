@@ -40,6 +40,8 @@ type fetcher struct {
 	stuck time.Time
 	// confirmed is when the nodes first said that nothing is away which could explain a lost chunk.
 	confirmed time.Time
+	// caughtUp says that the node has caught up with its site since the fetch began.
+	caughtUp bool
 }
 
 // fetch reads the blocks that hold names, which are distinct, and passes them to
@@ -138,6 +140,10 @@ func (f *fetcher) find(ctx context.Context, names []chunk.Name, exact bool) (loc
 func (f *fetcher) conclude(ctx context.Context, found located, pending, missing []int) (again []int, err error) {
 	if len(missing) == 0 {
 		return nil, nil
+	}
+	if f.current && !f.caughtUp {
+		f.caughtUp = true
+		return missing, f.group.CatchUp(ctx)
 	}
 	inTable := false
 	for j, rest := 0, missing; len(rest) > 0; j++ { // They are in the same order.

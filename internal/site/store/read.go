@@ -40,6 +40,8 @@ type Reader struct {
 
 	nodes *nodeCache
 	proof proof
+	// current says that the node must catch up with its site before it calls a chunk absent.
+	current bool
 }
 
 // Get implements chunk.Source. It is exact as of this node's applied position,

@@ -79,7 +79,10 @@ type Chunks struct {
 	Locator  *Locator
 	// Lenient is for a caller who would do without a missing chunk, or store it again. It takes a chunk for
 	// absent even if its disks may only be away. A caller who would conclude that it is lost needs Conclusive.
-	Lenient    *Reader
+	Lenient *Reader
+	// Current is Lenient for names that this node has not read from its own state, such as those that another site asks for.
+	// Before it takes a chunk for absent it catches up with its site, or fails.
+	Current    *Reader
 	Conclusive ConclusiveReader
 	Prefetcher *Prefetcher
 	Writer     *Writer
@@ -167,6 +170,7 @@ func (s *Store) assemble(cfg Config) {
 		group: group, roster: nodes, stripes: stripes, cpu: s.CPU,
 		activity: s.Activity, table: s.Table, health: s.Health, locator: s.Locator, nodes: cache, proof: noProof,
 	}
+	s.Current = s.Lenient.asking(noProof)
 	s.Conclusive = ConclusiveReader{s.Lenient.asking(nothingAway)}
 	s.Prefetcher = &Prefetcher{client: client, roster: nodes, stripes: stripes, locator: s.Locator, reader: s.Lenient}
 	s.Prefetcher.life, s.Prefetcher.end = context.WithCancel(context.Background())

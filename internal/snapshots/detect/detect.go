@@ -134,7 +134,7 @@ func (d *Detector) record(ctx context.Context) (proposed bool) {
 
 // start brings the tasks up to date, starts those that are due, and reports whether there are any.
 func (d *Detector) start(ctx context.Context, running *sync.WaitGroup) (pending bool) {
-	ready, live, self := d.Group.Ready(), d.Group.Live(), d.Group.Self().Name
+	ready, live, self := d.Group.KeepsUp(), d.Group.Current(), d.Group.Self().Name
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	before, busy := d.tasks, 0

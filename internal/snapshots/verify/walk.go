@@ -56,9 +56,9 @@ var (
 	doForget = rpc.Method[uint64, rpc.Empty]{Path: "/verify/forget", Allow: rpc.SiteNodes}
 )
 
-// walkAll has the nodes that are up walk the trees, each as the order says.
+// walkAll has the nodes that may be given work walk the trees, each as the order says.
 func (v *Verifier) walkAll(ctx context.Context, roots []treewalk.Root, order walkOrder) (*walkResult, error) {
-	total, live := &walkResult{Broken: map[chunk.Name]casualties{}}, v.Group.Live()
+	total, live := &walkResult{Broken: map[chunk.Name]casualties{}}, v.Group.Current()
 	if len(live) == 0 {
 		return total, rpc.Errorf(rpc.Unavailable, "no node is up")
 	}
