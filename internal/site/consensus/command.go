@@ -71,7 +71,10 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 			return nil, err
 		}
 	}
-	body := kv.Encode(req)
+	body, err := kv.Marshal(req)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "a %s command can't be stored: %w", c.Kind, err)
+	}
 	if len(body) > MaxCommandBytes {
 		return nil, rpc.Errorf(rpc.Invalid, "a %s command of %d bytes exceeds the limit of %d", c.Kind, len(body), MaxCommandBytes)
 	}

@@ -75,9 +75,9 @@ func Load[T any](r Reader, key []byte) (T, bool) {
 func Store(tx Tx, key []byte, v any) { tx.Set(key, Encode(v)) }
 
 // Encode returns the deterministic CBOR encoding of v, so that all members
-// store the same bytes. It panics on a type that CBOR cannot hold.
+// store the same bytes. It panics on a value that CBOR cannot hold.
 func Encode(v any) []byte {
-	value, err := encoding.Marshal(v)
+	value, err := Marshal(v)
 	if err != nil {
 		panic(fmt.Errorf("kv: encode %T: %w", v, err))
 	}
@@ -102,6 +102,9 @@ func DecodeFirst[T any](value []byte) (v T, rest []byte) {
 	}
 	return v, rest
 }
+
+// Marshal is Encode for a value that comes from a caller, and so may have a time beyond the year 9999.
+func Marshal(v any) ([]byte, error) { return encoding.Marshal(v) }
 
 // Unmarshal is Decode for bytes that may be malformed.
 func Unmarshal(value []byte, v any) error { return decoding.Unmarshal(value, v) }
