@@ -18,6 +18,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/headroom"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // Run serves a node from a data folder until ctx ends, and then returns nil.
@@ -54,13 +56,23 @@ func Run(ctx context.Context, cfg *config.Node, dir string, log *slog.Logger) er
 	}
 }
 
-// serveAfresh serves, and starts again as an empty node if the disk's history is not the site's, or its copy of the state is damaged.
+// restartPause keeps a fault that every start meets from making the node spin.
+const restartPause = time.Second
+
+// serveAfresh serves, and starts again if the map of the shards is damaged. It does so as an
+// empty node if the disk's history is not the site's, or its copy of the state is damaged.
 func serveAfresh(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.Headroom, log *slog.Logger) error {
 	for {
 		reason := serve(ctx, cfg, dir, reserve, log)
 		switch {
 		case errors.Is(reason, consensus.ErrRemoved):
 			return fmt.Errorf("%w; to bring it back, run: meshvault node add %s %s --site %s --kit KIT", reason, cfg.Name, cfg.Addr, cfg.Site)
+		case errors.Is(reason, shard.ErrMapDamaged):
+			log.Warn("starting again, to rebuild the map of the shards from the disks", "reason", reason)
+			if !wait.Sleep(ctx, restartPause) {
+				return nil
+			}
+			continue
 		case !errors.Is(reason, consensus.ErrDiverged) && !errors.Is(reason, consensus.ErrDamaged):
 			return reason
 		}
@@ -82,6 +94,8 @@ type node struct {
 	mux     *rpc.Mux
 	client  *rpc.Client // for calls inside the site
 	group   *consensus.Group
+	// mapDamage is shard.Store.MapDamage.
+	mapDamage <-chan error
 
 	loops   []func(context.Context)
 	closers []func() error
@@ -136,6 +150,9 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 		return fmt.Errorf("serve %s: %w", cfg.Listen, context.Cause(life))
 	case <-n.group.Done():
 		return n.group.Err()
+	case err := <-n.mapDamage:
+		n.handOver(life)
+		return err
 	case <-ctx.Done():
 		log.Info("stopping")
 		n.handOver(life)

@@ -90,6 +90,7 @@ func (n *node) wire() error {
 	}
 	chunks, upkeep, links, meter, replicator, trash := parts.Store.Chunks, parts.Repair, parts.Gossip, parts.Meter, parts.Replicator, parts.Expiry
 	n.onClose(parts.Store.Close)
+	n.mapDamage = parts.Store.Keeper.Shards.MapDamage()
 	n.loops = slices.AppendSeq(n.loops, maps.Values(parts.Loops()))
 
 	// Their upkeep.

@@ -3,6 +3,8 @@ package replicate
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -11,8 +13,13 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
 )
 
+const scoutEvery = time.Second
+
 // supplyWanted fetches the chunks that this node's reads have found rotten, and that repair can't mend yet.
 func (r *Replicator) supplyWanted(ctx context.Context) {
+	var scouting sync.WaitGroup
+	defer scouting.Wait()
+	scouting.Go(func() { r.Group.WhileLeader(ctx, r.scout) })
 	for r.Group.Rest(ctx, followEvery) {
 		names, err := r.Store.Locator.Wanted(ctx)
 		for batch := range slices.Chunk(names, elsewhere.NamesAtOnce) {
@@ -22,6 +29,15 @@ func (r *Replicator) supplyWanted(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil { // The next read that needs them asks again.
 			r.Log.Warn("can't fetch rotten chunks from another site yet", "error", err)
+		}
+	}
+}
+
+// scout looks for those chunks before any user needs them, while another site could supply them.
+func (r *Replicator) scout(ctx context.Context) {
+	for scout := r.Store.Lenient.NewScout(); r.Group.Rest(ctx, scoutEvery); {
+		if len(r.sitesInReach()) > 0 {
+			scout.Step(ctx)
 		}
 	}
 }

@@ -252,10 +252,15 @@ func (s *assessment) indexCopies() int {
 func (r *Repair) Outage() (why string, total bool) {
 	v := r.store.Roster.View()
 	away := func(d shard.DiskStatus) bool { return d.State.Away() }
-	if !slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return slices.ContainsFunc(n.Report.Disks, away) }) {
+	lacking := len(v.Where(func(n *roster.Node) bool { return slices.ContainsFunc(n.Report.Disks, away) }))
+	if lacking == 0 {
 		return "", false
 	}
 	s := r.assess(v)
-	readable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool { return !s.Beyond(g.Shape) })
+	readable := slices.ContainsFunc(s.groups, func(g packtable.Group) bool {
+		// The bad shards that no absent disk explains may have lost only a page.
+		rotten := max(g.Shape.Width()-len(g.Shape.Holders)-lacking, 0)
+		return len(s.members(g.Shape))+rotten >= g.Shape.Data
+	})
 	return s.halt, s.halt != "" && (!readable || s.indexCopies() == 0)
 }

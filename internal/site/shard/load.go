@@ -54,8 +54,21 @@ func (s *Store) Load(ctx context.Context, lineage uint64) error {
 	return err
 }
 
+// ErrMapDamaged says that the store must be opened again, and will then rebuild its map from the volumes.
+var ErrMapDamaged = errors.New("the map of the shards is damaged")
+
+// MapDamage yields an ErrMapDamaged once the map has rotted, or is on a bad sector.
+func (s *Store) MapDamage() <-chan error { return s.mapDamage }
+
+func (s *Store) noteMapDamage(err error) {
+	select {
+	case s.mapDamage <- err:
+	default:
+	}
+}
+
 func (s *Store) openMap(lineage uint64) error {
-	m, err := openLocations(s.cfg.MapFS, s.fs.PathJoin(s.cfg.Dir, mapDir), lineage, s.log)
+	m, err := openLocations(s.cfg.MapFS, s.fs.PathJoin(s.cfg.Dir, mapDir), lineage, s.noteMapDamage, s.log)
 	if err != nil {
 		return err
 	}

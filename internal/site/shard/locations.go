@@ -91,24 +91,28 @@ type locations struct {
 	db  *pebble.DB
 	// unsaved says that something was written since the last save began.
 	unsaved atomic.Bool
-	corrupt atomic.Bool
+	// condemn has the next start build the map again.
+	condemn func(error)
 }
 
 // openLocations opens the map in dir. It starts an empty one in place of one
-// that is damaged, or describes another lineage.
-func openLocations(fs vfs.FS, dir string, lineage uint64, log *slog.Logger) (*locations, error) {
+// that is damaged, or describes another lineage. It tells damaged of damage that shows later.
+func openLocations(fs vfs.FS, dir string, lineage uint64, damaged func(error), log *slog.Logger) (*locations, error) {
 	m, identity := new(locations), key(mapVersion, lineage)
 	condemned := fs.PathJoin(dir, "corrupt")
+	var inUse atomic.Bool
+	m.condemn = func(err error) {
+		if inUse.CompareAndSwap(true, false) {
+			_ = fs.MkdirAll(condemned, 0o700) // Otherwise the next start meets the fault again.
+			damaged(fmt.Errorf("%w: %w", ErrMapDamaged, err))
+		}
+	}
+	defer inUse.Store(true)
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't save the map of the shards yet", "error", err) })
 	options := &pebble.Options{
 		FS: paced, DisableWAL: true, CacheSize: 32 << 20, MemTableSize: 4 << 20, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		EventListener: &pebble.EventListener{BackgroundError: paced.Failed, DataCorruption: func(info pebble.DataCorruptionInfo) {
-			if m.corrupt.CompareAndSwap(false, true) {
-				log.Error("the map of the shards is corrupt; restart the node, which rebuilds it", "error", info.Details)
-				_ = fs.MkdirAll(condemned, 0o700) // Otherwise the next start meets the fault again.
-			}
-		}},
+		EventListener:      &pebble.EventListener{BackgroundError: paced.Failed, DataCorruption: func(info pebble.DataCorruptionInfo) { m.condemn(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if _, err := fs.Stat(condemned); err != nil {
@@ -125,7 +129,6 @@ func openLocations(fs vfs.FS, dir string, lineage uint64, log *slog.Logger) (*lo
 		}
 	}
 	err := fs.RemoveAll(dir)
-	m.corrupt.Store(false)
 	if err == nil {
 		m.db, err = pebble.Open(dir, options)
 	}
@@ -142,7 +145,11 @@ func (m *locations) with(f func(db *pebble.DB) error) error {
 	if m.db == nil {
 		return errClosed
 	}
-	return f(m.db)
+	err := f(m.db)
+	if vfsutil.IsDiskFault(err) {
+		m.condemn(err)
+	}
+	return err
 }
 
 func (m *locations) close() error {

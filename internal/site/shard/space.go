@@ -118,9 +118,6 @@ func (s *Store) space(rooms map[*disk]room) Space {
 		space.Free, space.Reserve = min(space.Free, left-ReserveWithin(limit)), min(space.Reserve, left)
 	}
 	space.Free, space.Reserve = max(space.Free, 0), max(space.Reserve, 0)
-	if s.isLoaded() && s.volumes.locations.corrupt.Load() {
-		space.Failure = "the map of its shards is corrupt; restart the node, which rebuilds it"
-	}
 	return space
 }
 

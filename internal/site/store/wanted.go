@@ -12,7 +12,7 @@ import (
 
 // Repair gives up no pack that a node or disk may yet bring back, so no snapshot is hidden and fetched again
 // for it. Meanwhile its rotten chunks can't be read, nor can the patches on them, which may be at this site
-// only. So the store wants a second copy of each such chunk that a read needs. See journal/rot.md.
+// only. So the store wants a second copy of each such chunk that a read misses, be that a user's or the Scout's. See journal/rot.md.
 
 // mostWanted bounds the names that wait for Wanted. The next read that needs one of the others adds it again.
 const mostWanted = 4096
