@@ -61,7 +61,9 @@ func TestShippedDisksLeaveTheLinkAlmostNothing(t *testing.T) {
 	}
 
 	// A volume that a stopped export left unfinished is written over. An export labels each disk before it begins one.
-	w.export(c, b, a, "--backlog")
+	if again := w.export(c, b, a, "--backlog"); again.Bytes > 0 {
+		t.Fatalf("with nothing new it exported %+v", again)
+	}
 	w.check(os.WriteFile(filepath.Join(c, "000000.packs"), []byte("half a volume"), 0o600))
 	w.write(filepath.Join(w.source, "secret.txt"), "a sentence that no disk may show")
 	w.backup(w.Sites[0])
