@@ -274,3 +274,30 @@ func TestReadsFollowTheChange(t *testing.T) {
 	night("one edit on a flagged host", 50, 0)
 	s.expect("reads", "...rr", 2)
 }
+
+func TestAWildcardIsJudgedByWhatItMatchedLast(t *testing.T) {
+	docs := folder(prose, 0, 0, 20)
+	for name, c := range map[string]struct {
+		want   string
+		nights []tree
+	}{
+		"only a note is left": {"..ss", []tree{docs, docs, folder(prose, 0, 30, 31), folder(prose, 0, 30, 32)}},
+		"a tenth is left":     {"..s.", []tree{docs, docs, folder(prose, 0, 0, 2), folder(prose, 0, 0, 21)}},
+		"encrypted, renamed":  {"..r", []tree{docs, docs, folder(noise, 9, 20, 40)}},
+		"dated dumps":         {"....", []tree{folder(noise, 9, 0, 20), folder(noise, 9, 20, 40), folder(noise, 9, 40, 60), folder(noise, 9, 60, 80)}},
+		"dated texts":         {"....", []tree{docs, folder(prose, 0, 20, 40), folder(prose, 0, 40, 60), folder(prose, 0, 60, 80)}},
+	} {
+		s := newSite(t)
+		for _, night := range c.nights {
+			s.backup(night, naming(slices.Sorted(maps.Keys(night))...), func(s *record.Snapshot) {
+				s.Annotations = map[string]string{record.NotePatterns: "/d/*"}
+			})
+			if s.last.Flaws != 0 && !slices.Contains(s.kept(), 1) {
+				t.Errorf("%s: after %s it keeps %v", name, s.marks, s.kept())
+			}
+		}
+		if s.marks != c.want {
+			t.Errorf("%s: the nights are taken for %s, want %s", name, s.marks, c.want)
+		}
+	}
+}

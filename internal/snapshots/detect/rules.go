@@ -106,13 +106,20 @@ func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, e
 		v.Flaws = record.Shrunken
 	}
 	var failed error
-	for _, other := range c.otherJobs {
+	patterns := c.now.Annotations[record.NotePatterns]
+	// What the same wildcards matched last is another job, with no history of such changes. So only a flaw counts.
+	lastMatch := slices.IndexFunc(c.otherJobs, func(other *comparison) bool {
+		return patterns != "" && other.previous[0].Snapshot.Annotations[record.NotePatterns] == patterns
+	})
+	for i, other := range c.otherJobs {
 		continues, err := t.continues(ctx, &other.previous[0].Snapshot, c.now)
-		if continues {
+		if continues || i == lastMatch {
 			var found record.Verdict
 			found, err = other.judge(ctx, t)
 			found.Compared, found.Follows = nil, 0 // Those are of the other job.
-			v = v.Merge(found)
+			if continues || found.Flaws != 0 {
+				v = v.Merge(found)
+			}
 		}
 		failed = errors.Join(failed, err)
 	}
