@@ -42,6 +42,8 @@ type SnapshotsRequest struct {
 	Complete bool
 	// Buckets includes the seals and restore points of buckets, as naming their dataset does.
 	Buckets bool `cbor:",omitzero"`
+	// Paths lets the site leave out what lacks one of these sources. A viewer gets no paths, and so can't do that itself.
+	Paths []string `cbor:"Paths?,omitzero"`
 }
 
 // SnapshotsResponse is one page. Next is empty on the last.

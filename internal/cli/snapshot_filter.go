@@ -70,7 +70,7 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
-		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Complete: complete}) {
+		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: complete}) {
 			if (err != nil || choose.Matches(ctx, &lists, site, info, n.warn)) && !yield(info, err) {
 				return
 			}

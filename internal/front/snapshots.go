@@ -49,7 +49,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	page := snapshotPage{}
+	page, wanted := snapshotPage{}, api.Lists{LatestRequest: &api.LatestRequest{Dataset: req.Dataset, Paths: req.Paths}}
 	return &page.SnapshotsResponse, f.Group.Read(ctx, func(r kv.Reader) error {
 		if caveat := f.caveat(r).Rebuilding; req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
@@ -58,7 +58,7 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 			if !mayKnow(ctx, e) {
 				continue // the cursor is the caller's to choose
 			}
-			if e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" {
+			if e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" || len(req.Paths) > 0 && !wanted.Matches(&e.Snapshot) {
 				continue
 			}
 			if full := page.add(f.describe(r, e)); full {

@@ -75,3 +75,13 @@ func TestNoViewerAndNoDataFolderGetsAFilesName(t *testing.T) {
 		}))
 	}
 }
+
+func TestAViewerChoosesSnapshotsByPath(t *testing.T) {
+	w := start(t, 1, 3)
+	id, viewer := w.save(w.Sites[0]), w.grant("operator", "add", "vera", "--role", "viewer")
+	for path, want := range map[string]bool{w.source: true, "/var/lib/other": false} {
+		if said, _ := w.say(0, "snapshots", "--path", path, "--profile", viewer); strings.Contains(said, id[:8]) != want {
+			t.Errorf("for %s it lists:\n%s", path, said)
+		}
+	}
+}
