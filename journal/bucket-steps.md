@@ -4,7 +4,7 @@ A site shows only whole seals, so that a program never finds an index without it
 
 | Option | Outcome |
 |---|---|
-| After the loss, show those objects of the newest seal that are whole | Not built. Data comes in order of key, so with random keys they are no state that the writer made. |
+| After the loss, show those objects of the newest seal that are whole | Data comes in order of key, so with random keys they are no state that the writer made. They [get a restore point](bucket-rescue.md) instead. |
 | Fetch every seal in turn | Not built. A seal takes several round trips and a pack's flush, which is longer than the second between two seals. |
 | Steps of a fixed size | Not built. Records have only the objects' sizes, and a base backup of which 1% has changed would take a hundred times too many steps. |
 | Steps of ten seconds at the link's rate, from the start | Not built. A link that has carried little assumes 12 MB/s, so on a slow one the first step would be the whole backlog. |

@@ -110,6 +110,7 @@ func (s *Store) lead(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { s.expireUploads(ctx) })
+	loops.Go(func() { s.rescueAll(ctx) })
 	s.sealAll(t)
 }
 

@@ -52,7 +52,8 @@ func (s *Service) known(ctx context.Context, b api.NamedBucket) (bucket.ID, erro
 		return id, rpc.Errorf(rpc.Denied, "a host can name only its own buckets")
 	}
 	return id, s.Group.Read(ctx, func(r kv.Reader) error {
-		if bucket.CheckName(b.Name) != nil || s.Catalog.Buckets.UnfreedSeals(r, b.Host, b.Name) == 0 && !journal.Load(r, id).Exists {
+		if bucket.CheckName(b.Name) != nil || s.Catalog.Buckets.UnfreedSeals(r, b.Host, b.Name) == 0 && !journal.Load(r, id).Exists &&
+			!s.Catalog.Buckets.HasPoints(r, catalog.BucketName{Host: b.Host, Bucket: b.Name}) {
 			return rpc.Errorf(rpc.NotFound, "site %s knows of no bucket %q of host %q", s.Catalog.Site, b.Name, b.Host)
 		}
 		return nil

@@ -3,6 +3,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -40,8 +42,12 @@ func (c Census) Serve(mux *rpc.Mux, links *gossip.Gossip) {
 // shown yields the buckets that the site shows of a host, in order, or those of all hosts if it is empty.
 func (c Census) shown(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
-		return exists || len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0 // A clash needs a look even if it removed the bucket.
+		return exists || c.clashed(r, name) // A clash needs a look even if it removed the bucket.
 	})
+}
+
+func (c Census) clashed(r kv.Reader, name catalog.BucketName) bool {
+	return len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0
 }
 
 // All is for the report. It is shown with each bucket's Awaited, and then the buckets of which nothing has arrived yet.
@@ -55,7 +61,7 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 	names, _ := c.Catalog.Buckets.Changed(r, 0)
 	for _, name := range names {
 		id := bucket.ID{Owner: name.Host, Name: name.Bucket}
-		if head := journal.Load(r, id); head.Exists || !head.Seal.IsZero() || host != "" && host != name.Host {
+		if head := journal.Load(r, id); head.Exists || !head.Seal.IsZero() || host != "" && host != name.Host || c.clashed(r, name) {
 			continue
 		}
 		if awaited := across.Awaited(r, c.Catalog, id); len(awaited) > 0 {
@@ -86,9 +92,37 @@ func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bu
 	})
 }
 
+// heads is journal.Heads, with a zero head for each bucket of which the site has only the restore points of a clash.
+func (c Census) heads(r kv.Reader, host string) iter.Seq2[bucket.ID, journal.Head] {
+	order := func(a, b bucket.ID) int { return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Name, b.Name)) }
+	var headless []bucket.ID
+	for name := range c.Catalog.Buckets.Clashes(r, catalog.BucketName{}) {
+		id := bucket.ID{Owner: name.Host, Name: name.Bucket}
+		if (host == "" || host == name.Host) && journal.Load(r, id).Revision == 0 {
+			headless = append(headless, id)
+		}
+	}
+	slices.SortFunc(headless, order)
+	return func(yield func(bucket.ID, journal.Head) bool) {
+		for id, head := range journal.Heads(r, host) {
+			for ; len(headless) > 0 && order(headless[0], id) < 0; headless = headless[1:] {
+				if !yield(headless[0], journal.Head{}) {
+					return
+				}
+			}
+			if !yield(id, head) {
+				return
+			}
+		}
+		for len(headless) > 0 && yield(headless[0], journal.Head{}) {
+			headless = headless[1:]
+		}
+	}
+}
+
 func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(name catalog.BucketName, exists bool) bool) iter.Seq[api.Bucket] {
 	return func(yield func(api.Bucket) bool) {
-		for id, head := range journal.Heads(r, host) {
+		for id, head := range c.heads(r, host) {
 			info, exists := c.Journal.Info(r, id, head.Setup)
 			if !wanted(catalog.BucketName{Host: id.Owner, Bucket: id.Name}, exists) {
 				continue
@@ -104,14 +138,28 @@ func (c Census) describe(r kv.Reader, host string, now time.Time, wanted func(na
 			if point := head.Shown; point != nil {
 				shown, b.Objects, b.Bytes = point.ID, point.State.Totals.Objects, point.State.Totals.Bytes
 			}
-			if e, known := c.Catalog.Snapshots.Lookup(r, shown); known && b.Changed.IsZero() {
-				b.Changed = e.Snapshot.Time
+			if b.Changed.IsZero() {
+				b.Changed = cmp.Or(c.timeOf(r, id, shown), head.Created)
 			}
 			if !yield(b) {
 				return
 			}
 		}
 	}
+}
+
+// timeOf returns the time of the seal or restore point that a bucket shows. A rolled-back site
+// may show a seal that has since been freed, and then the bucket's newest stands for it.
+func (c Census) timeOf(r kv.Reader, id bucket.ID, shown record.ID) time.Time {
+	if e, known := c.Catalog.Snapshots.Lookup(r, shown); known {
+		return e.Snapshot.Time
+	}
+	for _, dataset := range []string{record.SealsDataset(id.Name), record.PointsDataset(id.Name)} {
+		for e := range c.Catalog.Snapshots.Dataset(r, id.Owner, dataset) {
+			return e.Snapshot.Time
+		}
+	}
+	return time.Time{}
 }
 
 func (c Census) list(ctx context.Context, req *api.BucketsRequest) (*api.BucketsResponse, error) {

@@ -33,6 +33,7 @@ const (
 	parts    = "bp" // bucket, upload, zero byte, number -> Part
 	unsealed = "bd" // bucket -> nothing, if it has pages
 	losses   = "bl" // bucket -> Loss
+	rescues  = "br" // bucket -> Rescue.Searched
 	arrivals = "ba" // bucket, log, number -> the running time by which the site had that write
 	siteSize = "bs" // -> the bytes of all pages
 
@@ -74,5 +75,5 @@ type rules struct{ catalog *catalog.Catalog }
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss()}
+	return []consensus.AnyCommand{rules{cat}.write(), rules{cat}.advance(), rules{cat}.noteLoss(), rules{cat}.noteRescue()}
 }

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/mesh/wan"
@@ -35,4 +36,12 @@ func (r *Replicator) watchRetired(ctx context.Context) {
 		}
 		r.returned.Store(&returned)
 	}
+}
+
+// HandsOver reports whether a retired site or old machines among a snapshot's holders are in reach.
+func (r *Replicator) HandsOver(holders []string) bool {
+	return slices.ContainsFunc(holders, func(site string) bool {
+		p := r.Peers.get(site)
+		return p != nil && p.retired.Load() && p.Reachable()
+	})
 }

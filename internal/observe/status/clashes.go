@@ -25,7 +25,7 @@ func Clashes(group *consensus.Group, cat *catalog.Catalog) Section {
 			names = append(names[:mostNamed], "and others")
 		}
 		if len(names) > 0 {
-			s.Warn("these buckets have a clash, since sites changed them while apart: %s; check each against its `meshvault bucket points`, "+
+			s.Warn("these buckets have a clash, since sites changed them while apart or were lost during a copy: %s; check each against its `meshvault bucket points`, "+
 				"and then run `meshvault bucket dismiss`", strings.Join(names, ", "))
 		}
 		return nil

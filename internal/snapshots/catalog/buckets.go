@@ -232,13 +232,17 @@ func (bk *Buckets) CommitPoint(tx kv.Tx, p Point) error {
 	if seal == nil || !seal.isSeal() || !seal.Listed {
 		return rpc.Errorf(rpc.Overtaken, "site %s does not list seal %s", bk.Site, p.Seal.Short())
 	}
-	point := seal.snapshot.Point(p.Time, p.Clash)
+	return bk.AddPoint(tx, seal.snapshot.Point(p.Time, p.Clash))
+}
+
+// AddPoint lists a restore point whose tree is whole at this site, and holds it if it is of a clash.
+func (bk *Buckets) AddPoint(tx kv.Tx, point record.Snapshot) error {
 	_, known := bk.snapshots.ByKey(tx, point.Key)
 	for _, head := range bk.snapshots.Heads(tx, point.Host, point.Dataset) {
 		point.Parents = append(point.Parents, head.ID)
 	}
 	id, err := bk.listings.Commit(tx, point)
-	if err == nil && p.Clash && !known {
+	if err == nil && point.IsClash() && !known {
 		u := bk.log.begin(tx)
 		u.giveLife(load(tx, id), true)
 		u.finish()

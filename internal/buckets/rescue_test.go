@@ -1,0 +1,142 @@
+package buckets_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/census"
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// sendNoData lets only the site's records reach the others.
+func (s site) sendNoData() {
+	stall := func(ctx context.Context, call rpc.Request, handle func() error) error {
+		if slices.Contains([]string{"/v1/mesh/segment", "/v1/mesh/plan", "/v1/mesh/remains", "/v1/mesh/push"}, call.Path) {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		return handle()
+	}
+	for _, other := range s.all {
+		other.Intercept(meshtest.Refuse("/v1/mesh/news"))
+	}
+	s.Intercept(stall)
+}
+
+// sendAllBut gives another site the record of this one's seal, and those of its chunks that don't end one of the withheld objects.
+func (s site) sendAllBut(to site, withheld ...[]byte) {
+	s.awaitSeal()
+	ctx, from, head := s.t.Context(), s.Lead().Store.Lenient, s.head()
+	var chunks []chunk.Chunk
+	s.must(manifest.Diff(ctx, from.Nodes(), chunk.Name{}, head.State.Root, func(item manifest.Item) error {
+		data, err := from.Get(ctx, []chunk.Name{item.Name})
+		if err == nil && !slices.ContainsFunc(withheld, func(object []byte) bool { return bytes.HasSuffix(object, data[0]) }) {
+			chunks = append(chunks, chunk.Chunk{Name: item.Name, Data: data[0]})
+		}
+		return err
+	}))
+	s.must(to.Lead().Store.Writer.Write(ctx, block.Build(chunks)))
+	to.Eventually("the seal's record", func() bool {
+		_, known := to.Lookup(head.Seal)
+		return known
+	})
+}
+
+func (s site) clashPoints() []api.BucketPoint {
+	points := meshtest.Ask(s.Site, api.BucketPoints, api.BucketPointsRequest{Bucket: api.NamedBucket{Host: id.Owner, Name: id.Name}}).Points
+	return slices.DeleteFunc(points, func(p api.BucketPoint) bool { return !p.Clash })
+}
+
+// findsRescued opens the only restore point of a clash, and compares its objects. A nil one must be missing.
+func (s site) findsRescued(as string, removed bool, objects map[string][]byte) {
+	s.t.Helper()
+	s.Eventually("the restore point", func() bool { return len(s.clashPoints()) == 1 })
+	meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: s.clashPoints()[0].ID.String(), As: as, Removed: removed})
+	for key, want := range objects {
+		got, err := s.getFrom(s.Follower(), bucket.ID{Owner: id.Owner, Name: as}, key)
+		if !bytes.Equal(got, want) || errors.Is(err, s3err.NoSuchKey) != (want == nil) {
+			s.t.Errorf("%s has %d bytes, and not its %d: %v", key, len(got), len(want), err)
+		}
+	}
+}
+
+func TestObjectsThatHadCrossedOutliveTheirSite(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, m := start(t, 3, bucket.Settings{})
+		b, c := a.other(1), a.other(2)
+		for _, key := range []string{"kept", "replaced", "half replaced"} {
+			a.put(key, []byte("old"))
+		}
+		b.await("half replaced", "old")
+		c.await("half replaced", "old")
+		a.sendNoData()
+		whole, half, gone := noise(1, 3<<20), noise(2, 1<<20), noise(3, 100_000)
+		for key, data := range map[string][]byte{"whole": whole, "replaced": whole[:5000], "half": half, "half replaced": half, "gone": gone} {
+			a.put(key, data)
+		}
+		a.apply(bucket.Delete{Key: "gone"})
+		a.sendAllBut(b, half)
+		a.put("unheard", whole[:9000])
+		a.awaitSeal()
+		time.Sleep(time.Second)
+		m.Cut(m.Sites[0], m.Sites[1], m.Sites[2])
+		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
+		b.collect()
+
+		for _, s := range []site{b, c} {
+			s.findsRescued("rescued", false, map[string][]byte{
+				"kept": []byte("old"), "half replaced": []byte("old"), "whole": whole, "replaced": whole[:5000], "half": nil, "gone": nil, "unheard": nil,
+			})
+			s.findsRescued("with-removed", true, map[string][]byte{"gone": gone})
+			if _, err := s.get(s.Follower(), "whole"); !errors.Is(err, s3err.NoSuchKey) {
+				t.Errorf("the bucket shows a state that nobody wrote: %v", err)
+			}
+		}
+		meshtest.Ask(b.Site, api.DismissClashes, api.NamedBucket{Host: id.Owner, Name: id.Name})
+		b.put("later", []byte("later"))
+		c.await("later", "later")
+		time.Sleep(15 * time.Second)
+		if left := slices.Concat(b.clashPoints(), c.clashPoints()); len(left) > 0 {
+			t.Errorf("the clash has come back: %+v", left)
+		}
+	})
+}
+
+func TestObjectsOfABucketThatNeverArrivedOutliveTheirSite(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, all := meshtest.Start(t, meshtest.Options{Sites: 2})
+		a := site{Site: all[0], t: t, all: all}
+		b, whole, half := a.other(1), noise(1, 200_000), noise(2, 200_000)
+		a.sendNoData()
+		a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		a.put("whole", whole)
+		a.put("half", half)
+		a.sendAllBut(b, half)
+		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}, Force: true})
+		time.Sleep(15 * time.Second)
+		if len(b.clashPoints()) > 0 {
+			t.Error("a retired site that is in reach counts as lost")
+		}
+		m.Cut(m.Sites[0], m.Sites[1])
+		b.findsRescued("rescued", false, map[string][]byte{"whole": whole, "half": nil})
+		b.View(func(r kv.Reader) {
+			listed := slices.Collect(census.Census{Catalog: b.Catalog, Journal: b.Lead().Buckets.Journal}.All(r, "", time.Now()))
+			if len(listed) != 2 || listed[0].Clashes != 1 || listed[0].Changed.IsZero() {
+				t.Errorf("the buckets are %+v", listed)
+			}
+		})
+	})
+}

@@ -1,0 +1,18 @@
+# What has arrived of a lost seal becomes a restore point
+
+**The problem.** [Steps](bucket-steps.md) left about ten seconds of a link in no listed seal. In the tester's script 24 MiB of logs were stored at the second site when the first was destroyed, and 20 logs could be read.
+
+| Option | Outcome |
+|---|---|
+| Shorter steps | Not built. One seal can hold any number of objects, so some would always be lost. |
+| Put the whole objects into the bucket | Not built. restic would find an index without its data. A host that has failed over would also see old objects appear days later. |
+| Put in the longest run of writes that is whole | Not built. Data comes in order of key, so with random keys that run is nearly empty. A removed delete marker or a lifted lock leaves no trace in a tree, so the state could not be exact. |
+| **A restore point with the bucket's state and every whole object** | Chosen |
+
+The point is held and reported as a clash is, since the operator has the same work: look, copy back, dismiss. It travels to the other sites like any point. Its vector is the bucket's, so nothing changes if the lost site returns after all.
+
+Collection already keeps whatever a lost seal's manifest reaches, so the search needs no hurry. It waits until no member has the seal and no retired site or old machines are handing it over.
+
+**Searching only once.** A key derived from the objects keeps a repeat from making a second point, but only until the first is freed. A dismissed clash would then come back with each new leader. So the site stores which writes it has searched, and forgets that if a handover resumes.
+
+**What stays lost.** Bytes whose part of the list of keys never arrived have no name. An object of which two sites each have a part has wholly crossed to neither.
