@@ -10,6 +10,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gochecknoinits
     - gocognit
@@ -26,6 +27,10 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - { pattern: '^gate\.Gate\.Present', msg: "a client's data must go through Gate.Confirm" }
     depguard:
       # Imports point one way:
       #   format → trust, rpc, api → host | site → snapshots → mesh → admin → ingest → front → node → cli
@@ -146,6 +151,8 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
+      - path: internal/(snapshots/gate/|buckets/seal\.go|buckets/across/points\.go|mesh/meshtest/)
+        linters: [forbidigo] # these list what the site has confirmed already
       - path: _test\.go
         linters: [gosec]
         text: "G30[126]|G122" # fixtures have the modes that users' files have, and nobody races them

@@ -168,7 +168,7 @@ The simulation's `late-reliance` had come to hold nothing up, since the file tha
 
 ## Restore points without a spare
 
-**Open.** Seeds 2, 3 and 12 of the first 14 of `--world bucket-loss` fail, and an earlier run had two failures. In each, a site lists a new restore point during `absent-disks`. In seeds 2 and 3 a pack of the point is left on one of three nodes, and in seed 12 on none.
+**[Since fixed](bugs/point-confirmed-without-disks.md).** Seeds 2, 3 and 12 of the first 14 of `--world bucket-loss` fail, and an earlier run had two failures. In each, a site lists a new restore point during `absent-disks`. In seeds 2 and 3 a pack of the point is left on one of three nodes, and in seed 12 on none.
 
 **The system is wrong, and the invariant stays.** `Buckets.CommitPoint` demands only that the site lists the seal, which passed the gate when it was made. A point adds no data, so nothing is lost by it. But it is a new listing, and `bucket points --make` confirms one by the same command, so the first two promises apply.
 An excuse for points in the invariant would hide that. The fix, which is not built, is for `makePoint` and the periodic points to present a claim of the gate, as seals do. Until then the world stays out of CI.

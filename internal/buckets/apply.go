@@ -63,6 +63,7 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		if made != nil {
 			defer made.Release()
 		}
+		o.Content = o.file.Content
 		orders[i] = o
 	}
 	return s.submit(ctx, id, orders)
@@ -72,7 +73,7 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.Span) (_ *content.Held, err error) {
 	var spans []content.Span
 	if source, ok := data.Content.(*content.Held); ok {
-		if o.Content = source.Ref; data.Size == int64(source.Ref.Size) {
+		if o.file = source.File(); data.Size == int64(source.Ref.Size) {
 			return nil, nil
 		}
 		spans = []content.Span{{Ref: source.Ref, Offset: data.Offset, Size: data.Size}}
@@ -88,7 +89,7 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	if err != nil {
 		return nil, err
 	}
-	o.Content = made.Ref
+	o.file.Content = made.Ref
 	return made, nil
 }
 
@@ -124,15 +125,15 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]buc
 func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
 	s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
-	var refs []content.Ref
+	var files []gate.File
 	for _, c := range calls {
 		for _, o := range c.orders {
-			req.Orders, refs = append(req.Orders, o), append(refs, o.Content)
+			req.Orders, files = append(req.Orders, o), append(files, o.file)
 		}
 	}
 	var answers []answer
 	asked := false
-	err := s.content.Commit(ctx, id.Owner, refs, func(claim gate.Claim) (err error) {
+	err := s.content.Commit(ctx, id.Owner, files, func(claim gate.Claim) (err error) {
 		req.Claim, asked = claim, true
 		answers, err = s.ask(ctx, req)
 		return err
@@ -161,7 +162,10 @@ func (s *Store) ask(ctx context.Context, req request) ([]answer, error) {
 	case len(reply.Answers) != len(req.Orders):
 		return nil, rpc.Errorf(rpc.Internal, "the leader gave %d answers to %d changes", len(reply.Answers), len(req.Orders))
 	default:
-		return reply.Answers, nil
+		if s.Chunks.Copies.OnDisks() { // The gate settles what this node has applied.
+			_, err = s.Group.Barrier(ctx)
+		}
+		return reply.Answers, err
 	}
 }
 

@@ -54,6 +54,9 @@ type order struct {
 	Content content.Ref `cbor:",omitzero"`
 	// Joined is the sumOf the parts from which Content was made.
 	Joined chunk.Name `cbor:",omitzero"`
+
+	// file is Content as the gate of the client's node takes it.
+	file gate.File
 }
 
 // orderFor returns the order for a change, and the bytes that it is to name.

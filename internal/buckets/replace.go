@@ -110,7 +110,7 @@ func (s *Store) advance(ctx context.Context, nodes *nodes, id bucket.ID, h *jour
 	case next.Switch.IsZero() && len(next.Points) == 0:
 		return nil
 	}
-	return s.Journal.Advance(ctx, step)
+	return s.take(ctx, step)
 }
 
 // arrivals returns the writes whose locks begin to count at this site if the bucket becomes next.

@@ -66,8 +66,22 @@ func (s *Store) commit(ctx context.Context, nodes *nodes, step journal.Step, nex
 	}
 	return present(ctx, seal.Host, proof, func(claim gate.Claim) error {
 		step.Commit, step.Claim = &seal, claim
-		return s.Journal.Advance(ctx, step)
+		return s.take(ctx, step)
 	})
+}
+
+// take takes a step, if the site has all of each of its restore points with a spare.
+func (s *Store) take(ctx context.Context, step journal.Step) error {
+	for _, p := range step.Points {
+		proof, err := s.Gate.CheckListed(ctx, p.Seal)
+		if err == nil { // The step's own claim is older, so the log refuses that if anything overtakes this one.
+			err = s.Gate.PresentConfirmed(ctx, step.Bucket.Owner, proof, func(gate.Claim) error { return nil })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.Journal.Advance(ctx, step)
 }
 
 // prove has the gate prove a state, or what mend leaves of it.

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -31,9 +32,21 @@ func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []
 	err = s.look(ctx, id, func(v *view) error {
 		change := *o.CompleteUpload
 		change.Condition = bucket.WriteCondition{}
-		if edit, _ := bucket.Decide(v, change); len(edit.Join) > 0 {
+		edit, _ := bucket.Decide(v, change)
+		if edit.Repeated != nil { // The client has missed the first answer, so the gate confirms the object afresh.
+			opened, err := v.Open(*edit.Repeated)
+			if held, ok := opened.(*content.Held); ok && err == nil {
+				o.file = gate.File{Content: held.Ref, Sent: edit.Repeated.Modified}
+				held.Release()
+			}
+			return err
+		}
+		if len(edit.Join) > 0 {
 			spans = spansOf(v.View, edit.Join)
-			o.Joined = sumOf(spans)
+			o.Joined, o.file.Parts = sumOf(spans), make([]gate.File, len(spans))
+			for i, span := range spans {
+				o.file.Parts[i] = gate.File{Content: span.Ref, Sent: edit.Join[i].Modified}
+			}
 		}
 		return nil
 	})

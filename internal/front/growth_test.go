@@ -26,7 +26,7 @@ func testUnknownFieldsReachAHostOfAnotherSite(t *testing.T) {
 	draft, err := record.DecodeSnapshot(recordtest.WithKey((&record.Snapshot{Host: "web", Dataset: "d", Key: record.NewKey()}).Encode(), 900, "of a later release"))
 	meshtest.Must(t, err)
 	sites[0].Eventually("the gate to decide", func() bool {
-		snap.ID, err = sites[0].Lead().Gate.Commit(t.Context(), draft, sites[0].Prove(snap, record.ID{}), record.Added{})
+		snap.ID, err = sites[0].Lead().Commit(t.Context(), draft, sites[0].Prove(snap, record.ID{}), record.Added{})
 		return rpc.CodeOf(err) != rpc.Busy
 	})
 	meshtest.Must(t, err)

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
@@ -33,7 +34,7 @@ type Outcome struct {
 }
 
 // Commit saves a snapshot if the site has all of it, and every chunk is in the host's base or receipts. Repeated with
-// the same key, it finds the first result. It calls approve once the snapshot is found whole, and saves nothing if that fails.
+// the same key, it confirms the first snapshot afresh. It calls approve once the snapshot is found whole, and saves nothing if that fails.
 func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve func() error) (*Outcome, error) {
 	if err := cmp.Or(checkBackup(req.Host, req.Dataset, req.Key, req.Time), checkLabels(req)); err != nil {
 		return nil, err
@@ -46,10 +47,7 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 		if err == nil && len(outcome.Missing) > 0 {
 			return outcome, in.Meter.AllowResend(ctx, usage.Backup{Host: req.Host, Key: req.Key})
 		}
-		if err == nil {
-			return outcome, in.Store.Copies.Settle(ctx)
-		}
-		if rpc.CodeOf(err) != rpc.Busy || errors.Is(err, errNoTurn) || tries == commitTries {
+		if err == nil || rpc.CodeOf(err) != rpc.Busy || errors.Is(err, errNoTurn) || tries == commitTries {
 			return outcome, err
 		}
 	}
@@ -57,11 +55,12 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 
 func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approve func() error) (*Outcome, error) {
 	outcome := &Outcome{}
+	var first catalog.Entry
 	var snapshot record.Snapshot
 	var baseRoot chunk.Name
 	err := in.Group.Read(ctx, func(r kv.Reader) error {
-		if outcome.Saved = in.committed(r, req); !outcome.Saved.IsZero() {
-			return nil
+		if first = in.committed(r, req); first.Listed || first.Expired {
+			return gate.Unexpired(&first)
 		}
 		base, _ := in.Catalog.Lookup(r, req.Base)
 		if !req.Base.IsZero() && (!base.Listed || base.Snapshot.Host != req.Host) {
@@ -70,8 +69,11 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 		snapshot, baseRoot = in.draft(r, req), base.Snapshot.Root
 		return nil
 	})
-	if err != nil || !outcome.Saved.IsZero() {
-		return outcome, err
+	if err != nil {
+		return nil, err
+	}
+	if first.Listed {
+		return in.repeat(ctx, &first)
 	}
 	sent := nameset.New(in.Scratch)
 	defer sent.Close()
@@ -90,13 +92,7 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 			if !item.Node {
 				changed += item.Size
 			}
-			if !held {
-				outcome.Missing = append(outcome.Missing, item.Name)
-				if len(outcome.Missing) == api.MaxMissing {
-					return errManyMissing
-				}
-			}
-			return nil
+			return outcome.note(item, held)
 		},
 	})
 	if err != nil && !errors.Is(err, errManyMissing) {
@@ -107,51 +103,91 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	}
 	snapshot.Root = req.Root
 	reuse := gate.Reuse{Snapshot: &snapshot, Base: req.Base, LastOld: req.LastPack, Proof: proof}
-	if err := in.Gate.CheckReuse(ctx, reuse); err != nil { // The next try allows for the damage that it met.
-		return nil, err
-	}
-	if err := approve(); err != nil {
-		return nil, err
-	}
-	return in.save(ctx, req, snapshot, proof, usage.Ending{
+	return in.save(ctx, req, reuse, approve, usage.Ending{
 		Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed, Receipted: uint64(sent.Size()), Try: record.NewKey(),
 	})
 }
 
-// save takes a proven snapshot past the quota and through the gate. In between, the quota takes it for saved.
-func (in *Service) save(ctx context.Context, req *api.CommitRequest, snapshot record.Snapshot, proof *gate.Proof, ending usage.Ending) (_ *Outcome, err error) {
-	defer func() {
-		if err != nil {
-			in.Meter.Withdraw(ctx, ending)
-		}
-	}()
-	added, err := in.Meter.Settle(ctx, ending)
-	if err != nil {
-		// Another try of this commit may have got through meanwhile, and be what has used up the quota.
-		outcome := &Outcome{}
-		unread := in.Group.Read(ctx, func(r kv.Reader) error {
-			outcome.Saved = in.committed(r, req)
-			return nil
-		})
-		if !outcome.Saved.IsZero() {
-			return outcome, nil
-		}
-		return nil, cmp.Or(unread, err)
+// note takes what the gate has found of a chunk.
+func (o *Outcome) note(item manifest.Item, held bool) error {
+	if !held {
+		o.Missing = append(o.Missing, item.Name)
 	}
-	id, err := in.Gate.Commit(ctx, snapshot, proof, added)
-	if err != nil {
+	if len(o.Missing) == api.MaxMissing {
+		return errManyMissing
+	}
+	return nil
+}
+
+// save takes a proven snapshot through the gate. From the charge on, the quota takes it for saved.
+func (in *Service) save(ctx context.Context, req *api.CommitRequest, reuse gate.Reuse, approve func() error, ending usage.Ending) (*Outcome, error) {
+	var id record.ID
+	var added record.Added
+	var charged bool
+	var refusal error
+	err := in.Gate.Confirm(ctx, gate.Write{
+		Host: req.Host, Reuse: reuse,
+		Charge: func() error {
+			if err := approve(); err != nil {
+				return err
+			}
+			charged = true
+			added, refusal = in.Meter.Settle(ctx, ending)
+			return refusal
+		},
+		Propose: func(c gate.Claim) (err error) {
+			id, err = in.Gate.Commit(ctx, *reuse.Snapshot, c, added)
+			return err
+		},
+	})
+	if charged && id.IsZero() {
+		in.Meter.Withdraw(ctx, ending)
+	}
+	if err != nil && refusal == nil {
 		return nil, err
 	}
-	return &Outcome{Saved: id}, nil
+	var first catalog.Entry
+	if err == nil { // The log answers with an earlier try's snapshot, even if that has another tree than the proven one.
+		in.Group.Look(func(r kv.Reader) { first, _ = in.Catalog.Lookup(r, id) })
+		if first.Snapshot.Root == req.Root {
+			return &Outcome{Saved: id}, nil
+		}
+		err = gate.ErrOvertaken
+	} else if unread := in.Group.Read(ctx, func(r kv.Reader) error {
+		first = in.committed(r, req) // Another try may have got through meanwhile, and be what has used up the quota.
+		return nil
+	}); unread != nil {
+		return nil, unread
+	}
+	if !first.Listed {
+		return nil, err
+	}
+	return in.repeat(ctx, &first)
+}
+
+// repeat confirms the snapshot of an earlier try, whose answer the host has missed. The site may have lost disks since.
+func (in *Service) repeat(ctx context.Context, first *catalog.Entry) (*Outcome, error) {
+	outcome := &Outcome{}
+	proof, err := in.checkInTurn(ctx, gate.Check{Root: first.Snapshot.Root, Base: first.ID, FromHost: true, After: in.Group.Applied(), Found: outcome.note})
+	if err != nil && !errors.Is(err, errManyMissing) {
+		return nil, err
+	}
+	if proof == nil {
+		return outcome, nil
+	}
+	if err := in.Gate.Reconfirm(ctx, gate.Reuse{Snapshot: &first.Snapshot, Base: first.ID, Proof: proof}); err != nil {
+		return nil, err
+	}
+	return &Outcome{Saved: first.ID}, nil
 }
 
 // committed returns the snapshot that an earlier try of a commit has made, or zero.
-func (in *Service) committed(r kv.Reader, req *api.CommitRequest) record.ID {
+func (in *Service) committed(r kv.Reader, req *api.CommitRequest) catalog.Entry {
 	e, _ := in.Catalog.ByKey(r, req.Key)
-	if s := e.Snapshot; e.Listed && s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
-		return e.ID
+	if s := e.Snapshot; s.Host == req.Host && s.Dataset == req.Dataset && s.Root == req.Root {
+		return e
 	}
-	return record.ID{}
+	return catalog.Entry{}
 }
 
 // draft makes the record of a commit, all but what the catalog fills in.

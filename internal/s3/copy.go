@@ -105,7 +105,7 @@ func copyObject(r *request) error {
 		}
 	}
 	put.Object, put.Data = o.object, o.data
-	edit, err := r.apply(put)
+	edit, err := r.applySlow(put)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func uploadPartCopy(r *request) error {
 	if part.ETag, part.Checksum, err = r.digest(o.data, upload.Algorithm); err != nil {
 		return err
 	}
-	edit, err := r.apply(bucket.PutPart{Key: r.key, Part: part, Data: o.data})
+	edit, err := r.applySlow(bucket.PutPart{Key: r.key, Part: part, Data: o.data})
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ type Config struct {
 	Memory int64
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
 	IdleTimeout time.Duration
+	// KeepAlive is how long a client hears nothing during a slow change, 40 s by default.
+	// Most clients wait for a minute, and a site that has no leader refuses the change before then.
+	KeepAlive time.Duration
 	// Observe, if set, is told of each answer. The method is empty unless the request reached an operation, and the code unless it failed.
 	Observe func(method, code string)
 	// Log receives the errors that clients see only as InternalError.
@@ -62,6 +65,7 @@ type handler struct {
 // NewHandler returns a handler of S3 requests.
 func NewHandler(config Config) http.Handler {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, time.Minute)
+	config.KeepAlive = cmp.Or(config.KeepAlive, 40*time.Second)
 	config.Log = cmp.Or(config.Log, slog.Default())
 	if config.Observe == nil {
 		config.Observe = func(string, string) {}
@@ -81,6 +85,8 @@ type request struct {
 	header  http.Header
 	query   url.Values
 
+	keepAlive time.Duration
+
 	signature *sigv4.Verified
 	region    string // that the client signed for
 	bucket    bucket.ID
@@ -91,7 +97,7 @@ type request struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 	r := &request{
-		ctx: raw.Context(), store: h.Store, conn: newConn(w, raw, h.IdleTimeout), id: rand.Text(), arrived: time.Now(),
+		ctx: raw.Context(), store: h.Store, conn: newConn(w, raw, h.IdleTimeout), id: rand.Text(), arrived: time.Now(), keepAlive: h.KeepAlive,
 		method: raw.Method, url: url.URL{Scheme: "https", Host: raw.Host, Path: raw.URL.Path}, header: raw.Header.Clone(),
 	}
 	w.Header().Set("X-Amz-Request-Id", r.id)

@@ -109,7 +109,7 @@ func completeMultipartUpload(r *request) (err error) {
 	if c.Parts, err = r.readParts(); err != nil {
 		return err
 	}
-	edit, err := r.apply(c)
+	edit, err := r.applySlow(c)
 	if err != nil {
 		return err
 	}

@@ -115,9 +115,18 @@ func (r *request) sendXML(root string, document any) error {
 	return r.sendElement(xml.Name{Space: namespace, Local: root}, document)
 }
 
-func (r *request) sendElement(root xml.Name, document any) error {
+// beginXML begins the answer, unless applySlow has.
+func (r *request) beginXML() error {
+	if r.conn.started {
+		return nil
+	}
 	r.set("Content-Type", "application/xml")
-	if _, err := io.WriteString(r.conn, xml.Header); err != nil {
+	_, err := io.WriteString(r.conn, xml.Header)
+	return err
+}
+
+func (r *request) sendElement(root xml.Name, document any) error {
+	if err := r.beginXML(); err != nil {
 		return err
 	}
 	return xml.NewEncoder(r.conn).EncodeElement(document, xml.StartElement{Name: root})

@@ -22,6 +22,8 @@ func TestABucketAndItsPointsComeBackFromTheDisks(t *testing.T) {
 		return slices.ContainsFunc(pointsAt(t, site, host, "bucket"), func(p api.BucketPoint) bool { return p.Objects == 1 })
 	}
 	harness.Eventually(t, "a restore point", hasPoint)
+	last := noise("last", 1<<20)
+	c.put("bucket", "last", last)
 	harness.Kill(site.Nodes...)
 	for _, n := range site.Nodes {
 		harness.Check(t, os.RemoveAll(n.DataDir))
@@ -31,4 +33,5 @@ func TestABucketAndItsPointsComeBackFromTheDisks(t *testing.T) {
 		t.Error("the restore point is gone")
 	}
 	c.has("bucket", "object", data)
+	c.has("bucket", "last", last)
 }

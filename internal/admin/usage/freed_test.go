@@ -25,7 +25,7 @@ func testLastNightIncludesASnapshotThatHasBeenFreed(t *testing.T) {
 	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
 	added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
 	meshtest.Must(t, err)
-	saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+	saved, err := s.Lead().Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
 	meshtest.Must(t, err)
 	expect := func(when string) {
 		if got := *meshtest.Ask(s, api.Usage, api.UsageRequest{}); len(got) != 1 || got[0].AddedBytes != mib || got[0].UnsavedBytes != 0 {
@@ -51,7 +51,7 @@ func testOtherSitesCountAFreedSnapshotOfAHostWithoutAQuota(t *testing.T) {
 	meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: mib, Plain: mib, Added: mib}))
 	added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
 	meshtest.Must(t, err)
-	saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+	saved, err := s.Lead().Commit(t.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
 	meshtest.Must(t, err)
 	other := sites[1]
 	other.Eventually("the record to arrive", func() bool { _, known := other.Lookup(saved); return known })
@@ -73,7 +73,7 @@ func testANewLeaderCountsAFreedSnapshot(t *testing.T) {
 	// The meter hears nothing of these backups, as if they were made under another leader.
 	commit := func(host string, later time.Duration) record.ID {
 		snapshot := record.Snapshot{Host: host, Dataset: "d", Key: record.NewKey(), Time: time.Now().Add(later)}
-		saved, err := s.Lead().Gate.Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
+		saved, err := s.Lead().Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
 		meshtest.Must(t, err)
 		return saved
 	}
@@ -112,7 +112,7 @@ func testAQuotaCountsAFreedSnapshotOnce(t *testing.T) {
 		meshtest.Must(t, s.Lead().Meter.Charge(t.Context(), usage.Upload{Backup: backup, Sent: 3 * mib, Plain: 3 * mib, Added: 3 * mib}))
 		added, err := s.Lead().Meter.Settle(t.Context(), usage.Ending{Backup: backup})
 		meshtest.Must(t, err)
-		saved, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+		saved, err := s.Lead().Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: backup.Key, Time: time.Now()}, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
 		meshtest.Must(t, err)
 		if host == "new-leader" {
 			s.Lead().Meter.Forget()
@@ -136,7 +136,7 @@ func TestWhatNoSnapshotAccountsForEndsAfterANight(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		_, sites := meshtest.Start(t, meshtest.Options{Sites: 1})
 		s, snapshot := sites[0], record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey(), Time: time.Now().Add(time.Minute - api.Night)}
-		saved, err := s.Lead().Gate.Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
+		saved, err := s.Lead().Commit(t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), record.Added{Stored: mib})
 		meshtest.Must(t, err)
 		meshtest.Ask(s, api.Forget, api.IDs{IDs: []record.ID{saved}})
 		for _, hosts := range []int{1, 0} {

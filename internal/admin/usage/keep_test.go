@@ -43,7 +43,7 @@ func (b *metered) commit() error {
 	added, err := s.Lead().Meter.Settle(b.t.Context(), b.Ending)
 	if err == nil {
 		snapshot := record.Snapshot{Host: "h", Dataset: "d", Key: b.Key, Time: time.Now()}
-		b.saved, err = s.Lead().Gate.Commit(b.t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
+		b.saved, err = s.Lead().Commit(b.t.Context(), snapshot, s.Prove(s.Upload(meshtest.Build(nil)), record.ID{}), added)
 	}
 	return err
 }

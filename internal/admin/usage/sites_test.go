@@ -181,7 +181,7 @@ func testARebuildingSiteAllowsForASnapshotWhoseOnlyHolderIsSilent(t *testing.T) 
 			return false
 		}
 		var err error
-		large.ID, err = silent.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: large.Host, Dataset: "large", Key: record.Key{1}, Bytes: 8 * mib}, proof, record.Added{})
+		large.ID, err = silent.Lead().Commit(t.Context(), record.Snapshot{Host: large.Host, Dataset: "large", Key: record.Key{1}, Bytes: 8 * mib}, proof, record.Added{})
 		return err == nil
 	})
 	silent.Intercept(meshtest.Refuse("/usage/holds"))

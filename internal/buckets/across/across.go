@@ -52,7 +52,7 @@ func (s *Service) pointPeriod() time.Duration { return min(max(s.Trash, time.Sec
 
 type commands struct {
 	expire  consensus.Command[[]catalog.Displacement, rpc.Empty]
-	point   consensus.Command[catalog.Point, rpc.Empty]
+	point   consensus.Command[claimedPoint, rpc.Empty]
 	dismiss consensus.Command[[]record.ID, rpc.Empty]
 }
 
@@ -62,7 +62,7 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Buckets.ExpireSeals(tx, *spent)
 			return nil
 		}),
-		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *catalog.Point) error { return c.Buckets.CommitPoint(tx, *p) }),
+		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *claimedPoint) error { return p.apply(tx, c) }),
 		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Lives.Unhold(tx, *points...) }),
 	}
 }

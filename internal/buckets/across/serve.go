@@ -8,7 +8,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
-	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -114,27 +113,6 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 	opened := &api.OpenedBucketPoint{ID: found[0].ID, Host: found[0].Snapshot.Host, Name: req.As, Site: s.Catalog.Site}
 	how := journal.Rewinding{WithRemoved: req.Removed || !req.Before.IsZero(), Before: req.Before}
 	return opened, forOperator(s.Buckets.Show(ctx, bucket.ID{Owner: opened.Host, Name: req.As}, opened.ID, how), req.As)
-}
-
-func (s *Service) makePoint(ctx context.Context, req *api.NamedBucket) (*rpc.Empty, error) {
-	id, err := s.known(ctx, *req)
-	if err != nil {
-		return nil, err
-	}
-	for { // The leader may seal the same writes meanwhile.
-		if err = s.Buckets.Seal(ctx, id); rpc.CodeOf(err) != rpc.CodeOf(journal.ErrMoved) {
-			break
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	point := &catalog.Point{Time: clock.Now()}
-	s.Group.Look(func(r kv.Reader) { point.Seal = journal.Load(r, id).Seal })
-	if point.Seal.IsZero() {
-		return nil, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, id.Name)
-	}
-	return s.commands.point.Propose(ctx, s.Group, point)
 }
 
 func (s *Service) dismiss(ctx context.Context, req *api.NamedBucket) (*api.IDs, error) {

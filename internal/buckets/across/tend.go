@@ -69,7 +69,7 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	case c.saved != nil:
 		return pause, t.empty(ctx, id, c.saved)
 	case !c.point.IsZero() && c.untilPoint == 0:
-		_, err = t.commands.point.Propose(ctx, t.Group, &catalog.Point{Seal: c.point, Time: clock.Now()})
+		err = t.listPoint(ctx, id, c.point)
 	}
 	return again, err
 }

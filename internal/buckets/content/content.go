@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/ingest/padding"
@@ -62,6 +63,8 @@ type Held struct {
 	Ref Ref
 	// Owner is the host whose share of the node's memory a read takes.
 	Owner string
+	// sent is when Stage began, if the bytes come from there.
+	sent  time.Time
 	store *Store
 	pin   *sharedPin
 	once  sync.Once
@@ -73,22 +76,25 @@ func (s *Store) Open(ref Ref) *Held { return &Held{Ref: ref, store: s, pin: s.pi
 // Release ends the hold.
 func (h *Held) Release() { h.once.Do(func() { h.store.pins.leave(h.pin) }) }
 
-// Commit proves that refs would survive the loss of any one node, and has propose put the claim into an entry
-// of the site's log. That entry must pass the claim to gate.Rules.Accept, and propose must return its refusal.
+// File returns the bytes as the gate takes them.
+func (h *Held) File() gate.File { return gate.File{Content: h.Ref, Sent: h.sent} }
+
+// Commit has the gate confirm files. propose must put the claim into an entry of the site's log, and return once this node
+// has applied that. The entry must pass the claim to gate.Rules.Accept, and propose must return its refusal.
 // propose is called again only after gate.ErrOvertaken.
-func (s *Store) Commit(ctx context.Context, owner string, refs []Ref, propose func(gate.Claim) error) error {
+func (s *Store) Commit(ctx context.Context, owner string, files []gate.File, propose func(gate.Claim) error) error {
 	for tries := 1; ; tries++ {
-		proof, err := s.gate.CheckFiles(ctx, refs)
+		proof, err := s.gate.CheckFiles(ctx, files)
 		if err == nil && proof == nil {
 			return errMissing
 		}
 		mayHaveApplied := false
 		if err == nil {
-			err = s.gate.Present(ctx, owner, proof, func(c gate.Claim) error {
+			err = s.gate.Confirm(ctx, gate.Write{Host: owner, Reuse: gate.Reuse{Proof: proof}, Charge: gate.Prepaid, Propose: func(c gate.Claim) error {
 				err := propose(c)
 				mayHaveApplied = !errors.Is(err, gate.ErrOvertaken)
 				return err
-			})
+			}})
 		}
 		if mayHaveApplied || rpc.CodeOf(err) != rpc.Busy || tries == commitTries {
 			return err

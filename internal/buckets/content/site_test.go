@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
@@ -77,7 +78,11 @@ func (s *site) propose(c gate.Claim) error {
 }
 
 func (s *site) commit(refs ...content.Ref) error {
-	return s.objects.Commit(s.t.Context(), "h", refs, s.propose)
+	files := make([]gate.File, len(refs))
+	for i, ref := range refs {
+		files[i] = gate.File{Content: ref, Sent: time.Now()}
+	}
+	return s.objects.Commit(s.t.Context(), "h", files, s.propose)
 }
 
 func (s *site) expect(ref content.Ref, offset int, want []byte) {

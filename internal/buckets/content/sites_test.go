@@ -67,7 +67,7 @@ func (r *repository) seal(ref content.Ref, keys ...string) {
 	seal := state.Seal(backups)
 	seal.Key, seal.Time, r.state = record.NewKey(), time.Now(), state
 	proof := r.Prove(r.Upload(&meshtest.Snapshot{Root: state.Root, Chunks: nodes}), r.head.ID)
-	r.head.ID, err = r.Lead().Gate.Commit(r.t.Context(), seal, proof, record.Added{})
+	r.head.ID, err = r.Lead().Commit(r.t.Context(), seal, proof, record.Added{})
 	meshtest.Must(r.t, err)
 }
 

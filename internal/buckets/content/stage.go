@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -43,6 +44,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 	st := &stream{aligned: make(chan struct{})}
 	close(st.aligned)
 	var ended time.Time
+	began := clock.Now()
 	held, added, err = s.write(ctx, func(w *writer) (Ref, error) {
 		st.writer = w
 		st.follow(&src)
@@ -54,7 +56,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 		return st.builder.Finish()
 	})
 	if err == nil && src.Size > 0 {
-		held.Owner = src.Bucket.Owner
+		held.Owner, held.sent = src.Bucket.Owner, began
 		// Only about one window is still in work when a stream ends.
 		windows := (src.Size + windowSize - 1) / windowSize
 		s.times.Pad(ctx, ended, int(src.Size/windows), int(st.lacked.Load()/windows))

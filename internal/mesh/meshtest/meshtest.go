@@ -233,9 +233,18 @@ func (s *Site) Prove(snap *Snapshot, base record.ID) *gate.Proof {
 	return proof
 }
 
+// Commit lists a proven snapshot, with no check for rot or of the quota.
+func (n *Node) Commit(ctx context.Context, s record.Snapshot, proof *gate.Proof, added record.Added) (id record.ID, err error) {
+	err = n.Gate.Present(ctx, s.Host, proof, func(c gate.Claim) (err error) {
+		id, err = n.Gate.Commit(ctx, s, c, added)
+		return err
+	})
+	return id, err
+}
+
 // Present asks the gate to commit a proven snapshot.
 func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
-	snap.ID, err = s.Lead().Gate.Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
+	snap.ID, err = s.Lead().Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
 	s.Lead().Detector.Committed(catalog.DatasetName{Host: snap.Host, Dataset: "d"})
 	return err
 }

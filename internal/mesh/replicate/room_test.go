@@ -99,7 +99,7 @@ func testAFullSiteCountsAllOfItsBacklog(t *testing.T) {
 			if proof == nil {
 				return false
 			}
-			_, err := a.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: record.Key{1, byte(i)}}, proof, record.Added{Stored: added})
+			_, err := a.Lead().Commit(t.Context(), record.Snapshot{Host: host, Dataset: "d", Key: record.Key{1, byte(i)}}, proof, record.Added{Stored: added})
 			return err == nil
 		})
 	}

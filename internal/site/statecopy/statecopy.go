@@ -108,10 +108,15 @@ func (c *Copies) MayDelete(ctx context.Context, at consensus.Position) error {
 	return err
 }
 
+// OnDisks reports whether the site has disks besides its data folders. If not, there is nothing to settle.
+func (c *Copies) OnDisks() bool {
+	return c.Shards.Registry.WasGivenDisk() || len(c.Roster.View().Where((*roster.Node).HasSpindles)) > 0
+}
+
 // try fails with the refusal of one round.
 func (c *Copies) try(ctx context.Context, at consensus.Position) error {
 	view := c.Roster.View()
-	if c.settled.Load() >= at || !c.Shards.Registry.WasGivenDisk() && len(view.Where((*roster.Node).HasSpindles)) == 0 {
+	if c.settled.Load() >= at || !c.OnDisks() {
 		return nil
 	}
 	// Any node can lead a round. They all ask the site's leader, so that they share its rounds.

@@ -226,7 +226,7 @@ type Point struct {
 	Clash bool
 }
 
-// CommitPoint adds a restore point, and lists it. It needs no check, since the site lists the seal, whose tree it shares.
+// CommitPoint adds a restore point, and lists it. The gate must have checked the seal, whose tree it shares.
 func (bk *Buckets) CommitPoint(tx kv.Tx, p Point) error {
 	seal := load(tx, p.Seal)
 	if seal == nil || !seal.isSeal() || !seal.Listed {

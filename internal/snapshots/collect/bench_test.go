@@ -81,7 +81,7 @@ func history(ctx context.Context, n *node, host, chunks, snapshots int) error {
 			}
 		}
 		snapshot := record.Snapshot{Host: fmt.Sprint(host), Dataset: "d", Key: record.NewKey()}
-		if _, err := n.gate.Commit(ctx, snapshot, &gate.Proof{Root: root, At: n.Group.Applied()}, record.Added{}); err != nil {
+		if _, err := n.gate.Commit(ctx, snapshot, gate.Claim{Root: root, At: n.Group.Applied()}, record.Added{}); err != nil {
 			return err
 		}
 	}

@@ -74,7 +74,7 @@ func (h *largeHost) backUp() {
 		blocks := block.Build(part)
 		meshtest.Must(tb, leader.Store.Writer.Write(tb.Context(), blocks))
 	}
-	_, err := leader.gate.Commit(tb.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey()}, &gate.Proof{Root: root, At: leader.Group.Applied()}, record.Added{})
+	_, err := leader.gate.Commit(tb.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey()}, gate.Claim{Root: root, At: leader.Group.Applied()}, record.Added{})
 	meshtest.Must(tb, err)
 	h.roots = slices.Insert(h.roots, 0, root)
 }

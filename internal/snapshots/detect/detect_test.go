@@ -77,7 +77,7 @@ func TestTheOriginJudgesACommitThatNoNodeRemembers(t *testing.T) {
 		_, sites := meshtest.Start(t, meshtest.Options{})
 		s := sites[0]
 		proof := s.Prove(s.Upload(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("content")})), record.ID{})
-		id, err := s.Lead().Gate.Commit(t.Context(), record.Snapshot{Host: "web", Dataset: "d", Key: record.NewKey()}, proof, record.Added{})
+		id, err := s.Lead().Commit(t.Context(), record.Snapshot{Host: "web", Dataset: "d", Key: record.NewKey()}, proof, record.Added{})
 		meshtest.Must(t, err)
 		if time.Sleep(8 * time.Second); judged(s, []record.ID{id}) == 0 {
 			t.Error("it has no verdict")

@@ -32,7 +32,11 @@ func (c *change) with(item manifest.Item) *change {
 }
 
 // eachChanged visits what the tree at root has and the one at base lacks. proof may be nil.
+// Without a root, it visits the old contents of the proof's files.
 func (g *Gate) eachChanged(ctx context.Context, proof *Proof, base, root chunk.Name, visit func(changed) error) error {
+	if root.IsZero() {
+		return descend(ctx, g.store.Lenient.Nodes(), proof.old, func(ref manifest.Ref) error { return visit(changed{name: ref.Name}) })
+	}
 	if proof == nil || proof.change == nil || proof.change.base != base || proof.change.root != root {
 		return manifest.Diff(ctx, g.store.Lenient.Nodes(), base, root, func(item manifest.Item) error { return visit(changed{item.Name, item.Like}) })
 	}

@@ -2,9 +2,12 @@ package gate
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -14,55 +17,86 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 )
 
-// nodesAtOnce is how many nodes of one level of a file's tree are read together.
-const nodesAtOnce = 64
+const (
+	// nodesAtOnce is how many nodes of one level of a file's tree are read together.
+	nodesAtOnce = 64
+	// sentFor is how long the bytes that a client has sent need no new check for rot. A backup's new packs count as long.
+	sentFor = time.Hour
+)
 
-// CheckFiles is Check for the contents of files that are in no tree yet, such as objects on their way
-// into a bucket's journal. This node must have applied the writes of their chunks. The Proof has no Root.
-func (g *Gate) CheckFiles(ctx context.Context, files []manifest.Content) (*Proof, error) {
+// File is content that is in no tree yet, such as an object on its way into a bucket's journal.
+type File struct {
+	manifest.Content
+	// Sent is when a client began to send the bytes, if the site stored or inspected each chunk as it came.
+	Sent time.Time
+	// Parts, if the file was joined from others, have all of its bytes.
+	Parts []File
+}
+
+// oldRefs returns the contents that no client has just sent.
+func oldRefs(files []File) (refs []manifest.Ref) {
+	for _, f := range files {
+		if len(f.Parts) > 0 {
+			refs = append(refs, oldRefs(f.Parts)...)
+		} else if clock.Now().Sub(f.Sent).Abs() > sentFor {
+			refs = append(refs, f.Refs()...)
+		}
+	}
+	return refs
+}
+
+// CheckFiles is Check for files. This node must have applied the writes of their chunks. The Proof has no Root.
+func (g *Gate) CheckFiles(ctx context.Context, files []File) (*Proof, error) {
 	c := &checker{Gate: g, at: g.group.Applied(), packs: map[packtable.Number]bool{}}
 	c.Check = Check{FromHost: true, Found: func(manifest.Item, bool) error { return nil }}
 	var refs []manifest.Ref
 	for _, f := range files {
 		refs = append(refs, f.Refs()...)
 	}
-	err := c.descend(ctx, refs)
-	if err == nil {
+	err := descend(ctx, c, refs, func(ref manifest.Ref) error {
+		if c.batch = append(c.batch, manifest.Item{Ref: ref}); len(c.batch) < lookupBatch {
+			return nil
+		}
+		return c.flush(ctx)
+	})
+	if errors.Is(err, errNodeGone) {
+		return nil, nil
+	} else if err == nil {
 		err = c.flush(ctx)
 	}
 	if err != nil || c.incomplete {
 		return nil, err
 	}
-	return &Proof{At: c.at, Packs: slices.Sorted(maps.Keys(c.packs))}, nil
+	return &Proof{At: c.at, Packs: slices.Sorted(maps.Keys(c.packs)), old: oldRefs(files)}, nil
 }
 
-// descend looks up refs, and all that is below those that are nodes.
-func (c *checker) descend(ctx context.Context, refs []manifest.Ref) error {
+var errNodeGone = rpc.Errorf(rpc.Busy, "the list of a file's chunks can't be read now")
+
+// descend visits refs, and all that is below those that are nodes.
+func descend(ctx context.Context, source chunk.Source, refs []manifest.Ref, visit func(manifest.Ref) error) error {
 	var nodes []chunk.Name
 	for _, ref := range refs {
-		if c.batch = append(c.batch, manifest.Item{Ref: ref}); ref.Node {
+		if err := visit(ref); err != nil {
+			return err
+		}
+		if ref.Node {
 			nodes = append(nodes, ref.Name)
 		}
 	}
-	if len(c.batch) >= lookupBatch {
-		if err := c.flush(ctx); err != nil {
-			return err
-		}
-	}
 	for names := range slices.Chunk(nodes, nodesAtOnce) {
-		found, err := c.Get(ctx, names)
+		found, err := source.Get(ctx, names)
 		if err != nil {
 			return err
 		}
 		for _, node := range found {
-			if c.incomplete = c.incomplete || node == nil; c.incomplete {
-				return nil
+			if node == nil {
+				return errNodeGone
 			}
 			children, err := manifest.Children(node)
 			if err != nil {
 				return rpc.Errorf(rpc.Invalid, "%w", err)
 			}
-			if err := c.descend(ctx, children); err != nil {
+			if err := descend(ctx, source, children, visit); err != nil {
 				return err
 			}
 		}
@@ -70,7 +104,7 @@ func (c *checker) descend(ctx context.Context, refs []manifest.Ref) error {
 	return nil
 }
 
-// Present has propose put the claim that new data of host is whole into an entry of the site's log, once the nodes that
+// Present has propose put the claim that a tree of host is whole into an entry of the site's log, once the nodes that
 // hold the data have answered. It calls propose again, with a renewed claim, if that returns ErrOvertaken and the proof still holds.
 func (g *Gate) Present(ctx context.Context, host string, proof *Proof, propose func(Claim) error) error {
 	if err := g.mayTakeBackups(); err != nil {

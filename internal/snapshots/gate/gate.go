@@ -2,10 +2,13 @@
 // whether a host or another site sent it.
 //
 // Listing has two steps. Check looks for every chunk of the snapshot, outside
-// the subtrees that it shares with a listed base, and yields a Proof. Commit or
+// the subtrees that it shares with a listed base, and yields a Proof. Confirm or
 // List then presents the proof to the site's log, which refuses it if anything
 // that it relied on has changed since. Just before, the nodes review their disks,
 // so damage to the base that nobody has read yet counts as such a change.
+//
+// A client hears that data is saved only after Confirm or Reconfirm, be it a backup,
+// an object or a restore point. Present is for what the site lists by itself, such as a seal.
 package gate
 
 import (

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -40,6 +41,8 @@ type Proof struct {
 	Trusted string
 	// change is nil unless a host's check found few enough items to keep.
 	change *change
+	// old is what CheckReuse must look at, if the proof is of files.
+	old []manifest.Ref
 }
 
 // Claim is the part of a Proof that goes into the log.

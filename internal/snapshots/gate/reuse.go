@@ -29,6 +29,7 @@ var errTooMuchReused = errors.New("the snapshot reuses too much to check now")
 
 // Reuse asks whether the old data under a snapshot has rotted.
 type Reuse struct {
+	// Snapshot is nil if Proof is of files.
 	Snapshot *record.Snapshot
 	Base     record.ID
 	// LastOld, unless zero, is the last pack from before the backup began. Later ones may be the backup's own.
@@ -45,15 +46,19 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 	if miniature.Enabled() { // Even a lone site then stands for one of several.
 		return nil
 	}
-	copiedID, copiedRoot := g.copiedElsewhere(ctx, u)
+	var copiedID record.ID
+	var root, copiedRoot chunk.Name
+	if u.Snapshot != nil {
+		copiedID, copiedRoot = g.copiedElsewhere(ctx, u)
+		root, ctx = u.Snapshot.Root, store.Expecting(ctx, u.Snapshot.Root)
+	}
 	in := g.store.Lenient.NewInspection(u.LastOld)
 	if p := u.Proof; p != nil && p.Base == copiedID && !slices.ContainsFunc(p.Packs, in.Concerns) {
 		return nil
 	}
-	ctx = store.Expecting(ctx, u.Snapshot.Root)
 	var rotten error
 	small := true
-	err := g.eachReused(ctx, u.Proof, copiedRoot, u.Snapshot.Root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
+	err := g.eachReused(ctx, u.Proof, copiedRoot, root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
 		if err := in.Add(ctx, names, replaced); err != nil || in.Bytes() <= g.inspectedAtOnce {
 			return err
 		}

@@ -103,15 +103,11 @@ type commitment struct {
 	Added    record.Added
 }
 
-// Commit adds a host's snapshot of the proven tree to the catalog, lists it,
+// Commit adds a host's snapshot of the claimed tree to the catalog, lists it,
 // and ends its pin. Repeated with the same key, it returns the first ID.
-func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof *Proof, added record.Added) (record.ID, error) {
+func (g *Gate) Commit(ctx context.Context, s record.Snapshot, proof Claim, added record.Added) (record.ID, error) {
 	s.Root = proof.Root
-	var id *record.ID
-	err := g.Present(ctx, s.Host, proof, func(c Claim) (err error) {
-		id, err = g.rules.commit().Propose(ctx, g.group, &commitment{Draft: s.Reencode(), Proof: c, Added: added})
-		return err
-	})
+	id, err := g.rules.commit().Propose(ctx, g.group, &commitment{Draft: s.Reencode(), Proof: proof, Added: added})
 	if err != nil {
 		return record.ID{}, err
 	}

@@ -29,7 +29,7 @@ func commit(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot, files uint6
 		return nil
 	}})
 	meshtest.Must(t, err)
-	snap.ID, err = s.Lead().Gate.Commit(t.Context(), draft, proof, record.Added{})
+	snap.ID, err = s.Lead().Commit(t.Context(), draft, proof, record.Added{})
 	meshtest.Must(t, err)
 	return lookups
 }

@@ -1,0 +1,99 @@
+package gate
+
+import (
+	"context"
+	"errors"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// Write is new data of which a client is to hear that it is saved. All fields are required.
+type Write struct {
+	Host string
+	// Reuse has the proof of the data.
+	Reuse Reuse
+	// Charge counts the write against its host's quota, or refuses it.
+	Charge func() error
+	// Propose puts the claim into an entry of the site's log. It is called again only after ErrOvertaken.
+	Propose func(Claim) error
+}
+
+// Prepaid is the Charge for data that has been counted: a listed snapshot, or an object, whose bytes are counted as they are stored.
+func Prepaid() error { return nil }
+
+// Confirm is the only source of a claim for a client's data. When it returns nil, the write is saved: the old data under
+// it has no hidden rot, it fits the quota, all of it has a spare, and its entry of the log is settled on the disks.
+func (g *Gate) Confirm(ctx context.Context, w Write) error {
+	if err := g.mayTakeBackups(); err != nil {
+		return err
+	}
+	propose := w.Propose
+	w.Propose = func(c Claim) error {
+		if err := g.mayTakeBackups(); err != nil { // The check for rot may have taken hours.
+			return err
+		}
+		return propose(c)
+	}
+	return g.confirm(ctx, w)
+}
+
+// Reconfirm is Confirm for a snapshot that the site lists already. That must be the Base of u's proof.
+func (g *Gate) Reconfirm(ctx context.Context, u Reuse) error {
+	return g.confirm(ctx, Write{Host: u.Snapshot.Host, Reuse: u, Charge: Prepaid, Propose: func(c Claim) error {
+		return g.group.Read(ctx, func(r kv.Reader) error {
+			if !g.rules.stands(r, c) {
+				return ErrOvertaken
+			}
+			e, _ := g.rules.Catalog.Snapshots.Lookup(r, c.Base)
+			return Unexpired(&e)
+		})
+	}})
+}
+
+// Unexpired refuses to call a snapshot saved that is in the trash.
+func Unexpired(e *catalog.Entry) error {
+	if e.Expired {
+		return rpc.Errorf(rpc.NotFound, "snapshot %s was saved, but has since been forgotten or has expired: repeat the command, or run `meshvault undelete %[1]s`", e.ID.Short())
+	}
+	return nil
+}
+
+func (g *Gate) confirm(ctx context.Context, w Write) error {
+	proof := w.Reuse.Proof
+	if err := g.CheckReuse(ctx, w.Reuse); err != nil {
+		return err
+	}
+	if err := w.Charge(); err != nil {
+		return err
+	}
+	if err := g.PresentConfirmed(ctx, w.Host, proof, w.Propose); err != nil {
+		return err
+	}
+	if proof.Root.IsZero() && len(proof.Packs) == 0 { // Deletes must work while the disks are full.
+		return g.store.Copies.SettleForRead(ctx, g.group.Applied())
+	}
+	return g.store.Copies.Settle(ctx)
+}
+
+// CheckListed is Check for a snapshot that the site lists. It fails if part of that is out of reach.
+func (g *Gate) CheckListed(ctx context.Context, id record.ID) (*Proof, error) {
+	check := Check{Base: id, After: g.group.Applied(), Found: func(_ manifest.Item, held bool) error {
+		if !held {
+			return rpc.Errorf(rpc.NodesDown, "part of snapshot %s is out of reach at site %s; see `meshvault status`", id.Short(), g.rules.Catalog.Site)
+		}
+		return nil
+	}}
+	listed := false
+	g.group.Look(func(r kv.Reader) { check.Root, listed = g.rules.Catalog.Snapshots.Tree(r, id) })
+	if !listed {
+		return nil, ErrBaseGone
+	}
+	return g.Check(ctx, check)
+}
+
+// MayRetry reports whether a new check may get past an error of the gate.
+func MayRetry(err error) bool { return rpc.CodeOf(err) == rpc.Busy || errors.Is(err, ErrBaseGone) }
