@@ -7,7 +7,7 @@ finding a replaced file elsewhere. Wherever it declined to look, the folder coun
 
 ## Who gets a contested name
 
-A name holds another file than the one that was saved. The snapshot has room for one.
+A name holds another file than the one that was saved. The snapshot has room for one. [Later work](contested-names.md) has changed these rules, and the watch that is described below.
 
 | Option | Why not, or why |
 |---|---|

@@ -65,6 +65,8 @@ type Backup struct {
 	// These are defaultRereadBytes and maxWorkers, except in tests.
 	rereadBytes int64
 	workerLimit int
+	// watchesByFolder makes a test hear of renames as a user without root does.
+	watchesByFolder bool
 }
 
 // Prepare checks the options. It reads no file, and touches no site.

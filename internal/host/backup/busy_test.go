@@ -7,11 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/host/backup"
-	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // inEachPass calls step in the walk and in each sweep, after the folders before "m" and ahead of those after it,
@@ -116,11 +116,6 @@ func TestAFileThatIsRotatedOntoAUsedNameAndChangesAgainIsSaved(t *testing.T) {
 }
 
 func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T) {
-	if watcher, err := scan.WatchRenames(); err != nil || os.Geteuid() != 0 {
-		t.Skip("it needs root, and fanotify:", err)
-	} else {
-		watcher.Close()
-	}
 	for name, c := range map[string]struct {
 		before, begin, end string
 		omitted            uint64
@@ -131,11 +126,9 @@ func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T
 		"one that is deleted": {before: "put z/job work", end: "rm a/job"},
 		"one that is large":   {before: "truncate -s 2M z/job"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHost(t)
-			h.mountDisk("", "ext4")
+		withEachWatch(t, name, func(h *host) {
 			h.options.Exclude.LargerThan = 1 << 20
-			h.sh("rmdir lost+found; mkdir a z; for i in 0 1 2 3 4 5 6 7 8 9; do put 0/$i/waiting; done; " + c.before)
+			h.sh("mkdir a z; for i in 0 1 2 3 4 5 6 7 8 9; do put 0/$i/waiting; done; " + c.before)
 			h.inEachPass(func(pass int) bool {
 				if pass == 0 {
 					time.Sleep(2 * tick)
@@ -155,7 +148,7 @@ func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T
 				}
 			}
 			if h.saveWith(c.omitted, 0); !h.entry("a").IsEmptyDir() || !h.entry("z").IsEmptyDir() {
-				t.Error("the file did not evade the backup")
+				h.Error("the file did not evade the backup")
 			}
 		})
 	}
@@ -172,8 +165,27 @@ func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
 	h.expectSomewhere([]byte("work"))
 }
 
-func TestALiveServerRaisesNoAlarm(t *testing.T) {
-	h := newHost(t)
+func TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed(t *testing.T) {
+	withEachWatch(t, "one folder", func(h *host) {
+		h.write("z/job-0", []byte("work"))
+		var renaming sync.WaitGroup
+		h.Cleanup(renaming.Wait)
+		renaming.Go(func() {
+			for n := 0; h.Context().Err() == nil; n++ {
+				h.rename(fmt.Sprint("z/job-", n), fmt.Sprint("z/job-", n+1))
+			}
+		})
+		for range 5 {
+			if h.save().Omitted.Load() == 0 {
+				h.expectSomewhere([]byte("work"))
+			}
+		}
+	})
+}
+
+func TestALiveServerRaisesNoAlarm(t *testing.T) { withEachWatch(t, "logs and mail", playLiveServer) }
+
+func playLiveServer(h *host) {
 	h.must(h.options.Exclude.Patterns.Add("*.old", false))
 	h.sh("for d in a z; do put $d/log; put $d/log.1; put $d/audit day; put $d/state; mkdir $d/new $d/cur; done")
 	h.inEachPass(func(pass int) bool {

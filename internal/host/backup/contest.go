@@ -13,8 +13,7 @@ import (
 )
 
 // A name is contested if it holds another file than the one that was saved under it. The snapshot has room for one of them.
-// The saved file gives way only if the snapshot also has it under another name, or if the walk may have missed the newcomer.
-// Both depend on other folders. So a sweep only collects its contests, and the next sweep saves the newcomers that have won.
+// Which one depends on other folders. So a sweep only collects its contests, they are settled together, and the next sweep saves the newcomers that have won.
 
 // maxContests bounds the contests of a sweep, and the homes that a pass remembers, to some 25 MB in all.
 const maxContests = 1 << 17
@@ -30,12 +29,17 @@ type contest struct {
 	size            uint64 // of the newcomer
 	// missable says that the newcomer may have been in a folder ahead of the walk.
 	missable bool
-	// derived says that the newcomer was given the time of an earlier file, as a compressed log is.
+	// derived says that the newcomer, though it may be new, may hold such a file's content: it was not simply written under this name.
 	derived bool
-	// supersedes is that of the newcomer's folder.
+	// supersedes is that of the newcomer's folder, and swap is the top of its successor, or zero.
 	supersedes bool
-	// leftOut says that the saved file still exists, under a name that the backup leaves out.
-	leftOut bool
+	swap       uint64
+	// survives says that the saved file is known to exist still, and leftOut that it lies beside the newcomer, under a name that the backup leaves out.
+	survives, leftOut bool
+	// price is what it would cost to free the name, once that has been worked out.
+	price price
+	// ripe says that the sweeps would have found the newcomer's home by now, if it had one.
+	ripe bool
 	// folder is the saved item if that is a folder, or else nil.
 	folder *cache.Item
 }
@@ -52,11 +56,14 @@ func hashOf(path *manifest.Path) uint64 { return max(1, xxhash.Sum64String(path.
 // ledger is what the sweeps of a pass know of the files that have moved. It is safe for concurrent use, except for settle.
 type ledger struct {
 	mu sync.Mutex
-	// homes has the files that a sweep has saved, and those that have left the names under which they were saved.
+	// homes has the files that a sweep has saved, those that the walk has saved after they may have moved, and those that have left the names under which they were saved.
 	homes    map[fileKey]home
 	contests []contest
 	// winners has the newcomer that this sweep is to save at each path's hash.
+	// A zero key stands for whatever has the name by then.
 	winners map[uint64]fileKey
+	// renewed has the hashes of the paths that a derived file has won.
+	renewed map[uint64]bool
 	// losers are the last sweep's contests whose newcomers the snapshot lacks.
 	losers []contest
 	// displaced are some of the contests in which a saved file gave way without being known elsewhere.
@@ -65,11 +72,19 @@ type ledger struct {
 	replaced map[uint64]int
 }
 
-// noteSaved records that a sweep has saved a file.
-func (l *ledger) noteSaved(file fileKey, h home) {
+// noteHome records that at has been saved under a name in f, unless the walk has found it where it was all along.
+func (f *folder) noteHome(at *target, name string) {
+	l, room := &f.ledger, maxContests
+	if f.sweep == nil {
+		if !f.metAgain && at.info.Settled(f.began) {
+			return
+		}
+		room /= 2
+	}
+	file, h := fileKey{at.info.Disk(), at.info.ID()}, home{hashOf(f.path.Child(name)), at.out.Size, at.out.Type == manifest.Dir}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, known := l.homes[file]; known || len(l.homes) < maxContests {
+	if _, known := l.homes[file]; known || len(l.homes) < room {
 		l.homes[file] = h
 	}
 }
@@ -124,7 +139,7 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		c.saved.device = n.disk
 	}
 	path := hashOf(c.path)
-	if l.winners[path] == c.newcomer {
+	if winner, decided := l.winners[path]; decided && (winner == c.newcomer || winner == fileKey{}) {
 		return true
 	}
 	if c.sure && l.homeOf(c.newcomer).path == path {
@@ -135,13 +150,20 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	} else {
 		c.folder = new(*item)
 	}
-	if f.mayHaveMissed() {
-		// A move between disks, or out of an overlay's lower layer, makes a new file with the old time.
-		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
-		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.ModTime.Time().Before(f.began)
-		c.derived = info.ModTime.Time().Before(info.BirthTime.Time())
+	if f.successor != nil {
+		c.swap = f.successor.top
 	}
-	c.leftOut = c.missable && c.sure && f.hasLeftOut(at, n, item.ID)
+	heard := f.successionOf(item)
+	if f.mayHaveMissed() {
+		// A move between disks, or out of an overlay's lower layer, makes a new file with the old times.
+		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
+		movedAndRewritten := heard.arrival == fromElsewhere|fromBeside
+		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
+		// A rename, or the setting of a copy's times, moves the change time alone.
+		c.derived = info.Size > 0 && (heard.arrival != 0 || info.ModTime != info.ChangeTime || info.HasTimeBefore(info.BirthTime.Time()))
+	}
+	c.leftOut = (c.missable || c.derived) && c.sure && f.hasLeftOut(at, n, item.ID)
+	c.survives = heard.survives || c.leftOut
 
 	l.mu.Lock()
 	room := len(l.contests) < maxContests
@@ -190,134 +212,4 @@ func (f *folder) hasLeftOut(at *target, n *note, id uint64) bool {
 		}
 	})
 	return ids[id]
-}
-
-// hasElsewhere reports whether the snapshot has the saved file under another name too.
-func (l *ledger) hasElsewhere(c *contest) bool {
-	h := l.homes[c.saved]
-	return c.sure && !h.isFolder && h.path != 0 && h.path != hashOf(c.path)
-}
-
-func (l *ledger) gaveWay(file fileKey) bool {
-	h, known := l.homes[file]
-	return known && h.path == 0
-}
-
-// lacksNewcomer reports whether the snapshot has it under no name, or has only what may be half a copy from another disk.
-func (p *pass) lacksNewcomer(c *contest) bool {
-	h := p.ledger.homes[c.newcomer]
-	return !c.sure || h.isFolder || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
-}
-
-// settleContests decides those of the sweep that has ended, and reports whether any newcomer has won.
-// After maxSweeps, only files that have given way elsewhere can win, so that the sweeps come to an end.
-func (p *pass) settleContests() (won bool) {
-	l, final := &p.ledger, p.sweep.number > maxSweeps
-	// A newcomer that has moved during a busy sweep may have left a folder that was already swept. The next sweep then finds its home.
-	waited := map[fileKey]bool{}
-	for _, c := range l.losers {
-		waited[c.newcomer] = true
-	}
-	l.winners, l.losers = map[uint64]fileKey{}, nil
-	byNewcomer := map[fileKey]*contest{}
-	var due []*contest
-	for i := range l.contests {
-		c := &l.contests[i]
-		byNewcomer[c.newcomer] = c
-		if c.supersedes && !final || c.missable && (l.gaveWay(c.newcomer) || !final && p.lacksNewcomer(c) && (waited[c.newcomer] || !p.isBusy())) {
-			due = append(due, c)
-		}
-	}
-	// A file that gives way needs the name that it has moved to, if it was not deleted.
-	giveWay := func(file fileKey, at home) bool {
-		h, known := l.homes[file]
-		if known && h.path != at.path {
-			return true
-		}
-		if next := byNewcomer[file]; next != nil {
-			due = append(due, next)
-		}
-		if known {
-			l.homes[file] = home{}
-		}
-		return true
-	}
-	for ; len(due) > 0; due = due[1:] {
-		c := due[0]
-		path, elsewhere := hashOf(c.path), l.hasElsewhere(c)
-		if _, decided := l.winners[path]; decided || c.leftOut && !elsewhere {
-			continue
-		}
-		if l.winners[path] = c.newcomer; elsewhere {
-			continue
-		}
-		l.noteDisplaced(c)
-		l.homes[c.saved] = home{path: path}
-		if giveWay(c.saved, home{path: path}); c.folder != nil {
-			p.eachHome(c.path.Dir(), 0, c.folder, giveWay)
-		}
-	}
-	for _, c := range l.contests {
-		if _, decided := l.winners[hashOf(c.path)]; decided || !p.lacksNewcomer(&c) {
-			continue
-		}
-		if won := p.sweep.number < maxSweeps && l.shiftChain(&c, byNewcomer); !won && c.missable {
-			l.losers = append(l.losers, c)
-		}
-	}
-	l.contests = nil
-	return len(l.winners) > 0
-}
-
-// shiftChain lets the newcomer of first win if each saved file in its way can follow its own rename, as rotated logs can.
-// The last of them may be gone from the sources. That one gives way only to a derived file, whose original the walk may have missed.
-// Each contest that shiftChain follows becomes nil in byNewcomer, so that none is followed twice.
-func (l *ledger) shiftChain(first *contest, byNewcomer map[fileKey]*contest) (won bool) {
-	chain := []*contest{first}
-	for c := first; !l.hasElsewhere(c); {
-		if !c.sure || c.folder != nil {
-			return false
-		}
-		next, renamed := byNewcomer[c.saved]
-		if !renamed && c != first && first.derived && !c.leftOut {
-			l.noteDisplaced(c)
-			l.homes[c.saved] = home{}
-			break
-		}
-		if next == nil {
-			return false
-		}
-		if _, decided := l.winners[hashOf(next.path)]; decided {
-			return false // The next sweep saves the file there, and then it has a second name.
-		}
-		byNewcomer[c.saved] = nil
-		c, chain = next, append(chain, next)
-	}
-	for i, c := range chain {
-		if l.winners[hashOf(c.path)] = c.newcomer; i > 0 {
-			l.homes[c.newcomer] = home{}
-		}
-	}
-	return true
-}
-
-func (l *ledger) noteDisplaced(c *contest) {
-	if len(l.displaced) < maxNamed {
-		l.displaced = append(l.displaced, *c)
-	}
-}
-
-// reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.
-func (p *pass) reportLosers() {
-	for _, c := range p.ledger.displaced {
-		if c.folder != nil || p.ledger.gaveWay(c.saved) {
-			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")
-		}
-	}
-	for _, c := range p.ledger.losers {
-		p.sweep.busy.Store(true)
-		if c.leftOut {
-			p.report(Omitted, c.path.Dir(), c.path.Name(), "an older file took this name during the backup, and is left out; the snapshot has the file that had the name before")
-		}
-	}
 }

@@ -246,9 +246,7 @@ func (t *task) finish(at *target, err error) {
 	switch {
 	case err == nil:
 		t.spill.store(at.out)
-		if t.sweep != nil {
-			t.ledger.noteSaved(fileKey{at.info.Disk(), at.info.ID()}, home{hashOf(t.path.Child(name)), at.out.Size, at.out.Type == manifest.Dir})
-		}
+		t.noteHome(at, name)
 		if at.out.Type != manifest.Dir {
 			at.out.note = t.noteFile(at)
 			if t.sweep == nil && named && len(t.sources.paths) > 1 && !at.info.Settled(t.began) {

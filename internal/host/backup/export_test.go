@@ -8,5 +8,8 @@ func (b *Backup) OpenFilesAt(t time.Time) { b.now = func() time.Time { return t 
 // RereadAtMost lowers the bytes that b may read twice, beyond its share of all that it reads.
 func (b *Backup) RereadAtMost(bytes int64) { b.rereadBytes = bytes }
 
+// WatchByFolder makes b hear of renames as it would without root.
+func (b *Backup) WatchByFolder() { b.watchesByFolder = true }
+
 // UseOneWorker makes the walk and the sweep take the folders in order of name.
 func (b *Backup) UseOneWorker() { b.workerLimit = 0 }

@@ -68,6 +68,12 @@ type folder struct {
 	savedDisk     uint64
 	onOtherVolume bool
 	leftOut       leftOutFiles
+	// savedWatch is the watch in the note that it was saved with.
+	savedWatch uint64
+	// metAgain means that it, or a folder above it, was renamed during the pass before it was opened.
+	metAgain bool
+	// successor is nil unless it is another folder than the one that was saved.
+	successor *successor
 	// disturbed is set if names came or went in it, or in a folder inside it, since it was opened to be saved.
 	disturbed atomic.Bool
 	opened    time.Time
@@ -106,7 +112,7 @@ func (f *folder) newChild(name string, at *target) *folder {
 	return &folder{
 		pass: f.pass, parent: f, path: f.path.Child(name), place: at.place, cursor: at.cursor, device: f.device,
 		besideSources: f.besideSources || f.place != nil && len(f.place.children) > 1, inNamedKit: f.isInNamedKit(name),
-		supersedes: f.supersedes,
+		supersedes: f.supersedes, metAgain: f.metAgain,
 	}
 }
 
@@ -177,6 +183,10 @@ func (f *folder) save(at *target, old origin) error {
 	}
 	if f.dir == nil && f.besideSources && at.source() == nil && at.place != nil && !at.info.Settled(f.began) {
 		f.changedDisks.add(note.disk) // It may have changed places with a folder that leads to other sources.
+	}
+	if f.dir == nil && at.info.Inode != 0 && at.isByPath() && f.wayWasReplaced(at) {
+		f.changedDisks.add(note.disk)
+		f.noteReplaced()
 	}
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {

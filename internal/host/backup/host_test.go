@@ -26,6 +26,8 @@ type host struct {
 	options backup.Options
 	// adjust, unless nil, sees each backup before it runs.
 	adjust func(*backup.Backup)
+	// byFolder makes its backups hear of renames as they would without root.
+	byFolder bool
 
 	mu     sync.Mutex
 	events []backup.Event
@@ -91,6 +93,9 @@ func (h *host) try() (*backup.Result, error) {
 	job, err := backup.Prepare(h.options)
 	if err != nil {
 		return nil, err
+	}
+	if h.byFolder {
+		job.WatchByFolder()
 	}
 	if h.adjust != nil {
 		h.adjust(job)

@@ -29,9 +29,11 @@ type liveTree struct {
 	owed, moved, public, included, hidden map[string]bool
 	// files has the present text at each path, and readAt the path at which the backup first read each text.
 	files, readAt map[string]string
-	// free are names that something has left, and targets those that something has moved to.
-	folders, free, targets []string
-	steps                  []string
+	// copied has the texts that were written anew, and whose first file is deleted.
+	copied map[string]bool
+	// free are names that something has left.
+	folders, free []string
+	steps         []string
 }
 
 const marker = ".nobackup"
@@ -100,10 +102,25 @@ func (l *liveTree) move(from, to string) bool {
 		l.moved[text] = true
 	}
 	l.must(os.RemoveAll(l.path(to)))
-	l.targets = append(l.targets, to)
 	l.rename(from, to)
 	l.steps = append(l.steps, "mv "+from+" "+to)
 	return true
+}
+
+// rewrite replaces a file by a copy, as `sed -i` does. Or else the copy is written under the name and gets the file's times, as with gzip.
+func (l *liveTree) rewrite(path string, keepTimes bool) {
+	info, err := os.Stat(l.path(path))
+	l.must(err)
+	data, err := os.ReadFile(l.path(path))
+	l.must(err)
+	if l.copied[string(data)] = true; keepTimes {
+		l.must(os.Remove(l.path(path)))
+		l.write(path, data)
+		l.must(os.Chtimes(l.path(path), time.Time{}, info.ModTime()))
+	} else {
+		l.write(path+".tmp", data)
+		l.rename(path+".tmp", path)
+	}
 }
 
 // step makes one change.
@@ -113,7 +130,7 @@ func (l *liveTree) step() {
 		paths = append(paths, path)
 	}
 	slices.Sort(paths)
-	some, folder, kind := l.pick(paths), l.pick(l.folders), l.random.IntN(11)
+	some, other, folder, kind := l.pick(paths), l.pick(paths), l.pick(l.folders), l.random.IntN(15)
 	l.steps = append(l.steps, fmt.Sprintf("change %d to %s or %s", kind, some, folder))
 	l.free = slices.DeleteFunc(l.free, func(path string) bool { return !slices.Contains(l.folders, filepath.Dir(path)) })
 	_, isFile := l.files[some]
@@ -121,7 +138,7 @@ func (l *liveTree) step() {
 	case kind <= 1 && l.move(some, l.newName()), kind <= 3 && len(l.free) > 0 && l.move(some, l.pick(l.free)):
 		l.free = append(l.free, some)
 	case kind == 4:
-		l.move(some, l.pick(paths))
+		l.move(some, other)
 	case kind == 5 && isFile && l.move(some, some+l.pick([]string{".1", ".old"})):
 		l.create(some)
 	case kind == 6 && !isFile && l.move(some, l.newName()):
@@ -138,6 +155,17 @@ func (l *liveTree) step() {
 		l.write(folder + "/" + marker)
 	case kind == 10:
 		l.create(l.newName())
+	case kind == 11 && isFile && l.move(some, other):
+		l.rewrite(other, false)
+	case kind == 12 && isFile && l.move(some, other):
+		l.rewrite(other, true)
+	case kind >= 13 && !within(some, other) && !within(other, some) && l.move(other, other+".old"):
+		l.survey()
+		if kind == 14 && slices.Contains(l.folders, folder) && !within(folder, some) {
+			l.rename(other+".old", filepath.Join(folder, filepath.Base(l.newName())+".old"))
+			l.survey()
+		}
+		l.move(some, other)
 	}
 	was := l.included
 	l.survey()
@@ -145,22 +173,21 @@ func (l *liveTree) step() {
 		l.moved[text] = l.moved[text] || !included && l.included[text]
 	}
 	for text := range l.owed { // A file that is excluded before it is read did not exist throughout.
-		l.owed[text] = l.owed[text] && (l.included[text] || l.readAt[text] != "")
+		l.owed[text] = l.owed[text] && (l.included[text] || l.readAt[text] != "" && !l.copied[text])
 	}
 }
 
-// hasNoNameLeft reports whether a file's new name is excluded, something else has moved to its old one, and the backup has said so.
-func (l *liveTree) hasNoNameLeft(text string) bool {
-	for at := l.readAt[text]; at != "" && at != "." && !l.included[text]; at = filepath.Dir(at) {
-		if l.reported(backup.Notice, at) {
-			return slices.ContainsFunc(l.targets, func(to string) bool { return within(at, to) })
-		}
-	}
-	return false
+// isNamed reports whether the backup has said that it lacks a text. It must be partial then, unless the text is left only in a copy, which is a new file.
+func (l *liveTree) isNamed(text string) bool {
+	return slices.ContainsFunc(l.events, func(e backup.Event) bool {
+		path := strings.TrimPrefix(e.Path, l.dir+"/")
+		return (slices.Contains(l.textsIn(path), text) || within(l.readAt[text], path)) &&
+			(e.Kind == backup.Omitted || l.copied[text] && strings.HasPrefix(e.Text, "a new file took this name"))
+	})
 }
 
 // check compares the snapshot with what is owed.
-func (l *liveTree) check(omitted uint64) {
+func (l *liveTree) check() {
 	entries := l.walk(l.entry(""), "", map[string]*manifest.Entry{})
 	for path, e := range entries {
 		if e.Type != manifest.File || e.Name == marker {
@@ -178,13 +205,13 @@ func (l *liveTree) check(omitted uint64) {
 		}
 	}
 	for text, owed := range l.owed {
-		if owed && omitted == 0 && !l.hasNoNameLeft(text) {
+		if owed && !l.isNamed(text) {
 			l.Errorf("%q is under none of its names", text)
 		}
 	}
-	// The one alarm that single moves may raise is for two old files that both need one name.
+	// The one alarm that single moves may raise is for two files that need one name, since one of them has no other in the sources.
 	for _, e := range l.events {
-		if e.Kind == backup.Omitted && !strings.HasPrefix(e.Text, "an older file took this name") {
+		if e.Kind == backup.Omitted && !strings.Contains(e.Text, "file took this name") {
 			l.Errorf("the backup is partial: %v", e)
 		}
 	}
@@ -197,10 +224,11 @@ func TestATreeThatChangesDuringItsBackupLosesAndExposesNothing(t *testing.T) {
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := newHost(t)
+			h.byFolder = seed%2 == 1
 			l := &liveTree{
 				host: h, random: rand.New(rand.NewPCG(seed, 0)), folders: []string{"."},
 				owed: map[string]bool{}, moved: map[string]bool{}, public: map[string]bool{}, hidden: map[string]bool{},
-				readAt: map[string]string{},
+				readAt: map[string]string{}, copied: map[string]bool{},
 			}
 			h.must(os.Chmod(h.dir, 0o755))
 			for i := range 8 {
@@ -238,7 +266,8 @@ func TestATreeThatChangesDuringItsBackupLosesAndExposesNothing(t *testing.T) {
 					l.step()
 				}
 			}
-			l.check(h.save().Omitted.Load())
+			h.save()
+			l.check()
 		})
 	}
 }

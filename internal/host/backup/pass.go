@@ -77,7 +77,7 @@ type pass struct {
 	sweep     *sweep
 	sightings sightings
 	ledger    ledger
-	escapes   escapeWatch
+	renames   renameLog
 	// ownCache is the folder of Cache.
 	ownCache fileKey
 	// readTwice counts the bytes of the files that were read again because they changed.
@@ -98,7 +98,7 @@ func (p *pass) init(ctx context.Context) {
 	p.lister.Room.Limit, p.stretches.Limit, p.decoding.Limit = listingRoom, stretchRoom, decodingRoom
 	p.nesting.Limit = nestingRoom
 	p.sightings.files = map[[2]uint64]sighting{}
-	p.ledger.homes = map[fileKey]home{}
+	p.ledger.homes, p.ledger.renewed = map[fileKey]home{}, map[uint64]bool{}
 	if p.Cache != nil {
 		if info, err := scan.Top().Look(p.Cache.Dir(), true); err == nil {
 			p.ownCache = keyOf(&info)

@@ -53,20 +53,41 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 }
 
 func TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole(t *testing.T) {
-	for name, c := range map[string]struct{ before, change, want string }{
-		"the old one is deleted":               {"true", "fill next new; rm -r m; mv next m", "new"},
-		"only a subfolder is emptied":          {"true", "fill next new; mv m ../last; mv next m; rm ../last/z/toc", "new"},
-		"the new one was saved under its name": {"fill b new", "rm -r m; mv b m", "new"},
-		"the old one leaves the sources whole": {"true", "fill next new; mv m ../last; mv next m", "old"},
+	for name, c := range map[string]struct {
+		before, change, want string
+		omitted              uint64
+	}{
+		"the old one is deleted":               {"true", "fill next new; rm -r m; mv next m", "new", 0},
+		"only a subfolder is emptied":          {"true", "fill next new; mv m ../last; mv next m; rm ../last/z/toc", "new", 1},
+		"the new one was saved under its name": {"fill b new", "rm -r m; mv b m", "new", 0},
+		"the old one leaves the sources whole": {"true", "fill next new; mv m ../last; mv next m", "old", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const fill = "fill() { put $1/a/accounts $2; put $1/z/toc $2; }; "
 			h := newHost(t)
 			h.sh(fill + "fill m old; " + c.before)
 			h.midway(fill + c.change)
-			h.saveWith(0, 0)
+			h.saveWith(c.omitted, 0)
 			h.expectContent("m/a/accounts", []byte(c.want))
 			h.expectContent("m/z/toc", []byte(c.want))
+		})
+	}
+}
+
+func TestSourcesInAFolderThatIsSwappedBetweenThemAreOfOneVersion(t *testing.T) {
+	for end, omitted := range map[string]uint64{"true": 3, "rm -r ../last": 0} {
+		withEachWatch(t, end, func(h *host) {
+			const fill = "fill() { put $1/a/accounts $2; put $1/b $2; put $1/m/trigger; put $1/z/toc $2; }; "
+			h.sh(fill + "fill dump old")
+			h.options.Sources, h.adjust = nil, (*backup.Backup).UseOneWorker
+			for _, name := range []string{"a", "b", "m", "z"} {
+				h.options.Sources = append(h.options.Sources, backup.Source{Path: h.path("dump/" + name)})
+			}
+			h.during("dump/m/trigger", func() { time.Sleep(tick); h.sh(fill + "fill next new; mv dump ../last; mv next dump; " + end) })
+			h.saveWith(omitted, 0)
+			for _, name := range []string{"a/accounts", "b", "z/toc"} {
+				h.expectContent("dump/"+name, []byte("new"))
+			}
 		})
 	}
 }

@@ -33,6 +33,17 @@ func (h *host) midway(script string) {
 	h.during("m/trigger", func() { time.Sleep(tick); h.sh(script) })
 }
 
+// withEachWatch runs a test on two hosts, which hear of renames as root does and as other users do.
+func withEachWatch(t *testing.T, name string, test func(*host)) {
+	for kind, byFolder := range map[string]bool{"by disk": false, "by folder": true} {
+		t.Run(name+", "+kind, func(t *testing.T) {
+			h := newHost(t)
+			h.byFolder = byFolder
+			test(h)
+		})
+	}
+}
+
 // mountDisk mounts a new disk of a kind at a name.
 func (h *host) mountDisk(name, kind string) {
 	image := filepath.Join(h.TempDir(), "image")
@@ -73,13 +84,34 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"put a/1 tue; put a/2 mon", "mv a/2 ../outside; mv a/1 a/2; put a/1 wed", []string{"mon", "tue"}, 0},
 		"a missed file takes the name of one that is now excluded": {
 			"put a/dump first; put z/next second", "mv a/dump a/dump.old; mv z/next a/dump", []string{"first"}, 1},
+		"a missed file takes the name of one that has left the sources": {
+			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump", []string{"first"}, 1},
+		"the same, and it is rewritten": {
+			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; sed -i 1amore a/dump", []string{"first"}, 1},
+		"the same with folders": {
+			"put a/now/f first; put z/next/f second", "mv a/now ../outside; mv z/next a/now", []string{"first"}, 1},
+		"a missed file takes the name of one that has left and been deleted": {
+			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; rm ../outside", []string{"second"}, 0},
+		"a missed file and a saved one change places": {
+			"put a/f first; put z/f second", "mv a/f f; mv z/f a/f; mv f z/f", []string{"first", "second"}, 0},
+		"a missed folder and a saved one change places": {
+			"put a/d/sub/f first; put z/d/sub/f second", "mv a/d d; mv z/d a/d; mv d z/d", []string{"first", "second"}, 0},
+		"a missed file replaces a saved one, and is rewritten": {
+			"put a/f first; put z/next second", "mv z/next a/f; sed -i 1amore a/f", []string{"second"}, 0},
+		"a missed file is packed into a new version of a saved one": {
+			"put a/packed old; put z/loose new", "cat z/loose a/packed >a/tmp; mv a/tmp a/packed; rm z/loose", []string{"newold"}, 0},
+		"a rotation keeps only one log": {
+			"put a/1 tue; put z/log wed", "mv a/1 a/2; cp -p z/log a/1; rm z/log a/2; put z/log", []string{"wed"}, 0},
+		"a log is compressed to an excluded name, and the next is begun": {
+			"put a/log day", "mv a/log a/log.1; cp -p a/log.1 a/log.old; rm a/log.1; put a/log next", []string{"day"}, 0},
+		"a saved folder is replaced by one with old files and new": {
+			"put a/d/1 one; put a/d/2 two; put z/d/1 three", "put z/d/2 four; rm -r a/d; mv z/d a/d", []string{"three", "four"}, 0},
 		"a folder replaces a marked one": {
 			"put a/.nobackup; put z/results/final work", "rm -r a; mv z/results a", []string{"work"}, 0},
 		"a marker is removed": {
 			"put a/.nobackup; put z/final work", "rm a/.nobackup; mv z/final a", []string{"work"}, 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHost(t)
+		withEachWatch(t, name, func(h *host) {
 			h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
 			h.must(h.options.Exclude.Patterns.Add("*.old", false))
 			h.sh("mkdir z; " + c.before)
@@ -107,6 +139,18 @@ func TestAMoveBetweenDisksThatOverwritesAFileInPlaceIsSaved(t *testing.T) {
 	h.backup()
 	h.midway("cp -p z/ledger a/ledger; rm z/ledger")
 	h.backup()
+}
+
+func TestAFileThatMovesBetweenDisksOntoASavedOneAndIsEditedIsSaved(t *testing.T) {
+	for _, edit := range []string{"echo more >>a/ledger", "sed -i 1amore a/ledger"} {
+		t.Run(edit, func(t *testing.T) {
+			h := withShare(t, 0)
+			h.sh("put a/ledger first; put z/ledger second")
+			h.midway("mv z/ledger a/ledger; " + edit)
+			h.saveWith(0, 0)
+			h.expectSomewhere([]byte("second"))
+		})
+	}
 }
 
 func TestASourceThatIsRotatedStaysAsItWasSaved(t *testing.T) {

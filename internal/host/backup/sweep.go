@@ -43,7 +43,7 @@ type sweep struct {
 // sweepRoot brings root, which the walk has saved, up to date.
 func (p *pass) sweepRoot(root *saved) {
 	p.spill.open() // Its folder may lie in a source, and must not change during a sweep.
-	defer p.escapes.close()
+	defer p.renames.close()
 	for number, more := 1, true; more && p.ctx.Err() == nil; number++ {
 		if number > 1 || p.changedDisks.hasOtherThan(0) {
 			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this sweep.
@@ -53,7 +53,7 @@ func (p *pass) sweepRoot(root *saved) {
 			p.reportUnswept(manifest.NewPath("/"), cacheUnreadable(err))
 			return
 		}
-		p.escapes.nextSweep()
+		p.renames.nextSweep()
 		p.sweep = &sweep{number: number, began: time.Now(), saved: state, passedOver: passedOver{why: map[string]error{}}}
 		item, top := root.item(), p.newRoot()
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
@@ -87,7 +87,7 @@ func (p *pass) endSweep() (more bool) {
 // sweepFolder sweeps f, which is found at at and was saved as item. It returns nil if f stays as it is.
 func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	n := noteOf(item)
-	f.savedDisk, f.supersedes = n.disk, f.supersedes || f.wasReplacedMidway()
+	f.savedDisk, f.savedWatch, f.supersedes = n.disk, n.watch, f.supersedes || f.wasReplacedMidway()
 	// A move between disks may overwrite a file in place, which changes no folder on this disk. If the walk missed the original, that is over by now.
 	f.watchesAll = n.listed && f.sweep.number == 1 && f.changedDisks.hasOtherThan(n.disk)
 	n.watchesInside = n.watchesInside || f.watchesAll
@@ -95,6 +95,7 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	if f.dir != nil {
 		defer f.dir.Close()
 	}
+	f.noteSuccession(at, item)
 	found := &findings{}
 	found.names.spill, found.folders.spill = &f.spill, &f.spill
 	if n.watchesInside {

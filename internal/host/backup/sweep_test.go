@@ -297,7 +297,8 @@ func TestNothingIsLostInAChainOfRenames(t *testing.T) {
 					free, unmoved = append(free, unmoved[0]), unmoved[1:]
 				}
 			}
-			h.save()
+			h.byFolder = seed%2 == 0
+			h.saveWith(0, 0)
 			for _, name := range names {
 				h.expectSomewhere([]byte(name))
 			}

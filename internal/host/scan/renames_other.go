@@ -2,22 +2,14 @@
 
 package scan
 
-import "errors"
+// RenameWatcher hears nothing outside Linux.
+type RenameWatcher struct{ ByFolder bool }
 
-// RenameWatcher exists only on Linux.
-type RenameWatcher struct{}
-
-// WatchRenames fails here.
-func WatchRenames() (*RenameWatcher, error) { return nil, errors.ErrUnsupported }
-
-// Watch fails here.
-func (*RenameWatcher) Watch(*File) (Handle, error) { return "", errors.ErrUnsupported }
+// Watch returns zero here.
+func (*RenameWatcher) Watch(*File, *Info, bool) (number uint64, moved bool) { return 0, false }
 
 // Drain does nothing here.
 func (*RenameWatcher) Drain(func(Rename)) {}
-
-// Look fails here.
-func (*RenameWatcher) Look(Handle) (Info, error) { return Info{}, errors.ErrUnsupported }
 
 // Close does nothing here.
 func (*RenameWatcher) Close() {}

@@ -37,9 +37,11 @@ type Info struct {
 	// ModTime can be set by users. ChangeTime can't. BirthTime is zero where
 	// the system doesn't tell.
 	ModTime, ChangeTime, BirthTime manifest.Time
-	Device, Inode                  uint64
-	Links                          uint32
-	Major, Minor                   uint32
+	// AccessTime is known only where BirthTime is.
+	AccessTime    manifest.Time
+	Device, Inode uint64
+	Links         uint32
+	Major, Minor  uint32
 	// Flags are those of StatFlags that the file has.
 	Flags uint32
 	// MountRoot says that something is mounted here. Linux tells since 5.8.
@@ -99,6 +101,12 @@ func (i *Info) Settled(now time.Time) bool {
 // OlderThan reports whether the file was made before a time. Without a birth time, its last edit must do.
 func (i *Info) OlderThan(t time.Time) bool {
 	return cmp.Or(i.BirthTime, i.ModTime).Time().Before(t)
+}
+
+// HasTimeBefore reports whether the file was last modified or read before a time, or was given the times of one that was.
+// An edit of such a copy leaves its access time alone.
+func (i *Info) HasTimeBefore(t time.Time) bool {
+	return i.ModTime.Time().Before(t) || i.BirthTime != manifest.Time{} && i.AccessTime.Time().Before(t)
 }
 
 // Tracking says whether the edits of an open file will move its times, on a file system that is Reliable.

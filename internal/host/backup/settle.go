@@ -1,0 +1,237 @@
+package backup
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
+	"github.com/meshvault/meshvault/internal/host/scan"
+)
+
+// One rule settles every contest. The price of a name is what the snapshot loses if the saved file gives it up and
+// follows its own renames, as each of a row of rotated logs can. The claim of a newcomer is what the snapshot loses without it.
+//
+//	the newcomer is      | nothing is lost | a file that may be deleted | a file that still exists
+//	new                  | it wins         | the saved file stays       | the saved file stays
+//	derived              | it wins         | it wins                    | the saved file stays
+//	missable             | it wins         | it wins                    | the saved file stays, and the snapshot is partial
+//
+// The files of a folder that has replaced another win together, so that the snapshot doesn't mix the two.
+// Wherever a file that still exists has had to give way after all, the snapshot is partial.
+
+type price uint8
+
+const (
+	unpriced price = iota
+	free
+	dropsDeleted
+	dropsSurvivor
+)
+
+// hasElsewhere reports whether the snapshot has the saved file under another name too.
+func (l *ledger) hasElsewhere(c *contest) bool {
+	return c.sure && !l.homes[c.saved].isFolder && l.hasOtherHome(c.saved, c.path)
+}
+
+func (l *ledger) gaveWay(file fileKey) bool {
+	h, known := l.homes[file]
+	return known && h.path == 0
+}
+
+// lacksNewcomer reports whether the snapshot has it under no name, or has only what may be half a copy from another disk.
+func (p *pass) lacksNewcomer(c *contest) bool {
+	h := p.ledger.homes[c.newcomer]
+	return !c.sure || h.isFolder || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
+}
+
+// settlement is the state of settleContests.
+type settlement struct {
+	*pass
+	byNewcomer map[fileKey]*contest
+	// bySwap has the contests of each replaced folder, until they are due.
+	bySwap map[uint64][]*contest
+	// due are the contests whose newcomers are to win.
+	due []*contest
+}
+
+// settleContests decides those of the sweep that has ended, and reports whether any newcomer has won.
+func (p *pass) settleContests() (won bool) {
+	l, s := &p.ledger, &settlement{pass: p, byNewcomer: map[fileKey]*contest{}, bySwap: map[uint64][]*contest{}}
+	waited := map[fileKey]bool{}
+	for _, c := range l.losers {
+		waited[c.newcomer] = true
+	}
+	l.winners, l.losers = map[uint64]fileKey{}, nil
+	for i := range l.contests {
+		c := &l.contests[i]
+		if s.byNewcomer[c.newcomer] = c; c.swap != 0 {
+			s.bySwap[c.swap] = append(s.bySwap[c.swap], c)
+		}
+	}
+	for i := range l.contests {
+		// A newcomer that has moved during a busy sweep may have left a folder that was already swept. The next sweep then finds its home.
+		c := &l.contests[i]
+		if c.ripe = waited[c.newcomer] || !p.isBusy() || l.gaveWay(c.newcomer); s.priceOf(c) <= s.claimOf(c) {
+			s.due = append(s.due, c)
+		}
+	}
+	for ; len(s.due) > 0; s.due = s.due[1:] {
+		s.award(s.due[0])
+	}
+	for _, c := range l.contests {
+		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.derived && c.price == dropsSurvivor) && p.lacksNewcomer(&c) {
+			l.losers = append(l.losers, c)
+		}
+	}
+	l.contests = nil
+	return len(l.winners) > 0
+}
+
+// priceOf returns the price of first's name, which is that of the last name in its chain of renames.
+func (s *settlement) priceOf(first *contest) price {
+	var chain []*contest
+	c := first
+	for c.price == unpriced {
+		c.price, chain = free, append(chain, c) // So it stays if the chain is a circle.
+		switch next := s.byNewcomer[c.saved]; {
+		case s.ledger.hasElsewhere(c):
+		case next != nil:
+			c = next
+		case s.hasSurvivor(c):
+			c.price = dropsSurvivor
+		default:
+			c.price = dropsDeleted
+		}
+	}
+	total := c.price
+	for _, c := range slices.Backward(chain) {
+		if !c.sure || c.folder != nil { // Its new name may hold another file, or fewer entries.
+			total = max(total, dropsDeleted)
+		}
+		c.price = total
+	}
+	return total
+}
+
+// hasOtherHome reports whether the snapshot has a file or folder under another path than this one.
+func (l *ledger) hasOtherHome(file fileKey, path *manifest.Path) bool {
+	h := l.homes[file]
+	return h.path != 0 && h.path != hashOf(path)
+}
+
+// hasSurvivor reports whether c's name holds the snapshot's only copy of a file that still exists, and has no other name to go to.
+func (s *settlement) hasSurvivor(c *contest) bool {
+	return s.holdsSurvivor(c.path, c.saved, c.folder, c.survives)
+}
+
+// holdsSurvivor is hasSurvivor for what is saved at a path. folder is its item, or nil for a file. survives says that it still exists.
+func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *cache.Item, survives bool) bool {
+	if s.byNewcomer[saved] != nil {
+		return false
+	}
+	if folder == nil || folder.Folder == 0 {
+		return survives && !s.ledger.hasOtherHome(saved, path)
+	}
+	n, items := noteOf(folder), s.sweep.saved.Folder(folder.Folder)
+	defer items.Close()
+	for item := range items.Rest() {
+		exists := survives || s.renames.successionAt(scan.Link{Folder: n.watch, Name: item.Name}, item.ID).survives
+		if s.holdsSurvivor(path.Child(item.Name), fileKey{n.disk, item.ID}, item, exists) {
+			return true
+		}
+	}
+	return false
+}
+
+// claimOf returns the highest price at which c's newcomer wins.
+// The claims shrink with the number of the sweep, so that the sweeps come to an end.
+func (s *settlement) claimOf(c *contest) price {
+	switch l, number := &s.ledger, s.sweep.number; {
+	case c.supersedes && number <= maxSweeps && !c.leftOut:
+		return dropsSurvivor
+	case l.gaveWay(c.newcomer):
+		return dropsDeleted
+	case number > maxSweeps || !s.lacksNewcomer(c):
+		return unpriced
+	case c.missable && (c.ripe || number == maxSweeps):
+		return dropsDeleted
+	case number == maxSweeps:
+		return unpriced
+	// Once is enough, since what is derived from a file that the walk missed stays so.
+	case c.derived && !c.missable && !l.renewed[hashOf(c.path)]:
+		return dropsDeleted
+	}
+	return free
+}
+
+// award gives c's name to its newcomer.
+func (s *settlement) award(c *contest) {
+	l, path := &s.ledger, hashOf(c.path)
+	if _, decided := l.winners[path]; decided {
+		return
+	}
+	if l.winners[path] = c.newcomer; c.derived && c.price == dropsDeleted && !c.survives && len(l.renewed) < maxContests {
+		l.winners[path], l.renewed[path] = fileKey{}, true // It may be replaced once more before the next sweep comes.
+	}
+	if c.price != free {
+		for _, other := range s.bySwap[c.swap] {
+			s.follow(other)
+		}
+		delete(s.bySwap, c.swap)
+	}
+	if l.hasElsewhere(c) {
+		return
+	}
+	// A file that is replaced by a new version of itself is no news.
+	if c.price != free && (c.missable || c.swap != 0) && len(l.displaced) < maxNamed {
+		l.displaced = append(l.displaced, *c)
+	}
+	l.homes[c.saved] = home{path: path}
+	if s.giveWay(c.saved, home{path: path}); c.folder != nil {
+		s.eachHome(c.path.Dir(), 0, c.folder, s.giveWay)
+	}
+}
+
+// giveWay takes a file's home from it. It then needs the name that it has moved to, if it was not deleted.
+func (s *settlement) giveWay(file fileKey, at home) (more bool) {
+	h, known := s.ledger.homes[file]
+	if known && h.path != at.path {
+		return true
+	}
+	if next := s.byNewcomer[file]; next != nil {
+		s.follow(next)
+	}
+	if known || len(s.ledger.homes) < maxContests {
+		s.ledger.homes[file] = home{}
+	}
+	return true
+}
+
+// follow lets c's newcomer win because another has.
+func (s *settlement) follow(c *contest) {
+	if c.price <= dropsDeleted {
+		s.due = append(s.due, c)
+	}
+}
+
+// reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.
+func (p *pass) reportLosers() {
+	for _, c := range p.ledger.displaced {
+		switch {
+		case (&settlement{pass: p}).hasSurvivor(&c):
+			p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup, and the one that has moved away is left out")
+		case c.folder != nil || p.ledger.gaveWay(c.saved):
+			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")
+		}
+	}
+	for _, c := range p.ledger.losers {
+		if !c.missable {
+			p.report(Notice, c.path.Dir(), c.path.Name(), "a new file took this name during the backup; the snapshot has the one that had it before, and has since moved away")
+			continue
+		}
+		p.sweep.busy.Store(true)
+		if c.price == dropsSurvivor && c.ripe {
+			p.report(Omitted, c.path.Dir(), c.path.Name(), "an older file took this name during the backup, and is left out; the snapshot has the file that had the name before")
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package scan
+
+import (
+	"bytes"
+	"encoding/binary"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/meshvault/meshvault/internal/format/manifest"
+)
+
+// diskWatcher hears of every rename on some file systems, through fanotify. It needs root, Linux 5.17, and a file system that has file handles.
+type diskWatcher struct {
+	queue *eventQueue
+	// byDisk has an element for each Info.Disk that was tried, which is nil if that can't be watched.
+	byDisk map[uint64]*watchedDisk
+	byID   map[fsid]*watchedDisk
+	// moved has the numbers of up to maxFollowed folders that were renamed.
+	moved map[uint64]bool
+}
+
+// fanotify names a file by its file system's ID and then a struct file_handle.
+const fsidSize, handleHeaderSize = 8, 8
+
+type fsid [fsidSize]byte
+
+type watchedDisk struct {
+	id     fsid
+	device uint64
+	// doors are closed folders whose paths may still lead to the file system: the first that was watched, and the latest urgent one.
+	doors [2]*File
+}
+
+func (w *diskWatcher) watch(dir *File, info *Info, urgent bool) uint64 {
+	if w.byDisk == nil {
+		w.queue = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME_TARGET, unix.O_RDONLY))
+		w.byDisk, w.byID, w.moved = map[uint64]*watchedDisk{}, map[fsid]*watchedDisk{}, map[uint64]bool{}
+	}
+	disk, tried := w.byDisk[info.Disk()]
+	if !tried {
+		disk = w.mark(dir, info)
+		w.byDisk[info.Disk()] = disk
+	}
+	if disk == nil {
+		return 0
+	}
+	handle, _, err := unix.NameToHandleAt(dir.fd, "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return 0
+	}
+	if urgent {
+		disk.doors[1] = dir
+	}
+	return folderNumber(append(appendPair(disk.id[:], int32(handle.Size()), handle.Type()), handle.Bytes()...))
+}
+
+// mark watches the file system of dir, or returns nil.
+func (w *diskWatcher) mark(dir *File, info *Info) *watchedDisk {
+	var fs unix.Statfs_t
+	if w.queue == nil || unix.Fstatfs(dir.fd, &fs) != nil ||
+		unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, unix.FAN_RENAME|unix.FAN_ONDIR, dir.fd, "") != nil {
+		return nil
+	}
+	disk := &watchedDisk{id: fsid(appendPair(nil, fs.Fsid.Val[0], fs.Fsid.Val[1])), device: info.Device, doors: [2]*File{dir, dir}}
+	if w.byID[disk.id] == nil { // Another mount may show it already.
+		w.byID[disk.id] = disk
+	}
+	return w.byID[disk.id]
+}
+
+func appendPair(b []byte, first, second int32) []byte {
+	return binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(b, uint32(first)), uint32(second))
+}
+
+// folderNumber is never zero, nor a number that inotify gives.
+func folderNumber(handle []byte) uint64 { return xxhash.Sum64(handle) | 1<<63 }
+
+func (w *diskWatcher) drain(visit func(Rename)) {
+	w.queue.read(func(events []byte) uint32 {
+		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
+		isFolder := binary.NativeEndian.Uint64(events[8:])&unix.FAN_ONDIR != 0
+		if r := w.decode(events[header:size], isFolder); r.File != nil {
+			visit(r)
+		}
+		return size
+	})
+}
+
+// decode reads the records that follow an event's header, each of which is a struct fanotify_event_info_fid.
+func (w *diskWatcher) decode(records []byte, isFolder bool) (r Rename) {
+	for len(records) > 0 {
+		size := binary.NativeEndian.Uint16(records[2:])
+		kind, body := records[0], records[4:size]
+		end := fsidSize + handleHeaderSize + binary.NativeEndian.Uint32(body[fsidSize:])
+		name, _, _ := bytes.Cut(body[end:], []byte{0})
+		switch disk := w.byID[fsid(body)]; {
+		case disk == nil:
+		case kind == unix.FAN_EVENT_INFO_TYPE_FID:
+			r.File = fileHandle{disk, string(body[fsidSize:end])}
+			if isFolder && len(w.moved) < maxFollowed {
+				w.moved[folderNumber(body[:end])] = true
+			}
+		case kind == unix.FAN_EVENT_INFO_TYPE_OLD_DFID_NAME:
+			r.From = Link{folderNumber(body[:end]), string(name)}
+		case kind == unix.FAN_EVENT_INFO_TYPE_NEW_DFID_NAME:
+			r.To = Link{folderNumber(body[:end]), string(name)}
+		}
+		records = records[size:]
+	}
+	return r
+}
+
+// fileHandle is a Handle that holds a struct file_handle.
+type fileHandle struct {
+	disk  *watchedDisk
+	bytes string
+}
+
+func (h fileHandle) Look() (Info, error) {
+	door := h.disk.enter()
+	if door == nil {
+		return Info{}, unix.EXDEV
+	}
+	defer door.Close()
+	b := []byte(h.bytes)
+	handle := unix.NewFileHandle(int32(binary.NativeEndian.Uint32(b[4:])), b[handleHeaderSize:])
+	fd, err := unix.OpenByHandleAt(door.fd, handle, unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return Info{}, err
+	}
+	f := &File{fd: fd}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil && info.Links == 0 { // Some process still has it open.
+		err = unix.ENOENT
+	}
+	return info, err
+}
+
+// enter opens a folder on the file system, or returns nil. If a door has moved, a folder above it may do.
+func (d *watchedDisk) enter() *File {
+	for _, door := range d.doors {
+		for path, below := door.Path(), ""; path != below; path, below = filepath.Dir(path), path {
+			info := Info{Type: manifest.Dir}
+			if dir, err := Top().Open(path, true, &info); err == nil && info.Device == d.device {
+				return dir
+			} else if err == nil {
+				dir.Close()
+				break
+			}
+		}
+	}
+	return nil
+}
