@@ -73,6 +73,21 @@ On a shared and busy disk, 20,000 files took 2.9 and 2.0 s with `syncfs`, and 9.
 
 FUSE, network file systems, ZFS and macOS still end with one flush.
 
+## Symlinks without a journal
+
+A symlink or special file can't be opened, and so can't be synced. On ext4 without a journal its folder's sync writes only its name. Of 200 symlinks and 50 FIFOs, a power cut left 4 and none.
+
+| Option | Why not, or why |
+|---|---|
+| `syncfs` | Built, and undone. Beside other writers, small restores in `TestShortDrill` took 82 s and over 8 minutes |
+| chattr's `S` or `D` on the folder | By the kernel's source, a symlink inherits neither flag |
+| Sync a file whose inode is in the same block | Nobody can choose an inode, and a long symlink has a block of its own |
+| `fsync` of the block device | It writes only metadata, but needs root and the device's node |
+| **`quotactl_fd` with `Q_SYNC`** | Any user may call it. With no quotas on, the kernel does just that sync of the block device. All 250 survived, on ext2 too |
+
+That is what the call does, not what its manual promises, so the test cuts the power. With quotas the kernel may skip the sync, and before Linux 5.19 a long symlink is not among those buffers. There the restore ends with `syncfs`.
+btrfs kept all 250 without help. An overlay does not tell what is under it, and is taken to have a journal.
+
 ## What waiting for a flush changed
 
 - A file that has its mode can't be resumed, since others may have written to it. So one of over 48 MiB is synced before it gets its mode.

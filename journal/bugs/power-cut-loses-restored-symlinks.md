@@ -10,10 +10,10 @@
 
 **Cause:** A folder's sync writes a new symlink's name. Only a journal makes it write the inode too.
 
-**Still open.** A fix was tried and undone. It ended such a restore with `syncfs`, since a symlink can't be opened and synced by itself. That kept the symlinks.
-But `syncfs` waits for all that other programs have written to the disk, and no signal ends it. On a busy machine, small restores in `TestShortDrill` then took 82 s in one run and over 8 minutes in another.
-The backup still has what the power cut takes, so the hang was judged worse. Not tried: syncing the block device alone, which needs root, or a file whose inode shares the symlink's block.
+**Fix:** On such a disk, a restore that has made a symlink or special file ends by [syncing the disk's metadata](../durable-restores.md#symlinks-without-a-journal), and no file's content.
 
-The folders that a restore makes above its target are now synced. No test shows that those were ever lost.
+The folders that a restore makes above its target are now synced too. No test shows that those were ever lost.
 
-**Test:** `test/known/files/power-cut-loses-restored-symlinks`, and `TestSpecialFilesAndNewFoldersSurviveAPowerCut` for what holds.
+**Test:** `TestSpecialFilesAndNewFoldersSurviveAPowerCut`.
+
+**Cost:** Such a restore waits for the metadata that other programs have changed. Before Linux 5.19, with quotas, or where the call is refused, it waits for their data too.

@@ -30,6 +30,7 @@ const (
 // flusher is a *dirfs.Dir.
 type flusher interface {
 	Flush() error
+	SyncInodes() (done bool, err error)
 	Close()
 }
 
@@ -45,7 +46,9 @@ type fileSystem struct {
 	entries atomic.Int64 // finished so far
 	// dirty says that the restore must end with a flush.
 	dirty atomic.Bool
-	syncs errgroup.Group
+	// hasSpecial says that it has made a symlink or special file.
+	hasSpecial atomic.Bool
+	syncs      errgroup.Group
 
 	begun atomic.Uint64 // flushes so far
 	mu    sync.Mutex
@@ -104,7 +107,7 @@ func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
 	return err
 }
 
-// syncItem does the same for a placed item. The sync of its folder covers its name, and with a journal the whole of a new symlink or special file.
+// syncItem does the same for a placed item. The sync of its folder covers its name.
 func (s *fileSystem) syncItem(it *item, action Action) {
 	switch {
 	case s.count():
@@ -117,7 +120,9 @@ func (s *fileSystem) syncItem(it *item, action Action) {
 		} else {
 			s.dirty.Store(true)
 		}
-	case action == Unchanged: // It can't be opened, so only a flush covers new metadata.
+	case action != Unchanged:
+		s.hasSpecial.Store(true)
+	default: // It can't be opened, so only a flush covers new metadata.
 		if now, err := it.in.dir.Lstat(it.Name); err != nil || now != it.old {
 			s.dirty.Store(true)
 		}
@@ -204,6 +209,11 @@ func (r *restorer) syncPruned(dir *dirfs.Dir, path *manifest.Path) {
 func (r *restorer) flushAll() {
 	for _, s := range r.fileSystems {
 		err := notOnDisk(s.syncs.Wait())
+		if s.hasSpecial.Load() && !s.dirty.Load() {
+			done, failed := s.dir.SyncInodes()
+			s.dirty.Store(!done)
+			err = cmp.Or(err, notOnDisk(failed))
+		}
 		if s.dirty.Load() {
 			err = cmp.Or(s.flush(), err)
 		}

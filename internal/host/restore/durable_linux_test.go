@@ -173,6 +173,8 @@ type slowDisk time.Duration
 
 func (d slowDisk) Flush() error { time.Sleep(time.Duration(d)); return nil }
 
+func (slowDisk) SyncInodes() (bool, error) { return false, nil }
+
 func (slowDisk) Close() {}
 
 func TestSlowFlushesTakeABoundedShareOfARestore(t *testing.T) {
@@ -251,6 +253,7 @@ func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 		features, target string
 		tree             mt.Tree
 	}{
+		"special files":                {"^has_journal", "", special},
 		"special files with a journal": {"has_journal", "", special},
 		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1)},
 	} {

@@ -209,3 +209,6 @@ func (d *Dir) Sync() error {
 
 // Dup returns d, which needs no closing.
 func (d *Dir) Dup() (*Dir, error) { return d, nil }
+
+// SyncInodes has nothing to add here to the Flush that ends every restore.
+func (d *Dir) SyncInodes() (done bool, err error) { return false, nil }

@@ -31,3 +31,6 @@ func syncBy(fd, command int) error {
 	}
 	return err
 }
+
+// SyncInodes has nothing to add here to the Flush that ends every restore.
+func (d *Dir) SyncInodes() (done bool, err error) { return false, nil }
