@@ -69,7 +69,7 @@ type busyFolder struct {
 // watch has the pass hear of the renames in f, which is about to be saved from at, and returns its number in a scan.Link.
 func (f *folder) watch(at *target) uint64 {
 	dir, info := f.dir, at.info
-	if f.DryRun || dir == nil && (info.Inode == 0 || !f.place.holdsSource()) {
+	if f.DryRun || dir == nil && info.Inode == 0 {
 		return 0
 	}
 	if dir == nil {

@@ -20,7 +20,10 @@ type successor struct {
 }
 
 // noteSuccession sets f.successor if the sweep has found another folder at at than the one that was saved as item.
-func (f *folder) noteSuccession(at *target, item *cache.Item) {
+func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
+	if !n.listed && n.byPath && (at.name == "" || at.look() != nil) {
+		return
+	}
 	if f.parent == nil || at.info.Type != manifest.Dir || at.info.ID() == item.ID && !f.onOtherVolume || !f.kindOf(at).ShowsRenames() {
 		return
 	}

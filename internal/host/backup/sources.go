@@ -163,18 +163,6 @@ func (p *place) locate(path string, s *Source) {
 
 func (p *place) isNamed() bool { return p != nil && p.named }
 
-// holdsSource reports whether one of the place's children is a source.
-func (p *place) holdsSource() bool {
-	if p != nil {
-		for _, child := range p.children {
-			if child.source != nil {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (p *place) child(name string) *place {
 	if p == nil {
 		return nil

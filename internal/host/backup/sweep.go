@@ -95,7 +95,7 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	if f.dir != nil {
 		defer f.dir.Close()
 	}
-	f.noteSuccession(at, item)
+	f.noteSuccession(at, item, &n)
 	found := &findings{}
 	found.names.spill, found.folders.spill = &f.spill, &f.spill
 	if n.watchesInside {

@@ -34,7 +34,7 @@ func (d *Dir) SyncInodes() (done bool, err error) {
 
 func (d *Dir) quotactl(command uintptr) unix.Errno {
 	var result uint32
-	_, _, errno := unix.Syscall6(unix.SYS_QUOTACTL_FD, uintptr(d.fd), command<<8, 0, uintptr(unsafe.Pointer(&result)), 0, 0)
+	_, _, errno := unix.Syscall6(unix.SYS_QUOTACTL_FD, uintptr(d.fd), command<<8, 0, uintptr(unsafe.Pointer(&result)), 0, 0) //nolint:gosec // x/sys has no wrapper
 	return errno
 }
 
