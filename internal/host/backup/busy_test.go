@@ -168,7 +168,7 @@ func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
 func TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed(t *testing.T) {
 	withEachWatch(t, "one folder", func(h *host) {
 		h.write("z/job-0", []byte("work"))
-		for i := range 100 { // The backup looks at these between its listing and the job.
+		for i := range 2000 { // The backup looks at these between its listing and the job.
 			h.write(fmt.Sprint("z/", i))
 		}
 		var renaming sync.WaitGroup

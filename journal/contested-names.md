@@ -1,0 +1,60 @@
+# One rule for two files that need one name
+
+## The problem
+
+[The second look](second-look.md) may find another file under a saved name. Its rules had grown case by case, and five cases still lost or mixed files with exit 0.
+Each leaves the folders exactly as some ordinary event does, which needs the opposite answer:
+
+| This | Looks like |
+|---|---|
+| A missed file is moved over a saved one, and rewritten | A log is rotated out of the sources, and a new one begun |
+| A saved file leaves the sources, and a missed one takes its name | `mv new old` |
+
+So no rule about the folders alone can be right. The backup must know whether the saved file still exists, and how the newcomer came.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Keep both, one under a made-up name | Each state file that is replaced during a backup would leave a stray file in every restore |
+| Exit 3 whenever it can't tell | Every live server would, every night |
+| List all names before the walk | That is a walk too, and has the same race |
+| A file handle for each saved file | It needs root and a call for each file. A log that was rotated and compressed is deleted too, so the new log would replace it |
+| **Hear of renames from the start of the walk** | It costs a call for each folder, and answers both questions |
+
+Only the last was built. The rule is the table in `internal/host/backup/settle.go`. Only what was heard counts, so a file server or a full table leaves the backup with the files' times, as before.
+The watch holds nothing open on a disk, which could otherwise not be unmounted.
+
+## Without root
+
+inotify had been rejected because it gives only names. But a file can be followed from name to name, and a `stat` of its last name tells its age. One that gets away from 16 looks in a row counts as old.
+One that moves to a folder which is not watched counts as existing, so such a backup can exit 3 where root's would know that the file was deleted.
+
+A file that keeps moving to folders made for it still evades a backup without root, and so does one that another client of a file server renames. Neither leaves anything that a temporary file does not.
+
+## Wrong guesses
+
+`TestATreeThatChangesDuringItsBackupLosesAndExposesNothing` now also rewrites moved files, and moves saved ones out of the sources. It excuses only the paths that the backup has named. The old rules fail 35 of its 200 seeds.
+The first version of the new rule failed a few of 3,000, and of 1,000 chains of renames. None fails now.
+
+- It took a folder that had been saved under its new name for safe. But a marker there may exclude its files, so each file counts by itself.
+- It took a deleted folder for worthless, although a saved file had first been moved out of it.
+- It raised the alarm for a file that had moved during the last sweep, and was saved under its old name.
+- It did not remember that the files of a displaced folder had lost their names.
+
+## Costs
+
+Processor seconds, as the median of five runs on a loaded machine. "Live" has two logs that grow and are rotated and compressed, state files that are replaced by rename, and mail that passes through three folders.
+
+| 100,000 unchanged files in 5,000 folders on ext4 | Before | Now | Now, with inotify |
+|---|---|---|---|
+| Quiet | 1.12 | 1.07 | 1.08 |
+| Live, the mean of 40 | 1.38 | 1.51 | 1.51 |
+| Of those 40, exit 0 | 40 | 40 | 40 |
+
+A backup of one file takes about 0.03 s longer.
+
+## What was left
+
+- A file that moves between disks onto a saved name, and is then read and edited in place, has the times of a new log. The saved file stays.
+- If a saved file has left the sources and a compressed copy of a missed one takes its name, the saved file stays. The backup names the path and exits 0, since every rotation whose older logs are excluded looks the same.
