@@ -1,8 +1,11 @@
 package front_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -46,6 +49,30 @@ func TestARandomReadTakesTwoCallsAndGetsNothingFromElsewhere(t *testing.T) {
 		names := []chunk.Name{chunk.Sum([]byte("00000000")), chunk.Sum([]byte("00000001")), chunk.Sum([]byte("another snapshot's"))}
 		if data, err := src.Get(client.At(ctx, "/disk", 0, 8), names); err != nil || data[0] == nil || data[1] != nil || data[2] != nil {
 			t.Errorf("the first eight bytes gave %q: %v", data, err)
+		}
+	})
+}
+
+func TestAReplyDoesNotShowWhatTheSiteHad(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		texts := []string{strings.Repeat("first ", 900), strings.Repeat("the secret ", 900), strings.Repeat("third ", 900)}
+		replies := map[bool][][]byte{}
+		for _, had := range []string{texts[1], "something else"} {
+			_, h := start(t)
+			h.backup(had, 1)
+			tree, req := manifesttest.Tree{}, api.ReadRequest{}
+			for i, text := range texts {
+				tree[fmt.Sprint("/", i)], req.Names = manifesttest.File(text), append(req.Names, chunk.Sum([]byte(text)))
+			}
+			req.Snapshot = call(h, api.Commit, h.prepareTree(tree, 3)).Snapshot.ID
+			for _, req.Near = range []bool{false, true} {
+				replies[req.Near] = append(replies[req.Near], slices.Concat(call(h, api.Read, &req).Parts...))
+			}
+		}
+		for near, got := range replies {
+			if len(got[0]) == 0 || !bytes.Equal(got[0], got[1]) {
+				t.Errorf("with near %v, the reply for a right guess has %d bytes, and differs from the %d for a wrong one", near, len(got[0]), len(got[1]))
+			}
 		}
 	})
 }

@@ -44,7 +44,11 @@ func (f *front) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespon
 		return nil, err
 	}
 	var loan buffer.Loan
-	blocks, err := f.Store.Conclusive.LendBlocks(ctx, names, req.Near, &loan)
+	lend := f.Store.Conclusive.LendBlocks
+	if rpc.Caller(ctx).Role == trust.Host {
+		lend = f.Store.Conclusive.LendAnew
+	}
+	blocks, err := lend(ctx, names, req.Near, &loan)
 	blocks = append(blocks, block.Encodings(block.BuildRaw(nodes, &loan))...) // Lists of hashes don't compress.
 	return &api.ReadResponse{Bulk: rpc.Bulk{Parts: blocks, Lent: loan.Pass()}}, err
 }

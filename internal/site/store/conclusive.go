@@ -42,6 +42,11 @@ func (c ConclusiveReader) LendBlocks(ctx context.Context, names []chunk.Name, ra
 	return c.reader.LendBlocks(ctx, names, raw, loan)
 }
 
+// LendAnew is [Reader.LendAnew] with that proof.
+func (c ConclusiveReader) LendAnew(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
+	return c.reader.LendAnew(ctx, names, raw, loan)
+}
+
 // Nodes is [Reader.Nodes] with that proof.
 func (c ConclusiveReader) Nodes() chunk.Source { return c.reader.Nodes() }
 
