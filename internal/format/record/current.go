@@ -56,7 +56,10 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 		lately = lately || at.After(since) && !at.After(now)
 		recent[jobs[i]] = recent[jobs[i]] || lately || at.After(since) || goesOn[jobs[i]]
 	}
-	seen, shapes, namers := map[Job]bool{}, map[string]bool{}, map[string][]int{}
+	seen, namers := map[Job]bool{}, map[string][]int{}
+	// A job with a date in its paths runs once under each. That shows if one such run is recent, or if there are many.
+	const many = 8
+	dated, singles := map[string]bool{}, map[string]int{}
 	var current []Job
 	seldom := func(i int) bool {
 		own := runs[jobs[i]]
@@ -69,9 +72,11 @@ func JobsAt[T any](newestFirst []T, snapshot func(*T) *Snapshot, now, before tim
 			continue
 		}
 		shape, once := s.withoutDigits(), len(runs[job]) == 1
-		dated := shapes[shape]
-		if shapes[shape] = true; !recent[job] && once && dated {
+		if once && dated[shape] && !recent[job] {
 			continue
+		} else if once {
+			singles[shape]++
+			dated[shape] = recent[job] || singles[shape] >= many
 		}
 		seen[job] = true
 		sources := s.listed()

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
@@ -27,6 +28,8 @@ type locatedJob struct {
 	out          *Outcome
 	// caveat says why the target may not be as the snapshot is, although nothing failed.
 	caveat string
+	// over is its heldSnapshot's Over.
+	over []record.ID
 }
 
 // datasetRestore puts the jobs of one dataset into its folder, as layers.

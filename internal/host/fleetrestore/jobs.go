@@ -1,6 +1,7 @@
 package fleetrestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -116,7 +117,10 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 			newest[patterns] = job
 			continue
 		}
-		if _, all, err := successor.layer.Deleted(ctx, job.layer); all && err == nil {
+		if lack, err := successor.layer.Lacks(ctx, job.layer); !lack.Unseen && err == nil {
+			if job.missed != nil && job.missed.Compare(cmp.Or(successor.missed, successor.info)) > 0 {
+				successor.missed = job.missed
+			}
 			d.plan = slices.DeleteFunc(d.plan, func(other *locatedJob) bool { return other == job })
 			d.outcomes = slices.DeleteFunc(d.outcomes, func(out *Outcome) bool { return out == job.out })
 		}

@@ -12,44 +12,63 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 // removeLeftovers removes what an earlier run restored for a job, and the job's newer snapshot lacks, so that the target
 // does not mix two nights. It removes only files that are unchanged, and whose snapshot a site still lists.
-// A snapshot that may lack files by mistake removes none.
+// What the newer snapshot may lack by mistake stays, with a warning, until a later run can tell.
 func (d *datasetRestore) removeLeftovers(ctx context.Context, job *locatedJob) {
-	if flawOf(job.info) != "" || job.info.Snapshot.Busy {
-		return
-	}
 	for _, h := range d.note.held {
-		if deleted := d.Delete && h.Job == jobOf(job.info); deleted || h.ID == job.info.ID || !h.precedes(job) {
+		if deleted := d.Delete && h.Job == jobOf(job.info); deleted || !h.precedes(job) {
 			continue
 		}
-		gone, err := d.goneSince(ctx, h, job)
-		if err == nil {
-			err = removeUnchanged(job.out.Target, gone)
-		}
-		if err != nil {
-			job.caveat = fmt.Sprintf("the target may keep files that only %s had: %v", h.ID.Short(), err)
+		for _, id := range append(slices.Clip(h.Over), h.ID) {
+			if id == job.info.ID {
+				continue
+			}
+			if err := d.removeLeftoversOf(ctx, id, job); err != nil {
+				job.caveat = fmt.Sprintf("the target may keep files that only %s had: %v", id.Short(), err)
+				if rpc.CodeOf(err) != rpc.NotFound {
+					job.over = append(job.over, id)
+				}
+			}
 		}
 	}
 }
 
-// goneSince returns the entries that a held snapshot has, and no other snapshot of the target. A folder comes before what it holds.
-func (d *datasetRestore) goneSince(ctx context.Context, h *heldSnapshot, job *locatedJob) (gone []manifest.Change, err error) {
-	found, err := job.sites[0].Resolve(ctx, api.ResolveRequest{Spec: h.ID.String()})
+func (d *datasetRestore) removeLeftoversOf(ctx context.Context, id record.ID, job *locatedJob) error {
+	found, err := job.sites[0].Resolve(ctx, api.ResolveRequest{Spec: id.String()})
 	if err != nil {
-		return nil, err
+		return err
+	}
+	lack, err := job.layer.Lacks(ctx, d.layerOf(ctx, &found.Snapshot, job.sites))
+	if err != nil {
+		return err
+	}
+	if flawOf(job.info) != "" || job.info.Snapshot.Busy {
+		lack = restore.Lack{Unsure: append(lack.Deleted, lack.Unsure...)}
 	}
 	older, newer := d.note.onlyHere(job, d.plan)
 	others := layers(slices.DeleteFunc(slices.Clone(d.plan), func(other *locatedJob) bool { return other == job }), append(older, newer...))
-	gone, _, err = job.layer.Deleted(ctx, d.layerOf(ctx, &found.Snapshot, job.sites))
-	return slices.DeleteFunc(gone, func(c manifest.Change) bool {
+	isAnothers := func(c manifest.Change) bool {
 		return slices.ContainsFunc(others, func(l *restore.Layer) bool { return l.MayHave(ctx, c.Path) })
-	}), err
+	}
+	if err := removeUnchanged(job.out.Target, slices.DeleteFunc(lack.Deleted, isAnothers)); err != nil {
+		return err
+	}
+	for _, c := range lack.Unsure {
+		if info, err := os.Lstat(job.out.Target + filepath.FromSlash(c.Path.String())); err == nil && !info.IsDir() && isAsRestored(info, c.Old) && !isAnothers(c) {
+			d.Notify("warning: %s keeps files that only %s had, such as %s, which may have been deleted since, or left out", job.out.Target, id.Short(), c.Path)
+			job.over = append(job.over, id)
+			break
+		}
+	}
+	return nil
 }
 
 // removeUnchanged removes the files that are as they were restored, and the folders that this leaves empty.

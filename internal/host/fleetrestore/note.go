@@ -41,6 +41,8 @@ type heldSnapshot struct {
 	Whole bool `json:"whole"`
 	// Beside says that it was needed although newer jobs name all of its paths.
 	Beside bool `json:"beside,omitempty"`
+	// Over has the job's earlier snapshots of which the target may keep files that this one lacks.
+	Over []record.ID `json:"over,omitempty"`
 
 	layer *restore.Layer
 }
@@ -126,7 +128,7 @@ func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
 	}
 	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Busy: s.Busy, Time: s.Time, layer: job.layer}
-	h.Patterns = s.Annotations[record.NotePatterns]
+	h.Patterns, h.Over = s.Annotations[record.NotePatterns], job.over
 	for _, source := range job.layer.Sources() {
 		h.Paths = append(h.Paths, []byte(source))
 	}
