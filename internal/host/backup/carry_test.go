@@ -258,6 +258,28 @@ func TestUnreadIsEqualOnlyIfTheSameWasOmittedAndCarried(t *testing.T) {
 	}
 }
 
+func TestANewFileDoesNotGetTheContentOfADeletedOneWithItsName(t *testing.T) {
+	for _, deleted := range []string{"home/report", "home"} {
+		t.Run(deleted, func(t *testing.T) {
+			h := newUserHost(t)
+			for _, name := range []string{"other", "home/other", "home/report"} {
+				h.write(name, []byte("first"))
+			}
+			h.save()
+			h.must(os.RemoveAll(h.path(deleted)))
+			h.save()
+			time.Sleep(2 * tick)
+			h.write("home/report", []byte("second"))
+			h.lock("home/report")
+			for range 2 {
+				if h.saveWith(1, 0); h.entry("home/report").Carried != nil {
+					t.Errorf("the snapshot has %q", h.content(h.entry("home/report")))
+				}
+			}
+		})
+	}
+}
+
 func TestTheNewestSavedVersionIsCarriedWhateverTheBase(t *testing.T) {
 	for name, mislead := range map[string]func(h *host, saveNewest func()){
 		"a stale cache": func(h *host, saveNewest func()) {
@@ -280,6 +302,17 @@ func TestTheNewestSavedVersionIsCarriedWhateverTheBase(t *testing.T) {
 			h.save()
 			h.must(os.Remove(h.path("home")))
 			h.rename("unmounted", "home")
+		},
+		"the same, and the file is then replaced": func(h *host, saveNewest func()) {
+			saveNewest()
+			h.rename("home", "unmounted")
+			h.must(os.Mkdir(h.path("home"), 0o755))
+			h.save()
+			h.must(os.Remove(h.path("home")))
+			h.rename("unmounted", "home")
+			time.Sleep(2 * tick)
+			h.write("next")
+			h.rename("next", "home/thesis")
 		},
 		"a night at a site that lagged": func(h *host, saveNewest func()) {
 			saveNewest()

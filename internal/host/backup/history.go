@@ -76,6 +76,8 @@ type earlierFolder struct {
 	origin origin
 	err    error
 	finger manifest.Finger
+	// mounts counts the mount points on the way to origin, which after an error is the nearest folder above.
+	mounts int
 }
 
 // versionIn returns what a snapshot has under a name in f, or an error that is manifest.ErrNotFound if it has nothing.
@@ -91,6 +93,9 @@ func (f *folder) versionIn(s *earlier, name string) (version, error) {
 				return
 			}
 			dir.origin = origin{entry: e, lastRead: dir.origin.lastReadOf(e)}
+			if e.Mount {
+				dir.mounts++
+			}
 		}
 	})
 	if dir.err != nil {
@@ -101,6 +106,19 @@ func (f *folder) versionIn(s *earlier, name string) (version, error) {
 		return version{}, err
 	}
 	return version{entry: new(*e), dir: dir.origin.entry, lastRead: dir.origin.lastReadOf(e), from: s}, nil
+}
+
+// folderIn returns f as a snapshot has it, once versionIn has looked there.
+func (f *folder) folderIn(s *earlier) *earlierFolder {
+	dir, _ := f.earlier.Load(s)
+	return dir.(*earlierFolder)
+}
+
+// showsDeleted reports whether a snapshot that lacks at's name proves that at has not just replaced an earlier file.
+// An empty folder proves nothing, since a disk may have been missing.
+func (f *folder) showsDeleted(s *earlier, at *target) bool {
+	dir := f.folderIn(s).origin.entry
+	return s.ownJob && at.info.BirthTime.Time().After(s.Time) && !dir.Partial && dir.Omitted == "" && dir.Carried == nil && !dir.IsEmptyDir()
 }
 
 // search is the outcome of looking for the last saved version.
@@ -120,6 +138,8 @@ func (t *task) newestVersion(at *target, inBase version) (found search) {
 	path := t.path.Child(at.out.Name).String()
 	// Snapshots with the same Unread have omitted and carried the same, so one stands for all.
 	searched := map[uint64]bool{}
+	// deletedBy is the newest snapshot that shows the name's earlier files to be deleted, or nil.
+	var deletedBy *earlier
 	for _, s := range history {
 		// Another job may exclude more, so its version of a folder is no substitute for this job's.
 		outranked := found.entry != nil && (!s.Time.After(found.lastRead.Time()) || !s.ownJob && found.entry.Type == manifest.Dir)
@@ -127,11 +147,17 @@ func (t *task) newestVersion(at *target, inBase version) (found search) {
 			continue
 		}
 		v := inBase
-		if !s.isBase || v.entry == nil {
+		if !s.isBase || v.entry == nil || deletedBy != nil {
 			if v, err = t.versionIn(s, at.out.Name); err != nil {
 				found.unsure = found.unsure || found.entry == nil && !errors.Is(err, manifest.ErrNotFound)
+				if deletedBy == nil && errors.Is(err, manifest.ErrNotFound) && t.showsDeleted(s, at) {
+					deletedBy = s
+				}
 				continue
 			}
+		}
+		if deletedBy != nil && v.lastRead.Time().Before(deletedBy.Time) && t.folderIn(s).mounts == t.folderIn(deletedBy).mounts {
+			continue
 		}
 		searched[s.Unread] = s.Unread != 0 && (v.entry.Omitted != "" || v.lastRead != manifest.TimeOf(s.Time))
 		if !at.canBeCarriedFrom(v.entry) {
@@ -140,7 +166,7 @@ func (t *task) newestVersion(at *target, inBase version) (found search) {
 			found.version = v
 		}
 	}
-	if found.entry == nil {
+	if found.entry == nil && deletedBy == nil {
 		found.version = inBase
 	}
 	return found
