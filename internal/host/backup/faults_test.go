@@ -193,6 +193,32 @@ func TestStream(t *testing.T) {
 	h.expectHints("dump-2.sql")
 }
 
+func TestAnInterruptedCommandCleansUpBeforeItsStreamIsClosed(t *testing.T) {
+	const work = `trap "sleep 1; : >$0; exit" TERM; echo; for i in $(seq 60); do sleep 1; done`
+	scripts := map[string]string{"the command": work}
+	if terminal, err := os.Open("/dev/tty"); err == nil { // There Ctrl-C reaches the children.
+		_ = terminal.Close()
+	} else {
+		scripts["its child"] = `sh -c '` + work + `' "$0" & wait`
+	}
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			ctx, interrupt := context.WithCancel(t.Context())
+			defer interrupt()
+			stream, err := backup.Command(ctx, []string{"sh", "-c", script, h.path("ended")}, nil)
+			h.must(err)
+			_, err = stream.Read(make([]byte, 1))
+			h.must(err)
+			if interrupt(); stream.Close() == nil {
+				t.Error("half a stream passes for a whole one")
+			}
+			_, err = os.Stat(h.path("ended"))
+			h.must(err)
+		})
+	}
+}
+
 func TestMissingSource(t *testing.T) {
 	h := newHost(t)
 	h.write("file", noise(1, 10))

@@ -7,34 +7,38 @@ import (
 	"io"
 	"os/exec"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/host/script"
 )
 
 // Command starts a command, and returns its output as the stream of a Source.
 // Closing it waits for the command, and fails if the command did.
 func Command(ctx context.Context, args []string, stderr io.Writer) (io.ReadCloser, error) {
-	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Stderr, cmd.WaitDelay = stderr, 5*time.Second
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	wait, err := script.Start(ctx, cmd)
+	if err != nil {
 		return nil, err
 	}
-	// Killing the command is not enough: its children may keep the pipe open.
-	return &output{Reader: out, cmd: cmd, unwatch: context.AfterFunc(ctx, func() { _ = out.Close() })}, nil
+	// Ending the command is not enough: a process that has left its group may keep the pipe open.
+	return &output{Reader: out, name: args[0], wait: wait, unwatch: context.AfterFunc(ctx, func() { _ = out.Close() })}, nil
 }
 
 type output struct {
 	io.Reader
-	cmd     *exec.Cmd
+	name    string
+	wait    func() error
 	unwatch func() bool
 }
 
 func (o *output) Close() error {
 	defer o.unwatch()
-	if err := o.cmd.Wait(); err != nil {
-		return fmt.Errorf("the command %s failed: %w", o.cmd.Args[0], err)
+	if err := o.wait(); err != nil {
+		return fmt.Errorf("the command %s failed: %w", o.name, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package script
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,28 +22,47 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 		// In a process group of its own it could not ask for a password. Here Ctrl-C reaches all of it.
 		return cmd.Run()
 	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := cmd.Start(); err != nil {
+	wait, err := Start(ctx, cmd)
+	if err != nil {
 		return err
+	}
+	return wait()
+}
+
+// Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.
+// In the foreground of a terminal only the command itself is ended.
+func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !ownsTerminal()}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	send := func(signal syscall.Signal) (gone bool) {
+		if cmd.SysProcAttr.Setpgid {
+			return errors.Is(syscall.Kill(-cmd.Process.Pid, signal), syscall.ESRCH)
+		}
+		return errors.Is(cmd.Process.Signal(signal), os.ErrProcessDone)
 	}
 	ended := make(chan struct{})
 	unwatch := context.AfterFunc(ctx, func() {
 		defer close(ended)
-		if !signalGroup(cmd.Process.Pid, syscall.SIGTERM, Grace) {
-			signalGroup(cmd.Process.Pid, syscall.SIGKILL, Grace)
+		if !endsBy(send, syscall.SIGTERM) {
+			endsBy(send, syscall.SIGKILL)
 		}
 	})
-	err := cmd.Wait()
-	if !unwatch() {
-		<-ended
-	}
-	return err
+	return func() error {
+		err := cmd.Wait()
+		if !unwatch() {
+			<-ended
+			return cmp.Or(err, context.Cause(ctx)) // A command may exit 0 when it is told to end.
+		}
+		return err
+	}, nil
 }
 
-// signalGroup reports whether a signal has ended all of a process group in time.
-func signalGroup(group int, signal syscall.Signal, patience time.Duration) bool {
-	err := syscall.Kill(-group, signal)
-	for limit := time.Now().Add(patience); !errors.Is(err, syscall.ESRCH); err = syscall.Kill(-group, 0) {
+// endsBy reports whether a signal has ended, within Grace, all that send reaches.
+func endsBy(send func(syscall.Signal) (gone bool), signal syscall.Signal) bool {
+	gone := send(signal)
+	for limit := time.Now().Add(Grace); !gone; gone = send(0) {
 		if time.Now().After(limit) {
 			return false
 		}

@@ -9,5 +9,17 @@ import (
 // RunToEnd runs a command, and waits for it even if ctx ends. Ctrl-C reaches all that it has started.
 func RunToEnd(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
 
+// Start starts a command that is killed when ctx ends.
+func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	unwatch := context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })
+	return func() error {
+		defer unwatch()
+		return cmd.Wait()
+	}, nil
+}
+
 // Unbreakable returns out, since no program dies here of writing to a closed pipe.
 func Unbreakable(out io.Writer) (_ io.Writer, done func()) { return out, func() {} }

@@ -1,4 +1,4 @@
-// Package script runs the commands before and after a backup.
+// Package script runs the commands before, during and after a backup.
 package script
 
 import "time"
