@@ -29,7 +29,7 @@ func startWithSlowAppliers(t *testing.T) (*consensustest.Site, *[3]atomic.Int64)
 	t.Helper()
 	o, costs := options(t, 3), new([3]atomic.Int64)
 	o.Configure = func(i int, cfg *consensus.Config) {
-		costs[i].Store(int64(200 * time.Microsecond))
+		costs[i].CompareAndSwap(0, int64(200*time.Microsecond))
 		cfg.Commands = []consensus.AnyCommand{put, toil(&costs[i])}
 	}
 	return consensustest.Start(t, o), costs

@@ -149,9 +149,16 @@ func (s coldStartState) lacksMostVoters() bool {
 
 // best returns the node with the best log of a lineage.
 func (s coldStartState) best(lineage uint64) hello {
-	best := s.heard[s.self]
+	best, byApplied := s.heard[s.self], false
 	for _, h := range s.heard {
-		if h.Lineage == lineage && cmp.Or(h.Last.compare(best.Last), strings.Compare(best.Name, h.Name)) > 0 {
+		byApplied = byApplied || h.Lineage == lineage && h.Format >= appliedBreaksTies
+	}
+	for _, h := range s.heard {
+		further := 0
+		if byApplied {
+			further = cmp.Compare(h.Applied.Index, best.Applied.Index)
+		}
+		if h.Lineage == lineage && cmp.Or(h.Last.compare(best.Last), further, strings.Compare(best.Name, h.Name)) > 0 {
 			best = h
 		}
 	}

@@ -115,7 +115,7 @@ func (g *Group) found(self *run, p plan) error {
 			g.installCopy(p.from, staged, entry)
 		}
 		g.entries.append([]*pb.Entry{entry})
-		g.state.apply(g.unapplied())
+		g.state.apply(g.ctx, g.unapplied())
 	})
 	if err := cmp.Or(err, g.Err()); err != nil {
 		return err

@@ -164,6 +164,7 @@ func Open(cfg Config) (*Group, error) {
 	joinMethod.Handle(cfg.Mux, g.serveJoin)
 	cfg.Copies.serve(cfg.Mux)
 	pledgeMethod.Handle(cfg.Mux, g.servePledge)
+	tailMethod.Handle(cfg.Mux, g.serveTail)
 	leaveMethod.Handle(cfg.Mux, g.serveLeave)
 	raftFeed.Handle(cfg.Mux, g.acceptFeed)
 	digestMethod.Handle(cfg.Mux, g.serveDigest)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"runtime/debug"
@@ -104,15 +105,15 @@ type outcome struct {
 	steps    []*pb.ConfChange
 }
 
-// apply applies those of the entries that are new.
-func (m *machine) apply(entries []*pb.Entry) []outcome {
+// apply applies those of the entries that are new, until ctx ends.
+func (m *machine) apply(ctx context.Context, entries []*pb.Entry) []outcome {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer m.changed.fire()
 	m.activity.stir()
 	outcomes := make([]outcome, 0, len(entries))
 	for _, e := range entries {
-		if before := m.head.Load(); e.GetIndex() > before.applied.Index && !m.broken {
+		if before := m.head.Load(); e.GetIndex() > before.applied.Index && !m.broken && ctx.Err() == nil {
 			outcomes = m.applyOrHalt(outcomes, before, e)
 		}
 	}

@@ -322,7 +322,7 @@ func (r *replica) applier() func([]*pb.Message) {
 	mark, bytes := r.g.entries.firstIndex()-1, 0
 	return func(requests []*pb.Message) {
 		for _, m := range requests {
-			outcomes := r.g.state.apply(m.GetEntries())
+			outcomes := r.g.state.apply(r.ctx, m.GetEntries())
 			r.do(func() {
 				for _, o := range outcomes {
 					if o.index > r.restored {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -28,7 +29,7 @@ const (
 type run struct {
 	id      uint64
 	started time.Time
-	// memberships are the applied membership, and those in the unapplied part of the log,
+	// memberships are the last membership that was surely committed, and the later ones in the log,
 	// when the run started. Any of them may be the one in force.
 	memberships []membership
 	// revoking says that the unapplied part then had a command that Revokes.
@@ -38,21 +39,26 @@ type run struct {
 
 func (g *Group) newRun() *run {
 	must(g.disk.fs.RemoveAll(g.disk.incomingDir()))
-	if g.ctx.Err() == nil {
-		g.state.apply(surelyCommitted(g.unapplied()))
-	}
+	brief, cancel := context.WithTimeout(g.ctx, maxLag) // The site may be waiting to compare logs with this one.
+	defer cancel()
+	g.state.apply(brief, surelyCommitted(g.unapplied()))
 	r := &run{id: randomID(), started: time.Now()}
 	members := g.membership()
 	if len(members.Members) > 0 {
 		r.memberships = append(r.memberships, members)
 	}
-	for _, entry := range g.unapplied() {
+	rest := g.unapplied()
+	committed := len(surelyCommitted(rest))
+	for i, entry := range rest {
 		r.revoking = r.revoking || g.revokes(entry)
 		if entry.GetType() == pb.EntryConfChange {
 			e, err := openEnvelope(entry)
 			must(err)
 			if e.coversTerm(entry.GetTerm()) {
 				members, _ = members.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
+			}
+			if i < committed {
+				r.memberships = nil
 			}
 			r.memberships = append(r.memberships, members)
 		}
@@ -70,7 +76,7 @@ func (g *Group) revokes(entry *pb.Entry) bool {
 
 // surelyCommitted returns those of a log's entries that its changes of the membership show to be committed.
 // A leader proposes a change only once it has applied the one before. A founder gives no such proof.
-// A run applies them before it waits, so that a cold start asks for no voters whose time is long past.
+// A run passes over the memberships before theirs, so that a cold start asks for no voters whose time is long past.
 func surelyCommitted(entries []*pb.Entry) []*pb.Entry {
 	committed, previous := 0, 0
 	for i, entry := range entries {
@@ -327,7 +333,9 @@ func (g *Group) seekEpoch(r *run) {
 	}
 	g.replaced.Store(&plan.replaced)
 	g.blocked.Store(&why)
-	if why == "" {
+	if why == "" && g.yield(plan) {
+		wait.Sleep(g.ctx, minProbeGap)
+	} else if why == "" {
 		if err := g.found(r, plan); err != nil {
 			g.cfg.Log.Info("could not start the site yet", "error", err)
 			wait.Sleep(g.ctx, minProbeGap)
