@@ -27,7 +27,7 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err := g.mayAnswer(); err != nil {
 		return nil, err
 	}
-	reply, err := g.take(ctx, request.Batch)
+	reply, err := g.takeInTime(ctx, request.Batch)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +46,22 @@ func (g *Gossip) Unsealed(r kv.Reader) int {
 		return 0
 	}
 	return g.config.Unsealed(r)
+}
+
+// takeInTime is take, but reports the batch as not taken just before its sender would give up.
+// A site that is only slow to apply its log would otherwise count as out of contact.
+func (g *Gossip) takeInTime(ctx context.Context, batch ledger.Batch) (*Reply, error) {
+	patience := replyTimeout * 4 / 5
+	for _, step := range batch.Steps {
+		patience += time.Duration(len(step.Record)) * time.Second / slowRate
+	}
+	timed, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	reply, err := g.take(timed, batch)
+	if err != nil && timed.Err() != nil && g.config.Group.Blocked() == "" { // Otherwise another node may do better.
+		return &Reply{}, nil
+	}
+	return reply, err
 }
 
 // take proposes each part of a batch as soon as the site holds what it depends on.
