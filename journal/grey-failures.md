@@ -96,4 +96,4 @@ Carrying on with smaller packets is what `net.ipv4.tcp_mtu_probing` is for, and 
 ## A node that lags behind the log
 
 On 46 machines, such a node gathered nearly all open backups. The commit "Send hosts on from a node that lags behind most of its site" made a node refuse hosts' calls once it was a second behind a majority.
-On virtual time, backups beside a laggard took under 3 s without that rule too, so the stall was not reproduced and nothing shows that the rule helps. It also left out S3 clients. The next commit takes it back.
+On virtual time, backups beside a laggard took under 3 s without that rule too, so the stall was not reproduced and nothing shows that the rule helps. It also left out S3 clients. The next commit takes it back. It has since been [reproduced and fixed](current-state.md).

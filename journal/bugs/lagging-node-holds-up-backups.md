@@ -8,6 +8,6 @@
 
 **Fix** A follower that [lags](../current-state.md) refuses calls, says so in its heartbeats and probes, and is given no work. A new leader that lags passes the lead on.
 
-**Test** `TestAFollowerThatLagsIsPassedOverAndStaysUp` and `TestANodeThatIsElectedBehindCostlyEntriesPassesTheLeadOn`.
+**Test** `TestBackupsGoRoundANodeThatLags`, `TestAFollowerThatLagsIsPassedOverAndStaysUp` and `TestANodeThatIsElectedBehindCostlyEntriesPassesTheLeadOn`.
 
 **Cost** The other nodes carry its share meanwhile, and `status` is unhealthy and names it.

@@ -8,6 +8,6 @@
 
 **Fix** An outage is total only if the disks that are away explain it. The leader also reads such packs by itself, so their lost chunks are fetched before anyone needs them. If a pack's trailer is lost too, only a user's read can still name its chunks.
 
-**Test** `TestRotBesideAMissingDiskIsMendedUnasked`.
+**Test** `TestRotBesideAMissingDiskIsMendedUnasked` and `TestRotBesideAMissingDiskLeavesTheRestOfItsPackReadable`.
 
 **Cost** The leader reads up to two such packs a second, and each again at intervals that grow to ten minutes.

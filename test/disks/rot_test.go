@@ -76,11 +76,9 @@ func TestANodeRebuildsAMapOfItsShardsThatTurnsOutRotten(t *testing.T) {
 	last.restoresAt(t, site)
 }
 
-func TestRotBesideAMissingDiskIsMendedUnasked(t *testing.T) {
-	t.Parallel()
-	m := harness.Start(t, mesh.Config{Sites: 2, Disks: 1})
-	site, other := m.Sites[0], m.Sites[1]
-	only := backUp(t, site, "a", 100_000, "--wait-for", "all")
+// rotBesideMissingDisk takes the disk of one node away, and rots the middle of the volumes of the other two.
+func rotBesideMissingDisk(t *testing.T, site *mesh.Site) {
+	t.Helper()
 	harness.Heal(t, site)
 	harness.Check(t, os.Rename(site.Nodes[0].Disks[0], site.Nodes[0].Disks[0]+".away"))
 	harness.Eventually(t, "the disk to be missed", func() bool {
@@ -95,7 +93,26 @@ func TestRotBesideAMissingDiskIsMendedUnasked(t *testing.T) {
 	for _, n := range site.Nodes[1:] {
 		n.Resume()
 	}
+}
+
+func TestRotBesideAMissingDiskIsMendedUnasked(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2, Disks: 1})
+	site, other := m.Sites[0], m.Sites[1]
+	only := backUp(t, site, "a", 100_000, "--wait-for", "all")
+	rotBesideMissingDisk(t, site)
 	harness.Eventually(t, "the page to be fetched", func() bool { return hasLogged("they were fetched from another site", site.Nodes...) })
 	harness.Kill(other.Nodes...)
 	only.restoresAt(t, site)
+}
+
+func TestRotBesideAMissingDiskLeavesTheRestOfItsPackReadable(t *testing.T) {
+	t.Parallel()
+	site := harness.Start(t, mesh.Config{Sites: 1, Disks: 1}).Sites[0]
+	only := backUp(t, site, "a", 100_000)
+	rotBesideMissingDisk(t, site)
+	harness.Eventually(t, "the rot to be found", func() bool {
+		return bytes.Contains(harness.Run(t, site, nil, "status").Stdout, []byte("lack more shards"))
+	})
+	harness.Exits(t, 0, site, nil, "ls", only.id, filepath.Dir(only.path))
 }
