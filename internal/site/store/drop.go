@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // ErrNeeded says that a pack holds a live chunk that is not Durable in any other.
@@ -30,6 +31,7 @@ type Emptied struct {
 // ProveEmptied returns the proofs for condemned packs, or else ErrNeeded. It takes
 // nothing from whoever copied the chunks: it reads the packs' own trailers, asks live
 // about each name in them, and finds the live ones through the index and the table.
+// Unless those copies have only just been written, the nodes also check them for rot.
 func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]Emptied, error) {
 	packs, err := rc.table.Contents(ctx, numbers)
 	if err != nil {
@@ -60,13 +62,23 @@ func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Numbe
 	if err != nil {
 		return nil, err
 	}
-	replacements := map[packtable.Number][]packtable.Number{}
+	replacements, unread := map[packtable.Number][]packtable.Number{}, frameSet{}
 	for i, p := range found.judge(rc.locator.steadyView(ctx, found)) {
 		n := neededIn[i]
 		if p.State != Durable || slices.Contains(numbers, p.Pack) {
 			return nil, fmt.Errorf("%w: chunk %s of pack %d is %s, at best in pack %d", ErrNeeded, needed[i], n, p.State, p.Pack)
 		}
 		replacements[n] = append(replacements[n], p.Pack)
+		for _, c := range found.copies[i] {
+			if c.Pack == p.Pack && (c.Pack < n || !rc.table.ages.isFresh(c.Pack)) {
+				unread.add(found.packs[c.Pack], c.Frame)
+			}
+		}
+	}
+	if err := rc.inspect(ctx, unread); rpc.CodeOf(err) == rpc.Busy {
+		return nil, fmt.Errorf("%w: %s", ErrNeeded, err.Error())
+	} else if err != nil {
+		return nil, err
 	}
 	proofs := make([]Emptied, len(numbers))
 	for i, n := range numbers {
@@ -74,6 +86,20 @@ func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Numbe
 		proofs[i] = Emptied{Pack: n, Replacements: slices.Compact(replacements[n])}
 	}
 	return proofs, nil
+}
+
+// inspect fails with Busy if there is rot under some frames, or under the bases of those that are patches.
+func (rc *Reclaimer) inspect(ctx context.Context, frames frameSet) error {
+	bases, err := rc.reader.basesOf(ctx, slices.DeleteFunc(frames.reads(), func(r *stripe.Read) bool { return r.Pack.Dependencies == nil }))
+	if err != nil {
+		return err
+	}
+	in := rc.reader.NewInspection(0)
+	in.frames = frames
+	if _, err := in.add(ctx, bases, true); err != nil {
+		return err
+	}
+	return in.Run(ctx)
 }
 
 // Drop removes those of the packs that were condemned at or before the given

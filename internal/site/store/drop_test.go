@@ -100,3 +100,32 @@ func testCopiesKeepTheirOrder(t *testing.T) {
 		t.Errorf("the %d large chunks are in another order", len(after))
 	}
 }
+
+func TestAPackIsNotDroppedForAnOlderCopyThatHasRotted(t *testing.T) {
+	t.Parallel()
+	for name, patched := range map[string]bool{"the copy": false, "its base": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s := start(t, 3, nil)
+			st, ctx := s.Store(0), t.Context()
+			live := s.Write(0, storetest.Chunks(1, 10, big))
+			if patched {
+				live = storetest.Edit(t, st, live)
+			}
+			older := []packtable.Number{st.Table.Summary().Last}
+			at := must(st.Reclaimer.Condemn(ctx, older))(t)
+			s.Write(0, live)
+			newer := []packtable.Number{st.Table.Summary().Last}
+			must(0, st.Reclaimer.Pardon(ctx, older, at))(t)
+			must(st.Reclaimer.Condemn(ctx, newer))(t)
+			must(st.Reclaimer.ProveEmptied(ctx, newer, among(live)))(t)
+
+			first := s.Whole(1)
+			for i := range 2 {
+				s.Rot(first, i, 1000)
+			}
+			if _, err := st.Reclaimer.ProveEmptied(ctx, newer, among(live)); !errors.Is(err, store.ErrNeeded) {
+				t.Errorf("with rot on two nodes: %v", err)
+			}
+		})
+	}
+}
