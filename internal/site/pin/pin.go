@@ -28,6 +28,7 @@ const (
 	bySnapshot = "gs" // snapshot, key -> nothing
 	traces     = "gt" // key -> Trace
 	reliances  = "gr" // key, pack / rowPacks -> packtable.Bits
+	lastEnded  = "ge" // the end of a key -> ended
 )
 
 // Pin is one lease.
@@ -76,8 +77,13 @@ func renew(tx kv.Tx, at consensus.Position, asked *Pin) {
 	kv.Store(tx, pinKey(p.Key), p)
 }
 
-// Clear ends the pin, if it is open.
+// Clear ends the pin of a backup that is being committed.
 func Clear(tx kv.Tx, key record.Key) {
+	noteEnd(tx, ended{Key: key, Saved: true})
+	remove(tx, key)
+}
+
+func remove(tx kv.Tx, key record.Key) {
 	if p, open := kv.Load[Pin](tx, pinKey(key)); open {
 		tx.Delete(p.snapshotKey())
 		tx.Delete(pinKey(key))
@@ -128,10 +134,13 @@ func traceless(kv.Tx, consensus.Position, Pin) {}
 
 func renewing(kind string, leave tracer) consensus.Command[Pin, rpc.Empty] {
 	return consensus.Command[Pin, rpc.Empty]{Kind: kind, Apply: func(tx kv.Tx, at consensus.Position, p *Pin) (*rpc.Empty, error) {
-		if was, open := kv.Load[Pin](tx, pinKey(p.Key)); open && p.Since > was.Since {
+		was, open := kv.Load[Pin](tx, pinKey(p.Key))
+		if open && p.Since > was.Since {
 			leave(tx, at, was)
 		}
-		renew(tx, at, p)
+		if open || !crossedEnd(tx, p.Key) {
+			renew(tx, at, p)
+		}
 		return &rpc.Empty{}, nil
 	}}
 }
@@ -141,7 +150,10 @@ func ending(kind string, leave tracer) consensus.Command[[]Pin, rpc.Empty] {
 		for _, p := range *pins {
 			if was, open := kv.Load[Pin](tx, pinKey(p.Key)); open && (p.Renewed == 0 || p.Renewed == was.Renewed) {
 				leave(tx, at, was)
-				Clear(tx, p.Key)
+				remove(tx, p.Key)
+			}
+			if p.Renewed == 0 {
+				noteEnd(tx, ended{Key: p.Key})
 			}
 		}
 		return &rpc.Empty{}, nil

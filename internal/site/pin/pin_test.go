@@ -1,6 +1,7 @@
 package pin
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +67,36 @@ func TestAPinThatEndsWithoutACommitLeavesATrace(t *testing.T) {
 	}
 	if WipeTraces(state, 21); len(Traces(state)) > 0 {
 		t.Error("the trace was not wiped")
+	}
+}
+
+func TestWhichRenewalsOpenAPinAgain(t *testing.T) {
+	key := record.Key{1}
+	steps := map[string]func(kv.Tx){
+		"begin":  func(tx kv.Tx) { Set(tx, 1, key, record.ID{}) },
+		"renew":  func(tx kv.Tx) { _, _ = Renew.Apply(tx, 2, &Pin{Key: key}) },
+		"end":    func(tx kv.Tx) { _, _ = End.Apply(tx, 3, &[]Pin{{Key: key}}) },
+		"lapse":  func(tx kv.Tx) { _, _ = End.Apply(tx, 3, new(All(tx))) },
+		"commit": func(tx kv.Tx) { Clear(tx, key) },
+		"other":  func(tx kv.Tx) { Clear(tx, record.Key{2}) },
+	}
+	for history, open := range map[string]bool{
+		"begin commit renew renew":     false,
+		"begin commit end renew renew": false,
+		"begin end renew":              false,
+		"end renew":                    false,
+		"begin lapse renew":            true,
+		"begin end begin renew":        true,
+		"begin begin end renew renew":  true,
+		"other renew":                  true,
+	} {
+		state := kv.NewMemory()
+		kv.Store(state, []byte(kv.FormatKey), 5)
+		for step := range strings.FieldsSeq(history) {
+			steps[step](state)
+		}
+		if IsOpen(state, key) != open {
+			t.Errorf("after %q the pin is open: %v", history, !open)
+		}
 	}
 }

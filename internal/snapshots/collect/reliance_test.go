@@ -117,3 +117,36 @@ func TestARenewalThatCrossesItsCommitKeepsNoGarbage(t *testing.T) {
 		}
 	})
 }
+
+func TestARenewalThatCrossesThePinsEndKeepsNoGarbage(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*site, *snapshot) record.Key{
+		"the snapshot that was committed is freed": func(s *site, snap *snapshot) (key record.Key) {
+			s.View(func(r kv.Reader) {
+				saved, _ := s.Catalog.Snapshots.Lookup(r, snap.ID)
+				key = saved.Snapshot.Key
+			})
+			return key
+		},
+		"the backup has failed": func(s *site, _ *snapshot) record.Key {
+			key := record.NewKey()
+			_, err := s.Follower().Gate.Begin(s.tb.Context(), gate.Opening{Host: "db", Dataset: "other", Key: key, Afresh: true})
+			meshtest.Must(s.tb, err)
+			_, err = pin.End.Propose(s.tb.Context(), s.Leader().Group, &[]pin.Pin{{Key: key}})
+			meshtest.Must(s.tb, err)
+			return key
+		},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s := startSite(t, options{})
+			s.useLatestFormat()
+			snap := s.backup(fresh(8))
+			_, err := pin.Renew.Propose(t.Context(), s.Leader().Group, &pin.Pin{Key: end(s, snap)})
+			meshtest.Must(t, err)
+			s.forget(snap)
+			s.awaitHealth()
+			s.gc()
+			s.expectOnly()
+		})
+	}
+}

@@ -31,6 +31,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 const chunkSize = 16 << 10
@@ -133,6 +134,11 @@ func (s *site) leader() *node { return s.node(s.Leader()) }
 func (s *site) awaitHealth() {
 	s.tb.Helper()
 	s.Eventually("full redundancy", func() bool { return s.leader().Repair.Health(s.tb.Context()).Healthy })
+}
+
+func (s *site) useLatestFormat() {
+	s.tb.Helper()
+	s.Eventually("the latest format is on", func() bool { return s.Leader().Group.RaiseFormat(s.tb.Context(), version.Latest) == nil })
 }
 
 func (s *site) gc() *api.Collection {
