@@ -6,8 +6,8 @@
 
 **Cause.** The fix for `other-job-stands-in-for-lost-replacement` took away the short cut that any visible descendant will do. So each snapshot walked its whole chain of successors.
 
-**Fix.** The walk stops at once if the dataset's only head is a replacement. A dataset with siblings, or whose head is another job's, still walks.
+**Fix.** At first the walk stopped if the dataset's only head was a replacement, which left out siblings and datasets with several jobs. [One walk for all snapshots](emptying-long-history-stops-the-site.md) has replaced that.
 
-**Test.** None of its own.
+**Test.** `TestTheWorkOnAHistoryGrowsNoFasterThanItsLength`.
 
 **Cost.** None.

@@ -108,9 +108,13 @@ func (u *update) applySurvivors(r *record.Record) {
 			}
 		}
 	}
+	view := u.viewer(u.tx)
 	for _, known := range table.Take(spanned(u.tx, table.LifeIndex, page), -1) {
 		if born := table.LastDot(known.Key); !survives[born.Seq] {
-			u.changeLife(born, u.abandon)
+			if kv.Format(u.tx) < 5 { // Release 0.4 judges each life after the changes to those before it.
+				view = u.viewer(u.tx)
+			}
+			u.changeLife(born, func(s *stored, l *life) { u.abandon(view, s, l) })
 		}
 	}
 	for _, gone := range table.Take(spanned(u.tx, table.Gone, page), -1) {
@@ -125,13 +129,13 @@ func (u *update) applySurvivors(r *record.Record) {
 // another's copy: if this site lists the snapshot and knows of no release of
 // its own, the snapshot goes through its trash like any other. So it does if it
 // was released for a successor that the site no longer has, as after a rollback.
-func (u *update) abandon(s *stored, l *life) {
+func (u *update) abandon(view *viewer, s *stored, l *life) {
 	l.Abandoned, l.Held = true, false
 	if !l.expired() {
 		l.Successors = []record.ID{{}}
 		u.noteDroppedExpiry(s, l)
 	}
-	if !u.old.freeUnreplaced && s.Listed && s.expired() && !succeeded(u.tx, s, l.Successors) && !coveredFor(u.tx, s, s) {
+	if !u.old.freeUnreplaced && s.Listed && s.expired() && !view.succeeded(s, l.Successors) && !view.coveredFor(s, s) {
 		l.Releases = slices.DeleteFunc(l.Releases, func(r release) bool { return r.Site == u.Site })
 	}
 	if !s.Listed || l.releasedBy(u.Site) {

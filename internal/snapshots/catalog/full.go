@@ -29,7 +29,7 @@ func (v *viewer) makesRoom(s *stored) bool {
 	if !IsFull(v.r, v.Site) || s.snapshot.Kind == record.KindSeal || !v.replaced(s) {
 		return false
 	}
-	if !s.Listed || replacementBelow(v.r, s, s, func(later *stored) bool { return later.Listed && !later.releasedBy(v.Site) }) != nil {
+	if !s.Listed || v.replacementBelow(s, s, forKept).found() {
 		return true
 	}
 	dataset, going := selection{s.snapshot.Host, s.snapshot.Dataset}, judged(v.r, s)

@@ -125,6 +125,8 @@ func (u *update) beginLife(r *record.Record, encoded []byte, held bool) *stored 
 	if s == nil {
 		s = &stored{Encoded: snapshot.Encode(), Arrived: u.State.Elapsed, id: id, snapshot: snapshot}
 		u.link(s, snapshot.Parents)
+	} else if s.expired() {
+		u.dropShortCutsPast(s)
 	}
 	s.Lives = append(s.Lives, life{Born: r.At, Held: held})
 	u.History.Lives++

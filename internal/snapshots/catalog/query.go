@@ -80,6 +80,11 @@ type viewer struct {
 	unsynced []members.Ack
 	// former is nil until it has been read.
 	former []machines.Former
+	// answers are those of its walks, and descendants the snapshots that those have loaded.
+	answers     map[question]answer
+	descendants map[record.ID]*stored
+	// rescues has the snapshot of each job that mayNeedRescue, or nil.
+	rescues map[jobOfDataset]*stored
 }
 
 func (c *rules) viewer(r kv.Reader) *viewer { return &viewer{rules: c, r: r} }

@@ -108,8 +108,9 @@ func (tr *Trash) Due(r kv.Reader, trash time.Duration) []record.Dot {
 		return nil
 	}
 	var due []record.Dot
+	view := tr.viewer(r)
 	for s, l := range served(r, trash) {
-		if tr.holdback(r, &now, s, l, trash) == "" {
+		if tr.holdback(view, &now, s, l, trash) == "" {
 			due = append(due, l.Born)
 			if len(due) == tr.limits.batch {
 				break
@@ -118,6 +119,9 @@ func (tr *Trash) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	}
 	return due
 }
+
+// FillsBatch reports whether more lives may be due than Due has returned.
+func (tr *Trash) FillsBatch(due []record.Dot) bool { return len(due) == tr.limits.batch }
 
 // Obstacle is why a site has not released an expiry.
 type Obstacle string
@@ -134,8 +138,8 @@ const (
 )
 
 // obstacle returns why this site cannot release an expired life now, or "".
-func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
-	switch {
+func (tr *Trash) obstacle(view *viewer, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
+	switch r := view.r; {
 	case trashLeft(now, l, trash) > 0 && !s.spent(l):
 		if prolonged(r, l.Born) {
 			return Floor
@@ -149,7 +153,7 @@ func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tra
 		return InUse
 	case doubted(r, s, l):
 		return Doubted
-	case tr.obeys(ruleSuccessor) && s.expired() && !succeeded(r, s, l.Successors) && !tr.viewer(r).makesRoom(s):
+	case tr.obeys(ruleSuccessor) && s.expired() && !view.succeeded(s, l.Successors) && !view.makesRoom(s):
 		return NoSuccessor
 	}
 	return ""
@@ -157,20 +161,28 @@ func (tr *Trash) obstacle(r kv.Reader, now *table.State, s *stored, l *life, tra
 
 // holdback returns why this site does not release an expired life of its own accord, or "". Beyond the obstacles,
 // it keeps a snapshot whose expiry a checkpoint has dropped, for as long as that may have to be rescued.
-func (tr *Trash) holdback(r kv.Reader, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
-	obstacle := tr.obstacle(r, now, s, l, trash)
-	if obstacle == "" && l.Abandoned {
-		agreed := tr.Mesh.Agreement(r)
-		mayBeLost := func(e *Entry) bool {
-			return !e.Expired && !slices.ContainsFunc(load(r, e.ID).Claims, func(c claim) bool {
-				return slices.Contains(e.Sites, c.Site) && standsBy(agreed, c)
-			})
-		}
-		if last := tr.viewer(r).lastAbandoned(jobOf(s), mayBeLost); last != nil && last.id == s.id {
-			return NoSuccessor
-		}
+func (tr *Trash) holdback(view *viewer, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
+	obstacle := tr.obstacle(view, now, s, l, trash)
+	if obstacle == "" && l.Abandoned && view.mayNeedRescue(s) {
+		return NoSuccessor
 	}
 	return obstacle
+}
+
+// mayNeedRescue reports whether a snapshot is its job's lastAbandoned, if each one that no site stands by is missing.
+func (v *viewer) mayNeedRescue(s *stored) bool {
+	job := jobOf(s)
+	last, asked := v.rescues[job]
+	if !asked {
+		agreed := v.Mesh.Agreement(v.r)
+		last = v.lastAbandoned(job, func(e *Entry) bool {
+			return !e.Expired && !slices.ContainsFunc(load(v.r, e.ID).Claims, func(c claim) bool {
+				return slices.Contains(e.Sites, c.Site) && standsBy(agreed, c)
+			})
+		})
+		remember(&v.rescues, job, last)
+	}
+	return last != nil && last.id == s.id
 }
 
 // standsBy reports whether a site's present log has seen its claim. Until then the claim
@@ -186,63 +198,20 @@ func trashLeft(now *table.State, l *life, trash time.Duration) time.Duration {
 	return max(0, trash-duration(now.Elapsed-l.Since))
 }
 
-// onlyHeadReplaces reports whether a snapshot's dataset has one head, which is a replacement for it.
-// That head descends from every snapshot that has a visible descendant, so no chain need be walked.
-func onlyHeadReplaces(r kv.Reader, s *stored) bool {
-	dataset := selection{s.snapshot.Host, s.snapshot.Dataset}
-	var head *stored
-	for k := range dataset.backwards(r, table.HeadIndex) {
-		if head != nil {
-			return false
-		}
-		head = load(r, table.LastID(k))
-	}
-	return head != nil && !s.snapshot.Imported && Objection(judged(r, head), judged(r, s)) == ""
-}
-
-// succeeded reports whether this site can do without a snapshot that has these successors: one of them
-// is visible here, or a descendant of one that is a replacement too, or an operator has forgotten it.
-func succeeded(r kv.Reader, old *stored, successors []record.ID) bool {
-	headWillDo := onlyHeadReplaces(r, old)
-	var hidden []*stored
-	seen := map[record.ID]bool{}
-	for todo := slices.Clone(successors); len(todo) > 0; todo = todo[1:] {
-		if todo[0].IsZero() {
-			return true
-		}
-		if seen[todo[0]] {
-			continue
-		}
-		seen[todo[0]] = true
-		s := load(r, todo[0])
-		if s == nil {
-			continue
-		}
-		if s.visible() || s.Covered && headWillDo {
-			return true
-		}
-		if hidden = append(hidden, s); s.expired() {
-			for _, l := range s.Lives {
-				todo = append(todo, l.Successors...)
-			}
-		}
-	}
-	return slices.ContainsFunc(hidden, func(s *stored) bool { return coveredFor(r, s, old) })
-}
-
 // Release releases those of the lives, as Due returned them, that still have no obstacle.
 func (tr *Trash) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
-	now := table.LoadState(tx)
+	now, view := table.LoadState(tx), tr.viewer(tx)
 	var released []record.Dot
 	for _, born := range lives {
 		s := loadLife(tx, born)
 		if s == nil {
 			continue
 		}
-		if l := s.life(born); !l.expired() || l.releasedBy(tr.Site) || tr.obstacle(tx, &now, s, l, trash) != "" {
+		if l := s.life(born); !l.expired() || l.releasedBy(tr.Site) || tr.obstacle(view, &now, s, l, trash) != "" {
 			continue
 		}
 		released = append(released, born)
+		view.passShortCutOn(tx, s)
 		for _, before := range tr.beforeRelease {
 			before(tr.log, tx, &s.snapshot)
 		}
@@ -327,11 +296,18 @@ func (u *update) reap() {
 	if len(rows) == u.limits.batch {
 		u.Reap = table.After(rows[len(rows)-1].Key)
 	}
-	view := u.viewer(u.tx)
+	// A snapshot's releases may date from before a rollback that took its successors. It is then Stranded.
+	stranded := func(view *viewer, s *stored) bool {
+		return !u.old.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s)
+	}
+	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
+	if view := u.viewer(u.tx); !oneByOne {
+		rows = slices.DeleteFunc(rows, func(released table.Row) bool { return stranded(view, load(u.tx, record.ID(released.Value))) })
+	}
 	for _, released := range rows {
 		s, born := u.edit(load(u.tx, record.ID(released.Value))), table.LastDot(released.Key)
-		if !u.old.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s) {
-			continue // Its releases may date from before a rollback that took its successors. It is Stranded.
+		if oneByOne && stranded(u.viewer(u.tx), s) {
+			continue
 		}
 		lives := len(s.Lives)
 		u.endIfReleased(s, s.life(born))
@@ -370,7 +346,7 @@ func (tr *Trash) All(r kv.Reader, trash time.Duration, position []byte) iter.Seq
 					l := &s.Lives[i]
 					if !l.releasedBy(tr.Site) {
 						t.Left = max(t.Left, trashLeft(&now, l, trash))
-						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(r, &now, s, l, trash))
+						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(view, &now, s, l, trash))
 					}
 				}
 				if t.Obstacle == Floor {

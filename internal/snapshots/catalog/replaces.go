@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -12,17 +10,38 @@ const Flawed = "every later snapshot is partial, shrunken, rewritten or not yet 
 
 // Objection says why a later snapshot is no replacement for an earlier one. It is empty if the later one is of the
 // same job, and no worse. Policies, releases and the rescue of stranded snapshots all go by it.
-func Objection(later, earlier *Entry) string {
-	s, was := &later.Snapshot, &earlier.Snapshot
-	switch {
-	case s.Job() != was.Job():
+func Objection(later, earlier *Entry) string { return needOfEntry(earlier).objection(later) }
+
+// need is all that Objection reads of the earlier snapshot. Most snapshots of a job have the same.
+type need struct {
+	job                             record.Job
+	flaws                           record.Flaws
+	pending, omitted, changed, busy bool
+	// files and bytes are zero unless the snapshot is shrunken, since only then can a shrunken one replace it.
+	files, bytes uint64
+}
+
+func needOfEntry(e *Entry) need {
+	s := &e.Snapshot
+	n := need{job: s.Job(), flaws: e.Verdict.Flaws, pending: e.Verdict.Pending(), omitted: s.Omitted > 0, changed: s.Changed > 0, busy: s.Busy}
+	if e.Verdict.Shrunken() {
+		n.files, n.bytes = s.Files, s.Bytes
+	}
+	return n
+}
+
+func needOf(r kv.Reader, s *stored) need { return needOfEntry(judged(r, s)) }
+
+func (n need) objection(later *Entry) string {
+	switch s := &later.Snapshot; {
+	case s.Job() != n.job:
 		return "no later snapshot builds on it with the same paths"
-	case later.Verdict.Pending() && !earlier.Verdict.Pending(), s.Omitted > 0 && was.Omitted == 0,
-		later.Verdict.Flaws&^earlier.Verdict.Flaws != 0, later.Verdict.Shrunken() && s.FarSmaller(was):
+	case later.Verdict.Pending() && !n.pending, s.Omitted > 0 && !n.omitted,
+		later.Verdict.Flaws&^n.flaws != 0, later.Verdict.Shrunken() && s.FarSmaller(&record.Snapshot{Files: n.files, Bytes: n.bytes}):
 		return Flawed
-	case s.Changed > 0 && was.Changed == 0:
+	case s.Changed > 0 && !n.changed:
 		return "it is the last in which no file changed while it was read"
-	case s.Busy && !was.Busy:
+	case s.Busy && !n.busy:
 		return "it is the last that can't have missed a moving file"
 	}
 	return ""
@@ -33,29 +52,65 @@ func judged(r kv.Reader, s *stored) *Entry {
 	return &Entry{Snapshot: s.snapshot, Verdict: verdictOf(r, s)}
 }
 
-// standIn is replacementBelow for the snapshots that have not expired.
-func standIn(r kv.Reader, from, s *stored, test func(*stored) bool) *stored {
-	return replacementBelow(r, from, s, func(later *stored) bool { return !later.expired() && test(later) })
+// anyWillDo reports whether any descendant counts as a replacement, as it must while a node of release 0.4 may apply the log.
+func (v *viewer) anyWillDo() bool { return kv.Format(v.r) < 5 }
+
+// meeting returns what a walk finds for a snapshot's need. Shrunken snapshots of all sizes share one walk, unless its answer is too small.
+func (v *viewer) meeting(s *stored, walk func(need) answer) answer {
+	exact := needOf(v.r, s)
+	anySize := exact
+	anySize.files, anySize.bytes = 0, 0
+	if a := walk(anySize); exact == anySize || a.steps == 0 || exact.objection(judged(v.r, v.descendants[a.id])) == "" {
+		return a
+	}
+	return walk(exact)
 }
 
-// replacementBelow returns the nearest descendant of from that is a replacement for s and passes a test, or nil.
-func replacementBelow(r kv.Reader, from, s *stored, test func(*stored) bool) *stored {
-	seen, earlier := map[record.ID]bool{}, judged(r, s)
-	anyWillDo := kv.Format(r) < 5 // All nodes must apply the log alike.
-	for todo := slices.Clone(from.Down); len(todo) > 0; todo = todo[1:] {
-		if seen[todo[0]] {
-			continue
-		}
-		child := load(r, todo[0])
-		if test(child) && (anyWillDo || Objection(judged(r, child), earlier) == "") {
-			return child
-		}
-		seen[child.id], todo = true, append(todo, child.Down...)
+// replacementBelow returns the nearest descendant of from that a search accepts, and that is a replacement for s.
+func (v *viewer) replacementBelow(from, s *stored, accepting search) answer {
+	return v.meeting(s, func(n need) answer { return v.nearest(from, n, accepting) })
+}
+
+func (v *viewer) nearest(from *stored, n need, accepting search) answer {
+	if accepting == forVisible && !from.Covered {
+		return answer{}
 	}
-	return nil
+	return v.recall(question{accepting, from.id, n}, func() (best answer) {
+		for _, id := range from.Down {
+			child, a := v.descendant(id), answer{id: id}
+			if child == nil {
+				continue
+			}
+			if !v.accepts(accepting, child) || !v.anyWillDo() && n.objection(judged(v.r, child)) != "" {
+				a = v.nearest(child, n, accepting)
+			}
+			if a.steps++; a.found() && (!best.found() || a.steps < best.steps) {
+				best = a
+			}
+		}
+		return best
+	})
+}
+
+// descendant is load, but once for the walks of all jobs.
+func (v *viewer) descendant(id record.ID) *stored {
+	if v.descendants[id] == nil {
+		remember(&v.descendants, id, load(v.r, id))
+	}
+	return v.descendants[id]
+}
+
+func (v *viewer) accepts(accepting search, s *stored) bool {
+	if accepting == forKept {
+		return s.Listed && !s.releasedBy(v.Site)
+	}
+	if accepting == forOffered {
+		return !s.expired() && v.offers(s)
+	}
+	return s.visible()
 }
 
 // coveredFor reports whether a visible descendant of from is a replacement for s.
-func coveredFor(r kv.Reader, from, s *stored) bool {
-	return from.Covered && standIn(r, from, s, (*stored).visible) != nil
+func (v *viewer) coveredFor(from, s *stored) bool {
+	return v.replacementBelow(from, s, forVisible).found()
 }

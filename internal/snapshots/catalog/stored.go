@@ -223,6 +223,7 @@ func (u *update) write(s *stored) {
 	if len(s.Lives) == 0 {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))
 		u.freeCost(s)
+		u.dropShortCut(s)
 		takeLock(u.tx, s.id)
 		u.tx.Delete(table.Verdicts.Key().ID(s.id))
 		for _, c := range s.Claims {

@@ -119,34 +119,34 @@ func (v *viewer) offers(s *stored) bool {
 // or if the chain of its successors leads to one that a member offers, that an operator has forgotten, or that has been freed.
 // A descendant stands in for a successor that is lost only if it is a replacement too.
 func (v *viewer) replaced(s *stored) bool {
-	seen := map[record.ID]bool{}
-	for todo := []*stored{s}; len(todo) > 0; todo = todo[1:] {
-		successors := todo[0].policySuccessors()
-		if !todo[0].expired() {
-			if standIn(v.r, todo[0], s, v.offers) != nil {
-				return true
-			}
-			continue
-		}
-		if len(successors) == 0 {
-			return true
-		}
-		freed := 0
-		for _, id := range successors {
+	return v.meeting(s, func(n need) answer { return v.replacementAlong(s, n) }).found()
+}
+
+func (v *viewer) replacementAlong(s *stored, n need) answer {
+	if !s.expired() {
+		return v.nearest(s, n, forOffered)
+	}
+	return v.recall(question{forReplacement, s.id, n}, func() answer {
+		var lost []*stored
+		for _, id := range s.policySuccessors() {
 			switch successor := load(v.r, id); {
 			case successor == nil:
-				freed++
 			case v.offers(successor):
-				return true
-			case !seen[id]:
-				seen[id], todo = true, append(todo, successor)
+				return answer{id: id}
+			default:
+				lost = append(lost, successor)
 			}
 		}
-		if freed > 0 && freed == len(successors) { // NewSuccessors looks for what has taken their place.
-			return true
+		if len(lost) == 0 { // If they have been freed, NewSuccessors looks for what has taken their place.
+			return answer{id: s.id}
 		}
-	}
-	return false
+		for _, successor := range lost {
+			if a := v.replacementAlong(successor, n); a.found() {
+				return a
+			}
+		}
+		return answer{}
+	})
 }
 
 // policySuccessors returns the successors of the lives that no operator has forgotten.

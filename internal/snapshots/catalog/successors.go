@@ -32,13 +32,14 @@ func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []
 		return nil
 	}
 	exists := func(id record.ID) bool { return id.IsZero() || load(r, id) != nil }
+	view, unexpired := rt.viewer(r), map[DatasetName][]*stored{}
 	for s, l := range served(r, trash) {
 		if slices.ContainsFunc(l.Successors, exists) || doubted(r, s, l) {
 			continue
 		}
-		if kept := standIn(r, s, s, rt.viewer(r).offers); kept != nil {
+		if kept := view.replacementBelow(s, s, forOffered); kept.found() {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: kept.id})
-		} else if successor, found := rt.unlinkedSuccessor(r, s); found {
+		} else if successor, found := view.unlinkedSuccessor(s, unexpired); found {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
 		}
 		if len(expiries) >= rt.limits.batch {
@@ -54,16 +55,28 @@ func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []
 // Otherwise a checkpoint may have cut the link to any of the later ones. So every member must list them all,
 // and the successor is then the newest. One that is lost, with no replacement that builds
 // on it, may be the only descendant. It becomes the successor, and so the snapshot is Stranded.
-func (rt *Retrials) unlinkedSuccessor(r kv.Reader, s *stored) (successor record.ID, found bool) {
-	members, earlier := members.Unretired(members.AllRecorded(r)), judged(r, s)
-	for e := range rt.snapshots.Dataset(r, s.snapshot.Host, s.snapshot.Dataset) { // newest first
-		later := load(r, e.ID)
-		switch {
-		case !later.follows(s):
-			return successor, true
-		case e.Expired || e.Snapshot.Job() != s.snapshot.Job():
+// unexpired remembers those snapshots of each dataset, newest first.
+func (v *viewer) unlinkedSuccessor(s *stored, unexpired map[DatasetName][]*stored) (successor record.ID, found bool) {
+	job := jobOf(s)
+	if _, read := unexpired[job.DatasetName]; !read {
+		unexpired[job.DatasetName] = nil
+		for k := range (selection{job.Host, job.Dataset}).backwards(v.r, table.DatasetIndex) {
+			if other := load(v.r, table.LastID(k)); !other.expired() && !other.skipped() {
+				unexpired[job.DatasetName] = append(unexpired[job.DatasetName], other)
+			}
+		}
+	}
+	members, earlier := members.Unretired(members.AllRecorded(v.r)), judged(v.r, s)
+	for _, later := range unexpired[job.DatasetName] {
+		if !later.follows(s) {
+			break
+		}
+		if later.snapshot.Job() != job.job {
+			continue
+		}
+		switch e := v.entry(later); {
 		case e.Lost():
-			if !coveredFor(r, later, s) {
+			if !v.coveredFor(later, s) {
 				return e.ID, true
 			}
 		case slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }):

@@ -86,4 +86,5 @@ const (
 	LockIndex      Table = 'M' // stage, when that ends, ID
 	Prolonged      Table = 'W' // dot -> when the life's first trash period began, if it has had another
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
+	ShortCuts      Table = 'S' // host dataset ID -> a snapshot further along its chain of successors. Format 5
 )
