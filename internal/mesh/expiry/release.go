@@ -86,15 +86,23 @@ func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, er
 	if err != nil {
 		return 0, err
 	}
-	if busy, err := e.releaseDue(ctx); busy || !tallied || err != nil {
+	if found, err := e.releaseDue(ctx); found != noWork || !tallied || err != nil {
 		return 0, err
 	}
 	return min(nextTick-now, locksIdle), nil
 }
 
-// releaseDue releases a batch of what is due and tidies a little, and reports
-// whether there was anything to do.
-func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
+// workload is how much there was to release or tidy.
+type workload int
+
+const (
+	noWork  workload = iota
+	oneStep          // which has done it all
+	backlog
+)
+
+// releaseDue releases a batch of what is due, and tidies a little.
+func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 	var due, floor []record.Dot
 	var successors []record.Expiry
 	var orphans []record.ID
@@ -127,7 +135,13 @@ func (e *Expiry) releaseDue(ctx context.Context) (bool, error) {
 	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
 		_, err = e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
 	}
-	return untidy || len(orphans)+len(due)+len(successors) > 0, err
+	switch {
+	case untidy || len(orphans)+len(floor)+len(successors) > 0 || c.Trash.FillsBatch(due):
+		return backlog, err
+	case len(due) > 0:
+		return oneStep, err
+	}
+	return noWork, err
 }
 
 // ReleaseNow fetches the latest from the sites that can be reached, releases
@@ -141,21 +155,21 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 	}
 
 	// The moment begins once the backlog is done. What expires later must not prolong it, or steady expiry would never let it end.
-	for deadline, backlog := (time.Time{}), true; ; {
+	for deadline, behind := (time.Time{}), true; ; {
 		changed := e.config.Group.Changed()
-		var busy bool
+		var found workload
 		err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
-			busy, err = e.releaseDue(ctx)
+			found, err = e.releaseDue(ctx)
 			return err
 		})
-		if backlog {
-			deadline, backlog = time.Now().Add(settleTime), busy
+		if behind {
+			deadline, behind = time.Now().Add(settleTime), found == backlog
 		}
 		switch {
 		case err != nil:
 			return nil, err
-		case busy:
-		case time.Now().After(deadline) || !e.expects(reachable):
+		case found != noWork && time.Now().Before(deadline):
+		case !time.Now().Before(deadline) || !e.expects(reachable):
 			var held []api.Holdback
 			e.config.Group.Look(func(r kv.Reader) { held = e.Holdbacks(r) })
 			return held, nil
