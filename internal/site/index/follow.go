@@ -314,6 +314,9 @@ func (x *Index) purge(ctx context.Context) error {
 		for p := range packtable.After(r, 0) {
 			alive[p.Number/64] |= 1 << (p.Number % 64)
 		}
+		for p := range packtable.Remains(r) { // Collection keeps their chunks if those are stored again.
+			alive[p.Number/64] |= 1 << (p.Number % 64)
+		}
 	})
 	if alive == nil {
 		return nil

@@ -52,7 +52,7 @@ var (
 
 // Commands returns the commands, for the site's consensus group.
 func Commands() []consensus.AnyCommand {
-	return []consensus.AnyCommand{Add, AddDepending, Relay, MarkBad, Fence, Swept, Condemn, Judge, Revive, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse, BeginSurvey, Surveyed, SortUsers}
+	return []consensus.AnyCommand{Add, AddDepending, Relay, MarkBad, Fence, Swept, Condemn, Judge, Revive, Pardon, Drop, Declare, Abandon, Claim, AcceptLoss, Miss, Audited, AddUse, BeginSurvey, Surveyed, SortUsers, Shield}
 }
 
 // edit is one command's change to the table.

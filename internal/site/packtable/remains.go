@@ -56,6 +56,7 @@ func (e *edit) abandon(ids *[]pack.ID) (*rpc.Empty, error) {
 		}
 	}
 	e.loseTraces()
+	e.extendShields()
 	return &rpc.Empty{}, nil
 }
 

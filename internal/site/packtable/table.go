@@ -40,6 +40,8 @@ const (
 	kindUntracked = 'w' // → the last Number whose users are not known
 	kindRetraced  = 't' // present if no pack with unknown users has been lost since Retrace; → the last survey's name
 	kindRemains   = 'k' // pack ID → Pack
+	kindShield    = 'e' // snapshot → the last Number that may hold its chunks. Format 5
+	kindExtended  = 'n' // → the Number up to which all shields have been extended. Format 5
 	kindAccepted  = 'a'
 	kindFence     = 'f' // node → position
 	kindGarbage   = 'x' // node, position, pack ID, nonce → shard.Name

@@ -220,15 +220,3 @@ func (e *edit) loseTraces() {
 		}
 	}
 }
-
-// MayHoldChunksOf is Uses for Traceable hosts. It includes a pack that has no users,
-// which may hold what was fetched to mend a snapshot.
-func MayHoldChunksOf(r kv.Reader, hosts map[Host]bool, n Number) bool {
-	used := false
-	for k := range kv.Prefix(r, key(kindUser, n)) {
-		if used = true; hosts[lastNumber(k)] {
-			return true
-		}
-	}
-	return !used || usedByAll(r, n)
-}

@@ -78,9 +78,12 @@ var Revive = command("pack.revive", func(e *edit, revivals *[]Revival) (*rpc.Emp
 	return &rpc.Empty{}, nil
 })
 
-func (e *edit) voidVerdicts() { kv.Store(e.tx, key(kindLoss), e.at) }
+func (e *edit) voidVerdicts() {
+	kv.Store(e.tx, key(kindLoss), e.at)
+	e.extendShields()
+}
 
-// lastLoss returns where a pack was last given up, or an audit last found that chunks had vanished.
+// lastLoss returns where a pack was last given up, an audit last found that chunks had vanished, or the shields last changed.
 func lastLoss(r kv.Reader) consensus.Position {
 	at, _ := kv.Load[consensus.Position](r, key(kindLoss))
 	return at

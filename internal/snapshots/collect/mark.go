@@ -36,10 +36,10 @@ type marker struct {
 	stale bool
 	// asked has the snapshots whose manifests have been asked for.
 	asked map[record.ID]bool
-	// shielded are the snapshots whose chunks can't be told, but whose packs can. shieldedUpload names such an upload, if there is one.
-	shielded       map[record.ID]bool
+	// shielded are the snapshots whose chunks can't be told, with their hosts. shieldedUpload names such an upload, and uploaders the hosts of all.
+	shielded       map[record.ID]packtable.Host
 	shieldedUpload string
-	shieldedHosts  map[packtable.Host]bool
+	uploaders      map[packtable.Host]bool
 	obstacles
 }
 
@@ -47,8 +47,8 @@ type marker struct {
 type obstacles struct {
 	// blocked are the snapshots whose chunks must be kept, and can't be told.
 	blocked []record.ID
-	// holders are the sites that have their manifests, in order.
-	holders []string
+	// holders are the sites that have their manifests, in order. keepers are those of them that may have only remains.
+	holders, keepers []string
 	// behind says that they are so many that they were not asked for.
 	behind bool
 	// unheard are the sites that were asked for manifest nodes, and may have more than they gave.
@@ -56,7 +56,7 @@ type obstacles struct {
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]bool{}, shieldedHosts: map[packtable.Host]bool{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}, uploaders: map[packtable.Host]bool{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
@@ -142,7 +142,7 @@ func (m *marker) mark(ctx context.Context, also func(kv.Reader, consensus.Positi
 			return m.tellAll(ctx, progress{Halt: m.Halt})
 		}
 	}
-	return nil
+	return m.recordShields(ctx)
 }
 
 // leaveNewcomers takes out of a cohort the snapshots that have become pending since this mark began, and that
@@ -361,7 +361,8 @@ func (o *obstacles) unheardKeepers(e catalog.Entry) []string {
 func (o *obstacles) awaitsRemains(e catalog.Entry) bool { return len(o.unheardKeepers(e)) > 0 }
 
 func (o *obstacles) block(e catalog.Entry) {
-	o.blocked, o.holders = append(o.blocked, e.ID), union(o.holders, union(e.Sites, o.unheardKeepers(e)))
+	o.keepers = union(o.keepers, o.unheardKeepers(e))
+	o.blocked, o.holders = append(o.blocked, e.ID), union(o.holders, union(e.Sites, o.keepers))
 }
 
 // union returns the sites of two lists, in order. It is never nil.

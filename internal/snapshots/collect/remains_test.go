@@ -2,9 +2,12 @@ package collect
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -39,4 +42,12 @@ func TestASiteThatNeverListedADamagedSnapshotKeepsAndSuppliesItsChunks(t *testin
 		a.AwaitListed(snap, 1)
 		a.Restore(snap)
 	})
+}
+
+func TestACollectionThatWaitsForAnotherSitesDisksSaysSo(t *testing.T) {
+	o, report := obstacles{unheard: []string{"a"}}, api.Collection{}
+	o.block(catalog.Entry{Damaged: []string{"a"}})
+	if o.explain(&report, func(string) bool { return true }); !strings.Contains(report.Problem, "away at [a]") {
+		t.Error(report.Problem)
+	}
 }

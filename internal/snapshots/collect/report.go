@@ -166,7 +166,7 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 		report.Problem = fmt.Sprintf("no data of its host can be freed while part of %s is lost; abort that upload", u.shieldedUpload)
 	}
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
-		report.Problem = fmt.Sprintf("no data of its host can be freed until the manifest of snapshot %s is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
+		report.Problem = fmt.Sprintf("the older data that snapshot %s may need can't be freed until its manifest is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}
 	u.explain(&report, u.InContact)
 	return report
@@ -196,6 +196,9 @@ func (o *obstacles) explain(report *api.Collection, inContact func(site string) 
 	}
 	if inContact != nil && len(o.holders) > 0 && !slices.ContainsFunc(o.holders, func(site string) bool { return !inContact(site) }) {
 		remedy = "let the site catch up"
+		if len(o.keepers) > 0 {
+			remedy = fmt.Sprintf("it is damaged, and the rest of it may be on nodes or disks that are away at %v: bring those back, or forget it", o.keepers)
+		}
 	}
 	report.Blocked, report.WaitingFor = o.blocked[:min(len(o.blocked), mostShown)], union(report.WaitingFor, o.holders)
 	report.Problem = fmt.Sprintf("nothing can be freed until the manifest of snapshot %s is here (%d are missing); %s",

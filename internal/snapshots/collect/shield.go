@@ -1,8 +1,13 @@
 package collect
 
 import (
+	"context"
+	"maps"
+	"math"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -12,46 +17,80 @@ import (
 )
 
 // A snapshot whose manifest is damaged at every site can't be marked, and may yet return with the remains of its
-// packs. If the pack table still knows where its host's chunks are, collection keeps those packs and goes on.
+// packs. So collection keeps the packs that may hold its chunks, and goes on. Those are its host's, or any if the pack
+// table can't tell. From format 5 on, a packtable.Shield leaves out the packs of later backups.
 
-// shield reports whether it could do that for a snapshot that lacks part of its manifest.
+// shield reports whether collection can go on beside a snapshot that lacks part of its manifest.
 func (m *marker) shield(r kv.Reader, e catalog.Entry) bool {
-	ok := e.Lost() && verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e) && m.shieldHost(r, e.Snapshot.Host)
+	host := packtable.HostOf(e.Snapshot.Host)
+	ok := e.Lost() && verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e) && (kv.Format(r) >= 5 || packtable.Traceable(r, host)) && !m.remainsReturn(r)
 	if ok {
-		m.shielded[e.ID] = true
+		m.shielded[e.ID] = host
 	}
 	return ok
 }
 
-// shieldUpload is shield for an unfinished upload that lacks the list of a part's chunks.
+// shieldUpload is shield for an unfinished upload that lacks the list of a part's chunks. All its host's packs stay.
 func (m *marker) shieldUpload(h gate.Holder) (ok bool) {
-	m.Group.Look(func(r kv.Reader) { ok = h.Uploader != "" && m.shieldHost(r, h.Uploader) })
+	host := packtable.HostOf(h.Uploader)
+	m.Group.Look(func(r kv.Reader) { ok = h.Uploader != "" && packtable.Traceable(r, host) && !m.remainsReturn(r) })
 	if ok {
-		m.shieldedUpload = h.Name
+		m.shieldedUpload, m.uploaders[host] = h.Name, true
 	}
 	return ok
 }
 
-func (m *marker) shieldHost(r kv.Reader, name string) bool {
-	host := packtable.HostOf(name)
-	if !packtable.Traceable(r, host) {
-		return false
-	}
-	if store.RemainsReturn(r, m.Store.Roster.View()) { // Repair is storing them again, or relies on copies in any pack.
-		return false
-	}
-	m.shieldedHosts[host] = true
-	return true
+// remainsReturn reports whether repair is storing a lost pack's chunks again, or relies on copies of them in any pack.
+func (m *marker) remainsReturn(r kv.Reader) bool {
+	return store.RemainsReturn(r, m.Store.Roster.View())
 }
 
-// partShielded separates the packs that a shielded host may need, by itself or as a patch's base.
+// recordShields makes the table's shields those of this mark. It must precede the verdicts, whose sweep moves the chunks of any other snapshot.
+func (m *marker) recordShields(ctx context.Context) error {
+	var needless map[record.ID]packtable.Number
+	m.Group.Look(func(r kv.Reader) { needless = packtable.Shields(r) })
+	var lacking []record.ID
+	for _, id := range slices.SortedFunc(maps.Keys(m.shielded), record.ID.Compare) {
+		if _, has := needless[id]; !has {
+			lacking = append(lacking, id)
+		}
+		delete(needless, id)
+	}
+	var changes []packtable.Shielding
+	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(needless), record.ID.Compare), orderPacks) {
+		changes = append(changes, packtable.Shielding{End: ids})
+	}
+	for ids := range slices.Chunk(lacking, orderPacks) {
+		changes = append(changes, packtable.Shielding{Raise: ids})
+	}
+	for _, change := range changes {
+		if _, err := packtable.Shield.Propose(ctx, m.Group, &change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// partShielded separates the packs that a shielded snapshot or upload may need, by itself or as a patch's base.
 func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
-	hosts := m.shieldedHosts
-	if len(hosts) == 0 {
+	if len(m.shielded)+len(m.uploaders) == 0 {
 		return packs, nil
 	}
 	m.Group.Look(func(r kv.Reader) {
-		needed := func(n packtable.Number) bool { return packtable.MayHoldChunksOf(r, hosts, n) }
+		shields, last, anywhere := packtable.Shields(r), map[packtable.Host]packtable.Number{}, packtable.Number(0)
+		for host := range m.uploaders {
+			last[host] = math.MaxUint64
+		}
+		for id, host := range m.shielded {
+			bound, has := shields[id]
+			if !has {
+				bound = math.MaxUint64
+			}
+			if last[host] = max(last[host], bound); !packtable.Traceable(r, host) {
+				anywhere = max(anywhere, bound)
+			}
+		}
+		needed := func(n packtable.Number) bool { return packtable.MayHoldChunksOf(r, last, anywhere, n) }
 		for _, w := range packs {
 			if needed(w.Pack) || slices.ContainsFunc(slices.Collect(packtable.Dependents(r, w.Pack)), needed) {
 				shielded = append(shielded, w)
@@ -61,4 +100,31 @@ func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
 		}
 	})
 	return free, shielded
+}
+
+// resent returns the test for whether a chunk that has no mark stays all the same, or nil if there is no shield. It stays if a later
+// backup has stored it again, and its copy under a shield is lost or may soon be. The index still names the chunks of a lost pack.
+func (c *Collector) resent() func(copies []index.Location) bool {
+	var last packtable.Number
+	lost := map[packtable.Number]bool{}
+	c.Group.Look(func(r kv.Reader) {
+		for _, bound := range packtable.Shields(r) {
+			last = max(last, bound)
+		}
+		for p := range packtable.Remains(r) {
+			lost[p.Number] = true
+		}
+	})
+	if last == 0 {
+		return nil
+	}
+	return func(copies []index.Location) bool {
+		return slices.ContainsFunc(copies, func(old index.Location) bool {
+			if old.Pack > last || !slices.ContainsFunc(copies, func(other index.Location) bool { return other.Pack > old.Pack }) {
+				return false
+			}
+			p := c.Store.Table.Pack(old.Pack)
+			return lost[old.Pack] || p != nil && p.Condemned == 0
+		})
+	}
 }

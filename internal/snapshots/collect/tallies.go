@@ -120,12 +120,15 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 
 // tallyPartitions reads partitions until none is left.
 func (t *task) tallyPartitions(ctx context.Context, all *tallies, partitions <-chan int) error {
-	isDuplicate, entries := t.ranking(), 0
+	isDuplicate, isResent, entries := t.ranking(), t.resent(), 0
 	count := func(name *chunk.Name, copies []index.Location) {
 		entries++
 		for _, c := range copies {
 			if pack := all.of(c.Pack); pack != nil {
 				m := t.session.marks.raise(keyOf(name), unmarked)
+				if m == unmarked && isResent != nil && isResent(copies) {
+					m = kept
+				}
 				duplicate, lock := m != unmarked && isDuplicate(c.Pack, copies), &all.locks[c.Pack%tallyLocks]
 				lock.Lock()
 				pack.count(c, m, duplicate)

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -48,15 +49,18 @@ func giveUp(cat *catalog.Catalog) consensus.Command[[]loss, rpc.Empty] {
 }
 
 func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]loss, rpc.Empty] {
-	return consensus.Change(kind, func(tx kv.Tx, losses *[]loss) error {
+	return consensus.Command[[]loss, rpc.Empty]{Kind: kind, Apply: func(tx kv.Tx, at consensus.Position, losses *[]loss) (*rpc.Empty, error) {
 		var ids []record.ID
 		for _, l := range *losses {
 			ids = append(ids, l.ID)
 			kv.Store(tx, damageKey(l.ID), l.Files)
 		}
 		unlist(tx, ids...)
-		return nil
-	})
+		if kv.Format(tx) >= 5 { // The next collection ends the shields of those that it can mark.
+			packtable.RaiseShields(tx, at, ids)
+		}
+		return &rpc.Empty{}, nil
+	}}
 }
 
 // healed reports whether the record of a snapshot's damage is out of date.
