@@ -12,9 +12,10 @@ A further loss, or the return of a lost pack, moves chunks, and so extends the s
 A host sends everything again after a loss, so a later pack may have the only copy of a chunk that the snapshot had lost. An earlier attempt gave up on that. But the index has the names of a lost pack's chunks.
 It now keeps them for as long as the table keeps the pack's remains, and collection counts those chunks as live.
 
-**What is left.** An index that was built again after the loss lacks those names. A chunk that was lost, sent again and then forgotten can then be freed.
+**What is left.** The first form of this fix trusted the index, and a test lost such a chunk after one node had crashed. An index that is built again lacks those names. So each collection counts them.
+If any are missing, it keeps all packs of the snapshot's host as before, and frees only other hosts' later ones.
 Packs that no listed snapshot has used, such as those of a failed backup, still stay. They can't be told from what was salvaged after a rollback.
 
-**Test.** `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup` and `TestAShieldCoversThePacksToWhichChunksMayHaveMoved`.
+**Test.** `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup`, `TestAHostsLaterPacksStayIfTheIndexHasForgottenWhatWasLost` and `TestAShieldCoversThePacksToWhichChunksMayHaveMoved`.
 
-**Cost.** A new command in the log. While a shield stands, a verdict takes one look-up for each chunk of its pack. Hiding a snapshot voids the verdicts in the queue, as the loss itself does.
+**Cost.** A new command in the log. Hiding a snapshot voids the verdicts in the queue, as the loss itself does.

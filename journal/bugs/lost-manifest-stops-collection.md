@@ -8,7 +8,7 @@
 
 **Fix.** The users of a lost pack now inherit the packs into which it was salvaged, and the table notes that their chunks can still be traced. Collection then keeps the packs of the snapshot's host, the bases of those, and packs that nobody is known to use. It frees the rest.
 
-Giving the snapshot up unasked was rejected, since it may still return. Collection still frees nothing where the table can't know, which is [open](lost-manifest-stops-upgraded-site.md):
+Giving the snapshot up unasked was rejected, since it may still return. Collection still keeps all older packs where the table can't know, which is [open](lost-manifest-stops-upgraded-site.md):
 
 - The host has a snapshot that was listed on another host's base, or lost a pack under an earlier release.
 - Remains have been abandoned since the host lost a pack, or are being stored again.

@@ -16,14 +16,14 @@ A host is surveyed again if one of its packs is condemned or lost meanwhile, and
 So do `TestOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown` and `TestASurveyIsVoidedByWhatItCannotFollow`.
 That costs three new commands in the log, and one paced pass over the manifests and the index, which a new leader starts afresh. A pack that collection has written from old ones before the survey ends stays used by all.
 
-**Why the rest is not fixed:** A survey can't read a list that was lost before it, which the script now shows. A snapshot inherits chunks from its base, and nothing recorded where those are. If it is lost during the survey, the old packs stay. The site frees nothing at all in these cases:
+**Why the rest is not fixed:** A survey can't read a list that was lost before it, which the script now shows. A snapshot inherits chunks from its base, and nothing recorded where those are. If it is lost during the survey, the old packs stay. The site keeps every pack from before the loss in these cases:
 
 - It has lost a pack that counted as used by all, and that damage has not healed.
 - The host has a snapshot that was listed on another host's base, or lost a pack under an earlier release.
 - Remains have been abandoned since the host lost a pack.
 
 Any chunk that the site held when the snapshot was hidden may then be one that only the lost list names. Two sites that differ only in the lost bytes look the same, so no rule can free such a chunk at one and keep it at the other.
-Nor can the packs go that the host has written since. It sends everything again after a loss, so those may hold the last copies (`TestALostManifestAlsoKeepsWhatItsHostHasStoredSince`).
+The script's 40 MB are such chunks. From format 5 on the site [frees the data of later backups](lost-locked-snapshot-keeps-garbage.md) in all these cases, where it used to free nothing.
 
 **How to avoid it:** Forget the snapshot that `gc` names, or back up its files again.
 

@@ -162,21 +162,13 @@ func (t *task) raise(ctx context.Context, names []chunk.Name, to mark) ([]mark, 
 	return was, g.Wait()
 }
 
-// areLive reports for each name whether it is marked, or stays for a shielded snapshot.
+// areLive reports for each name whether it is marked.
 func (t *task) areLive(ctx context.Context, names []chunk.Name) ([]bool, error) {
 	t.session.pacer.Spend(ctx, len(names), pace.PerName)
 	found, err := t.raise(ctx, names, unmarked)
 	live := make([]bool, len(found))
 	for i, m := range found {
 		live[i] = m != unmarked
-	}
-	isResent := t.resent()
-	if err != nil || isResent == nil {
-		return live, err
-	}
-	copies, err := t.Store.Index.Lookup(ctx, names, t.Store.Table.Summary().Last)
-	for i := range copies {
-		live[i] = live[i] || isResent(copies[i])
 	}
 	return live, err
 }

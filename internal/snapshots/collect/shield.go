@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/site/index"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -81,13 +80,17 @@ func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
 		for host := range m.uploaders {
 			last[host] = math.MaxUint64
 		}
+		named := m.lostNames.complete(r)
 		for id, host := range m.shielded {
 			bound, has := shields[id]
 			if !has {
 				bound = math.MaxUint64
 			}
-			if last[host] = max(last[host], bound); !packtable.Traceable(r, host) {
+			if !packtable.Traceable(r, host) {
 				anywhere = max(anywhere, bound)
+			}
+			if last[host] = max(last[host], bound); !named { // Any of its packs may have a lost chunk that it has sent again.
+				last[host] = math.MaxUint64
 			}
 		}
 		needed := func(n packtable.Number) bool { return packtable.MayHoldChunksOf(r, last, anywhere, n) }
@@ -100,31 +103,4 @@ func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
 		}
 	})
 	return free, shielded
-}
-
-// resent returns the test for whether a chunk that has no mark stays all the same, or nil if there is no shield. It stays if a later
-// backup has stored it again, and its copy under a shield is lost or may soon be. The index still names the chunks of a lost pack.
-func (c *Collector) resent() func(copies []index.Location) bool {
-	var last packtable.Number
-	lost := map[packtable.Number]bool{}
-	c.Group.Look(func(r kv.Reader) {
-		for _, bound := range packtable.Shields(r) {
-			last = max(last, bound)
-		}
-		for p := range packtable.Remains(r) {
-			lost[p.Number] = true
-		}
-	})
-	if last == 0 {
-		return nil
-	}
-	return func(copies []index.Location) bool {
-		return slices.ContainsFunc(copies, func(old index.Location) bool {
-			if old.Pack > last || !slices.ContainsFunc(copies, func(other index.Location) bool { return other.Pack > old.Pack }) {
-				return false
-			}
-			p := c.Store.Table.Pack(old.Pack)
-			return lost[old.Pack] || p != nil && p.Condemned == 0
-		})
-	}
 }

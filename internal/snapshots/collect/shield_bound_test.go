@@ -66,9 +66,7 @@ func TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup(t *testing.T) {
 				if got := s.gc(); s.stored(own)+s.stored(foreign) > 0 {
 					t.Fatalf("%d chunks of its host's later backup are left, and %d of another's: %+v", s.stored(own), s.stored(foreign), got)
 				}
-				time.Sleep(10 * time.Second) // The index forgets the dropped packs.
-				s.Restart(s.Leader().Index)
-				s.awaitHealth()
+				time.Sleep(3 * time.Second) // The index forgets the dropped packs.
 			}
 			s.write(nodesOf(lost)) // The manifest returns.
 			s.Restore(lost)
@@ -77,6 +75,24 @@ func TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHostsLaterPacksStayIfTheIndexHasForgottenWhatWasLost(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, resent, foreign := startSite(t, options{}), fresh(20), fresh(5)
+		s.useLatestFormat()
+		lost := s.backupOf("db", resent)
+		s.lose(lost.Root)
+		s.Restart(s.Leader().Index) // Its index was not synced.
+		s.awaitHealth()
+		s.forget(s.backupOf("db", resent, fresh(1)), s.backupOf("other", foreign))
+		s.awaitHealth()
+		if got := s.gc(); s.stored(foreign) > 0 {
+			t.Errorf("%d chunks of another host's later backup are left: %+v", s.stored(foreign), got)
+		}
+		s.write(nodesOf(lost)) // The manifest returns.
+		s.Restore(lost)
+	})
 }
 
 func TestAShieldCoversThePacksToWhichChunksMayHaveMoved(t *testing.T) {

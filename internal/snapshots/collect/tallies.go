@@ -79,6 +79,12 @@ type tallyOrder struct {
 	First, Last, UpTo packtable.Number
 }
 
+// tallied is the answer to a tallyOrder. The tallies stay at the node.
+type tallied struct {
+	// Lost is set only while there is a shield.
+	Lost lostNames `cbor:",omitzero"`
+}
+
 // pageOrder asks for the tallies of some packs, from the tallyOrder that ended at Last.
 type pageOrder struct {
 	Last  packtable.Number
@@ -86,15 +92,16 @@ type pageOrder struct {
 }
 
 var (
-	doTally = orderMethod[tallyOrder, rpc.Empty]("tally")
+	doTally = orderMethod[tallyOrder, tallied]("tally")
 	doPage  = orderMethod[pageOrder, []byte]("tallies")
 )
 
-func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
+func (t *task) tally(ctx context.Context, o tallyOrder) (*tallied, error) {
 	t.session.tallies.Store(nil)
 	var all *tallies
+	var again *resent
 	t.Group.View(func(r kv.Reader, _ consensus.Position) {
-		all = newTallies(o, packtable.NumbersDown(r, o.First, o.Last))
+		all, again = newTallies(o, packtable.NumbersDown(r, o.First, o.Last)), t.newResent(r)
 	})
 	partitions := make(chan int, partition.Count)
 	for p := range partition.Count {
@@ -105,7 +112,7 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 	close(partitions)
 	readers, reading := errgroup.WithContext(ctx)
 	for range max(runtime.GOMAXPROCS(0)/2-1, 1) { // The pacer holds back work that leaves no more than half of the processors idle.
-		readers.Go(func() error { return t.tallyPartitions(reading, all, partitions) })
+		readers.Go(func() error { return t.tallyPartitions(reading, all, again, partitions) })
 	}
 	if err := readers.Wait(); err != nil {
 		// It may have handed a partition on. The next attempt then does without this node.
@@ -115,20 +122,18 @@ func (t *task) tally(ctx context.Context, o tallyOrder) (*rpc.Empty, error) {
 		return nil, err
 	}
 	t.session.tallies.Store(all)
-	return nil, nil
+	return &tallied{Lost: again.lost}, again.mark(ctx)
 }
 
 // tallyPartitions reads partitions until none is left.
-func (t *task) tallyPartitions(ctx context.Context, all *tallies, partitions <-chan int) error {
-	isDuplicate, isResent, entries := t.ranking(), t.resent(), 0
+func (t *task) tallyPartitions(ctx context.Context, all *tallies, again *resent, partitions <-chan int) error {
+	isDuplicate, entries := t.ranking(), 0
 	count := func(name *chunk.Name, copies []index.Location) {
 		entries++
+		again.see(name, copies)
 		for _, c := range copies {
 			if pack := all.of(c.Pack); pack != nil {
 				m := t.session.marks.raise(keyOf(name), unmarked)
-				if m == unmarked && isResent != nil && isResent(copies) {
-					m = kept
-				}
 				duplicate, lock := m != unmarked && isDuplicate(c.Pack, copies), &all.locks[c.Pack%tallyLocks]
 				lock.Lock()
 				pack.count(c, m, duplicate)
@@ -187,6 +192,7 @@ func decodeTally(b []byte) (t tally) {
 
 // weighAll shows each pack up to last to visit, the newest first, so a pack of patches before those that it depends on.
 func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit func(kv.Reader, weight)) error {
+	var mu sync.Mutex
 	for o := (tallyOrder{Last: last, UpTo: last}); o.Last > 0; o.Last = o.First - 1 {
 		count := 0
 		k.Group.View(func(r kv.Reader, _ consensus.Position) {
@@ -199,9 +205,18 @@ func (k *coordinator) weighAll(ctx context.Context, last packtable.Number, visit
 		if count == 0 {
 			break
 		}
+		k.lostNames = lostNames{}
 		err := k.forEachShare(ctx, func(ctx context.Context, w worker, share partition.Set) error {
-			_, err := send(ctx, k, w, doTally, tallyOrder{share, o.First, o.Last, o.UpTo})
-			return err
+			result, err := send(ctx, k, w, doTally, tallyOrder{share, o.First, o.Last, o.UpTo})
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for n, names := range result.Lost {
+				k.lostNames[n] += names
+			}
+			return nil
 		})
 		if err == nil {
 			err = k.weighTallied(ctx, o, visit)

@@ -104,6 +104,8 @@ func newWorkerSet(nodes []*roster.Node) (t workerSet, most int) {
 // coordinator is the leader's handle on the workers.
 type coordinator struct {
 	*Collector
+	// lostNames is what the last weighing has counted.
+	lostNames lostNames
 	workerSet
 }
 
