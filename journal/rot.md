@@ -68,6 +68,29 @@ With the limit, a backup at a lone site that reused over 2 GiB [could be confirm
 
 Packs from after a backup's start were all trusted, [however long ago that was](bugs/long-backup-confirmed-on-rot-in-newer-packs.md). Trusting none would have each commit read all its new data again. Recording who wrote each pack needs a new format, and still trusts a long backup's first packs. So a pack is trusted if it is under an hour old and no snapshot uses it yet.
 
+## A cut-off site must carry on
+
+Without a limit, a cut-off site of Halvard read 625 TB for each night, which takes 36 hours. Three changes now bound that.
+
+**Two silent copies stand for one that answers.** No site frees a snapshot before every site has released it, and a site releases none that it shows. So a cut can hide only that a holder was destroyed, rolled back or damaged.
+A commit already relies on one site that has just answered, although that may be destroyed a second later. Two silent holders survive that same fault. So beyond its first step of 2 GiB, the check leaves out a snapshot that two other sites list.
+Smaller backups are checked in full, as in release 0.4, since a page that is mended here needs no link. The price is that a larger one, after rot on two nodes and the loss of a third, waits for a link before it restores.
+On the nth night of a cut, a site reads what it has added in the nights before. At 0.8 TB a night, that is 3.5 minutes of its disks for each earlier night, if they never seek. This is computed.
+
+**The check looks for a copy before each step,** and starts again from a later snapshot if it finds one. A short gap in a link used to cost the whole read.
+
+**Commits that wait together share their reads.** A node answers from any read that began after the commit's check did, so that proves as much as a read of its own. The busier the disks, the more commits wait, and the more they share.
+A node remembers the last 131,072 to 262,144 shards that were asked for, which are 2 to 4 TB of packs.
+
+| Option that was not built | Why not |
+|---|---|
+| Trust a read from earlier in the night, or read while the backup runs | Rot between that read and the commit is [the bug that we had](bugs/long-backup-confirmed-on-rot-in-newer-packs.md). Reading early also saves no bytes. |
+| Trust one silent site | A mesh of two can't tell a cut from the other site's end, after which it is a lone site that checks nothing. |
+| Read only one shard more than a pack needs | It saves a tenth at ten nodes, and the manual promises every copy. |
+
+**What can't be removed.** Only a read shows rot. So a lone site, or one of two that is cut off, must read each page that a night reuses at least once.
+For 3,000 of Halvard's hosts that is 3.3 hours if all their reads are shared, and 36 hours if none are. We have not measured where between those such a site would lie.
+
 ## Tests
 
 `TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. The simulation's fault `rot-and-empty-disk` finds the mutation `halt-for-one-node` at its first seed. At first 231 seeds did not: the flips seldom hit the same page twice, and the drill ran the `accept-loss` that `status` advised.

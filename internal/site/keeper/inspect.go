@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/shard"
@@ -15,7 +16,9 @@ func (k *Keeper) inspect(ctx context.Context, req *ReadRequest) (*[]bool, error)
 	if err := k.isMeant(req); err != nil {
 		return nil, err
 	}
-	good, err := k.Shards.Inspect(ctx, req.Wants, req.Background)
+	good, err := k.looks.inspect(ctx, req.Wants, time.Now().Add(-req.Within), func(wants []Want) ([]bool, error) {
+		return k.Shards.Inspect(ctx, wants, req.Background)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,8 @@ type ReadRequest struct {
 	Background bool
 	// Exact says that the reader will not want what lies around the ranges.
 	Exact bool `cbor:",omitempty"`
+	// Within lets Inspect answer from the reads that have begun so lately.
+	Within time.Duration `cbor:",omitzero"`
 }
 
 // Want names ascending ranges of a shard of a known size.
@@ -116,6 +118,7 @@ type Keeper struct {
 	// found again by the next read or scrub.
 	suspects chan shard.Name
 	reviews  reviews
+	looks    looks
 	// wake has Run look at once.
 	wake chan struct{}
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -128,14 +129,17 @@ func (in *Inspection) Authenticate(ctx context.Context) {
 
 // Run has the nodes look on their disks. It returns nil if each chunk would survive the loss of one more
 // node, or is known not to. What it finds is in the site's log when it returns, and it then fails with Busy.
-func (in *Inspection) Run(ctx context.Context) error {
+func (in *Inspection) Run(ctx context.Context) error { return in.RunSince(ctx, time.Now()) }
+
+// RunSince is Run for a caller to whom any look after a moment is good enough, whoever asked for it.
+func (in *Inspection) RunSince(ctx context.Context, since time.Time) error {
 	reads := in.frames.reads()
 	for _, r := range reads { // Shards may have moved, or been found bad, since Add.
 		if r.Pack = in.reader.table.Pack(r.Pack.Number); r.Pack == nil {
 			return rpc.Errorf(rpc.Busy, "a pack has gone during the check of the snapshot")
 		}
 	}
-	return in.reader.stripes.Inspect(ctx, reads)
+	return in.reader.stripes.Inspect(ctx, reads, since)
 }
 
 // frameSet is frames by their packs.

@@ -17,8 +17,8 @@ const inspectBatch, inspectLimit = 4096, 10 * time.Minute
 
 // Inspect returns nil once enough nodes have checked the frames, or their parity, on their own disks
 // that any one more may be lost. It passes over a pack that is known to have no spare. The table
-// has the faults that were found when it returns.
-func (s *Stripes) Inspect(ctx context.Context, reads []*Read) error {
+// has the faults that were found when it returns. What the nodes have checked after since, they need not check again.
+func (s *Stripes) Inspect(ctx context.Context, reads []*Read, since time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := s.roster.View()
@@ -41,7 +41,7 @@ func (s *Stripes) Inspect(ctx context.Context, reads []*Read) error {
 	}
 	ended := make(chan *inspection, len(inspections))
 	for _, in := range inspections {
-		go func() { in.err = s.inspectAt(ctx, in); ended <- in }()
+		go func() { in.err = s.inspectAt(ctx, in, since); ended <- in }()
 	}
 	unproven := func() int { return slices.IndexFunc(lacking, func(n int) bool { return n > 0 }) }
 	var failure error
@@ -78,10 +78,10 @@ type inspection struct {
 	err   error
 }
 
-func (s *Stripes) inspectAt(ctx context.Context, in *inspection) error {
+func (s *Stripes) inspectAt(ctx context.Context, in *inspection, since time.Time) error {
 	for wants := range slices.Chunk(in.wants, inspectBatch) {
 		bound, cancel := in.node.BindFor(ctx, inspectLimit)
-		good, err := keeper.Inspect.Call(bound, s.client, in.node.Addr, &keeper.ReadRequest{Node: in.node.ID, Wants: wants})
+		good, err := keeper.Inspect.Call(bound, s.client, in.node.Addr, &keeper.ReadRequest{Node: in.node.ID, Wants: wants, Within: time.Since(since)})
 		cancel()
 		if err != nil {
 			if ctx.Err() == nil {

@@ -139,6 +139,5 @@ func (u Rules) Accept(tx kv.Tx, c Claim) error {
 
 // Copied returns the tree of the newest snapshot of the same job that another site lists too, or zero. Rot in that costs only a fetch.
 func (g *Gate) Copied(ctx context.Context, s *record.Snapshot) chunk.Name {
-	_, root := g.copiedElsewhere(ctx, Reuse{Snapshot: s})
-	return root
+	return g.copiedElsewhere(ctx, Reuse{Snapshot: s}, false).Snapshot.Root
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // journal/rot.md has the reasons for these limits, which are in the bytes of store.Inspection.
@@ -23,9 +25,14 @@ const (
 	mostAuthenticated = 96 << 20
 	// mostCandidates bounds the search of a dataset for a snapshot that another site lists.
 	mostCandidates = 256
+	// silentCopies is how many sites that are out of reach stand for one that answers. Any one of them may have been destroyed.
+	silentCopies = 2
 )
 
-var errTooMuchReused = errors.New("the snapshot reuses too much to check now")
+var (
+	errTooMuchReused = errors.New("the snapshot reuses too much to check now")
+	errBetterCopy    = errors.New("other sites have more of the snapshot")
+)
 
 // Reuse asks whether the old data under a snapshot has rotted.
 type Reuse struct {
@@ -46,63 +53,105 @@ func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
 	if miniature.Enabled() { // Even a lone site then stands for one of several.
 		return nil
 	}
-	var copiedID record.ID
-	var root, copiedRoot chunk.Name
+	c := &rotCheck{Gate: g, Reuse: u, began: time.Now()}
 	if u.Snapshot != nil {
-		copiedID, copiedRoot = g.copiedElsewhere(ctx, u)
-		root, ctx = u.Snapshot.Root, store.Expecting(ctx, u.Snapshot.Root)
+		c.root, c.copied = u.Snapshot.Root, g.copiedElsewhere(ctx, u, false)
+		ctx = store.Expecting(ctx, c.root)
 	}
-	in := g.store.Lenient.NewInspection(u.LastOld)
-	if p := u.Proof; p != nil && p.Base == copiedID && !slices.ContainsFunc(p.Packs, in.Concerns) {
+	for {
+		if err := c.run(ctx); errors.Is(err, errTooMuchReused) {
+			return nil
+		} else if !errors.Is(err, errBetterCopy) {
+			return cmp.Or(err, c.rotten)
+		}
+	}
+}
+
+// rotCheck is one CheckReuse under way.
+type rotCheck struct {
+	*Gate
+	Reuse
+	root  chunk.Name
+	began time.Time
+	// copied is the snapshot whose data needs no look, or zero.
+	copied catalog.Entry
+	rotten error
+}
+
+// run checks all that c.copied lacks. It fails with errBetterCopy once it has found a later snapshot for that.
+func (c *rotCheck) run(ctx context.Context) error {
+	in := c.store.Lenient.NewInspection(c.LastOld)
+	if p := c.Proof; p != nil && p.Base == c.copied.ID && !slices.ContainsFunc(p.Packs, in.Concerns) {
 		return nil
 	}
-	var rotten error
 	small := true
-	err := g.eachReused(ctx, u.Proof, copiedRoot, root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
-		if err := in.Add(ctx, names, replaced); err != nil || in.Bytes() <= g.inspectedAtOnce {
+	err := c.eachReused(ctx, c.Proof, c.copied.Snapshot.Root, c.root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
+		if err := in.Add(ctx, names, replaced); err != nil || in.Bytes() <= c.inspectedAtOnce {
 			return err
 		}
-		if u.OnlyIfSmall {
+		if c.OnlyIfSmall {
 			return errTooMuchReused
 		}
-		err := in.Run(ctx)
-		in, small = g.store.Lenient.NewInspection(u.LastOld), false
+		if c.findBetterCopy(ctx) {
+			return errBetterCopy
+		}
+		err := in.RunSince(ctx, c.began)
+		in, small = c.store.Lenient.NewInspection(c.LastOld), false
 		if rpc.CodeOf(err) == rpc.Busy { // It goes on, so that one more try allows for all the rot.
-			rotten, err = err, nil
+			c.rotten, err = err, nil
 		}
 		return err
 	})
-	switch {
-	case errors.Is(err, errTooMuchReused):
-		return nil
-	case err != nil:
+	if err != nil {
 		return err
-	case small && in.Bytes() <= mostAuthenticated:
+	}
+	if small && in.Bytes() <= mostAuthenticated {
 		in.Authenticate(ctx)
 	}
-	return cmp.Or(in.Run(ctx), rotten)
+	return in.RunSince(ctx, c.began)
+}
+
+// findBetterCopy is called before each large read, since a link may have returned. Silent sites count too for so much data.
+func (c *rotCheck) findBetterCopy(ctx context.Context) bool {
+	if c.Snapshot == nil {
+		return false
+	}
+	e := c.copiedElsewhere(ctx, c.Reuse, true)
+	better := e.Listed && (!c.copied.Listed || e.Snapshot.Order > c.copied.Snapshot.Order)
+	if better {
+		c.copied = e
+	}
+	return better
 }
 
 // copiedElsewhere returns the base, or else the job's newest snapshot, that both this site and one that counts list.
-func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse) (id record.ID, root chunk.Name) {
+// With orSilent, silentCopies other sites will do instead. None frees a snapshot while this site shows it.
+func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse, orSilent bool) (found catalog.Entry) {
 	counted := g.counted(ctx) // This comes first, so that the catalog is no older.
+	copied := func(e *catalog.Entry) bool {
+		others := len(e.Sites)
+		if slices.Contains(e.Sites, g.rules.Catalog.Site) {
+			others--
+		}
+		return e.Visible() && (counted.Any(e.Sites) || orSilent && others >= silentCopies)
+	}
 	g.group.Look(func(r kv.Reader) {
-		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, u.Base); base.Visible() && counted.Any(base.Sites) {
-			id, root = base.ID, base.Snapshot.Root
+		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, u.Base); copied(&base) {
+			found = base
 			return
 		}
 		candidates := 0
 		for e := range g.rules.Catalog.Snapshots.Dataset(r, u.Snapshot.Host, u.Snapshot.Dataset) {
-			if e.Visible() && counted.Any(e.Sites) && e.Snapshot.Job() == u.Snapshot.Job() {
-				id, root = e.ID, e.Snapshot.Root
+			if copied(&e) && e.Snapshot.Job() == u.Snapshot.Job() {
+				found = e
 				return
 			}
-			if candidates++; candidates == mostCandidates || len(counted) == 0 {
+			if candidates++; candidates == mostCandidates || len(counted) == 0 && !orSilent {
 				return
 			}
 		}
 	})
-	return id, root
+	return found
 }
 
 // eachReused gives add, in batches, what the tree at root has, and the one at copied lacks.
