@@ -84,7 +84,10 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 		return l.Record(ctx, NewEvent(ctx, "check/result", describeCheck(result)))
 	}
 	if err == nil && !slices.Contains(needNoDisks, call.Path) {
-		return l.settle(ctx)
+		// Restores need new credentials also while the disks are full. A site that has lost the record of one lists it at its first use.
+		if err := l.settle(ctx); call.Path != api.Issue.Path || rpc.CodeOf(err) != rpc.NodesDown {
+			return err
+		}
 	}
 	return l.recordFailure(ctx, e, err)
 }

@@ -16,7 +16,7 @@ import (
 
 func TestTheRemediesForFullDisksNeedNoCopyOnThem(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		works := map[string]bool{api.Collect.Path: true, api.AdmitNode.Path: true, api.EnterNode.Path: true, api.ChangeDisk.Path: true, api.Revoke.Path: false}
+		works := map[string]bool{api.Collect.Path: true, api.AdmitNode.Path: true, api.EnterNode.Path: true, api.ChangeDisk.Path: true, api.Issue.Path: true, api.Revoke.Path: false}
 		method := func(path string) rpc.Method[rpc.Empty, rpc.Empty] {
 			return rpc.Method[rpc.Empty, rpc.Empty]{Path: path, Allow: rpc.Admins}
 		}

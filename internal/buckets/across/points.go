@@ -101,5 +101,5 @@ func retry(step func() error) (err error) {
 			return err
 		}
 	}
-	return rpc.Errorf(rpc.Busy, "the restore point is not confirmed: %v", err)
+	return rpc.Errorf(rpc.Conflict, "the restore point is not confirmed: %v", err) // On Busy, the client would add points without end.
 }

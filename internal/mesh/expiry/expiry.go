@@ -36,7 +36,9 @@ type Config struct {
 	Trash time.Duration
 	// Unexplained, if set, says which shards hold backups that no catalog knows, or returns "".
 	Unexplained func(context.Context) string
-	Log         *slog.Logger
+	// Stranded, if set, returns those of such backups that an old catalog on this site's disks names.
+	Stranded func(context.Context) []api.Brief
+	Log      *slog.Logger
 }
 
 // Expiry is one node's part.

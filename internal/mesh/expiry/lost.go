@@ -39,6 +39,9 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 			return nil, err
 		}
 		resp.Incomplete = cmp.Or(e.unexplained(ctx, counted), resp.Incomplete)
+		if e.config.Stranded != nil {
+			resp.Snapshots = e.config.Stranded(ctx)
+		}
 	}
 	return resp, e.config.Group.Read(ctx, func(r kv.Reader) error {
 		if c.Mesh.LeftBehind(r) { // It counts its own copies, and the members do not.

@@ -89,6 +89,7 @@ type Parts struct {
 	Across     *across.Service
 
 	mesh       members.Mesh
+	old        *oldCatalogs
 	canRefetch func(context.Context) bool
 }
 
@@ -104,6 +105,8 @@ func Open(cfg Config) (*Parts, error) {
 	}
 	p.Store, p.Repair = opened, repair.New(opened)
 	chunks := opened.Chunks
+	p.old = &oldCatalogs{Copies: chunks.Copies, catalog: cat}
+	strandedMethod.Handle(mux, p.old.serve)
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
@@ -130,7 +133,7 @@ func Open(cfg Config) (*Parts, error) {
 		cfg.LockClock = lockclock.System
 	}
 	clock := &lockclock.Clock{Source: cfg.LockClock}
-	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Log: log})
+	p.Expiry = expiry.New(expiry.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Clock: clock, Trash: cfg.Trash, Unexplained: p.unexplainedNow, Stranded: p.stranded, Log: log})
 	p.Buckets = buckets.New(buckets.Config{
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
@@ -145,6 +148,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 		"store":   func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
 		"upgrade": p.Upgrade.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
-		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run,
+		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run, "old-catalogs": p.old.run,
 	}
 }

@@ -1,15 +1,19 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/repair"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // maxNamed bounds the folders that one message names.
@@ -18,17 +22,37 @@ const maxNamed = 12
 // Unexplained says which folders on the site's disks hold shards that no catalog explains, and what
 // to do, or returns "". Those are left when every site that knew their snapshots has lost its data folders.
 // It goes by the nodes' last reports.
-func (p *Parts) Unexplained() string { return p.unexplained(p.Repair.RecentHealth()) }
+func (p *Parts) Unexplained(ctx context.Context) string {
+	return cmp.Or(p.unexplained(p.Repair.RecentHealth()), p.describe(p.stranded(ctx)))
+}
 
 func (p *Parts) unexplainedNow(ctx context.Context) string {
-	return p.unexplained(p.Repair.Health(ctx))
+	folders, found := p.unexplained(p.Repair.Health(ctx)), p.old.gather(ctx)
+	return cmp.Or(folders, p.describe(found.Snapshots), found.Unknown)
+}
+
+func (p *Parts) stranded(ctx context.Context) []api.Brief { return p.old.gather(ctx).Snapshots }
+
+func (p *Parts) describe(stranded []api.Brief) string {
+	if len(stranded) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the folders from before the rebuild of site %s hold the only copy of %s, the newest being %s; `meshvault site lost --site %[1]s` lists them: "+
+		"stop the nodes, save them with `meshvault export --from` and all the disks (docs/archives.md), and then delete the folders that `status` names",
+		p.mesh.Site, text.Count(len(stranded), "snapshot"), stranded[len(stranded)-1].ID.Short())
+}
+
+// awaitsRecords reports whether another site's catalog may yet explain what is on the disks.
+func awaitsRecords(mesh members.Mesh, r kv.Reader) bool {
+	stage := rebuild.StatusOf(mesh, r).Stage
+	return stage == rebuild.Replaying || stage == rebuild.Syncing
 }
 
 func (p *Parts) unexplained(h repair.Health) string {
 	var folders []string
 	p.Store.Group.Look(func(r kv.Reader) {
-		if stage := rebuild.StatusOf(p.mesh, r).Stage; stage == rebuild.Replaying || stage == rebuild.Syncing {
-			return // Another site's catalog may yet explain them.
+		if awaitsRecords(p.mesh, r) {
+			return
 		}
 		for _, n := range h.Nodes {
 			for _, d := range n.Disks {

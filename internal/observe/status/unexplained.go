@@ -7,9 +7,9 @@ import (
 )
 
 // Unexplained is the Section on shards that no catalog explains. It must follow Storage, which asks the nodes, and Catalog.
-func Unexplained(describe func() string) Section {
-	return func(_ context.Context, s *api.SiteStatus) error {
-		if problem := describe(); problem != "" {
+func Unexplained(describe func(context.Context) string) Section {
+	return func(ctx context.Context, s *api.SiteStatus) error {
+		if problem := describe(ctx); problem != "" {
 			s.Problem("%s", problem)
 		}
 		return nil

@@ -34,3 +34,6 @@ func firstFolder(folders map[uint64]string) string {
 }
 
 func (d *disk) noteEarlier() { d.earlier.Store(new(otherLineages(d.fs, d.fs.PathDir(d.dir), d.dir))) }
+
+// StateDirIn returns where the folder of a lineage has its copies of the site's state.
+func StateDirIn(files vfs.FS, folder string) string { return files.PathJoin(folder, stateDir) }

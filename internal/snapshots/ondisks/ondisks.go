@@ -38,6 +38,17 @@ func Read(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) (*Cat
 	return read(ctx, fs, shard.StateDirs(fs, disks, ""), secret)
 }
 
+// ReadLineage is Read for the folders of one lineage on some disks.
+func ReadLineage(ctx context.Context, fs vfs.FS, folders []string, secret [32]byte) (*Catalog, error) {
+	var dirs []string
+	for _, folder := range folders {
+		if names, _ := fs.List(shard.StateDirIn(fs, folder)); len(names) > 0 { // Most disks have none.
+			dirs = append(dirs, shard.StateDirIn(fs, folder))
+		}
+	}
+	return read(ctx, fs, dirs, secret)
+}
+
 // OtherLineages yields the catalogs that the same disks hold from before the site formed afresh.
 func (c *Catalog) OtherLineages(ctx context.Context, fs vfs.FS, disks []string, secret [32]byte) iter.Seq2[*Catalog, error] {
 	lineageOf := func(stateDir string) string { return fs.PathBase(fs.PathDir(stateDir)) }
@@ -89,8 +100,13 @@ func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
 
 // UnknownTo yields the snapshots of which a later catalog has not heard all. That one has the others, or has freed them.
 func (c *Catalog) UnknownTo(later *Catalog) iter.Seq[catalog.Entry] {
+	return c.Beyond(ledger.Vector(&later.rows))
+}
+
+// Beyond is UnknownTo for a catalog that has heard some records.
+func (c *Catalog) Beyond(heard record.Vector) iter.Seq[catalog.Entry] {
 	return func(yield func(catalog.Entry) bool) {
-		all, heard := c.queries(), ledger.Vector(&later.rows)
+		all := c.queries()
 		for e := range c.Snapshots() {
 			if !all.BornWithin(&c.rows, e.ID, heard) && !yield(e) {
 				return

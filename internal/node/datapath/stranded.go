@@ -1,0 +1,126 @@
+package datapath
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// A node looks for folders of earlier lineages each lookPeriod, and has answerTime to say what it has found.
+const lookPeriod, answerTime = 2 * time.Second, 2 * time.Second
+
+var strandedMethod = rpc.Method[rpc.Empty, stranded]{Path: "/store/stranded", Allow: rpc.SiteNodes}
+
+// stranded has the snapshots that only the catalog of an earlier lineage knows, as when a site was rebuilt before its disks turned up.
+type stranded struct {
+	Snapshots []api.Brief
+	// Unknown says why there may be more, or is "".
+	Unknown string
+}
+
+// oldCatalogs compares the catalogs of earlier lineages on a node's disks with the site's.
+type oldCatalogs struct {
+	*statecopy.Copies
+	catalog *catalog.Catalog
+	found   atomic.Pointer[stranded]
+}
+
+var notCompared = &stranded{Unknown: "it has yet to read them"}
+
+// run reads the catalogs whenever the folders change, once the site has the other sites' records.
+func (o *oldCatalogs) run(ctx context.Context) {
+	var compared map[uint64][]string
+	for wait.Sleep(ctx, lookPeriod) {
+		folders := map[uint64][]string{}
+		for _, d := range o.Shards.Disks() {
+			for lineage, folder := range d.Earlier {
+				folders[lineage] = append(folders[lineage], folder)
+			}
+		}
+		if maps.EqualFunc(folders, compared, slices.Equal) {
+			continue
+		}
+		o.found.Store(notCompared)
+		var early bool
+		o.Group.Look(func(r kv.Reader) { early = awaitsRecords(o.catalog.Mesh, r) })
+		if !early {
+			o.found.Store(o.compare(ctx, folders))
+			compared = folders
+		}
+	}
+}
+
+func (o *oldCatalogs) compare(ctx context.Context, folders map[uint64][]string) *stranded {
+	found := &stranded{}
+	var heard record.Vector
+	o.Group.Look(func(r kv.Reader) { heard = ledger.Vector(r) })
+	for _, lineage := range slices.Sorted(maps.Keys(folders)) {
+		old, err := ondisks.ReadLineage(ctx, o.FS, folders[lineage], o.Secret)
+		if err != nil {
+			if !errors.Is(err, ondisks.ErrNoCatalog) {
+				found.Unknown = err.Error()
+			}
+			continue
+		}
+		for e := range old.Beyond(heard) {
+			if e.Visible() {
+				found.Snapshots = append(found.Snapshots, api.BriefOf(e.ID, &e.Snapshot))
+			}
+		}
+	}
+	return found
+}
+
+func (o *oldCatalogs) serve(context.Context, *rpc.Empty) (*stranded, error) {
+	was := o.found.Load()
+	if was == nil {
+		return notCompared, nil
+	}
+	now := &stranded{Unknown: was.Unknown}
+	o.Group.Look(func(r kv.Reader) { // A site that was away may have told of some since.
+		now.Snapshots = slices.DeleteFunc(slices.Clone(was.Snapshots), func(b api.Brief) bool {
+			_, known := o.catalog.Snapshots.Lookup(r, b.ID)
+			return known
+		})
+	})
+	o.found.CompareAndSwap(was, now)
+	return now, nil
+}
+
+// gather asks the nodes that have folders of earlier lineages. The snapshots are in the order of their dates.
+func (o *oldCatalogs) gather(ctx context.Context) (all stranded) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	for _, n := range o.Roster.View().Where(hasEarlierFolders) {
+		found, err := strandedMethod.Call(ctx, o.Client, n.Addr, &rpc.Empty{})
+		if err != nil {
+			found = &stranded{Unknown: err.Error()}
+		}
+		if all.Snapshots = append(all.Snapshots, found.Snapshots...); found.Unknown != "" {
+			all.Unknown = n.Name + " can't tell which backups its folders from before the site's rebuild hold: " + found.Unknown
+		}
+	}
+	slices.SortFunc(all.Snapshots, func(a, b api.Brief) int { return cmp.Or(a.Time.Compare(b.Time), a.ID.Compare(b.ID)) })
+	all.Snapshots = slices.CompactFunc(all.Snapshots, func(a, b api.Brief) bool { return a.ID == b.ID })
+	return all
+}
+
+func hasEarlierFolders(n *roster.Node) bool {
+	return n.Up && slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return len(d.Earlier) > 0 })
+}

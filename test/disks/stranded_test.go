@@ -1,0 +1,44 @@
+//go:build linux
+
+package disks
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
+)
+
+func TestARebuiltSiteNamesTheBackupThatOnlyItsOldDisksHave(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2, Disks: 1})
+	site, other := m.Sites[0], m.Sites[1]
+	copied := backUp(t, site, "a", 1000, "--wait-for", "all")
+	harness.Kill(other.Nodes...)
+	only := backUp(t, site, "b", 1000)
+	loseFlash(t, site.Nodes...)
+	old := map[string]string{} // Each folder of the old lineage, and where it is meanwhile
+	for _, n := range site.Nodes {
+		folder := filepath.Dir(filepath.Dir(stateFiles(t, n)[0]))
+		old[folder] = n.Disks[0] + ".away"
+		harness.Check(t, os.Rename(folder, old[folder]))
+	}
+	harness.Heal(t, other)
+	harness.Heal(t, site)
+	harness.Kill(site.Nodes...)
+	for folder, away := range old {
+		harness.Check(t, os.Rename(away, folder))
+	}
+	startAll(t, site)
+	awaitProblem(t, site, "the only copy of 1 snapshot, the newest being "+only.id[:8])
+	if lost := string(harness.Run(t, site, nil, "site", "lost").Stdout); !strings.Contains(lost, only.id[:8]) || strings.Contains(lost, copied.id[:8]) {
+		t.Errorf("only %.8s is lost: %s", only.id, lost)
+	}
+	for folder := range old {
+		harness.Check(t, os.RemoveAll(folder))
+	}
+	harness.Heal(t, site)
+}
