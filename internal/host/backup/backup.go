@@ -45,8 +45,10 @@ const maxTagBytes = 4 << 10
 type Backup struct {
 	Options
 	sources *sourceTree
-	// consumed is set once a stream has been opened, which rules out another pass.
+	// consumed is set once a stream has been opened, which rules out another Run.
 	consumed atomic.Bool
+	// spools has a *spool for the name of each such stream.
+	spools sync.Map
 	// committing is the key of a commit that was sent. Whatever the answer, another node may have a
 	// copy that will yet succeed. Later tries use that key, so that a site saves only one.
 	committing record.Key
@@ -106,6 +108,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 	}
 	last := b.Cache.Load(b.sources.paths)
 	defer last.Close()
+	defer b.closeSpools()
 	if last.Snapshot.IsZero() && !b.DryRun { // There is sure to be much to send.
 		site.Widen(ctx, upload.FarTransfers)
 	}
@@ -122,7 +125,7 @@ func (b *Backup) Run(ctx context.Context, site *client.Site) (*Result, error) {
 		} else {
 			refusals++
 		}
-		if passes == maxPasses || b.consumed.Load() {
+		if passes == maxPasses || !b.canReplay() {
 			return nil, fmt.Errorf("nothing was saved, because %s: run the backup again", why)
 		}
 		if why != told {

@@ -226,8 +226,7 @@ func (t *task) describeMadeUp(at *target) {
 // if it can't be read: half a dump is worse than none.
 func (t *task) saveStream(at *target) {
 	t.describeMadeUp(at)
-	t.consumed.Store(true)
-	stream, err := at.source().Stream(t.ctx)
+	stream, err := t.openStream(t.ctx, at.source())
 	if err != nil {
 		t.fail(err)
 		return
