@@ -127,6 +127,8 @@ func TestASavedDisk(t *testing.T) {
 	t.Run("keeps writes in its overlay", d.testOverlay)
 	t.Run("outlasts its snapshot", d.testPin)
 	t.Run("boots and moves", d.testGuest)
+	t.Run("is not spoilt by a damaged image", d.testDamagedImages)
+	t.Run("overwrites no other format", d.testOtherFormats)
 	t.Run("is restored to files", d.testRestoreToFiles)
 	t.Run("is restored to an export", d.testRestoreToExport)
 	t.Run("is restored to a device", d.testRestoreToDevice)

@@ -61,12 +61,12 @@ func openTarget(ctx context.Context, name, format string, file *browse.File) (ta
 
 // formatByName never goes by content, which a guest may have written. It fails if content speaks against the name.
 func formatByName(ctx context.Context, name string, file *browse.File) (string, error) {
-	saved, old := make([]byte, len(qemu.Qcow2Magic)), make([]byte, len(qemu.Qcow2Magic))
+	saved, old := make([]byte, 128), make([]byte, 128)
 	if _, err := file.ReadAt(ctx, saved, 0); err != nil {
 		return "", err
 	}
 	if strings.HasSuffix(name, ".qcow2") {
-		if string(saved) == qemu.Qcow2Magic {
+		if containerOf(saved) == "qcow2" {
 			return "", fmt.Errorf("the saved file looks like a qcow2 file itself; give --format raw to copy it to %s as it is, or --format qcow2 to wrap it", name)
 		}
 		return "qcow2", nil
@@ -79,10 +79,30 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 		defer f.Close()
 		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
 	}
-	if string(old) == qemu.Qcow2Magic && string(saved) != qemu.Qcow2Magic {
+	switch format := containerOf(old); format {
+	case "", containerOf(saved):
+		return "raw", nil
+	case "qcow2":
 		return "", fmt.Errorf("%s looks like a qcow2 image; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
+	default:
+		return "", fmt.Errorf("%s looks like a %s image; serve it with qemu-nbd and restore to that URI, or give --format raw to overwrite it", name, format)
 	}
-	return "raw", nil
+}
+
+// containerOf returns the format of an image that begins so, or "" if it may be raw.
+func containerOf(start []byte) string {
+	for _, c := range []struct {
+		at            int
+		magic, format string
+	}{
+		{0, qemu.Qcow2Magic, "qcow2"}, {0, "KDMV", "VMDK"}, {0, "# Disk DescriptorFile", "VMDK"}, {0, "vhdxfile", "VHDX"},
+		{0, "conectix", "VHD"}, {0, "QED\x00", "QED"}, {64, "\x7f\x10\xda\xbe", "VDI"},
+	} {
+		if strings.HasPrefix(string(start[c.at:]), c.magic) {
+			return c.format
+		}
+	}
+	return ""
 }
 
 type raw struct{ rawfile.File }

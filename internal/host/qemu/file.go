@@ -49,7 +49,9 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	if t.next != "" {
 		if err := file.editBitmap(t.next, "--add", size); err != nil {
 			job.Notify(noBitmap, stored, err)
-			t = tracking{changes: t.changes}
+			if t = (tracking{changes: t.changes}); errors.Is(err, errDamaged) {
+				t.changes = image.Changes{Unknown: "the bitmaps of a damaged image are not trusted"}
+			}
 		} else {
 			t.failed = append(t.failed, t.next)
 		}

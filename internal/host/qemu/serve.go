@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -134,12 +135,37 @@ func (f File) editBitmap(name string, steps ...string) error {
 	return f.change(append([]string{"bitmap"}, steps...), name)
 }
 
-// change runs a command of qemu-img on the image, unless that is in use. No context ends it, since a kill would spoil all bitmaps.
+// errDamaged stops a write, which could land on the guest's data if the image counts that as free.
+var errDamaged = errors.New("the image is damaged, or was not closed; see qemu-img check")
+
+// change is run for an image that must be sound.
 func (f File) change(command []string, operand string) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	return f.run(command, operand)
+}
+
+// check runs qemu-img check with some options. Leaked clusters do no harm.
+func (f File) check(options ...string) error {
+	const corrupt, onlyLeaks = 2, 3
+	err := f.run(append([]string{"check", "-q"}, options...))
+	switch exit, _ := errors.AsType[*exec.ExitError](err); {
+	case exit == nil:
+	case exit.ExitCode() == corrupt:
+		return errDamaged
+	case exit.ExitCode() == onlyLeaks:
+		return nil
+	}
+	return err
+}
+
+// run runs a command of qemu-img on the image, unless that is in use. No context ends it, since a kill would spoil all bitmaps.
+func (f File) run(command []string, operands ...string) error {
 	if err := inuse.Check(f.Path); err != nil {
 		return err
 	}
-	cmd := exec.Command("qemu-img", append(command, "-f", f.Format, "--", f.Path, operand)...)
+	cmd := exec.Command("qemu-img", slices.Concat(command, []string{"-f", f.Format, "--", f.Path}, operands)...)
 	cmd.SysProcAttr = detached()
 	_, err := output(cmd)
 	return err

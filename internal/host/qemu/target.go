@@ -29,6 +29,9 @@ func ServeTarget(ctx context.Context, path string, size int64) (*Served, error) 
 		return nil, err
 	}
 	info, err := inspect(ctx, f)
+	if err == nil { // The restore then compares every byte.
+		err = f.check("-r", "all")
+	}
 	if err == nil && info.Size != size {
 		err = f.resize(info, size)
 	}
@@ -59,7 +62,7 @@ func (f File) createIfBlank(size int64) (err error) {
 	if err := cmp.Or(err, file.Close()); err != nil || string(start) == Qcow2Magic || len(start) > 0 && !device {
 		return err
 	}
-	if err := f.change([]string{"create", "-q"}, strconv.FormatInt(size, 10)); err != nil || device {
+	if err := f.run([]string{"create", "-q"}, strconv.FormatInt(size, 10)); err != nil || device {
 		return err
 	}
 	return rawfile.SyncName(f.Path)

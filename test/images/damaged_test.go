@@ -1,0 +1,53 @@
+//go:build linux
+
+package images
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/harness"
+)
+
+// withLostRefcounts makes a qcow2 image of a raw one, and zeroes a sector of its reference counts. It still reads as before.
+func withLostRefcounts(t *testing.T, raw, path string) {
+	tool(t, "qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, path)
+	image := contentOf(t, path)
+	table := binary.BigEndian.Uint64(image[48:])
+	clear(image[binary.BigEndian.Uint64(image[table:]):][512:1024])
+	harness.Check(t, os.WriteFile(path, image, 0o600))
+}
+
+func (d *savedDisk) testDamagedImages(t *testing.T) {
+	dir := t.TempDir()
+	raw, damaged, data := filepath.Join(dir, "good"), filepath.Join(dir, "damaged.qcow2"), sample.Noise(1, 32<<20)
+	harness.Check(t, os.WriteFile(raw, append(data[:24<<20:24<<20], make([]byte, 8<<20)...), 0o600))
+	withLostRefcounts(t, raw, damaged)
+	before := contentOf(t, damaged)
+	said := harness.Exits(t, 0, d.site, d.env, "backup", "--qcow2", damaged, "--as", "/damaged.raw", "--dataset", "damaged").Stderr
+	if !bytes.Equal(contentOf(t, damaged), before) || !bytes.Contains(said, []byte("is damaged")) {
+		t.Errorf("the backup has changed the damaged image, or does not warn: %s", said)
+	}
+	harness.Exits(t, 0, d.site, d.env, "image", "restore", "latest:/damaged.raw", "--target", filepath.Join(dir, "saved"))
+	if !bytes.Equal(contentOf(t, raw), contentOf(t, filepath.Join(dir, "saved"))) {
+		t.Error("the snapshot has other bytes than the disk had")
+	}
+
+	withLostRefcounts(t, raw, damaged)
+	harness.Check(t, os.WriteFile(raw, data, 0o600))
+	harness.Exits(t, 0, d.site, d.env, "image", "restore", saveDisk(t, d.site, d.env, raw).name(), "--target", damaged)
+	tool(t, "qemu-img", "compare", "-f", "raw", "-F", "qcow2", raw, damaged)
+	tool(t, "qemu-img", "check", damaged)
+}
+
+func (d *savedDisk) testOtherFormats(t *testing.T) {
+	for _, format := range []string{"vmdk", "vdi", "vhdx", "vpc", "qed"} {
+		target := filepath.Join(t.TempDir(), "disk")
+		tool(t, "qemu-img", "create", "-f", format, target, "48M")
+		d.refuses(t, "--format raw", "image", "restore", d.name(), "--target", target)
+	}
+}
