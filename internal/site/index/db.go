@@ -20,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/index/partition"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // state says what the database holds. It is written in the same batch as the
@@ -46,14 +47,14 @@ type state struct {
 const memTables, memTableSize = 3, 32 << 20
 
 // openDB opens the database. It has no write-ahead log: what a crash loses is
-// read again from the packs. corrupt is called if a file fails its checksums.
+// read again from the packs. corrupt is called if a file fails its checksums, or is on a bad sector.
 func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt func(error)) (*pebble.DB, state, error) {
 	byName := *pebble.DefaultComparer
 	byName.Name = "meshvault.index.1"
 	byName.Split = func(key []byte) int { return min(len(key), prefixSize) }
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't write the index; lookups go on from memory", "error", err) })
 	options := &pebble.Options{
-		FS: paced, Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
+		FS: vfsutil.GuardReads(paced, corrupt), Comparer: &byName, DisableWAL: true, CacheSize: cacheSize + memTables*memTableSize, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
 		// Pebble counts each run twice towards its threshold. Few splits keep all of level 0's files open.
 		L0CompactionThreshold: 2 * leastRuns, L0StopWritesThreshold: 2 * (busyFactor + 1) * mostRuns, LBaseMaxBytes: baseBytes, FlushSplitBytes: baseBytes / 8,

@@ -110,7 +110,7 @@ func openLocations(fs vfs.FS, dir string, lineage uint64, damaged func(error), l
 	defer inUse.Store(true)
 	paced := backoff.Wrap(fs, func(err error) { log.Error("can't save the map of the shards yet", "error", err) })
 	options := &pebble.Options{
-		FS: paced, DisableWAL: true, CacheSize: 32 << 20, MemTableSize: 4 << 20, Logger: pebbleLog{log},
+		FS: vfsutil.GuardReads(paced, m.condemn), DisableWAL: true, CacheSize: 32 << 20, MemTableSize: 4 << 20, Logger: pebbleLog{log},
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		EventListener:      &pebble.EventListener{BackgroundError: paced.Failed, DataCorruption: func(info pebble.DataCorruptionInfo) { m.condemn(info.Details) }},
 	}
@@ -145,11 +145,7 @@ func (m *locations) with(f func(db *pebble.DB) error) error {
 	if m.db == nil {
 		return errClosed
 	}
-	err := f(m.db)
-	if vfsutil.IsDiskFault(err) {
-		m.condemn(err)
-	}
-	return err
+	return f(m.db)
 }
 
 func (m *locations) close() error {
