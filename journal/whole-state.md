@@ -23,6 +23,11 @@ The digest is a key of the node's own, beside the log, and so needs no new forma
 
 A start reads the whole state once, which is 3.5 GB at Halvard's size, and a received state is read once more. Each write of a row reads its old value, which is mostly in memory. An irreversible command takes two more round trips in the site.
 
+## The other files
+
+`TestNoDamageToOneKindOfANodesFilesLosesAnything` does the same four kinds of harm to each of the 28 kinds of file in a data folder and on a disk. It then restarts the site, lets that node lead, collects and restores. It found no loss.
+The index and the map of the shards have no write-ahead log, so a rotten manifest only takes them back in time. A node whose `owner.json` is damaged refuses to start, and needs an empty data folder.
+
 ## What is left
 
 The first start after an upgrade from 0.4 has no digest to compare with, and only the check for gaps. Rule 3 then still stops the drop, unless the voters that it asks run 0.4.
