@@ -33,7 +33,11 @@ const (
 // chooser gathers the weights of a site's packs, and chooses which to empty.
 type chooser struct {
 	live, waste uint64
-	candidates  []weight
+	// garbage is what the waste takes on all disks.
+	garbage    uint64
+	candidates []weight
+	// most is mostCandidates, unless a test has set it.
+	most int
 	// overflowed says that some candidates had to be left for the next collection.
 	overflowed bool
 	// claims has, for a pack that live patches depend on, the plain bytes that they copy from it.
@@ -77,11 +81,11 @@ func (l *chooser) discount(w weight) weight {
 func (l *chooser) add(w weight) {
 	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
 	if w.Dead > 0 {
-		l.beside += w.live()
+		l.beside, l.garbage = l.beside+w.live(), l.garbage+w.garbage()
 	}
 	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
 		l.candidates = append(l.candidates, w)
-		if len(l.candidates) == 2*mostCandidates {
+		if len(l.candidates) == 2*l.limit() {
 			l.trim()
 		}
 	}
@@ -97,10 +101,12 @@ func (l *chooser) trim() {
 	slices.SortFunc(l.candidates, func(a, b weight) int {
 		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), cmp.Compare(a.Pack, b.Pack))
 	})
-	if len(l.candidates) > mostCandidates {
-		l.candidates, l.overflowed = l.candidates[:mostCandidates], true
+	if len(l.candidates) > l.limit() {
+		l.candidates, l.overflowed = l.candidates[:l.limit()], true
 	}
 }
+
+func (l *chooser) limit() int { return cmp.Or(l.most, mostCandidates) }
 
 // allowed returns how much garbage may stay.
 func (l *chooser) allowed() uint64 {

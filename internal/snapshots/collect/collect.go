@@ -84,6 +84,8 @@ type Collector struct {
 	operators atomic.Int32
 	// backlog is the constant of that name, except in tests.
 	backlog int
+	// mostChosen is the chooser's most.
+	mostChosen int
 	// sweepPacer is for this node's part in all sweeps.
 	sweepPacer *pace.Pacer
 	// reached, if set, is told of each step that a collection is about to take.

@@ -130,7 +130,7 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
 func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := chooser{room: u.room() / 2, busy: u.Store.busy(), percent: miniature.OfFileData(wastePercent)} // The growth is only an estimate.
+	l := chooser{most: u.mostChosen, room: u.room() / 2, busy: u.Store.busy(), percent: miniature.OfFileData(wastePercent)} // The growth is only an estimate.
 	if u.needsRoom() {
 		l.percent = tightPercent
 	}
@@ -151,7 +151,13 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 		u.awaited += w.onDisks(min(w.Dead, w.trash))
 	}
 	chosen, pardoned := l.choose()
-	u.cramped = l.cramped || l.overflowed && len(chosen) == mostCandidates
+	if u.cramped = l.cramped || l.overflowed && len(chosen) == l.limit(); u.cramped {
+		// The report tells the operator, and the next leader, that another collection must follow.
+		u.deferred += l.garbage
+		for _, w := range chosen {
+			u.deferred -= w.garbage()
+		}
+	}
 	u.Group.Look(func(r kv.Reader) { chosen = withDependents(r, chosen) })
 	chosen, shielded := u.partShielded(chosen)
 	pardoned = append(pardoned, slices.DeleteFunc(shielded, func(w weight) bool { return w.Condemned == 0 })...)

@@ -39,6 +39,7 @@ const chunkSize = 16 << 10
 // options describe a mesh of whole nodes, on disks that lose unsynced writes. The trash period is zero.
 type options struct {
 	sites, nodes, backlog int
+	mostChosen            int
 	capacity              int64
 	timing                Timing
 	unsealed              func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
@@ -106,6 +107,7 @@ func (s *site) wire(n *meshtest.Node, o options) {
 		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: o.unsealed, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
+	c.mostChosen = o.mostChosen
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
 	s.parts.Store(n.Node, &node{c, n.Store, n.Gate, n.Repair, v})
 	n.Run(c.Run, v.Run)

@@ -35,9 +35,12 @@ func (w *stopwatch) turnTo(next step) (ended step) {
 // What its operator has already waited comes off that, down to leastPatience.
 const fetchPatience, leastPatience = 10 * time.Second, 3 * time.Second
 
-// patienceLeft returns what is left of that time, or of as long as the collection's own work took. Replication goes on to fetch the manifests.
+// longWork is how much marking and copying earn a collection no more patience. A small site's can take that long when it is busy.
+const longWork = time.Minute
+
+// patienceLeft returns what is left of that time, or of as long as the collection's own work took beyond longWork. Replication goes on to fetch the manifests.
 func (w *stopwatch) patienceLeft() time.Duration {
-	return max(fetchPatience-w.waited, leastPatience, w.spent[stepMark]+w.spent[stepCopy]) - w.spent[stepFetch] - w.spent[stepCover]
+	return max(fetchPatience-w.waited, leastPatience, w.spent[stepMark]+w.spent[stepCopy]-longWork) - w.spent[stepFetch] - w.spent[stepCover]
 }
 
 // stop describes the steps for the log.
