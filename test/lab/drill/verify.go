@@ -118,12 +118,18 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 	}
 	first := s.sites[0]
 	each(buckets, func(r *repository) { r.empty(ctx, first) })
-	inParallel(append(s.list(ctx, first, ""), s.lost(ctx, first)...), func(snapshot checker.Snapshot) {
+	listed, lost := s.list(ctx, first, ""), s.lost(ctx, first)
+	inParallel(append(listed, lost...), func(snapshot checker.Snapshot) {
 		if held[snapshot.ID] {
 			s.mark(ctx, checker.Unhold, first, snapshot.ID)
 		}
 		s.eventually(ctx, func() bool {
-			return !strings.Contains(s.mark(ctx, checker.Forget, first, snapshot.ID).Error, "is locked until")
+			refusal := s.mark(ctx, checker.Forget, first, snapshot.ID).Error
+			if slices.ContainsFunc(lost, func(l checker.Snapshot) bool { return l.ID == snapshot.ID }) && !held[snapshot.ID] && strings.Contains(refusal, "is held") {
+				s.mark(ctx, checker.Unhold, first, snapshot.ID) // A site holds the restore points of a clash by itself.
+				return false
+			}
+			return !strings.Contains(refusal, "is locked until")
 		})
 	})
 	return s.quietly(ctx, func() {
