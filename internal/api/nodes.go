@@ -62,6 +62,8 @@ type NodeLoad struct {
 	Draining bool   `json:"draining"`
 	// Packs counts those that have a shard there.
 	Packs uint64 `json:"packs"`
+	// LostPacks counts those of Packs that are lost, and whose shards can't be moved.
+	LostPacks uint64 `json:"lost_packs,omitzero"`
 	// Empty means that the node can be removed at no cost in redundancy.
 	Empty bool `json:"empty"`
 	// Full names the nodes that stay and lack room for its shards.

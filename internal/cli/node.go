@@ -146,6 +146,9 @@ func nodeDrainCommand(a *app) *cobra.Command {
 				return err
 			}
 			load, err := call(cmd.Context(), a, api.DrainNode, &api.DrainRequest{Name: args[0], Undo: undo})
+			if err == nil {
+				explainRemains(a, load)
+			}
 			if err == nil && wait {
 				load, err = awaitDrained(cmd.Context(), a, load)
 			}
@@ -166,6 +169,14 @@ func nodeDrainCommand(a *app) *cobra.Command {
 	return cmd
 }
 
+// explainRemains says why a drain can't end by itself, if that is so.
+func explainRemains(a *app, load *api.NodeLoad) {
+	if load.Draining && load.LostPacks > 0 {
+		a.messages.Printf("%s has the remains of %s, which can't be moved. To end the drain, bring back the missing disks, "+
+			"or forget the snapshots that `meshvault check` names, empty them from the trash, and run gc.", load.Name, text.Count(load.LostPacks, "lost pack"))
+	}
+}
+
 func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeLoad, err error) {
 	var left atomic.Uint64
 	left.Store(load.Packs)
@@ -177,11 +188,15 @@ func awaitDrained(ctx context.Context, a *app, load *api.NodeLoad) (_ *api.NodeL
 		if !wait.Sleep(ctx, 500*time.Millisecond) {
 			return nil, ctx.Err()
 		}
+		explained := load.LostPacks > 0
 		if load, err = call(ctx, a, api.WeighNode, &api.NodeName{Name: load.Name}); err != nil {
 			return nil, err
 		}
 		if !load.Draining {
 			return nil, fmt.Errorf("the drain of %s was undone", load.Name)
+		}
+		if !explained {
+			explainRemains(a, load)
 		}
 		if left.Swap(load.Packs) != load.Packs || len(load.Full) == 0 {
 			still = 0

@@ -132,7 +132,7 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 	}
 	load := s.load(m)
 	for _, n := range s.Repair.RecentHealth().Nodes {
-		if n.Full && load.Draining && load.Packs > 0 {
+		if n.Full && load.Draining && load.Packs > load.LostPacks {
 			load.Full = append(load.Full, n.Name)
 		}
 	}
@@ -140,7 +140,7 @@ func (s *Service) weigh(_ context.Context, req *api.NodeName) (*api.NodeLoad, er
 }
 
 func (s *Service) load(m consensus.Member) *api.NodeLoad {
-	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining, Packs: s.Repair.Needing(m.ID)}
+	load := &api.NodeLoad{Name: m.Name, Draining: m.Draining, Packs: s.Repair.Needing(m.ID), LostPacks: s.Repair.RemainsOn(m.ID)}
 	// A node that is up also holds part of the index, until it has been drained.
 	load.Empty = load.Packs == 0 && (!s.Group.Up(m.ID) || s.Repair.Drained(m.ID))
 	return load

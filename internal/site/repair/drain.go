@@ -30,11 +30,6 @@ func (r *Repair) Needing(id uint64) (packs uint64) {
 				others = append(others, g)
 			}
 		}
-		for p := range packtable.Remains(table) {
-			if slices.ContainsFunc(p.Shards, func(s packtable.Shard) bool { return s.Node == id && !s.Bad }) {
-				packs++
-			}
-		}
 		// Of packs that are too many to look at, only those without a spare keep the node.
 		vital, all := packtable.WrittenOff(table, spareless, id)
 		if !all {
@@ -42,6 +37,18 @@ func (r *Repair) Needing(id uint64) (packs uint64) {
 		}
 		useful, _ := packtable.WrittenOff(table, others, id)
 		packs += uint64(len(slices.CompactFunc(append(vital, useful...), func(a, b shard.Name) bool { return a.Pack == b.Pack })))
+	})
+	return packs + r.RemainsOn(id)
+}
+
+// RemainsOn counts the lost packs of which a node has a good shard.
+func (r *Repair) RemainsOn(id uint64) (packs uint64) {
+	r.store.Group.Look(func(table kv.Reader) {
+		for p := range packtable.Remains(table) {
+			if slices.ContainsFunc(p.Shards, func(s packtable.Shard) bool { return s.Node == id && !s.Bad }) {
+				packs++
+			}
+		}
 	})
 	return packs
 }
