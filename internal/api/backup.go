@@ -96,6 +96,8 @@ type RenewRequest struct {
 	Key record.Key
 	// Snapshot is kept from collection while the pin lasts. It may be zero.
 	Snapshot record.ID
+	// Served says that a guest may be running on a disk of Snapshot.
+	Served bool `cbor:"Served?,omitzero"`
 }
 
 // RenewResponse says how long the pin now lasts.

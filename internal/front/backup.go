@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -71,7 +72,11 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 
 func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewResponse, error) {
 	if !req.Snapshot.IsZero() {
-		if _, err := f.listed(ctx, req.Snapshot); err != nil {
+		e, err := f.listed(ctx, req.Snapshot)
+		if note := expiry.NoteGuest(f.Catalog); err == nil && req.Served && e.Expired && f.Group.Format() >= note.Format {
+			_, err = note.Propose(ctx, f.Group, &req.Snapshot)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -230,3 +230,16 @@ func TestAServedDiskOutlivesNodesAndSites(t *testing.T) {
 	}
 	<-done
 }
+
+func TestAKilledServersSnapshotGetsAWholeTrashPeriod(t *testing.T) {
+	t.Parallel()
+	site := harness.Start(t, mesh.Config{Sites: 1}).Sites[0]
+	d := saveDisk(t, site, newHostEnv(t, site, "hypervisor"), sparseDisk(t, 1))
+	server, _ := d.serve(t, filepath.Join(shortDir(t), "s"))
+	harness.Exits(t, 0, site, nil, "forget", d.id)
+	kept := func() bool { return bytes.Contains(harness.Run(t, site, nil, "trash").Stdout, []byte("last served")) }
+	harness.Eventually(t, "the site to count the period from the server's last word", kept)
+	if server.Kill(); !kept() {
+		t.Error("that ended with the server")
+	}
+}

@@ -135,7 +135,15 @@ const pinGrace = time.Second
 
 // Pin keeps a snapshot from being collected until release is called.
 func (s *Site) Pin(ctx context.Context, snapshot record.ID) (release func(), err error) {
-	req := api.RenewRequest{Key: record.NewKey(), Snapshot: snapshot}
+	return s.pin(ctx, api.RenewRequest{Key: record.NewKey(), Snapshot: snapshot})
+}
+
+// PinServed is Pin for a disk that is served. If the snapshot expires, its trash period starts only once the pin has ended.
+func (s *Site) PinServed(ctx context.Context, snapshot record.ID) (release func(), err error) {
+	return s.pin(ctx, api.RenewRequest{Key: record.NewKey(), Snapshot: snapshot, Served: true})
+}
+
+func (s *Site) pin(ctx context.Context, req api.RenewRequest) (release func(), err error) {
 	// A call that is broken off may still open the pin, and nobody would end it.
 	opening, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()

@@ -70,7 +70,7 @@ func Hold(ctx context.Context, sites []*client.Site, id record.ID) (release func
 	for i, site := range sites {
 		answers[i] = make(chan error, 1)
 		holders.Go(func() {
-			keepPinned(ctx, func() (func(), error) { return site.Pin(ctx, id) }, answers[i])
+			keepPinned(ctx, func() (func(), error) { return site.PinServed(ctx, id) }, answers[i])
 		})
 	}
 	return func() {

@@ -90,8 +90,16 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
 		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
-		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks, all.prolong,
+		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks, all.prolong, NoteGuest(c),
 	}
+}
+
+// NoteGuest returns the command for catalog.Trash.NoteGuest.
+func NoteGuest(c *catalog.Catalog) consensus.Command[record.ID, rpc.Empty] {
+	return consensus.Command[record.ID, rpc.Empty]{Kind: "catalog.guest", Format: 5, Apply: func(tx kv.Tx, _ consensus.Position, id *record.ID) (*rpc.Empty, error) {
+		c.Trash.NoteGuest(tx, *id)
+		return &rpc.Empty{}, nil
+	}}
 }
 
 // UnlessOvertaken returns a command that is refused if its snapshots have other lives than its proposer saw.

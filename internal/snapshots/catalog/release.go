@@ -36,6 +36,11 @@ func (tr *Trash) Tick(tx kv.Tx, now time.Duration) {
 	for _, born := range tr.toStart(tx) {
 		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.State.Elapsed })
 	}
+	for id, since := range guests(tx) {
+		if since == 0 {
+			kv.Store(tx, table.Guests.Key().ID(id), u.State.Elapsed)
+		}
+	}
 	u.finish()
 }
 
@@ -75,10 +80,22 @@ func (tr *Trash) NextTick(r kv.Reader, trash time.Duration) (time.Duration, bool
 	if len(table.Take(table.TrashIndex.Key().Number(0).All(r), 1)) > 0 {
 		return 0, true
 	}
+	var ends []time.Duration
 	for k := range r.Scan(trashBoundary(r, trash), kv.PrefixEnd(table.TrashIndex.Key())) {
-		return duration(table.LastNumber(k[:10])) + trash, true
+		ends = append(ends, duration(table.LastNumber(k[:10]))+trash)
+		break
 	}
-	return 0, false
+	for _, since := range guests(r) {
+		if end := duration(since) + trash; since == 0 {
+			return 0, true
+		} else if end > tr.Elapsed(r) {
+			ends = append(ends, end)
+		}
+	}
+	if len(ends) == 0 {
+		return 0, false
+	}
+	return slices.Min(ends), true
 }
 
 // trashBoundary returns the first key of table.TrashIndex whose period has not passed.
@@ -128,6 +145,7 @@ type Obstacle string
 
 // The obstacles, in the order in which they are checked.
 const (
+	Served      Obstacle = "trash period since its disk was last served"
 	InTrash     Obstacle = "trash period"
 	Floor       Obstacle = "the floor needs it"
 	Locked      Obstacle = "its lock has not ended at this site"
@@ -140,6 +158,8 @@ const (
 // obstacle returns why this site cannot release an expired life now, or "".
 func (tr *Trash) obstacle(view *viewer, now *table.State, s *stored, l *life, trash time.Duration) Obstacle {
 	switch r := view.r; {
+	case guestLeft(r, now, s.id, trash) > 0:
+		return Served
 	case trashLeft(now, l, trash) > 0 && !s.spent(l):
 		if prolonged(r, l.Born) {
 			return Floor
@@ -277,6 +297,9 @@ func (u *update) end(s *stored, l *life) {
 	if prolonged(u.tx, born) {
 		u.tx.Delete(table.Prolonged.Key().Dot(born))
 	}
+	if _, was := u.tx.Get(table.Guests.Key().ID(s.id)); was && len(s.Lives) == 1 {
+		u.tx.Delete(table.Guests.Key().ID(s.id))
+	}
 	u.passExposureOn(s, born)
 	s.lastSuccessors = l.Successors
 	s.Lives = slices.DeleteFunc(s.Lives, func(l life) bool { return l.Born == born })
@@ -345,7 +368,7 @@ func (tr *Trash) All(r kv.Reader, trash time.Duration, position []byte) iter.Seq
 				for i := range s.Lives {
 					l := &s.Lives[i]
 					if !l.releasedBy(tr.Site) {
-						t.Left = max(t.Left, trashLeft(&now, l, trash))
+						t.Left = max(t.Left, trashLeft(&now, l, trash), guestLeft(r, &now, s.id, trash))
 						t.Obstacle = cmp.Or(t.Obstacle, tr.holdback(view, &now, s, l, trash))
 					}
 				}

@@ -85,6 +85,7 @@ const (
 	Locks          Table = 'L' // ID -> lock, while it is in force here
 	LockIndex      Table = 'M' // stage, when that ends, ID
 	Prolonged      Table = 'W' // dot -> when the life's first trash period began, if it has had another
+	Guests         Table = 'G' // ID -> when the server of an expired snapshot's disk was last heard. Format 5
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 	ShortCuts      Table = 'S' // host dataset ID -> a snapshot further along its chain of successors. Format 5
 )
