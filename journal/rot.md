@@ -81,6 +81,7 @@ On the nth night of a cut, a site reads what it has added in the nights before. 
 
 **Commits that wait together share their reads.** A node answers from any read that began after the commit's check did, so that proves as much as a read of its own. The busier the disks, the more commits wait, and the more they share.
 A node remembers the last 131,072 to 262,144 shards that were asked for, which are 2 to 4 TB of packs.
+Eight hosts backed up the same unchanged 200 MB at once, at a lone site of three nodes on a busy machine. In three runs each, the nodes read 4.8 to 5.1 GB before, and 1.7 to 3.5 GB now.
 
 | Option that was not built | Why not |
 |---|---|

@@ -126,14 +126,16 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
 	s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
 	var files []gate.File
+	rescues := true
 	for _, c := range calls {
 		for _, o := range c.orders {
 			req.Orders, files = append(req.Orders, o), append(files, o.file)
+			rescues = rescues && (o.Delete != nil || o.AbortUpload != nil || o.RemoveBucket != nil || o.Show != nil)
 		}
 	}
 	var answers []answer
 	asked := false
-	err := s.content.Commit(ctx, id.Owner, files, func(claim gate.Claim) (err error) {
+	err := s.content.Commit(ctx, id.Owner, files, rescues, func(claim gate.Claim) (err error) {
 		req.Claim, asked = claim, true
 		answers, err = s.ask(ctx, req)
 		return err

@@ -98,6 +98,9 @@ func (c *Copies) SettleForRead(ctx context.Context, at consensus.Position) error
 	return nil
 }
 
+// Refused reports whether the disks now refuse what this node has applied.
+func (c *Copies) Refused(ctx context.Context) bool { return isRefusal(c.try(ctx, c.Group.Applied())) }
+
 // MayDelete returns nil once this node may delete the shards that a position gave up. If its disks are full, it does without
 // a copy, for which only that can make room. What took those shards' place has still left flash, and would be found as strays.
 func (c *Copies) MayDelete(ctx context.Context, at consensus.Position) error {

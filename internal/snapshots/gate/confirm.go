@@ -3,15 +3,17 @@ package gate
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// Write is new data of which a client is to hear that it is saved. All fields are required.
+// Write is new data of which a client is to hear that it is saved.
 type Write struct {
 	Host string
 	// Reuse has the proof of the data.
@@ -20,6 +22,8 @@ type Write struct {
 	Charge func() error
 	// Propose puts the claim into an entry of the site's log. It is called again only after ErrOvertaken.
 	Propose func(Claim) error
+	// Rescues says that the write makes room or serves a restore. It need not be settled if the disks are too full for that.
+	Rescues bool
 }
 
 // Prepaid is the Charge for data that has been counted: a listed snapshot, or an object, whose bytes are counted as they are stored.
@@ -30,6 +34,10 @@ func Prepaid() error { return nil }
 func (g *Gate) Confirm(ctx context.Context, w Write) error {
 	if err := g.mayTakeBackups(); err != nil {
 		return err
+	}
+	// Settling would fail only after the write has taken effect, and a client would try again for ever.
+	if !w.Rescues && g.crowded() && rpc.CodeOf(g.store.Capacity.Room(ctx)) == rpc.Full && g.store.Copies.Refused(ctx) {
+		return rpc.Errorf(rpc.Full, "the disks of site %s are too full to record a write", g.rules.Catalog.Site)
 	}
 	propose := w.Propose
 	w.Propose = func(c Claim) error {
@@ -73,11 +81,13 @@ func (g *Gate) confirm(ctx context.Context, w Write) error {
 	if err := g.PresentConfirmed(ctx, w.Host, proof, w.Propose); err != nil {
 		return err
 	}
-	if proof.Root.IsZero() && len(proof.Packs) == 0 { // Deletes must work while the disks are full.
+	if w.Rescues && g.crowded() {
 		return g.store.Copies.SettleForRead(ctx, g.group.Applied())
 	}
 	return g.store.Copies.Settle(ctx)
 }
+
+func (g *Gate) crowded() bool { return slices.ContainsFunc(g.store.Health.View().Nodes, store.Crowded) }
 
 // CheckListed is Check for a snapshot that the site lists. It fails if part of that is out of reach.
 func (g *Gate) CheckListed(ctx context.Context, id record.ID) (*Proof, error) {

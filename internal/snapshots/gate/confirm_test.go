@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -185,9 +186,6 @@ func (c *client) unsettled(request func() error) {
 	})
 	c.Save(meshtest.Build(nil)) // A repeated request adds nothing to the log by itself.
 	c.expectRefusal(request, "only in its data folders")
-	if _, err := c.apply(bucket.Delete{Key: "first"}); err != nil {
-		c.t.Errorf("a delete: %v", err)
-	}
 }
 
 func (c *client) beyondTheQuota(request func() error) {
@@ -253,6 +251,16 @@ func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 				try(c, request)
 			})
 		}
+	}
+}
+
+func TestNoChangeToABucketIsConfirmedWhileTheDisksAreAway(t *testing.T) {
+	for _, change := range []bucket.Change{bucket.Delete{Key: "first"}, bucket.SetLegalHold{Key: "first"}, bucket.BeginUpload{Upload: bucket.Upload{Key: "k"}}} {
+		virtual.Run(t, fmt.Sprintf("%T", change), func(t *testing.T) {
+			c := newClient(t, true)
+			c.put()
+			c.unsettled(func() error { _, err := c.apply(change); return err })
+		})
 	}
 }
 
