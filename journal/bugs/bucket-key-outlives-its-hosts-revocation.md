@@ -8,4 +8,4 @@
 
 **Test.** `TestEveryRuleOfAdmissionHoldsOnEveryWayIn` and `TestAForgottenKeyIsListedOnceUsedAndEndsWithItsHost`.
 
-**Cost.** After such a revocation, the host's new keys get 503 at a site until it hears of them.
+**Cost.** After a node's revocation, new keys get 503 at a site until it hears of them.

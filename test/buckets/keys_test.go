@@ -103,6 +103,32 @@ func TestKeysAreListedAuditedAndRevoked(t *testing.T) {
 	newKey(t, site, host).meets(t, site, "")
 }
 
+func TestAKeyFromAfterARevocationWorksAtACutOffSite(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 2})
+	here, there := w.Sites[0], w.Sites[1]
+	roles := []string{"host", "bucket-key"}
+	for _, role := range roles {
+		grant(t, here, "host", "add", role)
+		old := newKey(t, here, role)
+		harness.Exits(t, 0, here, nil, "credential", "revoke", role, role)
+		old.awaitEnd(t, there)
+	}
+	w.net.Cut(0, 1)
+	for _, role := range roles {
+		used, unused := newKey(t, here, role), newKey(t, here, role)
+		used.meets(t, there, "")
+		works := func(k key) bool { return k.at(t, there.Nodes[0], once).refusal() == "" }
+		if works(used.forgotten(t, w, role, 0)) {
+			t.Errorf("an unknown key has outlived the revocation of its %s", role)
+		}
+		harness.Exits(t, 0, there, nil, "credential", "revoke", role, role)
+		if works(used) || works(unused) {
+			t.Errorf("a key has outlived the second revocation of its %s", role)
+		}
+	}
+}
+
 func TestKeysAtSitesThatAreApart(t *testing.T) {
 	t.Parallel()
 	w := start(t, mesh.Config{Sites: 2})

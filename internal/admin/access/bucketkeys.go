@@ -2,7 +2,12 @@ package access
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
@@ -10,6 +15,8 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -30,7 +37,16 @@ func (s *Service) issueBucketKey(ctx context.Context, req *api.BucketKeyRequest)
 	if caller.Role == trust.Host && caller.Name != req.Host {
 		return nil, rpc.Errorf(rpc.Denied, "%s may have a key only for its own buckets", caller)
 	}
-	key := trust.NewAccessKey(req.Host, req.Nonce)
+	var era trust.Era
+	if err := s.group.Read(ctx, func(r kv.Reader) error {
+		if formats.BetweenSites(r) >= 5 {
+			era = s.register.era(r, req.Host)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	key := s.creds.IssueAccessKey(req.Host, req.Nonce, era)
 	c := api.Credential{
 		Role: trust.BucketKey, Name: req.Host, Key: key.Fingerprint(),
 		Site: self.Site, Issuer: self.Issuer, Issued: time.Now().UTC().Truncate(time.Second),
@@ -155,15 +171,41 @@ func (reg Register) unheardOf(r kv.Reader, c api.Credential) bool {
 	if c.Role != trust.BucketKey || reg.entered(r, c) {
 		return false
 	}
-	for host := range reg.Credentials(r, trust.Host, c.Name, "") {
-		if reg.revoked(r, host) {
-			return true
-		}
-	}
-	return reg.has(r, revokedKeysTopic, nameKey(c.Name)) || len(reg.revokedNodes(r)) > 0 // A node's thief can make up keys.
+	era := reg.era(r, c.Name)
+	return era != (trust.Era{}) && !era.Includes(c.Key) || len(reg.revokedNodes(r)) > 0 // A node's thief can make up keys of any era.
 }
 
-func nameKey(host string) trust.Fingerprint { return trust.FingerprintOf([]byte(host)) }
+// era is a digest of the revocations of a host and of all its keys. None of those can have meant a key whose issuer knew of them.
+func (reg Register) era(r kv.Reader, host string) (era trust.Era) {
+	known, prefix := map[trust.Fingerprint]bool{}, sweepPrefix(host)
+	for c := range reg.Credentials(r, trust.Host, host, "") {
+		if reg.revoked(r, c) {
+			known[c.Key] = true
+		}
+	}
+	for setting := range settings.Under(r, revokedKeysTopic, prefix, "") {
+		known[trust.Fingerprint(setting.Key)] = true
+	}
+	for rev := range reg.remembered {
+		if rev.Topic == revokedKeysTopic && strings.HasPrefix(string(rev.Key), prefix) {
+			known[rev.Key] = true
+		}
+	}
+	if len(known) > 0 {
+		digest := sha256.Sum256(fmt.Append(nil, slices.Sorted(maps.Keys(known))))
+		copy(era[:], digest[:])
+		era[0] |= 1 // It is never zero.
+	}
+	return era
+}
+
+// sweepOf names one revocation of all of a host's keys.
+func sweepOf(host string) trust.Fingerprint {
+	prefix := sweepPrefix(host)
+	return trust.Fingerprint(prefix) + trust.FingerprintOf([]byte(rand.Text()))[len(prefix):]
+}
+
+func sweepPrefix(host string) string { return string(trust.FingerprintOf([]byte(host))[:20]) }
 
 // hasSeen reports whether the register has any row of a bucket key.
 func (reg Register) hasSeen(r kv.Reader, key api.Credential) bool {

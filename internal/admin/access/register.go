@@ -21,7 +21,7 @@ const (
 	revokedNodeTopic = "access/1/revoked-nodes" // key of a node's authority
 	// revokedWithSignerTopic has the keys that a node had signed when it was revoked, so that no renewal saves them.
 	revokedWithSignerTopic = "access/1/revoked-with-signer"
-	// revokedKeysTopic has the nameKey of each host all of whose bucket keys were once revoked.
+	// revokedKeysTopic has a sweepOf a host for each time that all its bucket keys were revoked.
 	revokedKeysTopic = "access/1/revoked-bucket-keys-of"
 )
 

@@ -142,7 +142,7 @@ func (s *Service) carryOut(ctx context.Context, req *api.RevokeRequest) (*api.Re
 		return nil, err
 	}
 	if backsUp(req.Role) && req.Key == "" {
-		if err := s.enterRevocations(ctx, []revocation{{revokedKeysTopic, nameKey(req.Name)}}); err != nil {
+		if err := s.enterRevocations(ctx, []revocation{{revokedKeysTopic, sweepOf(req.Name)}}); err != nil {
 			return nil, err
 		}
 	}
