@@ -11,13 +11,15 @@ We rejected a second check at the client's node: to be current it needs another 
 - Refusing every unknown key breaks failover during a cut.
 - A date inside the key would help no existing key, and would rest on clocks.
 
-So a key with no entry passes only while no revocation may have meant it. The refusal is 503, since the key may be new and its entry a second away. Revoking one key by `--key` does not affect the others.
+So a key with no entry passes only while no revocation may have meant it. A key carries a digest of the revocations that its issuer knew, so those can't have. The refusal is 503, since the key may be new and its entry a second away. Revoking one key by `--key` does not affect the others.
 
 **A site that may lack what it confirmed.** Calls can say that an answer is incomplete, and S3 cannot.
 
 - Refusing for the whole rebuild can take days, though most buckets are whole much sooner.
 - Waiting for the site's own seals misses those that expired in favour of another site's.
 
-So the site compares writes, and waits for those of its own logs. Before it has all catalogs it can't know which those are, and refuses everything.
+So the site compares writes, and waits for those of its own logs. Before it has all catalogs it can't know which those are, and takes only uploads.
+
+No rule can let it read sooner. Site A is rebuilt from B while C is away. In one history, A never wrote to the bucket. In another, B was cut off for a moment, in which A confirmed an overwrite and C fetched it. The new A and B are in the same state in both, so an answer that is right in the first gives old bytes in the second. Serving the buckets that A is not known to have written fails in just that way. A could announce each bucket to every site before its first write there, but then no host could fail over during a cut.
 
 **A wrong step.** The check during transfers first ran before every write of a response. It then refused to send the 403 itself, and the HTTP server sent an empty 200 in its place. The test of open requests caught that.

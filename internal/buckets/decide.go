@@ -196,15 +196,16 @@ func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) (noRoom error) {
 
 // decide adds the edit of one order to a draft.
 func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, longestLock time.Duration, o *order, b *bill) (bucket.Edit, error) {
-	v, err := s.open(r, id, draft.View)
 	change, _ := o.change()
-	switch {
-	case change == nil && err == nil:
-		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
-	case change == nil && errors.Is(err, s3err.NoSuchBucket):
+	if _, exists := draft.Describe(); change == nil && !exists {
 		return bucket.Edit{}, s.create(r, id, draft, o, b)
+	}
+	v, err := s.open(r, id, draft.View, o.isUpload())
+	switch {
 	case err != nil:
 		return bucket.Edit{}, err
+	case change == nil:
+		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
 	case v.info.ReadOnly && o.RemoveBucket != nil:
 		draft.Show(nil)
 		return bucket.Edit{RemoveBucket: true}, nil
@@ -223,6 +224,9 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 
 // create decides an order that makes a bucket whose name is free.
 func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order, b *bill) error {
+	if err := s.mayUpload(r, id, draft.Seal, draft.State); err != nil {
+		return err
+	}
 	// Restore points are counted apart, or a stolen key could leave no room to open one.
 	others := slices.DeleteFunc(s.Journal.Owned(r, id.Owner), func(i bucket.Info) bool { return i.Name == id.Name || i.ReadOnly != (o.Show != nil) })
 	switch err := bucket.CheckCreate(others, id.Name); {

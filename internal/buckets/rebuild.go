@@ -1,6 +1,8 @@
 package buckets
 
 import (
+	"cmp"
+
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/seals"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
@@ -12,13 +14,14 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// mayAnswer refuses while the site may lack writes to a bucket that it has confirmed. S3 can't call an answer
-// incomplete, so a program would take those objects for missing. head is the seal that the site shows, with its state.
-func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head record.ID, state tree.State) error {
+// mayUpload refuses while the site knows that it lacks writes to a bucket that it has confirmed. head is the seal that the site shows, with its state.
+//
+// A member that is away may have more such writes. A new object needs none of them, and merges with them as if it had been written apart.
+func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head record.ID, state tree.State) error {
 	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head)
 	progress := rebuild.StatusOf(s.Catalog.Mesh, r)
 	switch {
-	case progress.Returned && (awaits || progress.Stage != rebuild.Fetching || id.Name != "" && s.lacksOwnWrites(r, id, head, state)):
+	case progress.Returned && (awaits || progress.Stage == rebuild.Replaying || id.Name != "" && s.lacksOwnWrites(r, id, progress.Stage, head, state)):
 		return s3err.Rebuilding.Withf("%v", progress.Refusal())
 	case awaits:
 		return s3err.Rebuilding
@@ -26,13 +29,29 @@ func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head record.ID, state tree.
 	return nil
 }
 
-// mayList is mayAnswer for the list of an owner's buckets.
+// doubt refuses all but uploads while any member may have writes that the site has confirmed and lacks.
+// S3 can't call an answer incomplete, so a program would take those objects for missing.
+func (s *Store) doubt(r kv.Reader) error {
+	if progress := rebuild.StatusOf(s.Catalog.Mesh, r); progress.Returned && progress.Stage != rebuild.Fetching {
+		return s3err.Rebuilding.Withf("%v", progress.Refusal())
+	}
+	return nil
+}
+
+// isUpload reports whether an order only adds a bucket or an object, whatever the bucket has.
+func (o *order) isUpload() bool {
+	always := bucket.WriteCondition{}
+	return o.Create != nil || o.BeginUpload != nil || o.PutPart != nil || o.AbortUpload != nil ||
+		o.Put != nil && o.Put.Condition == always || o.CompleteUpload != nil && o.CompleteUpload.Condition == always
+}
+
+// mayList refuses while the list of an owner's buckets may lack a confirmed change.
 func (s *Store) mayList(r kv.Reader, owner string) error {
-	if err := s.mayAnswer(r, bucket.ID{Owner: owner}, record.ID{}, tree.State{}); err != nil || !rebuild.IsUnderWay(r) {
+	if err := cmp.Or(s.doubt(r), s.mayUpload(r, bucket.ID{Owner: owner}, record.ID{}, tree.State{})); err != nil || !rebuild.IsUnderWay(r) {
 		return err
 	}
 	for id, head := range journal.Heads(r, owner) {
-		if err := s.mayAnswer(r, id, head.Seal, head.State); err != nil {
+		if err := s.mayUpload(r, id, head.Seal, head.State); err != nil {
 			return err
 		}
 	}
@@ -40,8 +59,9 @@ func (s *Store) mayList(r kv.Reader, owner string) error {
 }
 
 // lacksOwnWrites reports whether a member lists a seal with a write of this site that its head lacks.
-func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, head record.ID, state tree.State) bool {
-	if regained, _ := s.regained.Load(id); regained == head {
+func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, head record.ID, state tree.State) bool {
+	finding := [2]any{head, stage} // The last stage knows of more seals.
+	if regained, _ := s.regained.Load(id); regained == finding {
 		return false
 	}
 	b := seals.Bucket{Head: &seals.Seal{ID: head, State: state}}
@@ -57,7 +77,7 @@ func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, head record.ID, state 
 	}
 	lacks := b.Lacks(func(log record.Log) bool { return ledger.HeadOf(r, log).Site == s.Catalog.Site })
 	if !lacks && !head.IsZero() {
-		s.regained.Store(id, head)
+		s.regained.Store(id, finding)
 	}
 	return lacks
 }

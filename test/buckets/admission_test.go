@@ -31,28 +31,30 @@ func failure[T any](_ T, err error) error { return err }
 
 // way is a kind of request, for the bucket repo and its object log.
 type way struct {
-	name    string
-	changes bool
-	try     func(c client) error
+	name string
+	try  func(c client) error
 }
 
 var waysIn = []way{
-	{"ListBuckets", false, func(c client) error { return failure(c.ListBuckets(c.t.Context(), nil)) }},
-	{"ListObjects", false, func(c client) error {
+	{"ListBuckets", func(c client) error { return failure(c.ListBuckets(c.t.Context(), nil)) }},
+	{"ListObjects", func(c client) error {
 		return failure(c.ListObjectsV2(c.t.Context(), &sdk.ListObjectsV2Input{Bucket: new("repo")}))
 	}},
-	{"GetObject", false, func(c client) error { return failure(c.tryGet("repo", "log")) }},
-	{"PutObject", true, func(c client) error { return c.tryPut("repo", "log", []byte("junk")) }},
-	{"CopyObject", true, func(c client) error {
+	{"GetObject", func(c client) error { return failure(c.tryGet("repo", "log")) }},
+	{"PutObject", func(c client) error { return c.tryPut("repo", "log", []byte("junk")) }},
+	{"PutObject with a condition", func(c client) error {
+		return failure(c.PutObject(c.t.Context(), &sdk.PutObjectInput{Bucket: new("repo"), Key: new("last"), IfNoneMatch: new("*")}))
+	}},
+	{"CopyObject", func(c client) error {
 		return failure(c.CopyObject(c.t.Context(), &sdk.CopyObjectInput{Bucket: new("repo"), Key: new("copy"), CopySource: new("repo/log")}))
 	}},
-	{"CreateMultipartUpload", true, func(c client) error {
+	{"CreateMultipartUpload", func(c client) error {
 		return failure(c.CreateMultipartUpload(c.t.Context(), &sdk.CreateMultipartUploadInput{Bucket: new("repo"), Key: new("log")}))
 	}},
-	{"DeleteObject", true, func(c client) error {
+	{"DeleteObject", func(c client) error {
 		return failure(c.DeleteObject(c.t.Context(), &sdk.DeleteObjectInput{Bucket: new("repo"), Key: new("log")}))
 	}},
-	{"CreateBucket", true, func(c client) error {
+	{"CreateBucket", func(c client) error {
 		return failure(c.CreateBucket(c.t.Context(), &sdk.CreateBucketInput{Bucket: new("repo")}))
 	}},
 }
@@ -84,15 +86,19 @@ func TestEveryRuleOfAdmissionHoldsOnEveryWayIn(t *testing.T) {
 		// bring makes the rule apply to the key at the first node of the first site.
 		bring        func(*testing.T, world, *key)
 		code, reason string
-		mayRead      bool
+		// serves names the ways that stay open.
+		serves []string
 	}{
-		"a revoked key":                     {1, revoke("bucket-key", false), "InvalidAccessKeyId", "is revoked", false},
-		"a forgotten key of a revoked host": {1, revoke("host", true), "ServiceUnavailable", "a revocation may cover", false},
+		"a revoked key":                     {1, revoke("bucket-key", false), "InvalidAccessKeyId", "is revoked", nil},
+		"a forgotten key of a revoked host": {1, revoke("host", true), "ServiceUnavailable", "a revocation may cover", nil},
 		"a retired site": {2, func(t *testing.T, w world, _ *key) {
 			harness.Exits(t, 0, w.Sites[1], nil, "site", "retire", w.Sites[0].Name, "--force")
-		}, "ServiceUnavailable", "is retired", true},
-		"old machines":       {2, replaceMachines, "ServiceUnavailable", "old machines", false},
-		"a rolled-back site": {2, rollBack, "ServiceUnavailable", "was rolled back, and is fetching", false},
+		}, "ServiceUnavailable", "is retired", []string{"ListBuckets", "ListObjects", "GetObject"}},
+		"old machines":       {2, replaceMachines, "ServiceUnavailable", "old machines", nil},
+		"a rolled-back site": {2, rollBack, "ServiceUnavailable", "was rolled back, and is fetching", nil},
+		"a site that was rebuilt while a third is away": {
+			3, rebuildWithoutThird, "ServiceUnavailable", "rebuilding", []string{"PutObject", "CreateMultipartUpload"},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,13 +113,14 @@ func TestEveryRuleOfAdmissionHoldsOnEveryWayIn(t *testing.T) {
 				return s3test.Code(err) == rule.code && strings.Contains(err.Error(), rule.reason)
 			}
 			harness.Eventually(t, "the first refusal", func() bool {
-				if rule.mayRead {
+				if slices.Contains(rule.serves, "GetObject") {
 					return obeys(failure(c.DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new("repo"), Key: new("none")})))
 				}
 				return obeys(failure(c.tryGet("repo", "log")))
 			})
 			for _, way := range waysIn {
-				if err, served := way.try(c), rule.mayRead && !way.changes; served && err != nil || !served && !obeys(err) {
+				err, served := way.try(c), slices.Contains(rule.serves, way.name)
+				if served && err != nil || !served && !obeys(err) {
 					t.Errorf("%s got %v", way.name, err)
 				}
 			}
@@ -139,6 +146,62 @@ func replaceMachines(t *testing.T, w world, _ *key) {
 	t.Cleanup(func() { harness.Kill(old.Nodes...) })
 	for _, node := range old.Nodes {
 		harness.Check(t, node.Start())
+	}
+}
+
+// rebuildWithoutThird has the first site confirm an object that only the third gets, and rebuilds the first from the second.
+func rebuildWithoutThird(t *testing.T, w world, k *key) {
+	site, c := w.Sites[0], k.at(t, w.Sites[0].Nodes[0])
+	k.at(t, w.Sites[1].Nodes[0]).await("repo", "log", []byte("old"))
+	w.net.Partition(1)
+	c.put("repo", "last", []byte("last"))
+	k.at(t, w.Sites[2].Nodes[0]).await("repo", "last", []byte("last"))
+	harness.Kill(slices.Concat(site.Nodes, w.Sites[2].Nodes)...)
+	w.net.Heal()
+	for _, node := range site.Nodes {
+		harness.Check(t, node.Wipe(t.Context()))
+	}
+	for _, node := range site.Nodes {
+		harness.Check(t, node.Start())
+	}
+	harness.Eventually(t, "an upload", func() bool { return c.tryPut("repo", "during", noise("during", 1<<20)) == nil })
+}
+
+func TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 3, Trash: "168h"})
+	k := newKey(t, w.Sites[0], "db")
+	c := k.at(t, w.Sites[0].Nodes[0], once)
+	c.create("repo")
+	c.put("repo", "log", []byte("old"))
+	rebuildWithoutThird(t, w, &k)
+	if err := c.tryPut("fresh", "k", nil); s3test.Code(err) != "ServiceUnavailable" {
+		t.Errorf("an upload to a bucket that the third site may have got %v", err)
+	}
+	c.create("fresh")
+	upload, err := c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: new("fresh"), Key: new("parts")})
+	harness.Check(t, err)
+	part, err := c.UploadPart(t.Context(), &sdk.UploadPartInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("part"),
+	})
+	harness.Check(t, err)
+	harness.Check(t, failure(c.CompleteMultipartUpload(t.Context(), &sdk.CompleteMultipartUploadInput{
+		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
+	})))
+	for _, node := range w.Sites[2].Nodes {
+		harness.Check(t, node.Start())
+	}
+	harness.Eventually(t, "the object that only the third site had", func() bool {
+		_, err := c.tryGet("repo", "last")
+		if s3test.Code(err) == "NoSuchKey" {
+			t.Fatal("the site denies an object that it has confirmed")
+		}
+		return err == nil
+	})
+	for _, site := range w.Sites {
+		k.at(t, site.Nodes[0]).awaitNames("repo", "during", "last", "log")
+		k.at(t, site.Nodes[0]).await("fresh", "parts", []byte("part"))
 	}
 }
 
