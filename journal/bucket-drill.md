@@ -33,7 +33,6 @@ After that fix, ten seeds with 188 faults on two to four sites had no violation.
 
 - 2,000 PUTs of 4 KiB, 16 at a time, made 13 packs at the receiving site, but 864 at their own.
 - The gate does look up all of a deleted object's chunks, once at each site, since the object has moved to the hidden folder. After the delete of 300 MiB, the next write showed at the other site in 1.3 s, of which a second was the pause between seals. Larger objects were not tried.
-- `ls`, `diff` and `restore` of a restore point show its tree as it is stored, with escaped keys and version IDs. No key led outside the target.
 - `usage` counts a bucket's copies of one object in full under "would free": 18 GiB for 308 MiB that were stored.
 
 ## A bucket that went with all its sites

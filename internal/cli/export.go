@@ -39,6 +39,7 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 		Args: cobra.MinimumNArgs(1),
 	}
 	c := newChooser(a, cmd)
+	c.AsStored = true
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if job.Dir == "" {
 			return errors.New("--to is empty; name a folder")

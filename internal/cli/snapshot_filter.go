@@ -17,6 +17,9 @@ import (
 
 // snapshotFilter holds the flags that say which snapshots a command considers.
 type snapshotFilter struct {
+	// buckets includes the snapshots of buckets in a list.
+	buckets bool
+
 	*app
 	hostName, dataset, before string
 	tags, paths               []string
@@ -66,11 +69,11 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	return req, err
 }
 
-// list yields the snapshots at a site that match req. Those of a bucket match only if req names their dataset.
+// list yields the snapshots at a site that match req. Those of a bucket match only if req names their dataset, or n.buckets is set.
 func (n *snapshotFilter) list(ctx context.Context, site *client.Site, req api.LatestRequest, complete bool) iter.Seq2[api.SnapshotInfo, error] {
 	return func(yield func(api.SnapshotInfo, error) bool) {
 		lists := api.Lists{LatestRequest: &req}
-		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: complete}) {
+		for info, err := range site.Snapshots(ctx, api.SnapshotsRequest{Host: req.Host, Dataset: req.Dataset, Paths: req.Paths, Complete: complete, Buckets: n.buckets}) {
 			if (err != nil || choose.Matches(ctx, &lists, site, info, n.warn)) && !yield(info, err) {
 				return
 			}

@@ -36,6 +36,7 @@ verdict_pending (not yet compared with the one before), held and locked.`,
 			if err != nil {
 				return err
 			}
+			among.buckets = a.offline != nil // No other command finds them in an archive.
 			var list []*snapshotJSON
 			err = a.preferComplete(func(site *client.Site, complete bool) error {
 				list = []*snapshotJSON{}

@@ -30,6 +30,8 @@ type Chooser struct {
 	Notify func(format string, args ...any)
 	// Much says that the caller may well read a whole tree.
 	Much bool
+	// AsStored leaves a bucket's snapshot its own tree, for a caller that copies it.
+	AsStored bool
 
 	// widened is the site to which connections were last opened for that.
 	widened string

@@ -24,7 +24,13 @@ const (
 // ChooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
 // jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job.
 func (c *Chooser) ChooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*Chosen, *manifest.Entry, error) {
-	return c.chooseWith(ctx, c.chooseAmong, arg, below, depth)
+	return c.chooseWith(ctx, func(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
+		s, err := c.chooseAmong(ctx, arg, narrow, notify)
+		if err == nil && s.Snapshot.OfBucket() && !c.AsStored {
+			err = s.showObjects(ctx, below, notify)
+		}
+		return s, err
+	}, arg, below, depth)
 }
 
 // finder returns the snapshot that arg means, as chooseAmong does.
