@@ -6,8 +6,8 @@
 
 **Cause.** restic writes a lock before it reads, and an opened point is read-only. CI ran the recipes, and opened points, but never the one on the other.
 
-**Fix.** The recipe restores with `--no-lock`, which is restic's way to read a read-only repository. Without it restic still fails there. To accept its lock, an opened point would have to store objects of its own, or confirm a write that it drops.
+**Fix.** An opened point that has a repository of restic takes its locks. They are stored with the opening, at that site only, and go when it is closed. The point's own locks are hidden, since an exclusive one would stop every restore, and `--before` brings back all that were deleted. A first fix only put `--no-lock` into the recipe.
 
-**Test.** `test/s3-clients restic` runs the recipe on an opened point.
+**Test.** `TestAnOpenedPointTakesResticsLocksAndNothingElse`, and `test/s3-clients restic` with the real program on its defaults.
 
-**Cost.** A restore no longer holds off a prune that runs at the same time.
+**Cost.** The store knows the names of restic's locks. An opened point keeps at most 64 of them, and needs format 5 for that.

@@ -90,6 +90,9 @@ func (d *Draft) Make(edit bucket.Edit, content manifest.Content) (err error) {
 	} else if w.Add != nil {
 		w.Add.Began = time.Time{}
 	}
+	if d.Shown != nil {
+		return d.changeLocks(w)
+	}
 	isWrite := w.Settings != nil || w.RemoveBucket || w.Remove != nil || w.Add != nil || w.Relock != nil
 	deletes := w.RemoveBucket || w.Add == nil && w.Remove != nil || w.Add != nil && w.Add.DeleteMarker
 	switch {

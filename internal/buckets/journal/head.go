@@ -51,6 +51,8 @@ type Shown struct {
 	ID    record.ID
 	State tree.State
 	Rewinding
+	// Locks add the locks that restic holds while it reads, oldest first. They are stored as the writes of a page are.
+	Locks []tree.Write `cbor:",omitzero" format:"5"`
 }
 
 // Rewinding says how far a restore point is shown behind its own state.

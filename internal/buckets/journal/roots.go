@@ -4,13 +4,14 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 )
 
-// Roots yields the chunks and subtrees that buckets need and no snapshot may have: those of unsealed writes and of parts.
+// Roots yields the chunks and subtrees that buckets need and no snapshot may have: those of unsealed writes, of parts, and of the locks in restore points.
 // It also yields the tree of a bucket whose seal has been freed, as a site that was rolled back may find.
 // With each comes what needs it.
 func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
@@ -18,6 +19,9 @@ func (j *Journal) Roots(r kv.Reader) iter.Seq2[manifest.Ref, gate.Holder] {
 		for id, h := range Heads(r, "") {
 			holder := gate.Holder{Name: describe(id)}
 			if root, _ := j.catalog.Snapshots.Tree(r, h.Seal); root != h.State.Root && !yield(manifest.Ref{Name: h.State.Root, Node: true}, holder) {
+				return
+			}
+			if h.Shown != nil && slices.ContainsFunc(h.Shown.Locks, func(w tree.Write) bool { return !yieldRefs(w.Content, holder, yield) }) {
 				return
 			}
 			for w := range EncryptedWrites(r, id, h.SealedPage, h.LastPage) {

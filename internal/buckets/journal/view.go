@@ -49,19 +49,10 @@ func (v *View) Describe() (info bucket.Info, exists bool) {
 
 // Items yields the versions from a place on.
 func (v *View) Items(key, id string) iter.Seq2[tree.Item, error] {
-	switch {
-	case v.Shown != nil && v.Shown.WithRemoved:
-		return func(yield func(tree.Item, error) bool) {
-			for item, err := range v.Shown.State.WithRemoved(v.ctx, v.journal.nodes, key, id) {
-				if (err != nil || v.Shown.Before.IsZero() || item.Modified.Before(v.Shown.Before)) && !yield(item, err) {
-					return
-				}
-			}
-		}
-	case v.Shown != nil:
-		return v.Shown.State.Versions(v.ctx, v.journal.nodes, key, id)
-	}
 	from := bucket.Position{Key: key, ID: id}
+	if v.Shown != nil {
+		return v.shownItems(from)
+	}
 	return v.versions.over(v.sealed(from), from, func(item tree.Item) bucket.Position { return placeOf(&item.Version) })
 }
 

@@ -138,10 +138,13 @@ type Result struct {
 	Err  error
 }
 
+// ErrReadOnly refuses a change to a restore point.
+var ErrReadOnly = s3err.AccessDenied.Withf("The bucket is read-only.")
+
 // Decide returns the edit that a change makes to a state. An error is a refusal from package s3err, or came from the state.
 func Decide(s State, c Change) (Edit, error) {
 	if s.Info().ReadOnly {
-		return Edit{}, s3err.AccessDenied.Withf("The bucket is read-only.")
+		return decideReadOnly(s, c)
 	}
 	return c.decide(s)
 }
