@@ -151,7 +151,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - path: internal/(snapshots/gate/|buckets/seal\.go|buckets/across/points\.go|mesh/meshtest/)
+      - path: internal/(snapshots/gate/|buckets/(seal|rescue)\.go|buckets/across/points\.go|mesh/meshtest/)
         linters: [forbidigo] # these list what the site has confirmed already
       - path: _test\.go
         linters: [gosec]

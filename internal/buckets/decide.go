@@ -224,7 +224,7 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 
 // create decides an order that makes a bucket whose name is free.
 func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order, b *bill) error {
-	if err := s.mayUpload(r, id, draft.Seal, draft.State); err != nil {
+	if err := s.mayUpload(r, id, &draft.Head); err != nil {
 		return err
 	}
 	// Restore points are counted apart, or a stolen key could leave no room to open one.

@@ -30,7 +30,7 @@ type view struct {
 func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View, upload bool) (*view, error) {
 	info, exists := v.Describe()
 	if !info.ReadOnly {
-		if err := s.mayUpload(r, id, v.Seal, v.State); err != nil {
+		if err := s.mayUpload(r, id, &v.Head); err != nil {
 			return nil, err
 		}
 		if err := s.doubt(r); err != nil && (!upload || !exists) {

@@ -10,20 +10,21 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// mayUpload refuses while the site knows that it lacks writes to a bucket that it has confirmed. head is the seal that the site shows, with its state.
+// mayUpload refuses while the site knows that it lacks writes to a bucket that it has confirmed.
 //
 // A member that is away may have more such writes. A new object needs none of them, and merges with them as if it had been written apart.
-func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head record.ID, state tree.State) error {
-	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head)
+func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head *journal.Head) error {
+	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head.Seal)
 	progress := rebuild.StatusOf(s.Catalog.Mesh, r)
 	switch {
-	case progress.Returned && (awaits || progress.Stage == rebuild.Replaying || id.Name != "" && s.lacksOwnWrites(r, id, progress.Stage, head, state)):
+	case progress.Returned && (awaits || progress.Stage == rebuild.Replaying || id.Name != "" && s.lacksOwnWrites(r, id, progress.Stage, head)):
 		return s3err.Rebuilding.Withf("%v", progress.Refusal())
-	case awaits:
+	case awaits, progress.Stage == rebuild.Whole && id.Name != "" && s.lacksOwnWrites(r, id, progress.Stage, head):
 		return s3err.Rebuilding
 	}
 	return nil
@@ -47,37 +48,51 @@ func (o *order) isUpload() bool {
 
 // mayList refuses while the list of an owner's buckets may lack a confirmed change.
 func (s *Store) mayList(r kv.Reader, owner string) error {
-	if err := cmp.Or(s.doubt(r), s.mayUpload(r, bucket.ID{Owner: owner}, record.ID{}, tree.State{})); err != nil || !rebuild.IsUnderWay(r) {
+	if err := cmp.Or(s.doubt(r), s.mayUpload(r, bucket.ID{Owner: owner}, &journal.Head{})); err != nil {
 		return err
 	}
 	for id, head := range journal.Heads(r, owner) {
-		if err := s.mayUpload(r, id, head.Seal, head.State); err != nil {
+		if err := s.mayUpload(r, id, &head); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// regained says that a bucket lacked none of the site's own writes at one stage of a rebuild, and so lacks none at a later revision.
+type regained struct {
+	stage             rebuild.Stage
+	through, revision uint64
+}
+
 // lacksOwnWrites reports whether a member lists a seal with a write of this site that its head lacks.
-func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, head record.ID, state tree.State) bool {
-	finding := [2]any{head, stage} // The last stage knows of more seals.
-	if regained, _ := s.regained.Load(id); regained == finding {
+// A rebuild ends once the site lists those seals, and the bucket may take them in much later.
+func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, head *journal.Head) bool {
+	now := regained{stage, catalog.RebuiltThrough(r), head.Revision}
+	if stage == rebuild.Whole && now.through == 0 {
 		return false
 	}
-	b := seals.Bucket{Head: &seals.Seal{ID: head, State: state}}
+	found, _ := s.regained.Load(id)
+	if was, ok := found.(regained); ok && was.stage == stage && was.through == now.through && was.revision <= now.revision {
+		return false
+	}
+	b := seals.Bucket{Head: &seals.Seal{ID: head.Seal, State: head.State}}
 	for e := range s.Catalog.Buckets.Seals(r, id.Owner, id.Name) {
 		state, err := tree.StateOf(&e.Snapshot)
 		if err != nil {
 			continue // The site will never show it.
 		}
-		seal := &seals.Seal{ID: e.ID, State: state, Ancestors: e.Ancestors, Sites: e.Sites}
-		if b.Seals = append(b.Seals, seal); e.ID == head {
+		seal := &seals.Seal{ID: e.ID, State: state, Ancestors: e.Ancestors}
+		if stage != rebuild.Whole || e.Listed && e.Snapshot.Order <= now.through {
+			seal.Sites = e.Sites
+		}
+		if b.Seals = append(b.Seals, seal); e.ID == head.Seal {
 			b.Head = seal
 		}
 	}
 	lacks := b.Lacks(func(log record.Log) bool { return ledger.HeadOf(r, log).Site == s.Catalog.Site })
-	if !lacks && !head.IsZero() {
-		s.regained.Store(id, finding)
+	if !lacks && !head.Seal.IsZero() {
+		s.regained.Store(id, now)
 	}
 	return lacks
 }

@@ -61,7 +61,7 @@ type Store struct {
 	deciding lanes[*decision]
 	// sealing lets one seal of a bucket be made at a time, and creating one bucket of an owner.
 	sealing, creating lanes[struct{}]
-	// regained has, for a bucket of a rebuilding site, the last seal that was found to lack none of the site's own writes.
+	// regained has the last finding of that type for each bucket.
 	regained sync.Map
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]

@@ -40,7 +40,7 @@ func decideReadOnly(s State, c Change) (Edit, error) {
 		return Edit{}, ErrReadOnly
 	}
 	if found, err := find(s, config, ""); found == nil {
-		return Edit{}, cmp.Or(err, error(ErrReadOnly))
+		return Edit{}, cmp.Or[error](err, ErrReadOnly)
 	}
 	return c.decide(withoutSettings{s})
 }

@@ -73,6 +73,14 @@ func (u *update) lacksLittle(b *table.Rebuild) bool {
 	return held >= wanted
 }
 
+func rebuiltKey() table.Key { return table.RebuildRow.Key().Name("ended") }
+
+// RebuiltThrough returns an Order that no snapshot exceeds which the site got back in its last rebuild. It is zero if the site has never lost any.
+func RebuiltThrough(r kv.Reader) uint64 {
+	order, _ := kv.Load[uint64](r, rebuiltKey())
+	return order
+}
+
 // EndRebuild ends the rebuild of a site that has Fetched, or extends it to the snapshots that came meanwhile.
 func (lg *Log) EndRebuild(tx kv.Tx) { lg.begin(tx).endRebuild() }
 
@@ -81,6 +89,9 @@ func (u *update) endRebuild() {
 		b := table.LoadRebuild(u.tx)
 		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.old.endRebuildEarly || u.lacksLittle(b)) {
 			u.tx.Delete(table.RebuildRow.Key())
+			if b.Returned && kv.Format(u.tx) >= 5 {
+				kv.Store(u.tx, rebuiltKey(), u.Clock)
+			}
 			return
 		}
 		b.Through = u.PendingSeq
