@@ -204,6 +204,8 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	switch {
 	case err != nil:
 		return bucket.Edit{}, err
+	case o.Show != nil && o.Show.Same(v.Shown): // A command that misses its answer asks again.
+		return bucket.Edit{}, nil
 	case change == nil:
 		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
 	case v.info.ReadOnly && o.RemoveBucket != nil:

@@ -34,9 +34,7 @@ func TestARebuiltSiteDeniesNoObjectThatItHasYetToTakeIn(t *testing.T) {
 		for _, rollBack := range rollBacks {
 			rollBack()
 		}
-		for i := range a.Nodes {
-			a.Start(i)
-		}
+		a.Restart(0, 1, 2)
 		a.Eventually("the rebuild to end", func() (ended bool) {
 			listed := lists(a)
 			a.View(func(r kv.Reader) { ended = listed && !rebuild.IsUnderWay(r) })

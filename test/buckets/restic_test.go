@@ -26,7 +26,9 @@ func TestAnOpenedPointTakesResticsLocksAndNothingElse(t *testing.T) {
 		c.put("repo", key, []byte(key))
 	}
 	points := pointsAt(t, site, host, "repo", "--make")
-	harness.Exits(t, 0, site, nil, "bucket", "open", points[len(points)-1].ID.Short(), "--as", "monday")
+	for range 2 {
+		harness.Exits(t, 0, site, nil, "bucket", "open", points[len(points)-1].ID.Short(), "--as", "monday")
+	}
 	lists := func(bucket string, want ...string) {
 		t.Helper()
 		if got := other.names(bucket); !slices.Equal(got, want) {

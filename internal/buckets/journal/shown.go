@@ -12,6 +12,11 @@ import (
 // maxLocks bounds Shown.Locks. A further one pushes out the oldest, which protects nothing in a bucket that can't change.
 const maxLocks = 64
 
+// Same reports whether other, which may be nil, shows the same point in the same way.
+func (s *Shown) Same(other *Shown) bool {
+	return other != nil && s.ID == other.ID && s.WithRemoved == other.WithRemoved && s.Before.Equal(other.Before)
+}
+
 // shownItems is Items for a restore point. It leaves out the locks that restic had when the point was made, which would keep it from reading.
 func (v *View) shownItems(from bucket.Position) iter.Seq2[tree.Item, error] {
 	var locks layer[tree.Item]
