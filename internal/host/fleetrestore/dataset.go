@@ -28,6 +28,8 @@ type locatedJob struct {
 	out          *Outcome
 	// caveat says why the target may not be as the snapshot is, although nothing failed.
 	caveat string
+	// apart says that a newer snapshot of the same wildcards does not take its place.
+	apart bool
 	// over is its heldSnapshot's Over.
 	over []record.ID
 }

@@ -123,6 +123,9 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 			}
 			d.plan = slices.DeleteFunc(d.plan, func(other *locatedJob) bool { return other == job })
 			d.outcomes = slices.DeleteFunc(d.outcomes, func(out *Outcome) bool { return out == job.out })
+		} else {
+			job.apart = true
+			d.note.setApart(job, successor)
 		}
 	}
 }

@@ -33,7 +33,7 @@ type heldSnapshot struct {
 	Imported bool      `json:"imported"`
 	Busy     bool      `json:"busy,omitempty"`
 	Time     time.Time `json:"time"`
-	// Patterns is its record.NotePatterns.
+	// Patterns is its record.NotePatterns, unless a newer snapshot of those has not seen all of its files.
 	Patterns string `json:"patterns,omitempty"`
 	// Paths are its sources, even those that its record is too short to list.
 	Paths [][]byte `json:"paths"`
@@ -114,6 +114,15 @@ func (n *targetNote) onlyHere(job *locatedJob, plan []*locatedJob) (older, newer
 	return older, newer
 }
 
+// setApart is for a job that has files which its wildcards' newest snapshot has not seen. Then so may the held snapshots between the two.
+func (n *targetNote) setApart(job, newest *locatedJob) {
+	for _, h := range n.held {
+		if h.precedes(newest) && h.Job != jobOf(newest.info) && h.info().Compare(job.info) >= 0 {
+			h.Patterns = ""
+		}
+	}
+}
+
 // dropNewer gives up the snapshots that would keep their files from a job.
 func (n *targetNote) dropNewer(job *locatedJob) {
 	n.held = slices.DeleteFunc(n.held, func(h *heldSnapshot) bool { return h.hides(job) })
@@ -128,7 +137,9 @@ func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
 	}
 	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Busy: s.Busy, Time: s.Time, layer: job.layer}
-	h.Patterns, h.Over = s.Annotations[record.NotePatterns], job.over
+	if h.Over = job.over; !job.apart {
+		h.Patterns = s.Annotations[record.NotePatterns]
+	}
 	for _, source := range job.layer.Sources() {
 		h.Paths = append(h.Paths, []byte(source))
 	}
