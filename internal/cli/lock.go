@@ -72,7 +72,7 @@ func policyLongestLockCommand(a *app) *cobra.Command {
 		Short: "Set the most that a new lock may last (10y at first)",
 		Long: `Set the most that a new lock may last, on a snapshot or in a bucket. It is 10y at first, and 0s
 forbids new locks. It bounds how long a stolen profile can make you keep junk, so changing it
-takes the recovery kit. It changes no lock that exists.`,
+takes the recovery kit. It changes no lock that exists. A bucket's locks never exceed a year.`,
 		Example: "  meshvault policy longest-lock 90d --kit KIT",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -1,0 +1,40 @@
+# Which of the manual's caveats stay
+
+## The problem
+
+A model that wrote none of the code listed the manual's exceptions to the five promises, its contradictions, and the limits that had been added after failing runs. Several of those were bugs that had been written down and not fixed.
+A caveat may stay only if no fix is possible, or after an attempt has failed. Those that were fixed have their files in [bugs](bugs/), and the open ones are in the [known issues](../docs/known-issues.md).
+
+## No fix is possible
+
+| Caveat | Why |
+|---|---|
+| Disks must honour `fsync`, and no node may be resumed from a copy of its memory | Neither leaves a trace that a node could read. |
+| A site that is lost before another has a snapshot loses it. So does one whose voters mostly go back to old disks. | Only waiting for a second site prevents that, and a cut-off site must take backups. `--wait-for 2` is that wait. |
+| A cold start needs more than a majority | Any one node may have come back with an old disk. [The model](cold-start-model.md) loses a commit with fewer. |
+| Nothing restores with more nodes away than parity covers, and damage is listed until it is found | The bytes are out of reach, and rot shows only to a read. |
+| A rolled-back site learns of that only from another, and may first accept an `undelete` that comes too late. Sites don't wait for one that they never heard of. | Its disks are exactly those of an earlier, true moment. |
+| An `undelete`, `hold` or `lock` that exits 4 can be lost | No other site has it, which is what the exit code says. |
+| Between siblings, `latest` may be the earlier one. A missed confirmation can make a second snapshot. | With no cache and wrong clocks, nothing orders them. A host can't tell a lost reply from a lost request, and the next site may be cut off from the first. |
+| Of writes to one key that were made apart, one wins | S3 can show only one. The other stays in a restore point, and the clash is reported. |
+| A full site falls behind | It has no room. |
+| A quota can be used once on each side of a cut | Neither side knows what the other took. |
+| Root on a node, or the kit with a changed program, can trash a locked snapshot | They hold the site's signing key. The other sites keep the snapshot until their own locks end. |
+| A host can infer from timing or its quota that the site has a chunk | That is what deduplication across hosts saves. [Replies no longer show it](bugs/reads-show-what-the-site-had.md). |
+| Before Linux 5.8, a restore may not notice a write that the disk lost | `syncfs` reported no errors. |
+| `import-restic` copies again a snapshot that was forgotten and freed | Nothing in the mesh remembers it. A list on the importing machine would also pass over one that the mesh had lost, so it keeps the data. |
+
+## Choices
+
+- The [floor](retention-floor.md) stands in place of guesses about slow attacks.
+- Up to 15% of a site may stay [garbage](steady-collection.md).
+- A bucket's locks last at most a year, although the longest lock is ten at first. Any host's key can set them, where a snapshot's lock takes an administrator.
+
+## Not yet attempted
+
+- A disk's snapshot trusts QEMU's bitmap, which is checked only by a sample. The alternative is to read every disk whole each night.
+- A mount protects only its last 16 snapshots, for an hour.
+- A clock that was set back can widen a gap in the floor.
+- A host can exceed its quota by a sixteenth by changing sites.
+- A rebuilding site that is cut off knows no quotas or revocations.
+- A site does not fetch a snapshot that expired before it arrived.
