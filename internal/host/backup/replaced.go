@@ -24,10 +24,14 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 	if !n.listed && n.byPath && (at.name == "" || at.look() != nil) {
 		return
 	}
-	if f.parent == nil || at.info.Type != manifest.Dir || at.info.ID() == item.ID && !f.onOtherVolume || !f.kindOf(at).ShowsRenames() {
+	if f.parent == nil || at.info.Type != manifest.Dir || at.info.ID() == item.ID && !f.onOtherVolume {
 		return
 	}
-	f.successor = &successor{f.parent.successionOf(item), hashOf(f.path)}
+	heard := f.parent.successionOf(item)
+	if heard == (succession{}) && !f.kindOf(at).ShowsRenames() { // There an ID may change by itself.
+		return
+	}
+	f.successor = &successor{heard, hashOf(f.path)}
 	if above := f.parent.successor; above != nil {
 		f.successor.top = above.top
 	}

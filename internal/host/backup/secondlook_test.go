@@ -124,6 +124,25 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 	}
 }
 
+func TestRenamesOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
+	for name, change := range map[string]string{
+		"the saved file moves behind the walk": "mv a/1 a/3; mv z/0 a/1",
+		"it moves along a chain":               "mv a/2 a/3; mv a/1 a/2; mv z/0 a/1",
+		"it leaves, and a saved one follows":   "mv a/2 a/2.old; mv a/1 a/2; put z/new",
+	} {
+		withEachWatch(t, name, func(h *host) {
+			h.mountDisk("", "ext4 -I 128")
+			h.must(h.options.Exclude.Patterns.Add("*.old", false))
+			h.sh("put a/1 one; put a/2 two; put z/0 zero")
+			h.midway(change)
+			h.saveWith(0, 0)
+			for _, text := range []string{"zero", "one", "two"} {
+				h.expectSomewhere([]byte(text))
+			}
+		})
+	}
+}
+
 func TestAFileWhoseSavedFolderGivesWayIsSavedUnderItsNewName(t *testing.T) {
 	h := newHost(t)
 	h.adjust = (*backup.Backup).UseOneWorker
@@ -151,6 +170,13 @@ func TestAFileThatMovesBetweenDisksOntoASavedOneAndIsEditedIsSaved(t *testing.T)
 			h.expectSomewhere([]byte("second"))
 		})
 	}
+}
+
+func TestALiveLogThatIsCompressedOnAHostWithTwoDisksRaisesNoAlarm(t *testing.T) {
+	h := withShare(t, 0)
+	h.sh("put a/log day; put a/log.1 before")
+	h.midway("put z/new; echo >>a/log; sleep .05; mv a/log.1 ../outside; cp -p a/log a/log.1; rm a/log; put a/log")
+	h.saveWith(0, 0)
 }
 
 func TestASourceThatIsRotatedStaysAsItWasSaved(t *testing.T) {

@@ -28,9 +28,9 @@ const (
 	dropsSurvivor
 )
 
-// hasElsewhere reports whether the snapshot has the saved file under another name too.
+// hasElsewhere reports whether the snapshot has the saved file under another name too. No other file can have the key of one that survives.
 func (l *ledger) hasElsewhere(c *contest) bool {
-	return c.sure && !l.homes[c.saved].isFolder && l.hasOtherHome(c.saved, c.path)
+	return (c.sure || c.survives) && !l.homes[c.saved].isFolder && l.hasOtherHome(c.saved, c.path)
 }
 
 func (l *ledger) gaveWay(file fileKey) bool {
@@ -230,7 +230,7 @@ func (p *pass) reportLosers() {
 			continue
 		}
 		p.sweep.busy.Store(true)
-		if c.price == dropsSurvivor && c.ripe {
+		if c.price == dropsSurvivor && c.ripe && (c.sure || !p.ledger.hasOtherHome(c.newcomer, c.path)) {
 			p.report(Omitted, c.path.Dir(), c.path.Name(), "an older file took this name during the backup, and is left out; the snapshot has the file that had the name before")
 		}
 	}

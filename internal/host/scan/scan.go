@@ -103,10 +103,11 @@ func (i *Info) OlderThan(t time.Time) bool {
 	return cmp.Or(i.BirthTime, i.ModTime).Time().Before(t)
 }
 
-// HasTimeBefore reports whether the file was last modified or read before a time, or was given the times of one that was.
-// An edit of such a copy leaves its access time alone.
+// HasTimeBefore reports whether the file was last modified before a time, or is an edited copy of one that was last read before it.
+// A copy that is given its original's times keeps the access time through an edit.
 func (i *Info) HasTimeBefore(t time.Time) bool {
-	return i.ModTime.Time().Before(t) || i.BirthTime != manifest.Time{} && i.AccessTime.Time().Before(t)
+	edited := i.BirthTime != manifest.Time{} && !i.ModTime.Time().Before(i.BirthTime.Time())
+	return i.ModTime.Time().Before(t) || edited && i.AccessTime.Time().Before(t)
 }
 
 // Tracking says whether the edits of an open file will move its times, on a file system that is Reliable.
