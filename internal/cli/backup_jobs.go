@@ -71,6 +71,6 @@ func (a *app) saveJob(ctx context.Context, job *backupJob) (*savedBackup, error)
 	if err != nil {
 		return nil, err
 	}
-	job.storing.Matched = job.Matched
+	job.storing.Matched, job.commandDir = job.Matched, job.CommandDir
 	return a.backup(ctx, job, args)
 }

@@ -26,7 +26,7 @@ type sourceFlags struct {
 	globbed, verbatim, raw []string
 	storing                sourcelist.Options
 	fromStdin, fromCommand bool
-	streamName             string
+	streamName, commandDir string
 }
 
 func (f *sourceFlags) register(set *pflag.FlagSet) {
@@ -78,7 +78,9 @@ func (f *sourceFlags) stream(a *app, args []string) ([]backup.Source, error) {
 	case len(args) == 0:
 		return nil, errors.New("--stdin-from-command needs a command: put it last, after --")
 	default:
-		source.Stream = func(ctx context.Context) (io.ReadCloser, error) { return backup.Command(ctx, args, a.stderr) }
+		source.Stream = func(ctx context.Context) (io.ReadCloser, error) {
+			return backup.Command(ctx, f.commandDir, args, a.stderr)
+		}
 	}
 	return []backup.Source{source}, nil
 }

@@ -169,6 +169,7 @@ func (j *Job) setOwn(set *pflag.FlagSet, key string, value any) error {
 	case len(j.Args) > 0 && (key == "command" || fromCommand.String() == "true"):
 	case key == "command":
 		j.Args = values
+		j.CommandDir, _ = filepath.Split(j.File)
 		return fromCommand.Set("true")
 	default:
 		j.Paths = values

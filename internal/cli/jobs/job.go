@@ -21,6 +21,8 @@ type Job struct {
 	Before, After Hook
 	// Matched has the indexes of those results of Expand that come from wildcards.
 	Matched []int
+	// CommandDir is the config file's folder if the command in Args is from that file, and else empty.
+	CommandDir string
 }
 
 // Hook is a command and its arguments.

@@ -11,11 +11,11 @@ import (
 	"github.com/meshvault/meshvault/internal/host/script"
 )
 
-// Command starts a command, and returns its output as the stream of a Source.
+// Command starts a command in dir, or here if that is empty, and returns its output as the stream of a Source.
 // Closing it waits for the command, and fails if the command did.
-func Command(ctx context.Context, args []string, stderr io.Writer) (io.ReadCloser, error) {
+func Command(ctx context.Context, dir string, args []string, stderr io.Writer) (io.ReadCloser, error) {
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Stderr, cmd.WaitDelay = stderr, 5*time.Second
+	cmd.Dir, cmd.Stderr, cmd.WaitDelay = dir, stderr, 5*time.Second
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return nil, err

@@ -25,3 +25,13 @@ touch top/{index,shop/orders.db}
 backup --dataset top top --exclude shop
 backup --dataset orders top/shop
 meshvault find --host "$HOST" -s latest -i "$here/top/Shop/orders.db" | grep orders.db
+
+# A job's command runs where its scripts do, and one from the command line where it was typed.
+mkdir conf
+echo here >copy
+printf '[[job]]\nname = "copy"\nbefore = "echo beside >copy"\ncommand = ["cat", "copy"]\n' >conf/copy.toml
+backup --config conf/copy.toml
+same "$(dump latest /stdin --dataset copy)" beside
+echo 'dataset = "copy"' >conf/options.toml
+backup --config conf/options.toml --stdin-from-command -- cat copy
+same "$(dump latest /stdin --dataset copy)" here
