@@ -50,17 +50,17 @@ func (v *vm) socket(name string) string {
 	return fmt.Sprintf("socket,id=%s,path=%s,server=on,wait=off", name, v.path(name))
 }
 
-// startDaemon runs qemu-storage-daemon, whose guest is the test.
+// startDaemon runs qemu-storage-daemon, whose guest is the test. The ID of an export is neither its NBD name nor that of its node.
 func (v *vm) startDaemon(args ...string) *vm {
 	args = append(args, "--nbd-server", "addr.type=unix,addr.path="+v.path("nbd"))
 	for i, d := range v.disks {
-		args = append(args, "--blockdev", fmt.Sprintf("node-name=d%d,driver=%s,discard=unmap,file.driver=file,file.filename=%s", i, d.format, d.file),
-			"--export", fmt.Sprintf("type=nbd,id=d%d,node-name=d%[1]d,writable=on", i))
+		args = append(args, "--blockdev", fmt.Sprintf("node-name=n%d,driver=%s,discard=unmap,file.driver=file,file.filename=%s", i, d.format, d.file),
+			"--export", fmt.Sprintf("type=nbd,id=d%d,name=e%[1]d,node-name=n%[1]d,writable=on", i))
 	}
 	args = append(args, "--chardev", v.socket("qmp"), "--monitor", "chardev=qmp", "--chardev", v.socket("own"), "--monitor", "chardev=own")
 	v.qemu = daemon(v.T, v.path("own"), exec.Command("qemu-storage-daemon", args...))
 	for i := range v.disks {
-		guest, err := nbd.Dial(v.Context(), nbd.SocketURI(v.path("nbd"), fmt.Sprint("d", i)))
+		guest, err := nbd.Dial(v.Context(), nbd.SocketURI(v.path("nbd"), fmt.Sprint("e", i)))
 		v.must(err)
 		v.guests = append(v.guests, guest)
 	}
@@ -315,7 +315,7 @@ func fullScratch(h *vmHost) {
 
 func daemonWithThreads(h *vmHost) {
 	v := h.newVM().startDaemon("--object", "iothread,id=io")
-	v.monitor("x-blockdev-set-iothread", `"node-name": "d0", "iothread": "io", "force": true`)
+	v.monitor("x-blockdev-set-iothread", `"node-name": "n0", "iothread": "io", "force": true`)
 	if result := harness.Run(h.T, h.home, h.env, append([]string{"backup"}, v.flags...)...); result.Exit != 0 && !bytes.Contains(result.Stderr, []byte("upgrade it")) {
 		h.Errorf("it said %q", result.Stderr)
 	}

@@ -69,6 +69,8 @@ func TestBackups(t *testing.T) {
 		"the chain of the definition":          chainOfTheDefinition,
 		"a domain comes back with its disks":   domainComesBackWithItsDisks,
 		"a stopped domain has other storage":   stoppedDomainHasOtherStorage,
+		"a raw data file under libvirt":        rawDataFileUnderLibvirt,
+		"a disk that two guests share":         diskThatTwoGuestsShare,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

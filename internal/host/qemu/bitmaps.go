@@ -38,6 +38,30 @@ type bitmap struct {
 	name string
 	// sound says that it is recording, and was stored whole.
 	sound bool
+	// stored says that it lies in the image, and so may be older than this run of QEMU.
+	stored bool
+}
+
+// tracked is a disk, with all that decides whether a bitmap marks each change to it.
+type tracked struct {
+	// top is the image that the guest writes to.
+	top     *imageInfo
+	beneath backing
+	// shared says that the guest lets others write to the disk.
+	shared bool
+	// inMemory says that it can have a bitmap which ends with this run of QEMU.
+	inMemory bool
+}
+
+// whyNoBitmap is empty if the disk can have a bitmap that is to be trusted.
+func (d tracked) whyNoBitmap() string {
+	switch {
+	case d.shared:
+		return "it is shared, and no bitmap marks what other machines write"
+	case !d.inMemory && !d.top.storesBitmaps():
+		return "no bitmap lasts in it: they last only in qcow2 that is not empty, and has neither compat=0.10 nor a raw data file"
+	}
+	return d.beneath.unknown
 }
 
 // tracking is what one backup does with the bitmaps of one disk.
@@ -71,10 +95,10 @@ func (j Job) prefix() string { return "meshvault/" + shortHash(j.Host+"/"+j.Data
 func (j Job) prefixOf(path string) string { return j.prefix() + shortHash(path) }
 
 // track plans for a disk that is saved at path.
-func (j Job) track(path string, beneath backing, checkpoint string, bitmaps []bitmap) tracking {
+func (j Job) track(path string, d tracked, checkpoint string, bitmaps []bitmap) tracking {
 	ofJob := j.prefix()
 	ofPath := j.prefixOf(path)
-	ofDisk := ofPath + beneath.hash + "/"
+	ofDisk := ofPath + d.beneath.hash + "/"
 	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
 	for _, b := range bitmaps {
 		var base record.ID
@@ -84,6 +108,7 @@ func (j Job) track(path string, beneath backing, checkpoint string, bitmaps []bi
 		case len(parts) != 5 || base.UnmarshalText([]byte(parts[4])) != nil:
 			t.failed = append(t.failed, b.name)
 			continue
+		case b.stored && !d.top.storesBitmaps():
 		case b.sound && strings.HasPrefix(b.name, ofDisk) && b.name > t.changes.Bitmap:
 			t.changes = image.Changes{Base: base.String(), Checkpoint: parts[3], Bitmap: b.name}
 		case t.changes.Bitmap != "" || !strings.HasPrefix(b.name, ofPath):
@@ -94,10 +119,10 @@ func (j Job) track(path string, beneath backing, checkpoint string, bitmaps []bi
 		}
 		t.superseded = append(t.superseded, b.name)
 	}
-	if beneath.unknown != "" {
-		t.changes = image.Changes{Unknown: beneath.unknown}
+	if why := d.whyNoBitmap(); why != "" {
+		t.changes, t.next = image.Changes{Unknown: why}, ""
 	}
-	if j.DryRun || beneath.unknown != "" {
+	if j.DryRun {
 		t.next = ""
 	}
 	return t

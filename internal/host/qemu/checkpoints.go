@@ -38,7 +38,7 @@ func (v virsh) bitmaps(job Job) (all []bitmap, _ error) {
 			return nil, err
 		}
 		_, err = v.feed(text, "checkpoint-create", fromInput, "--redefine", "--redefine-validate")
-		all = append(all, bitmap{path.Join(strings.ReplaceAll(name, "_", "/"), checkpoint.Snapshot), err == nil})
+		all = append(all, bitmap{path.Join(strings.ReplaceAll(name, "_", "/"), checkpoint.Snapshot), err == nil, true})
 	}
 	return all, nil
 }

@@ -35,6 +35,23 @@ func (q *qmp) property(path, name string) (value string) {
 	return value
 }
 
+// diskOf takes a device's ID or its path, which is empty for a drive that has no device.
+func (q *qmp) diskOf(at string, top *node) guestDisk {
+	disk := guestDisk{top: top}
+	if at == "" {
+		return disk
+	}
+	if !path.IsAbs(at) {
+		at = namedDevices + "/" + at
+	}
+	// These hand the guest's commands to the host's device, past the bitmaps, the frozen view and the host's cache.
+	if kind := q.property(at, "type"); kind == "scsi-block" || kind == "scsi-generic" {
+		disk.kind = kind
+	}
+	_ = q.call("qom-get", object{"path": at, "property": "share-rw"}, &disk.shared) // Not every device has it.
+	return disk
+}
+
 // name is the device's ID, or else like device3.
 func (d device) name() string {
 	return strings.NewReplacer("[", "", "]", "").Replace(path.Base(d.path))

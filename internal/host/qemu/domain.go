@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -76,10 +77,13 @@ func (b *domainBackup) chooseDisks(names []string) error {
 	}
 	for _, d := range chosen {
 		var unreadable error
-		if d.Type == "vhostuser" {
+		switch {
+		case d.Type == "vhostuser":
 			unreadable = bypassError("vhost-user")
-		} else if b.state.ID == "" {
+		case b.state.ID == "":
 			unreadable = checkReadableStopped(d)
+		case d.Device == "lun" && d.Target.Bus == "scsi":
+			unreadable = bypassError("scsi-block")
 		}
 		if unreadable != nil {
 			b.view.Omit(b.pathOf(d), unreadable)
@@ -98,20 +102,25 @@ func (b *domainBackup) chooseDisks(names []string) error {
 	return nil
 }
 
-// backingOf takes a disk of a running domain, whose description has the whole chain.
-func backingOf(ctx context.Context, d diskXML) backing {
+// examine takes a disk of a running domain, whose description has the whole chain.
+func examine(ctx context.Context, d diskXML) tracked {
 	file, _ := chainOf(d)
-	top := &imageInfo{Filename: file.Path, Format: file.Format}
-	for info := top; file.Backing != nil && file.Backing.Path != ""; info = info.Backing {
-		file = file.Backing
-		info.Backing = &imageInfo{Filename: file.Path, Format: file.Format}
-		if file.Format == "qcow2" && isPlainFile(file.Path) { // Only its header tells whether it has a data file.
-			if err := info.Backing.read(ctx, *file); err != nil {
-				return backing{unknown: fmt.Sprintf("a backing file can't be examined: %v", err)}
+	disk := tracked{top: &imageInfo{}, shared: d.Shareable != nil}
+	for info := disk.top; ; info = info.Backing {
+		*info = imageInfo{Filename: file.Path, Format: file.Format, Size: unknownSize}
+		// Only its header tells whether it has a data file.
+		if file.Format == "qcow2" && (isPlainFile(file.Path) || rawfile.IsDevice(file.Path)) {
+			if err := info.read(ctx, *file, "--force-share"); err != nil {
+				disk.beneath.unknown = fmt.Sprintf("its image or a backing file can't be examined: %v", err)
+				return disk
 			}
 		}
+		if file = file.Backing; file == nil || file.Path == "" {
+			disk.beneath = disk.top.backingOfRunning("/")
+			return disk
+		}
+		info.Backing = &imageInfo{}
 	}
-	return top.backingOfRunning("/")
 }
 
 // openRunning begins a backup in libvirt's pull mode.
@@ -193,10 +202,8 @@ func (b *domainBackup) startBitmaps(ctx context.Context) error {
 	var t tracking // Its lists of bitmaps to remove are the same for each disk.
 	var started []string
 	for _, d := range b.disks {
-		t = b.job.track(b.pathOf(d), backingOf(ctx, d), b.view.Checkpoint, bitmaps)
-		if d.Driver.Format != "qcow2" {
-			t.changes = image.Changes{Unknown: "libvirt keeps bitmaps only in qcow2"}
-		} else if t.next != "" {
+		t = b.job.track(b.pathOf(d), examine(ctx, d), b.view.Checkpoint, bitmaps)
+		if t.next != "" {
 			if err := b.addBitmap(t.next, d.Target.Name); err != nil {
 				b.job.Notify(noBitmap, b.pathOf(d), err)
 			} else {

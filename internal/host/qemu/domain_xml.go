@@ -72,7 +72,9 @@ type diskXML struct {
 	} `xml:"driver"`
 	Target struct {
 		Name string `xml:"dev,attr"`
+		Bus  string `xml:"bus,attr"`
 	} `xml:"target"`
+	Shareable  *struct{} `xml:"shareable"`
 	ReadOnly   *struct{} `xml:"readonly"`
 	Encryption *struct{} `xml:"encryption"`
 }

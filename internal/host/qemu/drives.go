@@ -16,14 +16,14 @@ type node struct {
 	File     string
 	Image    imageInfo
 	Bitmaps  []struct {
-		Name                    string
-		Recording, Inconsistent bool
+		Name                                string
+		Recording, Inconsistent, Persistent bool
 	} `json:"dirty-bitmaps"`
 }
 
 func (n *node) bitmaps() (all []bitmap) {
 	for _, b := range n.Bitmaps {
-		all = append(all, bitmap{b.Name, b.Recording && !b.Inconsistent})
+		all = append(all, bitmap{b.Name, b.Recording && !b.Inconsistent, b.Persistent})
 	}
 	return all
 }
@@ -41,9 +41,12 @@ func (q *qmp) nodes(flat bool) (map[string]*node, error) {
 
 // guestDisk is a device of the guest, or an export. It stays the same while snapshots and mirrors change its nodes.
 type guestDisk struct {
-	// top is the node that it reads. If that is nil, it bypasses QEMU, and kind is its type.
-	top  *node
+	// top is its node, if it has one.
+	top *node
+	// kind is the type of a device that bypasses QEMU's block layer, and otherwise empty.
 	kind string
+	// shared says that the device lets others write to the disk.
+	shared bool
 }
 
 // guestDisks has a QEMU's disks and its nodes, both by name.
@@ -93,7 +96,7 @@ func (q *qmp) guestDisks() (g guestDisks, err error) {
 				return g, err
 			}
 		}
-		g.add(b.Device, guestDisk{top: g.nodes[b.Inserted.Name]})
+		g.add(b.Device, q.diskOf(b.Qdev, g.nodes[b.Inserted.Name]))
 	}
 	slices.SortFunc(exports, func(a, b export) int { return cmp.Compare(a.ID, b.ID) })
 	for _, e := range exports {

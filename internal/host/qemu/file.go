@@ -29,12 +29,9 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	}
 	var bitmaps []bitmap
 	for _, b := range info.Specific.Data.Bitmaps {
-		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto"})
+		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto", true})
 	}
-	t := job.track(stored, info.backingOfStopped(), checkpoint, bitmaps)
-	if !info.storesBitmaps() {
-		t = tracking{changes: image.Changes{Unknown: "no bitmap lasts in an image that is raw or empty, has compat=0.10 or has a raw data file"}}
-	}
+	t := job.track(stored, tracked{top: info, beneath: info.backingOfStopped()}, checkpoint, bitmaps)
 	if doubt := inuse.Doubt(file.Path); doubt != "" {
 		t = tracking{changes: image.Changes{Unknown: doubt + ", so no bitmap is written to it"}}
 	}

@@ -6,10 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"slices"
 )
 
 // maxChain bounds a chain of backing files, which may be a loop.
 const maxChain = 256
+
+// unknownSize is that of an image which only a domain's own QEMU can open.
+const unknownSize = -1
 
 // imageInfo is what QEMU tells of an image.
 type imageInfo struct {
@@ -33,7 +37,7 @@ type imageInfo struct {
 
 // storesBitmaps reports whether a bitmap can outlive QEMU and stay true. A raw data file is there for other programs to use.
 func (i *imageInfo) storesBitmaps() bool {
-	return i.Format == "qcow2" && i.Specific.Data.Compat != "0.10" && !i.Specific.Data.RawData && i.Size > 0
+	return i.Format == "qcow2" && i.Specific.Data.Compat != "0.10" && !i.Specific.Data.RawData && i.Size != 0
 }
 
 // inspect describes an image, and fails unless the format of each file behind it is stated too.
@@ -57,8 +61,9 @@ func inspect(ctx context.Context, file File) (*imageInfo, error) {
 }
 
 // read describes one image, without its backing files.
-func (i *imageInfo) read(ctx context.Context, file File) error {
-	out, err := output(exec.CommandContext(ctx, "qemu-img", "info", "--output=json", "-f", file.Format, "--", file.Path))
+func (i *imageInfo) read(ctx context.Context, file File, options ...string) error {
+	args := slices.Concat([]string{"info", "--output=json"}, options, []string{"-f", file.Format, "--", file.Path})
+	out, err := output(exec.CommandContext(ctx, "qemu-img", args...))
 	if err != nil {
 		return err
 	}

@@ -174,11 +174,12 @@ func (s *session) chooseDrives(view *image.View, stored string) error {
 	}
 	for i, name := range slices.Sorted(maps.Keys(chosen)) {
 		d := &drive{node: chosen[name].top, path: diskPath(stored, name), view: s.prefix + strconv.Itoa(i)}
-		if d.node == nil {
+		if chosen[name].kind != "" {
 			view.Omit(d.path, bypassError(chosen[name].kind))
 			continue
 		}
-		d.tracking = s.job.track(d.path, d.Image.backingOfRunning(workingDir(s.conn)), view.Checkpoint, d.bitmaps())
+		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(workingDir(s.conn)), shared: chosen[name].shared, inMemory: true}
+		d.tracking = s.job.track(d.path, disk, view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 		if _, taken := chosen[d.Name]; !taken {
 			if err := s.linkFormerPath(view, diskPath(stored, d.Name), d); err != nil {
