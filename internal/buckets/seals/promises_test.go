@@ -50,8 +50,8 @@ type op struct {
 type life struct {
 	bucket.Version
 	born record.Dot
-	// forLock says that it has only a legal hold or only a retention, which the version got later.
-	forLock bool
+	// kind is the kind of lock that began it, or WholeLock if the version's own write did.
+	kind bucket.LockPart
 }
 
 func (w *world) livesOf(ops set[int]) (lives []*life) {
@@ -138,28 +138,36 @@ func (w *world) record(x *site, write tree.Write) {
 	w.ops = append(w.ops, o)
 }
 
-// relock records a change of a legal hold or of a retention.
+// relock records a change of a legal hold or of a retention, by the manual: a deleted version stays deleted unless another site has locked it meanwhile.
+//
+// So each lock is a reason to keep the version, until a later request sets that kind of lock again. But no request for
+// a lock deletes anything. Once a site shows the version in spite of a delete, the locks that saved it have done so for good.
 func (w *world) relock(x *site, o *op) {
-	v, hold := *o.write.Relock, o.write.Relocked == bucket.HoldPart
-	if hold {
-		v.Lock.Retention = bucket.Retention{}
-	} else {
-		v.Lock.LegalHold = false
-	}
+	v, kind := *o.write.Relock, o.write.Relocked
+	v.Lock = map[bucket.LockPart]bucket.Lock{bucket.HoldPart: {LegalHold: v.Lock.LegalHold}, bucket.RetentionPart: {Retention: v.Lock.Retention}}[kind]
 	if v.Lock != (bucket.Lock{}) {
-		o.began = []*life{{v, o.write.Number, true}}
+		o.began = []*life{{v, o.write.Number, kind}}
 	}
 	o.lifted = slices.DeleteFunc(w.livesOf(x.ops), func(l *life) bool { return l.ID != v.ID })
-	if o.began == nil && !slices.ContainsFunc(o.lifted, func(l *life) bool { return !l.forLock }) {
-		return // Only locks have kept it, and lifting one is no delete.
+	if !w.wasDeleted(x.ops, v.ID) {
+		o.ended = slices.DeleteFunc(slices.Clone(o.lifted), func(l *life) bool { return l.kind != kind })
 	}
-	for _, l := range o.lifted {
-		over := l.Lock.LegalHold == hold
-		for i := range x.ops {
-			over = over || slices.Contains(w.ops[i].lifted, l) && l.Lock.LegalHold == (w.ops[i].write.Relocked == bucket.HoldPart)
-		}
-		if l.forLock && over {
-			o.ended = append(o.ended, l)
+}
+
+// wasDeleted reports whether some operations have deleted a version after each time that they wrote it.
+func (w *world) wasDeleted(ops set[int], id string) bool {
+	return !slices.ContainsFunc(w.livesOf(ops), func(l *life) bool { return l.ID == id && l.kind == bucket.WholeLock })
+}
+
+// checkHolds tests, without any lives, that a legal hold is on from its request until a later one lifts it, and that it keeps its version.
+func (w *world) checkHolds(x *site, shown []bucket.Version) {
+	isHold := func(n int) bool { return w.ops[n].write.Relock != nil && w.ops[n].write.Relocked == bucket.HoldPart }
+	holds := slices.DeleteFunc(slices.Collect(maps.Keys(x.ops)), func(n int) bool { return !isHold(n) })
+	for _, n := range holds {
+		held := w.ops[n].write.Relock
+		replaced := slices.ContainsFunc(holds, func(later int) bool { return w.ops[later].saw[n] && w.ops[later].write.Relock.ID == held.ID })
+		if held.Lock.LegalHold && !replaced {
+			w.require(slices.ContainsFunc(shown, func(v bucket.Version) bool { return v.ID == held.ID && v.Lock.LegalHold }), locked)
 		}
 	}
 }
@@ -216,6 +224,7 @@ func (w *world) check(i int) {
 			w.require(!l.Lock.Until.After(w.now) || slices.ContainsFunc(shown, stays) && x.state.Exists() && x.state.Info().Locking, locked)
 		}
 	}
+	w.checkHolds(x, shown)
 	w.checkDeletes(x, shown)
 	want, _ := w.expected(x.ops)
 	w.require(reflect.DeepEqual(shown, want) && x.state.Totals.Versions == int64(len(want)), faithful)
