@@ -219,6 +219,37 @@ func TestAnInterruptedCommandCleansUpBeforeItsStreamIsClosed(t *testing.T) {
 	}
 }
 
+func TestOnlyAFrozenCopyHidesALiveEntryInSilence(t *testing.T) {
+	stream := func(context.Context) (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader([]byte("rows"))), nil
+	}
+	for name, c := range map[string]struct {
+		from, as string
+		omitted  uint64
+	}{
+		"a stream over a file":           {"", "live/file", 1},
+		"a stream over an excluded file": {"", "live/file.old", 0},
+		"a stream beside a file":         {"", "live/new", 0},
+		"a file over a folder":           {"frozen/file", "live/folder", 1},
+		"a folder over a file":           {"frozen", "live/file", 1},
+		"a file over a file":             {"frozen/file", "live/file", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			for _, name := range []string{"live/file", "live/file.old", "live/folder/file", "frozen/file"} {
+				h.write(name)
+			}
+			h.must(h.options.Exclude.Patterns.Add("*.old", false))
+			source := backup.Source{As: h.path(c.as), Stream: stream}
+			if c.from != "" {
+				source.Path, source.Stream = h.path(c.from), nil
+			}
+			h.options.Sources = []backup.Source{{Path: h.path("live")}, source}
+			h.saveWith(c.omitted, 0)
+		})
+	}
+}
+
 func TestMissingSource(t *testing.T) {
 	h := newHost(t)
 	h.write("file", noise(1, 10))

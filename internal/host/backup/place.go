@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -58,20 +59,30 @@ func (at *target) isInsideSource() bool {
 // noteHidden reports what a source takes the place of, if that is stored under another's path. An empty
 // folder, as a mount point is, is no loss. Neither is the live folder that a frozen copy is said to stand for.
 func (t *task) noteHidden(at *target) {
-	if filepath.Dir(at.place.path) == t.dir.Path() || t.dir.Path() == filepath.FromSlash(t.path.String()) {
+	if filepath.Dir(at.place.path) == t.dir.Path() {
 		return
 	}
 	if excluded, err := t.lookAtListed(at); err != nil || excluded || t.stopsAt(at) {
 		return
 	}
-	if source, err := scan.Top().Look(at.place.path, false); err == nil && keyOf(&source) == keyOf(&at.info) {
+	if at.place.path != "" && t.standsFor(at) {
 		return
 	}
 	if at.info.Type == manifest.Dir && at.isEmpty() {
 		return
 	}
 	t.partial.Store(true)
-	t.report(Omitted, t.path, at.name, fmt.Sprintf("%s is stored here, in place of %s", at.place.path, filepath.Join(t.dir.Path(), at.name)))
+	t.report(Omitted, t.path, at.name, fmt.Sprintf("%s is stored here, in place of %s", cmp.Or(at.place.path, "a disk or stream"), filepath.Join(t.dir.Path(), at.name)))
+}
+
+// standsFor reports whether the source at a place is the entry that at has looked at, or may be a frozen copy of it.
+func (t *task) standsFor(at *target) bool {
+	if t.dir.Path() != filepath.FromSlash(t.path.String()) {
+		source, err := scan.Top().Look(at.place.path, false)
+		return err == nil && keyOf(&source) == keyOf(&at.info)
+	}
+	source, err := scan.Top().Look(at.place.path, true) // A missing source has its own report.
+	return err != nil || at.info.Type == manifest.Symlink || (source.Type == manifest.Dir) == (at.info.Type == manifest.Dir)
 }
 
 func (at *target) isEmpty() bool {
