@@ -54,7 +54,9 @@ verdict_pending (not yet compared with the one before), held and locked.`,
 			if list, err = named(list, ids); err != nil {
 				return err
 			}
-			return a.printSnapshots(newest(list, latest))
+			kept := newest(list, latest)
+			a.warnOfJobsLeftOut(list, kept)
+			return a.printSnapshots(kept)
 		},
 	}
 	among = newSnapshotFilter(a, cmd)
@@ -96,12 +98,14 @@ type snapshotJSON struct {
 	// These are only in snapshots of disks.
 	Checkpoint  string `json:"checkpoint,omitempty"`
 	WrongBitmap bool   `json:"wrong_bitmap,omitempty"`
+
+	job record.Job
 }
 
 func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	s := &info.Snapshot
 	out := &snapshotJSON{
-		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported,
+		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported, job: s.Job(),
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
@@ -147,6 +151,31 @@ func byOrder(a, b *snapshotJSON) int {
 		return &record.Snapshot{Order: s.Order, Time: s.Time, Imported: s.Imported}
 	}
 	return cmp.Or(age(a).Compare(age(b)), a.ID.Compare(b.ID))
+}
+
+// warnOfJobsLeftOut names the jobs that have snapshots in all, and none in kept. A script that archives kept would miss those.
+func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
+	const mostNamed = 10
+	type job struct {
+		host, dataset string
+		record.Job
+	}
+	seen := map[job]bool{}
+	var missed []string
+	for i, s := range slices.Concat(kept, all) {
+		if j := (job{s.Host, s.Dataset, s.job}); !seen[j] {
+			if seen[j] = true; i >= len(kept) {
+				missed = append(missed, fmt.Sprintf("%s of %s/%s", strings.Join(s.Paths, " "), s.Host, s.Dataset))
+			}
+		}
+	}
+	count := text.Count(len(missed), "job")
+	if len(missed) > mostNamed {
+		missed = append(missed[:mostNamed], "and others")
+	}
+	if len(missed) > 0 {
+		a.messages.Printf("warning: --latest counts by dataset, and so leaves out %s altogether: %s; docs/archives.md shows how to choose each job's newest", count, strings.Join(missed, ", "))
+	}
 }
 
 // newest sorts list by dataset and order, and keeps the last n of each dataset. Zero keeps all.

@@ -6,8 +6,8 @@
 
 **Cause.** `snapshots --latest` counts by dataset.
 
-**Fix.** The line takes the newest snapshot of each set of paths. To change `--latest` would have broken scripts that expect one for each dataset.
+**Fix.** The line takes the newest snapshot of each set of paths. To change `--latest` would have broken scripts that expect one for each dataset. So it warns of each job that it leaves out altogether, which a script with the old line now shows.
 
-**Test.** None yet.
+**Test.** `TestTheListOfNewestSnapshotsNamesTheJobsThatItLeavesOut`.
 
 **Cost.** The line lists every snapshot.
