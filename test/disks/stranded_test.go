@@ -37,6 +37,12 @@ func TestARebuiltSiteNamesTheBackupThatOnlyItsOldDisksHave(t *testing.T) {
 	if lost := string(harness.Run(t, site, nil, "site", "lost").Stdout); !strings.Contains(lost, only.id[:8]) || strings.Contains(lost, copied.id[:8]) {
 		t.Errorf("only %.8s is lost: %s", only.id, lost)
 	}
+	harness.Kill(site.Nodes...)
+	export := []string{"export", only.id, "--to", t.TempDir(), "--kit", m.Kit}
+	for _, n := range site.Nodes {
+		export = append(export, "--from", n.Disks[0])
+	}
+	harness.Exits(t, 0, site, nil, export...)
 	for folder := range old {
 		harness.Check(t, os.RemoveAll(folder))
 	}
