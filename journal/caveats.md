@@ -11,7 +11,7 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 |---|---|
 | Disks must honour `fsync`, and no node may be resumed from a copy of its memory | Neither leaves a trace that a node could read. |
 | A site that is lost before another has a snapshot loses it. So does one whose voters mostly go back to old disks. | Only waiting for a second site prevents that, and a cut-off site must take backups. `--wait-for 2` is that wait. |
-| A cold start needs more than a majority | Any one node may have come back with an old disk. [The model](cold-start-model.md) loses a commit with fewer. |
+| A cold start needs more than a majority | Any one node may have come back with an old disk. Each commit must then be on [two disks that answer](restarts.md). |
 | Nothing restores with more nodes away than parity covers, and damage is listed until it is found | The bytes are out of reach, and rot shows only to a read. |
 | A rolled-back site learns of that only from another, and may first accept an `undelete` that comes too late. Sites don't wait for one that they never heard of. | Its disks are exactly those of an earlier, true moment. |
 | An `undelete`, `hold` or `lock` that exits 4 can be lost | No other site has it, which is what the exit code says. |
