@@ -51,6 +51,7 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 	resp := &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
 		progress, found := rebuild.StatusOf(f.Catalog.Mesh, r), latest{req: &lists}
+		found.standsIn = func(id record.ID) bool { return f.Catalog.Snapshots.StandsIn(r, id) }
 		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Mesh.Addresses(r)
 		resp.Stale = progress.Stage == rebuild.Replaying && (progress.RolledBack || progress.Records > 0)
 		found.search(f.Catalog, r)
@@ -66,6 +67,9 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 		if e := found.listed; e != nil {
 			resp.Listed = new(f.describe(r, *e))
 			addLives(e)
+			if e.Expired { // Standing in is a life that no other site's trash ends.
+				resp.Lives = append(resp.Lives, api.Life{Of: e.ID})
+			}
 			resp.Siblings = f.Catalog.Snapshots.Siblings(r, e)
 		}
 		if e := found.pending; e != nil && later(e, found.listed) && !resp.Stale {
@@ -86,6 +90,7 @@ type latest struct {
 	req             *api.Lists
 	listed, pending *catalog.Entry
 	trashed         []*catalog.Entry
+	standsIn        func(record.ID) bool
 }
 
 // later goes by cause and effect, and never by the clock. Anything is later than nil.
@@ -114,11 +119,12 @@ func (l *latest) search(c *catalog.Catalog, r kv.Reader) {
 	}
 }
 
-// consider reports whether the snapshot matches and is visible, so that none older can win.
+// consider reports whether the snapshot matches and can be restored, so that none older can win.
+// An expired one stands in only for a later match that the site lacks, so it is never taken for the latest.
 func (l *latest) consider(e *catalog.Entry) bool {
 	switch {
 	case !l.req.Matches(&e.Snapshot) || slices.Contains(l.req.Except, e.ID):
-	case e.Expired:
+	case e.Expired && (later(e, l.pending) || !l.standsIn(e.ID)):
 		if later(e, l.listed) && len(l.trashed) < maxTrashed {
 			l.trashed = append(l.trashed, e)
 		}

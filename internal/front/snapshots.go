@@ -97,7 +97,7 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 			continue
 		case matched: // The one that is meant may be in the trash, or on its way.
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-		case e.Expired:
+		case e.Expired && !f.Catalog.Snapshots.StandsIn(r, e.ID):
 			why, advice = "has", " in its trash; `meshvault undelete` brings it back"
 		case !e.Listed:
 			why = "does not yet hold all of"

@@ -63,6 +63,9 @@ func (u *update) bypass(freed *stored) {
 	}
 	for _, displaced := range table.Take(table.DisplaceIndex.Key().ID(freed.id).All(u.tx), -1) {
 		u.change(table.LastID(displaced.Key), func(s *stored) {
+			if !freed.Listed && slices.Contains(freed.lastSuccessors, record.ID{}) && u.viewer(u.tx).lastCopy(s) {
+				return // NewSuccessors finds it another.
+			}
 			for i := range s.Lives {
 				if l := &s.Lives[i]; slices.Contains(l.Successors, freed.id) {
 					l.Successors = with(without(l.Successors, freed.id), freed.lastSuccessors...)

@@ -80,6 +80,7 @@ func (s *stored) successors() (ids []record.ID) {
 
 // succeeded reports whether this site can do without a snapshot that has these successors: their chain leads to one
 // that is visible here, or that an operator has forgotten, or that has a visible descendant which is a replacement too.
+// A forgotten one that this site lacks is not enough for a lastCopy.
 func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 	if slices.Contains(successors, record.ID{}) {
 		return true
@@ -89,7 +90,10 @@ func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 		end := v.chainEnd(old.id)
 		v.recall(question{search: forChainEnd, from: all[0]}, func() answer { return end })
 	}
-	return firstFound(successors, v.chainEnd).found() || v.meeting(old, func(n need) answer { return v.coverAlong(successors, n) }).found()
+	if end := v.descendant(firstFound(successors, v.chainEnd).id); end != nil && (end.Listed || !v.lastCopy(old)) {
+		return true
+	}
+	return v.meeting(old, func(n need) answer { return v.coverAlong(successors, n) }).found()
 }
 
 // chainEnd follows successors to a snapshot that is visible here, or that an operator has forgotten.

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
@@ -24,12 +27,13 @@ func (v *viewer) mayBeSuccessor(s *stored) bool {
 }
 
 // makesRoom reports whether this site is full, and can release a snapshot whose successor only other members have.
-// It keeps its copy unless it has another of the job that is no worse: a later one, or one that has not expired.
 func (v *viewer) makesRoom(s *stored) bool {
-	if !IsFull(v.r, v.Site) || s.snapshot.Kind == record.KindSeal || !v.replaced(s) {
-		return false
-	}
-	if !s.Listed || v.replacementBelow(s, s, forKept).found() {
+	return IsFull(v.r, v.Site) && s.snapshot.Kind != record.KindSeal && v.replaced(s) && (!s.Listed || v.hasAnother(s))
+}
+
+// hasAnother reports whether this site has another snapshot of the job that is no worse: a later one, or one that has not expired.
+func (v *viewer) hasAnother(s *stored) bool {
+	if v.replacementBelow(s, s, forKept).found() {
 		return true
 	}
 	dataset, going := selection{s.snapshot.Host, s.snapshot.Dataset}, judged(v.r, s)
@@ -44,4 +48,58 @@ func (v *viewer) makesRoom(s *stored) bool {
 		}
 	}
 	return false
+}
+
+// ofJob yields a job's snapshots in any state, newest first.
+func (v *viewer) ofJob(job jobOfDataset) iter.Seq[*stored] {
+	return func(yield func(*stored) bool) {
+		for k := range (selection{job.Host, job.Dataset}).backwards(v.r, table.DatasetIndex) {
+			if s := v.descendant(table.LastID(k)); s.snapshot.Job() == job.job && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// displacedCopy reports whether this site has the whole of a snapshot that only policies have expired.
+func (s *stored) displacedCopy() bool {
+	return s.Listed && s.snapshot.Kind != record.KindSeal && s.expired() && !slices.Contains(s.successors(), record.ID{})
+}
+
+// lastCopy reports whether a displacedCopy is the best that this site has of its job, while it lacks a snapshot
+// that the job keeps. Such a copy does not go with a successor that an operator has forgotten before it came here.
+func (v *viewer) lastCopy(s *stored) bool {
+	if kv.Format(v.r) < 5 || !s.displacedCopy() || v.hasAnother(s) {
+		return false
+	}
+	for other := range v.ofJob(jobOf(s)) {
+		if other.PendingSeq != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// strandedLastCopy returns a job's lastCopy, if its chain of successors is broken and no member has a replacement.
+func (v *viewer) strandedLastCopy(job jobOfDataset) *stored {
+	for s := range v.ofJob(job) {
+		if v.lastCopy(s) && !s.releasedBy(v.Site) && !v.replacementBelow(s, s, forOffered).found() &&
+			!slices.ContainsFunc(s.successors(), v.mayYetCome) {
+			return s
+		}
+	}
+	return nil
+}
+
+// mayYetCome reports whether a member offers a snapshot that no operator has forgotten.
+func (v *viewer) mayYetCome(id record.ID) bool {
+	s := load(v.r, id)
+	return s != nil && !slices.Contains(s.successors(), record.ID{}) && v.offers(s)
+}
+
+// StandsIn reports whether a policy has expired a snapshot for a successor that this site lacks. Until the site
+// releases it, it can be restored here, since the sites with the successor may be out of reach.
+func (sn *Snapshots) StandsIn(r kv.Reader, id record.ID) bool {
+	s := load(r, id)
+	return s != nil && s.displacedCopy() && !s.releasedBy(sn.Site) && !sn.viewer(r).succeeded(s, s.successors())
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ func (rt *Retrials) Stranded(r kv.Reader) (ids []record.ID) {
 		todo = slices.AppendSeq(todo, displacedBy(r, lost.id))
 		if job := jobOf(lost); !asked[job] && len(ids) < rt.limits.batch {
 			asked[job] = true
-			if last := view.lastAbandoned(job, (*Entry).Lost); last != nil {
+			if last := cmp.Or(view.lastAbandoned(job, (*Entry).Lost), view.strandedLastCopy(job)); last != nil {
 				ids, seen[last.id] = append(ids, last.id), true
 			}
 		}

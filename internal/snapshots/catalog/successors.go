@@ -39,7 +39,7 @@ func (rt *Retrials) NewSuccessors(r kv.Reader, trash time.Duration) (expiries []
 		}
 		if kept := view.replacementBelow(s, s, forOffered); kept.found() {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: kept.id})
-		} else if successor, found := view.unlinkedSuccessor(s, unexpired); found {
+		} else if successor, found := view.unlinkedSuccessor(s, unexpired); found && (!successor.IsZero() || !view.lastCopy(s)) {
 			expiries = append(expiries, record.Expiry{Life: l.Born, Successor: successor})
 		}
 		if len(expiries) >= rt.limits.batch {
