@@ -25,6 +25,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [host-faults](host-faults.md) | What a host does when the input is not what it seems |
 | [live-source](live-source.md) | Files that move, change or cannot be read |
 | [second-look](second-look.md) | What a backup keeps and adds when files move under it |
+| [contested-names](contested-names.md) | Which of two files gets a name that both have had during a backup |
 | [disks-in-use](disks-in-use.md) | One check before any write to a disk |
 | [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
 | [what-delete-may-delete](what-delete-may-delete.md) | Which mounted disks `--delete` may enter |
@@ -41,6 +42,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [exact-reads](exact-reads.md) | When a spindle reads exactly, and the last walks of unchanged trees |
 | [absent-disks](absent-disks.md) | What seems lost may only be away |
 | [whole-state](whole-state.md) | How a node proves its state whole |
+| [current-state](current-state.md) | When a node may speak for its site |
+| [confirming](confirming.md) | One function that confirms every write |
 | [room](room.md) | A site's room is what it can place safely |
 | [fencing](fencing.md) | Decisions that come late |
 | [rebuild](rebuild.md) | Rebuilding a lost node from all the others, and what linear can mean |
@@ -62,6 +65,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
+| [slow-collections](slow-collections.md) | Why `gc` can take over a minute under faults |
 | [late-snapshots](late-snapshots.md) | How a sweep keeps what later snapshots need, and still ends |
 | [collection-goes-on](collection-goes-on.md) | Collecting beside open backups, and without nodes that are down or lag |
 | [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
@@ -117,6 +121,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [s3-admission](s3-admission.md) | One admission for S3 and for calls |
 | [bucket-quota](bucket-quota.md) | What a quota counts of a bucket |
 | [bucket-steps](bucket-steps.md) | Fetching a bucket's backlog in steps |
+| [bucket-rescue](bucket-rescue.md) | Keeping the objects that had crossed when their site was lost |
 | [bucket-trees](bucket-trees.md) | A bucket is one tree, and sites merge whole states |
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
 | [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
@@ -140,6 +145,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [checker](checker.md) | Judging a history without a model of the system |
 | [excuses](excuses.md) | What the checkers still excuse, and why |
 | [limits](limits.md) | Where the manual promises less than was required, and why |
+| [caveats](caveats.md) | Which of the manual's caveats stay, and why |
 | [changed-tests](changed-tests.md) | Tests that changed with the fixes, judged by someone else |
 | [drill-findings](drill-findings.md) | What the drill found |
 | [replication-review](replication-review.md) | What a second reading of the gate and of replication found |

@@ -21,6 +21,8 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 | A quota can be used once on each side of a cut | Neither side knows what the other took. |
 | Root on a node, or the kit with a changed program, can trash a locked snapshot | They hold the site's signing key. The other sites keep the snapshot until their own locks end. |
 | A host can infer from timing or its quota that the site has a chunk | That is what deduplication across hosts saves. [Replies no longer show it](bugs/reads-show-what-the-site-had.md). |
+| A rebuilt site serves no S3 reads while a third site is away | [That site may have what it once confirmed](s3-admission.md). |
+| A lost file list keeps the data from before its loss | The list may name any of it. |
 | Before Linux 5.8, a restore may not notice a write that the disk lost | `syncfs` reported no errors. |
 | `import-restic` copies again a snapshot that was forgotten and freed | Nothing in the mesh remembers it. A list on the importing machine would also pass over one that the mesh had lost, so it keeps the data. |
 
