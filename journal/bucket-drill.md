@@ -35,6 +35,12 @@ After that fix, ten seeds with 188 faults on two to four sites had no violation.
 - The gate does look up all of a deleted object's chunks, once at each site, since the object has moved to the hidden folder. After the delete of 300 MiB, the next write showed at the other site in 1.3 s, of which a second was the pause between seals. Larger objects were not tried.
 - `usage` counts a bucket's copies of one object in full under "would free": 18 GiB for 308 MiB that were stored.
 
+## Faults for the rule Apart
+
+A site that is wiped may take either side of a clash with it, so the checker excused every clash that came before a wipe. In a long drill that was all of them. The faults `write-apart` and `lose-backlog` therefore run alone, each on a new bucket, and verify it before the next fault.
+
+`test/s3-clients --failover` has restic and pgBackRest back up on both sides of a cut, while restic prunes on one. All three backups of each then restore at both sites, from the merged bucket or from a side of the clash.
+
 ## A bucket that went with all its sites
 
 Such a bucket answers a PUT with 404, which the model of a folder does not allow. The check skipped those folders, unless their site was wiped once more, and then it raised a false alarm.

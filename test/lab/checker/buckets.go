@@ -168,20 +168,20 @@ func (j *judge) checkPoints(b *bucket, site string, rest *Event) {
 		if slices.ContainsFunc(j.Sites, func(at string) bool { return o.written.at(moment{at, rest.Start, rest.End}) }) {
 			j.expect(BucketRewind, inPoint[o] > 0, rest, "no restore point of %s at %s has %v", b.name, site, o.Object)
 		}
-		if other := j.writtenApart(b, o); other != nil {
+		if other := j.writtenApart(b, o, rest); other != nil {
 			j.expect(BucketApart, inClash[o] > 0, o.deletes[0], "%v of %s was deleted apart from the put of %v, and no clash at %s has it", o.Object, b.name, other.Object, site)
 		}
 	}
 }
 
 // writtenApart returns an object that was put beside o at one site, while another deleted o and neither knew of the other.
-// Each site's next listing proves that. A site that is wiped later may take either state with it.
-func (j *judge) writtenApart(b *bucket, o *object) *object {
+// Each site's next listing proves that. A site that is wiped before the rest ends may take either state with it.
+func (j *judge) writtenApart(b *bucket, o *object, rest *Event) *object {
 	if len(o.deletes) != 1 || len(o.locks) > 0 {
 		return nil
 	}
 	deleted := o.deletes[0]
-	if !deleted.OK() || !o.written.at(deleted.moment()) || slices.ContainsFunc(j.wipes, func(w *Event) bool { return w.End > o.put.Start }) {
+	if !deleted.OK() || !o.written.at(deleted.moment()) || slices.ContainsFunc(j.wipes, func(w *Event) bool { return w.End > o.put.Start && w.Start < rest.End }) {
 		return nil
 	}
 	next := func(write *Event) *Event {

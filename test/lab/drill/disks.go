@@ -31,6 +31,11 @@ func (l *lane) emptyDisk(ctx context.Context) error {
 }
 
 func (l *lane) destroySite(ctx context.Context) error {
+	return l.destroySiteAnd(ctx, func() error { return nil })
+}
+
+// destroySiteAnd calls meanwhile before the site is rebuilt.
+func (l *lane) destroySiteAnd(ctx context.Context, meanwhile func() error) error {
 	if slices.Contains(l.Faults, addSite) {
 		// Sites that were not founded together can't find each other if all are empty, and a lone one refuses to start.
 		if l.unborn.Load() != nil && len(l.sites) == 2 || !l.destroying.TryLock() {
@@ -38,7 +43,9 @@ func (l *lane) destroySite(ctx context.Context) error {
 		}
 		defer l.destroying.Unlock()
 	}
-	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), eachFolder(l.disks.RemoveAll), l.site.Nodes...)
+	s := l.restart(wholeSite(checker.SiteWiped), l.outage(), func(nodes ...*mesh.Node) error {
+		return errors.Join(eachFolder(l.disks.RemoveAll)(nodes...), meanwhile())
+	}, l.site.Nodes...)
 	s.Rebuilt = true
 	if start := s.undo; !slices.Contains(l.site.Nodes, l.founders[0]) {
 		s.undo = func() error { return errors.Join(l.refound(ctx), start()) }

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 			return err
 		}
 		each(repositories, func(r *repository) { r.verify(ctx) })
-		return errors.Join(s.reclaim(ctx, repositories), s.checkAlive(m.Nodes()...))
+		return errors.Join(s.reclaim(ctx, append(repositories, s.buckets...)), s.checkAlive(m.Nodes()...))
 	})
 }
 

@@ -17,6 +17,27 @@ import (
 // TestShortDrill runs on shaped links, with link faults, if it has the
 // privileges for them, and otherwise on loopback.
 func TestShortDrill(t *testing.T) {
+	result, _ := shortDrill(t, append(Operations(), Archives, Buckets, Images), []string{"kill", "pause", "kill-site"}, "isolate", "cut-one-way")
+	if result.Backups == 0 || result.Restores == 0 || result.Faults == 0 || result.Tested[checker.Converges] == 0 || result.Tested[checker.BucketRewind] == 0 {
+		t.Errorf("the drill did too little to show anything:\n%v", result)
+	}
+}
+
+func TestFaultsOfBuckets(t *testing.T) {
+	for fault, promise := range map[string]checker.Promise{WriteApart: checker.BucketApart, LoseBacklog: checker.BucketPrefix} {
+		t.Run(fault, func(t *testing.T) {
+			if result, shaped := shortDrill(t, Operations(), nil, fault); !shaped {
+				t.Skip(links.ErrNoPrivilege)
+			} else if result.Faults == 0 || result.Tested[promise] == 0 {
+				t.Errorf("the drill has not put %s to the test:\n%v", promise, result)
+			}
+		})
+	}
+}
+
+// shortDrill fails the test for a violation. It causes linkFaults only if it can shape the links.
+func shortDrill(t *testing.T, operations, faults []string, linkFaults ...string) (_ Result, shaped bool) {
+	t.Helper()
 	lab := mesh.Config{Program: filepath.Join(t.TempDir(), "meshvault"), Dir: t.TempDir(), Sites: 3}
 	if out, err := exec.Command("go", "build", "-o", lab.Program, "github.com/meshvault/meshvault/cmd/meshvault").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
@@ -27,13 +48,13 @@ func TestShortDrill(t *testing.T) {
 	}
 	cfg := Config{
 		Seed: 1, Duration: 10 * time.Second, Settle: time.Minute, Hosts: 2,
-		Operations: append(Operations(), Archives, Buckets, Images), Faults: []string{"kill", "pause", "kill-site"},
+		Operations: operations, Faults: faults,
 		Evidence: evidence, Progress: t.Output(),
 	}
 	switch lab.Network, err = links.New(links.Config{Topology: links.Standard(lab.Sites), Seed: cfg.Seed}); {
 	case err == nil:
 		defer lab.Network.Close()
-		cfg.Faults = append(cfg.Faults, "isolate", "cut-one-way")
+		cfg.Faults = append(cfg.Faults, linkFaults...)
 	case !errors.Is(err, links.ErrNoPrivilege):
 		t.Fatal(err)
 	}
@@ -42,12 +63,10 @@ func TestShortDrill(t *testing.T) {
 	if err != nil || result.Violations > 0 {
 		t.Fatalf("%v\n%vthe history and the nodes' logs are in %s", err, result, evidence)
 	}
-	if result.Backups == 0 || result.Restores == 0 || result.Faults == 0 || result.Tested[checker.Converges] == 0 || result.Tested[checker.BucketRewind] == 0 {
-		t.Errorf("the drill did too little to show anything:\n%v", result)
-	}
 	if err := os.RemoveAll(evidence); err != nil {
 		t.Error(err)
 	}
+	return result, lab.Network != nil
 }
 
 func newTree(t *testing.T) *tree {

@@ -87,6 +87,8 @@ func Faults() []Fault {
 		{Name: "lose-calls", run: losing(mesh.NewCalls), Real: true, Lossy: true, OptIn: true},
 		{Name: "stutter", run: (*lane).stutter, Real: true, OptIn: true},
 		{Name: "upgrade", run: (*lane).upgrade, Real: true, OptIn: true},
+		{Name: WriteApart, run: (*lane).writeApart, Links: true, Peers: true, Real: true, OptIn: true, alone: true},
+		{Name: LoseBacklog, run: (*lane).loseBacklog, Links: true, Peers: true, Real: true, OptIn: true, alone: true},
 		{Name: addSite, Peers: true, OptIn: true},
 	}
 }
@@ -100,6 +102,8 @@ type saboteur struct {
 	network Links // nil on loopback
 	disks   Disks
 	all     []*lane
+	// buckets are those that faults have made, each while it was alone.
+	buckets repositories
 
 	// striking is shared by faults under way, and locked by one that must be alone.
 	striking sync.RWMutex

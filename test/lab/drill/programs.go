@@ -29,6 +29,16 @@ func (w *workload) openRepositories(ctx context.Context, m *mesh.Mesh) (reposito
 	if !w.does(Buckets) {
 		return nil, nil
 	}
+	doors, err := openDoors(ctx, m)
+	return repositories{
+		{workload: w, doors: doors, name: "plain"},
+		{workload: w, doors: doors, name: "locking", locking: true},
+		{workload: w, doors: doors, name: "thinned", locking: true, thinned: true},
+	}, err
+}
+
+// openDoors returns the door of each site, with a new key.
+func openDoors(ctx context.Context, m *mesh.Mesh) (map[string]*door, error) {
 	var key s3load.Key
 	if err := m.Sites[0].Ask(ctx, &key, "bucket", "key", "--host", repositoryHost); err != nil {
 		return nil, err
@@ -48,11 +58,7 @@ func (w *workload) openRepositories(ctx context.Context, m *mesh.Mesh) (reposito
 		doors[site.Name] = d
 		context.AfterFunc(ctx, d.Close)
 	}
-	return repositories{
-		{workload: w, doors: doors, name: "plain"},
-		{workload: w, doors: doors, name: "locking", locking: true},
-		{workload: w, doors: doors, name: "thinned", locking: true, thinned: true},
-	}, nil
+	return doors, nil
 }
 
 func (all repositories) actors() (actors []actor) {
