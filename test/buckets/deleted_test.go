@@ -69,3 +69,14 @@ func TestADeletedBucketIsFreedAndNoRollbackRevivesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketThatIsDeletedBeforeItsFirstRestorePointIsFound(t *testing.T) {
+	t.Parallel()
+	site := start(t, mesh.Config{Sites: 1, Trash: "168h"}).Sites[0]
+	c := newKey(t, site, "db").at(t, site.Nodes[0])
+	c.create("young")
+	c.put("young", "log", []byte("log"))
+	c.remove("young", "log")
+	harness.Check(t, failure(c.DeleteBucket(t.Context(), &sdk.DeleteBucketInput{Bucket: new("young")})))
+	harness.Eventually(t, "the deleted bucket", func() bool { return len(ask[[]any](t, site, "bucket", "list", "--deleted")) == 1 })
+}

@@ -85,10 +85,10 @@ func (c Census) unarrived(r kv.Reader, seal *catalog.Entry, id bucket.ID, now ti
 	return b
 }
 
-// deleted is shown for the buckets of which only restore points are left.
+// deleted is shown for the buckets of which only restore points are left, or removed objects that have yet to get one.
 func (c Census) deleted(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	return c.describe(r, host, now, func(name catalog.BucketName, exists bool) bool {
-		return !exists && c.Catalog.Buckets.HasPoints(r, name)
+		return !exists && (c.Catalog.Buckets.HasPoints(r, name) || journal.Load(r, bucket.ID{Owner: name.Host, Name: name.Bucket}).State.Totals.Removed > 0)
 	})
 }
 
