@@ -11,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/s3/s3test"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 func resticKey(folder string, n int) string { return fmt.Sprintf("%s/%064x", folder, n) }
@@ -50,4 +51,33 @@ func TestAnOpenedPointTakesResticsLocksAndNothingElse(t *testing.T) {
 	}
 	c.remove("monday", lock)
 	lists("monday", "config", alike)
+}
+
+func TestABrimfulSiteTakesWhatResticNeedsToPrune(t *testing.T) {
+	t.Parallel()
+	w := start(t, mesh.Config{Sites: 1, Disks: 1, Trash: "168h"})
+	site := w.Sites[0]
+	w.limit(t, site, "60MB")
+	harness.Check(t, w.WaitHealthy(t.Context()))
+	c, count := newKey(t, site, "db").at(t, site.Nodes[0]), 0
+	c.create("repo")
+	// fill returns how many objects the site takes.
+	fill := func(folder string, size int) (taken int) {
+		for ; ; taken++ {
+			count++
+			err := c.tryPut("repo", resticKey(folder, count), noise(fmt.Sprint(count), size))
+			if s3test.Code(err) == "QuotaExceeded" {
+				return taken
+			}
+			harness.Check(t, err)
+		}
+	}
+	for _, size := range []int{1 << 20, 1 << 17, 1 << 14, 4000} {
+		fill("data", size)
+	}
+	const reserve, indexSize, lockSize = 6_000_000, 100_000, 4000
+	indexes, locks := fill("index", indexSize), fill("locks", lockSize)
+	if indexes == 0 || locks == 0 || indexes*indexSize+locks*lockSize > reserve/2 { // Collection may free a little meanwhile.
+		t.Errorf("the full site has taken %d indexes and %d locks", indexes, locks)
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/ingest/padding"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
@@ -40,6 +42,9 @@ type Config struct {
 
 // Store is one node's handle on the bytes of the site's objects.
 type Store struct {
+	// reserving lets one object at a time use the reserve.
+	reserving *semaphore.Weighted
+
 	group            *consensus.Group
 	chunks           *store.Chunks
 	gate             *gate.Gate
@@ -52,7 +57,7 @@ type Store struct {
 
 // New returns a node's Store, which pins nothing unless Run runs.
 func New(c Config) *Store {
-	return &Store{
+	return &Store{reserving: semaphore.NewWeighted(1),
 		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
 		writing: newMemory(), reading: newMemory(),
 	}

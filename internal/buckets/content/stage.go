@@ -46,7 +46,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 	var ended time.Time
 	began := clock.Now()
 	held, added, err = s.write(ctx, func(w *writer) (Ref, error) {
-		st.writer = w
+		st.writer, w.share = w, reserveShare(&src)
 		st.follow(&src)
 		if err := st.read(&src); err != nil {
 			return Ref{}, err

@@ -49,6 +49,8 @@ type writer struct {
 	run    store.RunID
 	// baseIsCopied reports whether another site lists the object's base. It is set if any piece is inBase.
 	baseIsCopied func() bool
+	// share is the object's reserveShare.
+	share float64
 	// work is what may still call put, and writes what waits for the disks.
 	work   errgroup.Group
 	writes sync.WaitGroup
@@ -112,13 +114,23 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 	defer loan.End()
 	blocks, like, later := w.encode(pieces, &loan)
 	blocks = w.replicator.Offer(w.ctx, w.backup, blocks, like, later...)
-	staged, err := w.chunks.Writer.Append(w.ctx, store.Run{ID: w.run, Position: position}, blocks)
-	if err != nil {
+	if err := w.store(blocks, position); err != nil {
 		return err
 	}
 	for _, b := range blocks {
 		w.lacked.Add(int64(b.Size()))
 		w.added.Add(uint64(len(b.Encoded)))
+	}
+	return nil
+}
+
+func (w *writer) store(blocks []block.Block, position uint64) error {
+	if stored, err := w.putInReserve(blocks); stored || err != nil {
+		return err
+	}
+	staged, err := w.chunks.Writer.Append(w.ctx, store.Run{ID: w.run, Position: position}, blocks)
+	if err != nil {
+		return err
 	}
 	w.writes.Go(func() {
 		if err := staged.Wait(w.ctx); err != nil {

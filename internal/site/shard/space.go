@@ -16,6 +16,8 @@ type Space struct {
 	Free int64
 	// Reserve is what is left for collection and repair. It includes Free.
 	Reserve int64
+	// WholeReserve is what Reserve is when Free has just run out. Release 0.4 does not report it.
+	WholeReserve int64 `cbor:",omitzero"`
 	// Failure says why no disk takes anything, if that is not for lack of room.
 	Failure string
 	// Overrun says that something other than shards has filled a disk, which has had little room ever since.
@@ -37,8 +39,8 @@ func (s Space) FitsBesideKept(size uint32) bool {
 
 // room is one disk's share of a Space.
 type room struct {
-	total, free, reserve int64
-	squeezed             bool
+	total, free, reserve, wholeReserve int64
+	squeezed                           bool
 }
 
 // rooms measures the disks that take new shards. New data stops short of a reserve,
@@ -59,13 +61,13 @@ func (ds *diskSet) rooms() map[*disk]room {
 			sharing = 1 // The file system doesn't say.
 		}
 		for _, d := range disks {
-			r := room{total: unlimited, free: unlimited, reserve: unlimited}
+			r := room{total: unlimited, free: unlimited, reserve: unlimited, wholeReserve: unlimited}
 			if usage, err := d.fs.GetDiskUsage(d.path); errors.Is(err, errHung) {
 				continue
 			} else if err == nil {
 				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
 				reserve := reserveOf(total)
-				r = room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing}
+				r = room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing, wholeReserve: reserve / 2 / sharing}
 				d.noteOverrun(usage, r.free)
 				if ds.isLoaded() {
 					r.squeezed = d.spell.squeezed(r, d.used())
@@ -104,6 +106,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 	for _, d := range s.disks.all() {
 		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()
 		space.Free, space.Reserve = space.Free+rooms[d].free, space.Reserve+rooms[d].reserve
+		space.WholeReserve += rooms[d].wholeReserve
 		if r, takes := rooms[d]; takes && (r.squeezed || d.overrun.Load()) {
 			space.Overrun = true
 		}
@@ -116,6 +119,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 	if limit := s.cfg.Capacity; limit > 0 {
 		left := limit - space.Used - writing
 		space.Free, space.Reserve = min(space.Free, left-ReserveWithin(limit)), min(space.Reserve, left)
+		space.WholeReserve = min(space.WholeReserve, ReserveWithin(limit))
 	}
 	space.Free, space.Reserve = max(space.Free, 0), max(space.Reserve, 0)
 	return space

@@ -39,6 +39,14 @@ func (c *Capacity) Room(ctx context.Context) error {
 	return err
 }
 
+// LendsReserve reports whether no node would have used more than a share of its reserve once it has stored so many bytes.
+func (c *Capacity) LendsReserve(ctx context.Context, bytes int, share float64) bool {
+	return !slices.ContainsFunc(c.roster.Refresh(ctx).Where((*roster.Node).ReportsRoom), func(n *roster.Node) bool {
+		s := n.Report.Space
+		return s.WholeReserve == 0 || float64(s.WholeReserve-s.Reserve+int64(bytes)) > share*float64(s.WholeReserve)
+	})
+}
+
 // LacksDisks reports whether too few nodes have a working disk for the site to store a pack.
 func (c *Capacity) LacksDisks() bool { return stripe.LacksDisks(c.roster.View()) }
 
