@@ -18,6 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -188,6 +189,29 @@ func TestTheReportIsGivenABucketOfWhichNothingHasArrived(t *testing.T) {
 		})
 		if got := given[0]; !slices.Equal(slices.Concat(got.Awaited...), []string{"a"}) || got.Behind["b"] == 0 || got.Behind["a"] != 0 {
 			t.Errorf("the bucket is %+v", got)
+		}
+	})
+}
+
+func TestSitesThatHaveRetiredEachOtherKeepTheSealsThatAreOnTheirWay(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		m.Cut(m.Sites[0], m.Sites[1])
+		meshtest.Ask(a.Site, api.RetireSites, api.RetireRequest{Sites: []string{b.Catalog.Site}})
+		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
+		m.Heal()
+		a.Eventually("the sites to meet", func() (met bool) {
+			a.View(func(r kv.Reader) { met = members.Retired(r)[a.Catalog.Site] })
+			return met
+		})
+		m.Cut(m.Sites[0], m.Sites[1]) // This stands for a slow link.
+		a.put("large", noise(1, 100_000))
+		a.awaitSeal()
+		step := a.head().Seal
+		a.put("next", nil)
+		time.Sleep(3 * time.Second)
+		if e, known := a.Lookup(step); !known || e.Expired {
+			t.Error("the seal has expired under its transfer")
 		}
 	})
 }

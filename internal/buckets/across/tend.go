@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -83,8 +84,11 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 	}
 	v := look(r, t.Catalog, id)
 	c.adopt, c.reseal = v.ToAdopt() != nil, v.Head != nil && len(v.Head.Sites) == 0
-	for s, successor := range v.Spent() {
-		c.spent = append(c.spent, catalog.Displacement{ID: s.ID, Successor: successor.ID})
+	// Sites that have retired each other each count as the only member, and would expire the seals that the other is fetching.
+	if self, _ := members.Recorded(r, v.Site); !self.Retired {
+		for s, successor := range v.Spent() {
+			c.spent = append(c.spent, catalog.Displacement{ID: s.ID, Successor: successor.ID})
+		}
 	}
 	if left, needed := v.UntilPoint(v.points, clock.Now(), t.pointPeriod()); needed {
 		c.point, c.untilPoint = v.Head.ID, left
