@@ -110,13 +110,13 @@ groups:
       - alert: MeshvaultHostsNeedALook
         expr: >-
           min by (finding) (meshvault_hosts_with_finding{finding="late"}) > 0 or
-          max by (finding) (meshvault_hosts_with_finding{finding=~"shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown"}) > 0
+          max by (finding) (meshvault_hosts_with_finding{finding=~"shrunken|rewritten|partial|torn|wrong_bitmap|test_failed|grown|in_trash"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "Some backups are {{ $labels.finding }}. Run meshvault report."
       - alert: MeshvaultHostsNeverSeen
-        expr: min(meshvault_hosts_with_finding{finding="never_seen"}) > 0
+        expr: max(meshvault_hosts_with_finding{finding="never_seen"}) > 0
         for: 26h
         labels: {severity: warning}
         annotations:

@@ -244,11 +244,21 @@ tests:
       - {series: 'meshvault_hosts_with_finding{site="b",finding="late"}', values: 0x70}
     alert_rule_test:
       - {eval_time: 65m, alertname: MeshvaultHostsNeedALook}
+  - name: HostsInTrash
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_with_finding{site="a",finding="in_trash"}', values: 1x70}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: MeshvaultHostsNeedALook
+        exp_alerts:
+          - exp_labels: {finding: in_trash, severity: warning}
+            exp_annotations: {summary: "Some backups are in_trash. Run meshvault report."}
   - name: HostsNeverSeen
     interval: 1m
     input_series:
       - {series: 'meshvault_hosts_with_finding{site="a",finding="never_seen"}', values: 1x1600}
-      - {series: 'meshvault_hosts_with_finding{site="b",finding="never_seen"}', values: 1x1600}
+      - {series: 'meshvault_hosts_with_finding{site="b",finding="never_seen"}', values: 0x1600}
     alert_rule_test:
       - {eval_time: 1559m, alertname: MeshvaultHostsNeverSeen}
       - eval_time: 1565m

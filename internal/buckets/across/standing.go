@@ -109,6 +109,13 @@ func writesAt(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) (has r
 	return has, newest
 }
 
+// ListsObjects reports whether any of the newest seals that a site lists has an object.
+func ListsObjects(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) bool {
+	return slices.ContainsFunc(first(newestRead, c.Buckets.SealsAt(r, id.Owner, id.Name, site)), func(e catalog.Entry) bool {
+		return e.Snapshot.Files > 0 && slices.Contains(e.Sites, site)
+	})
+}
+
 // Awaited returns the newest seals of a bucket, at each member and in all, that have a write which this site does not show.
 func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
 	newest, shown := first(recentSeals, c.Buckets.Seals(r, id.Owner, id.Name)), journal.Load(r, id).State

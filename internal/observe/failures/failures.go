@@ -1,7 +1,7 @@
 // Package failures keeps the failed backups that hosts report, as settings that reach every site.
 //
 //   - A failure stands until its job has a later snapshot. So a commit does no work for it.
-//   - Each site ends it for good before releasing that snapshot, so it does not come back, even if its own site is gone.
+//   - Each site ends it for good as it releases or frees that snapshot, so it does not come back, even if its own site is gone.
 //   - A host has a fixed number of keys at each site, and a number of changes to them for each hour.
 //   - Only the site that took a report changes its key, so sites that are apart overwrite nothing of each other's.
 //     Another site ends it with a tombstone: the hash of its value, under a key of that site's own.
@@ -257,7 +257,7 @@ func (b Book) Tidy(tx kv.Tx, hosts *[]string) error {
 	return nil
 }
 
-// RemoveEndedBy removes the failures that a snapshot ends. It is a catalog.BeforeRelease.
+// RemoveEndedBy removes the failures that a snapshot ends. It is a catalog.OnLetGo.
 func RemoveEndedBy(log *catalog.Log, tx kv.Tx, s *record.Snapshot) {
 	if s.OfBucket() {
 		return

@@ -89,6 +89,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 
 // dueJobs returns the last snapshot of each job that should still run.
 // A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
+// So it has if any job that began later has the same recipe.
 func dueJobs(history catalog.History, recent []*catalog.Entry, jobs map[record.Job]*catalog.Entry, oldest map[record.Job]debut, turns []record.Job,
 	weigh func(*catalog.Entry) (regular, fresh bool),
 ) (due []*catalog.Entry) {
@@ -98,9 +99,13 @@ func dueJobs(history catalog.History, recent []*catalog.Entry, jobs map[record.J
 			due = append(due, e)
 			continue
 		}
+		at := slices.Index(recent, e)
 		regular, fresh := weigh(e)
 		beside := (regular || fresh) && oldest[first].mayPrecede(history, recent, e) || regular && leftBehind(recent, jobs, oldest, e)
-		if beside && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
+		tookOver := func(newer *catalog.Entry) bool {
+			return newer.Snapshot.SameRecipe(&e.Snapshot) && oldest[newer.Snapshot.Job()].newer <= at
+		}
+		if beside && !slices.ContainsFunc(recent[:at], tookOver) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
 			due = append(due, e)
 		}
 	}

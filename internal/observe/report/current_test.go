@@ -46,3 +46,25 @@ func TestANewNameInOneJobDoesNotHideAnotherThatHasStopped(t *testing.T) {
 	}
 	s.shows("srv-first[late] srv-last[late]")
 }
+
+func TestAJobWhoseMatchesChangeIsNotLateBesideAnother(t *testing.T) {
+	s := newSite(t, "a")
+	for host, later := range map[string]record.Snapshot{
+		"renamed": {Paths: bytes.Fields([]byte("/srv/a /srv/c")), Recipe: 1},
+		"added":   {Paths: bytes.Fields([]byte("/srv/a /srv/b /srv/c")), Recipe: 2},
+		"other":   {Paths: bytes.Fields([]byte("/db")), Recipe: 2},
+	} {
+		var parents []record.ID
+		first := record.Snapshot{Paths: bytes.Fields([]byte("/srv/a /srv/b")), Recipe: 1}
+		for age := 6; age >= 0; age-- {
+			if age == 3 {
+				first = later
+			}
+			for _, snapshot := range []record.Snapshot{first, {Paths: bytes.Fields([]byte("/etc"))}} {
+				snapshot.Parents = parents
+				parents = []record.ID{s.commit(host, time.Duration(age)*day, snapshot)}
+			}
+		}
+	}
+	s.shows("other[late] added[] renamed[]")
+}

@@ -122,9 +122,10 @@ func TestAFailureStaysEndedOnceItsJobsSuccessIsFreed(t *testing.T) {
 }
 
 func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
-	for _, order := range []string{"hear retire release", "hear release retire", "release hear tidy retire"} {
+	for _, order := range []string{"hear retire release", "hear release retire", "release hear tidy retire", "release hear retire"} {
 		t.Run(order, func(t *testing.T) {
 			s, gone := newSite(t, "a", "b"), newSite(t, "b", "a")
+			kv.Store(s.tx, []byte(kv.FormatKey), version.Latest)
 			book := failures.Book{Catalog: s.Catalog}
 			for range 3 {
 				gone.hear(s)

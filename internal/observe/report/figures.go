@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 )
 
 // figures is what a node keeps in memory, so that it can judge the hosts without reading those that have not changed.
@@ -44,6 +45,8 @@ type digest struct {
 	newest []failures.Success
 	// changingPathsAfter is the time after which its jobs pile up, or nil.
 	changingPathsAfter *time.Time
+	// awaitsUpgrade means that its verdicts must be reached again, once all sites are upgraded.
+	awaitsUpgrade bool
 	// It holds from from on, and before until unless that is zero.
 	from, until time.Time
 }
@@ -148,7 +151,9 @@ func (f *figures) update(r kv.Reader, now time.Time, leeway int) map[string]bool
 			if name.OfBucket() {
 				return nil, false
 			}
-			return digestOf(histories, histories.Of(name, unchanged(name)), expected.of(name.Host, name.Dataset), now)
+			d, exists := digestOf(histories, histories.Of(name, unchanged(name)), expected.of(name.Host, name.Dataset), now)
+			d.awaitsUpgrade = detect.AwaitsUpgrade(f.cat, r, name)
+			return d, exists
 		},
 		Stale: func(name catalog.DatasetName, d *digest) bool {
 			return now.Before(d.from) || !d.until.IsZero() && !now.Before(d.until) || revised && expected.of(name.Host, name.Dataset) != d.expected

@@ -10,8 +10,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/across"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -43,6 +45,8 @@ type judge struct {
 	// enrolled holds the hosts that have had a credential: false if each of those
 	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
 	enrolled map[string]bool
+	// listsObjects reports whether a site has any object of a bucket.
+	listsObjects func(b api.Bucket, site string) bool
 }
 
 // judge judges every host. Of the catalog it reads only what has changed.
@@ -59,6 +63,9 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	j := judge{
 		Conditions: sites, histories: cat.Snapshots.Histories(r), now: now, elapsed: cat.Trash.Elapsed(r), members: cat.Mesh.MemberNames(r),
 		expected: f.expected, enrolled: enrolled,
+		listsObjects: func(b api.Bucket, site string) bool {
+			return across.ListsObjects(r, cat, bucket.ID{Owner: b.Host, Name: b.Name}, site)
+		},
 	}
 
 	usages, grown := f.fleet.Measure(cat, r, now, sites.Unsaved), map[string]func(dataset string) bool{}
@@ -132,6 +139,9 @@ func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport
 			shown = row
 		}
 		all = append(all, row.Findings...)
+	}
+	if now.awaitsUpgrade {
+		all = append(all, api.Unjudged)
 	}
 	if now.heads > 1 {
 		all = append(all, api.Siblings)

@@ -75,19 +75,25 @@ type limits struct {
 // Pins reports whether a backup, restore or transfer at this site builds on a snapshot. It must read nothing but r.
 type Pins func(r kv.Reader, id record.ID) bool
 
-// BeforeRelease may append records in the step in which this site releases a snapshot.
+// OnLetGo may append records in the step in which this site releases a snapshot, and again in that in which it frees it.
 // So no site has the release without them. It must be deterministic.
-type BeforeRelease func(*Log, kv.Tx, *record.Snapshot)
+type OnLetGo func(*Log, kv.Tx, *record.Snapshot)
+
+func (lg *Log) letGo(tx kv.Tx, s *record.Snapshot) {
+	for _, on := range lg.onLetGo {
+		on(lg, tx, s)
+	}
+}
 
 // New returns the catalog of a site that signs with key.
-func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins, beforeRelease ...BeforeRelease) *Catalog {
+func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins, onLetGo ...OnLetGo) *Catalog {
 	c, shared := &Catalog{Site: mesh.Site, Mesh: mesh}, &rules{Site: mesh.Site, Mesh: mesh, limits: limits{batch: 1000, slack: 1000, events: 1_000_000}}
 	c.Snapshots = &Snapshots{rules: shared}
-	c.Log = &Log{rules: shared, snapshots: c.Snapshots, key: key}
+	c.Log = &Log{rules: shared, snapshots: c.Snapshots, key: key, onLetGo: onLetGo}
 	c.Listings = &Listings{rules: shared, snapshots: c.Snapshots, log: c.Log}
 	c.Lives = &Lives{rules: shared, log: c.Log}
 	c.Tallies = &Tallies{rules: shared, snapshots: c.Snapshots, log: c.Log}
-	c.Trash = &Trash{rules: shared, snapshots: c.Snapshots, log: c.Log, tallies: c.Tallies, pinned: pinned, beforeRelease: beforeRelease}
+	c.Trash = &Trash{rules: shared, snapshots: c.Snapshots, log: c.Log, tallies: c.Tallies, pinned: pinned}
 	c.Retrials = &Retrials{rules: shared, snapshots: c.Snapshots, log: c.Log, lives: c.Lives, tallies: c.Tallies}
 	c.Buckets = &Buckets{rules: shared, snapshots: c.Snapshots, log: c.Log, listings: c.Listings, lives: c.Lives}
 	return c

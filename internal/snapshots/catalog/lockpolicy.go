@@ -49,23 +49,26 @@ func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
 
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
-func lateLock(r kv.Reader, s *record.Snapshot) time.Duration {
+// If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
+func (u *update) lateLock(s *record.Snapshot) time.Duration {
 	committed := s.Time
 	if !s.ImportedAt.IsZero() {
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
-	return longestOfPolicies(r, func(policy settings.Change) time.Duration {
-		return min(lockBy(policy.Value, s), lockBy(policy.ValueOn(committed), s))
+	return longestOfPolicies(u.tx, func(policy settings.Change) time.Duration {
+		then, now := lockBy(policy.ValueOn(committed), s), lockBy(policy.Value, s)
+		if now < then && len(u.agreement().LackingAmong([]string{s.Origin}, policy.At)) == 0 {
+			return now
+		}
+		return then
 	})
 }
 
 // longestOfPolicies returns the longest lock that any policy gives, cut to the LongestLock.
 // A policy may ask for more if the two were set apart.
 func longestOfPolicies(r kv.Reader, lock func(policy settings.Change) time.Duration) (length time.Duration) {
-	for _, versions := range settings.Assigned(r, PolicyTopic) {
-		for _, policy := range versions.Changes {
-			length = max(length, lock(policy))
-		}
+	for _, policy := range settings.LastChanges(r, PolicyTopic) {
+		length = max(length, lock(policy))
 	}
 	if length == 0 || kv.Format(r) < 5 {
 		return length
@@ -90,7 +93,7 @@ type newcomer struct {
 func (u *update) noteNewcomer(s *stored) {
 	came := newcomer{stored: s}
 	if !table.LoadRebuild(u.tx).Replaying() { // A rebuild's summaries bring policies early.
-		came.lock = lateLock(u.tx, &s.snapshot)
+		came.lock = u.lateLock(&s.snapshot)
 	}
 	u.newcomers = append(u.newcomers, came)
 }

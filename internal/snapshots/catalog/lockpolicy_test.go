@@ -8,13 +8,18 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // locksFor sets a policy that locks for so many hours, at an hour by the site's clock.
 func (l locker) locksFor(hours, clock int) {
+	l.setsPolicy(fmt.Appendf(nil, `{"hosts": ["*"], "lock_s": %d}`, 3600*hours), clock)
+}
+
+func (l locker) setsPolicy(value []byte, clock int) {
 	err := settings.Assign(l.Log, l.Disk, settings.Assignment{
-		Topic: catalog.PolicyTopic, Name: "p", Value: fmt.Appendf(nil, `{"hosts": ["*"], "lock_s": %d}`, 3600*hours),
+		Topic: catalog.PolicyTopic, Name: "p", Value: value, Retains: true,
 		Try: settings.Try{Key: record.NewKey()}, Date: atHour(clock).UnixMilli(),
 	})
 	if err != nil {
@@ -49,15 +54,23 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 			},
 		},
 		"and changed more often than is remembered": {
-			before: func(_, b locker) { b.locksFor(0, -9); b.locksFor(50, -5) }, hours: 10,
+			before: func(_, b locker) { b.locksFor(0, -9); b.locksFor(50, -5) }, hours: 25, // the oldest length that is remembered
 			after: func(_, b locker) {
 				for hour := range 40 {
 					b.locksFor(49-hour, 1+hour)
 				}
 			},
 		},
-		"too long at its site": {before: func(a, _ locker) { a.Set(catalog.LongestLockTopic, "", longest); a.locksFor(10, -5) }, hours: 2},
-		"too long at another":  {before: func(_, b locker) { b.Set(catalog.LongestLockTopic, "", longest); b.locksFor(10, -5) }, hours: 2},
+		"and shortened later": {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.locksFor(1, 5) }, hours: 10},
+		"and removed later":   {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5) }, hours: 10},
+		"and removed and set anew": {
+			before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5); b.locksFor(99, 6) }, hours: 10,
+		},
+		"and removed earlier":                      {before: func(_, b locker) { b.locksFor(10, -5); b.setsPolicy(nil, -4) }, after: func(_, b locker) { b.locksFor(10, 5) }},
+		"and known to be removed, by a fast clock": {before: func(a, b locker) { b.locksFor(10, -5); b.setsPolicy(nil, 5); catalogtest.Talk(a.Site, b.Site) }},
+		"removed at its site, by a fast clock":     {before: func(a, _ locker) { a.locksFor(10, -5); a.setsPolicy(nil, 5) }},
+		"too long at its site":                     {before: func(a, _ locker) { a.Set(catalog.LongestLockTopic, "", longest); a.locksFor(10, -5) }, hours: 2},
+		"too long at another":                      {before: func(_, b locker) { b.Set(catalog.LongestLockTopic, "", longest); b.locksFor(10, -5) }, hours: 2},
 	} {
 		a, b, third, talk := lockers(t)
 		if c.before != nil {

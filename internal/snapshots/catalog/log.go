@@ -18,6 +18,7 @@ import (
 // Log signs this site's records, takes in those of other sites, and applies both. The other parts write through it.
 type Log struct {
 	*rules
+	onLetGo   []OnLetGo
 	snapshots *Snapshots
 
 	key ed25519.PrivateKey

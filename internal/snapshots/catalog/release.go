@@ -20,8 +20,7 @@ type Trash struct {
 	log       *Log
 	tallies   *Tallies
 
-	pinned        Pins
-	beforeRelease []BeforeRelease
+	pinned Pins
 }
 
 // Elapsed returns how long the site has run, as of the last Tick. The trash
@@ -232,9 +231,7 @@ func (tr *Trash) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
 		}
 		released = append(released, born)
 		view.passShortCutOn(tx, s)
-		for _, before := range tr.beforeRelease {
-			before(tr.log, tx, &s.snapshot)
-		}
+		tr.log.letGo(tx, &s.snapshot)
 	}
 	u := tr.log.begin(tx)
 	appendBatches(u, released, func(batch []record.Dot) record.Body { return record.Body{Release: batch} })

@@ -222,6 +222,7 @@ func (u *update) write(s *stored) {
 
 	if len(s.Lives) == 0 {
 		u.tx.Delete(table.Snapshots.Key().ID(s.id))
+		u.freed = append(u.freed, &s.snapshot)
 		u.freeCost(s)
 		u.dropShortCut(s)
 		takeLock(u.tx, s.id)

@@ -23,6 +23,8 @@ type update struct {
 	revived []record.ID
 	// newcomers holds the snapshots whose commits have arrived from other logs.
 	newcomers []newcomer
+	// freed holds the snapshots for OnLetGo.
+	freed []*record.Snapshot
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
 	agreed *members.Agreement
 }
@@ -48,4 +50,9 @@ func (u *update) finish() {
 	}
 	u.admit()
 	u.State.Store(u.tx)
+	if len(u.freed) > 0 && kv.Format(u.tx) >= 5 && !rebuild.IsReplaying(u.tx) && u.Mesh.MaySpeak(u.tx) == nil {
+		for _, s := range u.freed {
+			u.log.letGo(u.tx, s)
+		}
+	}
 }

@@ -21,6 +21,28 @@ const reviewRatio, reviewEvery = 50, 10 * time.Minute
 // mayReopen reports whether all sites understand a verdict's Round.
 func mayReopen(r kv.Reader) bool { return formats.BetweenSites(r) >= 5 }
 
+// AwaitsUpgrade reports whether a dataset has Outdated verdicts that can't be reopened until all sites are upgraded. Its policies wait for that.
+func AwaitsUpgrade(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) bool {
+	hasImports := false
+	for range cat.Snapshots.Imports(r, name) {
+		hasImports = true
+		break
+	}
+	if !hasImports || mayReopen(r) {
+		return false
+	}
+	jobs := map[record.Job][]*catalog.Entry{}
+	for e := range cat.Snapshots.Dataset(r, name.Host, name.Dataset) {
+		jobs[e.Snapshot.Job()] = append(jobs[e.Snapshot.Job()], &e)
+	}
+	for _, job := range jobs {
+		if len(Outdated(job)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // review reopens the outdated verdicts of each dataset that changes, until ctx ends.
 func (d *Detector) review(ctx context.Context) {
 	var mark follow.Mark

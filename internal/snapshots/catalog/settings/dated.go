@@ -39,15 +39,23 @@ func (c Change) ValueOn(date time.Time) []byte {
 	return nil
 }
 
+// LastChanges returns the changes to a topic's settings that none has replaced, including the removals.
+func LastChanges(r kv.Reader, topic string) (all []Change) {
+	for _, versions := range everAssigned(r, topic) {
+		all = append(append(all, versions.Changes...), versions.removals...)
+	}
+	return all
+}
+
 // versionOf returns the version that an assignment makes.
 func versionOf(r kv.Reader, a Assignment) version {
 	v := version{Value: a.Value, Label: a.Label, Date: a.Date}
-	if a.Date == 0 || len(a.Value) == 0 {
+	if a.Date == 0 {
 		return v
 	}
 	var history []dated
-	for _, versions := range Assigned(r, a.Topic) {
-		for _, c := range versions.Changes {
+	for _, versions := range everAssigned(r, a.Topic) {
+		for _, c := range slices.Concat(versions.Changes, versions.removals) {
 			if versions.Name == a.Name {
 				history = append(history, c.history...)
 			}

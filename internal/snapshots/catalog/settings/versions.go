@@ -55,8 +55,9 @@ type Versions struct {
 	// Removed says that one of the changes is a removal.
 	Removed bool
 	// Changes are all but the removals, even if their values are alike.
-	Changes []Change
-	label   string
+	Changes  []Change
+	removals []Change
+	label    string
 }
 
 // Disputed reports whether the changes disagree, and so were made at sites that were apart.
@@ -128,16 +129,20 @@ func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 }
 
 // Assigned returns the settings of a topic that have a value, in order of name.
-func Assigned(r kv.Reader, topic string) (all []Versions) {
+func Assigned(r kv.Reader, topic string) []Versions {
+	return slices.DeleteFunc(everAssigned(r, topic), func(v Versions) bool { return len(v.Values) == 0 })
+}
+
+// everAssigned includes the settings that have been removed.
+func everAssigned(r kv.Reader, topic string) (all []Versions) {
 	byName := map[string]Versions{}
 	add := func(name string, one version, at record.Dot) {
 		v := byName[name]
 		v.Name, v.label = name, max(v.label, one.Label)
-		if len(one.Value) == 0 {
-			v.Removed = true
+		if change := (Change{one.Value, at, append(one.Earlier, dated{one.Value, one.Date})}); len(one.Value) == 0 {
+			v.Removed, v.removals = true, append(v.removals, change)
 		} else {
-			v.Values = append(v.Values, one.Value)
-			v.Changes = append(v.Changes, Change{one.Value, at, append(one.Earlier, dated{one.Value, one.Date})})
+			v.Values, v.Changes = append(v.Values, one.Value), append(v.Changes, change)
 		}
 		byName[name] = v
 	}
@@ -155,11 +160,10 @@ func Assigned(r kv.Reader, topic string) (all []Versions) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		if v := byName[name]; len(v.Values) > 0 {
-			slices.SortFunc(v.Values, bytes.Compare)
-			v.Values = slices.CompactFunc(v.Values, bytes.Equal)
-			all = append(all, v)
-		}
+		v := byName[name]
+		slices.SortFunc(v.Values, bytes.Compare)
+		v.Values = slices.CompactFunc(v.Values, bytes.Equal)
+		all = append(all, v)
 	}
 	return all
 }

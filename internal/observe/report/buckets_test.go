@@ -1,0 +1,21 @@
+package report
+
+import (
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+func TestASiteWithNoObjectOfABucketDoesNotHoldIt(t *testing.T) {
+	s, other := newSite(t, "a", "b"), newSite(t, "b", "a")
+	for host, objects := range map[string]uint64{"created": 0, "busy": 1} {
+		other.commit(host, 0, record.Snapshot{Kind: record.KindSeal, Dataset: record.SealsDataset("repo"), Files: objects})
+	}
+	s.hear(other)
+	for _, host := range []string{"absent", "created", "busy"} {
+		behind := api.BucketFigures{Objects: 2, Behind: api.Lags{"b": 5}}
+		s.sites.Buckets = append(s.sites.Buckets, api.Bucket{Host: host, Name: "repo", Changed: morning, BucketFigures: behind})
+	}
+	s.shows("absent[one_site] created[one_site] busy[]")
+}
