@@ -13,6 +13,8 @@ import (
 func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 	type nightOf = map[int]int
 	secondStaysPartial := func(h history) { h[1].Held, h[1].Snapshot.Omitted = true, 1 }
+	afterAnother := func(h history) { secondStaysPartial(h); h[0].Snapshot.Parents = []record.ID{{0xff}} }
+	shrinking := []uint64{65, 65, 35}
 	for name, c := range map[string]struct {
 		// The site lists the first two nights.
 		sizes, added []uint64
@@ -24,21 +26,35 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		alone uint64
 	}{
 		"dumps that have shrunk":    {sizes: []uint64{65, 65, 35, 35, 35}, added: []uint64{65, 65, 35, 35, 35}, keep: 2, want: nightOf{4: 0}},
-		"dumps that have grown":     {sizes: []uint64{35, 35, 65}, added: []uint64{35, 35, 65}, keep: 2},
+		"dumps that have grown":     {sizes: []uint64{35, 35, 65}, added: []uint64{35, 35, 65}, keep: 1, change: afterAnother},
 		"files that change evenly":  {sizes: []uint64{90, 90, 90, 90}, added: []uint64{90, 5, 5, 5}, keep: 2, want: nightOf{3: 0}},
 		"files that are only added": {sizes: []uint64{90, 95, 100}, added: []uint64{90, 5, 5}, keep: 1, want: nightOf{2: 0}, alone: 5, change: secondStaysPartial},
 		"dumps that now compress":   {sizes: []uint64{65, 96, 96}, added: []uint64{65, 8, 8}, keep: 1, want: nightOf{2: 0}, alone: 8, change: secondStaysPartial},
 		"a dump after a quiet night": {
 			sizes: []uint64{64, 66, 66}, added: []uint64{0, 8, 8}, keep: 1, want: nightOf{2: 0}, alone: 32,
-			change: func(h history) { secondStaysPartial(h); h[0].Snapshot.Parents = []record.ID{{0xff}} },
+			change: afterAnother,
 		},
 		"a first dump that is tiny": {sizes: []uint64{64, 66, 66}, added: []uint64{1, 8, 8}, keep: 1, change: secondStaysPartial},
-		"a policy that keeps more":  {sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 3},
+		"a smaller dump": {
+			sizes: shrinking, added: shrinking, keep: 1, want: nightOf{2: 0}, change: secondStaysPartial,
+		},
+		"a policy that keeps more": {
+			sizes: shrinking, added: shrinking, keep: 2, change: secondStaysPartial,
+		},
 		"the old one is held": {
-			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[0].Held = true },
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Held = true },
+		},
+		"the old one is forgotten": {
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Forgotten = true },
+		},
+		"the old one is released": {
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Released = true },
 		},
 		"the new one is partial": {
-			sizes: []uint64{65, 65, 35}, added: []uint64{65, 65, 35}, keep: 2, change: func(h history) { h[2].Snapshot.Omitted = 1 },
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Expired, h[2].Snapshot.Omitted = true, 1 },
+		},
+		"the new one is lost": {
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Expired, h[2].Sites = true, nil },
 		},
 	} {
 		h, added := nights(len(c.sizes)), map[record.ID]uint64{}
