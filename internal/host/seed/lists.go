@@ -28,7 +28,7 @@ type listing struct {
 
 // addList writes both files of a list, which counts once the label has been written.
 func (w *writer) addList(snapshots []api.SnapshotInfo, key [32]byte) (err error) {
-	files, err := create(listPaths(w.dir, len(w.label.Lists)))
+	files, err := create(w.nextList(), w.nextVolume())
 	if err != nil {
 		return err
 	}

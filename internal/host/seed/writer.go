@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -69,12 +70,8 @@ func (w *writer) run(packs <-chan sealedPack, written func(sealedPack)) (err err
 }
 
 func (w *writer) add(p sealedPack) (err error) {
-	if volume := len(w.label.Volumes); len(w.files) == 0 {
-		paths := []string{packsPath(w.dir, volume), trailersPath(w.dir, volume)}
-		if w.label.isArchive() {
-			paths = append(paths, manifestsPath(w.dir, volume))
-		}
-		if w.files, err = create(paths); err != nil {
+	if len(w.files) == 0 {
+		if w.files, err = create(w.nextVolume(), w.nextList()); err != nil {
 			return err
 		}
 	}
@@ -106,8 +103,28 @@ func (w *writer) finishVolume() error {
 	return w.label.write(w.dir)
 }
 
-// create makes files that the label does not count yet.
-func create(paths []string) (files []*os.File, err error) {
+// nextVolume returns the files of the first volume that the label does not count.
+func (w *writer) nextVolume() []string {
+	volume := len(w.label.Volumes)
+	paths := []string{packsPath(w.dir, volume), trailersPath(w.dir, volume)}
+	if w.label.isArchive() {
+		paths = append(paths, manifestsPath(w.dir, volume))
+	}
+	return paths
+}
+
+func (w *writer) nextList() []string { return listPaths(w.dir, len(w.label.Lists)) }
+
+// create makes the files of the next volume or list. It first removes what a stopped export
+// has left of the other kind, since newWriter takes both together for the sign of an old label.
+func create(paths, leftovers []string) (files []*os.File, err error) {
+	for _, path := range leftovers {
+		if err := os.Remove(path); err == nil {
+			config.SyncDir(filepath.Dir(path))
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
 	for _, path := range paths {
 		f, err := os.Create(path)
 		if err != nil {
