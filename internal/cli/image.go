@@ -82,7 +82,7 @@ func imageRestoreCommand(a *app) *cobra.Command {
 It reads the target, and fetches and writes only what differs. If it is interrupted, run it again.
 
 ` + imageHelp,
-		Example: `  meshvault image restore latest:/vda.img --target /var/lib/libvirt/images/web.qcow2
+		Example: `  meshvault image restore latest:/vda.img --dataset web --target /var/lib/libvirt/images/web.qcow2
   meshvault image restore 4f2a:/vda.img --target /dev/vg0/web`,
 		Args: cobra.ExactArgs(1),
 	}

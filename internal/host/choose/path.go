@@ -40,6 +40,11 @@ func (c *Chooser) chooseWith(ctx context.Context, find finder, arg, below string
 	_, folder, _ := strings.Cut(arg, ":")
 	search := pathSearch{find: find, notify: c.Notify, arg: arg, below: below, full: path.Join("/", folder, below), depth: depth}
 	err := search.run(ctx)
+	if err == nil {
+		if err := search.checkNamesakes(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	if shown := cmp.Or(search.best, search.first); shown != nil {
 		for _, remark := range shown.remarks {
 			if !slices.Contains(c.said, remark) {
@@ -67,9 +72,12 @@ type pathSearch struct {
 	first, best *candidate
 	// crowded are the datasets that have too many jobs to look at all.
 	crowded [][2]string
+	// oneDataset says that the user has named the dataset.
+	oneDataset bool
 }
 
 func (p *pathSearch) narrow(req *api.LatestRequest) {
+	p.oneDataset = req.Dataset != ""
 	if p.full != "/" {
 		req.Holding = p.full
 	}
@@ -87,7 +95,7 @@ func (p *pathSearch) narrow(req *api.LatestRequest) {
 // run sets best, unless it fails.
 func (p *pathSearch) run(ctx context.Context) error {
 	for range maxCandidates {
-		next, err := p.next(ctx)
+		next, err := p.next(ctx, p.narrow)
 		if err == nil {
 			err = p.consider(ctx, next)
 		}
@@ -122,11 +130,11 @@ func (p *pathSearch) absence() error {
 	return p.first.lacks
 }
 
-// next returns the newest snapshot of a job that has not been seen.
-func (p *pathSearch) next(ctx context.Context) (*candidate, error) {
+// next returns the newest snapshot of those that narrow leaves.
+func (p *pathSearch) next(ctx context.Context, narrow func(*api.LatestRequest)) (*candidate, error) {
 	next := &candidate{path: p.full}
 	var err error
-	next.Chosen, err = p.find(ctx, p.arg, p.narrow, func(format string, args ...any) {
+	next.Chosen, err = p.find(ctx, p.arg, narrow, func(format string, args ...any) {
 		next.remarks = append(next.remarks, fmt.Sprintf(format, args...))
 	})
 	if err != nil {
