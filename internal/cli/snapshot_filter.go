@@ -7,6 +7,7 @@ import (
 	"path"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -23,11 +24,12 @@ type snapshotFilter struct {
 	*app
 	hostName, dataset, before string
 	tags, paths               []string
+	set                       *pflag.FlagSet
 }
 
 func newSnapshotFilter(a *app, cmd *cobra.Command) *snapshotFilter {
-	n := &snapshotFilter{app: a}
 	flags := cmd.Flags()
+	n := &snapshotFilter{app: a, set: flags}
 	flags.StringVarP(&n.hostName, "host", "H", "", "only snapshots of the hosts that match this `pattern`")
 	flags.StringVar(&n.dataset, "dataset", "", "only snapshots of the datasets that match this `pattern`")
 	flags.StringArrayVar(&n.tags, "tag", nil, "only snapshots with all of these `tags`, separated by commas; repeat it for alternatives")
@@ -51,6 +53,9 @@ func amongDatasets(host, dataset string) (api.LatestRequest, error) {
 // latestRequest returns the flags as a request.
 func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	if req, err = amongDatasets(n.hostName, n.dataset); err != nil {
+		return req, err
+	}
+	if err = refuseEmpty(n.set, "before"); err != nil {
 		return req, err
 	}
 	req.Tags = n.tags

@@ -71,6 +71,11 @@ func TestBackups(t *testing.T) {
 		"a stopped domain has other storage":   stoppedDomainHasOtherStorage,
 		"a raw data file under libvirt":        rawDataFileUnderLibvirt,
 		"a disk that two guests share":         diskThatTwoGuestsShare,
+		"two datasets with one path":           twoDatasetsWithOnePath,
+		"empty values":                         emptyValues,
+		"a truncated image":                    truncatedImage,
+		"the node of a file":                   nodeOfAFile,
+		"odd targets":                          oddTargets,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -30,6 +30,9 @@ type target interface {
 func openTarget(ctx context.Context, name, format string, file *browse.File) (target, error) {
 	size := int64(file.Size())
 	isURI := strings.Contains(name, "://")
+	if !isURI && (name == "-" || strings.HasPrefix(name, "nbd:") || strings.HasPrefix(name, "nbd+unix:")) {
+		return nil, fmt.Errorf("--target %s: name an export as in nbd+unix:///?socket=FILE, or a file as ./%[1]s; dump writes to standard output", name)
+	}
 	if format == "" && !isURI {
 		var err error
 		if format, err = formatByName(ctx, name, file); err != nil {
@@ -40,7 +43,7 @@ func openTarget(ctx context.Context, name, format string, file *browse.File) (ta
 	case format == "qcow2" && isURI:
 		return nil, fmt.Errorf("only a file or a device can hold qcow2, and %s is neither", name)
 	case format == "qcow2":
-		return openQcow2(ctx, name, size)
+		return openQcow2(ctx, name, file)
 	case format != "raw" && format != "":
 		return nil, fmt.Errorf("--format %s: choose raw or qcow2", format)
 	case isURI:
@@ -153,10 +156,27 @@ func openExport(ctx context.Context, uri string, size int64) (target, error) {
 	return nil, err
 }
 
-func openQcow2(ctx context.Context, path string, size int64) (target, error) {
-	served, err := qemu.ServeTarget(ctx, path, size)
+func openQcow2(ctx context.Context, path string, file *browse.File) (target, error) {
+	served, err := qemu.ServeTarget(ctx, path, int64(file.Size()), func(cluster uint64) (uint64, error) { return allocated(ctx, file, cluster) })
 	if err != nil {
 		return nil, err
 	}
 	return export{served.Client, served}, nil
+}
+
+// allocated returns the size of a file without its holes, in whole clusters.
+func allocated(ctx context.Context, file *browse.File, cluster uint64) (total uint64, _ error) {
+	for at, counted := uint64(0), uint64(0); at < file.Size(); {
+		spans, err := file.Spans(ctx, at, at+browse.MaxStretch)
+		if err != nil {
+			return 0, err
+		}
+		for _, s := range spans {
+			if at = endOf(s); !s.Hole() {
+				end := (at + cluster - 1) / cluster * cluster
+				total, counted = total+end-max(counted, s.Offset/cluster*cluster), end
+			}
+		}
+	}
+	return total, nil
 }

@@ -16,12 +16,18 @@ func (b *domainBackup) openStopped(ctx context.Context) error {
 	for _, d := range b.disks {
 		file, _ := chainOf(d)
 		one, err := openFile(ctx, b.job, *file, b.pathOf(d), b.view.Checkpoint)
-		if err != nil {
+		if errors.Is(err, errCutShort) {
+			b.view.Omit(b.pathOf(d), err)
+			continue
+		} else if err != nil {
 			return err
 		}
 		b.view.Disks, b.closers = append(b.view.Disks, one.Disks...), append(b.closers, one.Close)
 		unwritten := one.Disks[0].Intact
 		one.Disks[0].Intact = func() error { return cmp.Or(b.stayedStopped(), unwritten()) }
+	}
+	if len(b.view.Disks) == 0 {
+		return b.view.WhyOmitted()
 	}
 	return nil
 }

@@ -156,7 +156,7 @@ func (g guestDisks) find(name string) (guestDisk, error) {
 		return guestDisk{}, fmt.Errorf("QEMU has no disk called %.100q, but has %q", name, names)
 	}
 	if len(g.disks) == 0 {
-		return guestDisk{top: n}, nil
+		return guestDisk{top: g.imageIn(n)}, nil
 	}
 	var readers []guestDisk
 	for _, d := range g.disks {
@@ -171,4 +171,18 @@ func (g guestDisks) find(name string) (guestDisk, error) {
 		return guestDisk{}, fmt.Errorf("%d of the guest's disks read the node %q; name one of %q", len(readers), name, names)
 	}
 	return readers[0], nil
+}
+
+// imageIn returns the node that has the guest's bytes, if n has only the file that holds an image, and otherwise n.
+func (g guestDisks) imageIn(n *node) *node {
+	for _, name := range slices.Sorted(maps.Keys(g.nodes)) {
+		if other := g.nodes[name]; !isContainer(n.Image.Format) && isContainer(other.Image.Format) && other.Image.path("") == n.Image.path("") {
+			return other
+		}
+	}
+	return n
+}
+
+func isContainer(format string) bool {
+	return takesBacking(format) || slices.Contains([]string{"luks", "vdi", "vhdx", "vpc"}, format)
 }

@@ -27,6 +27,9 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	if err != nil {
 		return nil, err
 	}
+	if err := info.checkWhole(ctx); err != nil {
+		return nil, err
+	}
 	var bitmaps []bitmap
 	for _, b := range info.Specific.Data.Bitmaps {
 		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto", true})

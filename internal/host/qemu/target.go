@@ -3,8 +3,11 @@ package qemu
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 
@@ -19,16 +22,26 @@ const allocationDepth = "qemu:allocation-depth"
 
 // ServeTarget serves the qcow2 image in a file or a device for a restore, with that size in whole sectors.
 // It makes the image if the file is missing or empty, or if the device has none. It fails if either is in use.
-func ServeTarget(ctx context.Context, path string, size int64) (*Served, error) {
+// data returns how many bytes the disk's data takes in clusters of some size.
+func ServeTarget(ctx context.Context, path string, exact int64, data func(cluster uint64) (uint64, error)) (*Served, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
-	f, size := File{Path: path, Format: "qcow2", Writable: true}, (size+511)/512*512
-	if err := f.createIfBlank(size); err != nil {
+	f, size := File{Path: path, Format: "qcow2", Writable: true}, (exact+511)/512*512
+	blank, err := f.isBlank()
+	if err == nil && blank {
+		if err = f.checkRoom(ctx, size, data); err == nil {
+			err = f.create(ctx, size)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	info, err := inspect(ctx, f)
+	if err == nil && info.Size < size && info.Backing == nil {
+		err = f.checkRoom(ctx, size, data)
+	}
 	if err == nil { // The restore then compares every byte.
 		err = f.check("-r", "all")
 	}
@@ -39,15 +52,23 @@ func ServeTarget(ctx context.Context, path string, size int64) (*Served, error) 
 		return nil, err
 	}
 	served, err := serve(ctx, f)
-	if err == nil && info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
-		if err := served.markZeros(); err != nil {
-			return nil, errors.Join(err, served.Close())
-		}
+	if err != nil {
+		return nil, err
 	}
-	return served, err
+	if info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
+		err = served.markZeros()
+	}
+	if err == nil && exact < size {
+		_, err = served.WriteAt(make([]byte, size-exact), exact)
+	}
+	if err != nil {
+		return nil, errors.Join(err, served.Close())
+	}
+	return served, nil
 }
 
-func (f File) createIfBlank(size int64) (err error) {
+// isBlank makes a file that is missing.
+func (f File) isBlank() (_ bool, err error) {
 	var file rawfile.File
 	device := rawfile.IsDevice(f.Path)
 	if device {
@@ -56,16 +77,51 @@ func (f File) createIfBlank(size int64) (err error) {
 		file, err = rawfile.Open(f.Path) // qemu-img would make one that everybody can read.
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	start, err := io.ReadAll(io.LimitReader(file, int64(len(Qcow2Magic))))
-	if err := cmp.Or(err, file.Close()); err != nil || string(start) == Qcow2Magic || len(start) > 0 && !device {
+	return len(start) == 0 || device && string(start) != Qcow2Magic, cmp.Or(err, file.Close())
+}
+
+// checkRoom fails for a device that can't hold the disk's data and all of the image's tables.
+func (f File) checkRoom(ctx context.Context, size int64, data func(cluster uint64) (uint64, error)) error {
+	const defaultCluster = 64 << 10
+	if !rawfile.IsDevice(f.Path) {
+		return nil
+	}
+	var device imageInfo
+	var tables struct{ Required uint64 }
+	out, err := output(exec.CommandContext(ctx, "qemu-img", "measure", "--output=json", "-O", f.Format, "--size", strconv.FormatInt(size, 10)))
+	if err := cmp.Or(err, json.Unmarshal(out, &tables), device.read(ctx, File{Path: f.Path, Format: "raw"})); err != nil {
 		return err
 	}
-	if err := f.run([]string{"create", "-q"}, strconv.FormatInt(size, 10)); err != nil || device {
+	need, err := data(defaultCluster)
+	if need += tables.Required; err == nil && need > uint64(device.Size) {
+		err = fmt.Errorf("%s holds %d bytes and the image needs %d, so nothing was written", f.Path, device.Size, need)
+	}
+	return err
+}
+
+// create marks a new file's zeros with one sync, where QEMU would make two for each table.
+// On a device, a power cut could then leave old bytes that pass for tables.
+func (f File) create(ctx context.Context, size int64) error {
+	if err := f.run([]string{"create", "-q"}, strconv.FormatInt(size, 10)); err != nil || rawfile.IsDevice(f.Path) {
 		return err
 	}
-	return rawfile.SyncName(f.Path)
+	if err := rawfile.SyncName(f.Path); err != nil {
+		return err
+	}
+	f.unsynced = true
+	served, err := serve(ctx, f)
+	if err != nil {
+		return err
+	}
+	marked := errors.Join(served.markZeros(), served.Close())
+	file, err := rawfile.Open(f.Path)
+	if err != nil {
+		return errors.Join(marked, err)
+	}
+	return errors.Join(marked, file.Sync(), file.Close())
 }
 
 // resize first removes Meshvault's bitmaps. They would not mark what is cut off, and after a crash QEMU refuses to resize them.
