@@ -2,6 +2,12 @@
 
 package images
 
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+)
+
 func rawDataFileUnderLibvirt(h *vmHost) {
 	d := h.newDomain("qcow2")
 	disk := d.disks[0]
@@ -30,6 +36,37 @@ func diskThatTwoGuestsShare(h *vmHost) {
 	other := h.startSharing("b", shared)
 	other.do("human-monitor-command", `"command-line": "qemu-io -d /machine/peripheral/vdb/virtio-backend \"write -z 1M 512\""`)
 	clear(shared.want[1<<20:][:512])
+	h.holds(h.partial("not saved: /vdb.raw", v.flags...), "/vda.raw", v.disks[0].want)
 	other.quit()
 	h.holds(h.backup("it is shared", v.flags...), "/vdb.raw", shared.want)
+}
+
+// -daemonize leaves the folder that relative names start from, and -snapshot deletes its overlay.
+func filesThatQEMUNamesOddly(h *vmHost) {
+	template := h.newDisk("template", "qcow2")
+	for _, option := range []string{"daemonize", "snapshot"} {
+		h.img("create", "-f", "qcow2", "-F", "qcow2", "-b", "template.qcow2", h.path(option))
+		monitor, pid := h.path(option+".qmp"), 0
+		cmd := exec.Command("qemu-system-x86_64", "-S", "-display", "none", "-nodefaults", "-qmp", "unix:"+monitor+",server=on,wait=off",
+			"-drive", "if=virtio,id=vda,format=qcow2,file="+option, "-pidfile", h.path(option+".pid"), "-daemonize", "-"+option)
+		cmd.Dir = h.dir
+		h.must(cmd.Run())
+		_, err := fmt.Sscan(string(contentOf(h.T, h.path(option+".pid"))), &pid)
+		h.must(err)
+		h.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGKILL) })
+		for _, why := range []string{"no bitmap", "", "a backing file has changed"} {
+			h.holds(h.backup(why, "--qemu", monitor, "--scratch", h.dir, "--dataset", option), "/vda.raw", template.want)
+			if why == "" {
+				tool(h.T, "touch", template.file)
+			}
+		}
+	}
+}
+
+func transientDisk(h *vmHost) {
+	d := h.newDomain("qcow2", "qcow2")
+	d.redefine("vdb", "<transient/>")
+	d.virsh("start", "web")
+	d.day()
+	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
 }

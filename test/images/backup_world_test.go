@@ -76,6 +76,10 @@ func TestBackups(t *testing.T) {
 		"a truncated image":                    truncatedImage,
 		"the node of a file":                   nodeOfAFile,
 		"odd targets":                          oddTargets,
+		"an encrypted disk":                    encryptedDisk,
+		"an encrypted domain":                  encryptedDomain,
+		"files that QEMU names oddly":          filesThatQEMUNamesOddly,
+		"a transient disk":                     transientDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

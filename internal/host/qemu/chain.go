@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -34,8 +33,8 @@ func (i *imageInfo) layers() (all []*imageInfo) {
 	return all
 }
 
-// path returns the name of the image's file, if it has one. A relative name starts from dir.
-func (i *imageInfo) path(dir string) string {
+// file returns QEMU's name for the image's file, if it has one.
+func (i *imageInfo) file() string {
 	name := i.Filename
 	if text, ok := strings.CutPrefix(name, "json:"); ok { // QEMU's name for an image that is opened otherwise than its header says
 		var options struct{ File struct{ Filename string } }
@@ -43,35 +42,32 @@ func (i *imageInfo) path(dir string) string {
 			name = options.File.Filename
 		}
 	}
-	if filepath.IsAbs(name) {
-		return name
-	}
-	return dir + "/" + name
+	return name
 }
 
 // backingOfStopped is for an image that is about to be opened.
-func (i *imageInfo) backingOfStopped() backing { return i.backingAsReadBy(nil, ".") }
+func (i *imageInfo) backingOfStopped() backing { return i.backingAsReadBy(nil, from(".")) }
 
-// backingOfRunning is for an image that a QEMU has open, whose working folder is dir.
-func (i *imageInfo) backingOfRunning(dir string) backing {
+// backingOfRunning is for an image that a QEMU has open.
+func (i *imageInfo) backingOfRunning(locate finder) backing {
 	var paths []string
 	for _, layer := range i.layers() {
-		paths = append(paths, layer.path(dir))
+		paths = append(paths, locate(layer.file()))
 	}
-	if state := i.backingAsReadBy(nil, dir); state.hash == "" {
+	if state := i.backingAsReadBy(nil, locate); state.hash == "" {
 		return state
 	}
 	reader, found := inuse.WhoHasOpen(paths...)
 	if !found {
 		return backing{unknown: "QEMU can't be seen to read the backing files that now have those names"}
 	}
-	return i.backingAsReadBy(&reader, dir)
+	return i.backingAsReadBy(&reader, locate)
 }
 
-func (i *imageInfo) backingAsReadBy(reader *inuse.Process, dir string) backing {
+func (i *imageInfo) backingAsReadBy(reader *inuse.Process, locate finder) backing {
 	var state strings.Builder
 	for _, layer := range i.layers()[1:] {
-		path := layer.path(dir)
+		path := locate(layer.file())
 		version, changed, err := inuse.Version(path)
 		inOneFile := layer.Format == "raw" || layer.Format == "file" || layer.Format == "qcow2" && layer.Specific.Data.DataFile == ""
 		if err != nil || !inOneFile || !isPlainFile(path) {

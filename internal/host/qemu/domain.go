@@ -84,6 +84,8 @@ func (b *domainBackup) chooseDisks(names []string) error {
 			unreadable = checkReadableStopped(d)
 		case d.Device == "lun" && d.Target.Bus == "scsi":
 			unreadable = bypassError("scsi-block")
+		case d.Transient != nil:
+			unreadable = errors.New("libvirt can't back up a transient disk of a running domain; to leave it out, name the other disks with --qemu-disk")
 		}
 		if unreadable != nil {
 			b.view.Omit(b.pathOf(d), unreadable)
@@ -116,7 +118,7 @@ func examine(ctx context.Context, d diskXML) tracked {
 			}
 		}
 		if file = file.Backing; file == nil || file.Path == "" {
-			disk.beneath = disk.top.backingOfRunning("/")
+			disk.beneath = disk.top.backingOfRunning(from("/"))
 			return disk
 		}
 		info.Backing = &imageInfo{}
@@ -133,6 +135,11 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 	}
 	if err := b.shareWith(b.state.user()); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(b.disks, diskXML.isEncrypted) {
+		if err := b.addKey(); err != nil {
+			return err
+		}
 	}
 	if err := b.checkIdle(); err != nil { // Starting the bitmaps may have taken long.
 		return err
@@ -237,7 +244,11 @@ func (b *domainBackup) begin() error {
 		if disk.Changes.Bitmap != "" {
 			text = fmt.Appendf(text, ` backupmode="incremental" incremental=%s exportbitmap=%q`, attribute(checkpointName(disk.Changes.Bitmap)), exportedBitmap)
 		}
-		text = fmt.Appendf(text, `><scratch file=%s/></disk>`, attribute(b.file(sharedFolder, name+".qcow2")))
+		text = fmt.Appendf(text, `><scratch file=%s>`, attribute(b.file(sharedFolder, name+".qcow2")))
+		if b.disks[i].isEncrypted() {
+			text = fmt.Appendf(text, `<encryption format="luks"><secret type="passphrase" uuid=%q/><cipher name="aes" size="256" mode="xts" hash="sha512"/></encryption>`, b.keyUUID())
+		}
+		text = append(text, "</scratch></disk>"...)
 	}
 	_, err := b.feed(append(text, "</disks></domainbackup>"...), "backup-begin", fromInput)
 	return err

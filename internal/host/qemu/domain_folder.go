@@ -168,6 +168,7 @@ func (f domainFolder) cleanUp() error {
 	if err := cmp.Or(f.endJob(), f.thaw()); err != nil {
 		return err
 	}
+	f.removeKey()
 	return os.RemoveAll(f.dir)
 }
 

@@ -74,6 +74,7 @@ type diskXML struct {
 		Name string `xml:"dev,attr"`
 		Bus  string `xml:"bus,attr"`
 	} `xml:"target"`
+	Transient  *struct{} `xml:"transient"`
 	Shareable  *struct{} `xml:"shareable"`
 	ReadOnly   *struct{} `xml:"readonly"`
 	Encryption *struct{} `xml:"encryption"`

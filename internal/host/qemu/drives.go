@@ -176,7 +176,7 @@ func (g guestDisks) find(name string) (guestDisk, error) {
 // imageIn returns the node that has the guest's bytes, if n has only the file that holds an image, and otherwise n.
 func (g guestDisks) imageIn(n *node) *node {
 	for _, name := range slices.Sorted(maps.Keys(g.nodes)) {
-		if other := g.nodes[name]; !isContainer(n.Image.Format) && isContainer(other.Image.Format) && other.Image.path("") == n.Image.path("") {
+		if other := g.nodes[name]; !isContainer(n.Image.Format) && isContainer(other.Image.Format) && other.Image.file() == n.Image.file() {
 			return other
 		}
 	}

@@ -20,6 +20,7 @@ const unknownSize = -1
 // imageInfo is what QEMU tells of an image.
 type imageInfo struct {
 	Filename, Format string
+	Encrypted        bool
 	Size             int64      `json:"virtual-size"`
 	BackingName      string     `json:"full-backing-filename"`
 	BackingFormat    string     `json:"backing-filename-format"`

@@ -58,7 +58,8 @@ type session struct {
 type drive struct {
 	*node
 	tracking
-	path string
+	path   string
+	shared bool
 	// view names its overlay, the job that fills that, and its export.
 	view string
 }
@@ -149,7 +150,7 @@ func (s *session) open(ctx context.Context, view *image.View, stored string) err
 			return err
 		}
 	}
-	if err := s.whileFrozen(s.job, s.Agent, s.fixMoment); err != nil {
+	if err := s.whileFrozen(s.job, s.Agent, func() error { return s.fixMomentOfOwn(view) }); err != nil {
 		return err
 	}
 	for _, d := range s.drives {
@@ -173,12 +174,12 @@ func (s *session) chooseDrives(view *image.View, stored string) error {
 		return err
 	}
 	for i, name := range slices.Sorted(maps.Keys(chosen)) {
-		d := &drive{node: chosen[name].top, path: diskPath(stored, name), view: s.prefix + strconv.Itoa(i)}
+		d := &drive{node: chosen[name].top, path: diskPath(stored, name), shared: chosen[name].shared, view: s.prefix + strconv.Itoa(i)}
 		if chosen[name].kind != "" {
 			view.Omit(d.path, bypassError(chosen[name].kind))
 			continue
 		}
-		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(workingDir(s.conn)), shared: chosen[name].shared, inMemory: true}
+		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(locator(peerFolder(s.conn), all.nodes)), shared: d.shared, inMemory: true}
 		d.tracking = s.job.track(d.path, disk, view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 		if _, taken := chosen[d.Name]; !taken {
@@ -219,6 +220,22 @@ func (d *drive) addBitmap(name string, lasting bool) object {
 
 func (d *drive) copyBitmap(from, to string, lasting bool) []object {
 	return []object{d.addBitmap(to, lasting), action("block-dirty-bitmap-merge", object{"node": d.Name, "target": to, "bitmaps": []string{from}})}
+}
+
+// fixMomentOfOwn leaves out the shared disks if QEMU refuses a view, as it does while another machine can write to one.
+func (s *session) fixMomentOfOwn(view *image.View) error {
+	err := s.fixMoment()
+	own := slices.DeleteFunc(slices.Clone(s.drives), func(d *drive) bool { return d.shared })
+	if !isRefusal(err) || len(own) == 0 || len(own) == len(s.drives) {
+		return err
+	}
+	for _, d := range s.drives {
+		if d.shared {
+			view.Omit(d.path, fmt.Errorf("a shared disk can be saved only while no other machine uses it: %w", err))
+		}
+	}
+	s.drives = own
+	return s.fixMoment()
 }
 
 // fixMoment starts all views and bitmaps between two of the guest's writes.

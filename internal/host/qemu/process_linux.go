@@ -27,12 +27,12 @@ func isOwnFolder(info os.FileInfo) bool {
 	return info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Getuid()
 }
 
-// workingDir returns a path to the working folder of the process that listens at the other end of a Unix socket.
-func workingDir(conn net.Conn) (dir string) {
+// peerFolder returns the folder in /proc of the process that listens at the other end of a Unix socket.
+func peerFolder(conn net.Conn) (dir string) {
 	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if peer, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
-				dir = fmt.Sprintf("/proc/%d/cwd", peer.Pid)
+				dir = fmt.Sprintf("/proc/%d", peer.Pid)
 			}
 		})
 	}

@@ -12,7 +12,7 @@ import (
 
 func endingWithParent() *syscall.SysProcAttr { return nil }
 func detached() *syscall.SysProcAttr         { return nil }
-func workingDir(net.Conn) string             { return "" }
+func peerFolder(net.Conn) string             { return "" }
 func isOwnFolder(os.FileInfo) bool           { return false }
 func giveTo(_, _ string) error               { return nil }
 
