@@ -30,9 +30,11 @@ type diskFlags struct {
 	nbd, qcow2, as                 string
 	checkpoint, base, changedSince string
 	machine                        qemu.Machine
+	set                            *pflag.FlagSet
 }
 
 func (f *diskFlags) register(set *pflag.FlagSet) {
+	f.set = set
 	set.StringVar(&f.qcow2, "qcow2", "", "save the disk in this `file` of a stopped machine, reading only what has changed")
 	set.StringVar(&f.machine.Monitor, "qemu", "", "save the disks of the running QEMU that has this QMP `socket`, reading only what has changed")
 	set.StringVar(&f.machine.Domain, "libvirt", "", "save the disks and the definition of this libvirt `domain`, reading only what has changed")
@@ -71,7 +73,7 @@ func (f *diskFlags) checkDisks(others []backup.Source) error {
 	if err := record.CheckNote(f.checkpoint); err != nil {
 		return fmt.Errorf("--checkpoint: %w", err)
 	}
-	return nil
+	return refuseEmpty(f.set, "qcow2", "qemu", "libvirt", "nbd")
 }
 
 // storedPath returns the path in the snapshot of the disk, or of the folder for a machine's disks.
