@@ -64,6 +64,8 @@ func encryptedDomain(h *vmHost) {
 	d.redefine("vda", `<encryption format="luks"><secret type="passphrase" uuid="`+uuid+`"/></encryption>`)
 	d.playAgent()
 	d.virsh("start", "web")
+	d.night("no bitmap", 1)
+	d.guestWrite(0, 1<<20, 1<<20, 2)
 	before := slices.Clone(d.disks[0].want)
 	h.must(d.atBegin(func(*os.Process) {
 		d.guestWrite(0, 1<<20, 1<<20, 1)

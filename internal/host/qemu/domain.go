@@ -246,7 +246,8 @@ func (b *domainBackup) begin() error {
 		}
 		text = fmt.Appendf(text, `><scratch file=%s>`, attribute(b.file(sharedFolder, name+".qcow2")))
 		if b.disks[i].isEncrypted() {
-			text = fmt.Appendf(text, `<encryption format="luks"><secret type="passphrase" uuid=%q/><cipher name="aes" size="256" mode="xts" hash="sha512"/></encryption>`, b.keyUUID())
+			text = fmt.Appendf(text, `<encryption format="luks"><secret type="passphrase" uuid=%q/>`+
+				`<cipher name="aes" size="256" mode="xts" hash="sha512"/><ivgen name="plain64"/></encryption>`, b.keyUUID())
 		}
 		text = append(text, "</scratch></disk>"...)
 	}

@@ -55,7 +55,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	if err != nil {
 		return nil, err
 	}
-	if info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
+	if marked := blank && !rawfile.IsDevice(path); !marked && info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
 		err = served.markZeros()
 	}
 	if err == nil && exact < size {
