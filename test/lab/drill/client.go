@@ -335,7 +335,7 @@ func (c *client) endFault(ctx context.Context, fault *checker.Event, within time
 		if !healthy && onlyFetching(last) {
 			// A rebuild needs every other site, so it gets back the time that other faults took, once.
 			c.calm.Add(1)
-			for !healthy && ctx.Err() == nil {
+			for excused := onlyRebuilding(last); excused && !healthy && ctx.Err() == nil; {
 				now := c.history.Now()
 				left := began + within + min(within, disturbed(c.history.History().Events, fault, began, now)) - now
 				if left <= 0 {

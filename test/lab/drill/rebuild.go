@@ -9,18 +9,25 @@ import (
 	"github.com/meshvault/meshvault/test/lab/checker"
 )
 
-// onlyFetching reports whether a status says that the site is rebuilding, and has
-// no problem but that other sites have yet to send it their snapshots and their trash.
-func onlyFetching(reply string) bool {
+// problemsOfRebuild returns the problems in a status, if it says that the site is rebuilding.
+func problemsOfRebuild(reply string) []string {
 	var status struct {
 		Rebuilding bool
 		Problems   []string
 	}
-	if json.Unmarshal([]byte(reply), &status) != nil {
-		return false
+	if json.Unmarshal([]byte(reply), &status) != nil || !status.Rebuilding {
+		return nil
 	}
+	return status.Problems
+}
+
+// onlyRebuilding reports whether a status names the rebuild as the site's only problem. No other site gets more time to heal.
+func onlyRebuilding(reply string) bool { return len(problemsOfRebuild(reply)) == 1 }
+
+// onlyFetching is onlyRebuilding, except that the site may also have trash to fetch. The drill goes on if such a site is late.
+func onlyFetching(reply string) bool {
 	ofTrash := func(problem string) bool { return strings.Contains(problem, "in the trash must be fetched again") }
-	return status.Rebuilding && len(slices.DeleteFunc(status.Problems, ofTrash)) == 1
+	return len(slices.DeleteFunc(problemsOfRebuild(reply), ofTrash)) == 1
 }
 
 // disturbed returns how much of the time between from and until had a fault other

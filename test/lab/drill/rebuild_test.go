@@ -8,15 +8,16 @@ import (
 
 func TestOnlyARebuildThatWaitsForOtherSitesGetsMoreTime(t *testing.T) {
 	const rebuild, trash = `"site a is rebuilding"`, `"3 snapshots in the trash must be fetched again from other sites"`
-	for reply, want := range map[string]bool{
-		`{"rebuilding":true,"problems":[` + rebuild + `]}`:                    true,
-		`{"rebuilding":true,"problems":[` + trash + `,` + rebuild + `]}`:      true,
-		`{"rebuilding":true,"problems":["node a-1 is down",` + rebuild + `]}`: false,
-		`{"problems":[` + trash + `]}`:                                        false,
-		"no answer":                                                           false,
+	type outcome struct{ moreTime, drillGoesOn bool }
+	for reply, want := range map[string]outcome{
+		`{"rebuilding":true,"problems":[` + rebuild + `]}`:                    {true, true},
+		`{"rebuilding":true,"problems":[` + trash + `,` + rebuild + `]}`:      {false, true},
+		`{"rebuilding":true,"problems":["node a-1 is down",` + rebuild + `]}`: {},
+		`{"problems":[` + trash + `]}`:                                        {},
+		"no answer":                                                           {},
 	} {
-		if got := onlyFetching(reply); got != want {
-			t.Errorf("%s gets more time: %v", reply, got)
+		if got := (outcome{onlyRebuilding(reply), onlyFetching(reply)}); got != want {
+			t.Errorf("%s gives %+v", reply, got)
 		}
 	}
 }
