@@ -45,6 +45,8 @@ type Config struct {
 	Readable func() bool
 	// Unsealed, if set, counts the site's buckets that have confirmed writes of which no record tells yet.
 	Unsealed func(kv.Reader) int
+	// Settle, if set, returns once the site's disks have a position of its log, or have refused it.
+	Settle func(context.Context, consensus.Position) error
 }
 
 // Gossip is one node's part in the exchange.
@@ -57,6 +59,7 @@ type Gossip struct {
 	config   Config
 	commands commands
 	callers  *rpc.Callers
+	cleared  cleared
 
 	mu       sync.Mutex
 	contacts map[string]Contact // nil unless this node leads

@@ -246,6 +246,7 @@ func (p *peer) converse(ctx context.Context, way route, opening handshake) error
 			}
 		})
 		if x != nil {
+			p.awaitDisks(ctx, &x.Request.Batch)
 			outstanding++
 			timeout := p.timeout(x.Bytes)
 			if x.Request.Pull != nil {

@@ -37,7 +37,8 @@ func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 		Answer(r, request, reply)
 		reply.Unsealed = g.Unsealed(r)
 	})
-	return reply, nil
+	g.awaitDisks(ctx, reply.Pulled)
+	return reply, ctx.Err()
 }
 
 // Unsealed counts the site's buckets that have confirmed writes of which no record tells yet. Those are at no other site.

@@ -110,7 +110,7 @@ func Open(cfg Config) (*Parts, error) {
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,
 		AlonePatience: cfg.AlonePatience, HadPeers: cfg.HadPeers, Strained: peers.Strained, Readable: chunks.Health.Readable,
-		Unsealed: func(r kv.Reader) int { return len(journal.Unsealed(r)) },
+		Unsealed: func(r kv.Reader) int { return len(journal.Unsealed(r)) }, Settle: chunks.Copies.SettleForRead,
 	})
 	p.Upgrade = upgrade.Service{Group: group, Catalog: cat, Log: log}
 	if cfg.CanRefetch != nil {

@@ -104,14 +104,14 @@ func TestOnlyARollbackIntoABackupExplainsItsSecondSnapshot(t *testing.T) {
 	}
 }
 
-func TestLostDataFoldersExplainASecondSnapshotOnlyOfABackupThatTheyStruck(t *testing.T) {
+func TestLostDataFoldersExplainNoSecondSnapshot(t *testing.T) {
 	for name, c := range map[string]struct {
-		sites           []string
-		struck, excused bool
+		sites  []string
+		struck bool
 	}{
-		"during the backup":  {[]string{"a", "b"}, true, true},
-		"just before it":     {[]string{"a", "b"}, false, false},
-		"with no other site": {[]string{"a"}, true, false},
+		"during the backup":  {[]string{"a", "b"}, true},
+		"just before it":     {[]string{"a", "b"}, false},
+		"with no other site": {[]string{"a"}, true},
 	} {
 		fault := Event{Kind: Fault, Site: "a", Effect: SiteDown, FlashLost: true, Start: 1, Struck: 2, End: 10}
 		if c.struck {
@@ -125,7 +125,33 @@ func TestLostDataFoldersExplainASecondSnapshotOnlyOfABackupThatTheyStruck(t *tes
 			{Kind: Backup, Site: "a", Host: "h", Dataset: "d", ID: second.ID, Start: 3, End: 9},
 			{Kind: List, Site: "a", Listed: []string{first.ID, second.ID}, Described: []Snapshot{first, second}, Start: 11, End: 12},
 		}}).Violations
-		if c.excused != (len(got) == 0) || len(got) > 0 && got[0].Promise != Once {
+		if len(got) == 0 || got[0].Promise != Once {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestOnlyAForgetOfItsSnapshotEndsABackupsWaitForCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(backup, forget *Event)
+		excused bool
+	}{
+		"forgotten meanwhile": {func(_, _ *Event) {}, true},
+		"forgotten later":     {func(_, forget *Event) { forget.Start, forget.End = 10, 11 }, false},
+		"another snapshot":    {func(_, forget *Event) { forget.ID = "old" }, false},
+		"another error":       {func(backup, _ *Event) { backup.Error = "no leader" }, false},
+		"no wait":             {func(backup, _ *Event) { backup.WaitAll = false }, false},
+	} {
+		backup := Event{Kind: Backup, Site: "a", Host: "h", Dataset: "d", WaitAll: true, Exit: 1, Error: "the snapshot has been moved to the trash", Start: 3, End: 9}
+		forget := Event{Kind: Forget, Site: "a", ID: "new", Start: 6, End: 7}
+		c.change(&backup, &forget)
+		got := Judge(History{Header{Sites: []string{"a", "b"}}, []Event{
+			{Kind: Backup, Site: "a", Host: "h", Dataset: "d", ID: "old", Start: 1, End: 2},
+			backup,
+			{Kind: List, Site: "a", Listed: []string{"old", "new"}, Described: []Snapshot{{ID: "new", Host: "h", Dataset: "d", Origin: "a"}}, Start: 4, End: 5},
+			forget,
+		}}).Violations
+		if c.excused != (len(got) == 0) || len(got) > 0 && got[0].Promise != Available {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

@@ -67,7 +67,7 @@ func (f *facts) mayHaveMade(b *Event, s *snapshot) bool {
 		return b == s.backup
 	case b.dataset() != s.dataset(), b.OverQuota:
 		return false
-	case f.mayRepeat(b, s), f.wentBackInto(s.Origin, b, Forever):
+	case f.mayHaveLost(s.Origin, s, b), f.wentBackInto(s.Origin, b, Forever):
 		return b.Site == "" || b.Site == s.Origin
 	case b.Site != "":
 		return b.Site == s.Origin && !b.OK()
@@ -84,12 +84,6 @@ func (f *facts) mayHaveLost(site string, s *snapshot, b *Event) bool {
 // lostFlash reports whether a backup was under way at the moment at which a site lost its data folders.
 func (f *facts) lostFlash(site string, b *Event) bool {
 	return slices.ContainsFunc(f.faults(site, b, SiteDown), func(e *Event) bool { return e.FlashLost && b.Start <= cmp.Or(e.Struck, e.End) })
-}
-
-// mayRepeat reports whether a backup may have committed again at the site at which it had made s.
-// A commit that went with the data folders can only come back from another site.
-func (f *facts) mayRepeat(b *Event, s *snapshot) bool {
-	return f.mayHaveLost(s.Origin, s, b) || len(f.Sites) > 1 && f.lostFlash(s.Origin, b)
 }
 
 // wentBackInto reports whether a site was put back, by t, on disks that were copied during a backup.
@@ -122,7 +116,7 @@ func (j *judge) checkContents() {
 		digests[e.ID] = e.Digest
 		key := commit{e.Digest, s.Origin}
 		twin, twice := ids[key]
-		j.expect(Once, !twice || j.wentBackInto(s.Origin, b, e.End) || j.mayRepeat(b, s) || j.mayRepeat(b, j.snapshots[twin]), e,
+		j.expect(Once, !twice || j.wentBackInto(s.Origin, b, e.End) || j.mayHaveLost(s.Origin, s, b) || j.mayHaveLost(s.Origin, j.snapshots[twin], b), e,
 			"backup %d made both %s and %s at %s", b.Seq, twin, e.ID, s.Origin)
 		ids[key] = e.ID
 	}

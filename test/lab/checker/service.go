@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -46,7 +47,7 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	}
 	switch e.Kind {
 	case Backup, Import:
-		return answer, len(f.faults(e.Site, e, SiteFull)) == 0 && !e.OverQuota
+		return answer, len(f.faults(e.Site, e, SiteFull)) == 0 && !e.OverQuota && !f.awaitedTrash(e)
 	case Export:
 		return answer, len(f.faults(e.Target, upTo(e), Retired)) == 0
 	case Restore, Archive, Serve:
@@ -71,6 +72,18 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 	default:
 		return answer, true
 	}
+}
+
+// awaitedTrash reports whether a backup was saved, and ended its wait for copies because its snapshot had expired.
+// The backup must say so, and a forget or a policy must bear that out.
+func (f *facts) awaitedTrash(b *Event) bool {
+	if !b.WaitAll || !strings.Contains(b.Error, "has been moved to the trash") {
+		return false
+	}
+	policy := f.policies[b.Host]
+	return policy != nil && policy.Start <= b.End || slices.ContainsFunc(f.byHost[b.Host], func(s *snapshot) bool {
+		return f.mayHaveMade(b, s) && slices.ContainsFunc(s.begun(Forget, b.End), func(forget *Event) bool { return forget.Start >= b.Start })
+	})
 }
 
 // lacksNodes reports whether a fault with the effect NodesDown excuses a request. A backup must succeed.

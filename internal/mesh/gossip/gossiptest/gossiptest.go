@@ -34,8 +34,9 @@ type Options struct {
 	Setup    func(*Site, *consensustest.Node, *gossip.Gossip)
 	// Configure is as in consensustest.Options.
 	Configure func(i int, cfg *consensus.Config)
-	// Readable is as in gossip.Config.
+	// Readable and Settle are as in gossip.Config.
 	Readable func(*Site) bool
+	Settle   func(context.Context, consensus.Position) error
 	// Rules and Wire, if they are set, stand in for the wiring of gossip alone. What Wire returns, it must run.
 	Rules func(consensus.Config, *catalog.Catalog) consensus.Config
 	Wire  func(*Site, *consensustest.Node) *gossip.Gossip
@@ -127,7 +128,7 @@ func (m *Mesh) boot(tb testing.TB, c *catalog.Catalog, options Options, founded 
 				return
 			}
 			g := gossip.New(gossip.Config{
-				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds,
+				Catalog: c, Group: n.Group, Mux: n.Mux, Client: n.Client, Creds: n.Creds, Settle: options.Settle,
 				AlonePatience: time.Nanosecond, Readable: func() bool { return options.Readable == nil || options.Readable(s) },
 			})
 			s.gossips.Store(n, g)
