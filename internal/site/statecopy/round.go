@@ -28,6 +28,10 @@ var (
 const (
 	// copies is one more than the nodes whose disks may be missing.
 	copies = 3
+	// After a round for which a crowd of callers has waited, the disks rest for as long as they took to save, up to longestRest.
+	// So however many call, saving takes about half of a disk's time at most. A few callers never wait for a rest.
+	crowd       = 4
+	longestRest = 50 * time.Millisecond
 	// askAgain is the pause before a round is repeated for a copy that is nearly ready.
 	askAgain = 20 * time.Millisecond
 )
@@ -39,8 +43,11 @@ type rounds struct {
 	mu sync.Mutex
 	// running is the present round, or nil.
 	running *outcome
-	// count is how many there have been. Only the present round uses it.
-	count int
+	// rested is when the next may begin.
+	rested time.Time
+	// count is how many there have been, and saving how long the last took to save. Only the present round uses them.
+	count  int
+	saving time.Duration
 }
 
 // outcome is how a round ends. Its refusal is set once done is closed.
@@ -48,6 +55,8 @@ type outcome struct {
 	done    chan struct{}
 	at      consensus.Position
 	refusal error
+	// callers counts those who wait for the round, under the mutex of rounds.
+	callers int
 }
 
 // A round ends in a refusal if the disks do not take its position. The codes tell the two kinds apart across the wire.
@@ -68,18 +77,27 @@ func (c *Copies) lead(ctx context.Context, at consensus.Position) error {
 			return err
 		}
 		r.mu.Lock()
+		if rest := time.Until(r.rested); rest > 0 {
+			r.mu.Unlock()
+			wait.Sleep(ctx, rest)
+			continue
+		}
 		leads := r.running == nil
 		if leads {
 			r.running = &outcome{done: make(chan struct{}), at: c.Group.Applied()}
 		}
 		round := r.running
+		round.callers++
 		r.mu.Unlock()
 		if leads {
 			if c.settled.Load() < at {
 				round.refusal = c.round(ctx, round.at)
 			}
 			r.mu.Lock()
-			r.running = nil
+			if round.callers >= crowd {
+				r.rested = time.Now().Add(min(r.saving, longestRest))
+			}
+			r.running, r.saving = nil, 0
 			r.mu.Unlock()
 			close(round.done)
 		}
@@ -115,7 +133,8 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 		written, _ := ask(ctx, c, saveMethod, &c.rounds.slowToSave, able[:count], at)
 		saved, able = saved+len(written), able[count:]
 	}
-	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", time.Since(destaged))
+	c.rounds.saving = time.Since(destaged)
+	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", c.rounds.saving)
 	switch {
 	case ctx.Err() != nil:
 	case saved < copies && some(soon), saved == 0 && promised && some(later):

@@ -117,30 +117,38 @@ func (s *site) holds(node int, key, value string) (found bool) {
 }
 
 func TestCallersShareRoundsAndEachGetsThreeCopies(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		const nodes, callers, over = 6, 300, time.Second
-		s := start(t, nodes)
-		s.settle(0, "first", "")
-		for i := range s.syncs {
-			s.syncs[i].Store(0)
-		}
-		var all sync.WaitGroup
-		for i := range callers {
-			all.Go(func() {
-				time.Sleep(over * time.Duration(i) / callers)
-				s.settle(i%nodes, fmt.Sprint(i), "x")
-				if i%10 == 0 && s.holders(fmt.Sprint(i), "x") < 3 {
-					t.Errorf("row %d is settled with fewer than three copies", i)
-				}
-			})
-		}
-		all.Wait()
-		for i := range s.syncs { // No disk spends over half of its time on rounds.
-			if syncs, most := s.syncs[i].Load(), int64(over/(2*seek)+3); syncs > most {
-				t.Errorf("%d callers cost node %d %d syncs, and not at most %d", callers, i, syncs, most)
+	const callers, over = 300, time.Second
+	for _, nodes := range []int{3, 6} {
+		virtual.Run(t, fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			s := start(t, nodes)
+			s.settle(0, "first", "")
+			for i := range s.syncs {
+				s.syncs[i].Store(0)
 			}
-		}
-	})
+			var all sync.WaitGroup
+			for i := range callers {
+				all.Go(func() {
+					time.Sleep(over * time.Duration(i) / callers)
+					s.settle(i%nodes, fmt.Sprint(i), "x")
+					if i%10 == 0 && s.holders(fmt.Sprint(i), "x") < 3 {
+						t.Errorf("row %d is settled with fewer than three copies", i)
+					}
+				})
+			}
+			all.Wait()
+			// A round takes a seek, and the disks then rest for as long.
+			total, most := int64(0), int64(over/(2*seek)+3)
+			for i := range s.syncs {
+				syncs := s.syncs[i].Load()
+				if total += syncs; syncs > most {
+					t.Errorf("%d callers cost node %d %d syncs, and not at most %d", callers, i, syncs, most)
+				}
+			}
+			if total > 3*most {
+				t.Errorf("%d callers cost %d syncs, and not at most %d", callers, total, 3*most)
+			}
+		})
+	}
 }
 
 func TestARoundFollowsTheLastAtOnce(t *testing.T) {
