@@ -124,9 +124,9 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 			// Until then a site that lists another's seal asks its clients to try again.
 			s.Eventually("its first seal", func() bool { return !(site{Site: s, t: t}).head().Seal.IsZero() })
 		}
-		// The hidden folder fills and empties by turns, so the test waits for a moment at which it is small.
+		// The hidden folder fills and empties by turns, so the test bounds it during 90 writes, and waits for a moment at which it is small.
 		var was, written int64
-		for began, shed := time.Now(), 0; shed < 8 || written < 60 || was > written/4; time.Sleep(time.Second / 2) {
+		for began, shed := time.Now(), 0; shed < 8 || written < 90 || was > written/4; time.Sleep(time.Second / 2) {
 			if time.Since(began) > time.Minute {
 				t.Fatalf("after %d writes its tree has %d removed objects, and has shed some %d times", written, was, shed)
 			}
@@ -135,6 +135,9 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 				written++
 			}
 			removed := (site{Site: all[0], t: t}).head().State.Totals.Removed
+			if removed > 35 && written <= 90 {
+				t.Errorf("its tree still has %d of the %d objects", removed, written)
+			}
 			if removed < was {
 				shed++
 			}

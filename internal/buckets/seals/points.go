@@ -1,6 +1,7 @@
 package seals
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -32,6 +33,7 @@ func (b *Bucket) UntilPoint(points iter.Seq[*Seal], now time.Time, period time.D
 
 // Saved returns the restore point for which this site should call tree.Empty on its head, or nil: the newest that every member lists.
 // A member that lacked it could switch to the emptied tree, and show a removal without having what was removed.
+// A point that was made apart from the head lacks this site's latest writes, however new it is. So it is chosen only if there is no other.
 //
 // A member may have no room for a point, or be too slow. Once all have freed that point, none owes what it had. Its tree is gone, so a seal of its writes stands for it.
 func (b *Bucket) Saved(points iter.Seq[*Seal]) (saved *Seal) {
@@ -39,10 +41,14 @@ func (b *Bucket) Saved(points iter.Seq[*Seal]) (saved *Seal) {
 		return nil
 	}
 	for p := range points {
-		if !slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
+		if slices.ContainsFunc(b.Members, func(site string) bool { return !p.isAt(site) }) {
+			continue
+		}
+		if head := b.Head.State; head.Covers(p.State) || p.State.Covers(head) {
 			saved = p
 			break
 		}
+		saved = cmp.Or(saved, p)
 	}
 	for _, s := range b.Seals {
 		if s.isAt(b.Site) && b.Freed.Covers(s.State) && (saved == nil || s.State.Covers(saved.State) && !saved.State.Covers(s.State)) {
