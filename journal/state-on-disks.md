@@ -52,7 +52,7 @@ A site of 19,900 packs had copies of 3.0 to 3.5 MB.
 
 - **Settling before a listing seemed enough.** The record and the chunks are then on the disks, and the site lists the snapshot again by itself. But 3 of 120 seeds asked in the moment before it had. So a list now waits too, unless the catalog is unchanged.
 - **A backup can be listed twice.** In 1 of those seeds, a commit's record reached another site, its own site lost it before confirming, and the host's retry committed again.
-  Holding records back until they are settled would prevent that. It would also keep backups from leaving a site whose disks are slow, so the duplicate stays, as after a rollback, and the checker allows it for this fault.
+  Holding records back until they are settled would prevent that. It would also keep backups from leaving a site whose disks are slow, so at first the checker allowed it. Records now [wait for a bounded time](bugs/lost-data-folders-save-a-backup-twice.md).
 - **New IDs for all nodes.** An empty data folder is a new member, which claims its shards through the log. With 19,900 packs on six nodes and four busy cores that took 34 s, which is over nine hours for 120 million shards.
   Nodes now take their IDs back from the copy. The table was then whole within 5 s, and the site healthy after 30 s, once the index was made again.
 - **One surviving disk of four** brought back a table of lost packs, and the site never became healthy by itself, where it used to fetch everything. A copy is now passed over if most disks are gone.
@@ -68,5 +68,5 @@ No seed of 30 noticed shards that were deleted before their position was settled
 
 ## Details that the manual leaves out
 
-- A backup waits for its shards and three copies of the state to reach the disks. One that was being confirmed when the data folders were lost may be listed twice afterwards.
+- A backup waits for its shards and three copies of the state to reach the disks.
 - After a node starts, it needs about 3 s for each million packs to begin its copy. Backups wait for that for 5 s at most, and the copy covers them once it is written.
