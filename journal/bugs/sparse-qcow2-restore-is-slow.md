@@ -2,14 +2,14 @@
 
 **Found by:** A model that wrote none of the code.
 
-**Kind:** regression
+**Kind:** regression, still open
 
 **Showed as:** The restore took 28 s, and the file 258 MB.
 
-**Cause:** A restore marks the image's zeros, and QEMU syncs the file for each of the 4,096 tables that this needs.
+**Cause:** A restore marks the image's zeros, which needs all of its 4,096 tables. Without the marks, an old definition's backing file shows through.
 
-**Fix:** A new file's zeros are marked without syncs, and the file is synced once. The tables stay: without them an old definition's backing file shows through, and larger clusters would change how the guest's disk grows.
+**Fix:** None. Marking a new file without syncs was tried and taken back. With `qemu-io` alone, that cut 512 GiB from 6.8 s to 1.2 s, but the whole restore still took 27 s and 47 s on a heavily loaded machine. Larger clusters would change how the guest's disk grows, and were not tried.
 
-**Test:** None for the time, which depends on the machine. `the chain of the definition` checks the marks.
+**Test:** None.
 
-**Cost:** One more run of `qemu-nbd` for a new file.
+**Cost:** None.

@@ -35,8 +35,6 @@ type File struct {
 	Bitmap string
 	// Backing, unless nil, outranks the backing file that the header names. One with no Path says that there is none.
 	Backing *File
-	// unsynced makes qemu-nbd skip all syncs.
-	unsynced bool
 }
 
 // name returns what QEMU's programs open the image by.
@@ -97,9 +95,6 @@ func serve(ctx context.Context, file File) (*Served, error) {
 		args, contexts = append(args[:len(args)-1], "--discard=unmap", "--allocation-depth"), append(contexts, allocationDepth)
 	} else if rawfile.IsDevice(file.Path) {
 		args = append(args, "--nocache") // Another host may have written to it.
-	}
-	if file.unsynced {
-		args = append(args, "--cache=unsafe")
 	}
 	if file.Bitmap != "" {
 		args, contexts = append(args, "--bitmap", file.Bitmap), append(contexts, nbd.DirtyBitmap(file.Bitmap))

@@ -32,7 +32,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	blank, err := f.isBlank()
 	if err == nil && blank {
 		if err = f.checkRoom(ctx, size, data); err == nil {
-			err = f.create(ctx, size)
+			err = f.create(size)
 		}
 	}
 	if err != nil {
@@ -55,7 +55,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	if err != nil {
 		return nil, err
 	}
-	if marked := blank && !rawfile.IsDevice(path); !marked && info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
+	if info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
 		err = served.markZeros()
 	}
 	if err == nil && exact < size {
@@ -102,26 +102,11 @@ func (f File) checkRoom(ctx context.Context, size int64, data func(cluster uint6
 	return err
 }
 
-// create marks a new file's zeros with one sync, where QEMU would make two for each table.
-// On a device, a power cut could then leave old bytes that pass for tables.
-func (f File) create(ctx context.Context, size int64) error {
+func (f File) create(size int64) error {
 	if err := f.run([]string{"create", "-q"}, strconv.FormatInt(size, 10)); err != nil || rawfile.IsDevice(f.Path) {
 		return err
 	}
-	if err := rawfile.SyncName(f.Path); err != nil {
-		return err
-	}
-	f.unsynced = true
-	served, err := serve(ctx, f)
-	if err != nil {
-		return err
-	}
-	marked := errors.Join(served.markZeros(), served.Close())
-	file, err := rawfile.Open(f.Path)
-	if err != nil {
-		return errors.Join(marked, err)
-	}
-	return errors.Join(marked, file.Sync(), file.Close())
+	return rawfile.SyncName(f.Path)
 }
 
 // resize first removes Meshvault's bitmaps. They would not mark what is cut off, and after a crash QEMU refuses to resize them.
