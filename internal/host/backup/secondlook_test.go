@@ -333,3 +333,15 @@ func TestABackupsOwnTemporaryFilesDoNotMakeItBusy(t *testing.T) {
 		})
 	}
 }
+
+// ext4 gives sed's copy the number of the file that the move has just replaced.
+func TestARewrittenFileIsSavedAlthoughItHasASavedOnesNumber(t *testing.T) {
+	withEachWatch(t, "with no birth times", func(h *host) {
+		h.mountDisk("disk", "ext4 -I 128")
+		h.sh("put disk/a/f first; put disk/z/next second; put disk/m/trigger")
+		h.adjust = (*backup.Backup).UseOneWorker
+		h.during("disk/m/trigger", func() { time.Sleep(tick); h.sh("mv disk/z/next disk/a/f; sed -i 1amore disk/a/f") })
+		h.saveWith(0, 0)
+		h.expectSomewhere([]byte("second"))
+	})
+}

@@ -281,7 +281,7 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 		return f.contend(at, item, &n)
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
-	if f.watchesAll && f.wasOverwrittenByOlder(at, item, &n) {
+	if f.watchesAll && f.wasOverwrittenByOlder(at, item, &n) || f.mayHaveTakenID(at, item) {
 		return true
 	}
 	// The walk may have met half a copy and no original. An edit since then would hide the earlier time.
@@ -294,6 +294,18 @@ func (f *folder) wasOverwrittenByOlder(at *target, item *cache.Item, n *note) bo
 	wasRead := item.Stamp != 0 || item.Size > 0 && n.carriedSince == manifest.Time{}
 	return wasRead && at.info.Type == manifest.File && at.info.ChangeTime.Time().After(f.began) && at.info.ModTime.Time().Before(f.began) &&
 		item.Stamp != f.stamp(at, &manifest.Entry{})
+}
+
+// mayHaveTakenID reports whether a file from another folder has replaced the saved one, and was then rewritten under the ID that this freed.
+func (f *folder) mayHaveTakenID(at *target, item *cache.Item) bool {
+	if at.info.BirthTime != (manifest.Time{}) || at.info.Type != manifest.File || at.info.ChangeTime.Time().Before(f.began.Add(-scan.CoarseTick)) ||
+		f.successionOf(item).arrival&fromElsewhere == 0 {
+		return false
+	}
+	if item.Stamp == 0 { // Its times prove nothing.
+		return f.sweep.number < maxSweeps
+	}
+	return item.Stamp != f.stamp(at, &manifest.Entry{})
 }
 
 // holdsAnother reports whether at, which has been looked at, is no longer the file that was saved as item.
