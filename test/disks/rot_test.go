@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -50,6 +52,16 @@ func rotLargest(t *testing.T, folder, suffix string, percent int) {
 	harness.Check(t, os.WriteFile(path, files[path], 0o600))
 }
 
+// compact merges a map's files into one. A node that has run for long has saved
+// the map in several small ones, and would meet their rot as it opens them.
+func compact(t *testing.T, folder string) {
+	t.Helper()
+	db, err := pebble.Open(folder, &pebble.Options{DisableWAL: true, ErrorIfNotExists: true})
+	harness.Check(t, err)
+	harness.Check(t, db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	harness.Check(t, db.Close())
+}
+
 func hasLogged(text string, nodes ...*mesh.Node) bool {
 	return slices.ContainsFunc(nodes, func(n *mesh.Node) bool {
 		log, err := os.ReadFile(n.LogFile)
@@ -67,7 +79,9 @@ func TestANodeRebuildsAMapOfItsShardsThatTurnsOutRotten(t *testing.T) {
 	harness.Heal(t, site)
 	n := site.Nodes[1]
 	n.Stop()
-	rotLargest(t, filepath.Join(n.DataDir, "shardmap"), ".sst", 40)
+	shardMap := filepath.Join(n.DataDir, "shardmap")
+	compact(t, shardMap)
+	rotLargest(t, shardMap, ".sst", 40)
 	harness.Heal(t, site)
 	if !hasLogged("to rebuild the map", n) {
 		t.Error("the node did not meet the rot after it had opened the map")
