@@ -8,7 +8,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/repair"
-	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Storage is the Section on disks and redundancy.
@@ -56,7 +55,7 @@ func disksOf(n repair.NodeHealth, s *api.SiteStatus) (disks []api.DiskStatus) {
 	}
 	for _, d := range n.Disks {
 		state := string(d.State)
-		if d.State == shard.Draining && d.Used == 0 && n.Counted {
+		if d.Drained() && n.Counted {
 			state = "drained"
 		}
 		disks = append(disks, api.DiskStatus{Path: d.Path, State: state, Problem: d.Problem, UsedBytes: d.Used, FreeBytes: d.Free, Flash: d.Flash})

@@ -283,7 +283,7 @@ func (reg *Registry) forgetSpentDisks() error {
 		case reg.known[d.path].Legacy: // The map doesn't know of such files.
 			return false
 		case d.present():
-			return d.draining.Load() && !d.legacy.exist.Load() && !reg.contents.holdsVolumes(d)
+			return d.draining.Load() && !d.legacy.exist.Load() && !reg.contents.holdsVolumes(d) && len(*d.earlier.Load()) == 0 && !reg.awaitsRelease(d)
 		case reg.known[d.path].Unmapped && !d.unneeded.Load():
 			return false
 		}
@@ -298,7 +298,6 @@ func (reg *Registry) forgetSpentDisks() error {
 			continue
 		}
 		if d.present() {
-			_ = reg.pruneState(d, func(string) bool { return false })
 			// Only empty folders go, so anything else stays.
 			_, _, _ = d.fs.Remove(reg.stateDirOn(d)), d.fs.Remove(d.dir), d.fs.Remove(d.label())
 			if d.path == reg.defaultDisk() {

@@ -110,6 +110,27 @@ func (reg *Registry) PruneState(keep func(path string) bool) (err error) {
 	return err
 }
 
+// ReleaseState is PruneState for the disks that are being removed. None of them is drained while it has a file to keep.
+func (reg *Registry) ReleaseState(keep func(path string) bool) {
+	for _, d := range reg.disks.all() {
+		released := d.draining.Load() && d.present()
+		if released {
+			_ = reg.pruneState(d, func(path string) bool { // A disk that takes no writes may leave with its files.
+				kept := keep(path)
+				released = released && !kept
+				return kept
+			})
+		}
+		d.released.Store(released)
+	}
+}
+
+// awaitsRelease reports whether a disk has files of the site's state that ReleaseState has not let go.
+func (reg *Registry) awaitsRelease(d *disk) bool {
+	names, _ := d.fs.List(reg.stateDirOn(d)) // Most disks have no such folder.
+	return len(names) > 0 && !d.released.Load()
+}
+
 func (reg *Registry) pruneState(d *disk, keep func(path string) bool) error {
 	names, err := d.fs.List(reg.stateDirOn(d))
 	if errors.Is(err, fs.ErrNotExist) {

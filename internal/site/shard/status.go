@@ -17,8 +17,15 @@ type DiskStatus struct {
 	Unneeded bool
 	// RefusesCopy says that the node's last write to its copy of the site's state was to this disk, and failed.
 	RefusesCopy bool `cbor:",omitzero" json:"-"`
+	// KeepsCopy says of a draining disk that a copy of the site's state on it may still be needed.
+	KeepsCopy bool `cbor:",omitzero" json:"-"`
 	// Earlier has, by lineage, the folders with shards from the site's other lineages.
 	Earlier map[uint64]string `cbor:",omitempty" json:"-"`
+}
+
+// Drained reports whether the disk is being removed, and holds nothing that may be needed.
+func (d DiskStatus) Drained() bool {
+	return d.State == Draining && d.Used == 0 && !d.KeepsCopy && len(d.Earlier) == 0
 }
 
 func (reg *Registry) describe() (status []DiskStatus) {
@@ -45,7 +52,10 @@ func (reg *Registry) describe() (status []DiskStatus) {
 				"it may have the only copy of some backups, so before you delete it, stop the nodes, "+
 				"list the backups on all their disks with `meshvault snapshots --from`, and export any that the site lacks", others)
 		}
-		status = append(status, DiskStatus{Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(), RefusesCopy: refuses, Earlier: earlier})
+		status = append(status, DiskStatus{
+			Path: d.path, State: state, Problem: problem, Used: d.used(), Free: rooms[d].free, Spindle: d.queue.slow(), Unneeded: d.unneeded.Load(),
+			RefusesCopy: refuses, KeepsCopy: state == Draining && !d.released.Load(), Earlier: earlier,
+		})
 	}
 	return status
 }

@@ -65,8 +65,8 @@ func (o *oldFiles) mayGo(ctx context.Context, path string) bool {
 	return errors.Is(err, statefile.ErrDamaged) || err == nil && o.Group.Includes(end)
 }
 
-// run looks at the files whenever the node's disks change, and for as long as one of them is in doubt.
-func (o *oldFiles) run(ctx context.Context) {
+// run looks at the files whenever the node's disks change, and for as long as one of them is in doubt. It ends each turn with looked.
+func (o *oldFiles) run(ctx context.Context, looked func(context.Context)) {
 	var clean []string
 	for ok := true; ok; ok = wait.Sleep(ctx, lag) {
 		if dirs := o.Shards.Registry.StateFolders(ctx); !slices.Equal(dirs, clean) || o.ahead.Load() != nil {
@@ -74,6 +74,7 @@ func (o *oldFiles) run(ctx context.Context) {
 				clean = dirs
 			}
 		}
+		looked(ctx)
 	}
 }
 

@@ -179,6 +179,24 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 	return err
 }
 
+// leaveRemovedDisks deletes the files on the disks that are being removed, but for those that are ahead.
+// If the node has another disk, it waits until the copy is there.
+func (o *ownCopy) leaveRemovedDisks(ctx context.Context) {
+	homes, keepsNone := o.Shards.Registry.StateHomes(ctx), !o.Shards.Registry.WasGivenDisk()
+	o.mu.Lock()
+	if keepsNone && o.present != nil {
+		o.giveUp(o.present)
+	}
+	replaced := keepsNone || o.present != nil && slices.Contains(homes, o.present.dir)
+	o.mu.Unlock()
+	if ctx.Err() == nil {
+		o.Shards.Registry.ReleaseState(func(path string) bool {
+			// A home's removal has only just begun.
+			return !replaced || slices.Contains(homes, o.FS.PathDir(path)) || !o.old.mayGo(ctx, path)
+		})
+	}
+}
+
 func (o *ownCopy) complain(message string, err error) {
 	if err != nil && o.life.Err() == nil {
 		o.Log.Warn(message, "error", err)

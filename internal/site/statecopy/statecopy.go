@@ -146,7 +146,7 @@ func (c *Copies) noteSettled(at consensus.Position) {
 func (c *Copies) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { c.own.old.run(ctx) })
+	loops.Go(func() { c.own.old.run(ctx, c.own.leaveRemovedDisks) })
 	loops.Go(func() { c.own.run(ctx, func() { c.catchUp(ctx, c.Group.Applied()) }) })
 	for c.Group.Rest(ctx, lag/4) {
 		if at := c.Group.Applied(); c.own.lacks(at) && wait.Sleep(ctx, lag) {
