@@ -96,9 +96,15 @@ func (reg *Registry) open() error {
 		// None can be taken for new, and only a mount point for one that is mounted.
 		reg.known[reg.cfg.Disks[i]] = registered{Data: reg.cfg.Dir, Mount: reg.cfg.Disks[i]}
 	}
+	returning := len(reg.known) == 0 && slices.ContainsFunc(reg.cfg.Disks, func(path string) bool { return IsLabelled(disks[path].fs, path, reg.cfg.Owner) })
 	for _, path := range reg.cfg.Disks {
-		// The list has gone with the data folder. A disk that is not mounted is no new one.
-		if _, known := reg.known[path]; !known && isUnmounted(disks[path].fs, path, reg.cfg.Mounts[path]) {
+		if _, known := reg.known[path]; known {
+			continue
+		}
+		// The list has gone with the data folder. A disk that is not mounted is no new one. Beside a disk
+		// that the node has used, any empty folder may be a mount point, and so is left to Adopt.
+		if d := disks[path]; isUnmounted(d.fs, path, reg.cfg.Mounts[path]) ||
+			returning && !reg.cfg.Used && !IsLabelled(d.fs, path, reg.cfg.Owner) && vfsutil.MakeDir(d.fs, path) == nil {
 			reg.known[path] = registered{Data: reg.cfg.Dir, Mount: reg.cfg.Mounts[path], Unclaimed: !reg.cfg.Used}
 		}
 	}

@@ -286,3 +286,17 @@ func TestADiskDrainsAlthoughWritesNeverPause(t *testing.T) {
 	check(t, err)
 	expect(t, "runs that are due", len(runs), 1)
 }
+
+func TestWithNoNoteOfMountsAnEmptyFolderBesideAUsedDiskIsNotTakenForNew(t *testing.T) {
+	n, fs := filled(t)
+	check(t, errors.Join(n.Close(), fs.RemoveAll("/data"), fs.MkdirAll("/data", 0o700), fs.Rename("/disks/a", "/away")))
+	n.open()
+	n.put(10_000)
+	check(t, n.settle())
+	n.restartOn(fs)
+	expect(t, "the folder", n.stateOf("/disks/a"), Empty)
+	expect(t, "its entries", len(must(fs.List("/disks/a"))(t)), 0)
+	check(t, errors.Join(fs.RemoveAll("/disks/a"), fs.Rename("/away", "/disks/a")))
+	n.touched()
+	n.expectAll()
+}
