@@ -318,7 +318,7 @@ func (k *Kit) writeSite(site config.MeshSite) error {
 func (k *Kit) writeNode(site config.MeshSite, member config.Member, kept config.Node) error {
 	node := config.Node{
 		Site: site.Name, Name: member.Name, Addr: member.Addr, Nodes: site.Members(), Added: site.Added, Installation: site.Installation,
-		Rack: cmp.Or(site.Rack(member.Name), kept.Rack), CacheSize: kept.CacheSize, Capacity: kept.Capacity,
+		Rack: cmp.Or(site.Rack(member.Name), kept.Rack), CacheSize: kept.CacheSize, Capacity: kept.Capacity, S3: kept.S3,
 	}
 	if kept.Addr == member.Addr {
 		node.Listen = kept.Listen

@@ -101,6 +101,7 @@ func TestRebuildingKeepsEditedSettings(t *testing.T) {
 	const month = 30 * 24 * time.Hour
 	edited, dir := load(t, k, "b-1"), filepath.Dir(k.NodeConfig("b-1"))
 	edited.Trash, edited.Capacity, edited.CacheSize, edited.Listen = month, 8e12, 1<<30, "0.0.0.0:1"
+	edited.S3.Domains = []string{"s3.b.example"}
 	check(t, edited.Save(dir))
 	check(t, os.Remove(filepath.Join(dir, "credentials.pem")))
 
@@ -111,7 +112,7 @@ func TestRebuildingKeepsEditedSettings(t *testing.T) {
 		if addrs != nil {
 			listen = addrs[0]
 		}
-		if n := load(t, k, "b-1"); n.Trash != month || n.Capacity != edited.Capacity || n.CacheSize != edited.CacheSize || n.Listen != listen {
+		if n := load(t, k, "b-1"); n.Trash != month || n.Capacity != edited.Capacity || n.CacheSize != edited.CacheSize || n.Listen != listen || len(n.S3.Domains) != 1 {
 			t.Errorf("the edited node is now %+v", n)
 		}
 		if n := load(t, k, "b-2"); n.Trash != month || n.Capacity != 0 {
