@@ -81,6 +81,17 @@ func (reg *Registry) StateFolders(ctx context.Context) (dirs []string) {
 	return dirs
 }
 
+// EarlierStateFolders returns where the disks that are there have copies of the site's other lineages.
+func (reg *Registry) EarlierStateFolders() (dirs []string) {
+	for _, d := range reg.disks.all() {
+		if d.present() {
+			all := StateDirs(d.fs, []string{d.path}, reg.cfg.Owner)
+			dirs = append(dirs, slices.DeleteFunc(all, func(dir string) bool { return dir == reg.stateDirOn(d) })...)
+		}
+	}
+	return dirs
+}
+
 // stateWrite is the outcome of a WriteState.
 type stateWrite struct {
 	disk *disk

@@ -65,6 +65,8 @@ type file struct {
 	*statefile.Writer
 	dir   string
 	begun time.Time
+	// after is the latest time in the node's copies of earlier lineages. The file's stamps are later, whatever the clock says.
+	after int64
 	// at is the state that it holds. A save changes it and the rest, under ownCopy.mu.
 	at          statefile.Stamp
 	saved, worn bool
@@ -157,7 +159,7 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 	if !ok {
 		return errNoFile
 	}
-	stamp.Site, stamp.Installation, stamp.Written = o.Site, o.Group.Installation(), time.Now().UnixNano()
+	stamp.Site, stamp.Installation, stamp.Written = o.Site, o.Group.Installation(), max(time.Now().UnixNano(), f.after+1)
 	err := f.Append(rows, stamp)
 
 	o.mu.Lock()
@@ -246,7 +248,7 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 func (o *ownCopy) begin(dir string) *file {
 	o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool { return !statefile.IsDraft(path) }))
 	o.changes.hold()
-	f := &file{dir: dir, begun: time.Now()}
+	f := &file{dir: dir, begun: time.Now(), after: o.lastOfEarlierLineages()}
 	var err error
 	o.Group.Look(func(r kv.Reader) {
 		turn := func(background bool, work func() error) error {
@@ -263,4 +265,14 @@ func (o *ownCopy) begin(dir string) *file {
 		return nil
 	}
 	return f
+}
+
+func (o *ownCopy) lastOfEarlierLineages() (written int64) {
+	files, _ := statefile.FilesIn(o.FS, o.Shards.Registry.EarlierStateFolders()) // No site goes on from what can't be read.
+	for _, f := range files {
+		if end, err := statefile.ReadEnd(o.life, f, o.Secret); err == nil {
+			written = max(written, end.Written)
+		}
+	}
+	return written
 }

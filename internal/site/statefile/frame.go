@@ -70,8 +70,8 @@ type Position struct {
 // Position returns that of the state's last entry.
 func (s Stamp) Position() Position { return Position{Term: s.Term, Index: s.Index} }
 
-// Compare orders states from old to new. Only clocks can order two lineages. A wrong one
-// costs no data, since a site never touches the files of another lineage.
+// Compare orders states from old to new. Two lineages are ordered by Written, which
+// a node keeps above that of the earlier lineages on its disks.
 func (s Stamp) Compare(other Stamp) int {
 	if s.Lineage != other.Lineage {
 		return cmp.Or(cmp.Compare(s.Written, other.Written), cmp.Compare(s.Lineage, other.Lineage))
