@@ -87,30 +87,6 @@ func TestADiskWithAnEarlierLineageIsNotDrained(t *testing.T) {
 	staysDraining(t, site.Nodes[0], old, func() { harness.Check(t, os.RemoveAll(folders[0])) })
 }
 
-func TestASiteComesBackToItsLastLineageAlthoughClocksWereAhead(t *testing.T) {
-	t.Parallel()
-	m := harness.Start(t, mesh.Config{Sites: 2, Disks: 1})
-	site := m.Sites[0]
-	first := backUp(t, site, "a", 1000, "--wait-for", "all")
-	harness.Kill(site.Nodes...)
-	for _, n := range site.Nodes {
-		harness.Check(t, n.Start("MESHVAULT_CLOCK_OFFSET=2h"))
-	}
-	harness.Eventually(t, "a change by the wrong clocks", func() bool { return harness.Run(t, site, nil, "lock", first.id, "--for", "1h").Exit == 0 })
-	formAfresh(t, site)
-	harness.Kill(site.Nodes...)
-	for _, n := range site.Nodes {
-		n.Disks = append(n.Disks, n.Disks[0]+".old")
-	}
-	harness.Heal(t, site)
-	harness.Kill(m.Sites[1].Nodes...)
-	last := backUp(t, site, "b", 1000)
-	loseFlash(t, site.Nodes...)
-	harness.Heal(t, m.Sites[1])
-	harness.Heal(t, site)
-	listsOnly(t, site, last, first)
-}
-
 func TestOneNodeWithoutDisksDoesNotConfirmWhatNoDiskHas(t *testing.T) {
 	t.Parallel()
 	m := harness.Start(t, mesh.Config{Sites: 1, Nodes: 4})

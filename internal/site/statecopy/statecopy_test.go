@@ -309,3 +309,29 @@ func TestNothingIsSettledWhileThreeNodesKeepShardsOnFlash(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyIsNewerThanAnEarlierLineageWhoseClockWasAhead(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := start(t, 3)
+		s.settle(0, "row", "")
+		files, _ := s.files.Load(0)
+		fs := files.(vfs.FS)
+		label := fs.PathDir(fs.PathDir(shard.StateDirs(fs, disks, "")[0]))
+		dir := shard.StateDirIn(fs, fs.PathJoin(label, "0000000000000001"))
+		if err := fs.MkdirAll(dir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		atOnce, noRows := func(_ bool, work func() error) error { return work() }, func(func(_, _ []byte) bool) {}
+		old, err := statefile.Create(fs, dir, secret, atOnce, nil, noRows)
+		if err == nil {
+			err = old.Append(nil, statefile.Stamp{Site: s.Store(0).Copies.Site, Lineage: 1, Term: 1, Index: 1, Written: time.Now().Add(time.Hour).UnixNano()})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Kill(0)
+		s.Restart(0)
+		s.settle(1, "row", "x")
+		s.Eventually("the newest copy to have the row", func() bool { return s.holds(0, "row", "x") })
+	})
+}
