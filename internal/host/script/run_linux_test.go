@@ -2,10 +2,14 @@ package script
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestTheScriptAfterOutlivesTheReaderOfItsOutput(t *testing.T) {
@@ -37,7 +41,7 @@ func TestTheScriptAfterOutlivesTheReaderOfItsOutput(t *testing.T) {
 }
 
 func TestAnInterruptionWaitsForAllThatTheScriptHasStarted(t *testing.T) {
-	if ownsTerminal() { // There Ctrl-C does the work, so the test runs again without the terminal.
+	if _, foreground := terminal(); foreground { // There Ctrl-C does the work, so the test runs again without the terminal.
 		again := exec.Command(os.Args[0], "-test.run", t.Name())
 		again.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		if out, err := again.CombinedOutput(); err != nil {
@@ -63,4 +67,47 @@ func TestAnInterruptionWaitsForAllThatTheScriptHasStarted(t *testing.T) {
 	if _, missing := os.Stat(cmd.Dir + "/ended"); err == nil || missing != nil {
 		t.Errorf("the script ends with %v, and its child with %v", err, missing)
 	}
+}
+
+// The shell continues only the process groups that it knows, so a command in another could never ask for a password.
+func TestACommandInTheBackgroundOfATerminalStaysInTheShellsJob(t *testing.T) {
+	const inBackground = "MESHVAULT_TEST_IN_BACKGROUND"
+	if os.Getenv(inBackground) == "" {
+		shell := exec.Command("sh", "-mc", `"$0" -test.run "$1" & wait $!`, os.Args[0], t.Name())
+		shell.Env, shell.Stdin = append(os.Environ(), inBackground+"=1"), newTerminal(t)
+		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
+		if out, err := shell.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	if _, foreground := terminal(); foreground {
+		t.Fatal("the test runs in the foreground")
+	}
+	cmd := exec.Command("true")
+	wait, err := Start(t.Context(), cmd)
+	if err != nil {
+		t.Fatal(err)
+	}
+	group, err := syscall.Getpgid(cmd.Process.Pid)
+	if err = errors.Join(err, wait()); err != nil || group != syscall.Getpgrp() {
+		t.Errorf("the command is in group %d, and its job in %d: %v", group, syscall.Getpgrp(), err)
+	}
+}
+
+func newTerminal(t *testing.T) *os.File {
+	open := func(name string) *os.File {
+		file, err := os.OpenFile(name, os.O_RDWR|syscall.O_NOCTTY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = file.Close() })
+		return file
+	}
+	master := int(open("/dev/ptmx").Fd())
+	number, err := unix.IoctlGetUint32(master, unix.TIOCGPTN)
+	if err = errors.Join(err, unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0)); err != nil {
+		t.Fatal(err)
+	}
+	return open(fmt.Sprint("/dev/pts/", number))
 }

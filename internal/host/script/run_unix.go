@@ -18,11 +18,11 @@ import (
 // RunToEnd runs a command. If ctx ends first, it ends the command and all that it
 // has started, and waits for them, so that none goes on after what is meant to undo it.
 func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
-	if ctx.Done() == nil || ownsTerminal() {
+	if _, foreground := terminal(); ctx.Done() == nil || foreground {
 		// In a process group of its own it could not ask for a password. Here Ctrl-C reaches all of it.
 		return cmd.Run()
 	}
-	wait, err := Start(ctx, cmd)
+	wait, err := start(ctx, cmd, true)
 	if err != nil {
 		return err
 	}
@@ -30,9 +30,14 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 }
 
 // Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.
-// In the foreground of a terminal only the command itself is ended.
+// At a terminal only the command itself is ended. It stays in the shell's job there, so that fg lets it ask for a password.
 func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !ownsTerminal()}
+	attached, _ := terminal()
+	return start(ctx, cmd, !attached)
+}
+
+func start(ctx context.Context, cmd *exec.Cmd, ownGroup bool) (wait func() error, err error) {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -71,15 +76,15 @@ func endsBy(send func(syscall.Signal) (gone bool), signal syscall.Signal) bool {
 	return true
 }
 
-// ownsTerminal reports whether this process is in the foreground of a terminal.
-func ownsTerminal() bool {
-	terminal, err := os.Open("/dev/tty")
+// terminal reports whether this process has a terminal, and whether it is in its foreground.
+func terminal() (attached, foreground bool) {
+	tty, err := os.Open("/dev/tty")
 	if err != nil {
-		return false
+		return false, false
 	}
-	defer terminal.Close()
-	group, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
-	return err == nil && group == syscall.Getpgrp()
+	defer tty.Close()
+	group, err := unix.IoctlGetInt(int(tty.Fd()), unix.TIOCGPGRP)
+	return true, err == nil && group == syscall.Getpgrp()
 }
 
 // Unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
