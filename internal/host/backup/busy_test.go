@@ -202,3 +202,19 @@ func playLiveServer(h *host) {
 	h.saveWith(0, 0)
 	h.expectContent("a/audit", []byte("day"))
 }
+
+// Each temporary file gets the inode of the file that was replaced just before.
+func TestFilesThatAreRewrittenOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
+	withEachWatch(t, "state files", func(h *host) {
+		h.mountDisk("", "ext4 -I 128")
+		// A name that is won in one sweep is saved in the next, so the names take turns.
+		rewrite := func(pass int) bool {
+			h.sh(fmt.Sprintf("for i in 0 1 2 3 4; do put z/tmp state; mv z/tmp z/%d$i; done", pass%2))
+			return true
+		}
+		h.inEachPass(func(pass int) bool { time.Sleep(time.Second); return rewrite(pass) }) // The times are in whole seconds.
+		rewrite(0)
+		rewrite(1)
+		h.saveWith(0, 0)
+	})
+}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"sync"
@@ -17,6 +18,9 @@ import (
 
 // maxContests bounds the contests of a sweep, and the homes that a pass remembers, to some 25 MB in all.
 const maxContests = 1 << 17
+
+// maxLinks bounds the hard-linked files that a pass remembers, to some 2 MB.
+const maxLinks = 1 << 15
 
 var errManyContests = errors.New("too many files have taken the names of others")
 
@@ -44,11 +48,13 @@ type contest struct {
 	folder *cache.Item
 }
 
-// home is where the snapshot has a file, as a hash of the path. The zero home is that of a file which has given way.
+// home is where the snapshot has a file, as a hash of the path. The zero path is that of a file which has given way.
 type home struct {
 	path, size uint64
 	// A folder's entries may differ between two of its names, so its home decides no contest.
 	isFolder bool
+	// survives says that a file was known to exist still when it gave way.
+	survives bool
 }
 
 func hashOf(path *manifest.Path) uint64 { return max(1, xxhash.Sum64String(path.String())) }
@@ -59,6 +65,8 @@ type ledger struct {
 	// homes has the files that a sweep has saved, those that the walk has saved after they may have moved, and those that have left the names under which they were saved.
 	homes    map[fileKey]home
 	contests []contest
+	// links has the hashes of two paths under which the walk has saved a hard-linked file that had not moved.
+	links map[fileKey][2]uint64
 	// winners has the newcomer that this sweep is to save at each path's hash.
 	// A zero key stands for whatever has the name by then.
 	winners map[uint64]fileKey
@@ -77,16 +85,44 @@ func (f *folder) noteHome(at *target, name string) {
 	l, room := &f.ledger, maxContests
 	if f.sweep == nil {
 		if !f.metAgain && at.info.Settled(f.began) {
+			if at.info.Links > 1 && at.out.Type == manifest.File {
+				l.noteLink(fileKey{at.info.Disk(), at.info.ID()}, f.path.Child(name))
+			}
 			return
 		}
 		room /= 2
 	}
-	file, h := fileKey{at.info.Disk(), at.info.ID()}, home{hashOf(f.path.Child(name)), at.out.Size, at.out.Type == manifest.Dir}
+	file, h := fileKey{at.info.Disk(), at.info.ID()}, home{path: hashOf(f.path.Child(name)), size: at.out.Size, isFolder: at.out.Type == manifest.Dir}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, known := l.homes[file]; known || len(l.homes) < room {
 		l.homes[file] = h
 	}
+}
+
+func (l *ledger) noteLink(file fileKey, path *manifest.Path) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.links == nil {
+		l.links = map[fileKey][2]uint64{}
+	}
+	if paths, known := l.links[file]; paths[1] == 0 && (known || len(l.links) < maxLinks) {
+		l.links[file] = [2]uint64{hashOf(path), paths[0]}
+	}
+}
+
+// otherLink returns the hash of another path of a file, or zero. Once the file has a home, that path may have been given away.
+func (l *ledger) otherLink(file fileKey, path uint64) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.homes[file]; known {
+		return 0
+	}
+	paths := l.links[file]
+	if paths[0] == path {
+		return paths[1]
+	}
+	return paths[0]
 }
 
 // noteLeft records that a file has left the name under which it is saved, and reports whether there is room for more.
@@ -145,11 +181,6 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	if c.sure && l.homeOf(c.newcomer).path == path {
 		return false
 	}
-	if item.Folder == 0 {
-		l.noteLeft(c.saved, home{path: path, size: item.Size})
-	} else {
-		c.folder = new(*item)
-	}
 	if f.successor != nil {
 		c.swap = f.successor.top
 	}
@@ -159,11 +190,21 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
 		movedAndRewritten := heard.arrival == fromElsewhere|fromBeside
 		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
-		// A rename, or the setting of a copy's times, moves the change time alone.
-		c.derived = info.Size > 0 && (heard.arrival != 0 || info.ModTime != info.ChangeTime || info.HasTimeBefore(info.BirthTime.Time()))
+		// A rename, or the setting of a copy's times, moves the change time alone. So does a new log's chmod, so that is the last resort.
+		mayHaveArrived := info.ModTime != info.ChangeTime && (!c.sure || !f.hearsArrivals())
+		mayBeHalf := f.successor != nil && f.successor.madeInPlace
+		c.derived = info.Size > 0 && !mayBeHalf && (heard.arrival != 0 || mayHaveArrived || info.HasTimeBefore(info.BirthTime.Time()))
 	}
 	c.leftOut = (c.missable || c.derived) && c.sure && f.hasLeftOut(at, n, item.ID)
 	c.survives = heard.survives || c.leftOut
+	switch {
+	case item.Folder != 0:
+		c.folder = new(*item)
+	case c.survives && c.missable && c.swap == 0:
+		l.noteLeft(c.saved, home{path: cmp.Or(l.otherLink(c.saved, path), path), size: item.Size})
+	default:
+		l.noteLeft(c.saved, home{path: path, size: item.Size})
+	}
 
 	l.mu.Lock()
 	room := len(l.contests) < maxContests

@@ -39,6 +39,8 @@ type renameLog struct {
 	// unpruned counts the departures since those of deleted and young files were last dropped.
 	unpruned int
 	began    time.Time
+	// local says of each watched disk whether only this host can rename its files.
+	local map[uint64]bool
 
 	// busy and leavers are of this sweep, and nil during the walk. earlier has the files that were renamed during the sweep before.
 	busy    map[uint64]busyFolder
@@ -90,12 +92,15 @@ func (f *folder) watch(at *target) uint64 {
 		w.watcher.Drain(w.add)
 	}
 	number, moved := w.watcher.Watch(dir, &info, false)
+	if _, known := w.local[info.Disk()]; !known {
+		w.local[info.Disk()] = w.watcher.HearsAllIn(dir)
+	}
 	f.metAgain = f.metAgain || moved
 	return number
 }
 
 func (w *renameLog) begin(ctx context.Context, began time.Time) {
-	w.began, w.seed = began, maphash.MakeSeed()
+	w.began, w.seed, w.local = began, maphash.MakeSeed(), map[uint64]bool{}
 	w.arrivals, w.departures = map[uint64]arrival{}, map[uint64][]scan.Handle{}
 	ctx, cancel := context.WithCancel(ctx)
 	var draining sync.WaitGroup
@@ -160,6 +165,14 @@ func (w *renameLog) prune() {
 			delete(w.departures, from)
 		}
 	}
+}
+
+// hearsArrivals reports whether a rename onto one of f's names would have been heard and recorded.
+func (f *folder) hearsArrivals() bool {
+	w := &f.renames
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return f.savedWatch != 0 && f.successor == nil && w.local[f.savedDisk] && len(w.arrivals) < maxRenames
 }
 
 // succession is what was heard of a name that has passed from a saved file or folder to another.

@@ -17,6 +17,8 @@ type successor struct {
 	succession
 	// top is the hash of the path of the highest folder that was replaced with it.
 	top uint64
+	// madeInPlace says that it and those above it, up to top, were made under their paths during the pass. It may be half written.
+	madeInPlace bool
 }
 
 // noteSuccession sets f.successor if the sweep has found another folder at at than the one that was saved as item.
@@ -31,9 +33,9 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 	if heard == (succession{}) && !f.kindOf(at).ShowsRenames() { // There an ID may change by itself.
 		return
 	}
-	f.successor = &successor{heard, hashOf(f.path)}
+	f.successor = &successor{heard, hashOf(f.path), heard.arrival == 0 && !at.info.OlderThan(f.began)}
 	if above := f.parent.successor; above != nil {
-		f.successor.top = above.top
+		f.successor.top, f.successor.madeInPlace = above.top, above.madeInPlace && f.successor.madeInPlace
 	}
 }
 

@@ -106,6 +106,15 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"put a/log day", "mv a/log a/log.1; cp -p a/log.1 a/log.old; rm a/log.1; put a/log next", []string{"day"}, 0},
 		"a saved folder is replaced by one with old files and new": {
 			"put a/d/1 one; put a/d/2 two; put z/d/1 three", "put z/d/2 four; rm -r a/d; mv z/d a/d", []string{"three", "four"}, 0},
+		"a log is copied away and deleted, and the next is given its mode": {
+			"put a/log day", "cp a/log ../outside; rm a/log; put a/log next; sleep .05; chmod 600 a/log", []string{"day"}, 0},
+		"a saved folder is deleted, and half of it is written anew": {
+			"put a/d/1 one; put a/d/2 two; put a/d/3 three; put z/old copy",
+			"rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; cp -p z/old a/d/2; put a/d/3", []string{"one", "two", "three"}, 0},
+		"a missed file takes the name of a hard link that has left the sources": {
+			"put a/1 first; ln a/1 a/2; put z/next second; sleep .05", "mv a/1 ../outside; mv z/next a/1", []string{"first", "second"}, 0},
+		"missed files take the names of all its links": {
+			"put a/1 first; ln a/1 a/2; put z/1; put z/2; sleep .05", "mv a/1 a/2 ..; mv z/1 z/2 a", []string{"first"}, 1},
 		"a folder replaces a marked one": {
 			"put a/.nobackup; put z/results/final work", "rm -r a; mv z/results a", []string{"work"}, 0},
 		"a marker is removed": {

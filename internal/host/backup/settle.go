@@ -149,7 +149,8 @@ func (s *settlement) claimOf(c *contest) price {
 	switch l, number := &s.ledger, s.sweep.number; {
 	case c.supersedes && number <= maxSweeps && !c.leftOut:
 		return dropsSurvivor
-	case l.gaveWay(c.newcomer):
+	// A win in the last sweep only raises the alarm. That takes more than a key, which a new file may have from a deleted one.
+	case l.gaveWay(c.newcomer) && (number < maxSweeps+extraSweeps || c.sure || l.homes[c.newcomer].survives):
 		return dropsDeleted
 	case number > maxSweeps || !s.lacksNewcomer(c):
 		return unpriced
@@ -187,7 +188,7 @@ func (s *settlement) award(c *contest) {
 		l.displaced = append(l.displaced, *c)
 	}
 	l.homes[c.saved] = home{path: path}
-	if s.giveWay(c.saved, home{path: path}); c.folder != nil {
+	if s.giveWay(c.saved, home{path: path, survives: c.survives}); c.folder != nil {
 		s.eachHome(c.path.Dir(), 0, c.folder, s.giveWay)
 	}
 }
@@ -202,7 +203,7 @@ func (s *settlement) giveWay(file fileKey, at home) (more bool) {
 		s.follow(next)
 	}
 	if known || len(s.ledger.homes) < maxContests {
-		s.ledger.homes[file] = home{}
+		s.ledger.homes[file] = home{survives: at.survives}
 	}
 	return true
 }

@@ -24,6 +24,16 @@ func (w *RenameWatcher) Watch(dir *File, info *Info, urgent bool) (number uint64
 	return w.folders.watch(dir, urgent)
 }
 
+// HearsAllIn reports whether only this host can rename files on a folder's disk, whose Kind must show renames.
+func (*RenameWatcher) HearsAllIn(dir *File) bool {
+	magic, err := dir.fileSystemType()
+	switch magic {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, gfs2Magic, unix.OCFS2_SUPER_MAGIC:
+		return false
+	}
+	return err == nil
+}
+
 // Drain visits the renames since the last call, up to about as many as the kernel keeps.
 func (w *RenameWatcher) Drain(visit func(Rename)) {
 	w.disks.drain(visit)

@@ -8,6 +8,9 @@ type RenameWatcher struct{ ByFolder bool }
 // Watch returns zero here.
 func (*RenameWatcher) Watch(*File, *Info, bool) (number uint64, moved bool) { return 0, false }
 
+// HearsAllIn returns false here.
+func (*RenameWatcher) HearsAllIn(*File) bool { return false }
+
 // Drain does nothing here.
 func (*RenameWatcher) Drain(func(Rename)) {}
 
