@@ -42,6 +42,11 @@ func (d *savedDisk) testDamagedImages(t *testing.T) {
 	harness.Exits(t, 0, d.site, d.env, "image", "restore", saveDisk(t, d.site, d.env, raw).name(), "--target", damaged)
 	tool(t, "qemu-img", "compare", "-f", "raw", "-F", "qcow2", raw, damaged)
 	tool(t, "qemu-img", "check", damaged)
+
+	harness.Check(t, os.Truncate(damaged, 20<<20))
+	harness.Exits(t, 0, d.site, d.env, "image", "restore", saveDisk(t, d.site, d.env, raw).name(), "--target", damaged)
+	tool(t, "qemu-img", "compare", "-f", "raw", "-F", "qcow2", raw, damaged)
+	tool(t, "qemu-img", "check", damaged)
 }
 
 func (d *savedDisk) testOtherFormats(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -43,7 +44,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 		err = f.checkRoom(ctx, size, data)
 	}
 	if err == nil { // The restore then compares every byte.
-		err = f.check("-r", "all")
+		err = f.repair(info)
 	}
 	if err == nil && info.Size != size {
 		err = f.resize(info, size)
@@ -107,6 +108,20 @@ func (f File) create(size int64) error {
 		return err
 	}
 	return rawfile.SyncName(f.Path)
+}
+
+// repair mends an image's reference counts. QEMU counts no cluster past the file's end, so a file that was cut short first gets a hole there.
+func (f File) repair(info *imageInfo) error {
+	err := f.check("-r", "all")
+	if file, failure := os.Stat(f.Path); errors.Is(err, errDamaged) && failure == nil && file.Mode().IsRegular() {
+		if err = os.Truncate(f.Path, file.Size()+info.Size); err == nil {
+			err = f.check("-r", "all")
+		}
+	}
+	if errors.Is(err, errDamaged) {
+		return fmt.Errorf("%s is damaged beyond repair; restore into a new file or an empty device", f.Path)
+	}
+	return err
 }
 
 // resize first removes Meshvault's bitmaps. They would not mark what is cut off, and after a crash QEMU refuses to resize them.
