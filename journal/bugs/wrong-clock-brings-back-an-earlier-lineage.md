@@ -1,8 +1,8 @@
-# A wrong clock brought a site back to an earlier lineage
+# A wrong clock could bring a site back to an earlier lineage
 
 **Found by** a model that wrote none of the code, from reading it.
 
-**How it showed.** The clocks of a site were two hours ahead. It formed afresh with the right time, got its old disks back, and confirmed a backup. Then it lost its data folders, and did not come back with that backup. This took a patched build, since `MESHVAULT_CLOCK_OFFSET` does not reach the stamps.
+**How it showed.** In a test, a node's disk had a copy of an earlier lineage that was dated an hour ahead. That copy counted as the newest, so a site that lost its data folders would have gone on from it. This was not shown on real processes, since `MESHVAULT_CLOCK_OFFSET` does not reach the stamps.
 
 **Cause.** Copies of two lineages were ordered by the clocks of their writers alone.
 

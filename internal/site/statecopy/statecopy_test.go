@@ -24,6 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -318,7 +319,7 @@ func TestACopyIsNewerThanAnEarlierLineageWhoseClockWasAhead(t *testing.T) {
 		fs := files.(vfs.FS)
 		label := fs.PathDir(fs.PathDir(shard.StateDirs(fs, disks, "")[0]))
 		dir := shard.StateDirIn(fs, fs.PathJoin(label, "0000000000000001"))
-		if err := fs.MkdirAll(dir, 0o700); err != nil {
+		if err := vfsutil.MakeDir(fs, dir); err != nil {
 			t.Fatal(err)
 		}
 		atOnce, noRows := func(_ bool, work func() error) error { return work() }, func(func(_, _ []byte) bool) {}
@@ -329,7 +330,9 @@ func TestACopyIsNewerThanAnEarlierLineageWhoseClockWasAhead(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.Kill(0)
+		if s.Kill(0); s.holds(0, "row", "") {
+			t.Fatal("the earlier lineage does not look newer")
+		}
 		s.Restart(0)
 		s.settle(1, "row", "x")
 		s.Eventually("the newest copy to have the row", func() bool { return s.holds(0, "row", "x") })
