@@ -48,3 +48,34 @@ func TestARebuiltSiteNamesTheBackupThatOnlyItsOldDisksHave(t *testing.T) {
 	}
 	harness.Heal(t, site)
 }
+
+func TestARebuiltSiteNamesSuchABackupAlthoughItsRecordHadSpread(t *testing.T) {
+	t.Parallel()
+	m := harness.Start(t, mesh.Config{Sites: 2, Disks: 1})
+	site, other := m.Sites[0], m.Sites[1]
+	backUp(t, site, "a", 1000, "--wait-for", "all")
+	harness.Kill(other.Nodes...)
+	only := backUp(t, site, "b", 1<<20)
+	for _, n := range other.Nodes { // With no disks, it hears of the backup and can't store it.
+		harness.Check(t, os.Rename(n.Disks[0], n.Disks[0]+".away"))
+	}
+	startAll(t, other)
+	harness.Eventually(t, "the record to spread", func() bool {
+		return strings.Contains(string(harness.Run(t, other, nil, "status").Stdout), `"pending":1`)
+	})
+	harness.Kill(m.Nodes()...)
+	for _, n := range other.Nodes {
+		harness.Check(t, os.Rename(n.Disks[0]+".away", n.Disks[0]))
+	}
+	startAll(t, other)
+	formAfresh(t, site)
+	for _, n := range site.Nodes {
+		harness.Exits(t, 0, site, nil, "disk", "add", n.Name, n.Disks[0]+".old")
+	}
+	awaitProblem(t, site, "the only copy of 1 snapshot, the newest being "+only.id[:8])
+	if lost := string(harness.Run(t, site, nil, "site", "lost").Stdout); strings.Count(lost, only.id) != 1 {
+		t.Errorf("%.8s is not listed once: %s", only.id, lost)
+	}
+	harness.Exits(t, 0, site, nil, "forget", only.id)
+	harness.Heal(t, site)
+}

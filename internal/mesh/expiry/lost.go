@@ -58,6 +58,10 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 			resp.Incomplete = progress.String()
 		}
 		if req.After == 0 {
+			resp.Snapshots = slices.DeleteFunc(resp.Snapshots, func(b api.Brief) bool { // Those that the catalog knows follow in their turn.
+				_, known := c.Snapshots.Lookup(r, b.ID)
+				return known
+			})
 			e.noteHandovers(r, resp)
 			e.noteUnconfirmed(r, resp, counted)
 		}

@@ -27,11 +27,13 @@ const lookPeriod, answerTime = 2 * time.Second, 2 * time.Second
 
 var strandedMethod = rpc.Method[rpc.Empty, stranded]{Path: "/store/stranded", Allow: rpc.SiteNodes}
 
-// stranded has the snapshots that only the catalog of an earlier lineage knows, as when a site was rebuilt before its disks turned up.
+// stranded has the snapshots that only an earlier lineage has whole, as when a site was rebuilt before its disks turned up.
 type stranded struct {
 	Snapshots []api.Brief
 	// Unknown says why there may be more, or is "".
 	Unknown string
+	// heardOf are the earlier lineage's snapshots that the site knows and does not list. Each is stranded while it is lost.
+	heardOf []api.Brief
 }
 
 // oldCatalogs compares the catalogs of earlier lineages on a node's disks with the site's.
@@ -83,6 +85,13 @@ func (o *oldCatalogs) compare(ctx context.Context, folders map[uint64][]string) 
 				found.Snapshots = append(found.Snapshots, api.BriefOf(e.ID, &e.Snapshot))
 			}
 		}
+		o.Group.Look(func(r kv.Reader) {
+			for e := range old.Snapshots() {
+				if now, known := o.catalog.Snapshots.Lookup(r, e.ID); known && !now.Listed && e.Visible() {
+					found.heardOf = append(found.heardOf, api.BriefOf(e.ID, &e.Snapshot))
+				}
+			}
+		})
 	}
 	return found
 }
@@ -92,15 +101,26 @@ func (o *oldCatalogs) serve(context.Context, *rpc.Empty) (*stranded, error) {
 	if was == nil {
 		return notCompared, nil
 	}
-	now := &stranded{Unknown: was.Unknown}
+	now := &stranded{Unknown: was.Unknown, heardOf: slices.Clone(was.heardOf)}
+	var lost []api.Brief
 	o.Group.Look(func(r kv.Reader) { // A site that was away may have told of some since.
 		now.Snapshots = slices.DeleteFunc(slices.Clone(was.Snapshots), func(b api.Brief) bool {
 			_, known := o.catalog.Snapshots.Lookup(r, b.ID)
+			if known {
+				now.heardOf = append(now.heardOf, b)
+			}
 			return known
+		})
+		now.heardOf = slices.DeleteFunc(now.heardOf, func(b api.Brief) bool {
+			e, known := o.catalog.Snapshots.Lookup(r, b.ID)
+			if known && e.Lost() {
+				lost = append(lost, b)
+			}
+			return !known || e.Listed
 		})
 	})
 	o.found.CompareAndSwap(was, now)
-	return now, nil
+	return &stranded{Snapshots: slices.Concat(now.Snapshots, lost), Unknown: now.Unknown}, nil
 }
 
 // gather asks the nodes that have folders of earlier lineages. The snapshots are in the order of their dates.
