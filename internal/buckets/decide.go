@@ -218,6 +218,11 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if err != nil {
 		return bucket.Edit{}, err
 	}
+	if staysUnlocked(v.info.Settings, edit) {
+		if err := s.doubt(r); err != nil {
+			return bucket.Edit{}, err
+		}
+	}
 	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
 		return bucket.Edit{}, errPartsChanged
 	}

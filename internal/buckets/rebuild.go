@@ -17,7 +17,7 @@ import (
 
 // mayUpload refuses while the site knows that it lacks writes to a bucket that it has confirmed.
 //
-// A member that is away may have more such writes. A new object needs none of them, and merges with them as if it had been written apart.
+// A member that is away may have more such writes. A new object merges with them as if it had been written apart.
 func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head *journal.Head) error {
 	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head.Seal)
 	progress := rebuild.StatusOf(s.Catalog.Mesh, r)
@@ -44,6 +44,13 @@ func (o *order) isUpload() bool {
 	always := bucket.WriteCondition{}
 	return o.Create != nil || o.BeginUpload != nil || o.PutPart != nil || o.AbortUpload != nil ||
 		o.Put != nil && o.Put.Condition == always || o.CompleteUpload != nil && o.CompleteUpload.Condition == always
+}
+
+// staysUnlocked reports whether an edit uploads an object without a retention to a bucket that has Object Lock.
+// A site in doubt may have lost the bucket's default retention, and no merge would lock the object later.
+func staysUnlocked(settings bucket.Settings, edit bucket.Edit) bool {
+	return settings.Locking && settings.Default.Mode == "" &&
+		(edit.Add != nil && edit.Add.Lock.Mode == "" || edit.Begin != nil && edit.Begin.Lock.Mode == "")
 }
 
 // mayList refuses while the list of an owner's buckets may lack a confirmed change.

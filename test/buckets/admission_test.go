@@ -178,6 +178,18 @@ func TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt(t *testing.T) {
 	if err := c.tryPut("fresh", "k", nil); s3test.Code(err) != "ServiceUnavailable" {
 		t.Errorf("an upload to a bucket that the third site may have got %v", err)
 	}
+	vault := new("vault")
+	harness.Check(t, failure(c.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: vault, ObjectLockEnabledForBucket: new(true)})))
+	for _, err := range []error{
+		c.tryPut(*vault, "k", nil), failure(c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: vault, Key: new("k")})),
+	} {
+		if s3test.Code(err) != "ServiceUnavailable" {
+			t.Errorf("an upload whose default retention the third site may have got %v", err)
+		}
+	}
+	harness.Check(t, failure(c.PutObject(t.Context(), &sdk.PutObjectInput{
+		Bucket: vault, Key: new("k"), ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().Add(time.Hour)),
+	})))
 	c.create("fresh")
 	upload, err := c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: new("fresh"), Key: new("parts")})
 	harness.Check(t, err)
