@@ -34,5 +34,5 @@
 ## Wrong guesses
 
 - The first fix covered only a commit with the same tree. A backup that begins again after its commit finds other files, and the log answers it with the first snapshot.
-- A completion that reads hours of old parts outlasts a client's time-out of a minute, at every try. After 40 s the node now begins the answer and sends spaces. Such an answer has no `x-amz-version-id`.
+- A completion that reads hours of old parts outlasts a client's time-out of a minute, at every try. After 40 s the node now begins the answer and sends spaces. The version's ID is therefore [chosen first](bugs/slow-copy-has-no-version-id.md).
 - The test's rot was at first no silent rot: the nodes' review saw that the files had been written to, and copies passed on the old code.

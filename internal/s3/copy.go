@@ -105,12 +105,11 @@ func copyObject(r *request) error {
 		}
 	}
 	put.Object, put.Data = o.object, o.data
-	edit, err := r.applySlow(put)
+	put.PlannedID = r.planID(put)
+	v, err := r.addSlow(put, put.PlannedID)
 	if err != nil {
 		return err
 	}
-	v := edit.Add
-	r.setNewVersion(v)
 	return r.sendXML("CopyObjectResult", copyResult{text(quoted(v.ETag)), xmlTime(v.LastModified()), checksumXML(v.Checksum), v.Checksum.Type()})
 }
 

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"net/http"
 	"strings"
 
@@ -109,12 +108,11 @@ func completeMultipartUpload(r *request) (err error) {
 	if c.Parts, err = r.readParts(); err != nil {
 		return err
 	}
-	edit, err := r.applySlow(c)
+	c.PlannedID = r.planID(c)
+	v, err := r.addSlow(c, c.PlannedID)
 	if err != nil {
 		return err
 	}
-	v := cmp.Or(edit.Add, edit.Repeated)
-	r.setNewVersion(v)
 	return r.sendXML("CompleteMultipartUploadResult", struct {
 		Location, Bucket string
 		Key, ETag        text

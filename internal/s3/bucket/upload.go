@@ -93,6 +93,7 @@ type CompleteUpload struct {
 	Key, UploadID string
 	Parts         []Part // each with a number, an ETag and perhaps a checksum
 	Condition     WriteCondition
+	PlannedID     string `cbor:",omitzero"` // from PlanID
 
 	// What the client expects of the object, if anything.
 	Size         *int64
@@ -125,7 +126,7 @@ func (c CompleteUpload) decide(s State) (Edit, error) {
 	if object.Checksum, err = c.joinChecksums(u, parts); err != nil {
 		return Edit{}, err
 	}
-	edit, err := push(s, Version{Key: c.Key, Object: object, Lock: withDefault(s, u.Lock), UploadID: u.ID, Began: u.Began}, c.Condition)
+	edit, err := push(s, Version{Key: c.Key, ID: c.PlannedID, Object: object, Lock: withDefault(s, u.Lock), UploadID: u.ID, Began: u.Began}, c.Condition)
 	if err != nil {
 		return Edit{}, err
 	}

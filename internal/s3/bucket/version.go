@@ -1,6 +1,8 @@
 package bucket
 
 import (
+	"cmp"
+	"crypto/rand"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -90,6 +92,21 @@ func newVersionID(stamp Stamp, newest *Version) (string, error) {
 	return fmt.Sprintf("%016x%s", inverted, stamp.Write), nil
 }
 
+// PlanID chooses the public ID of the version that a Put or a CompleteUpload will make. It returns none for a null version.
+func PlanID(s State, change Change) (string, error) {
+	edit, err := Decide(s, change)
+	switch v := cmp.Or(edit.Add, edit.Repeated); {
+	case err != nil || v == nil || v.Null:
+		return "", err
+	case v == edit.Repeated:
+		return v.ID, nil
+	default:
+		var unique [10]byte // It stands for the name of the write, which has none yet.
+		rand.Read(unique[:])
+		return fmt.Sprintf("%.16s%x", v.ID, unique), nil
+	}
+}
+
 // find returns the version with a public ID, or the newest if the ID is empty. It returns nil if there is none.
 // Only the search for the null version reads more than one record.
 func find(s State, key, id string) (*Version, error) {
@@ -138,6 +155,8 @@ type Put struct {
 	Data      Span
 	// Began is when the request arrived.
 	Began time.Time `cbor:",omitzero"`
+	// PlannedID is from PlanID.
+	PlannedID string `cbor:",omitzero"`
 }
 
 func (c Put) decide(s State) (Edit, error) {
@@ -145,12 +164,12 @@ func (c Put) decide(s State) (Edit, error) {
 	if err != nil {
 		return Edit{}, err
 	}
-	edit, err := push(s, Version{Key: c.Key, Object: c.Object, Lock: lock, Began: c.Began}, c.Condition)
+	edit, err := push(s, Version{Key: c.Key, ID: c.PlannedID, Object: c.Object, Lock: lock, Began: c.Began}, c.Condition)
 	edit.Data = c.Data
 	return edit, err
 }
 
-// push makes v the current version of its key.
+// push makes v the current version of its key. If v has an ID, it keeps that unless a newer version has come since.
 func push(s State, v Version, condition WriteCondition) (Edit, error) {
 	newest, err := find(s, v.Key, "")
 	if err != nil {
@@ -164,8 +183,10 @@ func push(s State, v Version, condition WriteCondition) (Edit, error) {
 		v.Began = time.Time{}
 	}
 	v.Lock.Retention = v.Lock.counted(s.Stamp().Time, 0)
-	if v.ID, err = newVersionID(s.Stamp(), newest); err != nil {
-		return Edit{}, err
+	if v.ID == "" || newest != nil && newest.ID <= v.ID {
+		if v.ID, err = newVersionID(s.Stamp(), newest); err != nil {
+			return Edit{}, err
+		}
 	}
 	var edit Edit
 	if v.Null = s.Info().Versioning != Enabled; v.Null {
