@@ -95,14 +95,15 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 
 func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]bucket.Result, error) {
 	c := &call{orders: orders}
-	var size uint64
+	size, old := uint64(0), false
 	for i := range orders {
 		size += orders[i].Content.Size
+		old = old || orders[i].file.IsOld()
 		if caller := rpc.Caller(ctx); caller.Role == trust.BucketKey {
 			orders[i].By = caller.Key
 		}
 	}
-	if size >= largeCall {
+	if size >= largeCall || old { // No deadline fits these, and no other call should wait for them.
 		s.send(ctx, id, []*call{c})
 	} else if err := s.sending.share(ctx, id, c, weight(orders), maxWeight, func(calls []*call) {
 		ctx, cancel := context.WithTimeout(s.life, patience) // A client that leaves must not fail the others.

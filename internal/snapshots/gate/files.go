@@ -33,6 +33,9 @@ type File struct {
 	Parts []File
 }
 
+// IsOld reports whether Confirm will look for rot under the file, which takes as long as the disks need.
+func (f File) IsOld() bool { return len(oldRefs([]File{f})) > 0 }
+
 // oldRefs returns the contents that no client has just sent.
 func oldRefs(files []File) (refs []manifest.Ref) {
 	for _, f := range files {
