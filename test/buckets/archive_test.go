@@ -40,6 +40,11 @@ func TestAnArchiveGivesObjectsBackUnderTheirKeys(t *testing.T) {
 	c.put("repo", "backup.info", []byte("replaced"))
 	c.put("repo", "deleted", []byte("deleted"))
 	c.remove("repo", "deleted")
+	long := strings.Repeat("some-folder/", 80)
+	for _, end := range []string{"long 1", "long 2"} {
+		c.put("repo", long+end, []byte(end))
+		c.remove("repo", long+end)
+	}
 	c.put("repo", "folder/", nil)
 	want := map[string]string{}
 	for key, path := range map[string]string{
@@ -67,7 +72,10 @@ func TestAnArchiveGivesObjectsBackUnderTheirKeys(t *testing.T) {
 	}
 	target = t.TempDir()
 	says("restore", point+":/.meshvault-versions", "--target", target)
-	if all := slices.Collect(maps.Values(filesIn(t, target))); !slices.Contains(all, "replaced") || !slices.Contains(all, "deleted") {
-		t.Error("the older versions are out of reach")
+	all := slices.Collect(maps.Values(filesIn(t, target)))
+	for _, old := range []string{"replaced", "deleted", "long 1", "long 2"} {
+		if !slices.Contains(all, old) {
+			t.Errorf("the older version %q is out of reach", old)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// OddKeys is the folder of Files for the objects whose keys can't be paths.
 	OddKeys = ".meshvault-keys"
-	// AllVersions is the folder of OwnFiles. It has the bucket's tree as that is stored.
+	// AllVersions is the folder of OwnFiles. It has the bucket's tree as that is stored, but for names that are too long.
 	AllVersions = ".meshvault-versions"
 	// longestName is what file systems allow a file's name, in bytes.
 	longestName = 255
@@ -49,11 +49,36 @@ func (s State) Files(ctx context.Context, src chunk.Source) (*Files, error) {
 	return files, files.fill(top)
 }
 
-// OwnFiles returns only the folder AllVersions, and reads nothing.
-func (s State) OwnFiles() (*Files, error) {
+// OwnFiles returns only the folder AllVersions.
+func (s State) OwnFiles(ctx context.Context, src chunk.Source) (*Files, error) {
+	stored, err := readFolders(ctx, src, s.Root)
+	if err != nil {
+		return nil, err
+	}
 	files, top := &Files{Nodes: chunk.Map{}}, &file{}
-	top.add([]string{AllVersions}, manifest.Entry{Type: manifest.Dir, Mode: 0o700, Content: manifest.Content{Tree: s.Root}})
+	top.add([]string{AllVersions, stored.logs.Name}, stored.logs)
+	for _, list := range []manifest.Entry{stored.removed, stored.versions} {
+		top.inside[AllVersions].inside[list.Name] = withShortNames(ctx, src, list)
+	}
 	return files, files.fill(top)
+}
+
+// withShortNames returns a key list as a folder whose names fit a file system.
+// A list that can't be read whole stays as it is, so that its reader gets what is left, and reports the rest.
+func withShortNames(ctx context.Context, src chunk.Source, list manifest.Entry) *file {
+	folder, changed := &file{Entry: manifest.Entry{Type: manifest.Dir, Mode: list.Mode}}, false
+	for v, err := range versionsFrom(ctx, src, &list, "") {
+		if err != nil {
+			return &file{Entry: list}
+		}
+		name := shortened(v.name(), v.id)
+		changed = changed || name != v.name()
+		folder.add([]string{name}, manifest.Entry{Type: manifest.File, Mode: 0o600, ModTime: manifest.TimeOf(v.modified), Content: v.content})
+	}
+	if !changed {
+		return &file{Entry: list}
+	}
+	return folder
 }
 
 func (f *Files) fill(top *file) error {
@@ -75,11 +100,15 @@ func isPath(parts []string, size int64) bool {
 	})
 }
 
-// oddName is the escaped key. If that is too long, the version's ID takes the place of its end.
+// oddName is the escaped key.
 func oddName(item Item) string {
-	name := strings.ReplaceAll(url.PathEscape(item.Key), ".", "%2E")
+	return shortened(strings.ReplaceAll(url.PathEscape(item.Key), ".", "%2E"), item.ID)
+}
+
+// shortened puts a version's ID in place of the end of a name that is too long.
+func shortened(name, id string) string {
 	if len(name) > longestName {
-		return name[:longestName-1-len(item.ID)] + "#" + item.ID
+		return name[:max(0, longestName-1-len(id))] + "#" + id
 	}
 	return name
 }

@@ -16,10 +16,11 @@ import (
 // showObjects gives a bucket's snapshot a tree in which its objects have their keys as paths. The caller will read below s.Folder.
 func (s *Chosen) showObjects(ctx context.Context, below string, notify func(string, ...any)) error {
 	state := tree.State{Root: s.Snapshot.Root}
-	files, err := state.OwnFiles()
-	if !strings.HasPrefix(path.Join(s.Folder, below)+"/", "/"+tree.AllVersions+"/") {
-		files, err = state.Files(ctx, s.Src)
+	list := state.Files
+	if strings.HasPrefix(path.Join(s.Folder, below)+"/", "/"+tree.AllVersions+"/") {
+		list = state.OwnFiles
 	}
+	files, err := list(ctx, s.Src)
 	if err != nil {
 		return fmt.Errorf("reading the keys of %s: %w; what is left of them is under /%s", s.ID.Short(), err, tree.AllVersions)
 	}
