@@ -85,7 +85,7 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	if err != nil || len(spans) == 0 {
 		return nil, err
 	}
-	made, err := s.charge(ctx, id, 0, func() (*content.Held, uint64, error) { return s.content.Join(ctx, spans...) })
+	made, err := s.charge(ctx, id, "", 0, func() (*content.Held, uint64, error) { return s.content.Join(ctx, spans...) })
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,6 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]buc
 // send makes one request of some calls, and fills in what came of each.
 func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
-	s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
 	var files []gate.File
 	rescues := true
 	for _, c := range calls {
@@ -137,6 +136,9 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	var answers []answer
 	asked := false
 	err := s.content.Commit(ctx, id.Owner, files, rescues, func(claim gate.Claim) (err error) {
+		if !asked { // A ticket from before the check for rot could be too old by now.
+			s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
+		}
 		req.Claim, asked = claim, true
 		answers, err = s.ask(ctx, req)
 		return err

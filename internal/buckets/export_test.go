@@ -22,3 +22,6 @@ func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), er
 
 // HoldBriefly makes every merge a long one. It must be called before Run.
 func (s *Store) HoldBriefly() { s.firstHold = 100 * time.Microsecond }
+
+// TicketsBefore returns how many tickets the site had taken when that of a request to the leader was issued.
+func TicketsBefore(body any) uint64 { return body.(*request).Ticket.After }

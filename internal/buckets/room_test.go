@@ -1,6 +1,7 @@
 package buckets_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -39,5 +40,39 @@ func TestAFullSiteThatCannotSealStillDeletes(t *testing.T) {
 		if _, err := s.try(s.Follower(), bucket.Put{Key: "empty"}); !errors.Is(err, s3err.Full) {
 			t.Errorf("a write got %v", err)
 		}
+	})
+}
+
+func TestAHostBeyondItsShareCanWriteWhatResticNeedsToPrune(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, all := meshtest.Start(t, meshtest.Options{Capacity: 100 << 20})
+		s, count := site{Site: all[0], t: t}, 0
+		s.Eventually("the bucket", func() bool { return s.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		stage := func(folder string, size int) error {
+			count++
+			at := bucket.Place{Key: fmt.Sprintf("%s/%064x", folder, count)}
+			staged, err := s.Lead().Buckets.Stage(t.Context(), id, at, int64(size), bytes.NewReader(noise(byte(count), size)))
+			if err == nil {
+				staged.Release()
+			}
+			return err
+		}
+		var refusal error
+		for _, size := range []int{1 << 22, 1 << 19, 1 << 16, 1 << 13, 1 << 10} {
+			for refusal = nil; refusal == nil; {
+				refusal = stage("data", size)
+			}
+		}
+		if !strings.Contains(refusal.Error(), "its share") {
+			t.Fatalf("the host was stopped by %v", refusal)
+		}
+		s.must(errors.Join(stage("locks", 2000), stage("index", 100_000)))
+		for refusal = nil; refusal == nil; {
+			refusal = stage("index", 100_000)
+		}
+		if !strings.Contains(refusal.Error(), "its share") {
+			t.Errorf("its indexes were stopped by %v", refusal)
+		}
+		s.must(stage("locks", 2000))
 	})
 }

@@ -21,7 +21,7 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 	if refusal != nil {
 		return nil, refusal
 	}
-	staged, err := s.charge(ctx, id, size, func() (*content.Held, uint64, error) { return s.content.Stage(ctx, source) })
+	staged, err := s.charge(ctx, id, bucket.ResticKind(at, size), size, func() (*content.Held, uint64, error) { return s.content.Stage(ctx, source) })
 	if err != nil {
 		return nil, err
 	}
@@ -29,8 +29,8 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 }
 
 // charge calls store, which takes size bytes from a client, if the owner's quota allows. It counts what that adds to the site.
-func (s *Store) charge(ctx context.Context, id bucket.ID, size int64, store func() (*content.Held, uint64, error)) (held *content.Held, err error) {
-	err = s.Meter.ChargeObject(ctx, id.Owner, size, func() (added uint64, err error) {
+func (s *Store) charge(ctx context.Context, id bucket.ID, kind string, size int64, store func() (*content.Held, uint64, error)) (held *content.Held, err error) {
+	err = s.Meter.ChargeObject(ctx, id.Owner, kind, size, func() (added uint64, err error) {
 		held, added, err = store()
 		return added, err
 	})

@@ -43,14 +43,16 @@ type object struct {
 	Stored bool `cbor:",omitzero"`
 	// Records says that it is keys, headers and the like. Size then needs room in the quota, and Added counts without.
 	Records bool `cbor:",omitzero"`
+	// Kind is its bucket.ResticKind.
+	Kind string `cbor:",omitzero"`
 }
 
 var objectMethod = rpc.Method[object, rpc.Empty]{Path: "/usage/object", Allow: rpc.SiteNodes}
 
 // ChargeObject calls store if the host may write an object of that size, and counts what that adds, even if it fails.
 // The object must not be confirmed after an error. That is rpc.Full for a host beyond its quota or its share.
-func (s *Service) ChargeObject(ctx context.Context, host string, size int64, store func() (added uint64, err error)) error {
-	o := &object{Host: host, Size: uint64(size)}
+func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int64, store func() (added uint64, err error)) error {
+	o := &object{Host: host, Kind: kind, Size: uint64(size)}
 	if _, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o); err != nil {
 		return err
 	}
@@ -105,14 +107,21 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 }
 
 // checkObjectsShare lets a host that is beyond its share write small objects, up to one part in spareFactor of the site's room.
-// Its program must write before it can prune.
+// Its program must write before it can prune. Each kind has that allowance, since small objects can be what fills the site.
 func (l *book) checkObjectsShare(r kv.Reader, space store.Space, o *object) error {
 	brought := l.own(r, o.Host).sum(func(a *attempt) bool { return a.Objects || l.isUnsavedHere(a) })
+	needed := o.Size
+	if o.Kind == "" {
+		needed *= spareFactor
+	}
 	switch err := l.checkShare(r, space, &Upload{Backup: Backup{Host: o.Host}, Sent: o.Size}, brought); {
 	case err == nil:
 		delete(l.beyondShare, o.Host)
-	case o.Size <= smallObject && l.beyondShare[o.Host]+o.Size*spareFactor <= space.Free/spareFactor:
-		l.beyondShare[o.Host] += o.Size
+	case o.Size <= smallObject && l.beyondShare[o.Host][o.Kind]+needed <= space.Free/spareFactor:
+		if l.beyondShare[o.Host] == nil {
+			l.beyondShare[o.Host] = map[string]uint64{}
+		}
+		l.beyondShare[o.Host][o.Kind] += o.Size
 	default:
 		return err
 	}

@@ -9,12 +9,10 @@ import (
 // reserveShare returns how much of a full site's reserve may be in use once it has stored an object. That is zero,
 // except for what restic must write before it can delete anything. Indexes leave room for locks, and both leave most for collection.
 func reserveShare(src *Source) float64 {
-	_, isLock := bucket.ResticLock(src.At.Key, src.Size)
-	switch {
-	case src.At.Part > 0:
-	case isLock:
+	switch bucket.ResticKind(src.At, src.Size) {
+	case "lock":
 		return 1.0 / 4
-	case bucket.IsResticIndex(src.At.Key, src.Size):
+	case "index":
 		return 1.0 / 8
 	}
 	return 0

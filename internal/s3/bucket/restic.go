@@ -30,6 +30,18 @@ func IsResticIndex(key string, size int64) bool {
 	return parts != nil && parts[2] == "index" && size <= maxResticIndex
 }
 
+// ResticKind returns "lock" or "index" for those objects of restic, and nothing for any other.
+func ResticKind(at Place, size int64) string {
+	switch _, isLock := ResticLock(at.Key, size); {
+	case at.Part > 0:
+	case isLock:
+		return "lock"
+	case IsResticIndex(at.Key, size):
+		return "index"
+	}
+	return ""
+}
+
 // decideReadOnly refuses every change but one that writes or deletes a lock in a repository of restic.
 func decideReadOnly(s State, c Change) (Edit, error) {
 	config, isLock := "", false
