@@ -201,3 +201,21 @@ The reader wrote neither these tests nor the code that they judge. It read a wor
 | `testCompletionRefusals` | As strict. A part may now be listed twice in a row, so the case of a wrong order is 1, 2, 1. A new case demands that the last ETag is the stored one. |
 | `TestTheETagDoesNotDependOnHowABodyArrives` | It went with the batches that it tested. `testLargeDigests` checks the ETag and a wrong MD5, and now a wrong checksum too. |
 | The tests of clearing a deleted bucket away | One went with the clearing, and `TestADeletedBucketIsFreedAndNoRollbackRevivesIt` takes its place. The one with a cut now waits for the deletion at both sites. |
+
+## Loosened checks that were put back
+
+These changes have had no second reader.
+
+| Check | Now |
+|---|---|
+| The drill's time for a rebuild | A site with trash to fetch gets no more time. [Seed 430852 fails that](core-recording.md#with-the-first-limit-for-rebuilds-again). |
+| The checker's `once` | Lost data folders [excuse no second snapshot](bugs/lost-data-folders-save-a-backup-twice.md). |
+| `TestCallersShareRoundsAndEachGetsThreeCopies` | It [bounds the sum](bugs/crowd-keeps-disks-saving-the-state.md) again. |
+| `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` | It [allows 35 of 90](bugs/hidden-folder-waits-for-a-merge.md) again. The most in 24 runs was 28. It still waits for the first seals. |
+| `released.txt` | Nothing is owed. It equals the list that 18b3fb4c makes of itself. Release 0.3 speaks another protocol, so it never calls `/store/reliance`, and `TestAPinOfRelease03KeepsEveryPack` opens its stored field. |
+| `TestVersionOneIsRefusedAndRefuses` | **Not put back.** Its lost case needs an HTTP/2 server only to word a refusal for sites of release 0.1. The test demands that their handshake fails. |
+
+Two others changed:
+
+- The checker accepts that `backup --wait-for all` fails because its snapshot is in the trash, if it says so and a forget of that snapshot or a policy for its host bears it out. Such a call used to hang, and was excused.
+- `TestANodeRebuildsAMapOfItsShardsThatTurnsOutRotten` failed its set-up in 5 of 12 runs on a busy machine. In the three that I examined, the map had two files, and the rot fell in a block that opening reads. It now merges the files first, and demands the same.

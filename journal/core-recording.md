@@ -98,3 +98,28 @@ On b7f8d109, **233 of 239 were right.** `record/quota-once-on-each-side` is a kn
 | `retention/rollback-leaves-only-trash` | The floor keeps the snapshot that its set-up must expire. | Right with the floor off |
 | `access/node-revoked-by-key-still-accepted` | Its set-up lacks `site is-new`. | Right with it |
 | `record/unhold-of-unheard-hold` | Its set-up refuses exit 4 from a hold during a cut. | Right with that allowed |
+
+## With the first limit for rebuilds again
+
+A rebuilding site that has trash to fetch again gets no more time. Seed 430852 ran as above. The flags of 77101 to 77103 were never recorded, so they ran with the first table's sizes and `--disks 2 --faults all --duration 5m`.
+Two drills ran at a time, beside other work on 32 cores. **The drill does not pass.** No violation is lost data, wrong bytes or a wrong listing.
+
+| Seed | Program | Machine's load | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 430852, stopped after 3 min | b9316343 | 270 to 350 | 780 | 92 | 31 | 1 slow `gc` |
+| 77101, stopped after 3 min | b9316343 | 280 to 350 | 520 | 129 | 23 | 1 wait for a forgotten snapshot |
+| 430852, **ended without its last checks** | b9316343 | 170 to 710 | 5,288 | 879 | 135 | 12 slow `gc`, 1 slow `check`, 3 late rebuilds, 1 late repair |
+| 77101 | b9316343 | 220 to 340 | 929 | 627 | 42 | 1 wait for a forgotten snapshot |
+| 77102 | b9316343 | 170 to 330 | 1,293 | 724 | 51 | None |
+| 77103 | b9316343 | 210 to 330 | 1,319 | 661 | 50 | None |
+| 77101 | 7ef33b92 | 270 to 840 | 458 | 466 | 39 | 1 slow `gc`, 37 slow restores |
+| 77104: 2 × 3, 3 min, `--faults kill,cut --with lose-flash` | 7ef33b92 | 400 to 730 | 128 | 222 | 30 | 18 slow restores |
+
+I stopped the first two to begin again with the stricter limit, and deleted their records before I saw their violations. So that `gc` was not traced. Seed 430854 was not run.
+
+- **A wait for a forgotten snapshot** [now exits 1](bugs/wait-for-never-ends-once-forgotten.md), which is right. It used to hang until the drill broke it off, which the checker excused. The checker now accepts that error if a forget or a policy bears it out, and then passes that record.
+- **Three rebuilds took 165, 317 and 384 s.** None was stuck. The first had a cut link for about 50 s of its 120, and is late only by the restored limit. During the second, both other sites were rolled back.
+  The third met under 40 s of faults, and still had 7,015 records to read after 158 s. A busy site replays a long catalog too slowly for the drill. That is not fixed.
+- **The slow `gc` calls** fit [the known causes](slow-collections.md). The collections that I read took up to 92 s, and a call may wait for two. Its step `release` took up to 49 s while the site replayed the catalog. That is not fixed. The `check` was not traced.
+- **After `rot-site`, 82 packs were beyond parity** when the time ran out, which ended the run. The load was then near 700. Packs kept returning for another minute, but no last check shows that all did.
+- **The slow restores** stalled together at both sites, and took up to 33 s to die once killed. Tasks waited for the machine's disk 85% of the time, and all six restores that I looked at waited for it in the kernel. These two runs need a repeat on a quiet disk.
