@@ -219,3 +219,16 @@ Two others changed:
 
 - The checker accepts that `backup --wait-for all` fails because its snapshot is in the trash, if it says so and a forget of that snapshot or a policy for its host bears it out. Such a call used to hang, and was excused.
 - `TestANodeRebuildsAMapOfItsShardsThatTurnsOutRotten` failed its set-up in 5 of 12 runs on a busy machine. In the three that I examined, the map had two files, and the rot fell in a block that opening reads. It now merges the files first, and demands the same.
+
+## The later fixes of 0.5
+
+Models that wrote none of these changes read them. All were as strict or stricter, except these:
+
+| Test | What is looser |
+|---|---|
+| `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup` | It lost its restart, and the bug's script was deleted although it still failed. The script is back. |
+| `TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole` | One case now expects exit 3, since a saved file that still exists is dropped. |
+| `TestATreeThatChangesDuringItsBackupLosesAndExposesNothing` | It is stricter overall, but excuses some losses of rewritten files. Without that, seed 181 fails. |
+| The drill's last step | It unholds any lost snapshot, without checking that a clash holds it. |
+| The script of a full site's lock | It demanded any small object. The tests in its place demand only restic's locks and indexes. |
+| The audit log's test of full disks | A credential is now issued with no copy on the disks, by design. |

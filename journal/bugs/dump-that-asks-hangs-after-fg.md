@@ -4,7 +4,7 @@
 
 **Showed as** a backup, started with `&`, that waited for ever.
 
-**Cause.** [An earlier fix](interrupted-dump-outlives-after.md) put the dump in a process group that the shell does not know.
+**Cause.** [An earlier fix](stopped-backup-leaves-its-dump-running.md) put the dump in a process group that the shell does not know.
 
 **Fix.** With any terminal, the dump stays in the shell's job.
 

@@ -89,7 +89,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 
 // dueJobs returns the last snapshot of each job that should still run.
 // A job runs beside the newest, unless that one is seen to have begun after it. Then the host has changed its paths.
-// So it has if any job that began later has the same recipe.
+// So it has if any job that began later has the same recipe, and one of its sources.
 func dueJobs(history catalog.History, recent []*catalog.Entry, jobs map[record.Job]*catalog.Entry, oldest map[record.Job]debut, turns []record.Job,
 	weigh func(*catalog.Entry) (regular, fresh bool),
 ) (due []*catalog.Entry) {
@@ -103,7 +103,8 @@ func dueJobs(history catalog.History, recent []*catalog.Entry, jobs map[record.J
 		regular, fresh := weigh(e)
 		beside := (regular || fresh) && oldest[first].mayPrecede(history, recent, e) || regular && leftBehind(recent, jobs, oldest, e)
 		tookOver := func(newer *catalog.Entry) bool {
-			return newer.Snapshot.SameRecipe(&e.Snapshot) && oldest[newer.Snapshot.Job()].newer <= at
+			return newer.Snapshot.SameRecipe(&e.Snapshot) && oldest[newer.Snapshot.Job()].newer <= at &&
+				slices.ContainsFunc(e.Snapshot.Paths, func(source []byte) bool { return api.Overlaps(&newer.Snapshot, string(source)) })
 		}
 		if beside && !slices.ContainsFunc(recent[:at], tookOver) && !stoodIn(turns, &e.Snapshot, &recent[0].Snapshot) {
 			due = append(due, e)

@@ -53,6 +53,7 @@ func TestAJobWhoseMatchesChangeIsNotLateBesideAnother(t *testing.T) {
 		"renamed": {Paths: bytes.Fields([]byte("/srv/a /srv/c")), Recipe: 1},
 		"added":   {Paths: bytes.Fields([]byte("/srv/a /srv/b /srv/c")), Recipe: 2},
 		"other":   {Paths: bytes.Fields([]byte("/db")), Recipe: 2},
+		"reused":  {Paths: bytes.Fields([]byte("/db")), Recipe: 1},
 	} {
 		var parents []record.ID
 		first := record.Snapshot{Paths: bytes.Fields([]byte("/srv/a /srv/b")), Recipe: 1}
@@ -66,5 +67,5 @@ func TestAJobWhoseMatchesChangeIsNotLateBesideAnother(t *testing.T) {
 			}
 		}
 	}
-	s.shows("other[late] added[] renamed[]")
+	s.shows("other[late] reused[late] added[] renamed[]")
 }

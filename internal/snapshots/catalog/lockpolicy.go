@@ -44,7 +44,7 @@ func CheckLockLength(r kv.Reader, length time.Duration) error {
 
 // policyLock returns for how long the policies lock a snapshot that this site commits, or zero.
 func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
-	return longestOfPolicies(r, func(policy settings.Change) time.Duration { return lockBy(policy.Value, s) })
+	return longestOfPolicies(r, func(policy settings.Change, _ []settings.Change) time.Duration { return lockBy(policy.Value, s) })
 }
 
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
@@ -55,9 +55,11 @@ func (u *update) lateLock(s *record.Snapshot) time.Duration {
 	if !s.ImportedAt.IsZero() {
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
-	return longestOfPolicies(u.tx, func(policy settings.Change) time.Duration {
+	return longestOfPolicies(u.tx, func(policy settings.Change, apart []settings.Change) time.Duration {
 		then, now := lockBy(policy.ValueOn(committed), s), lockBy(policy.Value, s)
-		if now < then && len(u.agreement().LackingAmong([]string{s.Origin}, policy.At)) == 0 {
+		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
+			return lockBy(c.Value, s) < then && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
+		}) {
 			return now
 		}
 		return then
@@ -65,10 +67,12 @@ func (u *update) lateLock(s *record.Snapshot) time.Duration {
 }
 
 // longestOfPolicies returns the longest lock that any policy gives, cut to the LongestLock.
-// A policy may ask for more if the two were set apart.
-func longestOfPolicies(r kv.Reader, lock func(policy settings.Change) time.Duration) (length time.Duration) {
-	for _, policy := range settings.LastChanges(r, PolicyTopic) {
-		length = max(length, lock(policy))
+// A policy may ask for more if the two were set apart. lock gets each last change of a policy, and all of them.
+func longestOfPolicies(r kv.Reader, lock func(policy settings.Change, apart []settings.Change) time.Duration) (length time.Duration) {
+	for _, apart := range settings.LastChanges(r, PolicyTopic) {
+		for _, policy := range apart {
+			length = max(length, lock(policy, apart))
+		}
 	}
 	if length == 0 || kv.Format(r) < 5 {
 		return length

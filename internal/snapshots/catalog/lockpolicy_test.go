@@ -63,6 +63,10 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 		},
 		"and shortened later": {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.locksFor(1, 5) }, hours: 10},
 		"and removed later":   {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5) }, hours: 10},
+		"and removed on both sides": {
+			before: func(a, b locker) { b.locksFor(10, -5); catalogtest.Talk(a.Site, b.Site); a.setsPolicy(nil, -1) },
+			after:  func(_, b locker) { b.setsPolicy(nil, 5) },
+		},
 		"and removed and set anew": {
 			before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5); b.locksFor(99, 6) }, hours: 10,
 		},

@@ -3,6 +3,7 @@
 In the control, a restore point is made first.
 """
 import sys; sys.dont_write_bytecode = True
+from pathlib import Path
 
 from disks import *
 from s3 import Buckets

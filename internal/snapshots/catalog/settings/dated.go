@@ -39,10 +39,10 @@ func (c Change) ValueOn(date time.Time) []byte {
 	return nil
 }
 
-// LastChanges returns the changes to a topic's settings that none has replaced, including the removals.
-func LastChanges(r kv.Reader, topic string) (all []Change) {
+// LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
+func LastChanges(r kv.Reader, topic string) (all [][]Change) {
 	for _, versions := range everAssigned(r, topic) {
-		all = append(append(all, versions.Changes...), versions.removals...)
+		all = append(all, slices.Concat(versions.Changes, versions.removals))
 	}
 	return all
 }
