@@ -62,12 +62,12 @@ func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event
 	e.Kind = checker.ReadDisk
 	w.history.Begin(&e)
 	defer w.history.End(&e)
+	size, failure := blocks.Open(conn) // The forget may take longer than the server waits for a handshake.
 	if w.sometimes(rng, "forget", 2) {
 		w.writing.RLock()
 		w.mark(ctx, checker.Forget, pick(rng, w.sites), e.ID)
 		w.writing.RUnlock()
 	}
-	size, failure := blocks.Open(conn)
 	disk, cuts := make([]byte, size), []int{0}
 	for at := 0; at < size; cuts = append(cuts, at) {
 		at = min(size, at+1+rng.IntN(512<<rng.IntN(10)))
