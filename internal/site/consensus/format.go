@@ -23,11 +23,19 @@ var ErrTooOld = errors.New("install the later release of meshvault on this node"
 // Reads returns the latest format that the member's last run could read.
 func (m Member) Reads() version.Format { return max(m.Latest, version.Base) }
 
-var raiseFormat = Change("consensus.format", func(tx kv.Tx, format *version.Format) error {
-	for _, m := range MembersOf(tx) {
-		if m.Reads() < *format {
-			return rpc.Errorf(rpc.Conflict, "node %s cannot read format %d", m.Name, *format)
+// checkReaders fails unless every member can read a format.
+func checkReaders(members []Member, format version.Format) error {
+	for _, m := range members {
+		if m.Reads() < format {
+			return rpc.Errorf(rpc.Conflict, "node %s cannot read format %d", m.Name, format)
 		}
+	}
+	return nil
+}
+
+var raiseFormat = Change("consensus.format", func(tx kv.Tx, format *version.Format) error {
+	if err := checkReaders(MembersOf(tx), *format); err != nil {
+		return err
 	}
 	kv.Store(tx, []byte(kv.FormatKey), max(*format, kv.Format(tx)))
 	return nil
@@ -73,10 +81,13 @@ func (m *machine) setHead(h *head) {
 
 // formatOnDisk counts the log too, since a crash can undo the applying of an entry, but not what the node then stored elsewhere.
 func (g *Group) formatOnDisk() version.Format {
-	format := g.Format()
+	format, members := g.Format(), g.membership()
 	for _, entry := range g.unapplied() {
+		members = members.after(entry)
 		if e, err := openEnvelope(entry); err == nil && e.kind == raiseFormat.Kind {
-			format = max(format, kv.Decode[version.Format](e.body))
+			if raised := kv.Decode[version.Format](e.body); checkReaders(members.Members, raised) == nil {
+				format = max(format, raised)
+			}
 		}
 	}
 	return format

@@ -116,6 +116,43 @@ func TestAFormatWaitsForEveryNode(t *testing.T) {
 	})
 }
 
+// The old node loses its power with the refused entry in its log, and not yet applied.
+func TestARefusedFormatKeepsNoOldProgramFromStarting(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const old = 3
+		resume := make(chan struct{})
+		stall := func(stalls bool) consensus.Command[rpc.Empty, rpc.Empty] {
+			return consensus.Change("test.stall", func(kv.Tx, *rpc.Empty) error {
+				if stalls {
+					<-resume
+				}
+				return nil
+			})
+		}
+		o := options(t, 4)
+		o.Configure = func(i int, cfg *consensus.Config) {
+			if cfg.Latest, cfg.Commands = nextFormat, []consensus.AnyCommand{put, stall(i == old)}; i == old {
+				cfg.Latest = version.Base
+			}
+		}
+		s := consensustest.Start(t, o)
+		s.Restart(old) // So it does not lead.
+		g := s.Nodes[0].Group
+		_, err := stall(false).Propose(patiently(t), g, &rpc.Empty{})
+		check(t, err)
+		if err := g.RaiseFormat(patiently(t), nextFormat); rpc.CodeOf(err) != rpc.Conflict {
+			t.Fatalf("raising the format beside an old node: %v", err)
+		}
+		s.Eventually("the old node to have the log", func() bool { return s.Nodes[old].Group.LastIndex() >= g.LastIndex() })
+		disk := s.CopyDisk(old)
+		close(resume)
+		s.SetDisk(old, disk)
+		s.Restart(old)
+		write(t, s.Nodes[old], "k", "v")
+		expectEverywhere(t, s, "k", "v")
+	})
+}
+
 func TestAnOldProgramIsRefusedOnceAFormatIsOn(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startMixed(t, 4)

@@ -52,15 +52,23 @@ func (g *Group) newRun() *run {
 	for i, entry := range rest {
 		r.revoking = r.revoking || g.revokes(entry)
 		if entry.GetType() == pb.EntryConfChange {
-			e, err := openEnvelope(entry)
-			must(err)
-			if e.coversTerm(entry.GetTerm()) {
-				members, _ = members.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
-			}
+			members = members.after(entry)
 			if i < committed {
 				r.memberships = nil
 			}
 			r.memberships = append(r.memberships, members)
+		}
+	}
+	return r
+}
+
+// after returns the membership that an unapplied entry will leave.
+func (r membership) after(entry *pb.Entry) membership {
+	if entry.GetType() == pb.EntryConfChange {
+		e, err := openEnvelope(entry)
+		must(err)
+		if e.coversTerm(entry.GetTerm()) {
+			r, _ = r.apply(kv.Decode[change](e.body), entry.GetIndex()) // A refusal changes nothing.
 		}
 	}
 	return r
