@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestAFaultExcusesOnlyWhatItExplains(t *testing.T) {
@@ -153,6 +154,19 @@ func TestOnlyAForgetOfItsSnapshotEndsABackupsWaitForCopies(t *testing.T) {
 		}}).Violations
 		if c.excused != (len(got) == 0) || len(got) > 0 && got[0].Promise != Available {
 			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestAPolicyEndsABackupsWaitOnlyAfterALaterBackup(t *testing.T) {
+	for later, excused := range map[time.Duration]bool{5: true, 10: false} {
+		got := Judge(History{Header{Sites: []string{"a", "b"}}, []Event{
+			{Kind: Policy, Site: "a", Host: "h", Keep: 1, Start: 1, End: 2},
+			{Kind: Backup, Site: "a", Host: "h", Dataset: "d", WaitAll: true, Exit: 1, Error: "the snapshot has been moved to the trash", Start: 3, End: 9},
+			{Kind: Backup, Site: "a", Host: "h", Dataset: "d", ID: "later", Start: later, End: later + 1},
+		}}).Violations
+		if excused != (len(got) == 0) || len(got) > 0 && got[0].Promise != Available {
+			t.Errorf("with another backup at %d: %v", later, got)
 		}
 	}
 }

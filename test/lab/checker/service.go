@@ -75,13 +75,13 @@ func (f *facts) mustSucceed(e *Event) (Promise, bool) {
 }
 
 // awaitedTrash reports whether a backup was saved, and ended its wait for copies because its snapshot had expired.
-// The backup must say so, and a forget or a policy must bear that out.
+// The backup must say so, and a forget, or a policy and a later backup, must bear that out.
 func (f *facts) awaitedTrash(b *Event) bool {
 	if !b.WaitAll || !strings.Contains(b.Error, "has been moved to the trash") {
 		return false
 	}
-	policy := f.policies[b.Host]
-	return policy != nil && policy.Start <= b.End || slices.ContainsFunc(f.byHost[b.Host], func(s *snapshot) bool {
+	made := &snapshot{Snapshot: Snapshot{Host: b.Host, Dataset: b.Dataset}, backup: b}
+	return f.mayBeDisplaced(made, b.End) || slices.ContainsFunc(f.byHost[b.Host], func(s *snapshot) bool {
 		return f.mayHaveMade(b, s) && slices.ContainsFunc(s.begun(Forget, b.End), func(forget *Event) bool { return forget.Start >= b.Start })
 	})
 }

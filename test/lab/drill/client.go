@@ -171,13 +171,13 @@ func (c *client) list(ctx context.Context, site, host string) (listed []checker.
 
 // lost returns the snapshots of which a site has the record, and no site the data. Only their IDs are set.
 func (c *client) lost(ctx context.Context, site string) (lost []checker.Snapshot) {
-	var reply []struct{ ID string }
+	var reply []struct{ ID, Host string }
 	c.do(ctx, request{
 		Event: checker.Event{Kind: checker.Advice, Site: site, Target: "site lost"}, args: []string{"site", "lost"},
 		parse: func(_ *checker.Event, out proc.Result) error { return decode(out, &reply) },
 	})
 	for _, s := range reply {
-		lost = append(lost, checker.Snapshot{ID: c.shorten(s.ID)})
+		lost = append(lost, checker.Snapshot{ID: c.shorten(s.ID), Host: s.Host})
 	}
 	return lost
 }

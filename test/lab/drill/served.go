@@ -29,7 +29,7 @@ func (w *workload) diskReader(t *tree, stream *rand.Rand) actor {
 			e.Site = ""
 		}
 		return withSocket(func(socket string) error {
-			return w.serve(ctx, e, t.path(diskName), socket, func(conn net.Conn) error { return w.readDisk(ctx, rng, e, conn) })
+			return w.serve(ctx, e, t.path(diskName), socket, func(conn net.Conn) error { return w.readDisk(ctx, rng, e, socket, conn) })
 		})
 	}}
 }
@@ -54,7 +54,7 @@ func (w *workload) serve(ctx context.Context, e checker.Event, path, socket stri
 }
 
 // readDisk reads every byte of a disk, in pieces of any size and order, over some seconds. Often its snapshot is forgotten first.
-func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event, conn net.Conn) error {
+func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event, socket string, conn net.Conn) error {
 	target, err := os.MkdirTemp(w.scratch, "")
 	if err != nil {
 		return err
@@ -62,11 +62,19 @@ func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event
 	e.Kind = checker.ReadDisk
 	w.history.Begin(&e)
 	defer w.history.End(&e)
-	size, failure := blocks.Open(conn) // The forget may take longer than the server waits for a handshake.
+	var size int
+	var failure error
 	if w.sometimes(rng, "forget", 2) {
 		w.writing.RLock()
 		w.mark(ctx, checker.Forget, pick(rng, w.sites), e.ID)
 		w.writing.RUnlock()
+		// The forget may have taken longer than the server waits for a handshake.
+		if conn, failure = w.dial(ctx, socket); failure == nil {
+			defer conn.Close()
+		}
+	}
+	if failure == nil {
+		size, failure = blocks.Open(conn)
 	}
 	disk, cuts := make([]byte, size), []int{0}
 	for at := 0; at < size; cuts = append(cuts, at) {

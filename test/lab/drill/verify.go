@@ -125,7 +125,8 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 		}
 		s.eventually(ctx, func() bool {
 			refusal := s.mark(ctx, checker.Forget, first, snapshot.ID).Error
-			if slices.ContainsFunc(lost, func(l checker.Snapshot) bool { return l.ID == snapshot.ID }) && !held[snapshot.ID] && strings.Contains(refusal, "is held") {
+			lostPoint := snapshot.Host == repositoryHost && slices.ContainsFunc(lost, func(l checker.Snapshot) bool { return l.ID == snapshot.ID })
+			if lostPoint && !held[snapshot.ID] && strings.Contains(refusal, "is held") {
 				s.mark(ctx, checker.Unhold, first, snapshot.ID) // A site holds the restore points of a clash by itself.
 				return false
 			}
