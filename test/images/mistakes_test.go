@@ -53,9 +53,13 @@ func emptyValues(h *vmHost) {
 func truncatedImage(h *vmHost) {
 	d := h.newDisk("a", "qcow2")
 	top := d.overlay("top")
-	h.must(os.Truncate(d.file, 10<<20))
-	h.fails("a.qcow2 has lost its end", "--qcow2", d.file)
-	h.fails("a.qcow2 has lost its end", "--qcow2", top.file)
+	whole, err := os.Stat(d.file)
+	h.must(err)
+	for _, size := range []int64{whole.Size() - 1, 10 << 20} {
+		h.must(os.Truncate(d.file, size))
+		h.fails("a.qcow2 has lost its end", "--qcow2", d.file)
+		h.fails("a.qcow2 has lost its end", "--qcow2", top.file)
+	}
 }
 
 func nodeOfAFile(h *vmHost) {

@@ -1,11 +1,9 @@
 package qemu
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -19,6 +17,7 @@ const unknownSize = -1
 
 // imageInfo is what QEMU tells of an image.
 type imageInfo struct {
+	Cluster          int64 `json:"cluster-size"`
 	Filename, Format string
 	Encrypted        bool
 	Size             int64      `json:"virtual-size"`
@@ -71,22 +70,4 @@ func (i *imageInfo) read(ctx context.Context, file File, options ...string) erro
 		return err
 	}
 	return json.Unmarshal(out, i)
-}
-
-var errCutShort = errors.New("has lost its end; to save what is left, back up a copy that qemu-img convert has made")
-
-// checkWhole fails if a qcow2 file of the chain is shorter than its tables say. QEMU reads zeros there, and reports no error.
-func (i *imageInfo) checkWhole(ctx context.Context) error {
-	for _, layer := range i.layers() {
-		if layer.Format != "qcow2" || !isPlainFile(layer.Filename) {
-			continue
-		}
-		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
-		// Other damage leaves the guest's bytes readable.
-		said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
-		if bytes.Contains(said, []byte("exceeding the end of the file")) {
-			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
-		}
-	}
-	return nil
 }

@@ -1,0 +1,61 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+)
+
+var errCutShort = errors.New("has lost its end; to save what is left, back up a copy that qemu-img convert has made")
+
+// checkWhole fails if a qcow2 file of the chain is shorter than its tables say. QEMU reads zeros there, and reports no error.
+func (i *imageInfo) checkWhole(ctx context.Context) error {
+	for _, layer := range i.layers() {
+		if layer.Format != "qcow2" || !isPlainFile(layer.Filename) {
+			continue
+		}
+		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
+		// Other damage leaves the guest's bytes readable.
+		said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
+		if bytes.Contains(said, []byte("exceeding the end of the file")) {
+			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
+		}
+		// That check passes a file that ends within a cluster, since a table or compressed data may.
+		file, err := os.Stat(alone.Path)
+		if err == nil && file.Size()%layer.Cluster != 0 && layer.Specific.Data.DataFile == "" {
+			err = alone.checkDataWithin(ctx, file.Size())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDataWithin fails if the image maps a guest's bytes beyond size. Tables that can't be read fail the backup's own reads.
+func (f File) checkDataWithin(ctx context.Context, size int64) error {
+	cmd := exec.CommandContext(ctx, "qemu-img", "map", "--output=json", "-f", f.Format, "--", f.name())
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	extents := json.NewDecoder(out)
+	for _, err := extents.Token(); err == nil && extents.More(); {
+		var x struct {
+			Offset, Length int64
+			Data           bool
+		}
+		if err = extents.Decode(&x); x.Data && x.Offset != 0 && x.Offset+x.Length > size {
+			return fmt.Errorf("%s %w", f.Path, errCutShort)
+		}
+	}
+	return nil
+}
