@@ -18,8 +18,10 @@ So a key with no entry passes only while no revocation may have meant it. A key 
 - Refusing for the whole rebuild can take days, though most buckets are whole much sooner.
 - Waiting for the site's own seals misses those that expired in favour of another site's.
 
-So the site compares writes, and waits for those of its own logs. Before it has all catalogs it can't know which those are, and takes only uploads.
+So the site compares writes, and waits for those of its own logs. Before it has all catalogs it can't know which those are, and refuses everything.
 
 No rule can let it read sooner. Site A is rebuilt from B while C is away. In one history, A never wrote to the bucket. In another, B was cut off for a moment, in which A confirmed an overwrite and C fetched it. The new A and B are in the same state in both, so an answer that is right in the first gives old bytes in the second. Serving the buckets that A is not known to have written fails in just that way. A could announce each bucket to every site before its first write there, but then no host could fail over during a cut.
+
+For a while it took uploads, as if they depended on no earlier write. They depend on the bucket's settings, and [that lost a version](bugs/rebuilt-site-skips-a-lost-setting.md).
 
 **A wrong step.** The check during transfers first ran before every write of a response. It then refused to send the 403 itself, and the HTTP server sent an empty 200 in its place. The test of open requests caught that.

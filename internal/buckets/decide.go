@@ -200,7 +200,7 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if _, exists := draft.Describe(); change == nil && !exists {
 		return bucket.Edit{}, s.create(r, id, draft, o, b)
 	}
-	v, err := s.open(r, id, draft.View, o.isUpload())
+	v, err := s.open(r, id, draft.View)
 	switch {
 	case err != nil:
 		return bucket.Edit{}, err
@@ -218,11 +218,6 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if err != nil {
 		return bucket.Edit{}, err
 	}
-	if staysUnlocked(v.info.Settings, edit) {
-		if err := s.doubt(r); err != nil {
-			return bucket.Edit{}, err
-		}
-	}
 	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
 		return bucket.Edit{}, errPartsChanged
 	}
@@ -231,7 +226,11 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 
 // create decides an order that makes a bucket whose name is free.
 func (s *Store) create(r kv.Reader, id bucket.ID, draft *journal.Draft, o *order, b *bill) error {
-	if err := s.mayUpload(r, id, &draft.Head); err != nil {
+	may := s.mayAnswer
+	if o.Show != nil { // A restore point needs no write that an absent member may have.
+		may = s.checkRegained
+	}
+	if err := may(r, id, &draft.Head); err != nil {
 		return err
 	}
 	// Restore points are counted apart, or a stolen key could leave no room to open one.

@@ -26,14 +26,11 @@ type view struct {
 	last tree.Item
 }
 
-// open returns the view of a bucket that clients can see. upload says that it serves only for that.
-func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View, upload bool) (*view, error) {
+// open returns the view of a bucket that clients can see.
+func (s *Store) open(r kv.Reader, id bucket.ID, v *journal.View) (*view, error) {
 	info, exists := v.Describe()
 	if !info.ReadOnly {
-		if err := s.mayUpload(r, id, &v.Head); err != nil {
-			return nil, err
-		}
-		if err := s.doubt(r); err != nil && (!upload || !exists) {
+		if err := s.mayAnswer(r, id, &v.Head); err != nil {
 			return nil, err
 		}
 	}
@@ -83,13 +80,13 @@ func (v *view) Open(version bucket.Version) (_ bucket.Content, err error) {
 }
 
 // look calls read with a bucket once this node has caught up with the site.
-func (s *Store) look(ctx context.Context, id bucket.ID, upload bool, read func(*view) error) (err error) {
+func (s *Store) look(ctx context.Context, id bucket.ID, read func(*view) error) (err error) {
 	if err := s.Group.CatchUp(ctx); err != nil {
 		return err
 	}
 	s.Group.Look(func(r kv.Reader) {
 		var v *view
-		if v, err = s.open(r, id, s.Journal.View(ctx, r, id), upload); err == nil {
+		if v, err = s.open(r, id, s.Journal.View(ctx, r, id)); err == nil {
 			v.stamp.Time = s.now()
 			err = read(v)
 		}
@@ -99,12 +96,7 @@ func (s *Store) look(ctx context.Context, id bucket.ID, upload bool, read func(*
 
 // Read implements bucket.Store.
 func (s *Store) Read(ctx context.Context, id bucket.ID, read func(bucket.View) error) error {
-	return content.Explain(s.look(ctx, id, false, func(v *view) error { return read(v) }))
-}
-
-// Preview implements bucket.Store.
-func (s *Store) Preview(ctx context.Context, id bucket.ID, read func(bucket.View) error) error {
-	return content.Explain(s.look(ctx, id, true, func(v *view) error { return read(v) }))
+	return content.Explain(s.look(ctx, id, func(v *view) error { return read(v) }))
 }
 
 // Buckets implements bucket.Store.

@@ -1,8 +1,6 @@
 package buckets
 
 import (
-	"cmp"
-
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/seals"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
@@ -15,10 +13,18 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// mayUpload refuses while the site knows that it lacks writes to a bucket that it has confirmed.
-//
-// A member that is away may have more such writes. A new object merges with them as if it had been written apart.
-func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head *journal.Head) error {
+// mayAnswer refuses while the site may lack writes to a bucket that it has confirmed, as it may until it has heard from every member.
+// S3 can't call an answer incomplete, so a program would take those objects for missing. Even an upload depends on them, since
+// one may have turned on versioning or a retention.
+func (s *Store) mayAnswer(r kv.Reader, id bucket.ID, head *journal.Head) error {
+	if progress := rebuild.StatusOf(s.Catalog.Mesh, r); progress.Returned && progress.Stage != rebuild.Fetching {
+		return s3err.Rebuilding.Withf("%v", progress.Refusal())
+	}
+	return s.checkRegained(r, id, head)
+}
+
+// checkRegained refuses while the site knows that it lacks writes to a bucket that it has confirmed.
+func (s *Store) checkRegained(r kv.Reader, id bucket.ID, head *journal.Head) error {
 	awaits := s.Catalog.Buckets.Awaits(r, id.Owner, id.Name, head.Seal)
 	progress := rebuild.StatusOf(s.Catalog.Mesh, r)
 	switch {
@@ -30,36 +36,13 @@ func (s *Store) mayUpload(r kv.Reader, id bucket.ID, head *journal.Head) error {
 	return nil
 }
 
-// doubt refuses all but uploads while any member may have writes that the site has confirmed and lacks.
-// S3 can't call an answer incomplete, so a program would take those objects for missing.
-func (s *Store) doubt(r kv.Reader) error {
-	if progress := rebuild.StatusOf(s.Catalog.Mesh, r); progress.Returned && progress.Stage != rebuild.Fetching {
-		return s3err.Rebuilding.Withf("%v", progress.Refusal())
-	}
-	return nil
-}
-
-// isUpload reports whether an order only adds a bucket or an object, whatever the bucket has.
-func (o *order) isUpload() bool {
-	always := bucket.WriteCondition{}
-	return o.Create != nil || o.BeginUpload != nil || o.PutPart != nil || o.AbortUpload != nil ||
-		o.Put != nil && o.Put.Condition == always || o.CompleteUpload != nil && o.CompleteUpload.Condition == always
-}
-
-// staysUnlocked reports whether an edit uploads an object without a retention to a bucket that has Object Lock.
-// A site in doubt may have lost the bucket's default retention, and no merge would lock the object later.
-func staysUnlocked(settings bucket.Settings, edit bucket.Edit) bool {
-	return settings.Locking && settings.Default.Mode == "" &&
-		(edit.Add != nil && edit.Add.Lock.Mode == "" || edit.Begin != nil && edit.Begin.Lock.Mode == "")
-}
-
 // mayList refuses while the list of an owner's buckets may lack a confirmed change.
 func (s *Store) mayList(r kv.Reader, owner string) error {
-	if err := cmp.Or(s.doubt(r), s.mayUpload(r, bucket.ID{Owner: owner}, &journal.Head{})); err != nil {
+	if err := s.mayAnswer(r, bucket.ID{Owner: owner}, &journal.Head{}); err != nil {
 		return err
 	}
 	for id, head := range journal.Heads(r, owner) {
-		if err := s.mayUpload(r, id, &head); err != nil {
+		if err := s.mayAnswer(r, id, &head); err != nil {
 			return err
 		}
 	}

@@ -16,7 +16,7 @@ func (s *Store) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size i
 	var refusal error
 	s.Group.Look(func(r kv.Reader) {
 		head := journal.Load(r, id)
-		source.Sealed, refusal = head.State, s.mayUpload(r, id, &head)
+		source.Sealed, refusal = head.State, s.mayAnswer(r, id, &head)
 	})
 	if refusal != nil {
 		return nil, refusal

@@ -26,7 +26,7 @@ var errPartsChanged = s3err.Overloaded.Withf("The upload or its key changed whil
 // findParts returns the bytes that an order to complete an upload would now join. It returns none if the order
 // would join nothing, and leaves it to the leader to say why.
 func (s *Store) findParts(ctx context.Context, id bucket.ID, o *order) (spans []content.Span, err error) {
-	err = s.look(ctx, id, true, func(v *view) error {
+	err = s.look(ctx, id, func(v *view) error {
 		change := *o.CompleteUpload
 		change.Condition = bucket.WriteCondition{}
 		edit, _ := bucket.Decide(v, change)

@@ -192,13 +192,8 @@ func (r *request) set(name, value string) {
 }
 
 // read returns what f finds in the request's bucket.
-func read[T any](r *request, f func(bucket.State) (T, error)) (T, error) {
-	return readBy(r, r.store.Read, f)
-}
-
-// readBy is read by the store's Read or Preview.
-func readBy[T any](r *request, look func(context.Context, bucket.ID, func(bucket.View) error) error, f func(bucket.State) (T, error)) (result T, err error) {
-	err = look(r.ctx, r.bucket, func(v bucket.View) (err error) {
+func read[T any](r *request, f func(bucket.State) (T, error)) (result T, err error) {
+	err = r.store.Read(r.ctx, r.bucket, func(v bucket.View) (err error) {
 		result, err = f(v)
 		return err
 	})

@@ -58,7 +58,7 @@ func (r *request) newPart() (bucket.Upload, bucket.Part, error) {
 	if err != nil {
 		return bucket.Upload{}, bucket.Part{}, err
 	}
-	u, err := readBy(r, r.store.Preview, func(s bucket.State) (bucket.Upload, error) {
+	u, err := read(r, func(s bucket.State) (bucket.Upload, error) {
 		return bucket.LookupUpload(s, r.key, r.query.Get("uploadId"))
 	})
 	return u, bucket.Part{UploadID: u.ID, Number: number}, err

@@ -16,11 +16,7 @@ func putObject(r *request) error {
 	}
 	// This trial only saves staging a body that would be refused. The decision that counts is made with the edit.
 	if body.size > cheapBody || put.Condition != (bucket.WriteCondition{}) || r.headerIs("Expect", "100-continue") {
-		look := r.store.Read
-		if put.Condition == (bucket.WriteCondition{}) {
-			look = r.store.Preview
-		}
-		if _, err := readBy(r, look, func(s bucket.State) (bucket.Edit, error) { return bucket.Decide(s, put) }); err != nil {
+		if _, err := read(r, func(s bucket.State) (bucket.Edit, error) { return bucket.Decide(s, put) }); err != nil {
 			return err
 		}
 	}

@@ -37,8 +37,8 @@ func (r *request) applySlow(change bucket.Change) (bucket.Edit, error) {
 
 // planID chooses the ID of a change's version beforehand, since a slow answer has to name it before the change is made.
 func (r *request) planID(change bucket.Change) string {
-	// A preview may lack changes, so it is for the change itself to fail.
-	id, _ := readBy(r, r.store.Preview, func(s bucket.State) (string, error) { return bucket.PlanID(s, change) })
+	// It is for the change itself to fail.
+	id, _ := read(r, func(s bucket.State) (string, error) { return bucket.PlanID(s, change) })
 	return id
 }
 

@@ -4,10 +4,10 @@
 
 **Showed as** 503 for every request of every host, although the site had the bucket back and took backups.
 
-**Cause.** The absent site may have writes that the rebuilt one had confirmed. One rule refused every request for that, even those whose answer can't depend on them.
+**Cause.** The absent site may have writes that the rebuilt one had confirmed, and [every answer can depend on them](../s3-admission.md).
 
-**Fix.** The site makes buckets, and takes uploads that have no condition. Reads, deletes and conditional writes still get 503, and [must](../s3-admission.md).
+**Fix.** None. We let the site take uploads without a condition, which [lost a version](rebuilt-site-skips-a-lost-setting.md), and undid that.
 
-**Test.** `TestEveryRuleOfAdmissionHoldsOnEveryWayIn` and `TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt`.
+**Test.** The script `storage/rebuilt-site-refuses-buckets-while-a-third-is-away`, which is expected to fail.
 
-**Cost.** Such an upload can clash with an older write that returns. Programs that read before they write, as restic and pgBackRest do, still need another site.
+**Cost.** Hosts need another site until the absent one returns or is retired.

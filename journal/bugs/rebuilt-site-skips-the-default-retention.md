@@ -6,8 +6,8 @@
 
 **Cause.** A site in doubt took every upload without a condition, although an upload depends on the bucket's settings.
 
-**Fix.** In a bucket with Object Lock, such a site refuses an upload that would get no retention. Other lost settings still don't apply until they return: a longer default, or versioning or Object Lock that was just turned on. Only refusing all uploads would close that, which was the worse bug.
+**Fix.** At first, such a site refused only an upload that would get no retention. That missed [other settings](rebuilt-site-skips-a-lost-setting.md), so it now refuses all.
 
-**Test.** `TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt`.
+**Test.** `TestEveryRuleOfAdmissionHoldsOnEveryWayIn`.
 
-**Cost.** Those uploads get 503 until the absent site returns or is retired.
+**Cost.** Uploads get 503 until the absent site returns or is retired.

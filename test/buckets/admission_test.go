@@ -94,11 +94,9 @@ func TestEveryRuleOfAdmissionHoldsOnEveryWayIn(t *testing.T) {
 		"a retired site": {2, func(t *testing.T, w world, _ *key) {
 			harness.Exits(t, 0, w.Sites[1], nil, "site", "retire", w.Sites[0].Name, "--force")
 		}, "ServiceUnavailable", "is retired", []string{"ListBuckets", "ListObjects", "GetObject"}},
-		"old machines":       {2, replaceMachines, "ServiceUnavailable", "old machines", nil},
-		"a rolled-back site": {2, rollBack, "ServiceUnavailable", "was rolled back, and is fetching", nil},
-		"a site that was rebuilt while a third is away": {
-			3, rebuildWithoutThird, "ServiceUnavailable", "rebuilding", []string{"PutObject", "CreateMultipartUpload"},
-		},
+		"old machines":                       {2, replaceMachines, "ServiceUnavailable", "old machines", nil},
+		"a rolled-back site":                 {2, rollBack, "ServiceUnavailable", "was rolled back, and is fetching", nil},
+		"a rebuilt site that misses a third": {3, rebuildWithoutThird, "ServiceUnavailable", "rebuilding", nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -149,11 +147,14 @@ func replaceMachines(t *testing.T, w world, _ *key) {
 	}
 }
 
-// rebuildWithoutThird has the first site confirm an object that only the third gets, and rebuilds the first from the second.
+// rebuildWithoutThird has the first site confirm a setting and an object that only the third gets, and rebuilds the first from the second.
 func rebuildWithoutThird(t *testing.T, w world, k *key) {
 	site, c := w.Sites[0], k.at(t, w.Sites[0].Nodes[0])
 	k.at(t, w.Sites[1].Nodes[0]).await("repo", "log", []byte("old"))
 	w.net.Partition(1)
+	harness.Check(t, failure(c.PutBucketVersioning(t.Context(), &sdk.PutBucketVersioningInput{
+		Bucket: new("repo"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})))
 	c.put("repo", "last", []byte("last"))
 	k.at(t, w.Sites[2].Nodes[0]).await("repo", "last", []byte("last"))
 	harness.Kill(slices.Concat(site.Nodes, w.Sites[2].Nodes)...)
@@ -164,10 +165,12 @@ func rebuildWithoutThird(t *testing.T, w world, k *key) {
 	for _, node := range site.Nodes {
 		harness.Check(t, node.Start())
 	}
-	harness.Eventually(t, "an upload", func() bool { return c.tryPut("repo", "during", noise("during", 1<<20)) == nil })
+	harness.Eventually(t, "the bucket's old state", func() bool {
+		return strings.Contains(string(harness.Run(t, site, nil, "bucket", "list").Stdout), "repo")
+	})
 }
 
-func TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt(t *testing.T) {
+func TestARebuiltSiteSkipsNoSettingThatOnlyAnAbsentSiteHas(t *testing.T) {
 	t.Parallel()
 	w := start(t, mesh.Config{Sites: 3, Trash: "168h"})
 	k := newKey(t, w.Sites[0], "db")
@@ -175,32 +178,12 @@ func TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt(t *testing.T) {
 	c.create("repo")
 	c.put("repo", "log", []byte("old"))
 	rebuildWithoutThird(t, w, &k)
-	if err := c.tryPut("fresh", "k", nil); s3test.Code(err) != "ServiceUnavailable" {
-		t.Errorf("an upload to a bucket that the third site may have got %v", err)
-	}
-	vault := new("vault")
-	harness.Check(t, failure(c.CreateBucket(t.Context(), &sdk.CreateBucketInput{Bucket: vault, ObjectLockEnabledForBucket: new(true)})))
-	for _, err := range []error{
-		c.tryPut(*vault, "k", nil), failure(c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: vault, Key: new("k")})),
-	} {
-		if s3test.Code(err) != "ServiceUnavailable" {
-			t.Errorf("an upload whose default retention the third site may have got %v", err)
+	for range 20 {
+		if err := c.tryPut("repo", "log", []byte("early")); s3test.Code(err) != "ServiceUnavailable" {
+			t.Fatalf("an upload got %v", err)
 		}
+		time.Sleep(100 * time.Millisecond)
 	}
-	harness.Check(t, failure(c.PutObject(t.Context(), &sdk.PutObjectInput{
-		Bucket: vault, Key: new("k"), ObjectLockMode: types.ObjectLockModeCompliance, ObjectLockRetainUntilDate: new(time.Now().Add(time.Hour)),
-	})))
-	c.create("fresh")
-	upload, err := c.CreateMultipartUpload(t.Context(), &sdk.CreateMultipartUploadInput{Bucket: new("fresh"), Key: new("parts")})
-	harness.Check(t, err)
-	part, err := c.UploadPart(t.Context(), &sdk.UploadPartInput{
-		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("part"),
-	})
-	harness.Check(t, err)
-	harness.Check(t, failure(c.CompleteMultipartUpload(t.Context(), &sdk.CompleteMultipartUploadInput{
-		Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId,
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}},
-	})))
 	for _, node := range w.Sites[2].Nodes {
 		harness.Check(t, node.Start())
 	}
@@ -211,9 +194,11 @@ func TestUploadsToARebuiltSiteJoinWhatAThirdHadOfIt(t *testing.T) {
 		}
 		return err == nil
 	})
-	for _, site := range w.Sites {
-		k.at(t, site.Nodes[0]).awaitNames("repo", "during", "last", "log")
-		k.at(t, site.Nodes[0]).await("fresh", "parts", []byte("part"))
+	c.put("repo", "log", []byte("new"))
+	listed, err := c.ListObjectVersions(t.Context(), &sdk.ListObjectVersionsInput{Bucket: new("repo"), Prefix: new("log")})
+	harness.Check(t, err)
+	if len(listed.Versions) != 2 {
+		t.Errorf("the key has %d of its 2 versions", len(listed.Versions))
 	}
 }
 

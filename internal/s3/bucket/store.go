@@ -44,8 +44,6 @@ type Store interface {
 	Create(ctx context.Context, id ID, settings Settings) error
 	// Read calls read once, and returns its error. The call is short, and never waits for a client.
 	Read(ctx context.Context, id ID, read func(View) error) error
-	// Preview is Read for the trial of an upload without a condition. The view may lack confirmed changes, so no client may be shown it.
-	Preview(ctx context.Context, id ID, read func(View) error) error
 	// Stage stores the size bytes of data without showing them. The place is a hint for finding similar data.
 	// It does not use data after it returns.
 	Stage(ctx context.Context, id ID, at Place, size int64, data io.Reader) (Content, error)

@@ -93,11 +93,6 @@ func (m *Memory) Read(_ context.Context, id bucket.ID, read func(bucket.View) er
 	return read(v)
 }
 
-// Preview implements bucket.Store.
-func (m *Memory) Preview(ctx context.Context, id bucket.ID, read func(bucket.View) error) error {
-	return m.Read(ctx, id, read)
-}
-
 // Stage implements bucket.Store.
 func (m *Memory) Stage(_ context.Context, _ bucket.ID, _ bucket.Place, _ int64, data io.Reader) (bucket.Content, error) {
 	all, err := io.ReadAll(data)
