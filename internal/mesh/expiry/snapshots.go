@@ -225,7 +225,7 @@ func (e *Expiry) emptyTrash(ctx context.Context, req *api.IDs) (*api.EmptyTrashR
 	if err := e.config.Group.Decide(ctx, func(ctx context.Context) (err error) {
 		var lives []record.Dot
 		e.config.Group.Look(func(r kv.Reader) { lives, err = c.Trash.Expiries(r, e.stillMeant(r, req)) })
-		if err == nil {
+		for pass := 0; pass < 2 && err == nil; pass++ { // A job's last copy goes only after the forgotten ones that this site lacks.
 			_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: lives})
 		}
 		return err

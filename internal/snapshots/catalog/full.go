@@ -66,14 +66,16 @@ func (s *stored) displacedCopy() bool {
 	return s.Listed && s.snapshot.Kind != record.KindSeal && s.expired() && !slices.Contains(s.successors(), record.ID{})
 }
 
-// lastCopy reports whether a displacedCopy is the best that this site has of its job, while it lacks a snapshot
-// that the job keeps. Such a copy does not go with a successor that an operator has forgotten before it came here.
+// lastCopy reports whether a displacedCopy is the best that this site has of a job that is not gone.
+// Such a copy does not go with a successor that an operator has forgotten before it came here.
+// A job is gone once all of it has expired, and this site has released the forgotten snapshots that it lacks.
 func (v *viewer) lastCopy(s *stored) bool {
 	if kv.Format(v.r) < 5 || !s.displacedCopy() || v.hasAnother(s) {
 		return false
 	}
 	for other := range v.ofJob(jobOf(s)) {
-		if other.PendingSeq != 0 {
+		if other.visible() || other.PendingSeq != 0 ||
+			!other.Listed && !other.releasedBy(v.Site) && slices.Contains(other.successors(), record.ID{}) {
 			return true
 		}
 	}

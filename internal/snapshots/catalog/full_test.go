@@ -52,6 +52,8 @@ func TestALastCopyOutlastsASuccessorThatWasForgottenBeforeItCame(t *testing.T) {
 					a.Listings.Withdraw(a.Disk, nights[2])
 				default:
 					forget(nights[2])
+					b.empties(nights[1])
+					b.empties(nights[2])
 				}
 				talk()
 				back, released := slices.Contains(b.Retrials.Stranded(b.Disk), nights[0]), goes()
@@ -60,5 +62,54 @@ func TestALastCopyOutlastsASuccessorThatWasForgottenBeforeItCame(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestALastCopyOutlastsItsForgottenSuccessorUntilTheJobIsGone(t *testing.T) {
+	for _, then := range []string{"a new backup comes", "the copy is forgotten", "the whole job is forgotten"} {
+		t.Run(then, func(t *testing.T) {
+			a, b, c, talk := lockers(t)
+			night := func(files uint64, parents ...record.ID) record.ID {
+				id, err := a.Listings.Commit(a.Disk, record.Snapshot{Host: "db", Dataset: "d", Key: record.NewKey(), Files: files, Parents: parents})
+				if err != nil {
+					t.Fatal(err)
+				}
+				talk()
+				return id
+			}
+			first := night(1) // The floor keeps it.
+			last := night(30, first)
+			unwanted := night(300, last)
+			b.Listings.List(b.Disk, first)
+			b.Listings.List(b.Disk, last)
+			b.Set(catalog.FullTopic, "b", "1")
+			a.Lives.Displace(a.Disk, []catalog.Displacement{{ID: last, Successor: unwanted}})
+			goes := func(want bool, when string) {
+				t.Helper()
+				talk()
+				b.Retrials.Restate(b.Disk, b.Retrials.NewSuccessors(b.Disk, 0))
+				if b.Snapshots.StandsIn(b.Disk, last) == want || b.empties(last) != want {
+					t.Fatalf("%s, the last copy stays: %t", when, want)
+				}
+			}
+			a.forgets(unwanted, true)
+			if then == "the whole job is forgotten" {
+				a.forgets(first, true)
+			}
+			goes(false, "while its successor can be undeleted")
+			for _, site := range []locker{a, b, c} {
+				site.empties(unwanted)
+			}
+			goes(then == "the whole job is forgotten", "once its successor is freed")
+			switch then {
+			case "a new backup comes":
+				again := night(30, last)
+				goes(false, "before the new backup is copied")
+				b.Listings.List(b.Disk, again)
+			case "the copy is forgotten":
+				b.forgets(last, true)
+			}
+			goes(true, "in the end")
+		})
 	}
 }
