@@ -54,6 +54,23 @@ Processor seconds, as the median of five runs on a loaded machine. "Live" has tw
 
 A backup of one file takes about 0.03 s longer.
 
+## A deletion may be a move
+
+A move to another disk is a copy and a deletion. So the backup also hears of deletions and creations, and only an overwrite shows that a saved file is gone.
+With root it asks for them folder by folder, and for the whole disk only beyond 4,096 folders, so that deletions elsewhere can't flood a small backup's queue.
+
+One case stays open. `mv log.2 /archive; mv log.1 log.2` and `rm log.2; mv log.1 log.2` leave the same folders, and give the same events for names. The older file wins in both, and the backup names the path and exits 0.
+
+| Option | Why not |
+|---|---|
+| Exit 3 | The second is how logs are rotated every night |
+| The saved file stays | That leaves out a file which was in the sources throughout, for one that has left them |
+| Hear of reads too, since a move reads the file first | That is an event for each file that a server sends. `gzip` reads and deletes too, and inotify does not say which reads are the backup's own |
+
+None of these was built. Without its excuses for copies, the property test fails 5 of 6,000 seeds. Four are this case: 2593, 3642, 5177 and 5789. In 3509 the backup rightly names a folder that was deleted and begun anew.
+
+**A wrong guess.** Deletions alone seemed enough. But `mv` from another disk deletes its target first, so with a later `sed -i` it looked like a new file. A creation under the name tells them apart.
+
 ## What was left
 
 - A file that moves between disks onto a saved name, and is then read and edited in place, has the times of a new log. The saved file stays.

@@ -34,12 +34,15 @@ type contest struct {
 	// missable says that the newcomer may have been in a folder ahead of the walk.
 	missable bool
 	// derived says that the newcomer, though it may be new, may hold such a file's content: it was not simply written under this name.
-	derived bool
+	// copied says that its times show it to be a copy, or that it has overwritten what may have come from another disk.
+	derived, copied bool
 	// supersedes is that of the newcomer's folder, and swap is the top of its successor, or zero.
 	supersedes bool
 	swap       uint64
 	// survives says that the saved file is known to exist still, and leftOut that it lies beside the newcomer, under a name that the backup leaves out.
 	survives, leftOut bool
+	// vacated is that of the name's succession.
+	vacated bool
 	// price is what it would cost to free the name, once that has been worked out.
 	price price
 	// ripe says that the sweeps would have found the newcomer's home by now, if it had one.
@@ -55,6 +58,8 @@ type home struct {
 	isFolder bool
 	// survives says that a file was known to exist still when it gave way.
 	survives bool
+	// sweep is the number of the one that saved it, or zero.
+	sweep uint8
 }
 
 func hashOf(path *manifest.Path) uint64 { return max(1, xxhash.Sum64String(path.String())) }
@@ -76,8 +81,12 @@ type ledger struct {
 	losers []contest
 	// displaced are some of the contests in which a saved file gave way without being known elsewhere.
 	displaced []contest
-	// replaced has, by the hash of its path, the sweep that is to save the successor of a folder which was not saved whole.
-	replaced map[uint64]int
+	// replaced has the folders that lost their paths before they were saved whole, by the hashes of those.
+	replaced map[uint64]replacement
+	// successors has the latest at each path's hash.
+	successors map[uint64]*successor
+	// begunAnew has the paths of some replaced folders whose successors were made in place.
+	begunAnew map[string]fileKey
 }
 
 // noteHome records that at has been saved under a name in f, unless the walk has found it where it was all along.
@@ -93,6 +102,9 @@ func (f *folder) noteHome(at *target, name string) {
 		room /= 2
 	}
 	file, h := fileKey{at.info.Disk(), at.info.ID()}, home{path: hashOf(f.path.Child(name)), size: at.out.Size, isFolder: at.out.Type == manifest.Dir}
+	if f.sweep != nil {
+		h.sweep = uint8(f.sweep.number)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, known := l.homes[file]; known || len(l.homes) < room {
@@ -169,7 +181,7 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	l, info, kind := &f.ledger, &at.info, f.kindOf(at)
 	c := contest{
 		path: f.path.Child(item.Name), saved: fileKey{f.savedDisk, item.ID}, newcomer: fileKey{info.Disk(), info.ID()},
-		sure: kind.ShowsRenames() && info.BirthTime != manifest.Time{}, size: uint64(info.Size), supersedes: f.supersedes,
+		sure: kind.ShowsRenames() && info.BirthTime != manifest.Time{}, size: uint64(info.Size),
 	}
 	if n.byPath {
 		c.saved.device = n.disk
@@ -181,19 +193,22 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	if c.sure && l.homeOf(c.newcomer).path == path {
 		return false
 	}
-	if f.successor != nil {
-		c.swap = f.successor.top
+	mayBeHalf := false
+	if around := f.successorFor(item); around != nil {
+		c.swap, mayBeHalf = around.top, around.madeInPlace
 	}
 	heard := f.successionOf(item)
+	c.supersedes, c.vacated = f.supersedes && !mayBeHalf, heard.vacated
 	if f.mayHaveMissed() {
 		// A move between disks, or out of an overlay's lower layer, makes a new file with the old times.
 		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
-		movedAndRewritten := heard.arrival == fromElsewhere|fromBeside
+		movedAndRewritten := heard.arrival.fromAhead > 0 && (heard.arrival.all > heard.arrival.fromAhead || heard.created && info.HasTimeBefore(f.began))
 		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
 		// A rename, or the setting of a copy's times, moves the change time alone. So does a new log's chmod, so that is the last resort.
 		mayHaveArrived := info.ModTime != info.ChangeTime && (!c.sure || !f.hearsArrivals())
-		mayBeHalf := f.successor != nil && f.successor.madeInPlace
-		c.derived = info.Size > 0 && !mayBeHalf && (heard.arrival != 0 || mayHaveArrived || info.HasTimeBefore(info.BirthTime.Time()))
+		copiedAndRewritten := mayBeCopy && heard.created && heard.arrival.all > 0
+		c.copied = info.HasTimeBefore(info.BirthTime.Time()) || copiedAndRewritten
+		c.derived = info.Size > 0 && !mayBeHalf && (heard.arrival.all > 0 || mayHaveArrived || c.copied)
 	}
 	c.leftOut = (c.missable || c.derived) && c.sure && f.hasLeftOut(at, n, item.ID)
 	c.survives = heard.survives || c.leftOut

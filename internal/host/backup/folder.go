@@ -177,6 +177,7 @@ func (f *folder) save(at *target, old origin) error {
 	builder := manifest.NewDirBuilder(f.past.outline, f.emitOwn)
 
 	f.saveEntries(names, func(s *stretch, i int) { f.add(builder, &s.entries[i]) })
+	f.renames.noteMissed(note.watch, f.notFound.names)
 	if omitted := f.accountForNotFound(); omitted != "" {
 		out.Omitted = omitted
 		f.countDropped()
@@ -186,7 +187,7 @@ func (f *folder) save(at *target, old origin) error {
 	}
 	if f.dir == nil && at.info.Inode != 0 && at.isByPath() && f.wayWasReplaced(at) {
 		f.changedDisks.add(note.disk)
-		f.noteReplaced()
+		f.noteReplaced(at)
 	}
 	if f.dir != nil {
 		if now, err := f.dir.Stat(); err != nil || !now.Settled(f.began) {

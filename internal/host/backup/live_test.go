@@ -173,7 +173,7 @@ func (l *liveTree) step() {
 		l.moved[text] = l.moved[text] || !included && l.included[text]
 	}
 	for text := range l.owed { // A file that is excluded before it is read did not exist throughout.
-		l.owed[text] = l.owed[text] && (l.included[text] || l.readAt[text] != "" && !l.copied[text])
+		l.owed[text] = l.owed[text] && (l.included[text] || l.readAt[text] != "")
 	}
 }
 
@@ -182,7 +182,7 @@ func (l *liveTree) isNamed(text string) bool {
 	return slices.ContainsFunc(l.events, func(e backup.Event) bool {
 		path := strings.TrimPrefix(e.Path, l.dir+"/")
 		return (slices.Contains(l.textsIn(path), text) || within(l.readAt[text], path)) &&
-			(e.Kind == backup.Omitted || l.copied[text] && strings.HasPrefix(e.Text, "a new file took this name"))
+			e.Kind == backup.Omitted
 	})
 }
 

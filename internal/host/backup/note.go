@@ -22,7 +22,7 @@ type note struct {
 	watched bool
 	// listed says that a folder's own entries were saved, and watchesInside that some of its items are watched.
 	listed, watchesInside bool
-	// version is a listed folder's, from before its listing. It is zero if that would not show a change.
+	// version is a listed folder's, from before its listing. It is zero if that would not show a change. A file has its changeMark.
 	version uint64
 	// disk and mount are those of the entry's Info, and volume is the lasting identity of a listed folder's file system, or zero.
 	disk, mount, volume uint64
@@ -122,8 +122,11 @@ func (t *task) noteFile(at *target) string {
 	if !watched && t.kind.ShowsRenames() && !t.IgnoreInode {
 		return ""
 	}
-	return (&note{byPath: at.isByPath(), follow: at.follow, watched: watched, disk: at.info.Disk(), modified: at.info.ModTime}).encode()
+	return (&note{byPath: at.isByPath(), follow: at.follow, watched: watched, disk: at.info.Disk(), modified: at.info.ModTime, version: changeMark(&at.info)}).encode()
 }
+
+// changeMark tells most files apart that have one size and time of modification.
+func changeMark(info *scan.Info) uint64 { return uint64(info.ChangeTime.Time().UnixNano()) }
 
 // mayBeCopy reports whether a file is so young that a move from another disk may still be writing it.
 func (t *task) mayBeCopy(at *target) bool {

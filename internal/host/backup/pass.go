@@ -99,6 +99,7 @@ func (p *pass) init(ctx context.Context) {
 	p.nesting.Limit = nestingRoom
 	p.sightings.files = map[[2]uint64]sighting{}
 	p.ledger.homes, p.ledger.renewed = map[fileKey]home{}, map[uint64]bool{}
+	p.ledger.successors = map[uint64]*successor{}
 	if p.Cache != nil {
 		if info, err := scan.Top().Look(p.Cache.Dir(), true); err == nil {
 			p.ownCache = keyOf(&info)

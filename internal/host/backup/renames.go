@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
@@ -35,7 +36,7 @@ type renameLog struct {
 	seed    maphash.Seed
 	// arrivals and departures are by the hash of a scan.Link.
 	arrivals   map[uint64]arrival
-	departures map[uint64][]scan.Handle
+	departures map[uint64][]departure
 	// unpruned counts the departures since those of deleted and young files were last dropped.
 	unpruned int
 	began    time.Time
@@ -48,13 +49,15 @@ type renameLog struct {
 	earlier map[scan.Handle]bool
 }
 
-// arrival says from where files were renamed onto a name.
-type arrival uint8
+// arrival counts the files that were renamed onto a name, and those of them that may have been ahead of the walk:
+// in another folder, or under a name that the walk has listed and not found.
+type arrival struct{ all, fromAhead uint32 }
 
-const (
-	fromBeside arrival = 1 << iota
-	fromElsewhere
-)
+// departure is a file that has left a name. beside is the hash of its next one if that is in the same folder, or else zero.
+type departure struct {
+	file   scan.Handle
+	beside uint64
+}
 
 // leaver is a file that has left a name in a folder.
 type leaver struct {
@@ -101,7 +104,7 @@ func (f *folder) watch(at *target) uint64 {
 
 func (w *renameLog) begin(ctx context.Context, began time.Time) {
 	w.began, w.seed, w.local = began, maphash.MakeSeed(), map[uint64]bool{}
-	w.arrivals, w.departures = map[uint64]arrival{}, map[uint64][]scan.Handle{}
+	w.arrivals, w.departures = map[uint64]arrival{}, map[uint64][]departure{}
 	ctx, cancel := context.WithCancel(ctx)
 	var draining sync.WaitGroup
 	w.stop = func() {
@@ -131,14 +134,19 @@ func (w *renameLog) close() {
 
 // add needs w.mu.
 func (w *renameLog) add(r scan.Rename) {
-	if to := maphash.Comparable(w.seed, r.To); len(w.arrivals) < maxRenames && r.From.Folder == r.To.Folder {
-		w.arrivals[to] |= fromBeside
-	} else if len(w.arrivals) < maxRenames {
-		w.arrivals[to] |= fromElsewhere
+	from, to := maphash.Comparable(w.seed, r.From), maphash.Comparable(w.seed, r.To)
+	arrived, left := w.arrivals[to], departure{file: r.File}
+	if arrived.all++; r.From.Folder == r.To.Folder {
+		left.beside = to
+	} else {
+		arrived.fromAhead++
 	}
-	from := maphash.Comparable(w.seed, r.From)
-	if files := w.departures[from]; len(w.departures) < maxRenames && len(files) < maxDepartures && !slices.Contains(files, r.File) {
-		w.departures[from] = append(files, r.File)
+	if len(w.arrivals) < maxRenames {
+		w.arrivals[to] = arrived
+	}
+	isKnown := func(d departure) bool { return d.file == r.File }
+	if files := w.departures[from]; len(w.departures) < maxRenames && len(files) < maxDepartures && !slices.ContainsFunc(files, isKnown) {
+		w.departures[from] = append(files, left)
 		w.unpruned++
 	}
 	if len(w.departures) == maxRenames && w.unpruned > maxRenames/2 {
@@ -149,12 +157,31 @@ func (w *renameLog) add(r scan.Rename) {
 	}
 }
 
+// noteMissed records that some names of a watched folder were listed, and had gone when their turn came.
+func (w *renameLog) noteMissed(folder uint64, names []string) {
+	if folder == 0 || len(names) == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.watcher.Drain(w.add)
+	for _, name := range names {
+		link := scan.Link{Folder: folder, Name: name}
+		for _, d := range w.departures[maphash.Comparable(w.seed, link)] {
+			if arrived, known := w.arrivals[d.beside]; known && !w.watcher.WasCreated(link) {
+				w.arrivals[d.beside] = arrival{arrived.all, max(arrived.fromAhead, 1)}
+			}
+		}
+	}
+}
+
 // prune drops the departures of files that have not existed throughout the pass.
 func (w *renameLog) prune() {
 	w.unpruned = 0
 	fleeting := map[scan.Handle]bool{}
 	for from, files := range w.departures {
-		files = slices.DeleteFunc(files, func(file scan.Handle) bool {
+		files = slices.DeleteFunc(files, func(d departure) bool {
+			file := d.file
 			if _, known := fleeting[file]; !known {
 				info, err := file.Look()
 				fleeting[file] = !errors.Is(err, scan.ErrOutOfSight) && (err != nil || !info.OlderThan(w.began))
@@ -180,21 +207,27 @@ type succession struct {
 	arrival arrival
 	// survives says that the saved one was renamed, and still exists.
 	survives bool
+	// vacated says that it was not simply overwritten. If it is deleted, that may have been the end of a move to another disk.
+	vacated bool
+	// created says that a file was made under the name, as a copy from another disk is.
+	created bool
 }
 
-// successionAt returns that of a name, under which the file with an ID was saved.
-func (w *renameLog) successionAt(name scan.Link, id uint64) succession {
-	if name.Folder == 0 {
-		return succession{}
+// successionAt returns that of a name in a watched folder, under which item was saved. That survives with the folder, if the folder does.
+func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives bool) succession {
+	if folder == 0 {
+		return succession{survives: folderSurvives}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.watcher.Drain(w.add)
+	name := scan.Link{Folder: folder, Name: item.Name}
 	key := maphash.Comparable(w.seed, name)
-	return succession{w.arrivals[key], slices.ContainsFunc(w.departures[key], func(file scan.Handle) bool {
-		info, err := file.Look()
-		return err == nil && info.ID() == id || errors.Is(err, scan.ErrOutOfSight)
-	})}
+	survives := folderSurvives || slices.ContainsFunc(w.departures[key], func(d departure) bool {
+		info, err := d.file.Look()
+		return err == nil && info.ID() == item.ID || errors.Is(err, scan.ErrOutOfSight)
+	})
+	return succession{w.arrivals[key], survives && !w.watcher.WasDeleted(noteOf(item).watch), w.watcher.WasVacated(name), w.watcher.WasCreated(name)}
 }
 
 // To be missed by every look, a file must be renamed during every sweep, and out of a folder that the sweep then finds busy.

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
@@ -10,6 +12,18 @@ import (
 
 // A folder that is replaced while it is being saved may be deleted before all of it is read. Filling its gaps from its
 // successor would leave neither whole. So in the next sweep the successor's files win every contested name.
+// But a successor that was made in place may be half written. Then the saved files stay, and the snapshot is partial.
+
+// maxSuccessors bounds those that a pass remembers from one sweep to the next, to some 5 MB.
+const maxSuccessors = 1 << 16
+
+// replacement is what a pass remembers of such a folder.
+type replacement struct {
+	// sweep is to save its successor.
+	sweep int
+	// id is zero if it was made during the pass, as a scratch folder is.
+	id uint64
+}
 
 // successor describes a folder that has taken the path of a saved one.
 type successor struct {
@@ -19,10 +33,47 @@ type successor struct {
 	top uint64
 	// madeInPlace says that it and those above it, up to top, were made under their paths during the pass. It may be half written.
 	madeInPlace bool
+	// sweep is the number of the one that found it, and id is its own.
+	sweep int
+	id    uint64
+	// earlier is nil unless the folder that it has replaced was a successor too.
+	earlier *successor
 }
 
-// noteSuccession sets f.successor if the sweep has found another folder at at than the one that was saved as item.
+// successorFor returns the folder that has replaced the one in which an item of f was saved, or nil.
+func (f *folder) successorFor(item *cache.Item) (first *successor) {
+	for s := f.successor; s != nil && s.sweep > int(f.ledger.homeOf(fileKey{f.savedDisk, item.ID}).sweep); s = s.earlier {
+		first = s
+	}
+	return first
+}
+
+// successorAt returns the folder with an ID, if an earlier sweep has found that to be a successor at a path.
+func (l *ledger) successorAt(path *manifest.Path, id uint64) *successor {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.successors) == 0 {
+		return nil
+	}
+	s := l.successors[hashOf(path)]
+	for s != nil && s.id != id {
+		s = s.earlier
+	}
+	return s
+}
+
+func (l *ledger) noteSuccessor(path *manifest.Path, s *successor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.successors) < maxSuccessors {
+		l.successors[hashOf(path)] = s
+	}
+}
+
+// noteSuccession sets f.successor if a sweep has found another folder at at than the one that was saved.
+// Once that is merged into item, only the ledger shows that the older entries came from another folder.
 func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
+	f.successor = f.ledger.successorAt(f.path, item.ID)
 	if !n.listed && n.byPath && (at.name == "" || at.look() != nil) {
 		return
 	}
@@ -33,17 +84,43 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 	if heard == (succession{}) && !f.kindOf(at).ShowsRenames() { // There an ID may change by itself.
 		return
 	}
-	f.successor = &successor{heard, hashOf(f.path), heard.arrival == 0 && !at.info.OlderThan(f.began)}
-	if above := f.parent.successor; above != nil {
+	f.successor = &successor{
+		succession: heard, top: hashOf(f.path), madeInPlace: heard.arrival.all == 0 && !at.info.OlderThan(f.began),
+		sweep: f.sweep.number, id: at.info.ID(), earlier: f.successor,
+	}
+	above := f.parent.successorFor(item)
+	if above != nil {
 		f.successor.top, f.successor.madeInPlace = above.top, above.madeInPlace && f.successor.madeInPlace
+	}
+	f.ledger.noteSuccessor(f.path, f.successor)
+	if f.successor.madeInPlace && !heard.survives && above == nil {
+		f.ledger.noteBegunAnew(f.path, fileKey{n.disk, item.ID})
+	}
+}
+
+func (l *ledger) noteBegunAnew(path *manifest.Path, saved fileKey) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r, known := l.replaced[hashOf(path)]; known && r.id == saved.id && len(l.begunAnew) < maxNamed {
+		l.begunAnew[path.String()] = saved
+	}
+}
+
+// reportBegunAnew names the folders of which the snapshot may have no whole version.
+func (p *pass) reportBegunAnew() {
+	for _, name := range slices.Sorted(maps.Keys(p.ledger.begunAnew)) {
+		if path := manifest.NewPath(name); !p.ledger.hasOtherHome(p.ledger.begunAnew[name], path) {
+			p.report(Omitted, path.Dir(), path.Name(), "it was deleted and begun anew while it was being saved, so the snapshot may have only a part of each version")
+		}
 	}
 }
 
 // successionOf returns what was heard of an item of f, whose name has passed to another file or folder.
 func (f *folder) successionOf(item *cache.Item) succession {
-	s := f.renames.successionAt(scan.Link{Folder: f.savedWatch, Name: item.Name}, item.ID)
-	if f.successor != nil {
-		s.arrival, s.survives = cmp.Or(s.arrival, f.successor.arrival), s.survives || f.successor.survives
+	around := f.successorFor(item)
+	s := f.renames.successionAt(f.savedWatch, item, around != nil && around.survives)
+	if around != nil {
+		s.arrival = cmp.Or(s.arrival, around.arrival)
 	}
 	return s
 }
@@ -63,7 +140,7 @@ func (f *folder) noteDisturbance(at *target, now *scan.Info, moved bool) {
 		}
 	}
 	if moved && f.disturbed.Load() {
-		f.noteReplaced()
+		f.noteReplaced(at)
 	}
 }
 
@@ -73,19 +150,22 @@ func (f *folder) wayWasReplaced(at *target) bool {
 	return len(f.place.children) > 1 && at.hasLost(&at.info)
 }
 
-// noteReplaced has the successor of f win every contested name in the next sweep.
-func (f *folder) noteReplaced() {
-	l, next := &f.ledger, 1
+// noteReplaced records that f, which was opened as at, has lost its path and may not be saved whole.
+func (f *folder) noteReplaced(at *target) {
+	l, r := &f.ledger, replacement{sweep: 1}
 	if f.sweep != nil {
-		next += f.sweep.number
+		r.sweep += f.sweep.number
+	}
+	if at.info.OlderThan(f.began) {
+		r.id = at.info.ID()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.replaced == nil {
-		l.replaced = map[uint64]int{}
+		l.replaced, l.begunAnew = map[uint64]replacement{}, map[string]fileKey{}
 	}
 	if len(l.replaced) < maxContests {
-		l.replaced[hashOf(f.path)] = next
+		l.replaced[hashOf(f.path)] = r
 	}
 }
 
@@ -94,5 +174,5 @@ func (f *folder) wasReplacedMidway() bool {
 	l := &f.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.replaced) > 0 && l.replaced[hashOf(f.path)] == f.sweep.number
+	return len(l.replaced) > 0 && l.replaced[hashOf(f.path)].sweep == f.sweep.number
 }

@@ -67,11 +67,38 @@ func TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole(t *testing.T) {
 			h := newHost(t)
 			h.sh(fill + "fill m old; " + c.before)
 			h.midway(fill + c.change)
-			h.saveWith(c.omitted, 0)
+			if h.saveWith(c.omitted, 0); h.reported(backup.Omitted, "m/a/accounts") != (c.omitted > 0) {
+				t.Errorf("the events are %v", h.events)
+			}
 			h.expectContent("m/a/accounts", []byte(c.want))
 			h.expectContent("m/z/toc", []byte(c.want))
 		})
 	}
+}
+
+func TestAFolderThatIsBegunAnewDuringItsWalkDisplacesNothing(t *testing.T) {
+	for change, omitted := range map[string]uint64{"rm -r m": 1, "mv m ../last; rm -r ../last": 1, "put m/lock; mv m ../last": 0, "put m/lock; mv m b": 0} {
+		withEachWatch(t, change, func(h *host) {
+			h.sh("put m/a/accounts whole; put m/z/toc whole")
+			h.midway(change + "; put m/a/accounts half")
+			if h.saveWith(omitted, 0); h.reported(backup.Omitted, "m") != (omitted > 0) {
+				h.Errorf("the events are %v", h.events)
+			}
+			if _, err := os.Stat(h.path("b")); err == nil {
+				h.expectContent("b/a/accounts", []byte("whole"))
+			} else {
+				h.expectContent("m/a/accounts", []byte("whole"))
+			}
+		})
+	}
+}
+
+func TestAScratchFolderThatIsBegunAnewRaisesNoAlarm(t *testing.T) {
+	h := newHost(t)
+	h.sh("mkdir z")
+	h.midway("put z/work/a; put z/work/b")
+	h.during("z/work/a", func() { h.sh("rm -r z/work; put z/work/a") })
+	h.saveWith(0, 0)
 }
 
 func TestSourcesInAFolderThatIsSwappedBetweenThemAreOfOneVersion(t *testing.T) {

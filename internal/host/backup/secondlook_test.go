@@ -90,6 +90,8 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; sed -i 1amore a/dump", []string{"first"}, 1},
 		"the same with folders": {
 			"put a/now/f first; put z/next/f second", "mv a/now ../outside; mv z/next a/now", []string{"first"}, 1},
+		"the same, and the missed folder has a further file, and another sweep follows": {
+			"put a/now/f first; put z/next/f second; put z/next/g; put b/1; put z/1", "mv a/now ../outside; mv z/next a/now; mv z/1 b", []string{"first"}, 1},
 		"a missed file takes the name of one that has left and been deleted": {
 			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; rm ../outside", []string{"second"}, 0},
 		"a missed file and a saved one change places": {
@@ -111,6 +113,26 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 		"a saved folder is deleted, and half of it is written anew": {
 			"put a/d/1 one; put a/d/2 two; put a/d/3 three; put z/old copy",
 			"rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; cp -p z/old a/d/2; put a/d/3", []string{"one", "two", "three"}, 0},
+		"the same, with a further file, and another sweep follows": {
+			"put a/d/1 one; put z/old copy; put b/1; put z/1", "rm -r a/d; put a/d/2; cp -p z/old a/d/1; mv z/1 b", []string{"one"}, 0},
+		"a log moves to another disk, and the next is renamed into place": {
+			"put a/log day", "cp -p a/log ../outside; rm a/log; put a/tmp next; mv a/tmp a/log", []string{"day"}, 0},
+		"the same, from another folder": {
+			"put a/log day", "put z/tmp next; cp -p a/log ../outside; rm a/log; mv z/tmp a/log", []string{"day"}, 0},
+		"the same, at the end of a chain": {
+			"put a/1 tue; put a/2 mon", "cp -p a/2 ../outside; rm a/2; mv a/1 a/2; put a/tmp wed; mv a/tmp a/1", []string{"mon", "tue"}, 0},
+		"the same, after a rename": {
+			"put a/log day", "mv a/log a/1; put a/tmp next; mv a/tmp a/log; cp -p a/1 ../outside; rm a/1", []string{"day"}, 0},
+		"a folder moves to another disk, and the next is renamed into place": {
+			"put a/d/sub/f day", "cp -a a/d ../outside; rm -r a/d; put a/tmp/sub/f next; mv a/tmp a/d", []string{"day"}, 0},
+		"a folder moves to another disk, and a symlink is renamed into place": {
+			"put a/d/f day", "cp -a a/d ../outside; rm -r a/d; ln -s ../../outside a/tmp; mv a/tmp a/d", []string{"day"}, 0},
+		"a missed folder takes the name of one that was deleted in a new folder": {
+			"put a/d/sub/f first; put z/d/sub/f second", "mkdir a/trash; mv a/d a/trash; rm -r a/trash; mv z/d a/d", []string{"second"}, 0},
+		"a missed file does": {
+			"put a/d/sub/f first; put z/f second", "mkdir a/trash; mv a/d a/trash; rm -r a/trash; mv z/f a/d", []string{"second"}, 0},
+		"a missed file takes the name of one that has left, and is replaced by a copy": {
+			"put a/f first; put z/f second", "mv a/f ../outside; mv z/f a/f; cp -p a/f ../copy; rm a/f; cp -p ../copy a/f", []string{"first"}, 1},
 		"a missed file takes the name of a hard link that has left the sources": {
 			"put a/1 first; ln a/1 a/2; put z/next second; sleep .05", "mv a/1 ../outside; mv z/next a/1", []string{"first", "second"}, 0},
 		"missed files take the names of all its links": {
@@ -129,6 +151,17 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			for _, text := range c.want {
 				h.expectSomewhere([]byte(text))
 			}
+		})
+	}
+}
+
+func TestAFileThatIsMissedBesideASavedOneIsSavedAlthoughItIsRewritten(t *testing.T) {
+	for change, omitted := range map[string]uint64{"true": 0, "rm m/a": 0, "mv m/a ../outside": 1} {
+		withEachWatch(t, change, func(h *host) {
+			h.sh("put m/a first; put m/z second")
+			h.midway(change + "; mv m/z m/a; sed -i 1amore m/a")
+			h.saveWith(omitted, 0)
+			h.expectSomewhere([]byte([]string{"second", "first"}[omitted]))
 		})
 	}
 }

@@ -86,17 +86,22 @@ func (*sharedFile) Read(_ context.Context, _ fs.FileHandle, _ []byte, offset int
 func (h *host) mount(s *share) {
 	h.write("file", noise(1, 10))
 	h.must(os.Mkdir(h.path("share"), 0o755))
+	h.serve("share", s)
+}
+
+// serve mounts a file system on a folder. The test can start no process afterwards.
+func (h *host) serve(name string, root fs.InodeEmbedder) {
 	syscall.ForkLock.RLock() // A process that serves its own files may deadlock if it forks while one is open.
 	h.Cleanup(syscall.ForkLock.RUnlock)
 	never := time.Duration(0)
-	_, err := fs.Mount(h.path("share"), s, &fs.Options{
+	_, err := fs.Mount(h.path(name), root, &fs.Options{
 		AttrTimeout: &never, EntryTimeout: &never,
 		MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableReadDirPlus: true},
 	})
 	if err != nil {
 		h.Skip("it needs root, and FUSE:", err)
 	}
-	h.Cleanup(func() { h.must(unix.Unmount(h.path("share"), unix.MNT_FORCE|unix.MNT_DETACH)) })
+	h.Cleanup(func() { h.must(unix.Unmount(h.path(name), unix.MNT_FORCE|unix.MNT_DETACH)) })
 }
 
 func TestWhatAServerWithholdsIsReported(t *testing.T) {
@@ -117,6 +122,36 @@ func TestWhatAServerWithholdsIsReported(t *testing.T) {
 			if string(h.content(h.entry("share/whole"))) != "data" {
 				t.Error("what could be read was not saved")
 			}
+		})
+	}
+}
+
+func TestOnFUSEAFileThatReplacesOneOfItsSizeAndTimeIsSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		moved    string
+		onServer bool
+	}{"a file": {"d/f", false}, "a folder": {"d", false}, "by another client": {"d/f", true}} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			for path, text := range map[string]string{"a/d/f": "one", "m/trigger": "", "z/d/f": "two"} {
+				h.write(path, []byte(text))
+				h.must(os.Chtimes(h.path(path), time.Time{}, time.Unix(1e9, 0)))
+			}
+			root, err := fs.NewLoopbackRoot(h.dir)
+			h.must(err)
+			where := h.dir
+			if h.dir = t.TempDir(); !c.onServer {
+				where = h.dir
+			}
+			h.serve("", root)
+			h.options.Sources, h.adjust = []backup.Source{{Path: h.dir}}, (*backup.Backup).UseOneWorker
+			h.during("m/trigger", func() {
+				time.Sleep(tick)
+				h.must(os.RemoveAll(where + "/a/" + c.moved))
+				h.must(os.Rename(where+"/z/"+c.moved, where+"/a/"+c.moved))
+			})
+			h.saveWith(0, 0)
+			h.expectContent("a/d/f", []byte("two"))
 		})
 	}
 }

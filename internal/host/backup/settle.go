@@ -5,17 +5,19 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
-	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
 // One rule settles every contest. The price of a name is what the snapshot loses if the saved file gives it up and
 // follows its own renames, as each of a row of rotated logs can. The claim of a newcomer is what the snapshot loses without it.
 //
-//	the newcomer is      | nothing is lost | a file that may be deleted | a file that still exists
-//	new                  | it wins         | the saved file stays       | the saved file stays
-//	derived              | it wins         | it wins                    | the saved file stays
-//	missable             | it wins         | it wins                    | the saved file stays, and the snapshot is partial
+//	the newcomer is | nothing is lost | an overwritten file | a deleted file | a file that still exists
+//	new             | it wins         | it loses            | it loses       | it loses
+//	derived         | it wins         | it wins             | it loses       | it loses
+//	copied          | it wins         | it wins             | it wins        | it loses
+//	missable        | it wins         | it wins             | it wins        | it loses, and the snapshot is partial
 //
+// A deleted file may have moved to another disk, so only what shows that it has older content takes its name.
+// A file of which nothing was heard counts as overwritten.
 // The files of a folder that has replaced another win together, so that the snapshot doesn't mix the two.
 // Wherever a file that still exists has had to give way after all, the snapshot is partial.
 
@@ -24,6 +26,7 @@ type price uint8
 const (
 	unpriced price = iota
 	free
+	dropsOverwritten
 	dropsDeleted
 	dropsSurvivor
 )
@@ -79,7 +82,7 @@ func (p *pass) settleContests() (won bool) {
 		s.award(s.due[0])
 	}
 	for _, c := range l.contests {
-		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.derived && c.price == dropsSurvivor) && p.lacksNewcomer(&c) {
+		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.derived && c.price >= dropsDeleted) && p.lacksNewcomer(&c) {
 			l.losers = append(l.losers, c)
 		}
 	}
@@ -99,14 +102,16 @@ func (s *settlement) priceOf(first *contest) price {
 			c = next
 		case s.hasSurvivor(c):
 			c.price = dropsSurvivor
-		default:
+		case c.vacated:
 			c.price = dropsDeleted
+		default:
+			c.price = dropsOverwritten
 		}
 	}
 	total := c.price
 	for _, c := range slices.Backward(chain) {
 		if !c.sure || c.folder != nil { // Its new name may hold another file, or fewer entries.
-			total = max(total, dropsDeleted)
+			total = max(total, dropsOverwritten)
 		}
 		c.price = total
 	}
@@ -135,7 +140,7 @@ func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *c
 	n, items := noteOf(folder), s.sweep.saved.Folder(folder.Folder)
 	defer items.Close()
 	for item := range items.Rest() {
-		exists := survives || s.renames.successionAt(scan.Link{Folder: n.watch, Name: item.Name}, item.ID).survives
+		exists := s.renames.successionAt(n.watch, item, survives).survives
 		if s.holdsSurvivor(path.Child(item.Name), fileKey{n.disk, item.ID}, item, exists) {
 			return true
 		}
@@ -160,7 +165,10 @@ func (s *settlement) claimOf(c *contest) price {
 		return unpriced
 	// Once is enough, since what is derived from a file that the walk missed stays so.
 	case c.derived && !c.missable && !l.renewed[hashOf(c.path)]:
-		return dropsDeleted
+		if c.copied {
+			return dropsDeleted
+		}
+		return dropsOverwritten
 	}
 	return free
 }
@@ -171,7 +179,7 @@ func (s *settlement) award(c *contest) {
 	if _, decided := l.winners[path]; decided {
 		return
 	}
-	if l.winners[path] = c.newcomer; c.derived && c.price == dropsDeleted && !c.survives && len(l.renewed) < maxContests {
+	if l.winners[path] = c.newcomer; c.derived && c.price > free && c.price < dropsSurvivor && !c.survives && len(l.renewed) < maxContests {
 		l.winners[path], l.renewed[path] = fileKey{}, true // It may be replaced once more before the next sweep comes.
 	}
 	if c.price != free {
@@ -184,7 +192,7 @@ func (s *settlement) award(c *contest) {
 		return
 	}
 	// A file that is replaced by a new version of itself is no news.
-	if c.price != free && (c.missable || c.swap != 0) && len(l.displaced) < maxNamed {
+	if c.price != free && (c.missable || c.swap != 0 || c.vacated) && len(l.displaced) < maxNamed {
 		l.displaced = append(l.displaced, *c)
 	}
 	l.homes[c.saved] = home{path: path}
@@ -225,9 +233,12 @@ func (p *pass) reportLosers() {
 			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")
 		}
 	}
+	notices := 0
 	for _, c := range p.ledger.losers {
 		if !c.missable {
-			p.report(Notice, c.path.Dir(), c.path.Name(), "a new file took this name during the backup; the snapshot has the one that had it before, and has since moved away")
+			if notices++; notices <= maxNamed {
+				p.report(Notice, c.path.Dir(), c.path.Name(), "a new file took this name during the backup; the snapshot has the one that had it before")
+			}
 			continue
 		}
 		p.sweep.busy.Store(true)

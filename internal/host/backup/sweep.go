@@ -65,6 +65,7 @@ func (p *pass) sweepRoot(root *saved) {
 	if p.sweep != nil {
 		p.reportPassedOver()
 		p.reportLosers()
+		p.reportBegunAnew()
 		p.reportRestless()
 	}
 }
@@ -299,7 +300,7 @@ func (f *folder) wasOverwrittenByOlder(at *target, item *cache.Item, n *note) bo
 // mayHaveTakenID reports whether a file from another folder has replaced the saved one, and was then rewritten under the ID that this freed.
 func (f *folder) mayHaveTakenID(at *target, item *cache.Item) bool {
 	if at.info.BirthTime != (manifest.Time{}) || at.info.Type != manifest.File || at.info.ChangeTime.Time().Before(f.began.Add(-scan.CoarseTick)) ||
-		f.successionOf(item).arrival&fromElsewhere == 0 {
+		f.successionOf(item).arrival.fromAhead == 0 {
 		return false
 	}
 	if item.Stamp == 0 { // Its times prove nothing.
@@ -324,7 +325,10 @@ func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 	}
 	// Here an inode may change by itself, or stay with the name. So an edit can look the same.
 	differs := at.info.ModTime != n.modified || at.info.Type == manifest.File && uint64(at.info.Size) != item.Size
-	return differs && (renumbered || f.affordsReadingAgain(&at.info))
+	if !renumbered {
+		return differs && f.affordsReadingAgain(&at.info)
+	}
+	return differs || changeMark(&at.info) != n.version || f.successionOf(item) != succession{}
 }
 
 // isArrival reports whether a name that the snapshot lacks belongs in it.

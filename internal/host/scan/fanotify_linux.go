@@ -11,15 +11,21 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
-// diskWatcher hears of every rename on some file systems, through fanotify. It needs root, Linux 5.17, and a file system that has file handles.
+// diskWatcher hears of every rename on some file systems, and of the creations and deletions in their watched folders, through fanotify.
+// It needs root, Linux 5.17, and a file system that has file handles.
 type diskWatcher struct {
 	queue *eventQueue
 	// byDisk has an element for each Info.Disk that was tried, which is nil if that can't be watched.
 	byDisk map[uint64]*watchedDisk
 	byID   map[fsid]*watchedDisk
 	// moved has the numbers of up to maxFollowed folders that were renamed.
-	moved map[uint64]bool
+	moved            map[uint64]bool
+	vacated, created linkSet
 }
+
+// maxMarks is how many folders of a disk are watched for creations and deletions one by one, which keeps them in the kernel's memory.
+// With more, those of the whole disk are heard.
+const maxMarks = 1 << 12
 
 // fanotify names a file by its file system's ID and then a struct file_handle.
 const fsidSize, handleHeaderSize = 8, 8
@@ -31,6 +37,7 @@ type watchedDisk struct {
 	device uint64
 	// doors are closed folders whose paths may still lead to the file system: the first that was watched, and the latest urgent one.
 	doors [2]*File
+	marks int
 }
 
 func (w *diskWatcher) watch(dir *File, info *Info, urgent bool) uint64 {
@@ -50,6 +57,7 @@ func (w *diskWatcher) watch(dir *File, info *Info, urgent bool) uint64 {
 	if err != nil {
 		return 0
 	}
+	w.markNames(dir, disk)
 	if urgent {
 		disk.doors[1] = dir
 	}
@@ -70,6 +78,17 @@ func (w *diskWatcher) mark(dir *File, info *Info) *watchedDisk {
 	return w.byID[disk.id]
 }
 
+func (w *diskWatcher) markNames(dir *File, disk *watchedDisk) {
+	const events = unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_ONDIR
+	if disk.marks == maxMarks {
+		return
+	}
+	if disk.marks++; disk.marks == maxMarks || unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD, events, dir.fd, "") != nil {
+		disk.marks = maxMarks
+		_ = unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, events, dir.fd, "") // It only widens the mark for renames.
+	}
+}
+
 func appendPair(b []byte, first, second int32) []byte {
 	return binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(b, uint32(first)), uint32(second))
 }
@@ -80,16 +99,23 @@ func folderNumber(handle []byte) uint64 { return xxhash.Sum64(handle) | 1<<63 }
 func (w *diskWatcher) drain(visit func(Rename)) {
 	w.queue.read(func(events []byte) uint32 {
 		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
-		isFolder := binary.NativeEndian.Uint64(events[8:])&unix.FAN_ONDIR != 0
-		if r := w.decode(events[header:size], isFolder); r.File != nil {
+		mask := binary.NativeEndian.Uint64(events[8:]) // The kernel may merge several events into one.
+		r := w.decode(events[header:size], mask)
+		if mask&(unix.FAN_RENAME|unix.FAN_DELETE) != 0 {
+			w.vacated.add(r.From)
+		}
+		if mask&unix.FAN_CREATE != 0 {
+			w.created.add(r.From)
+		}
+		if r.File != nil {
 			visit(r)
 		}
 		return size
 	})
 }
 
-// decode reads the records that follow an event's header, each of which is a struct fanotify_event_info_fid.
-func (w *diskWatcher) decode(records []byte, isFolder bool) (r Rename) {
+// decode reads the records that follow an event's header, each of which is a struct fanotify_event_info_fid. What is no rename has only a From.
+func (w *diskWatcher) decode(records []byte, mask uint64) (r Rename) {
 	for len(records) > 0 {
 		size := binary.NativeEndian.Uint16(records[2:])
 		kind, body := records[0], records[4:size]
@@ -97,12 +123,12 @@ func (w *diskWatcher) decode(records []byte, isFolder bool) (r Rename) {
 		name, _, _ := bytes.Cut(body[end:], []byte{0})
 		switch disk := w.byID[fsid(body)]; {
 		case disk == nil:
-		case kind == unix.FAN_EVENT_INFO_TYPE_FID:
+		case kind == unix.FAN_EVENT_INFO_TYPE_FID && mask&unix.FAN_RENAME != 0:
 			r.File = fileHandle{disk, string(body[fsidSize:end])}
-			if isFolder && len(w.moved) < maxFollowed {
+			if mask&unix.FAN_ONDIR != 0 && len(w.moved) < maxFollowed {
 				w.moved[folderNumber(body[:end])] = true
 			}
-		case kind == unix.FAN_EVENT_INFO_TYPE_OLD_DFID_NAME:
+		case kind == unix.FAN_EVENT_INFO_TYPE_OLD_DFID_NAME, kind == unix.FAN_EVENT_INFO_TYPE_DFID_NAME:
 			r.From = Link{folderNumber(body[:end]), string(name)}
 		case kind == unix.FAN_EVENT_INFO_TYPE_NEW_DFID_NAME:
 			r.To = Link{folderNumber(body[:end]), string(name)}

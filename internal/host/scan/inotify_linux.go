@@ -32,7 +32,10 @@ type folderWatcher struct {
 	// leaving has, by the cookie of the rename, the files that have left a name and not yet arrived at another.
 	leaving map[uint32]*followed
 	// heard waits for the next drain.
-	heard []*Rename
+	heard            []*Rename
+	vacated, created linkSet
+	// deleted has those of folders that no longer exist.
+	deleted map[uint64]bool
 }
 
 // followed is a Handle that knows a file by its last rename.
@@ -47,6 +50,7 @@ func (w *folderWatcher) watch(dir *File, urgent bool) (number uint64, moved bool
 	if w.folders == nil {
 		w.queue = newQueue(unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK))
 		w.folders, w.named, w.leaving = map[uint64]*File{}, map[Link]*followed{}, map[uint32]*followed{}
+		w.deleted = map[uint64]bool{}
 		const leastDefault = 8192
 		text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
 		limit, err := strconv.Atoi(string(bytes.TrimSpace(text)))
@@ -58,7 +62,7 @@ func (w *folderWatcher) watch(dir *File, urgent bool) (number uint64, moved bool
 	if w.queue == nil || len(w.folders) >= w.allowance || !urgent && len(w.folders) >= w.allowance/2 {
 		return 0, false
 	}
-	wd, err := unix.InotifyAddWatch(w.queue.fd, "/proc/self/fd/"+strconv.Itoa(dir.fd), unix.IN_MOVE|unix.IN_DELETE)
+	wd, err := unix.InotifyAddWatch(w.queue.fd, "/proc/self/fd/"+strconv.Itoa(dir.fd), unix.IN_MOVE|unix.IN_CREATE|unix.IN_DELETE|unix.IN_DELETE_SELF)
 	if err != nil {
 		return 0, false
 	}
@@ -90,6 +94,14 @@ func (w *folderWatcher) decode(events []byte) uint32 {
 		clear(w.leaving)
 	}
 	at := Link{uint64(word(0)), string(bytes.TrimRight(events[unix.SizeofInotifyEvent:size], "\x00"))}
+	if mask&unix.IN_DELETE_SELF != 0 {
+		w.deleted[at.Folder] = true
+	}
+	if mask&(unix.IN_MOVED_FROM|unix.IN_DELETE) != 0 {
+		w.vacated.add(at)
+	} else if mask&unix.IN_CREATE != 0 {
+		w.created.add(at)
+	}
 	file := w.named[at]
 	delete(w.named, at)
 	if mask&unix.IN_MOVED_FROM != 0 {

@@ -2,7 +2,7 @@ package scan
 
 import "golang.org/x/sys/unix"
 
-// RenameWatcher hears of the renames that this machine makes in some folders. It keeps no file system from being unmounted.
+// RenameWatcher hears of the renames, creations and deletions that this machine makes in some folders. It keeps no file system from being unmounted.
 // The zero value is ready. It is not safe for concurrent use.
 type RenameWatcher struct {
 	// ByFolder forgoes the watches of whole file systems, as a process without root must.
@@ -39,6 +39,20 @@ func (w *RenameWatcher) Drain(visit func(Rename)) {
 	w.disks.drain(visit)
 	w.folders.drain(visit)
 }
+
+// WasVacated reports whether a file or folder has left a name or was deleted there, as of the last Drain.
+// One that another was renamed over has done neither. On a very busy host it may say so wrongly.
+func (w *RenameWatcher) WasVacated(name Link) bool {
+	return w.disks.vacated.mayHave(name) || w.folders.vacated.mayHave(name)
+}
+
+// WasCreated is like WasVacated, for a name under which something was made.
+func (w *RenameWatcher) WasCreated(name Link) bool {
+	return w.disks.created.mayHave(name) || w.folders.created.mayHave(name)
+}
+
+// WasDeleted reports whether a watched folder is known to be deleted although its Handle may be out of sight.
+func (w *RenameWatcher) WasDeleted(folder uint64) bool { return w.folders.deleted[folder] }
 
 // Close ends the watch.
 func (w *RenameWatcher) Close() {

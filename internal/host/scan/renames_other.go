@@ -14,5 +14,14 @@ func (*RenameWatcher) HearsAllIn(*File) bool { return false }
 // Drain does nothing here.
 func (*RenameWatcher) Drain(func(Rename)) {}
 
+// WasVacated returns false here.
+func (*RenameWatcher) WasVacated(Link) bool { return false }
+
+// WasCreated returns false here.
+func (*RenameWatcher) WasCreated(Link) bool { return false }
+
+// WasDeleted returns false here.
+func (*RenameWatcher) WasDeleted(uint64) bool { return false }
+
 // Close does nothing here.
 func (*RenameWatcher) Close() {}
