@@ -40,10 +40,14 @@ func (s *Site) Check(ctx context.Context) (*Report, error) {
 	if err := s.chunks.verify(); err != nil {
 		return nil, err
 	}
+	list, err := s.sealed()
+	if err != nil {
+		return nil, err
+	}
 	r := &Report{Site: s.name, LostRecords: s.lostRecords}
 	r.ReadBytes = s.chunks.entered.Load()
 	in, named := inspection{chunks: s.chunks, whole: recent.Map[chunk.Name, bool]{Limit: wholeTrees}}, 0
-	for _, e := range s.list.all {
+	for _, e := range list.all {
 		if e.Expired {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -66,6 +67,8 @@ type chunks struct {
 	// using is held for reading by each user of the index.
 	using sync.RWMutex
 	index *index
+	// made has the bytes of the nodes that are on no medium, by name.
+	made sync.Map
 	// entered is the plain bytes of the chunks in the index.
 	entered atomic.Uint64
 	// progress shows that number until stop is called.
@@ -177,10 +180,21 @@ func (c *chunks) search(look func() (all bool, err error)) error {
 // lend returns each chunk, or nil for one that is lost. The bytes have not been hashed, and are valid until loan ends.
 func (c *chunks) lend(ctx context.Context, names []chunk.Name, loan *buffer.Loan) ([][]byte, error) {
 	found := make([][]byte, len(names))
+	for i, name := range names {
+		if data, made := c.made.Load(name); made {
+			found[i] = data.([]byte)
+		}
+	}
 	return found, c.search(func() (bool, error) {
 		err := c.fill(ctx, found, names, true, loan)
 		return !slices.ContainsFunc(found, isNil), err
 	})
+}
+
+// keep is a manifest.Emit for nodes that are on no medium.
+func (c *chunks) keep(n manifest.Node) error {
+	c.made.Store(n.Name, n.Data)
+	return nil
 }
 
 func isNil(data []byte) bool { return data == nil }
@@ -198,6 +212,9 @@ func (c *chunks) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) 
 
 // has reports whether the index has a chunk.
 func (c *chunks) has(name chunk.Name) (has bool, err error) {
+	if _, made := c.made.Load(name); made {
+		return true, nil
+	}
 	err = c.search(func() (bool, error) {
 		places, err := c.index.places(name)
 		has = len(places) > 0

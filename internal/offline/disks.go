@@ -23,11 +23,13 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/format/patch"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
 	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/trust"
 )
 
 const (
@@ -47,13 +49,18 @@ type disks struct {
 	mended   mended
 	// cutShort says that damage hides the end of the catalog.
 	cutShort bool
+	// journals has those of the newest catalog first.
+	journals []journal
+	// standIns are the expired snapshots that the site kept because it lacked their successors.
+	standIns map[record.ID]bool
 	// badShards counts those that a scan has found rotten.
 	badShards atomic.Uint64
 }
 
 // openDisks finds the volumes below some folders, and the snapshots that those record.
-func openDisks(ctx context.Context, folders []string, secret [32]byte, warn func(error)) (*disks, []catalog.Entry, error) {
-	d := &disks{secret: secret, warn: warn}
+func openDisks(ctx context.Context, folders []string, secrets *trust.Credentials, warn func(error)) (*disks, []catalog.Entry, error) {
+	secret := secrets.Secret("pack")
+	d := &disks{secret: secret, warn: warn, standIns: map[record.ID]bool{}}
 	var there []string
 	var missing []error
 	for _, folder := range folders {
@@ -82,12 +89,24 @@ func openDisks(ctx context.Context, folders []string, secret [32]byte, warn func
 		warn(fmt.Errorf("damage hides what site %s did after %s", found.Site, text.Time(time.Unix(0, found.Written))))
 	}
 	entries := slices.Collect(found.Snapshots())
+	for i := range entries {
+		if e := &entries[i]; e.Expired && found.StandsIn(e.ID) {
+			d.standIns[e.ID] = true
+		}
+	}
+	addJournals := func(c *ondisks.Catalog) {
+		for _, j := range c.Journals(secrets.Sealer()) {
+			d.journals = append(d.journals, journal{Journal: j, earlier: c != found})
+		}
+	}
+	addJournals(found)
 	for _, others := range []iter.Seq2[*ondisks.Catalog, error]{found.OtherLineages(ctx, vfs.Default, there, secret), found.Forks(ctx, vfs.Default, there, secret)} {
 		for earlier, err := range others {
 			if err != nil {
 				warn(err)
 				continue
 			}
+			addJournals(earlier)
 			for e := range earlier.UnknownTo(found) {
 				e.Listed, e.Head = false, false // Most of its disks may be gone, so only its chunks can show that it is whole.
 				entries = append(entries, e)

@@ -49,9 +49,11 @@ type Site struct {
 	caller  *rpc.Client
 	list    snapshots
 	chunks  *chunks
+	// sealed returns the list with the buckets' last writes too.
+	sealed func() (snapshots, error)
 	// disks is nil if all of the folders are archives.
 	disks *disks
-	// lostRecords counts the snapshots that an archive has had, and can't name.
+	// lostRecords counts the snapshots that an archive has had, and can't name, and the journals that can't be sealed.
 	lostRecords int
 
 	mu sync.Mutex
@@ -78,6 +80,7 @@ func Open(ctx context.Context, cfg Config) (_ *Site, err error) {
 	}
 	s.chunks = newChunks(ctx, media, cfg.Scratch)
 	s.chunks.progress = func() func() { return s.showing("indexing") }
+	s.sealed = sync.OnceValues(func() (snapshots, error) { return s.sealJournals(s.chunks.lifetime) })
 	mux := rpc.NewMux(s.secrets, address, nil)
 	s.handle(mux)
 	s.caller = rpc.NewClient(operator, rpc.Options{Local: mux})
@@ -110,7 +113,7 @@ func (s *Site) openMedia(ctx context.Context) (media []medium, err error) {
 		media = append(media, archive{a})
 	}
 	if len(others) > 0 {
-		d, onDisks, err := openDisks(ctx, others, s.secrets.Secret("pack"), s.warn)
+		d, onDisks, err := openDisks(ctx, others, s.secrets, s.warn)
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/latest"
 )
 
 // pageSize snapshots go into one reply.
@@ -71,15 +72,19 @@ func (s *Site) arrived(ctx context.Context, e *catalog.Entry) (bool, error) {
 	return !lacking, err
 }
 
-// page returns the next snapshots that a request means, of those in the trash or of the others.
-func (s *Site) page(req *api.SnapshotsRequest, expired bool) (entries []*catalog.Entry, next []byte) {
+// means reports whether a request is for a dataset.
+func means(req *api.SnapshotsRequest, host, dataset string, ofBucket bool) bool {
 	among := api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
-	for i, _ := binary.Uvarint(req.After); i < uint64(len(s.list.all)); i++ {
+	return among.Covers(host, dataset) && (!ofBucket || req.Buckets || req.Dataset != "")
+}
+
+// page returns the next snapshots that a request means, of those in the trash or of the others.
+func (s snapshots) page(req *api.SnapshotsRequest, expired bool) (entries []*catalog.Entry, next []byte) {
+	for i, _ := binary.Uvarint(req.After); i < uint64(len(s.all)); i++ {
 		if len(entries) == pageSize {
 			return entries, binary.AppendUvarint(nil, i)
 		}
-		e := s.list.all[i]
-		if e.Expired == expired && among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) && (!e.Snapshot.OfBucket() || req.Buckets || req.Dataset != "") {
+		if e := s.all[i]; e.Expired == expired && means(req, e.Snapshot.Host, e.Snapshot.Dataset, e.Snapshot.OfBucket()) {
 			entries = append(entries, e)
 		}
 	}
@@ -87,7 +92,11 @@ func (s *Site) page(req *api.SnapshotsRequest, expired bool) (entries []*catalog
 }
 
 func (s *Site) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.SnapshotsResponse, error) {
-	entries, next := s.page(req, false)
+	list, err := s.listFor(func(host, dataset string) bool { return means(req, host, dataset, true) })
+	if err != nil {
+		return nil, err
+	}
+	entries, next := list.page(req, false)
 	page := &api.SnapshotsResponse{Next: next}
 	for _, e := range entries {
 		if arrived, err := s.arrived(ctx, e); err != nil {
@@ -100,7 +109,7 @@ func (s *Site) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.S
 }
 
 func (s *Site) trash(_ context.Context, req *api.SnapshotsRequest) (*api.TrashResponse, error) {
-	entries, next := s.page(req, true)
+	entries, next := s.list.page(req, true)
 	page := &api.TrashResponse{Next: next}
 	for _, e := range entries {
 		page.Snapshots = append(page.Snapshots, api.Trashed{
@@ -110,16 +119,27 @@ func (s *Site) trash(_ context.Context, req *api.SnapshotsRequest) (*api.TrashRe
 	return page, nil
 }
 
+func (s snapshots) matching(among *api.LatestRequest, prefix string) []*catalog.Entry {
+	candidates := s.all
+	if id, err := record.ParseID(prefix); err == nil && s.byID[id] != nil {
+		candidates = []*catalog.Entry{s.byID[id]}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(e *catalog.Entry) bool {
+		return !among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) || !strings.HasPrefix(e.ID.String(), prefix)
+	})
+}
+
 // resolve also finds what is in the trash or has yet to arrive, since nothing here can undelete or fetch it.
 func (s *Site) resolve(_ context.Context, req *api.ResolveRequest) (*api.ResolveResponse, error) {
-	among := api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
-	candidates := s.list.all
-	if id, err := record.ParseID(req.Spec); err == nil && s.list.byID[id] != nil {
-		candidates = []*catalog.Entry{s.list.byID[id]}
+	among := &api.LatestRequest{Host: req.Host, Dataset: req.Dataset}
+	matches := s.list.matching(among, req.Spec)
+	if len(matches) == 0 {
+		list, err := s.listFor(among.Covers)
+		if err != nil {
+			return nil, err
+		}
+		matches = list.matching(among, req.Spec)
 	}
-	matches := slices.DeleteFunc(slices.Clone(candidates), func(e *catalog.Entry) bool {
-		return !among.Covers(e.Snapshot.Host, e.Snapshot.Dataset) || !strings.HasPrefix(e.ID.String(), req.Spec)
-	})
 	switch len(matches) {
 	case 0:
 		return nil, rpc.Errorf(rpc.NotFound, "there is no snapshot %.80q in %s", req.Spec, s.name)
@@ -130,29 +150,43 @@ func (s *Site) resolve(_ context.Context, req *api.ResolveRequest) (*api.Resolve
 }
 
 func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
-	resp, lists := &api.LatestResponse{}, api.Lists{LatestRequest: req}
-	matches := slices.DeleteFunc(slices.Clone(s.list.all), func(e *catalog.Entry) bool {
-		return e.Expired || e.Snapshot.OfBucket() || !lists.Matches(&e.Snapshot)
-	})
-	if len(matches) == 0 && req.Holding != "" && !req.SecondLook() {
-		req.Holding = ""
-		return s.findLatest(ctx, req)
-	}
-	slices.SortFunc(matches, byAge)
-	for _, e := range slices.Backward(matches) {
-		if arrived, err := s.arrived(ctx, e); err != nil {
+	for lists := (&api.Lists{LatestRequest: req}); ; {
+		found, err := s.searchLatest(ctx, lists)
+		if err != nil {
 			return nil, err
-		} else if !arrived {
-			if resp.Pending == nil {
-				resp.Pending = new(s.list.describe(e))
-				resp.Pending.Sites = e.Sites
-			}
+		}
+		if found.Listed == nil && found.Pending == nil && req.Holding != "" && !req.SecondLook() {
+			req.Holding = ""
 			continue
+		}
+		resp := &api.LatestResponse{}
+		if e := found.Pending; e != nil {
+			resp.Pending = new(s.list.describe(e))
+			resp.Pending.Sites = e.Sites
+		}
+		e := found.Listed
+		if e == nil {
+			return resp, nil
 		}
 		if named, err := lists.Check(ctx, s.chunks, &e.Snapshot); named || err != nil {
 			resp.Listed, resp.Siblings = new(s.list.describe(e)), s.list.siblings(e)
 			return resp, err
 		}
 	}
-	return resp, nil
+}
+
+func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Choice, err error) {
+	found := &latest.Choice{Among: among, StandsIn: func(id record.ID) bool { return s.disks != nil && s.disks.standIns[id] }}
+	matches := slices.DeleteFunc(slices.Clone(s.list.all), func(e *catalog.Entry) bool { return e.Snapshot.OfBucket() || !among.Matches(&e.Snapshot) })
+	slices.SortFunc(matches, byAge)
+	for _, recorded := range slices.Backward(matches) {
+		e := *recorded
+		if !e.Expired {
+			e.Listed, err = s.arrived(ctx, &e)
+		}
+		if err != nil || found.Consider(&e) {
+			break
+		}
+	}
+	return found, err
 }

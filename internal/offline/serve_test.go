@@ -73,3 +73,21 @@ func TestWhatWasArrivingIsListedOnlyIfItIsWhole(t *testing.T) {
 		t.Errorf("the trash is %+v: %v", trash, err)
 	}
 }
+
+func TestLatestTakesAnExpiredCopyOnlyIfTheSiteWould(t *testing.T) {
+	entries := []catalog.Entry{{Listed: true}, {Listed: true, Expired: true}, {}}
+	for i := range entries {
+		entries[i].Snapshot = record.Snapshot{Host: "h", Dataset: "d", Order: uint64(i + 1), Root: chunk.Sum([]byte("on no disk"))}
+		entries[i].ID = entries[i].Snapshot.ID()
+	}
+	first, expired, arriving := entries[0].ID, entries[1].ID, entries[2].ID
+	for standsIn, want := range map[bool]record.ID{false: first, true: expired} {
+		d := &disks{standIns: map[record.ID]bool{expired: standsIn}}
+		site := Site{list: newSnapshots(entries), disks: d, chunks: newChunks(t.Context(), []medium{d}, t.TempDir())}
+		latest, err := site.findLatest(t.Context(), &api.LatestRequest{})
+		if err != nil || latest.Listed.ID != want || latest.Pending.ID != arriving {
+			t.Errorf("standing in is %t, and the latest is %+v: %v", standsIn, latest, err)
+		}
+		site.Close()
+	}
+}

@@ -19,11 +19,11 @@ type snapshots struct {
 	heads map[string][]*catalog.Entry
 }
 
-// newSnapshots takes the last visible entry of each snapshot, or else its first.
-func newSnapshots(entries []catalog.Entry) snapshots {
+// snapshotsOf takes the last visible entry of each snapshot, or else its first.
+func snapshotsOf(entries []*catalog.Entry) snapshots {
 	s := snapshots{byID: map[record.ID]*catalog.Entry{}, heads: map[string][]*catalog.Entry{}}
-	for i := range entries {
-		if e := &entries[i]; s.byID[e.ID] == nil || e.Visible() {
+	for _, e := range entries {
+		if s.byID[e.ID] == nil || e.Visible() {
 			s.byID[e.ID] = e
 		}
 	}
@@ -36,6 +36,14 @@ func newSnapshots(entries []catalog.Entry) snapshots {
 		}
 	}
 	return s
+}
+
+func newSnapshots(entries []catalog.Entry) snapshots {
+	each := make([]*catalog.Entry, len(entries))
+	for i := range entries {
+		each[i] = &entries[i]
+	}
+	return snapshotsOf(each)
 }
 
 func byAge(a, b *catalog.Entry) int {

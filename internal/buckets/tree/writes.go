@@ -99,6 +99,15 @@ func (s State) Vector(ctx context.Context, src chunk.Source) (record.Vector, err
 	return v, nil
 }
 
+// Has reports whether s includes a write. It reads the tree only if Recent has had no room for the write's log.
+func (s State) Has(ctx context.Context, src chunk.Source, write record.Dot) (_ bool, err error) {
+	v := s.Writes.Vector()
+	if _, recent := v[write.Log]; !recent && len(v) >= maxRecent {
+		v, err = s.Vector(ctx, src)
+	}
+	return v.Has(write), err
+}
+
 // raise stores some entries of the vector.
 func (f *folders) raise(ctx context.Context, src chunk.Source, raised record.Vector, emit manifest.Emit) (err error) {
 	var edits []manifest.Edit

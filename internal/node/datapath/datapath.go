@@ -105,7 +105,7 @@ func Open(cfg Config) (*Parts, error) {
 	}
 	p.Store, p.Repair = opened, repair.New(opened)
 	chunks := opened.Chunks
-	p.old = &oldCatalogs{Copies: chunks.Copies, catalog: cat}
+	p.old = &oldCatalogs{Copies: chunks.Copies, catalog: cat, sealer: cfg.Credentials.Sealer(), nodes: chunks.Lenient.Nodes()}
 	strandedMethod.Handle(mux, p.old.serve)
 	p.Gossip = gossip.New(gossip.Config{
 		Catalog: cat, Group: group, Mux: mux, Client: client, Creds: cfg.Credentials, Log: log,

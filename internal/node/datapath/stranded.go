@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -19,6 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
+	"github.com/meshvault/meshvault/internal/trust"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -30,16 +32,22 @@ var strandedMethod = rpc.Method[rpc.Empty, stranded]{Path: "/store/stranded", Al
 // stranded has the snapshots that only an earlier lineage has whole, as when a site was rebuilt before its disks turned up.
 type stranded struct {
 	Snapshots []api.Brief
+	// Buckets describes those whose last writes are only in an earlier lineage's journals.
+	Buckets []string
 	// Unknown says why there may be more, or is "".
 	Unknown string
 	// heardOf are the earlier lineage's snapshots that the site knows and does not list. Each is stranded while it is lost.
 	heardOf []api.Brief
+	// journals are the earlier lineages'. Each is stranded while no member has a seal with its writes.
+	journals []*ondisks.Journal
 }
 
 // oldCatalogs compares the catalogs of earlier lineages on a node's disks with the site's.
 type oldCatalogs struct {
 	*statecopy.Copies
 	catalog *catalog.Catalog
+	sealer  trust.Sealer
+	nodes   chunk.Source
 	found   atomic.Pointer[stranded]
 }
 
@@ -80,6 +88,7 @@ func (o *oldCatalogs) compare(ctx context.Context, folders map[uint64][]string) 
 			}
 			continue
 		}
+		found.journals = append(found.journals, old.Journals(o.sealer)...)
 		for e := range old.Beyond(heard) {
 			if e.Visible() {
 				found.Snapshots = append(found.Snapshots, api.BriefOf(e.ID, &e.Snapshot))
@@ -96,12 +105,12 @@ func (o *oldCatalogs) compare(ctx context.Context, folders map[uint64][]string) 
 	return found
 }
 
-func (o *oldCatalogs) serve(context.Context, *rpc.Empty) (*stranded, error) {
+func (o *oldCatalogs) serve(ctx context.Context, _ *rpc.Empty) (*stranded, error) {
 	was := o.found.Load()
 	if was == nil {
 		return notCompared, nil
 	}
-	now := &stranded{Unknown: was.Unknown, heardOf: slices.Clone(was.heardOf)}
+	now := &stranded{Unknown: was.Unknown, heardOf: slices.Clone(was.heardOf), journals: was.journals}
 	var lost []api.Brief
 	o.Group.Look(func(r kv.Reader) { // A site that was away may have told of some since.
 		now.Snapshots = slices.DeleteFunc(slices.Clone(was.Snapshots), func(b api.Brief) bool {
@@ -120,7 +129,19 @@ func (o *oldCatalogs) serve(context.Context, *rpc.Empty) (*stranded, error) {
 		})
 	})
 	o.found.CompareAndSwap(was, now)
-	return &stranded{Snapshots: slices.Concat(now.Snapshots, lost), Unknown: now.Unknown}, nil
+	return &stranded{Snapshots: slices.Concat(now.Snapshots, lost), Buckets: o.lacked(ctx, now.journals), Unknown: now.Unknown}, nil
+}
+
+// lacked describes the journals whose writes no member has.
+func (o *oldCatalogs) lacked(ctx context.Context, journals []*ondisks.Journal) (buckets []string) {
+	for _, j := range journals {
+		var seals []catalog.Entry
+		o.Group.Look(func(r kv.Reader) { seals = slices.Collect(o.catalog.Buckets.Seals(r, j.Bucket.Owner, j.Bucket.Name)) })
+		if !slices.ContainsFunc(seals, func(e catalog.Entry) bool { return len(e.Sites) > 0 && j.SealedIn(ctx, o.nodes, &e.Snapshot) }) {
+			buckets = append(buckets, j.String())
+		}
+	}
+	return buckets
 }
 
 // gather asks the nodes that have folders of earlier lineages. The snapshots are in the order of their dates.
@@ -132,12 +153,15 @@ func (o *oldCatalogs) gather(ctx context.Context) (all stranded) {
 		if err != nil {
 			found = &stranded{Unknown: err.Error()}
 		}
+		all.Buckets = append(all.Buckets, found.Buckets...)
 		if all.Snapshots = append(all.Snapshots, found.Snapshots...); found.Unknown != "" {
 			all.Unknown = n.Name + " can't tell which backups its folders from before the site's rebuild hold: " + found.Unknown
 		}
 	}
 	slices.SortFunc(all.Snapshots, func(a, b api.Brief) int { return cmp.Or(a.Time.Compare(b.Time), a.ID.Compare(b.ID)) })
 	all.Snapshots = slices.CompactFunc(all.Snapshots, func(a, b api.Brief) bool { return a.ID == b.ID })
+	slices.Sort(all.Buckets)
+	all.Buckets = slices.Compact(all.Buckets)
 	return all
 }
 

@@ -23,23 +23,39 @@ const maxNamed = 12
 // to do, or returns "". Those are left when every site that knew their snapshots has lost its data folders.
 // It goes by the nodes' last reports.
 func (p *Parts) Unexplained(ctx context.Context) string {
-	return cmp.Or(p.unexplained(p.Repair.RecentHealth()), p.describe(p.stranded(ctx)))
+	return cmp.Or(p.unexplained(p.Repair.RecentHealth()), p.describe(p.old.gather(ctx)))
 }
 
 func (p *Parts) unexplainedNow(ctx context.Context) string {
 	folders, found := p.unexplained(p.Repair.Health(ctx)), p.old.gather(ctx)
-	return cmp.Or(folders, p.describe(found.Snapshots), found.Unknown)
+	return cmp.Or(folders, p.describe(found), found.Unknown)
 }
 
 func (p *Parts) stranded(ctx context.Context) []api.Brief { return p.old.gather(ctx).Snapshots }
 
-func (p *Parts) describe(stranded []api.Brief) string {
-	if len(stranded) == 0 {
+func (p *Parts) describe(s stranded) string {
+	var only []string
+	if n := len(s.Snapshots); n > 0 {
+		only = append(only, fmt.Sprintf("%s, the newest being %s; `meshvault site lost --site %s` lists them",
+			text.Count(n, "snapshot"), s.Snapshots[n-1].ID.Short(), p.mesh.Site))
+	}
+	if len(s.Buckets) > 0 {
+		only = append(only, "the last writes to "+some(s.Buckets)+"; `meshvault snapshots --from` lists them as a bucket's last seal")
+	}
+	if len(only) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the folders from before the rebuild of site %s hold the only copy of %s, the newest being %s; `meshvault site lost --site %[1]s` lists them: "+
+	return fmt.Sprintf("the folders from before the rebuild of site %s hold the only copy of %s: "+
 		"stop the nodes, save them with `meshvault export --from` and all the disks (docs/archives.md), and then delete the folders that `status` names",
-		p.mesh.Site, text.Count(len(stranded), "snapshot"), stranded[len(stranded)-1].ID.Short())
+		p.mesh.Site, strings.Join(only, "; and of "))
+}
+
+// some joins up to maxNamed names.
+func some(names []string) string {
+	if more := len(names) - maxNamed; more > 0 {
+		names = append(names[:maxNamed:maxNamed], fmt.Sprintf("and %d more", more))
+	}
+	return strings.Join(names, ", ")
 }
 
 // awaitsRecords reports whether another site's catalog may yet explain what is on the disks.
@@ -68,10 +84,7 @@ func (p *Parts) unexplained(h repair.Health) string {
 		return ""
 	}
 	slices.Sort(folders)
-	if more := len(folders) - maxNamed; more > 0 {
-		folders = append(folders[:maxNamed], fmt.Sprintf("and %d more", more))
-	}
 	return fmt.Sprintf("the disks of site %s hold backups that can't be listed or restored, as no site has the catalog of their time; "+
 		"start a site on its earlier data folders if you find them, and keep these folders unless you give those backups up for good: %s",
-		p.mesh.Site, strings.Join(folders, ", "))
+		p.mesh.Site, some(folders))
 }

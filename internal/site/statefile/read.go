@@ -84,8 +84,16 @@ func NewestOf(ctx context.Context, files []File, secret [32]byte, after Stamp) (
 
 // Rows calls each with the rows whose keys have a prefix, in order. It holds their changes in memory, and one frame of the base.
 func (c *Copy) Rows(ctx context.Context, prefix string, each func(key, value []byte) error) error {
+	return c.RowsOf(ctx, []string{prefix}, each)
+}
+
+// RowsOf is Rows for any of several prefixes.
+func (c *Copy) RowsOf(ctx context.Context, prefixes []string, each func(key, value []byte) error) error {
+	wanted := func(key []byte) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.HasPrefix(key, []byte(prefix)) })
+	}
 	for _, p := range c.parts {
-		if err := p.rows(ctx, func(key []byte) bool { return bytes.HasPrefix(key, []byte(prefix)) && p.holds(key) }, each); err != nil {
+		if err := p.rows(ctx, func(key []byte) bool { return wanted(key) && p.holds(key) }, each); err != nil {
 			return err
 		}
 	}

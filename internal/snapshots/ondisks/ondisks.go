@@ -20,8 +20,9 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
-// catalogRows begins the keys of the catalog in a site's state, and headRows those that say how much of each log it holds.
-const catalogRows, headRows = "c", "cv"
+// catalogRows begins the keys of the catalog in a site's state, headRows those that say how much of each log it holds,
+// and bucketRows those of the buckets' journals.
+const catalogRows, headRows, bucketRows = "c", "cv", "b"
 
 // ErrNoCatalog says that none of the folders has a copy of a catalog.
 var ErrNoCatalog = errors.New("no copy of a site's catalog is there; name the folders that its nodes were given with --disk")
@@ -74,11 +75,16 @@ func read(ctx context.Context, fs vfs.FS, stateDirs []string, secret [32]byte) (
 		return nil, ErrNoCatalog
 	}
 	c := &Catalog{Copy: newest}
-	return c, c.load(ctx, catalogRows)
+	return c, c.loadAll(ctx)
 }
 
-func (c *Catalog) load(ctx context.Context, prefix string) error {
-	return c.Rows(ctx, prefix, func(key, value []byte) error {
+// loadAll reads all that the site had confirmed, and its format, on which the catalog's rules depend.
+func (c *Catalog) loadAll(ctx context.Context) error {
+	return c.load(ctx, catalogRows, bucketRows, kv.FormatKey)
+}
+
+func (c *Catalog) load(ctx context.Context, prefixes ...string) error {
+	return c.RowsOf(ctx, prefixes, func(key, value []byte) error {
 		c.rows.Set(key, value)
 		return nil
 	})
@@ -97,6 +103,9 @@ func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
 		}
 	}
 }
+
+// StandsIn is catalog.Snapshots.StandsIn.
+func (c *Catalog) StandsIn(id record.ID) bool { return c.queries().StandsIn(&c.rows, id) }
 
 // UnknownTo yields the snapshots of which a later catalog has not heard all. That one has the others, or has freed them.
 func (c *Catalog) UnknownTo(later *Catalog) iter.Seq[catalog.Entry] {
@@ -127,7 +136,7 @@ func (c *Catalog) Forks(ctx context.Context, fs vfs.FS, disks []string, secret [
 			found, err := statefile.NewestOf(ctx, []statefile.File{f}, secret, statefile.Stamp{})
 			fork := &Catalog{Copy: found}
 			if found != nil {
-				err = fork.load(ctx, catalogRows)
+				err = fork.loadAll(ctx)
 			} else if err == nil {
 				continue
 			}
