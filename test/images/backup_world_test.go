@@ -80,6 +80,11 @@ func TestBackups(t *testing.T) {
 		"an encrypted domain":                  encryptedDomain,
 		"files that QEMU names oddly":          filesThatQEMUNamesOddly,
 		"a transient disk":                     transientDisk,
+		"a renamed QEMU":                       renamedQEMU,
+		"an image with a data file":            imageWithADataFile,
+		"a guest that writes a header":         guestThatWritesAHeader,
+		"an image that has lost its bitmaps":   imageThatHasLostItsBitmaps,
+		"a disk that two domains share":        diskThatTwoDomainsShare,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -83,7 +83,7 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
 	}
 	switch format := containerOf(old); format {
-	case "", containerOf(saved):
+	case "":
 		return "raw", nil
 	case "qcow2":
 		return "", fmt.Errorf("%s looks like a qcow2 image; give --format qcow2 to restore into it, or --format raw to overwrite it", name)

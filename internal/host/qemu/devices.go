@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -71,6 +72,8 @@ func isStorageController(folder string) bool {
 	class, _ := os.ReadFile(folder + "/class") // A mediated device has none.
 	return strings.HasPrefix(string(class), "0x01")
 }
+
+var errShared = errors.New("a shared disk can be saved only while no other machine uses it")
 
 func bypassError(kind string) error {
 	return fmt.Errorf("QEMU can't read the data of a %s device; save that where it is stored, and name the other disks with --qemu-disk", kind)

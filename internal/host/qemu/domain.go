@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/image"
 	"github.com/meshvault/meshvault/internal/nbd"
@@ -84,6 +85,8 @@ func (b *domainBackup) chooseDisks(names []string) error {
 			unreadable = checkReadableStopped(d)
 		case d.Device == "lun" && d.Target.Bus == "scsi":
 			unreadable = bypassError("scsi-block")
+		case d.Shareable != nil && isPlainFile(d.path()) && inuse.Writers(d.path()) > 1: // QEMU would refuse it, and libvirtd 9 then crashes.
+			unreadable = errShared
 		case d.Transient != nil:
 			unreadable = errors.New("libvirt can't back up a transient disk of a running domain; to leave it out, name the other disks with --qemu-disk")
 		}

@@ -16,11 +16,11 @@ func (b *domainBackup) openStopped(ctx context.Context) error {
 	for _, d := range b.disks {
 		file, _ := chainOf(d)
 		one, err := openFile(ctx, b.job, *file, b.pathOf(d), b.view.Checkpoint)
-		if errors.Is(err, errCutShort) {
+		if err != nil && ctx.Err() != nil {
+			return err
+		} else if err != nil {
 			b.view.Omit(b.pathOf(d), err)
 			continue
-		} else if err != nil {
-			return err
 		}
 		b.view.Disks, b.closers = append(b.view.Disks, one.Disks...), append(b.closers, one.Close)
 		unwritten := one.Disks[0].Intact

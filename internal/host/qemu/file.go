@@ -1,8 +1,10 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -27,7 +29,10 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	if err != nil {
 		return nil, err
 	}
-	if err := info.checkWhole(ctx); err != nil {
+	if info.holder() != file.Path {
+		err = inuse.CheckWriters(info.holder())
+	}
+	if err := cmp.Or(err, info.checkWhole(ctx)); err != nil {
 		return nil, err
 	}
 	var bitmaps []bitmap
@@ -57,7 +62,7 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 		}
 	}
 	file.Bitmap = t.changes.Bitmap
-	version, _, err := inuse.Version(file.Path)
+	unwritten, err := watchWrites(slices.Compact([]string{file.Path, info.holder()}))
 	if err != nil {
 		return nil, errors.Join(err, remove(t.failed))
 	}
@@ -66,7 +71,7 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 		return nil, errors.Join(err, remove(t.failed))
 	}
 	view := &image.View{Disks: []*image.Disk{{Export: served, Path: stored, Changes: t.changes}}, Checkpoint: checkpoint}
-	view.Disks[0].Intact = func() error { return checkUnwritten(file.Path, version) }
+	view.Disks[0].Intact = unwritten
 	view.Close = func(saved record.ID) (err error) {
 		_ = served.Close() // It has written nothing.
 		if !saved.IsZero() && t.next != "" {
@@ -79,6 +84,22 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 		return errors.Join(err, remove(t.failed))
 	}
 	return view, nil
+}
+
+// watchWrites returns a check that none of an image's files has been written to since this call.
+func watchWrites(paths []string) (unwritten func() error, err error) {
+	versions := make([]string, len(paths))
+	for i, path := range paths {
+		if versions[i], _, err = inuse.Version(path); err != nil {
+			return nil, err
+		}
+	}
+	return func() (err error) {
+		for i, path := range paths {
+			err = cmp.Or(err, checkUnwritten(path, versions[i]))
+		}
+		return err
+	}, nil
 }
 
 // checkUnwritten fails if an image has changed since it had that version. QEMU's locks don't keep a machine off a raw file or a device that is being read.

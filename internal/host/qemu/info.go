@@ -42,6 +42,9 @@ func (i *imageInfo) storesBitmaps() bool {
 	return i.Format == "qcow2" && i.Specific.Data.Compat != "0.10" && !i.Specific.Data.RawData && i.Size != 0
 }
 
+// holder returns the file that has the guest's bytes.
+func (i *imageInfo) holder() string { return cmp.Or(i.Specific.Data.DataFile, i.Filename) }
+
 // inspect describes an image, and fails unless the format of each file behind it is stated too.
 func inspect(ctx context.Context, file File) (*imageInfo, error) {
 	top := &imageInfo{}

@@ -231,7 +231,7 @@ func (s *session) fixMomentOfOwn(view *image.View) error {
 	}
 	for _, d := range s.drives {
 		if d.shared {
-			view.Omit(d.path, fmt.Errorf("a shared disk can be saved only while no other machine uses it: %w", err))
+			view.Omit(d.path, fmt.Errorf("%w: %w", errShared, err))
 		}
 	}
 	s.drives = own

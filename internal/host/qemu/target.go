@@ -10,8 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 )
 
@@ -40,6 +42,14 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 		return nil, err
 	}
 	info, err := inspect(ctx, f)
+	if err != nil && bitmapsRefused.MatchString(err.Error()) && new(imageInfo).read(ctx, f) != nil { // A backing file is not ours to mend.
+		if err = f.dropBitmaps(); err == nil {
+			info, err = inspect(ctx, f)
+		}
+	}
+	if err == nil {
+		err = inuse.Check(info.holder())
+	}
 	if err == nil && info.Size < size && info.Backing == nil {
 		err = f.checkRoom(ctx, size, data)
 	}
@@ -108,6 +118,26 @@ func (f File) create(size int64) error {
 		return err
 	}
 	return rawfile.SyncName(f.Path)
+}
+
+// bitmapsRefused matches how QEMU refuses an image whose list of bitmaps is damaged. That list is often at the file's end.
+var bitmapsRefused = regexp.MustCompile(`: (Bitmap '.*' doesn't satisfy|Broken bitmap directory|(More|Less) bitmaps found|Bitmap extra data)`)
+
+// dropBitmaps clears the header's bit that vouches for the bitmaps, as qcow2 asks of a writer that ignores them.
+func (f File) dropBitmaps() error {
+	const versionAt, autoclearAt, bitmapsBit = 7, 95, 1
+	if err := inuse.Check(f.Path); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(f.Path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	header := make([]byte, autoclearAt+1)
+	if _, err = file.ReadAt(header, 0); err == nil && header[versionAt] == 3 {
+		_, err = file.WriteAt([]byte{header[autoclearAt] &^ bitmapsBit}, autoclearAt)
+	}
+	return cmp.Or(err, file.Close())
 }
 
 // repair mends an image's reference counts. QEMU counts no cluster past the file's end, so a file that was cut short first gets a hole there.

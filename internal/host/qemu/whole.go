@@ -24,20 +24,20 @@ func (i *imageInfo) checkWhole(ctx context.Context) error {
 		if bytes.Contains(said, []byte("exceeding the end of the file")) {
 			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
 		}
-		// That check passes a file that ends within a cluster, since a table or compressed data may.
-		file, err := os.Stat(alone.Path)
-		if err == nil && file.Size()%layer.Cluster != 0 && layer.Specific.Data.DataFile == "" {
-			err = alone.checkDataWithin(ctx, file.Size())
+		// That check ignores a data file, and passes a file that ends within a cluster, since a table or compressed data may.
+		file, err := os.Stat(layer.holder())
+		if err != nil || !file.Mode().IsRegular() || layer.holder() == layer.Filename && file.Size()%layer.Cluster == 0 {
+			continue
 		}
-		if err != nil {
+		if err := alone.checkDataWithin(ctx, layer.holder(), file.Size()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkDataWithin fails if the image maps a guest's bytes beyond size. Tables that can't be read fail the backup's own reads.
-func (f File) checkDataWithin(ctx context.Context, size int64) error {
+// checkDataWithin fails if the image maps a guest's bytes beyond the size of their holder. Tables that can't be read fail the backup's own reads.
+func (f File) checkDataWithin(ctx context.Context, holder string, size int64) error {
 	cmd := exec.CommandContext(ctx, "qemu-img", "map", "--output=json", "-f", f.Format, "--", f.name())
 	out, err := cmd.StdoutPipe()
 	if err == nil {
@@ -50,11 +50,12 @@ func (f File) checkDataWithin(ctx context.Context, size int64) error {
 	extents := json.NewDecoder(out)
 	for _, err := extents.Token(); err == nil && extents.More(); {
 		var x struct {
-			Offset, Length int64
-			Data           bool
+			Offset *int64
+			Length int64
+			Data   bool
 		}
-		if err = extents.Decode(&x); x.Data && x.Offset != 0 && x.Offset+x.Length > size {
-			return fmt.Errorf("%s %w", f.Path, errCutShort)
+		if err = extents.Decode(&x); x.Data && x.Offset != nil && *x.Offset+x.Length > size {
+			return fmt.Errorf("%s %w", holder, errCutShort)
 		}
 	}
 	return nil

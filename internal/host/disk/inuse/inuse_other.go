@@ -26,3 +26,6 @@ func Version(path string) (string, time.Time, error) {
 }
 
 func usersOfDisks() map[[2]uint64]string { return nil }
+
+// Writers finds none outside Linux.
+func Writers(string) int { return 0 }

@@ -68,11 +68,18 @@ var (
 	emulator = regexp.MustCompile(`^(qemu-(system|kvm|storage|nbd|img|io)|qemu$|kvm$)`)
 )
 
+// isEmulator goes by the program's file too, since QEMU can be told to rename its process.
+func isEmulator(p procfs.Proc) bool {
+	name, _ := p.Comm()
+	program, _ := p.Executable() // Only its own user and root may ask.
+	return emulator.MatchString(name) || emulator.MatchString(filepath.Base(program))
+}
+
 func (s search) process(all procfs.Procs) string {
 	for _, p := range all {
 		name, _ := p.Comm() // It may have ended.
 		open, err := openObjects(p)
-		if errors.Is(err, fs.ErrPermission) && len(s.target.path) > 0 && emulator.MatchString(name) { // On a file, its locks would show.
+		if errors.Is(err, fs.ErrPermission) && len(s.target.path) > 0 && isEmulator(p) { // On a file, its locks would show.
 			return fmt.Sprintf("process %d (%q), for all that can be told without root", p.PID, name)
 		}
 		for descriptor, o := range open {
@@ -80,7 +87,7 @@ func (s search) process(all procfs.Procs) string {
 				continue
 			}
 			info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", p.PID, descriptor))
-			if writable.Match(info) || s.readers && (locking.Match(info) || emulator.MatchString(name)) { // Other readers, such as udev, come to no harm.
+			if writable.Match(info) || s.readers && (locking.Match(info) || isEmulator(p)) { // Other readers, such as udev, come to no harm.
 				return fmt.Sprintf("process %d (%q)", p.PID, name)
 			}
 		}
@@ -124,7 +131,7 @@ func usersOfDisks() map[[2]uint64]string {
 	}
 	processes, _ := procfs.AllProcs() // A rescue system may have no /proc, and then has no guests.
 	for _, p := range processes {
-		if name, _ := p.Comm(); emulator.MatchString(name) {
+		if name, _ := p.Comm(); isEmulator(p) {
 			open, _ := openObjects(p)
 			for _, o := range open {
 				users[[2]uint64{o.device, o.inode}] = fmt.Sprintf("process %d (%q)", p.PID, name)
@@ -132,6 +139,22 @@ func usersOfDisks() map[[2]uint64]string {
 		}
 	}
 	return users
+}
+
+// Writers counts the processes that have a file open for writing.
+func Writers(path string) (count int) {
+	target, ok := objectAt(path)
+	if !ok {
+		return 0
+	}
+	s := search{hostSysfs.locate(target), false, map[object]bool{target: true}}
+	processes, _ := procfs.AllProcs()
+	for _, p := range processes {
+		if s.process(procfs.Procs{p}) != "" {
+			count++
+		}
+	}
+	return count
 }
 
 // WhoHasOpen returns the oldest process that has all the files open that now have these names.

@@ -1,0 +1,70 @@
+//go:build linux
+
+package images
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+)
+
+func renamedQEMU(h *vmHost) {
+	need(h.T, "qemu-system-x86_64")
+	folder, monitor := shortDir(h.T), h.path("qmp")
+	h.must(os.WriteFile(folder+"/disk", bytes.Repeat([]byte{7}, 1<<20), 0o600))
+	id := h.backup("", folder).ID
+	h.must(os.WriteFile(folder+"/disk", bytes.Repeat([]byte{8}, 2<<20), 0o600))
+	daemon(h.T, monitor, exec.Command("qemu-system-x86_64", "-name", "web,process=vm-web", "-M", "none", "-nodefaults", "-display", "none",
+		"-drive", "if=none,id=vda,format=raw,file="+folder+"/disk", "-qmp", "unix:"+monitor+",server=on,wait=off"))
+	h.backup("no bitmap", "--qemu", monitor, "--scratch", h.dir) // QEMU has now opened the disk.
+	h.refuses("vm-web", "restore", id+":"+folder, "--target", folder, "--overwrite", "always")
+}
+
+func imageWithADataFile(h *vmHost) {
+	image, data := h.path("a.qcow2"), h.path("a.data")
+	h.img("create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+data, image, "16M")
+	tool(h.T, "qemu-io", "-f", "qcow2", "-c", "write 0 16M", image)
+	from := h.backup("bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+
+	h.must(os.Truncate(data, 4<<20))
+	h.fails("a.data has lost its end", "--qcow2", image)
+
+	h.must(os.Truncate(data, 16<<20))
+	loop := loopDevice(h.T, data)
+	h.refuses(loop, "image", "restore", from, "--target", image)
+	h.fails(loop, "--qcow2", image)
+}
+
+func guestThatWritesAHeader(h *vmHost) {
+	guest, image := h.path("guest"), h.path("web.img")
+	h.img("create", "-f", "qcow2", guest, "4M")
+	h.must(os.Truncate(guest, 4<<20))
+	h.img("convert", "-f", "raw", "-O", "qcow2", guest, image)
+	from := h.backup("no bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+	h.refuses("--format qcow2", "image", "restore", from, "--target", image)
+	h.restore(from, image, contentOf(h.T, guest), "--format", "qcow2")
+}
+
+func imageThatHasLostItsBitmaps(h *vmHost) {
+	d := h.newDisk("a", "qcow2")
+	from := h.backup("no bitmap", "--qcow2", d.file, "--as", "disk").ID + ":/disk"
+	h.must(os.Truncate(d.file, 10<<20))
+	h.restore(from, d.file, d.want)
+	h.holds(h.backup("no bitmap", "--qcow2", d.file, "--as", "disk"), "/disk", d.want)
+}
+
+func diskThatTwoDomainsShare(h *vmHost) {
+	d := h.newDomain("qcow2", "raw")
+	d.redefine("vdb", "<shareable/>")
+	h.must(os.Chmod(d.disks[1].file, 0o666))
+	h.must(os.WriteFile(h.path("other.xml"), fmt.Appendf(nil, `<domain type="qemu"><name>other</name><memory unit="MiB">32</memory>
+		<os><type arch="x86_64">hvm</type></os><devices><disk type="file"><driver name="qemu" type="raw"/>
+		<source file=%q/><target dev="vda"/><shareable/></disk></devices></domain>`, d.disks[1].file), 0o600))
+	d.virsh("create", h.path("other.xml"))
+	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
+	d.virsh("start", "web")
+	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
+	d.virsh("destroy", "other")
+	h.holds(h.backup("shared", d.flags...), "/vdb.raw", d.disks[1].want)
+}
