@@ -50,6 +50,45 @@ func TestAClashPointThatTwoSitesMadeIsForgottenAsOne(t *testing.T) {
 	})
 }
 
+func TestADismissalLeavesAnOperatorsHoldWhichIsNoClash(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.put("ledger", []byte("a"))
+		b.put("ledger", []byte("b"))
+		time.Sleep(20 * time.Second)
+		m.Heal()
+		time.Sleep(time.Minute)
+		clashing := func(s site) (ids []record.ID) {
+			for _, p := range s.points() {
+				if p.Clash {
+					ids = append(ids, p.ID)
+				}
+			}
+			return ids
+		}
+		sides := clashing(a)
+		if len(sides) < 2 {
+			t.Fatalf("the clash has the points %v", sides)
+		}
+		held := func(point record.ID) bool {
+			e, _ := a.Lookup(point)
+			return e.Held
+		}
+		for _, holder := range []site{a, b} { // The second holds a point whose clash is over.
+			meshtest.Ask(holder.Site, api.Hold, api.IDs{IDs: sides[:1]})
+			if again := clashing(holder); holder.Site == b.Site && len(again) > 0 {
+				t.Errorf("a hold has made a clash of %v", again)
+			}
+			meshtest.Ask(a.Site, api.DismissClashes, named)
+			time.Sleep(10 * time.Second)
+			if left := clashing(a); !held(sides[0]) || held(sides[1]) || len(left) > 0 {
+				t.Errorf("the points are held: %v, %v, and %v still clash", held(sides[0]), held(sides[1]), left)
+			}
+		}
+	})
+}
+
 func TestALostObjectCostsARestorePointOnlyThatObject(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})

@@ -63,7 +63,7 @@ func newCommands(c *catalog.Catalog) commands {
 			return nil
 		}),
 		point:   consensus.Change("bucket.point", func(tx kv.Tx, p *claimedPoint) error { return p.apply(tx, c) }),
-		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Lives.Unhold(tx, *points...) }),
+		dismiss: consensus.Change("bucket.dismiss", func(tx kv.Tx, points *[]record.ID) error { return c.Buckets.Dismiss(tx, *points...) }),
 	}
 }
 

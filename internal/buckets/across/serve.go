@@ -66,12 +66,16 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 	}
 	resp := &api.BucketPointsResponse{}
 	err = s.Group.Read(ctx, func(r kv.Reader) error {
+		clashing := map[record.ID]bool{}
+		for _, point := range s.Catalog.Buckets.ClashPoints(r, id.Owner, id.Name) {
+			clashing[point] = true
+		}
 		for e := range s.Catalog.Buckets.Points(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}, req.After) {
 			state, err := tree.StateOf(&e.Snapshot)
 			if err != nil {
 				return err
 			}
-			p := api.BucketPoint{ID: e.ID, Clash: e.Snapshot.IsClash() && e.Held, Objects: state.Totals.Objects, Bytes: state.Totals.Bytes, Removed: state.Totals.Removed}
+			p := api.BucketPoint{ID: e.ID, Clash: clashing[e.ID], Objects: state.Totals.Objects, Bytes: state.Totals.Bytes, Removed: state.Totals.Removed}
 			p.Origin, p.Time = e.Snapshot.Sealed()
 			p.Damaged = !e.Listed
 			if resp.Points = append(resp.Points, p); len(resp.Points) == page {

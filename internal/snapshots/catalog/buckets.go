@@ -249,26 +249,3 @@ func (bk *Buckets) AddPoint(tx kv.Tx, point record.Snapshot) error {
 	}
 	return err
 }
-
-// ClashPoints returns the restore points of a bucket's clashes that have not been dismissed. Unhold dismisses them.
-func (bk *Buckets) ClashPoints(r kv.Reader, host, bucket string) (ids []record.ID) {
-	for k := range (selection{host, record.PointsDataset(bucket)}).prefix(table.ClashIndex).All(r) {
-		ids = append(ids, table.LastID(k))
-	}
-	return ids
-}
-
-// Clashes counts the clashes that have not been dismissed, by bucket. The zero name matches all.
-func (bk *Buckets) Clashes(r kv.Reader, of BucketName) map[BucketName]int {
-	seen, sides := map[record.Key]bool{}, map[BucketName]int{}
-	for k, key := range (selection{of.Host, record.PointsDataset(of.Bucket)}).prefix(table.ClashIndex).All(r) {
-		if name, _ := bucketOf(datasetOf(k)); !seen[record.Key(key)] {
-			seen[record.Key(key)] = true
-			sides[name]++
-		}
-	}
-	for name, n := range sides {
-		sides[name] = (n + 1) / 2
-	}
-	return sides
-}

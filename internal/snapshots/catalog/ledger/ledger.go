@@ -107,6 +107,17 @@ func splitRecord(value []byte) (arrival uint64, signed record.Signed) {
 // OrderAt is beyond every Order given before that time, since no mesh writes a record each microsecond.
 func OrderAt(t time.Time) uint64 { return uint64(max(0, t.UnixMicro())) }
 
+// IsCommit reports whether a record commits a snapshot. The site holds such a record while the life that it began lasts.
+func IsCommit(r kv.Reader, at record.Dot) bool {
+	value, stored := r.Get(table.Records.Key().Dot(at))
+	if !stored {
+		return false
+	}
+	_, signed := splitRecord(value)
+	decoded, err := signed.Decode()
+	return err == nil && decoded.Body.Commit != nil
+}
+
 // Arrival returns the Version at which this site stored a record, or zero if it does not hold it.
 func Arrival(r kv.Reader, at record.Dot) uint64 {
 	value, stored := r.Get(table.Records.Key().Dot(at))
