@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
@@ -234,4 +236,32 @@ func TestNoLossOfKeysIsAcceptedWhileAnotherSiteHasThemOnDisksThatAreAway(t *test
 			s.has("key", noise(2, 100))
 		}
 	})
+}
+
+func TestTheReportLearnsOfALostObjectUntilItIsDeleted(t *testing.T) {
+	for name, sealed := range map[string]bool{"sealed": true, "unsealed": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			doomed, release := noise(1, 3000), s.holdSeals() // So its pack has no nodes of the tree.
+			s.put("doomed", doomed)
+			time.Sleep(20 * time.Second)
+			if sealed {
+				release()
+				s.awaitSeal()
+			}
+			if s.lose(doomed); !sealed {
+				release()
+			}
+			for _, want := range []bool{true, false} {
+				time.Sleep(time.Minute)
+				s.View(func(r kv.Reader) {
+					b := slices.Collect(census.Census{Catalog: s.Catalog, Journal: s.Lead().Buckets.Journal}.All(r, "", time.Now()))[0]
+					if lost := slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) == 0 }); lost != want || (b.DamagedAt != "") != want {
+						t.Errorf("the bucket is %+v, and its loss should be %v", b, want)
+					}
+				})
+				s.apply(bucket.Delete{Key: "doomed"})
+			}
+		})
+	}
 }

@@ -54,8 +54,12 @@ func (c Census) clashed(r kv.Reader, name catalog.BucketName) bool {
 func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	all := slices.Collect(c.shown(r, host, now))
 	for i, b := range all {
-		for _, e := range across.Awaited(r, c.Catalog, bucket.ID{Owner: b.Host, Name: b.Name}) {
+		id := bucket.ID{Owner: b.Host, Name: b.Name}
+		for _, e := range across.Awaited(r, c.Catalog, id) {
 			all[i].Awaited = append(all[i].Awaited, e.Sites)
+		}
+		if holders, damaged := c.damage(r, id); damaged {
+			all[i].Awaited, all[i].DamagedAt = append(all[i].Awaited, holders), c.Catalog.Site
 		}
 	}
 	names, _ := c.Catalog.Buckets.Changed(r, 0)
@@ -71,6 +75,15 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 		}
 	}
 	return slices.Values(all)
+}
+
+// damage reports whether the site lacks data of the objects that it shows, and which members have it.
+func (c Census) damage(r kv.Reader, id bucket.ID) (holders []string, damaged bool) {
+	if len(c.Journal.LossOf(r, id).Versions) > 0 {
+		return nil, true
+	}
+	e, known := c.Catalog.Snapshots.Lookup(r, journal.Load(r, id).Seal)
+	return e.Sites, known && !e.Listed && !e.Expired
 }
 
 // unarrived describes a bucket by its newest seal.

@@ -19,3 +19,10 @@ func TestASiteWithNoObjectOfABucketDoesNotHoldIt(t *testing.T) {
 	}
 	s.shows("absent[one_site] created[one_site] busy[]")
 }
+
+func TestASiteWithADamagedBucketDoesNotHoldIt(t *testing.T) {
+	s := newSite(t, "a", "b")
+	s.hear(newSite(t, "b", "a"))
+	s.sites.Buckets = []api.Bucket{{Host: "db", Name: "repo", Changed: morning, DamagedAt: "a", Awaited: [][]string{{"b"}}}}
+	s.shows("db[one_site]")
+}
