@@ -37,6 +37,15 @@ func twoDatasetsWithOnePath(h *vmHost) {
 	if !bytes.Equal(contentOf(h.T, out), web.want) {
 		h.Error("the target has other bytes")
 	}
+	private := h.path("shop.db")
+	for _, dataset := range []string{"nightly", "hourly"} {
+		h.must(os.WriteFile(private, []byte(dataset), 0o600))
+		h.backup("", "--dataset", dataset, private)
+	}
+	harness.Exits(h.T, 0, h.home, h.env, "dump", "latest", private, "--target", h.path("dumped"))
+	if got, err := os.ReadFile(h.path("dumped")); string(got) != "hourly" {
+		h.Errorf("the latest version of a real file is %q (%v)", got, err)
+	}
 }
 
 func emptyValues(h *vmHost) {

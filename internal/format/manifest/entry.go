@@ -172,6 +172,9 @@ type Entry struct {
 	Subtree string
 	// MountID tells the folder that was mounted from any other. It is opaque, and empty where the host has none.
 	MountID string
+	// OnHost marks a File that the host had under this path, where it could otherwise be taken for a stream or a disk.
+	// Its absence says nothing.
+	OnHost bool
 
 	// Carried is set if the entry is a copy from an earlier snapshot. On a Dir it covers everything
 	// below, where a mark that was copied with the subtree has an earlier time and takes precedence.
@@ -332,7 +335,7 @@ type Fingerprint [16]byte
 func (e *Entry) Fingerprint() Fingerprint {
 	bare := *e
 	bare.Name, bare.Link, bare.Links, bare.Omitted, bare.Changed, bare.Partial, bare.Mount, bare.Head = "", 0, 0, "", false, false, false, 0
-	bare.Subtree, bare.MountID, bare.Carried, bare.Extra = "", "", nil, ""
+	bare.Subtree, bare.MountID, bare.OnHost, bare.Carried, bare.Extra = "", "", false, nil, ""
 	sum := chunk.Sum(appendEntry(nil, &bare))
 	return Fingerprint(sum[:])
 }

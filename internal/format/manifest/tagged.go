@@ -18,6 +18,7 @@ const (
 	tagCarried = 1 // sec:sv nsec:uv why:rest
 	tagMountID = 2 // id:rest
 	tagObject  = 4 // metadata:rest
+	tagOnHost  = 6 // empty
 )
 
 // typeTagged is added to the type of an entry that has tagged fields.
@@ -39,7 +40,7 @@ type Carry struct {
 }
 
 func (e *Entry) isTagged() bool {
-	return e.Carried != nil || e.MountID != "" || e.Object != "" || e.Extra != ""
+	return e.Carried != nil || e.MountID != "" || e.Object != "" || e.OnHost || e.Extra != ""
 }
 
 func appendField(b []byte, tag uint64, value string) []byte {
@@ -66,6 +67,9 @@ func (e *Entry) tagged() string {
 	if e.Object != "" {
 		add(tagObject, e.Object)
 	}
+	if e.OnHost {
+		add(tagOnHost, "")
+	}
 	return string(append(b, extra...))
 }
 
@@ -85,6 +89,9 @@ func (d *decoder) tagged(e *Entry) {
 		case tag == tagObject:
 			e.Object = d.stringOf(value.Rest)
 			value.Require(e.Object != "")
+		case tag == tagOnHost:
+			e.OnHost = true
+			value.Require(!value.More())
 		case tag%2 == 0:
 			extra = appendField(extra, tag, string(value.Rest))
 		case !list.Bad:

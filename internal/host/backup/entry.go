@@ -153,6 +153,9 @@ func (t *task) describe(at *target) {
 		at.out.Via = at.via
 		t.markMount(at)
 	}
+	if at.info.Type == manifest.File && at.info.Mode == madeUpMode && at.info.Inode != 0 && at.source() != nil {
+		at.out.OnHost = at.name == t.path.Child(at.out.Name).String()
+	}
 }
 
 // setXattrs keeps the entry even if its attributes could not be read, and reports whether they could.

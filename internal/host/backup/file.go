@@ -15,6 +15,9 @@ import (
 	"github.com/meshvault/meshvault/internal/host/upload"
 )
 
+// madeUpMode is that of the file which stands for a stream or a disk.
+const madeUpMode = 0o600
+
 const (
 	// A file of up to smallFile bytes is read by the worker that finds it, into
 	// a bundle of bundleSize that it shares with its neighbours.
@@ -216,7 +219,7 @@ func (t *task) readShort(c *content, file digestedFile, size int) error {
 // describeMadeUp describes a file that is in no folder of the host.
 func (t *task) describeMadeUp(at *target) {
 	at.info = scan.Info{
-		Type: manifest.File, Mode: 0o600, ModTime: manifest.TimeOf(clock.Now()),
+		Type: manifest.File, Mode: madeUpMode, ModTime: manifest.TimeOf(clock.Now()),
 		UID: uint32(max(0, os.Getuid())), GID: uint32(max(0, os.Getgid())),
 	}
 	t.describe(at)
