@@ -13,6 +13,7 @@ func TestTheScriptAfterOutlastsAHangupAndItsReader(t *testing.T) {
 	const interrupt = "kill $PPID; exec sleep 30"
 	for name, scripts := range map[string][2]string{
 		"hangup":             {interrupt, "kill -HUP $PPID $$"},
+		"quit":               {"kill -QUIT $PPID; exec sleep 30", "true"},
 		"interrupted reader": {interrupt, "echo starting"},
 		"reader that left":   {"true", "echo starting"},
 	} {

@@ -72,6 +72,9 @@ func (r Run) Do(ctx context.Context) error {
 		r.Printf("a dry run leaves out the commands before and after")
 		r.Before, r.After = nil, nil
 	}
+	if len(r.After) > 0 {
+		defer script.SoftenQuit(r.Output)()
+	}
 	id, err := r.prepareAndSave(ctx)
 	unsaved := err != nil
 	afterwards := r.runAfter(ctx, id)

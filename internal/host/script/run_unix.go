@@ -9,6 +9,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
+	"runtime/pprof"
 	"syscall"
 	"time"
 
@@ -87,6 +89,23 @@ func terminal() (attached, foreground bool) {
 	return true, err == nil && group == syscall.Getpgrp()
 }
 
+// SoftenQuit makes the first SIGQUIT interrupt this program, where it would end it at once. It still writes the stacks to out.
+func SoftenQuit(out io.Writer) (stop func()) {
+	quit := make(chan os.Signal, 1)
+	signal.Notify(quit, syscall.SIGQUIT)
+	go func() {
+		if _, received := <-quit; received {
+			signal.Stop(quit)
+			_ = pprof.Lookup("goroutine").WriteTo(out, 2) // Only output is at stake.
+			_ = syscall.Kill(os.Getpid(), syscall.SIGTERM)
+		}
+	}()
+	return func() {
+		signal.Stop(quit)
+		close(quit)
+	}
+}
+
 // Unbreakable returns a pipe that leads to out, and takes writes even when out no longer does. A process of its own
 // does the copying, because a service that a script starts may keep the pipe after this program has ended.
 func Unbreakable(out io.Writer) (_ io.Writer, done func()) {
@@ -95,7 +114,7 @@ func Unbreakable(out io.Writer) (_ io.Writer, done func()) {
 		return out, func() {} // The script must run all the same.
 	}
 	defer r.Close()
-	relay := exec.Command("/bin/sh", "-c", "trap '' HUP INT TERM; command -p cat; command -p cat >/dev/null")
+	relay := exec.Command("/bin/sh", "-c", "trap '' HUP INT QUIT TERM; command -p cat; command -p cat >/dev/null")
 	relay.Stdin, relay.Stdout, relay.Dir = r, out, "/"
 	if relay.Start() != nil {
 		_ = w.Close()

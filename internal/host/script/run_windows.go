@@ -21,5 +21,8 @@ func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 	}, nil
 }
 
+// SoftenQuit does nothing, since there is no SIGQUIT here.
+func SoftenQuit(io.Writer) (stop func()) { return func() {} }
+
 // Unbreakable returns out, since no program dies here of writing to a closed pipe.
 func Unbreakable(out io.Writer) (_ io.Writer, done func()) { return out, func() {} }
