@@ -3,6 +3,7 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -207,8 +208,18 @@ func TestSourceThatHidesPartOfAnotherIsReported(t *testing.T) {
 	if result := h.save(); result.Omitted.Load() != 1 || !h.reported(backup.Omitted, "srv/p") {
 		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
 	}
-	// A frozen copy is meant to take the place of the live folder.
 	h.options.Sources = []backup.Source{{Path: h.path("one")}, {Path: h.path("two/p"), As: h.path("one/p")}}
+	h.must(errors.Join(os.Mkdir(h.path("one/p/lost+found"), 0o700), os.Mkdir(h.path("two/p/lost+found"), 0o700)))
+	if result := h.save(); result.Omitted.Load() != 1 || !h.reported(backup.Omitted, "one/p") {
+		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
+	}
+	// A frozen copy is meant to take the place of the live folder. It lacks what has come since it was made.
+	h.options.Started = time.Now().Add(-time.Hour)
+	if result := h.save(); result.Omitted.Load() != 0 {
+		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
+	}
+	h.options.Started = time.Time{}
+	h.write("two/p/hidden", nil)
 	if result := h.save(); result.Omitted.Load() != 0 {
 		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
 	}

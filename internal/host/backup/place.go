@@ -82,7 +82,31 @@ func (t *task) standsFor(at *target) bool {
 		return err == nil && keyOf(&source) == keyOf(&at.info)
 	}
 	source, err := scan.Top().Look(at.place.path, true) // A missing source has its own report.
-	return err != nil || at.info.Type == manifest.Symlink || (source.Type == manifest.Dir) == (at.info.Type == manifest.Dir)
+	if err == nil && source.Type == manifest.Dir && at.info.Type == manifest.Dir {
+		return !t.isUnlikeItsSource(at)
+	}
+	return err != nil || at.info.Type == manifest.Symlink || source.Type != manifest.Dir && at.info.Type != manifest.Dir
+}
+
+// isUnlikeItsSource reports whether a live folder has entries from before the command began, and no name in common with the source at its place.
+func (t *task) isUnlikeItsSource(at *target) bool {
+	dir, err := at.dir.Open(at.name, at.follow, &at.info)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	var hasOld, shares bool
+	err = dir.EachName(func(name string) {
+		if shares || name == "lost+found" {
+			return
+		}
+		_, err := scan.Top().Glance(filepath.Join(at.place.path, name))
+		if shares = !gone(err); !shares && !hasOld {
+			info, err := dir.Glance(name)
+			hasOld = err == nil && info.Settled(t.Started)
+		}
+	})
+	return err == nil && hasOld && !shares
 }
 
 func (at *target) isEmpty() bool {
