@@ -6,8 +6,8 @@
 
 **Cause:** The successor of a folder that changed during its walk won every name, however it had come.
 
-**Fix:** One that was made in place has no such right. If the old folder is from before the backup and no longer exists, the snapshot is partial and names it.
+**Fix:** One that was made in place has no such right. If the old folder is from over two seconds before the backup and no longer exists, the snapshot is partial and names it.
 
 **Test:** `TestAFolderThatIsBegunAnewDuringItsWalkDisplacesNothing`, and `TestAScratchFolderThatIsBegunAnewRaisesNoAlarm`.
 
-**Cost:** Such a backup exits 3 even if the new folder is whole by then.
+**Cost:** Such a backup exits 3 even if the new folder is whole by then. Without those two seconds, 4 of 80 backups exited 3 beside scratch folders that were made anew many times a second.

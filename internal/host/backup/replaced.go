@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/cache"
@@ -17,11 +18,15 @@ import (
 // maxSuccessors bounds those that a pass remembers from one sweep to the next, to some 5 MB.
 const maxSuccessors = 1 << 16
 
+// A folder that was made during the pass, or up to scratchAge before it, counts as a scratch folder if it is begun anew.
+// One that lives longer is rarely deleted just while the walk is in it.
+const scratchAge = 2 * time.Second
+
 // replacement is what a pass remembers of such a folder.
 type replacement struct {
 	// sweep is to save its successor.
 	sweep int
-	// id is zero if it was made during the pass, as a scratch folder is.
+	// id is zero for a scratch folder.
 	id uint64
 }
 
@@ -156,7 +161,7 @@ func (f *folder) noteReplaced(at *target) {
 	if f.sweep != nil {
 		r.sweep += f.sweep.number
 	}
-	if at.info.OlderThan(f.began) {
+	if at.info.OlderThan(f.began.Add(-scratchAge)) {
 		r.id = at.info.ID()
 	}
 	l.mu.Lock()

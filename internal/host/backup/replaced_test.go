@@ -80,6 +80,7 @@ func TestAFolderThatIsBegunAnewDuringItsWalkDisplacesNothing(t *testing.T) {
 	for change, omitted := range map[string]uint64{"rm -r m": 1, "mv m ../last; rm -r ../last": 1, "put m/lock; mv m ../last": 0, "put m/lock; mv m b": 0} {
 		withEachWatch(t, change, func(h *host) {
 			h.sh("put m/a/accounts whole; put m/z/toc whole")
+			time.Sleep(2 * time.Second) // It is no scratch folder.
 			h.midway(change + "; put m/a/accounts half")
 			if h.saveWith(omitted, 0); h.reported(backup.Omitted, "m") != (omitted > 0) {
 				h.Errorf("the events are %v", h.events)

@@ -166,6 +166,15 @@ func TestAFileThatIsMissedBesideASavedOneIsSavedAlthoughItIsRewritten(t *testing
 	}
 }
 
+func TestADeletionIsHeardAfterThousandsOfFolders(t *testing.T) {
+	h := newHost(t)
+	h.mountDisk("", "ext4")
+	h.sh("mkdir $(seq 4200) z; put a/log day")
+	h.midway("put z/tmp next; rm a/log; mv z/tmp a/log")
+	h.saveWith(0, 0)
+	h.expectContent("a/log", []byte("day"))
+}
+
 func TestRenamesOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
 	for name, change := range map[string]string{
 		"the saved file moves behind the walk": "mv a/1 a/3; mv z/0 a/1",
