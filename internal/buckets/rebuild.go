@@ -67,6 +67,8 @@ func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, h
 		return false
 	}
 	b := seals.Bucket{Head: &seals.Seal{ID: head.Seal, State: head.State}}
+	// A seal that came later has the site's lost writes only from one of these. Waiting for all would never end in a busy bucket.
+	early, through := map[*seals.Seal]bool{}, catalog.FetchesThrough(r)
 	for e := range s.Catalog.Buckets.Seals(r, id.Owner, id.Name) {
 		state, err := tree.StateOf(&e.Snapshot)
 		if err != nil {
@@ -76,11 +78,12 @@ func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, h
 		if stage != rebuild.Whole || e.Listed && e.Snapshot.Order <= now.through {
 			seal.Sites = e.Sites
 		}
+		early[seal] = e.Seq <= through
 		if b.Seals = append(b.Seals, seal); e.ID == head.Seal {
 			b.Head = seal
 		}
 	}
-	lacks := b.Lacks(func(log record.Log) bool { return ledger.HeadOf(r, log).Site == s.Catalog.Site })
+	lacks := b.Lacks(func(log record.Log) bool { return ledger.HeadOf(r, log).Site == s.Catalog.Site }, early)
 	if !lacks && !head.Seal.IsZero() {
 		s.regained.Store(id, now)
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // Lacks reports whether a member lists a seal with a write of one of the chosen logs that the head lacks.
-func (b *Bucket) Lacks(chosen func(record.Log) bool) bool {
+// A record names only the latest logs. So any of the suspects may have such a write, if it omits some and the head does not cover it.
+func (b *Bucket) Lacks(chosen func(record.Log) bool, suspects map[*Seal]bool) bool {
 	has := record.Vector{}
 	for s := range b.coveredBy(b.Head) {
 		for _, d := range s.State.Writes.Recent {
@@ -15,6 +16,8 @@ func (b *Bucket) Lacks(chosen func(record.Log) bool) bool {
 		}
 	}
 	return slices.ContainsFunc(b.Seals, func(s *Seal) bool {
-		return len(s.Sites) > 0 && slices.ContainsFunc(s.State.Writes.Recent, func(d record.Dot) bool { return !has.Has(d) && chosen(d.Log) })
+		names := slices.ContainsFunc(s.State.Writes.Recent, func(d record.Dot) bool { return !has.Has(d) && chosen(d.Log) })
+		mayHide := suspects[s] && s.State.Writes.MayOmit() && !b.coveredBy(b.Head)[s]
+		return len(s.Sites) > 0 && (names || mayHide)
 	})
 }

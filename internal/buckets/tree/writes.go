@@ -36,6 +36,9 @@ func (w Writes) Vector() record.Vector {
 	return v
 }
 
+// MayOmit reports whether the state may include logs that Recent has had no room for.
+func (w Writes) MayOmit() bool { return len(w.Recent) >= maxRecent }
+
 // Within reports whether a state that has the writes in v has all of these.
 func (w Writes) Within(v record.Vector) bool {
 	return !slices.ContainsFunc(w.Heads, func(d record.Dot) bool { return !v.Has(d) })
@@ -102,7 +105,7 @@ func (s State) Vector(ctx context.Context, src chunk.Source) (record.Vector, err
 // Has reports whether s includes a write. It reads the tree only if Recent has had no room for the write's log.
 func (s State) Has(ctx context.Context, src chunk.Source, write record.Dot) (_ bool, err error) {
 	v := s.Writes.Vector()
-	if _, recent := v[write.Log]; !recent && len(v) >= maxRecent {
+	if _, recent := v[write.Log]; !recent && s.Writes.MayOmit() {
 		v, err = s.Vector(ctx, src)
 	}
 	return v.Has(write), err

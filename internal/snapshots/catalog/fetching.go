@@ -73,6 +73,14 @@ func (u *update) lacksLittle(b *table.Rebuild) bool {
 	return held >= wanted
 }
 
+// FetchesThrough returns the Seq of the last pending snapshot that the site's rebuild waits for, or zero.
+func FetchesThrough(r kv.Reader) uint64 {
+	if b := table.LoadRebuild(r); b != nil {
+		return b.Through
+	}
+	return 0
+}
+
 func rebuiltKey() table.Key { return table.RebuildRow.Key().Name("ended") }
 
 // RebuiltThrough returns an Order that no snapshot exceeds which the site got back in its last rebuild. It is zero if the site has never lost any.
