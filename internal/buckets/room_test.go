@@ -2,14 +2,18 @@ package buckets_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -74,5 +78,52 @@ func TestAHostBeyondItsShareCanWriteWhatResticNeedsToPrune(t *testing.T) {
 			t.Errorf("its indexes were stopped by %v", refusal)
 		}
 		s.must(stage("locks", 2000))
+	})
+}
+
+func TestResticsIndexWaitsForTheReserveThatACollectionHasTaken(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := startWith(t, meshtest.Options{Capacity: 24 << 20}, bucket.Settings{})
+		live, junk := noise(0, 600_000), noise(1, 600_000)
+		var mixed []chunk.Chunk
+		for _, data := range [][]byte{live, junk} {
+			parts, _ := chunk.Split(data, true)
+			for _, part := range parts {
+				mixed = append(mixed, chunk.New(part))
+			}
+		}
+		s.must(s.Lead().Store.Writer.Write(t.Context(), block.Build(mixed)))
+		s.put("live", live)
+		seed := byte(2)
+		for _, size := range []int{1 << 20, 100_000} {
+			for err := error(nil); err == nil; seed++ {
+				_, err = s.tryPut(fmt.Sprint(seed), noise(seed, size))
+			}
+		}
+		copied, hasCopied := context.WithCancel(t.Context())
+		s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == "/collect/prove" {
+				hasCopied()
+				time.Sleep(10 * time.Second)
+			}
+			return handle()
+		})
+		collected := make(chan struct{})
+		go func() {
+			defer close(collected)
+			meshtest.Ask(s.Site, api.Collect, rpc.Empty{})
+		}()
+		<-copied.Done()
+		const size = 100_000
+		if s.Lead().Store.Capacity.LendsReserve(t.Context(), size, 1.0/8) {
+			t.Error("the collection has not taken the reserve")
+		}
+		at := bucket.Place{Key: fmt.Sprintf("index/%064x", 1)}
+		if staged, err := s.Follower().Buckets.Stage(t.Context(), id, at, size, bytes.NewReader(noise(seed, size))); err != nil {
+			t.Error(err)
+		} else {
+			staged.Release()
+		}
+		<-collected
 	})
 }

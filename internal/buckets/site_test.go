@@ -45,9 +45,14 @@ func (s site) other(i int) site {
 
 // start returns the first site of a mesh.
 func start(t *testing.T, sites int, settings bucket.Settings) (site, *gossiptest.Mesh) {
+	return startWith(t, meshtest.Options{Sites: sites}, settings)
+}
+
+// startWith is start for a mesh with the Sites and the Capacity of some options.
+func startWith(t *testing.T, size meshtest.Options, settings bucket.Settings) (site, *gossiptest.Mesh) {
 	s := site{t: t, ahead: new(atomic.Int64), skipped: new(atomic.Int64)}
 	m, all := meshtest.Start(t, meshtest.Options{
-		Sites: sites,
+		Sites: size.Sites, Capacity: size.Capacity,
 		LockClock: func() (wall, steady time.Time) {
 			steady = time.Now().Add(time.Duration(s.skipped.Load()))
 			return steady.Add(time.Duration(s.ahead.Load())), steady

@@ -36,6 +36,8 @@ type Source struct {
 	// serve to find the object from which it derives, so wrong or zero ones only cost bytes.
 	At     bucket.Place
 	Sealed tree.State
+	// Announce, if set, is told of the bytes that are about to be added to the site before the stream has ended.
+	Announce func(bytes uint64) error
 }
 
 // Stage stores the bytes of a stream, and offers them to the other sites meanwhile. It returns
@@ -46,7 +48,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 	var ended time.Time
 	began := clock.Now()
 	held, added, err = s.write(ctx, func(w *writer) (Ref, error) {
-		st.writer, w.share = w, reserveShare(&src)
+		st.writer, w.source, w.share = w, &src, reserveShare(&src)
 		st.follow(&src)
 		if err := st.read(&src); err != nil {
 			return Ref{}, err

@@ -49,6 +49,8 @@ type writer struct {
 	run    store.RunID
 	// baseIsCopied reports whether another site lists the object's base. It is set if any piece is inBase.
 	baseIsCopied func() bool
+	// source is nil unless the object is a stream.
+	source *Source
 	// share is the object's reserveShare.
 	share float64
 	// work is what may still call put, and writes what waits for the disks.
@@ -114,6 +116,9 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 	defer loan.End()
 	blocks, like, later := w.encode(pieces, &loan)
 	blocks = w.replicator.Offer(w.ctx, w.backup, blocks, like, later...)
+	if err := w.announce(blocks, position); err != nil {
+		return err
+	}
 	if err := w.store(blocks, position); err != nil {
 		return err
 	}
@@ -122,6 +127,21 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 		w.added.Add(uint64(len(b.Encoded)))
 	}
 	return nil
+}
+
+// announce tells the source of the blocks of a window that ends at a position, unless the stream ends there.
+func (w *writer) announce(blocks []block.Block, position uint64) error {
+	if w.source == nil || w.source.Announce == nil || position >= uint64(w.source.Size) {
+		return nil
+	}
+	return w.source.Announce(uint64(sizeOf(blocks)))
+}
+
+func sizeOf(blocks []block.Block) (size int) {
+	for _, b := range blocks {
+		size += len(b.Encoded)
+	}
+	return size
 }
 
 func (w *writer) store(blocks []block.Block, position uint64) error {

@@ -4,11 +4,15 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/stripe"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // ample is free space that can't run out between two of the nodes' reports.
@@ -16,9 +20,10 @@ const ample = 1 << 30
 
 // Capacity says how much room the site has, and for whom.
 type Capacity struct {
-	roster  *roster.Roster
-	stripes *stripe.Stripes
-	table   *Table
+	roster    *roster.Roster
+	stripes   *stripe.Stripes
+	table     *Table
+	reclaimer *Reclaimer
 
 	measured atomic.Pointer[measure]
 }
@@ -45,6 +50,23 @@ func (c *Capacity) LendsReserve(ctx context.Context, bytes int, share float64) b
 		s := n.Report.Space
 		return s.WholeReserve == 0 || float64(s.WholeReserve-s.Reserve+int64(bytes)) > share*float64(s.WholeReserve)
 	})
+}
+
+// AwaitReserve is LendsReserve once collection has given back what it has taken for its copies, or once ctx ends.
+func (c *Capacity) AwaitReserve(ctx context.Context, bytes int, share float64) bool {
+	for collecting := true; !c.LendsReserve(ctx, bytes, share); {
+		if !collecting || !wait.Sleep(ctx, time.Second/10) {
+			return false
+		}
+		_ = c.reclaimer.group.Read(ctx, func(r kv.Reader) error { // After an error, it may still be collecting.
+			collecting = len(packtable.Page(packtable.Condemned(r, 0), 1)) > 0
+			return nil
+		})
+		if !collecting {
+			c.reclaimer.FreeDropped(ctx)
+		}
+	}
+	return true
 }
 
 // LacksDisks reports whether too few nodes have a working disk for the site to store a pack.
