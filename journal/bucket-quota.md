@@ -8,3 +8,5 @@
 
 **Room for locks.** An allowance beyond the quota would break its promise. An allowance after deletes would go to restic's backups, which delete locks all the time. A fixed limit on size suits no two programs.
 So a write must leave sixteen times its size, up to a sixteenth of the quota. Writes of one size then stop while much smaller ones still fit.
+
+**Why the gate does not charge objects.** One confirmation covers many writes, and a part or a refused body takes room without any. So bodies pay as they are stored, in `Store.charge`, which both `Stage` and `Join` pass. We looked for a way to confirm bytes that had not passed it, and [found one](bugs/stalled-uploads-get-round-the-quota.md).

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -22,7 +23,8 @@ import (
 
 // All that a host writes to its buckets in one hour at one site is one attempt, which counts as saved from its start.
 // Seals carry no cost, so neither the book nor the catalog grows with the number of writes.
-// What the quota refuses after it was stored is a second attempt, which is never saved. A later write that reuses it pays for it.
+// What the quota refuses after it was stored is a second attempt, which is never saved. So is what uploads have stored that are
+// still under way. A write that reuses any of that pays for it.
 
 const (
 	// objectsEvery is how often the leader records the writes of hosts that have no quota. The others' bodies are recorded before they are confirmed.
@@ -41,6 +43,10 @@ type object struct {
 	Size, Added uint64
 	// Stored says that it has been stored, though that may have added nothing.
 	Stored bool `cbor:",omitzero"`
+	// Unfinished says that Added is about to be stored, and that its client has yet to send the rest.
+	Unfinished bool `cbor:",omitzero"`
+	// Announced is how much of Added was counted as Unfinished.
+	Announced uint64 `cbor:",omitzero"`
 	// Records says that it is keys, headers and the like. Size then needs room in the quota, and Added counts without.
 	Records bool `cbor:",omitzero"`
 	// Kind is its bucket.ResticKind.
@@ -51,16 +57,29 @@ var objectMethod = rpc.Method[object, rpc.Empty]{Path: "/usage/object", Allow: r
 
 // ChargeObject calls store if the host may write an object of that size, and counts what that adds, even if it fails.
 // The object must not be confirmed after an error. That is rpc.Full for a host beyond its quota or its share.
-func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int64, store func() (added uint64, err error)) error {
+//
+// While the client has more to send, store must announce bytes before it stores them, or another write could reuse them for nothing.
+func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int64, store func(announce func(uint64) error) (added uint64, err error)) error {
 	o := &object{Host: host, Kind: kind, Size: uint64(size)}
 	if _, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o); err != nil {
 		return err
 	}
+	var announced atomic.Uint64
+	announce := func(bytes uint64) error {
+		if !s.HasQuota(host) || s.Group.Format() < 5 {
+			return nil
+		}
+		_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Added: bytes, Unfinished: true})
+		if err == nil {
+			announced.Add(bytes)
+		}
+		return err
+	}
 	var failure error
-	if o.Added, failure = store(); o.Added == 0 && (failure != nil || size == 0 || !s.HasQuota(host)) {
+	if o.Added, failure = store(announce); o.Added == 0 && (failure != nil || size == 0 || !s.HasQuota(host)) {
 		return failure
 	}
-	o.Stored = true
+	o.Stored, o.Announced = true, min(announced.Load(), o.Added)
 	if failure != nil { // The rest of it has reused nothing.
 		o.Size = min(o.Size, o.Added)
 	}
@@ -79,6 +98,9 @@ func (s *Service) ChargeRecords(ctx context.Context, host string, optional, need
 
 // chargeObject judges an object by its size as it came, as charge does. It does so again after it is stored, since others may have overtaken it.
 func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) {
+	if o.Unfinished {
+		return nil, l.countUnfinished(ctx, o)
+	}
 	space := l.Space(ctx)
 	mustRecord := false
 	refusal := l.look(func(r kv.Reader) (err error) {
@@ -92,7 +114,10 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 				l.count(r, o.Host, o.Size+o.Added, true)
 			}
 		case stored:
-			own := l.count(r, o.Host, o.Added, err == nil)
+			own := l.count(r, o.Host, o.Added-o.Announced, err == nil)
+			if err == nil && o.Announced > 0 {
+				l.account(r, o.Host).finish(own, o.Announced)
+			}
 			reuses := quota != nil && err == nil && l.account(r, o.Host).reuse(own, o.Size-min(o.Size, o.Added))
 			mustRecord = reuses || quota != nil && o.Added > 0
 		case err == nil:
@@ -104,6 +129,14 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 		_ = l.recordObjects(ctx, o.Host) // watchObjects tries again. A repeated call would count the object twice.
 	}
 	return nil, refusal
+}
+
+func (l *book) countUnfinished(ctx context.Context, o *object) error {
+	_ = l.look(func(r kv.Reader) error {
+		l.count(r, o.Host, o.Added, false)
+		return nil
+	})
+	return l.keep(ctx, o.Host)
 }
 
 // checkObjectsShare lets a host that is beyond its share write small objects, up to one part in spareFactor of the site's room.
@@ -150,6 +183,15 @@ func (l *book) count(r kv.Reader, host string, bytes uint64, saved bool) *attemp
 	l.unrecorded[host] = true
 	wait.Wake(l.counted)
 	return own
+}
+
+// finish has an hour's writes pay for what an upload at their site had announced, unless others have reused that and paid.
+func (all account) finish(own *attempt, announced uint64) {
+	for _, other := range all {
+		if other.Objects && !other.Settled && other.ID.Site == own.ID.Site {
+			announced -= all.takeOver(own, other, announced)
+		}
+	}
 }
 
 // reuse has an hour's writes pay for up to so many bytes that unsaved attempts have left at the site. It reports whether there were any.

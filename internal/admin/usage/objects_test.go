@@ -15,7 +15,7 @@ func overlapping(t *testing.T, site *meshtest.Site, size int64, added ...uint64)
 	errs := make(chan error)
 	for i, bytes := range added {
 		go func() {
-			errs <- site.Lead().Meter.ChargeObject(t.Context(), "h", "", size, func() (uint64, error) {
+			errs <- site.Lead().Meter.ChargeObject(t.Context(), "h", "", size, func(func(uint64) error) (uint64, error) {
 				time.Sleep(time.Duration(i+1) * time.Second)
 				return bytes, nil
 			})

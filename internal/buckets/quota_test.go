@@ -1,0 +1,49 @@
+package buckets_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestAnObjectPaysOnceWhicheverUploadStoredItsBytes(t *testing.T) {
+	for name, stalls := range map[string]bool{"its own": false, "one that has stalled": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			meshtest.Ask(s.Site, api.SetQuota, api.Quota{Name: "small", Hosts: []string{id.Owner}, NightlyBytes: 14 << 20})
+			var stalled sync.WaitGroup
+			defer stalled.Wait()
+			confirmed := 0
+			for seed := range byte(5) {
+				data := noise(seed, 4<<20)
+				if stalls {
+					body, client := io.Pipe()
+					defer client.Close()
+					stalled.Go(func() {
+						_, _ = s.Lead().Buckets.Stage(t.Context(), id, bucket.Place{}, int64(len(data))+1, body)
+						body.Close()
+					})
+					_, _ = client.Write(data)    // The quota refuses the later ones.
+					time.Sleep(40 * time.Second) // Its pack is written by then.
+				}
+				if _, err := s.tryPut(fmt.Sprint(seed), data); err == nil {
+					confirmed++
+				} else if !errors.Is(err, s3err.Full) {
+					t.Fatal(err)
+				}
+			}
+			if confirmed != 3 {
+				t.Errorf("%d objects were confirmed, where 3 fit", confirmed)
+			}
+		})
+	}
+}
