@@ -39,8 +39,8 @@ type Bucket struct {
 	ReadOnly bool `json:"read_only,omitempty"`
 	// Awaited has, for each of its newest seals whose writes the site lacks, the members that list it. Only the report uses it.
 	Awaited [][]string `json:"-" cbor:"-"`
-	// DamagedAt is the site's own name if it lacks data of the objects that it shows. Only the report uses it.
-	DamagedAt string `json:"-" cbor:"-"`
+	// MissingAt is the site's own name if it has none of the objects, or lacks data of those that it shows. Only the report uses it.
+	MissingAt string `json:"-" cbor:"-"`
 }
 
 // BucketFigures describe one bucket, or several together.

@@ -256,7 +256,7 @@ func TestTheReportLearnsOfALostObjectUntilItIsDeleted(t *testing.T) {
 				time.Sleep(time.Minute)
 				s.View(func(r kv.Reader) {
 					b := slices.Collect(census.Census{Catalog: s.Catalog, Journal: s.Lead().Buckets.Journal}.All(r, "", time.Now()))[0]
-					if lost := slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) == 0 }); lost != want || (b.DamagedAt != "") != want {
+					if lost := slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) == 0 }); lost != want || (b.MissingAt != "") != want {
 						t.Errorf("the bucket is %+v, and its loss should be %v", b, want)
 					}
 				})

@@ -140,3 +140,20 @@ func TestObjectsOfABucketThatNeverArrivedOutliveTheirSite(t *testing.T) {
 		})
 	})
 }
+
+func TestTheReportLearnsHowFarItsOwnSiteIsBehind(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, _ := startTwo(t)
+		a.sendNoData()
+		for seed := range byte(2) {
+			a.put("dump", noise(seed, 1<<20))
+			time.Sleep(20 * time.Second)
+		}
+		b.View(func(r kv.Reader) {
+			got := slices.Collect(census.Census{Catalog: b.Catalog, Journal: b.Lead().Buckets.Journal}.All(r, "", time.Now()))[0]
+			if got.MissingAt != b.Catalog.Site || got.Behind[b.Catalog.Site] < 30 {
+				t.Errorf("the bucket is %+v", got)
+			}
+		})
+	})
+}

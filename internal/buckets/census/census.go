@@ -50,16 +50,22 @@ func (c Census) clashed(r kv.Reader, name catalog.BucketName) bool {
 	return len(c.Catalog.Buckets.ClashPoints(r, name.Host, name.Bucket)) > 0
 }
 
-// All is for the report. It is shown with each bucket's Awaited, and then the buckets of which nothing has arrived yet.
+// All is for the report. It is shown with what this site lacks of each bucket, and then the buckets of which nothing has arrived yet.
 func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket] {
 	all := slices.Collect(c.shown(r, host, now))
 	for i, b := range all {
 		id := bucket.ID{Owner: b.Host, Name: b.Name}
 		for _, e := range across.Awaited(r, c.Catalog, id) {
-			all[i].Awaited = append(all[i].Awaited, e.Sites)
+			if all[i].Awaited = append(all[i].Awaited, e.Sites); e.Lost() {
+				continue
+			}
+			b.Behind[c.Catalog.Site] = max(b.Behind[c.Catalog.Site], now.Sub(c.awaitedSince(r, id, &e)).Seconds())
+			if b.Objects == 0 && e.Snapshot.Files > 0 {
+				all[i].MissingAt = c.Catalog.Site
+			}
 		}
 		if holders, damaged := c.damage(r, id); damaged {
-			all[i].Awaited, all[i].DamagedAt = append(all[i].Awaited, holders), c.Catalog.Site
+			all[i].Awaited, all[i].MissingAt = append(all[i].Awaited, holders), c.Catalog.Site
 		}
 	}
 	names, _ := c.Catalog.Buckets.Changed(r, 0)
@@ -75,6 +81,20 @@ func (c Census) All(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket
 		}
 	}
 	return slices.Values(all)
+}
+
+// awaitedSince returns the time of an awaited seal, or of the first in the run of newest seals that the site has yet to fetch.
+func (c Census) awaitedSince(r kv.Reader, id bucket.ID, awaited *catalog.Entry) time.Time {
+	since := awaited.Snapshot.Time
+	for e := range c.Catalog.Buckets.Seals(r, id.Owner, id.Name) {
+		if e.Seq == 0 {
+			break
+		}
+		if !e.Lost() && e.Snapshot.Time.Before(since) {
+			since = e.Snapshot.Time
+		}
+	}
+	return since
 }
 
 // damage reports whether the site lacks data of the objects that it shows, and which members have it.

@@ -20,8 +20,7 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 	for _, site := range j.members {
 		away := slices.Contains(j.Away, site)
 		switch lag := b.Behind[site]; {
-		case site == b.DamagedAt:
-		case lag > bucketPatience.Seconds() || lag > 0 && (away || b.Objects > 0 && !j.listsObjects(b, site)):
+		case site == b.MissingAt || lag > bucketPatience.Seconds() || lag > 0 && (away || b.Objects > 0 && !j.listsObjects(b, site)):
 			stuck = stuck || away || slices.Contains(j.Full, site) || lag > copyPatience.Seconds()
 		case away:
 			row.Away = append(row.Away, site)

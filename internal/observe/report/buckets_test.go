@@ -23,6 +23,6 @@ func TestASiteWithNoObjectOfABucketDoesNotHoldIt(t *testing.T) {
 func TestASiteWithADamagedBucketDoesNotHoldIt(t *testing.T) {
 	s := newSite(t, "a", "b")
 	s.hear(newSite(t, "b", "a"))
-	s.sites.Buckets = []api.Bucket{{Host: "db", Name: "repo", Changed: morning, DamagedAt: "a", Awaited: [][]string{{"b"}}}}
+	s.sites.Buckets = []api.Bucket{{Host: "db", Name: "repo", Changed: morning, MissingAt: "a", Awaited: [][]string{{"b"}}}}
 	s.shows("db[one_site]")
 }
