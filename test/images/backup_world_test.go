@@ -80,6 +80,8 @@ func TestBackups(t *testing.T) {
 		"an encrypted domain":                  encryptedDomain,
 		"files that QEMU names oddly":          filesThatQEMUNamesOddly,
 		"a transient disk":                     transientDisk,
+		"an overlay in use":                    overlayInUse,
+		"a disk from the command line":         diskFromTheCommandLine,
 		"a renamed QEMU":                       renamedQEMU,
 		"an image with a data file":            imageWithADataFile,
 		"a guest that writes a header":         guestThatWritesAHeader,

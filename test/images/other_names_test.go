@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 )
 
 func renamedQEMU(h *vmHost) {
@@ -44,6 +45,9 @@ func guestThatWritesAHeader(h *vmHost) {
 	from := h.backup("no bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
 	h.refuses("--format qcow2", "image", "restore", from, "--target", image)
 	h.restore(from, image, contentOf(h.T, guest), "--format", "qcow2")
+
+	h.must(os.WriteFile(image, []byte("LUKS\xba\xbe\x00\x01"), 0o600))
+	h.refuses("a LUKS image", "image", "restore", from, "--target", image)
 }
 
 func imageThatHasLostItsBitmaps(h *vmHost) {
@@ -67,4 +71,28 @@ func diskThatTwoDomainsShare(h *vmHost) {
 	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
 	d.virsh("destroy", "other")
 	h.holds(h.backup("shared", d.flags...), "/vdb.raw", d.disks[1].want)
+}
+
+func overlayInUse(h *vmHost) {
+	folder := shortDir(h.T)
+	h.must(os.WriteFile(folder+"/disk", bytes.Repeat([]byte{7}, 1<<20), 0o600))
+	id := h.backup("", folder).ID
+	saveDisk(h.T, h.home, h.env, folder+"/disk").serve(h.T, h.path("socket"), "--overlay", folder+"/overlay")
+	h.refuses("in use by", "restore", id+":"+folder, "--target", folder, "--delete")
+	contentOf(h.T, folder+"/overlay")
+}
+
+func diskFromTheCommandLine(h *vmHost) {
+	d, extra := h.newDomain("qcow2"), h.newDisk("extra", "qcow2")
+	plain := d.virsh("dumpxml", "web")
+	define := func(options string) {
+		added := fmt.Sprintf(`<commandline xmlns="http://libvirt.org/schemas/domain/qemu/1.0">
+			<arg value="-drive"/><arg value="if=none,format=qcow2,file=%s%s"/></commandline></domain>`, extra.file, options)
+		h.must(os.WriteFile(h.path("web.xml"), []byte(strings.Replace(plain, "</domain>", added, 1)), 0o600))
+		d.virsh("define", h.path("web.xml"))
+	}
+	define(",readonly=on")
+	h.backup("no bitmap", d.flags...)
+	define("")
+	h.holds(h.partial("<qemu:commandline>", d.flags...), "/vda.raw", d.disks[0].want)
 }

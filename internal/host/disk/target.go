@@ -100,6 +100,7 @@ func containerOf(start []byte) string {
 	}{
 		{0, qemu.Qcow2Magic, "qcow2"}, {0, "KDMV", "VMDK"}, {0, "# Disk DescriptorFile", "VMDK"}, {0, "vhdxfile", "VHDX"},
 		{0, "conectix", "VHD"}, {0, "QED\x00", "QED"}, {64, "\x7f\x10\xda\xbe", "VDI"},
+		{0, "LUKS\xba\xbe", "LUKS"}, {0, "WithoutFreeSpace", "Parallels"}, {0, "WithouFreSpacExt", "Parallels"},
 	} {
 		if strings.HasPrefix(string(start[c.at:]), c.magic) {
 			return c.format

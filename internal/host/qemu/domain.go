@@ -100,6 +100,10 @@ func (b *domainBackup) chooseDisks(names []string) error {
 		for name, kind := range b.state.otherStorage() {
 			b.view.Omit(diskPath(b.stored, name), bypassError(kind))
 		}
+		if b.state.hasUnmanagedDisk() {
+			b.view.Omit(diskPath(b.stored, "commandline"), errors.New("libvirt can't back up a disk from <qemu:commandline>; "+
+				"save that where it is stored, and name the other disks with --qemu-disk"))
+		}
 	}
 	if len(b.disks) == 0 {
 		return b.view.WhyOmitted()

@@ -3,6 +3,7 @@ package qemu
 import (
 	"encoding/xml"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -27,6 +28,10 @@ type domainXML struct {
 	Memories    []struct {
 		Model string `xml:"model,attr"`
 	} `xml:"devices>memory"`
+	// Arguments go to QEMU as they are.
+	Arguments []struct {
+		Value string `xml:"value,attr"`
+	} `xml:"commandline>arg"`
 }
 
 // hostDeviceXML is a device of the host that the guest is given.
@@ -62,6 +67,22 @@ func (d *domainXML) otherStorage() map[string]string {
 		}
 	}
 	return kinds
+}
+
+var (
+	// driveOption matches the options that give QEMU a disk, and unwritable a value that says that the guest keeps no data there.
+	driveOption = regexp.MustCompile(`^--?(drive|blockdev|hd[a-d]|sd)$`)
+	unwritable  = regexp.MustCompile(`(^|,)(read-?only(=on|=yes|=true)?|media=cdrom|if=pflash)(,|$)|"read-only": *true`)
+)
+
+// hasUnmanagedDisk reports whether <qemu:commandline> gives the guest a disk, of which libvirt knows nothing.
+func (d *domainXML) hasUnmanagedDisk() bool {
+	for i := 1; i < len(d.Arguments); i++ {
+		if driveOption.MatchString(d.Arguments[i-1].Value) && !unwritable.MatchString(d.Arguments[i].Value) {
+			return true
+		}
+	}
+	return false
 }
 
 type diskXML struct {

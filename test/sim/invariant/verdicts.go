@@ -2,7 +2,6 @@ package invariant
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -19,7 +18,8 @@ func (w *Watcher) UnsettledVerdict(names []string) string {
 			if e.Verdict.Pending() {
 				return fmt.Sprintf("%s has no verdict on %s", s.name(), id.Short())
 			}
-			if other, known := seen[id]; known && !reflect.DeepEqual(other, e.Verdict) {
+			// As texts, since an empty list means what a nil one does.
+			if other, known := seen[id]; known && fmt.Sprint(other) != fmt.Sprint(e.Verdict) {
 				return fmt.Sprintf("the verdict on %s is %+v at %s, and %+v at another site", id.Short(), e.Verdict, s.name(), other)
 			}
 			seen[id] = e.Verdict

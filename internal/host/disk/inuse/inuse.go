@@ -37,7 +37,7 @@ type Process struct {
 const surveyLife = 5 * time.Second
 
 // Disks is Check for a caller that replaces many files of any kind, and can't search the host for each.
-// It minds only the users that take a file for a disk: QEMU and loop devices. The zero value is ready.
+// It minds only the users that take a file for a disk: QEMU, loop devices and Meshvault. The zero value is ready.
 type Disks struct {
 	mu    sync.Mutex
 	taken time.Time

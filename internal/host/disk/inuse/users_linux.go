@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -60,6 +61,12 @@ func openObjects(p procfs.Proc) (map[string]object, error) {
 	return open, err
 }
 
+// infoOf returns a descriptor's fdinfo, or nothing if it has been closed.
+func infoOf(p procfs.Proc, descriptor string) []byte {
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", p.PID, descriptor))
+	return info
+}
+
 var (
 	// writable and locking match the fdinfo of a descriptor.
 	writable = regexp.MustCompile(`(?m)^flags:\s+\d*[12]$`)
@@ -75,6 +82,13 @@ func isEmulator(p procfs.Proc) bool {
 	return emulator.MatchString(name) || emulator.MatchString(filepath.Base(program))
 }
 
+// isMeshvault also knows a run of an earlier release, whose file has been replaced.
+func isMeshvault(p procfs.Proc) bool {
+	program, _ := p.Executable()
+	own, _ := os.Executable()
+	return strings.HasPrefix(filepath.Base(program), "meshvault") || program != "" && program == own
+}
+
 func (s search) process(all procfs.Procs) string {
 	for _, p := range all {
 		name, _ := p.Comm() // It may have ended.
@@ -86,7 +100,7 @@ func (s search) process(all procfs.Procs) string {
 			if !s.touches(o) {
 				continue
 			}
-			info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", p.PID, descriptor))
+			info := infoOf(p, descriptor)
 			if writable.Match(info) || s.readers && (locking.Match(info) || isEmulator(p)) { // Other readers, such as udev, come to no harm.
 				return fmt.Sprintf("process %d (%q)", p.PID, name)
 			}
@@ -131,9 +145,14 @@ func usersOfDisks() map[[2]uint64]string {
 	}
 	processes, _ := procfs.AllProcs() // A rescue system may have no /proc, and then has no guests.
 	for _, p := range processes {
-		if name, _ := p.Comm(); isEmulator(p) {
-			open, _ := openObjects(p)
-			for _, o := range open {
+		name, _ := p.Comm()
+		emulates := isEmulator(p)
+		if !emulates && !isMeshvault(p) {
+			continue
+		}
+		open, _ := openObjects(p)
+		for descriptor, o := range open {
+			if emulates || locking.Match(infoOf(p, descriptor)) { // Meshvault locks an overlay, and a disk that it restores.
 				users[[2]uint64{o.device, o.inode}] = fmt.Sprintf("process %d (%q)", p.PID, name)
 			}
 		}
