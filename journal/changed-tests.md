@@ -233,4 +233,3 @@ Models that wrote none of these changes read them. All were as strict or stricte
 | The script of a full site's lock | It demanded any small object. The tests in its place demand only restic's locks and indexes. |
 | The audit log's test of full disks | A credential is now issued with no copy on the disks, by design. |
 | The checker's `awaitedTrash` | It excuses a `--wait-for` that ends in the trash under any policy of the host. It should also demand a later backup. |
-| `TestAFailureStaysEndedWhenItsSiteIsRetired` | Its old cases run only at the latest format. |

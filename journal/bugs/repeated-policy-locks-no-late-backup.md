@@ -10,4 +10,4 @@
 
 **Test.** `TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade`.
 
-**Cost.** After more than 16 different values during one cut, or fewer that fill 32 KiB, a backup is judged by a value that was set after it.
+**Cost.** After more than 16 different values during one cut, a backup is judged by a value that was set after it.

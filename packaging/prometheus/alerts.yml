@@ -115,6 +115,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some backups are {{ $labels.finding }}. Run meshvault report."
+      # Some verdicts are pending all night, each for a moment.
+      - alert: MeshvaultVerdictsPending
+        expr: max(meshvault_hosts_with_finding{finding="verdict_pending"}) > 0
+        for: 26h
+        labels: {severity: warning}
+        annotations:
+          summary: "For over a day, some backups have not been checked for sudden loss. Run meshvault report."
       - alert: MeshvaultHostsNeverSeen
         expr: max(meshvault_hosts_with_finding{finding="never_seen"}) > 0
         for: 26h

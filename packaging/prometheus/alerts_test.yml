@@ -254,6 +254,18 @@ tests:
         exp_alerts:
           - exp_labels: {finding: in_trash, severity: warning}
             exp_annotations: {summary: "Some backups are in_trash. Run meshvault report."}
+  - name: VerdictsPending
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_hosts_with_finding{site="a",finding="verdict_pending"}', values: 1x1600}
+      - {series: 'meshvault_hosts_with_finding{site="b",finding="verdict_pending"}', values: 0x1600}
+    alert_rule_test:
+      - {eval_time: 1559m, alertname: MeshvaultVerdictsPending}
+      - eval_time: 1565m
+        alertname: MeshvaultVerdictsPending
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "For over a day, some backups have not been checked for sudden loss. Run meshvault report."}
   - name: HostsNeverSeen
     interval: 1m
     input_series:

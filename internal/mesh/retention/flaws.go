@@ -56,17 +56,22 @@ func (c *candidate) grade() flaws {
 }
 
 // markPending finds the snapshots of a series, given newest first, whose verdicts have yet to be reached or may still change.
-func markPending(series []*candidate) {
+//
+// An upgrade may take weeks. Until it ends, an outdated verdict holds back the imports and the backups next to them, but
+// no later backup. Those are thinned as if the imports were yet to come, and what is left of them is judged again afterwards.
+func (p *planner) markPending(series []*candidate) {
 	entries := make([]*catalog.Entry, len(series))
 	for i, c := range series {
 		entries[i] = &c.Entry
 	}
+	imported := func(c *candidate) bool { return c.Snapshot.Imported }
 	outdated, reopening := detect.Outdated(entries), map[*candidate]bool{}
 	for _, c := range slices.Backward(series) {
 		_, due := outdated[c.ID]
-		reopening[c] = due || c.Verdict.Round > 0 && !c.Verdict.Judged && !c.Expired && !c.Lost() ||
+		reopening[c] = due && !p.upgrading || c.Verdict.Round > 0 && !c.Verdict.Judged && !c.Expired && !c.Lost() ||
 			slices.ContainsFunc(c.ancestors, func(a *candidate) bool { return reopening[a] })
-		c.pending = reopening[c] || c.Verdict.Pending()
+		waits := p.upgrading && len(outdated) > 0 && (due || imported(c) || slices.ContainsFunc(c.ancestors, imported))
+		c.pending = waits || reopening[c] || c.Verdict.Pending()
 		c.counts = c.counts && !c.pending
 	}
 }

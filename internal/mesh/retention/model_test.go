@@ -49,6 +49,17 @@ type fact struct {
 
 var modelDataset = catalog.DatasetName{Host: "web", Dataset: "d"}
 
+func newModel(t *testing.T, seed uint64) *model {
+	a, b, c := catalogtest.Found(t)
+	return &model{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, sites: []*catalogtest.Site{a, b, c}, chunks: chunk.Map{}, now: monday}
+}
+
+func (m *model) upgrade() {
+	for _, s := range m.sites {
+		m.must(formats.Use(s.Log, s.Disk, version.Latest))
+	}
+}
+
 func (m *model) must(err error) {
 	m.t.Helper()
 	if err != nil {
@@ -107,7 +118,9 @@ func (m *model) settle(sites ...*catalogtest.Site) {
 					s.Listings.List(s.Disk, e.ID)
 				}
 			}
-			s.Listings.Judge(s.Disk, detect.Review(s.Catalog, s.Disk, modelDataset)...)
+			if detect.MayReopen(s.Disk) {
+				s.Listings.Judge(s.Disk, detect.Review(s.Catalog, s.Disk, modelDataset)...)
+			}
 			var batch []record.Judgement
 			for _, id := range s.Snapshots.Unjudged(s.Disk) {
 				var err error
@@ -163,11 +176,8 @@ func TestWhatTheManualKeepsIsKept(t *testing.T) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			a, b, c := catalogtest.Found(t)
-			m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, sites: []*catalogtest.Site{a, b, c}, chunks: chunk.Map{}, now: monday}
-			for _, s := range m.sites {
-				m.must(formats.Use(s.Log, s.Disk, version.Latest))
-			}
+			m := newModel(t, seed)
+			m.upgrade()
 			for job := range m.emptied {
 				m.emptied[job] = monday.Add([]time.Duration{-10 * day, -3 * day, 0, 30 * time.Minute, year}[m.IntN(5)])
 			}
@@ -207,5 +217,36 @@ func (m *model) run() {
 		m.apply() // The records have come, but no verdict has been reached again.
 		m.settle(together...)
 		m.apply()
+	}
+}
+
+func TestImportsThatAwaitAnUpgradeStayWhileLaterBackupsExpire(t *testing.T) {
+	for _, emptied := range []time.Duration{year, -25 * time.Hour} {
+		m := newModel(t, 0)
+		m.emptied[0] = monday.Add(emptied)
+		m.setPolicy()
+		step := func(at time.Time) {
+			m.commit(0, 0, at)
+			m.settle(m.sites...)
+			m.apply()
+		}
+		for _, ago := range []int{10, 20, 30, 40} {
+			step(monday.Add(-time.Duration(ago) * time.Hour))
+		}
+		for range 9 {
+			m.now = m.now.Add(time.Minute)
+			step(m.now)
+		}
+		for i, f := range m.made { // The first backup is yet to be compared with the imports again, and the floor keeps the second.
+			if want := i > 5 && i < len(m.made)-m.last; f.gone != want {
+				t.Errorf("under --keep-last %d, snapshot %d has expired: %t", m.last, i, f.gone)
+			}
+		}
+		m.upgrade()
+		step(m.now.Add(time.Minute))
+		newest, _ := m.sites[0].Snapshots.Lookup(m.sites[0].Disk, m.made[len(m.made)-1].id)
+		if shrunken := emptied < 0; newest.Verdict.Shrunken() != shrunken || m.made[2].gone == shrunken {
+			t.Errorf("after the upgrade the verdict is %+v, and the import of 30 hours ago has expired: %t", newest.Verdict, m.made[2].gone)
+		}
 	}
 }

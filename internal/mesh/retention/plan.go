@@ -26,6 +26,8 @@ type planner struct {
 	// full are the members that have no room for copies.
 	full  []string
 	floor api.Floor
+	// upgrading means that no verdict can be reopened yet.
+	upgrading bool
 	// now is the date by most sites' clocks, and elapsed the catalog's Elapsed.
 	now     time.Time
 	elapsed time.Duration
@@ -129,7 +131,7 @@ func (p *planner) examine(members []member) []*candidate {
 	}
 	p.examineDates(all)
 	linkImports(all)
-	markPending(all)
+	p.markPending(all)
 	markFlaws(all)
 	clearUnproven(all)
 	return all

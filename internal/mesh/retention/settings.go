@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/snapshots/detect"
 )
 
 // The catalog holds each policy under its name, as JSON, and the zone's name.
@@ -68,6 +69,7 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return nil, err
 	}
 	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
+	p.upgrading = !detect.MayReopen(r)
 	p.full = slices.DeleteFunc(slices.Clone(p.members), func(site string) bool { return !catalog.IsFull(r, site) })
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)

@@ -122,10 +122,12 @@ func TestAFailureStaysEndedOnceItsJobsSuccessIsFreed(t *testing.T) {
 }
 
 func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
-	for _, order := range []string{"hear retire release", "hear release retire", "release hear tidy retire", "release hear retire"} {
+	for _, order := range []string{
+		"hear retire release", "hear release retire", "release hear tidy retire",
+		"upgrade hear retire release", "upgrade hear release retire", "upgrade release hear tidy retire", "upgrade release hear retire",
+	} {
 		t.Run(order, func(t *testing.T) {
 			s, gone := newSite(t, "a", "b"), newSite(t, "b", "a")
-			kv.Store(s.tx, []byte(kv.FormatKey), version.Latest)
 			book := failures.Book{Catalog: s.Catalog}
 			for range 3 {
 				gone.hear(s)
@@ -137,6 +139,7 @@ func TestAFailureStaysEndedWhenItsSiteIsRetired(t *testing.T) {
 			s.check(s.Lives.Forget(s.tx, id))
 			for step := range strings.FieldsSeq(order) {
 				map[string]func(){
+					"upgrade": func() { kv.Store(s.tx, []byte(kv.FormatKey), version.Latest) },
 					"hear":    func() { s.hear(gone) },
 					"retire":  func() { s.check(s.Mesh.Retire(s.Log, s.tx, "b")) },
 					"release": func() { s.Trash.Release(s.tx, s.Trash.Due(s.tx, 0), 0) },

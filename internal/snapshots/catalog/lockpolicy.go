@@ -56,7 +56,7 @@ func (u *update) lateLock(s *record.Snapshot) time.Duration {
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
 	return longestOfPolicies(u.tx, func(policy settings.Change, apart []settings.Change) time.Duration {
-		then, now := lockBy(policy.ValueOn(committed), s), lockBy(policy.Value, s)
+		then, now := lockBy(policy.ValueOn(u.tx, committed), s), lockBy(policy.Value, s)
 		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
 			return lockBy(c.Value, s) < then && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
 		}) {

@@ -2,6 +2,8 @@ package catalog_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,9 @@ func (l locker) setsPolicy(value []byte, clock int) {
 
 func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 	longest := string(kv.Encode(2 * time.Hour))
+	large := func(hours int) []byte {
+		return fmt.Appendf(nil, `{"hosts": [%s"web"], "lock_s": %d}`, strings.Repeat(`"another",`, 6500), 3600*hours)
+	}
 	for name, c := range map[string]struct {
 		// Site a commits and forgets a snapshot between the two, at hour 0. No site hears of another until the end.
 		before, after func(a, b locker)
@@ -63,6 +68,10 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 		},
 		"and shortened later": {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.locksFor(1, 5) }, hours: 10},
 		"and removed later":   {before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5) }, hours: 10},
+		"and removed later, with nearly as many hosts as fit": {
+			before: func(_, b locker) { b.setsPolicy(large(10), -5) }, hours: 10,
+			after: func(_, b locker) { b.setsPolicy(large(1), 4); b.setsPolicy(nil, 5) },
+		},
 		"and removed on both sides": {
 			before: func(a, b locker) { b.locksFor(10, -5); catalogtest.Talk(a.Site, b.Site); a.setsPolicy(nil, -1) },
 			after:  func(_, b locker) { b.setsPolicy(nil, 5) },
@@ -90,6 +99,16 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 				t.Errorf("%s: at %s it is locked until %s, and has expired: %t", name, site.Catalog.Site, e.LockedUntil, e.Expired)
 			}
 		}
+	}
+}
+
+func TestAPolicyKeepsOnlyTheEarlierValuesThatItRemembers(t *testing.T) {
+	a, _, _, _ := lockers(t)
+	for hour := range 40 {
+		a.locksFor(hour, hour)
+	}
+	if kept := slices.Collect(settings.All(a.Disk, "catalog/1/earlier")); len(kept) != 16 {
+		t.Errorf("it keeps %d", len(kept))
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *site) upgrade() *site {
 // settle does the detector's work until none is left, and returns how many verdicts it has reached.
 func (s *site) settle() (verdicts int) {
 	for ; verdicts < 1000; verdicts++ {
-		if mayReopen(s.tx) {
+		if MayReopen(s.tx) {
 			s.cat.Listings.Judge(s.tx, Review(s.cat, s.tx, catalog.DatasetName{Host: "web", Dataset: "d"})...)
 		}
 		var oldest record.ID

@@ -58,7 +58,7 @@ type finder struct {
 // prepare finds what a snapshot is to be compared with. It reads the catalog back to the job's previous snapshot.
 func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
 	e, known := cat.Snapshots.Lookup(r, id)
-	f := finder{&comparison{now: &e.Snapshot, subject: &e, revises: mayReopen(r)}, cat, r}
+	f := finder{&comparison{now: &e.Snapshot, subject: &e, revises: MayReopen(r)}, cat, r}
 	if !known {
 		return f.comparison
 	}

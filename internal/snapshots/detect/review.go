@@ -18,17 +18,17 @@ import (
 // The leader's reviews take at most one part in reviewRatio of the time, and are at most reviewEvery apart.
 const reviewRatio, reviewEvery = 50, 10 * time.Minute
 
-// mayReopen reports whether all sites understand a verdict's Round.
-func mayReopen(r kv.Reader) bool { return formats.BetweenSites(r) >= 5 }
+// MayReopen reports whether all sites understand a verdict's Round.
+func MayReopen(r kv.Reader) bool { return formats.BetweenSites(r) >= 5 }
 
-// AwaitsUpgrade reports whether a dataset has Outdated verdicts that can't be reopened until all sites are upgraded. Its policies wait for that.
+// AwaitsUpgrade reports whether a dataset has Outdated verdicts that can't be reopened until all sites are upgraded. Its imports stay until then.
 func AwaitsUpgrade(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) bool {
 	hasImports := false
 	for range cat.Snapshots.Imports(r, name) {
 		hasImports = true
 		break
 	}
-	if !hasImports || mayReopen(r) {
+	if !hasImports || MayReopen(r) {
 		return false
 	}
 	jobs := map[record.Job][]*catalog.Entry{}
@@ -50,7 +50,7 @@ func (d *Detector) review(ctx context.Context) {
 	for rest := follow.Pause; wait.Sleep(ctx, rest); {
 		began := time.Now()
 		d.Group.Look(func(r kv.Reader) {
-			if !mayReopen(r) || d.Catalog.Mesh.MaySpeak(r) != nil || rebuild.Halfway(r) {
+			if !MayReopen(r) || d.Catalog.Mesh.MaySpeak(r) != nil || rebuild.Halfway(r) {
 				mark, due = follow.Mark{}, map[catalog.DatasetName]time.Time{}
 				return
 			}

@@ -1,42 +1,51 @@
 package settings
 
 import (
-	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+const (
+	// earlierTopic has the values that dated versions have replaced. One alone may fill a record.
+	earlierTopic = "catalog/1/earlier" // topic, name, hash -> value
+	// maxEarlier is how many replaced values a version remembers. The first stays, and those after it go.
+	maxEarlier = 16
 )
 
 // Change is one assignment of a value.
 type Change struct {
-	Value []byte
+	version
 	// At is the position of its record.
 	At record.Dot
-	// history has the values that it has replaced, the oldest first, and then its own.
-	history []dated
 }
 
-// dated is a value, and the Date from which it counts.
+// dated is the key of a value in earlierTopic, or "" for a removal, and the Date from which it counts.
 type dated struct {
-	Value []byte
-	Date  int64
+	Key  string
+	Date int64
 }
-
-// maxEarlier is how many replaced values a version remembers. The first stays, and those after it go.
-const maxEarlier = 16
 
 // ValueOn returns what the setting was on a date, by this change or those that it replaced. It is nil before the first.
-func (c Change) ValueOn(date time.Time) []byte {
-	for _, d := range slices.Backward(c.history) {
-		if d.Date == 0 || d.Date <= date.UnixMilli() {
-			return d.Value
+// If a site that was apart has dropped a value, the next one takes its time.
+func (c Change) ValueOn(r kv.Reader, date time.Time) []byte {
+	value, from := c.Value, c.Date
+	for i := len(c.Earlier) - 1; from != 0 && from > date.UnixMilli(); i-- {
+		if i < 0 {
+			return nil
 		}
+		d := c.Earlier[i]
+		if earlier, has := Get(r, earlierTopic, d.Key); has || d.Key == "" {
+			value = earlier.Value
+		}
+		from = d.Date
 	}
-	return nil
+	return value
 }
 
 // LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
@@ -47,35 +56,55 @@ func LastChanges(r kv.Reader, topic string) (all [][]Change) {
 	return all
 }
 
-// versionOf returns the version that an assignment makes.
-func versionOf(r kv.Reader, a Assignment) version {
-	v := version{Value: a.Value, Label: a.Label, Date: a.Date}
+// earlierKey returns the key that a value of the assignment's setting has, once it is replaced.
+func (a Assignment) earlierKey(value []byte) string {
+	if len(value) == 0 {
+		return ""
+	}
+	hash := sha256.Sum256(value)
+	return versionKey(a.Topic, a.Name, hex.EncodeToString(hash[:16]))
+}
+
+// versionOf returns the version that an assignment makes, and the changes to earlierTopic that go with it.
+func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped []string) {
+	v = version{Value: a.Value, Label: a.Label, Date: a.Date}
 	if a.Date == 0 {
-		return v
+		return v, nil, nil
 	}
 	var history []dated
 	for _, versions := range everAssigned(r, a.Topic) {
 		for _, c := range slices.Concat(versions.Changes, versions.removals) {
 			if versions.Name == a.Name {
-				history = append(history, c.history...)
+				key := a.earlierKey(c.Value)
+				history, added = slices.Concat(history, c.Earlier, []dated{{key, c.Date}}), append(added, Setting{Key: key, Value: c.Value})
 			}
 		}
 	}
 	slices.SortStableFunc(history, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
-	history = append(history, dated{v.Value, v.Date})
+	v.Earlier, v.Date = shortened(append(slices.Clone(history), dated{a.earlierKey(v.Value), v.Date}))
+	remembers := func(key string) bool {
+		return slices.ContainsFunc(v.Earlier, func(d dated) bool { return d.Key == key })
+	}
+	for _, d := range history {
+		if _, has := Get(r, earlierTopic, d.Key); has && !remembers(d.Key) {
+			dropped = append(dropped, d.Key)
+		}
+	}
+	return v, slices.DeleteFunc(added, func(s Setting) bool { return s.Key == "" || !remembers(s.Key) }), dropped
+}
+
+// shortened returns what is remembered of a history before its last value, and the date from which that one counts.
+func shortened(history []dated) (earlier []dated, date int64) {
 	for i := len(history) - 2; i >= 0; i-- {
-		if bytes.Equal(history[i].Value, history[i+1].Value) {
+		if history[i].Key == history[i+1].Key {
 			history = without(history, i)
 		}
 	}
-	for {
-		n := len(history) - 1
-		v.Earlier, v.Date = history[:n], history[n].Date
-		if n == 0 || n <= maxEarlier && len(kv.Encode(v)) <= ledger.MaxValueSize/2 {
-			return v
-		}
-		history = without(history, min(1, n-1))
+	for len(history) > maxEarlier+1 {
+		history = without(history, 1)
 	}
+	n := len(history) - 1
+	return history[:n], history[n].Date
 }
 
 // without drops a value from a history, and gives its time to the next.

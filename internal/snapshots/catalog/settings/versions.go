@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,7 +44,7 @@ type version struct {
 	Value []byte
 	Label string
 	Date  int64 `cbor:",omitzero" format:"5"`
-	// Earlier has the values that it has replaced, if it has a Date.
+	// Earlier has the values that it has replaced, the oldest first, if it has a Date.
 	Earlier []dated `cbor:",omitzero" format:"5"`
 }
 
@@ -99,12 +100,8 @@ func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 	if slices.ContainsFunc(olds, func(old string) bool { return arrivedAfter(tx, old, a.Seen) }) {
 		return rpc.Errorf(rpc.Overtaken, "%s has been changed since this command began", a.Label)
 	}
-	var knew record.Vector
-	if a.Retains {
-		knew = ledger.Vector(tx)
-	}
 	// The new version goes first, so that no site is ever without one.
-	if err := SetKnowing(w, tx, versionsTopic, key, kv.Encode(versionOf(tx, a)), knew); err != nil {
+	if err := addVersion(w, tx, key, a); err != nil {
 		return err
 	}
 	for _, old := range olds {
@@ -128,6 +125,28 @@ func Assign(w ledger.Appender, tx kv.Tx, a Assignment) error {
 	return nil
 }
 
+// addVersion writes an assignment's version, after the earlier values that it refers to.
+func addVersion(w ledger.Appender, tx kv.Tx, key string, a Assignment) error {
+	v, added, dropped := versionOf(tx, a)
+	encoded := kv.Encode(v)
+	err := ledger.CheckValue(versionsTopic, key, encoded)
+	if err != nil {
+		return err
+	}
+	for _, s := range added {
+		err = errors.Join(err, Set(w, tx, earlierTopic, s.Key, s.Value))
+	}
+	var knew record.Vector
+	if a.Retains {
+		knew = ledger.Vector(tx)
+	}
+	err = errors.Join(err, SetKnowing(w, tx, versionsTopic, key, encoded, knew))
+	for _, key := range dropped {
+		err = errors.Join(err, Set(w, tx, earlierTopic, key, nil))
+	}
+	return err
+}
+
 // Assigned returns the settings of a topic that have a value, in order of name.
 func Assigned(r kv.Reader, topic string) []Versions {
 	return slices.DeleteFunc(everAssigned(r, topic), func(v Versions) bool { return len(v.Values) == 0 })
@@ -139,7 +158,7 @@ func everAssigned(r kv.Reader, topic string) (all []Versions) {
 	add := func(name string, one version, at record.Dot) {
 		v := byName[name]
 		v.Name, v.label = name, max(v.label, one.Label)
-		if change := (Change{one.Value, at, append(one.Earlier, dated{one.Value, one.Date})}); len(one.Value) == 0 {
+		if change := (Change{one, at}); len(one.Value) == 0 {
 			v.Removed, v.removals = true, append(v.removals, change)
 		} else {
 			v.Values, v.Changes = append(v.Values, one.Value), append(v.Changes, change)
