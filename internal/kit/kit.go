@@ -208,7 +208,10 @@ func (k *Kit) AddNode(site, name, addr string) error {
 	if err := errors.Join(trust.CheckName(name), config.CheckAddr(addr)); err != nil {
 		return err
 	}
-	if old, err := config.LoadNode(k.NodeConfig(name)); err == nil && old.Site != site {
+	old, err := k.settingsOf(name)
+	if err != nil {
+		return err
+	} else if old.Site != "" && old.Site != site {
 		return fmt.Errorf("site %s has a node called %s already", old.Site, name)
 	}
 	founders := k.Mesh.Sites[i].Members()
@@ -226,7 +229,7 @@ func (k *Kit) AddNode(site, name, addr string) error {
 			return err
 		}
 	}
-	return k.writeNode(k.Mesh.Sites[i], config.Member{Name: name, Addr: addr}, config.Node{})
+	return k.writeNode(k.Mesh.Sites[i], config.Member{Name: name, Addr: addr}, old)
 }
 
 // AddSite records a site that joins a running mesh, and writes its nodes'
@@ -296,13 +299,11 @@ func (k *Kit) saveMesh() error {
 func (k *Kit) writeSite(site config.MeshSite) error {
 	old, trash := map[string]config.Node{}, time.Duration(0)
 	for _, member := range site.Members() {
-		node, err := config.ReadNode(k.NodeConfig(member.Name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return fmt.Errorf("%w; correct the file, or delete it to have it written afresh", err)
+		node, err := k.settingsOf(member.Name)
+		if err != nil {
+			return err
 		}
-		old[member.Name], trash = *node, max(trash, node.Trash)
+		old[member.Name], trash = node, max(trash, node.Trash)
 	}
 	for _, member := range site.Members() {
 		kept := old[member.Name]
@@ -312,6 +313,17 @@ func (k *Kit) writeSite(site config.MeshSite) error {
 		}
 	}
 	return nil
+}
+
+// settingsOf reads a node's file that is about to be replaced. They are zero if there is none.
+func (k *Kit) settingsOf(name string) (config.Node, error) {
+	node, err := config.ReadNode(k.NodeConfig(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return config.Node{}, nil
+	} else if err != nil {
+		return config.Node{}, fmt.Errorf("%w; correct the file, or delete it to have it written afresh", err)
+	}
+	return *node, nil
 }
 
 // writeNode writes a node's folder, with those of kept's settings that still apply.

@@ -125,3 +125,14 @@ func TestRebuildingKeepsEditedSettings(t *testing.T) {
 		t.Errorf("with an unreadable file, rebuilding gave %v or changed the others", err)
 	}
 }
+
+func TestReplacingANodeKeepsItsSettings(t *testing.T) {
+	k := create(t)
+	edited := load(t, k, "b-1")
+	edited.Trash, edited.Capacity, edited.S3.Domains = 30*24*time.Hour, 8e12, []string{"s3.b.example"}
+	check(t, edited.Save(filepath.Dir(k.NodeConfig("b-1"))))
+	check(t, k.AddNode("b", "b-1", edited.Addr))
+	if n := load(t, k, "b-1"); n.Trash != edited.Trash || n.Capacity != edited.Capacity || len(n.S3.Domains) != 1 {
+		t.Errorf("the edited node is now %+v", n)
+	}
+}
