@@ -50,7 +50,7 @@ type disks struct {
 	// cutShort says that damage hides the end of the catalog.
 	cutShort bool
 	// journals has those of the newest catalog first.
-	journals []journal
+	journals []*ondisks.Journal
 	// standIns are the expired snapshots that the site kept because it lacked their successors.
 	standIns map[record.ID]bool
 	// badShards counts those that a scan has found rotten.
@@ -94,21 +94,16 @@ func openDisks(ctx context.Context, folders []string, secrets *trust.Credentials
 			d.standIns[e.ID] = true
 		}
 	}
-	addJournals := func(c *ondisks.Catalog) {
-		for _, j := range c.Journals(secrets.Sealer()) {
-			d.journals = append(d.journals, journal{Journal: j, earlier: c != found})
-		}
-	}
-	addJournals(found)
+	d.journals = found.Journals(secrets.Sealer())
 	for _, others := range []iter.Seq2[*ondisks.Catalog, error]{found.OtherLineages(ctx, vfs.Default, there, secret), found.Forks(ctx, vfs.Default, there, secret)} {
 		for earlier, err := range others {
 			if err != nil {
 				warn(err)
 				continue
 			}
-			addJournals(earlier)
+			d.journals = append(d.journals, earlier.Journals(secrets.Sealer())...)
 			for e := range earlier.UnknownTo(found) {
-				e.Listed, e.Head = false, false // Most of its disks may be gone, so only its chunks can show that it is whole.
+				e.Head = false
 				entries = append(entries, e)
 			}
 		}

@@ -9,17 +9,10 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
 )
 
-// journal is a bucket's last writes, as one catalog on the disks has them.
-type journal struct {
-	*ondisks.Journal
-	// earlier says that the catalog is not the newest.
-	earlier bool
-}
-
 // listFor returns the snapshots for a question about some datasets of seals. It seals the journals only if
 // one of them is meant, since that takes the index.
 func (s *Site) listFor(meant func(host, dataset string) bool) (snapshots, error) {
-	if s.disks != nil && slices.ContainsFunc(s.disks.journals, func(j journal) bool { return meant(j.Bucket.Owner, record.SealsDataset(j.Bucket.Name)) }) {
+	if s.disks != nil && slices.ContainsFunc(s.disks.journals, func(j *ondisks.Journal) bool { return meant(j.Bucket.Owner, record.SealsDataset(j.Bucket.Name)) }) {
 		return s.sealed()
 	}
 	return s.list, nil
@@ -40,11 +33,10 @@ func (s *Site) sealJournals(ctx context.Context) (snapshots, error) {
 		case ctx.Err() != nil:
 			return snapshots{}, context.Cause(ctx)
 		case err != nil:
-			if s.warn(err); !j.earlier {
-				s.lostRecords++
-			}
+			s.warn(err)
+			s.lostRecords++
 		default:
-			entries = append(entries, &catalog.Entry{ID: seal.ID(), Snapshot: seal, Verdict: record.Verdict{Judged: true}, Listed: !j.earlier})
+			entries = append(entries, &catalog.Entry{ID: seal.ID(), Snapshot: seal, Verdict: record.Verdict{Judged: true}, Listed: true})
 		}
 	}
 	return snapshotsOf(entries), nil

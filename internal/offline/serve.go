@@ -175,8 +175,10 @@ func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.Lat
 	}
 }
 
+func (s *Site) standsIn(id record.ID) bool { return s.disks != nil && s.disks.standIns[id] }
+
 func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Choice, err error) {
-	found := &latest.Choice{Among: among, StandsIn: func(id record.ID) bool { return s.disks != nil && s.disks.standIns[id] }}
+	found := &latest.Choice{Among: among, StandsIn: s.standsIn}
 	matches := slices.DeleteFunc(slices.Clone(s.list.all), func(e *catalog.Entry) bool { return e.Snapshot.OfBucket() || !among.Matches(&e.Snapshot) })
 	slices.SortFunc(matches, byAge)
 	for _, recorded := range slices.Backward(matches) {

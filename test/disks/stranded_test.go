@@ -3,6 +3,7 @@
 package disks
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,11 +39,23 @@ func TestARebuiltSiteNamesTheBackupThatOnlyItsOldDisksHave(t *testing.T) {
 		t.Errorf("only %.8s is lost: %s", only.id, lost)
 	}
 	harness.Kill(site.Nodes...)
-	export := []string{"export", only.id, "--to", t.TempDir(), "--kit", m.Kit}
+	from := []string{"--kit", m.Kit}
 	for _, n := range site.Nodes {
-		export = append(export, "--from", n.Disks[0])
+		from = append(from, "--from", n.Disks[0])
 	}
-	harness.Exits(t, 0, site, nil, export...)
+	harness.Exits(t, 0, site, nil, append([]string{"export", only.id, "--to", t.TempDir()}, from...)...)
+	harness.Exits(t, 0, site, nil, append([]string{"check"}, from...)...)
+	for folder := range old {
+		harness.Check(t, filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+			if filepath.Ext(path) == ".vol" {
+				return os.Remove(path)
+			}
+			return err
+		}))
+	}
+	if damaged := string(harness.Exits(t, 1, site, nil, append([]string{"check"}, from...)...).Stdout); !strings.Contains(damaged, only.id[:8]) {
+		t.Errorf("%.8s is damaged: %s", only.id, damaged)
+	}
 	for folder := range old {
 		harness.Check(t, os.RemoveAll(folder))
 	}
