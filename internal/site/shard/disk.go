@@ -57,6 +57,8 @@ type disk struct {
 	draining  atomic.Bool
 	// overrun is as in Space, and unneeded as in DiskStatus.
 	overrun, unneeded atomic.Bool
+	// spent says that it has been removed, and holds nothing that the node needs.
+	spent atomic.Bool
 	// released says of a draining disk that it has no copy of the site's state that is still needed.
 	released atomic.Bool
 	// largest is the greatest size that its file system has had.

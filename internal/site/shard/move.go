@@ -54,7 +54,7 @@ func (s *Store) moveForever(ctx context.Context) {
 		runs, urgent, err := m.plan()
 		var moved int64
 		var moves errgroup.Group
-		rooms := s.disks.targets()
+		rooms := s.disks.rooms()
 		for i, run := range runs {
 			d := choose(rooms, sizeOfRun(run))
 			if d == nil {
@@ -85,7 +85,7 @@ func (s *Store) moveForever(ctx context.Context) {
 // plan returns the next runs, and whether they must go ahead of reads.
 func (m *mover) plan() (runs [][]load, urgent bool, err error) {
 	s := m.s
-	targets := s.disks.targets()
+	targets := s.disks.rooms()
 	width := min(len(targets), movers)
 	volumes, urgent, whole := m.sources(targets)
 	var run []load

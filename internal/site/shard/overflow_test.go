@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -17,7 +18,7 @@ func (s *smallDisks) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
 }
 
-func TestTheDataFolderHoldsOnlyWhatAnAddedDiskHasNoRoomFor(t *testing.T) {
+func TestTheDataFolderTakesNoShardsOnceADiskIsAdded(t *testing.T) {
 	fs := &smallDisks{measured{FS: vfs.NewMem(), total: 100 << 30, left: 50 << 30}}
 	n := start(t, fs)
 	inDataFolder := func(when string, shards int64) {
@@ -33,15 +34,24 @@ func TestTheDataFolderHoldsOnlyWhatAnAddedDiskHasNoRoomFor(t *testing.T) {
 		n.put(10_000)
 	}
 	inDataFolder("once there is a disk", 1)
+	fs.left = 5 << 30
+	check(t, n.settle())
+	inDataFolder("while new backups need the disk's room", 1)
+	fs.left = 50 << 30
 	check(t, n.settle())
 	inDataFolder("after a lull", 0)
 
 	fs.left = 1 << 30
-	n.put(10_000)
-	check(t, n.settle())
-	inDataFolder("while the disk is full", 1)
+	expect(t, "room for a backup while the disk is full", n.Space().Takes(10_000, false), false)
+	expect(t, "room for a collection", n.Space().Takes(10_000, true), true)
+	expect(t, "the disk for that", choose(n.disks.rooms(), 10_000).path, "/disks/a")
 	fs.left = 50 << 30
-	check(t, n.settle())
-	inDataFolder("once it has room again", 0)
+	check(t, fs.Rename("/disks/a", "/away"))
+	n.touched()
+	expect(t, "room while the disk is away", n.Space().Takes(10_000, true), false)
+	check(t, fs.Rename("/away", "/disks/a"))
+	n.touched()
+	check(t, errors.Join(n.Registry.RemoveDisk("/disks/a"), n.settle()))
+	expect(t, "the data folder once the disk is removed", n.Disks()[0].Used, 11*FileSize(10_000))
 	n.expectAll()
 }

@@ -238,10 +238,8 @@ func (reg *Registry) RemoveDisk(path string) error {
 		return fmt.Errorf("the node has no disk %s", path)
 	}
 	var free int64
-	for other, room := range reg.disks.rooms() {
-		if other != d {
-			free += room.free
-		}
+	for _, room := range reg.disks.roomsWithout(d) {
+		free += room.free
 	}
 	if free == 0 || free < d.used() {
 		return fmt.Errorf("the node's other disks have no room for the shards of %s; add a disk first, or drain the node", path)
@@ -284,7 +282,7 @@ func (reg *Registry) forgetSpentDisks() error {
 	err := reg.noteLegacy()
 	spent := func(d *disk) bool {
 		switch {
-		case slices.Contains(reg.given, d.path), len(reg.disks.all()) == 1:
+		case len(reg.disks.all()) == 1:
 			return false
 		case reg.known[d.path].Legacy: // The map doesn't know of such files.
 			return false
@@ -300,7 +298,8 @@ func (reg *Registry) forgetSpentDisks() error {
 			was.Unmapped = false
 			reg.known[d.path] = was
 		}
-		if !spent(d) {
+		given, needless := slices.Contains(reg.given, d.path), spent(d)
+		if d.spent.Store(needless && d.draining.Load()); given || !needless {
 			continue
 		}
 		if d.present() {

@@ -300,3 +300,22 @@ func TestWithNoNoteOfMountsAnEmptyFolderBesideAUsedDiskIsNotTakenForNew(t *testi
 	n.touched()
 	n.expectAll()
 }
+
+func TestADrainedDiskThatIsTakenOutIsNotMissing(t *testing.T) {
+	for drained, want := range map[bool]State{true: "", false: Missing} {
+		n, fs := filled(t)
+		check(t, n.Registry.RemoveDisk("/disks/a"))
+		if drained {
+			check(t, n.settle())
+		}
+		check(t, fs.Rename("/disks/a", "/away"))
+		n.touched()
+		expect(t, "the disk", n.stateOf("/disks/a"), want)
+		n.restartOn(fs)
+		n.touched()
+		expect(t, "the disk after a restart", n.stateOf("/disks/a"), want)
+		check(t, fs.Rename("/away", "/disks/a"))
+		n.touched()
+		expect(t, "the disk once it is back", n.stateOf("/disks/a"), Draining)
+	}
+}

@@ -46,10 +46,13 @@ type room struct {
 // rooms measures the disks that take new shards. New data stops short of a reserve,
 // without which a full site could not be collected. The reserve in turn leaves
 // half of itself to the node's log and index, without which it could not be read.
-func (ds *diskSet) rooms() map[*disk]room {
-	devices := map[vfs.DeviceID][]*disk{}
+func (ds *diskSet) rooms() map[*disk]room { return ds.roomsWithout(nil) }
+
+// roomsWithout is rooms as it would be once a disk is removed.
+func (ds *diskSet) roomsWithout(leaving *disk) map[*disk]room {
+	devices, given := map[vfs.DeviceID][]*disk{}, ds.givenBesides(leaving)
 	for _, d := range ds.all() {
-		if state, _ := d.state(); state == Working {
+		if state, _ := d.state(); state == Working && d != leaving && (d.outlastsData() || !given) {
 			device := d.condition.Load().device
 			devices[device] = append(devices[device], d)
 		}
@@ -129,7 +132,7 @@ func (s *Store) space(rooms map[*disk]room) Space {
 // writes waiting counts as fuller, so that a burst spreads over them all.
 func choose(rooms map[*disk]room, size int64) (best *disk) {
 	var least float64
-	for d, r := range preferred(rooms, size) {
+	for d, r := range rooms {
 		used, waiting := float64(d.used()), float64(d.writing.Load())/runSize
 		load := (used + float64(size)) / (used + float64(r.free) + 1) * (1 + waiting)
 		if r.reserve >= size && (best == nil || load < least) {

@@ -32,6 +32,9 @@ func (reg *Registry) describe() (status []DiskStatus) {
 	rooms := reg.disks.rooms()
 	for _, d := range reg.disks.all() {
 		state, problem := d.state()
+		if state == Missing && d.spent.Load() && d.draining.Load() {
+			continue // It was removed, and has been taken out.
+		}
 		if last := d.unread.Load(); problem == "" && last != nil {
 			problem = fmt.Sprintf("a file of shards cannot be read: %v", last.err)
 		}
@@ -44,7 +47,7 @@ func (reg *Registry) describe() (status []DiskStatus) {
 			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
 		}
 		if problem == "" && !d.outlastsData() && d.used() > 0 && reg.WasGivenDisk() {
-			problem = "its shards would be lost with the data folder, until they have moved to the node's other disks; add a disk if those are full"
+			problem = "its shards would be lost with the data folder, until they have moved to the node's other disks; add a disk if those have too little room"
 		}
 		earlier := *d.earlier.Load()
 		if others := firstFolder(earlier); problem == "" && others != "" {

@@ -166,6 +166,9 @@ func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 	other.Host = "other"
 	s.Save(other)
 	s.unmountSecondDisks()
+	for _, n := range s.Nodes { // Their data folders take no shards.
+		meshtest.Must(t, s.node(n).Store.Keeper.Shards.Registry.AddDisk("/third"))
+	}
 	s.Restore(here, s.backup(fresh(1)))
 
 	n := s.leader()
