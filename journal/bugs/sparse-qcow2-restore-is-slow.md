@@ -10,6 +10,6 @@
 
 **Fix:** None. Marking a new file without syncs was tried and taken back. With `qemu-io` alone, that cut 512 GiB from 6.8 s to 1.2 s, but the whole restore still took 27 s and 47 s on a heavily loaded machine. Larger clusters would change how the guest's disk grows, and were not tried.
 
-**Test:** None.
+**Test:** `test/known/clients/sparse-qcow2-restore-writes-every-table.sh`
 
 **Cost:** None.

@@ -19,7 +19,18 @@ func renamedQEMU(h *vmHost) {
 	daemon(h.T, monitor, exec.Command("qemu-system-x86_64", "-name", "web,process=vm-web", "-M", "none", "-nodefaults", "-display", "none",
 		"-drive", "if=none,id=vda,format=raw,file="+folder+"/disk", "-qmp", "unix:"+monitor+",server=on,wait=off"))
 	h.backup("no bitmap", "--qemu", monitor, "--scratch", h.dir) // QEMU has now opened the disk.
-	h.refuses("vm-web", "restore", id+":"+folder, "--target", folder, "--overwrite", "always")
+	restore := []string{"restore", id + ":" + folder, "--target", folder, "--overwrite", "always"}
+	h.refuses("vm-web", restore...)
+
+	if os.Getuid() != 0 {
+		h.Skip("a container needs root")
+	}
+	plain := h.home.Command(h.env, restore...)
+	contained := exec.Command("unshare", append([]string{"--pid", "--fork", "--mount-proc", plain.Path}, plain.Args[1:]...)...)
+	contained.Env = plain.Env
+	if said, err := contained.CombinedOutput(); err == nil || !bytes.Contains(said, []byte("in use by")) {
+		h.Errorf("a restore in a container said %q: %v", said, err)
+	}
 }
 
 func imageWithADataFile(h *vmHost) {
