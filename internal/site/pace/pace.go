@@ -73,6 +73,16 @@ func (p *Pacer) Spend(ctx context.Context, n int, cost time.Duration) {
 	}
 }
 
+// Hurry gives the work its last share from now on, for somebody waits for it.
+func (p *Pacer) Hurry() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.began = time.Now().Add(-firstShare / lastShare * ageing)
+	if time.Since(p.paid) > saved { // Any pause has ended.
+		p.paid = time.Now().Add(-saved)
+	}
+}
+
 // reserve returns when the share will have covered that much more work.
 func (p *Pacer) reserve(work time.Duration) time.Time {
 	p.mu.Lock()

@@ -128,6 +128,8 @@ type envelope[Order any] struct {
 	// At is a position that the node must have applied before it begins.
 	At    consensus.Position
 	Order Order
+	// Awaited says that an operator waits for the collection.
+	Awaited bool `cbor:",omitzero"`
 }
 
 // orderMethod returns the call that carries one kind of order.
@@ -143,6 +145,10 @@ func serveOrders[Order, Result any](c *Collector, m rpc.Method[envelope[Order], 
 		}
 		if err := c.Group.Wait(ctx, e.At); err != nil {
 			return nil, err
+		}
+		if e.Awaited {
+			s.pacer.Hurry()
+			c.sweepPacer.Hurry()
 		}
 		return do(&task{c, e.WorkerSet, s}, keeper.InBackground(ctx), e.Order)
 	})

@@ -198,5 +198,5 @@ func (k *coordinator) closeSessions(ctx context.Context) {
 // send gives one worker an order.
 func send[Order, Result any](ctx context.Context, k *coordinator, w worker, m rpc.Method[envelope[Order], Result], order Order) (*Result, error) {
 	lags := func() bool { return k.leavesBehind(w) }
-	return callUnless(ctx, k.Collector, lags, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order})
+	return callUnless(ctx, k.Collector, lags, w.Member, m, &envelope[Order]{w.Token, k.workerSet, k.Group.Applied(), order, k.operators.Load() > 0})
 }
