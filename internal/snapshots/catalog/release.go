@@ -67,8 +67,12 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 			lives = append(lives, born)
 		}
 	}
-	for _, fresh := range table.Take(table.TrashIndex.Key().Number(0).All(r), tr.limits.batch) {
-		visit(record.ID(fresh.Value), table.LastDot(fresh.Key))
+	fresh := func(_ *stored, l *life) bool {
+		_, waits := r.Get(table.TrashIndex.Key().Number(0).Dot(l.Born))
+		return waits
+	}
+	for _, l := range tr.ancestorsFirst(r, livesIn(r, table.TrashIndex.Key().Number(0).All(r)), fresh) {
+		visit(l.id, l.born)
 	}
 	return lives
 }
@@ -125,13 +129,11 @@ func (tr *Trash) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	}
 	var due []record.Dot
 	view := tr.viewer(r)
-	for s, l := range served(r, trash) {
-		if tr.holdback(view, &now, s, l, trash) == "" {
-			due = append(due, l.Born)
-			if len(due) == tr.limits.batch {
-				break
-			}
-		}
+	isDue := func(s *stored, l *life) bool {
+		return l.expired() && !l.releasedBy(tr.Site) && tr.holdback(view, &now, s, l, trash) == ""
+	}
+	for _, l := range tr.ancestorsFirst(r, served(r, trash), isDue) {
+		due = append(due, l.born)
 	}
 	return due
 }
@@ -270,9 +272,13 @@ func (u *update) applyRelease(r *record.Record) {
 
 // endIfReleased removes a life if no site can still revive the snapshot on the strength of it.
 func (u *update) endIfReleased(s *stored, l *life) {
-	if l.releasedBy(u.Site) && (l.Abandoned || u.mayFree() && len(u.waitingFor(u.agreement(), l)) == 0) {
+	if u.released(l) {
 		u.end(s, l)
 	}
+}
+
+func (u *update) released(l *life) bool {
+	return l.releasedBy(u.Site) && (l.Abandoned || u.mayFree() && len(u.waitingFor(u.agreement(), l)) == 0)
 }
 
 // mayFree reports whether this site knows of every log that it has ever
@@ -311,7 +317,8 @@ func (u *update) reap() {
 		u.Reap = nil
 		return
 	}
-	rows := table.Take(u.tx.Scan(u.Reap, kv.PrefixEnd(table.ReleasedIndex.Key())), u.limits.batch)
+	from := u.Reap
+	rows := table.Take(u.tx.Scan(from, kv.PrefixEnd(table.ReleasedIndex.Key())), u.limits.batch)
 	u.Reap = nil
 	if len(rows) == u.limits.batch {
 		u.Reap = table.After(rows[len(rows)-1].Key)
@@ -321,11 +328,13 @@ func (u *update) reap() {
 		return !u.old.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s)
 	}
 	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
-	if view := u.viewer(u.tx); !oneByOne {
-		rows = slices.DeleteFunc(rows, func(released table.Row) bool { return stranded(view, load(u.tx, record.ID(released.Value))) })
+	view := u.viewer(u.tx)
+	batch := u.ancestorsFirst(u.tx, livesIn(u.tx, each(rows)), func(s *stored, l *life) bool { return oneByOne || u.released(l) && !stranded(view, s) })
+	if !oneByOne && len(batch) == u.limits.batch { // Ancestors may have taken the place of some rows.
+		u.Reap = from
 	}
-	for _, released := range rows {
-		s, born := u.edit(load(u.tx, record.ID(released.Value))), table.LastDot(released.Key)
+	for _, released := range batch {
+		s, born := u.edit(load(u.tx, released.id)), released.born
 		if oneByOne && stranded(u.viewer(u.tx), s) {
 			continue
 		}
