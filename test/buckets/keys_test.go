@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/s3/s3test"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -107,6 +108,7 @@ func TestAKeyFromAfterARevocationWorksAtACutOffSite(t *testing.T) {
 	t.Parallel()
 	w := start(t, mesh.Config{Sites: 2})
 	here, there := w.Sites[0], w.Sites[1]
+	harness.Eventually(t, "the latest format", func() bool { return siteStatus(t, here).Formats.BetweenSites == version.Latest })
 	roles := []string{"host", "bucket-key"}
 	for _, role := range roles {
 		grant(t, here, "host", "add", role)
