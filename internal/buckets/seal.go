@@ -97,7 +97,7 @@ func (s *Store) prove(ctx context.Context, nodes *nodes, step journal.Step, stat
 	}
 }
 
-// check returns the gate's proof of a state, or else up to most chunks of it that the site lacks.
+// check returns the gate's proof of a state once the disks have that, or else up to most chunks of it that the site lacks.
 func (s *Store) check(ctx context.Context, nodes tree.Nodes, state tree.State, base record.ID, most int) (proof *gate.Proof, missing []chunk.Name, err error) {
 	if err := nodes.Flush(ctx); err != nil {
 		return nil, nil, err
@@ -114,6 +114,11 @@ func (s *Store) check(ctx context.Context, nodes tree.Nodes, state tree.State, b
 	if proof, err = s.Gate.Check(ctx, check); errors.Is(err, gate.ErrBaseGone) {
 		check.Base = record.ID{}
 		proof, err = s.Gate.Check(ctx, check)
+	}
+	if err == nil && proof != nil {
+		// One surviving log can bring the seal back, so its nodes must leave the data folders before it replaces the last.
+		// If the disks refuse, only a seal can free room on them, or take the writes to another site.
+		err = s.Chunks.Copies.SettleForRead(ctx, s.Group.Applied())
 	}
 	return proof, missing, err
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/meshvault/meshvault/internal/buckets/journal"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -81,5 +83,35 @@ func TestPaceOfSeals(t *testing.T) {
 		if m.Heal(); !sealedWithin(buckets.SealSlowly / 2) {
 			t.Error("the bucket stays slow once its seals can be freed")
 		}
+	})
+}
+
+func TestASealWaitsUntilTheDisksHaveItsKeysUnlessTheyRefuse(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		for _, n := range s.Running() {
+			s.must(n.FS.MkdirAll("/disk", 0o700))
+			s.must(s.Parts(n).Store.Copies.Shards.Registry.AddDisk("/disk"))
+		}
+		release := s.holdSeals()
+		s.put("first", noise(1, 100))
+		time.Sleep(10 * time.Second)
+		s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == "/store/state/destage" {
+				time.Sleep(3 * time.Second)
+			}
+			return handle()
+		})
+		release()
+		if time.Sleep(2 * time.Second); new(s.head()).IsSealed() {
+			t.Error("the bucket rests on a list of keys that is only in the data folders")
+		}
+		s.awaitSeal()
+
+		release = s.holdSeals()
+		s.put("second", noise(2, 100))
+		s.Intercept(meshtest.Refuse("/store/state/save"))
+		release()
+		s.awaitSeal()
 	})
 }
