@@ -67,7 +67,7 @@ One case stays open. `mv log.2 /archive; mv log.1 log.2` and `rm log.2; mv log.1
 | The saved file stays | That leaves out a file which was in the sources throughout, for one that has left them |
 | Hear of reads too, since a move reads the file first | That is an event for each file that a server sends. `gzip` reads and deletes too, and inotify does not say which reads are the backup's own |
 
-None of these was built. Without its excuses for copies, the property test fails 5 of 6,000 seeds. Four are this case: 2593, 3642, 5177 and 5789. In 3509 the backup rightly names a folder that was deleted and begun anew.
+None of these was built. Without its excuses for copies, the property test fails 4 of 6,000 seeds: 2593, 3642, 5177 and 5789. In each, a saved file lives on only as an excluded copy, and an older file takes its name.
 
 **A wrong guess.** Deletions alone seemed enough. But `mv` from another disk deletes its target first, so with a later `sed -i` it looked like a new file. A creation under the name tells them apart.
 

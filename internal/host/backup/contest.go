@@ -49,6 +49,8 @@ type contest struct {
 	ripe bool
 	// folder is the saved item if that is a folder, or else nil.
 	folder *cache.Item
+	// savedAgain says that the folder was seen to have another home, which the ledger forgets once it gives way.
+	savedAgain bool
 }
 
 // home is where the snapshot has a file, as a hash of the path. The zero path is that of a file which has given way.

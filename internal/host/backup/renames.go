@@ -214,7 +214,8 @@ type succession struct {
 }
 
 // successionAt returns that of a name in a watched folder, under which item was saved. That survives with the folder, if the folder does.
-func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives bool) succession {
+// Only if the folder has been saved again, under its new path, may what was heard of the name count against that.
+func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives, savedAgain bool) succession {
 	if folder == 0 {
 		return succession{survives: folderSurvives}
 	}
@@ -223,11 +224,16 @@ func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives
 	w.watcher.Drain(w.add)
 	name := scan.Link{Folder: folder, Name: item.Name}
 	key := maphash.Comparable(w.seed, name)
+	s := succession{arrival: w.arrivals[key], vacated: w.watcher.WasVacated(name), created: w.watcher.WasCreated(name)}
+	if savedAgain && (s.vacated || s.arrival.all > 0) {
+		folderSurvives = false
+	}
 	survives := folderSurvives || slices.ContainsFunc(w.departures[key], func(d departure) bool {
 		info, err := d.file.Look()
 		return err == nil && info.ID() == item.ID || errors.Is(err, scan.ErrOutOfSight)
 	})
-	return succession{w.arrivals[key], survives && !w.watcher.WasDeleted(noteOf(item).watch), w.watcher.WasVacated(name), w.watcher.WasCreated(name)}
+	s.survives = survives && !w.watcher.WasDeleted(noteOf(item).watch)
+	return s
 }
 
 // To be missed by every look, a file must be renamed during every sweep, and out of a folder that the sweep then finds busy.

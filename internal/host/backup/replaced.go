@@ -41,6 +41,8 @@ type successor struct {
 	// sweep is the number of the one that found it, and id is its own.
 	sweep int
 	id    uint64
+	// replaces is the folder that had the path before.
+	replaces fileKey
 	// earlier is nil unless the folder that it has replaced was a successor too.
 	earlier *successor
 }
@@ -91,7 +93,7 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 	}
 	f.successor = &successor{
 		succession: heard, top: hashOf(f.path), madeInPlace: heard.arrival.all == 0 && !at.info.OlderThan(f.began),
-		sweep: f.sweep.number, id: at.info.ID(), earlier: f.successor,
+		sweep: f.sweep.number, id: at.info.ID(), replaces: fileKey{n.disk, item.ID}, earlier: f.successor,
 	}
 	above := f.parent.successorFor(item)
 	if above != nil {
@@ -123,10 +125,12 @@ func (p *pass) reportBegunAnew() {
 // successionOf returns what was heard of an item of f, whose name has passed to another file or folder.
 func (f *folder) successionOf(item *cache.Item) succession {
 	around := f.successorFor(item)
-	s := f.renames.successionAt(f.savedWatch, item, around != nil && around.survives)
-	if around != nil {
-		s.arrival = cmp.Or(s.arrival, around.arrival)
+	if around == nil {
+		return f.renames.successionAt(f.savedWatch, item, false, false)
 	}
+	home := f.ledger.homeOf(around.replaces).path
+	s := f.renames.successionAt(f.savedWatch, item, around.survives, home != 0 && home != hashOf(f.path))
+	s.arrival = cmp.Or(s.arrival, around.arrival)
 	return s
 }
 

@@ -137,6 +137,12 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"put a/1 first; ln a/1 a/2; put z/next second; sleep .05", "mv a/1 ../outside; mv z/next a/1", []string{"first", "second"}, 0},
 		"missed files take the names of all its links": {
 			"put a/1 first; ln a/1 a/2; put z/1; put z/2; sleep .05", "mv a/1 a/2 ..; mv z/1 z/2 a", []string{"first"}, 1},
+		"a missed file takes the name of a folder that has moved and lost files": {
+			"put a/d/1 one; put a/d/2; put a/d/sub/3; put z/f late", "mv a/d z; mv z/f a/d; rm z/d/2; sed -i 1d z/d/sub/3", []string{"one", "late"}, 0},
+		"a missed folder does": {
+			"put a/d/1 one; put a/d/2; put z/e/2 late", "mv a/d z; mv z/e a/d; rm z/d/2", []string{"one", "late"}, 0},
+		"a file of the moved folder is now excluded instead": {
+			"put a/d/1 one; put z/f late", "mv a/d z; mv z/f a/d; mv z/d/1 z/d/1.old", []string{"one"}, 1},
 		"a folder replaces a marked one": {
 			"put a/.nobackup; put z/results/final work", "rm -r a; mv z/results a", []string{"work"}, 0},
 		"a marker is removed": {

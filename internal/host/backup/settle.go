@@ -126,11 +126,12 @@ func (l *ledger) hasOtherHome(file fileKey, path *manifest.Path) bool {
 
 // hasSurvivor reports whether c's name holds the snapshot's only copy of a file that still exists, and has no other name to go to.
 func (s *settlement) hasSurvivor(c *contest) bool {
-	return s.holdsSurvivor(c.path, c.saved, c.folder, c.survives)
+	c.savedAgain = c.savedAgain || s.ledger.hasOtherHome(c.saved, c.path)
+	return s.holdsSurvivor(c.path, c.saved, c.folder, c.survives, c.savedAgain)
 }
 
 // holdsSurvivor is hasSurvivor for what is saved at a path. folder is its item, or nil for a file. survives says that it still exists.
-func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *cache.Item, survives bool) bool {
+func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *cache.Item, survives, savedAgain bool) bool {
 	if s.byNewcomer[saved] != nil {
 		return false
 	}
@@ -140,8 +141,9 @@ func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *c
 	n, items := noteOf(folder), s.sweep.saved.Folder(folder.Folder)
 	defer items.Close()
 	for item := range items.Rest() {
-		exists := s.renames.successionAt(n.watch, item, survives).survives
-		if s.holdsSurvivor(path.Child(item.Name), fileKey{n.disk, item.ID}, item, exists) {
+		exists := s.renames.successionAt(n.watch, item, survives, savedAgain).survives
+		at, inside := path.Child(item.Name), fileKey{n.disk, item.ID}
+		if s.holdsSurvivor(at, inside, item, exists, s.ledger.hasOtherHome(inside, at)) {
 			return true
 		}
 	}
