@@ -19,6 +19,8 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 | Of writes to one key that were made apart, one wins | S3 can show only one. The other stays in a restore point, and the clash is reported. |
 | A full site falls behind | It has no room. |
 | A quota can be used once on each side of a cut | Neither side knows what the other took. |
+| A rebuilding site that is cut off knows no quotas, and no revocations if it has lost every `revoked.txt` | Its empty disks are those of a mesh that never had any. It could only refuse every backup, and a cut-off site must take them. |
+| A policy does not lock a backup that a cut-off site dates before it | No record orders the two. A site that was down, and whose clock stood still meanwhile, has the disks of one that made the backup earlier. Locking all such backups [locked old ones for years](bugs/locking-policy-brings-back-older-forgotten.md). |
 | Root on a node, or the kit with a changed program, can trash a locked snapshot | They hold the site's signing key. The other sites keep the snapshot until their own locks end. |
 | A host can infer from timing or its quota that the site has a chunk | That is what deduplication across hosts saves. [Replies no longer show it](bugs/reads-show-what-the-site-had.md). |
 | A rebuilt site serves no S3 reads while a third site is away | [That site may have what it once confirmed](s3-admission.md). |
@@ -26,8 +28,17 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 | Before Linux 5.8, a restore may not notice a write that the disk lost | `syncfs` reported no errors. |
 | `import-restic` copies again a snapshot that was forgotten and freed | Nothing in the mesh remembers it. A list on the importing machine would also pass over one that the mesh had lost, so it keeps the data. |
 
+## An attempt failed
+
+**A clock that was set back can widen a gap in the floor.** I gave `TestTheFloorHoldsForYears` clocks that go back by up to ten days at sites that are also down, cut off or rebuilt, and 12 of its 120 histories failed.
+With each gap also measured by the dates that ancestry corrects, 10 still failed. A step back shows in the dates only if it is longer than the time between two snapshots that are left.
+For a site that was down [no fix is possible](retention-floor.md#an-independent-test). Trusting no date among snapshots that arrive together would keep every backup of every cut for a year.
+
 ## Choices
 
+- A mount protects only its last 16 snapshots, for an hour. That matters only once a snapshot has expired and left the trash, and a read then fails, since every chunk is checked. A mount hears of no file's closing, so without a limit one `find` would stop the site from freeing anything that it had listed.
+- A site does not fetch a snapshot that expired before it arrived. Policies wait for every site with room, so this concerns what an operator forgot, and new or full sites. Fetching it would keep `forget` from stopping a mistaken backup that fills every link and site.
+- Writes to buckets can exceed a quota by a sixteenth if the host changes sites. An exact count would cost each write a round trip to the farthest site. Backups pay that once, and [are exact](bugs/quota-twice-for-quick-jobs.md).
 - The [floor](retention-floor.md) stands in place of guesses about slow attacks.
 - Up to 15% of a site may stay [garbage](steady-collection.md).
 - A bucket's locks last at most a year, although the longest lock is ten at first. Any host's key can set them, where a snapshot's lock takes an administrator.
@@ -35,8 +46,3 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 ## Not yet attempted
 
 - A disk's snapshot trusts QEMU's bitmap, which is checked only by a sample. The alternative is to read every disk whole each night.
-- A mount protects only its last 16 snapshots, for an hour.
-- A clock that was set back can widen a gap in the floor.
-- A host can exceed its quota by a sixteenth by changing sites.
-- A rebuilding site that is cut off knows no quotas or revocations.
-- A site does not fetch a snapshot that expired before it arrived.

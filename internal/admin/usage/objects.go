@@ -231,7 +231,8 @@ func (l *book) recordObjects(ctx context.Context, hosts ...string) error {
 			attempts := l.own(r, host)
 			whole := attempts.sum(func(a *attempt) bool { return a.Objects })
 			if quota := loadQuotas(r).of(host); quota != nil {
-				whole = quota.NightlyBytes
+				// A write asks no other site, so together those may hold back only one step.
+				whole = quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1))
 			}
 			news = untold(attempts) > whole/steps
 			return nil

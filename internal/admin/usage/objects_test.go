@@ -52,3 +52,24 @@ func TestWritesThatMeetTheQuotaLeaveRoomForSmallerOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestChangingSitesAddsAtMostASixteenthToAQuota(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		const quota, little = 5 * mib, 5 * mib / 17
+		_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1})
+		taken := 0
+		for _, site := range sites[1:] {
+			taken += little * overlapping(t, site, little, little)
+		}
+		for size := 2 * mib; size > 1000; {
+			if overlapping(t, sites[0], int64(size), uint64(size)) == 1 {
+				taken += size
+			} else {
+				size /= 2
+			}
+		}
+		if taken < quota-quota/16 || taken > quota+quota/16 {
+			t.Errorf("the sites took %d%% of the quota", 100*taken/quota)
+		}
+	})
+}

@@ -33,18 +33,26 @@ type model struct {
 	chunks chunk.Map
 	now    time.Time
 	made   []*fact
-	last   int
+	// rules hold at the first site. apart are those that the last has set during a cut, and disputed means that the others have too.
+	rules
+	apart    *rules
+	disputed bool
 	// emptied is when each job's disk was unmounted. From then on its snapshots are shrunken.
 	emptied [2]time.Time
 }
 
+type rules struct{ last, daily int }
+
 type fact struct {
-	id             record.ID
-	job            int
-	at             time.Time
+	id  record.ID
+	job int
+	// dated is what its site's clock made of at.
+	at, dated      time.Time
 	good, imported bool
+	// copied means that every site has had it, and protected that an operator has held, locked or undeleted it.
+	copied, protected bool
 	// gone means that it has expired when the manual allowed that, or was lost with its site.
-	gone bool
+	gone, expired bool
 }
 
 var modelDataset = catalog.DatasetName{Host: "web", Dataset: "d"}
@@ -67,11 +75,19 @@ func (m *model) must(err error) {
 	}
 }
 
-func (m *model) setPolicy() {
-	m.last = 1 + m.IntN(4)
-	value, err := json.Marshal(api.Policy{Name: "p", Hosts: []string{"*"}, Keep: counts{api.Last: m.last}})
+func (m *model) setPolicy(site int, set rules) {
+	if m.cut && site == 2 {
+		m.apart = &set
+	} else {
+		m.rules, m.disputed = set, m.cut
+	}
+	keep := counts{api.Last: set.last}
+	if set.daily > 0 {
+		keep[api.Daily] = set.daily
+	}
+	value, err := json.Marshal(api.Policy{Name: "p", Hosts: []string{"*"}, Keep: keep})
 	m.must(err)
-	s, try := m.sites[m.IntN(2)], settings.Try{Key: record.Key(fmt.Appendf(nil, "%016x", m.Uint64()))}
+	s, try := m.sites[site], settings.Try{Key: record.Key(fmt.Appendf(nil, "%016x", m.Uint64()))}
 	m.must(settings.Assign(s.Log, s.Disk, settings.Assignment{Topic: policyTopic, Name: "p", Value: value, Try: try, Retains: true}))
 }
 
@@ -132,6 +148,9 @@ func (m *model) settle(sites ...*catalogtest.Site) {
 			busy = busy || ledger.Version(s.Disk) != before
 		}
 	}
+	for _, f := range m.made {
+		f.copied = f.copied || !f.gone && len(sites) == len(m.sites)
+	}
 }
 
 // apply runs the policy, and checks that nothing expires which the manual keeps.
@@ -142,23 +161,76 @@ func (m *model) apply() {
 	jobs := p.planJobs(p.covering(modelDataset), p.byJob(slices.Collect(s.Snapshots.Dataset(s.Disk, "web", "d")))...)
 	going := slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })
 	m.must(s.Lives.Thin(s.Disk, thinningOf(going, ledger.Vector(s.Disk))))
+	var went []*fact
 	for _, f := range m.made {
 		if e, _ := s.Snapshots.Lookup(s.Disk, f.id); !f.gone && e.Expired {
-			later := 0
-			for _, other := range m.made {
-				if !other.gone && other.job == f.job && other.at.After(f.at) && (other.good || !f.good) {
-					later++
-				}
+			if reason := m.keeps(f); reason != "" {
+				m.t.Fatalf("%+v has expired under %+v, although %s", *f, m.rules, reason)
 			}
-			if later < m.last {
-				m.t.Fatalf("%+v has expired under --keep-last %d, with %d later ones that are no worse", *f, m.last, later)
-			}
+			went = append(went, f)
 		}
 	}
-	for _, f := range m.made {
-		e, _ := s.Snapshots.Lookup(s.Disk, f.id)
-		f.gone = f.gone || e.Expired
+	for _, f := range went {
+		f.gone, f.expired = true, true
 	}
+	for _, f := range m.made { // None is five weeks old.
+		if f.expired && !slices.ContainsFunc(m.peers(f), func(left *fact) bool { return !left.at.After(f.at) && f.at.Sub(left.at) <= week }) {
+			m.t.Fatalf("the floor has nothing from the week before %+v", *f)
+		}
+	}
+}
+
+// peers returns the other snapshots of f's job that are left, and no worse.
+func (m *model) peers(f *fact) []*fact {
+	return slices.DeleteFunc(slices.Clone(m.made), func(other *fact) bool {
+		return other == f || other.gone || other.job != f.job || f.good && !other.good
+	})
+}
+
+// keeps returns why the manual keeps a snapshot, or "".
+func (m *model) keeps(f *fact) string {
+	later, laterDays := 0, map[time.Time]bool{}
+	for _, other := range m.peers(f) {
+		if other.copied && other.at.After(f.at) {
+			later++
+		}
+		if other.copied && !other.dated.Before(f.dated) {
+			laterDays[other.dated.Truncate(day)] = true
+		}
+	}
+	switch {
+	case f.protected:
+		return "an operator keeps it"
+	case !f.copied:
+		return "it has not reached every site"
+	case later < m.last:
+		return "it is among the last"
+	case !laterDays[f.dated.Truncate(day)] && len(laterDays) < m.daily:
+		return "it is the newest of its day"
+	}
+	return ""
+}
+
+// protect holds, locks or undeletes one of the last few snapshots, if every site has had it.
+func (m *model) protect() {
+	i := len(m.made) - 1 - m.IntN(4)
+	if i < 0 || !m.made[i].copied {
+		return
+	}
+	f, s := m.made[i], m.sites[m.IntN(2)]
+	lock := func(tx kv.Tx, ids ...record.ID) error { return s.Lives.Lock(tx, *record.NewLock(m.now, week), ids...) }
+	m.must([]func(kv.Tx, ...record.ID) error{s.Lives.Hold, s.Lives.Undelete, lock}[m.IntN(3)](s.Disk, f.id))
+	f.protected, f.gone, f.expired = true, false, false
+}
+
+// cutOrHeal begins or ends a cut. Policies that were set on both sides of it both hold.
+func (m *model) cutOrHeal() {
+	if m.apart != nil && m.disputed {
+		m.rules = rules{max(m.last, m.apart.last), max(m.daily, m.apart.daily)}
+	} else if m.apart != nil {
+		m.rules = *m.apart
+	}
+	m.cut, m.apart, m.disputed = !m.cut, nil, false
 }
 
 func (m *model) loseLastSite() {
@@ -169,7 +241,7 @@ func (m *model) loseLastSite() {
 	s := m.sites[2]
 	s.StartOn(kv.NewMemory())
 	m.must(formats.Use(s.Log, s.Disk, version.Latest))
-	m.cut = false
+	m.cut, m.apart, m.disputed = false, nil, false
 }
 
 func TestWhatTheManualKeepsIsKept(t *testing.T) {
@@ -181,10 +253,10 @@ func TestWhatTheManualKeepsIsKept(t *testing.T) {
 			for job := range m.emptied {
 				m.emptied[job] = monday.Add([]time.Duration{-10 * day, -3 * day, 0, 30 * time.Minute, year}[m.IntN(5)])
 			}
-			m.setPolicy()
+			m.setPolicy(0, rules{last: 1 + m.IntN(4)})
 			m.settle(m.sites...)
 			m.run()
-			if !slices.ContainsFunc(m.made, func(f *fact) bool { return f.gone }) {
+			if !slices.ContainsFunc(m.made, func(f *fact) bool { return f.expired }) {
 				t.Error("nothing has expired")
 			}
 		})
@@ -194,7 +266,7 @@ func TestWhatTheManualKeepsIsKept(t *testing.T) {
 func (m *model) run() {
 	for _, ago := range m.Perm(80) {
 		m.now = m.now.Add(time.Minute)
-		switch site, job, step := m.IntN(3), m.IntN(2), m.IntN(40); {
+		switch site, job, step := m.IntN(3), m.IntN(2), m.IntN(45); {
 		case step < 18:
 			m.commit(site, job, m.now)
 		case step < 30:
@@ -202,9 +274,11 @@ func (m *model) run() {
 		case step < 33:
 			m.wrong[site] = []time.Duration{0, -10 * time.Minute, 10 * time.Minute, -3 * time.Hour, -2 * year, 2 * year}[m.IntN(6)]
 		case step < 37:
-			m.cut = !m.cut
-		case step < 39:
-			m.setPolicy()
+			m.cutOrHeal()
+		case step < 42:
+			m.setPolicy(site, rules{1 + m.IntN(4), 6 * m.IntN(3)})
+		case step < 44:
+			m.protect()
 		default:
 			m.loseLastSite()
 		}
@@ -218,13 +292,16 @@ func (m *model) run() {
 		m.settle(together...)
 		m.apply()
 	}
+	m.settle(m.sites...)
+	m.setPolicy(0, rules{last: 1})
+	m.apply()
 }
 
 func TestImportsThatAwaitAnUpgradeStayWhileLaterBackupsExpire(t *testing.T) {
 	for _, emptied := range []time.Duration{year, -25 * time.Hour} {
 		m := newModel(t, 0)
 		m.emptied[0] = monday.Add(emptied)
-		m.setPolicy()
+		m.setPolicy(0, rules{last: 3})
 		step := func(at time.Time) {
 			m.commit(0, 0, at)
 			m.settle(m.sites...)
