@@ -189,12 +189,13 @@ func (m *model) peers(f *fact) []*fact {
 
 // keeps returns why the manual keeps a snapshot, or "".
 func (m *model) keeps(f *fact) string {
+	future := func(f *fact) bool { return f.dated.After(m.now.Add(m.wrong[0] + time.Hour)) }
 	later, laterDays := 0, map[time.Time]bool{}
 	for _, other := range m.peers(f) {
 		if other.copied && other.at.After(f.at) {
 			later++
 		}
-		if other.copied && !other.dated.Before(f.dated) {
+		if other.copied && !other.dated.Before(f.dated) && future(other) == future(f) {
 			laterDays[other.dated.Truncate(day)] = true
 		}
 	}
