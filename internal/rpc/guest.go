@@ -25,10 +25,12 @@ type Guest interface {
 type connKey struct{}
 
 // Authenticated tells the port whom the Guest has found behind a request. The connection then counts
-// against that user, so that strangers cannot crowd it out.
+// against that user, so that strangers cannot crowd it out. The user may also pause in reading for as long as
+// the Guest allows, up to idleTimeout.
 func Authenticated(ctx context.Context, user string) {
 	if c, ok := ctx.Value(connKey{}).(*acceptedConn); ok {
 		c.moveTo(trust.Fingerprint("guest "+user), maxPerGuestUser)
+		control(c.socket.Conn, func(socket uintptr) { dropAfter(socket, idleTimeout) })
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	silenceLimit = keepAliveIdle + keepAliveCount*keepAliveInterval
 )
 
+func dropWhenSilent(socket uintptr) { dropAfter(socket, silenceLimit) }
+
 func keepAlive() net.KeepAliveConfig {
 	return net.KeepAliveConfig{Enable: true, Idle: keepAliveIdle, Interval: keepAliveInterval, Count: keepAliveCount}
 }

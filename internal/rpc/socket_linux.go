@@ -29,9 +29,9 @@ func tuneForWAN(socket uintptr) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, leastUnsent)
 }
 
-// dropWhenSilent applies silenceLimit to data that is not acknowledged, or not taken.
-func dropWhenSilent(socket uintptr) {
-	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
+// dropAfter limits the wait for data that is not acknowledged, or not taken.
+func dropAfter(socket uintptr, limit time.Duration) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 }
 
 // roundTrips returns the shortest that a connection has seen and the mean of its latest, or zeros if they are unknown.

@@ -9,7 +9,7 @@ import (
 )
 
 func tuneForWAN(uintptr)                                {}
-func dropWhenSilent(uintptr)                            {}
+func dropAfter(uintptr, time.Duration)                  {}
 func roundTrips(net.Conn) (least, lately time.Duration) { return 0, 0 }
 func sendingOf(net.Conn) Sending                        { return Sending{} }
 func lastReceived(net.Conn) time.Time                   { return time.Time{} }
