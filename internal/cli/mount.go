@@ -76,7 +76,7 @@ func (a *app) latestForMount(among api.LatestRequest, pins *fetch.Pins) func(con
 			}
 		})
 		if err == nil {
-			pins.Locate(info.ID, sites[0])
+			pins.Locate(info.ID, sites...)
 		}
 		return info, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/test/virtual"
 )
 
 func TestAMountAsksAgainForAPinThatItDidNotGet(t *testing.T) {
@@ -34,5 +35,37 @@ func TestAMountAsksAgainForAPinThatItDidNotGet(t *testing.T) {
 	}
 	if pinned.Load() == 0 {
 		t.Error("the snapshot is read without a pin")
+	}
+}
+
+func TestAMountReadsOnWhenTheSiteOfASnapshotDies(t *testing.T) {
+	for name, askedAgain := range map[string]bool{"latest is followed again": true, "the folder stays open": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			m, sites := startMesh(t, 2, unmetered{})
+			near, far := hostAt(t, m, sites[0]), hostAt(t, m, sites[1])
+			saved := far.backup("text", 1)
+			sites[0].Eventually("the copy", func() bool { return len(near.listed()) == 1 })
+			var pinned atomic.Bool
+			sites[0].Intercept(func(_ context.Context, c rpc.Request, handle func() error) error {
+				pinned.CompareAndSwap(false, c.Path == api.Renew.Path)
+				return handle()
+			})
+			pins := fetch.Pins{Site: near.Site}
+			defer pins.Close()
+			pins.Locate(saved.ID, far.Site, near.Site)
+			src, root := pins.Source(saved.ID), []chunk.Name{saved.Snapshot.Root}
+			_, err := src.Get(t.Context(), root)
+			meshtest.Must(t, err)
+
+			for _, n := range sites[1].Nodes {
+				n.Stop()
+			}
+			if askedAgain {
+				pins.Locate(saved.ID, near.Site)
+			}
+			if data, err := src.Get(t.Context(), root); err != nil || data[0] == nil || !pinned.Load() {
+				t.Errorf("the read fails with %v, and has a pin: %v", err, pinned.Load())
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -29,49 +30,68 @@ type Pins struct {
 }
 
 type heldPin struct {
+	site    string
 	id      record.ID
 	tried   chan struct{}
 	idle    *time.Timer
 	release context.CancelFunc
 }
 
-// Locate says from which site to read a snapshot, in place of p.Site.
-func (p *Pins) Locate(id record.ID, site *client.Site) { p.located.Store(id, site) }
+// Locate says from which sites to read a snapshot, in place of p.Site. The first lists it.
+func (p *Pins) Locate(id record.ID, sites ...*client.Site) { p.located.Store(id, sites) }
 
-func (p *Pins) siteOf(id record.ID) *client.Site {
-	if site, ok := p.located.Load(id); ok {
-		return site.(*client.Site)
+func (p *Pins) sitesOf(id record.ID) []*client.Site {
+	if sites, ok := p.located.Load(id); ok {
+		return sites.([]*client.Site)
 	}
-	return p.Site
+	return []*client.Site{p.Site}
 }
 
 // Source reads a snapshot, and keeps it from being freed meanwhile. Reading goes on if that can't be had.
+// If the snapshot's site is unreachable, the next one that serves it takes its place.
 func (p *Pins) Source(id record.ID) chunk.Source {
-	src := p.siteOf(id).Source(id)
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-		if held := p.use(ctx, id); held != nil {
-			select {
-			case <-held.tried:
-			case <-ctx.Done():
+		sites := p.sitesOf(id)
+		data, err := p.read(ctx, sites[0], id, names)
+		for i := 1; i < len(sites) && errors.Is(err, client.ErrUnreachable); i++ {
+			if data, err := p.read(ctx, sites[i], id, names); err == nil {
+				p.Locate(id, slices.Concat(sites[i:], sites[:i])...)
+				return data, nil
 			}
 		}
-		return src.Get(ctx, names)
+		return data, err
 	})
 }
 
-func (p *Pins) use(ctx context.Context, id record.ID) *heldPin {
+func (p *Pins) read(ctx context.Context, site *client.Site, id record.ID, names []chunk.Name) ([][]byte, error) {
+	held := p.use(ctx, site, id)
+	if held != nil {
+		select {
+		case <-held.tried:
+		case <-ctx.Done():
+		}
+	}
+	data, err := site.Source(id).Get(ctx, names)
+	if held != nil && rpc.CodeOf(err) == rpc.NotFound { // The site may yet get the snapshot, and must then be asked again.
+		held.idle.Stop()
+		held.release()
+	}
+	return data, err
+}
+
+func (p *Pins) use(ctx context.Context, site *client.Site, id record.ID) *heldPin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		return nil
 	}
 	var held *heldPin
-	if i := slices.IndexFunc(p.held, func(h *heldPin) bool { return h.id == id }); i >= 0 {
+	if i := slices.IndexFunc(p.held, func(h *heldPin) bool { return h.id == id && h.site == site.Name }); i >= 0 {
 		held = p.held[i]
 		p.held = slices.Delete(p.held, i, i+1)
 	}
 	if held == nil || !held.idle.Reset(pinIdle) {
-		held = p.take(context.WithoutCancel(ctx), id)
+		held = p.take(context.WithoutCancel(ctx), site, id)
 	}
 	if p.held = append(p.held, held); len(p.held) > maxPins {
 		p.held[0].release()
@@ -80,11 +100,11 @@ func (p *Pins) use(ctx context.Context, id record.ID) *heldPin {
 	return held
 }
 
-func (p *Pins) take(ctx context.Context, id record.ID) *heldPin {
+func (p *Pins) take(ctx context.Context, site *client.Site, id record.ID) *heldPin {
 	ctx, release := context.WithCancel(ctx)
-	held := &heldPin{id: id, tried: make(chan struct{}), idle: time.AfterFunc(pinIdle, release), release: release}
+	held := &heldPin{site: site.Name, id: id, tried: make(chan struct{}), idle: time.AfterFunc(pinIdle, release), release: release}
 	p.holders.Go(func() {
-		unpin, err := p.siteOf(id).Pin(ctx, id)
+		unpin, err := site.Pin(ctx, id)
 		if code := rpc.CodeOf(err); err != nil && code != rpc.Denied && code != rpc.NotFound {
 			held.idle.Stop() // So the next read tries again.
 			release()
