@@ -33,6 +33,10 @@ type Body struct {
 	Checkpoint Vector `cbor:"15,keyasint,omitempty"`
 	// Verdicts are what the detector found. Any site that lists a snapshot may judge it.
 	Verdicts []Judgement `cbor:"20,keyasint,omitempty"`
+	// Lacks names records that the site's vector covers, and that it does not hold. Format 5.
+	Lacks []Span `cbor:"22,keyasint,omitempty"`
+	// Repeats is a Setting or Event record that another site Lacks. It keeps its author and its clock. Format 5.
+	Repeats Signed `cbor:"23,keyasint,omitempty"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`
@@ -109,6 +113,13 @@ type Event struct {
 	_     struct{} `cbor:",toarray"`
 	Topic string
 	Data  []byte
+}
+
+// Span is the positions From to To of Log, inclusive.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	Log      Log
+	From, To uint64
 }
 
 // Survivors is one page of a checkpoint. Of the lives that began at positions

@@ -16,11 +16,11 @@ import (
 // Untidy reports whether Tidy has work to do.
 func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.History.Writing != nil || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
+	return s.Reap != nil || s.History.Writing != nil || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
 // Tidy does one bounded step of the catalog's background work: freeing
-// snapshots, writing a checkpoint, or dropping the records that it replaces.
+// snapshots, reviewing the logs, writing a checkpoint, or dropping the records that it replaces.
 func (lg *Log) Tidy(tx kv.Tx) {
 	u := lg.begin(tx)
 	switch {
@@ -28,6 +28,8 @@ func (lg *Log) Tidy(tx kv.Tx) {
 		u.reap()
 	case u.History.Writing != nil:
 		u.writePage()
+	case lg.wantsReview(tx, &u.State):
+		u.review()
 	case lg.mayTrim(tx, &u.State):
 		ledger.Trim(tx, &u.State, lg.limits.batch, u.matters)
 	case lg.wantsCheckpoint(tx, &u.State):
@@ -189,7 +191,10 @@ func (u *update) matters(r *record.Record) bool {
 		return settings.InEffect(u.tx, r)
 	case b.Event != nil:
 		return events.Kept(u.tx, r)
-	case b.Survivors != nil, b.Checkpoint != nil:
+	case b.Repeats != nil:
+		first := u.repeated(b.Repeats)
+		return first != nil && u.matters(first)
+	case b.Survivors != nil, b.Checkpoint != nil, b.Lacks != nil:
 		return false // the checkpoint that spans it says more
 	}
 	return true

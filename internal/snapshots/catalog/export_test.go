@@ -119,3 +119,6 @@ func Checkpointed(r kv.Reader) bool { return len(table.LoadState(r).History.Span
 
 // SetBatch changes how many lives one step deals with.
 func (c *Catalog) SetBatch(lives int) { c.Log.limits.batch = lives }
+
+// Trimming reports whether the site has yet to drop what its last checkpoint replaces.
+func Trimming(r kv.Reader) bool { return table.LoadState(r).History.Trim != nil }

@@ -166,5 +166,9 @@ func (u *update) apply(r *record.Record) {
 		u.applySurvivors(r)
 	case b.Checkpoint != nil:
 		u.applyCheckpoint(r)
+	case b.Lacks != nil:
+		u.applyLacks(r)
+	case b.Repeats != nil:
+		u.applyRepeats(b.Repeats)
 	}
 }

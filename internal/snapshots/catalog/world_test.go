@@ -128,6 +128,7 @@ func (w *world) coldStart(s *site) {
 	}
 	w.apply(s, func(tx kv.Tx) {
 		kv.Store(tx, []byte(kv.FormatKey), version.Latest)
+		kv.Store(tx, []byte("fu"), version.Latest) // for formats.BetweenSites
 		s.Log.Open(tx, nonce)
 		rebuild.Start(s.Mesh, s.Log, tx, rebuild.Beginning{Founders: s.Mesh.Unintroduced(tx)})
 	})

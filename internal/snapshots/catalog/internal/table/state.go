@@ -33,6 +33,16 @@ type State struct {
 	// OfBuckets has the seals and restore points among the Visible and the Trashed.
 	OfBuckets Counts `cbor:",omitzero"`
 	History   History
+	Review    Review `cbor:",omitzero"` // Format 5
+}
+
+// Review is the state of the passes over its records that a site makes after it has passed over some.
+type Review struct {
+	// PassedOver is how many it had passed over when the last review began.
+	PassedOver uint64
+	// Round is zero unless one is under way, and Last is the record after which that round resumes.
+	Round int
+	Last  record.Dot
 }
 
 // LoadState returns zero for an empty site.
