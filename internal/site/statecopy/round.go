@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -61,7 +62,7 @@ type outcome struct {
 
 // A round ends in a refusal if the disks do not take its position. The codes tell the two kinds apart across the wire.
 var (
-	errNoCopy  = rpc.Errorf(rpc.Full, "no disk takes the copy of its catalog")
+	errNoCopy  = rpc.Errorf(rpc.Full, "too few disks take the copy of its catalog")
 	errOnFlash = rpc.Errorf(rpc.DisksAway, "the disks of more nodes than parity covers take no shards")
 )
 
@@ -124,6 +125,10 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 	if promised && stuck > 0 && len(lacking) > pack.Spares && ctx.Err() == nil {
 		return errOnFlash
 	}
+	least := leastCopies(len(view.Where(func(n *roster.Node) bool {
+		answer, answered := answers[n]
+		return answered && answer != diskless && hasDisk(n)
+	})))
 	able := slices.DeleteFunc(nodes, func(n *roster.Node) bool { return answers[n] != ready })
 	able, c.rounds.count = inTurn(view.Layout, able, c.rounds.count), c.rounds.count+1
 	slices.SortStableFunc(able, func(a, b *roster.Node) int { return c.rank(a) - c.rank(b) })
@@ -137,14 +142,22 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 	c.Log.Debug("settled a round", "at", at, "copies", saved, "destage", destaged.Sub(began), "save", c.rounds.saving)
 	switch {
 	case ctx.Err() != nil:
-	case saved < copies && some(soon), saved == 0 && promised && some(later):
+	case saved < copies && some(soon), saved < least && promised && some(later):
 		wait.Sleep(ctx, askAgain)
-	case saved == 0 && promised:
+	case saved < least && promised:
 		return errNoCopy
 	default:
 		c.noteSettled(at)
 	}
 	return nil
+}
+
+// leastCopies is how many copies settle a position, if so many nodes with disks take part. Two leave a change a
+// spare, and let a site of three go on with one full disk. A node that is down or slow may take up that spare.
+func leastCopies(nodes int) int { return max(1, min(nodes, copies)-1) }
+
+func hasDisk(n *roster.Node) bool {
+	return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return !d.Flash && !d.State.Away() })
 }
 
 // restsOnDisks reports whether the site is meant to come back from its disks. It is not if the nodes that were

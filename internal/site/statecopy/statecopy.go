@@ -8,7 +8,8 @@
 //   - Whoever must not be forgotten calls [Copies.Settle] before it answers. All else is settled within seconds.
 //
 // Settling waits for no node that is down or has no working disk, and not long for the last one, just as the write of a pack does.
-// Each such node counts as one of the two whose disks may be missing. But nothing is settled that the disks could not bring back even if none went missing.
+// Each such node counts as one of the two whose disks may be missing. But nothing is settled that the disks could not bring back even if none went missing,
+// and nothing on one copy while the disks of two other nodes refuse theirs.
 package statecopy
 
 import (
