@@ -8,7 +8,9 @@
 
 **Fix** The host spools the stream into an encrypted file without a name, and makes its next pass from that.
 
-A stream that outgrows a tenth of the free space, or whose host has no cache, still fails. Its bytes then exist only on the dead nodes. The other ways were worse:
+At first a host with no cache made no spool. It now uses its temporary folder.
+
+A stream that outgrows a tenth of the free space still fails. Its bytes then exist only on the dead nodes. The other ways were worse:
 
 - To run the command again is not safe. It may have side effects, or read a pipe that is now empty, and the empty dump would be confirmed.
 - Three parity shards at six nodes raise the factor from 1.5 to 2, and a site of twelve would still take backups with seven down.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -29,11 +30,17 @@ type spool struct {
 	size, measureAt int64
 }
 
+// tempDirOnDisk passes over /tmp unless the user names it, since that is often in memory.
+func tempDirOnDisk() string {
+	const usual = "/var/tmp"
+	if _, err := os.Stat(usual); err == nil && os.Getenv("TMPDIR") == "" {
+		return usual
+	}
+	return os.TempDir()
+}
+
 func newSpool(dir string) *spool {
 	s := &spool{dir: dir, sum: crc32.NewIEEE()}
-	if dir == "" {
-		return s
-	}
 	var key [32]byte
 	_, _ = rand.Read(key[:])           // It never fails.
 	s.block, _ = aes.NewCipher(key[:]) // Nor does this, for a key of that size.
@@ -100,7 +107,7 @@ func (b *Backup) openStream(ctx context.Context, source *Source) (io.ReadCloser,
 	if err != nil || b.DryRun {
 		return stream, err
 	}
-	kept := newSpool(b.Cache.Dir())
+	kept := newSpool(cmp.Or(b.Cache.Dir(), tempDirOnDisk()))
 	b.spools.Store(source.As, kept)
 	return readCloser{io.TeeReader(stream, kept), stream.Close}, nil
 }

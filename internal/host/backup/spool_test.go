@@ -13,7 +13,7 @@ import (
 )
 
 func TestAStreamIsSentAgainIfTheSiteLosesItBeforeTheCommit(t *testing.T) {
-	h := newHost(t)
+	h := newHostAlone(t)
 	dump := noise(1, 20<<20)
 	stream := bytes.NewReader(dump)
 	h.options.Sources = []backup.Source{{As: h.path("dump"), Stream: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(stream), nil }}}
@@ -30,6 +30,13 @@ func TestAStreamIsSentAgainIfTheSiteLosesItBeforeTheCommit(t *testing.T) {
 	}
 	stream.Reset(dump)
 	h.options.Cache = nil
+	t.Setenv("TMPDIR", t.TempDir())
+	h.save()
+	if !bytes.Equal(h.content(h.entry("dump")), dump) {
+		t.Error("with no cache, the dump differs")
+	}
+	stream.Reset(dump)
+	t.Setenv("TMPDIR", h.path("no such folder"))
 	if _, err := h.try(); err == nil || len(h.site.snapshots) > 0 {
 		t.Errorf("with no place for a copy, the site lists %d snapshots: %v", len(h.site.snapshots), err)
 	}

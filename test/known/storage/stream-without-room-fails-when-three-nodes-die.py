@@ -1,6 +1,8 @@
-"""Three of a site's six nodes are killed while a dump is being backed up with no cache. Most voters run, so the site still takes backups.
-CONTROL: two nodes are killed."""
+"""Three of a site's six nodes are killed while a dump is being backed up by a host with no room for a copy of it.
+Most voters run, so the site still takes backups. CONTROL: two nodes are killed."""
 import sys; sys.dont_write_bytecode = True
+import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from disks import *
 
@@ -20,6 +22,11 @@ with cluster(sites=1, nodes=6) as c, ThreadPoolExecutor() as pool:
         return {node["name"] for node in c.status(0).get("nodes", []) if node["voter"]}
 
     until("the site has five voters", lambda: len(voters()) == 5)
+    small = c.work / "small"
+    small.mkdir()
+    subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=100M", "none", small])
+    c.undo.callback(subprocess.check_call, ["umount", "-l", small])
+    os.environ["TMPDIR"] = str(small)
     backup = pool.submit(c.call, 0, "backup", "--host", "db", "--no-cache", "--stdin-from-command", "--stdin-filename", "dump", "--",
                          sys.executable, "-c", DUMP, c.work, timeout=400)
     until("the dump is sent", (c.work / "sent").exists, 300)
