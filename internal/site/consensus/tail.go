@@ -24,7 +24,7 @@ const (
 	maxTailBytes = 8 << 20
 )
 
-// tail has entries for a waiting run, whose log ends at After. They are of that same term.
+// tail has entries for a waiting run, whose log ends at After. They are of that same epoch.
 type tail struct {
 	Run     uint64
 	After   entryID
@@ -38,8 +38,11 @@ func (g *Group) yield(p plan) bool {
 	quickest := slices.MaxFunc(p.pledgers, func(a, b hello) int { return cmp.Compare(a.Applied.Index, b.Applied.Index) })
 	last := g.entries.lastID()
 	if p.from != nil || quickest.Format < appliedBreaksTies || quickest.Applied.Index < g.Applied()+leastLead ||
-		quickest.Last.Term != last.Term || quickest.Last.Index >= last.Index {
+		epochOf(quickest.Last.Term) != epochOf(last.Term) || quickest.Last.Index >= last.Index {
 		return false
+	}
+	if term, err := g.entries.Term(quickest.Last.Index); err != nil || term != quickest.Last.Term {
+		return false // Its log is not the beginning of this one.
 	}
 	entries, err := g.entries.Entries(quickest.Last.Index+1, last.Index+1, maxTailBytes)
 	must(err)
@@ -55,11 +58,14 @@ func (g *Group) yield(p plan) bool {
 // It ignores a tail for an earlier run. The founder's next probe will show what has become of that.
 func (g *Group) serveTail(_ context.Context, t *tail) (*rpc.Empty, error) {
 	entries := make([]*pb.Entry, len(t.Entries))
+	last := t.After
 	for i, encoded := range t.Entries {
 		entries[i] = new(pb.Entry)
-		if proto.Unmarshal(encoded, entries[i]) != nil || idOf(entries[i]) != (entryID{t.After.Term, t.After.Index + 1 + uint64(i)}) {
+		if proto.Unmarshal(encoded, entries[i]) != nil || entries[i].GetIndex() != last.Index+1 ||
+			entries[i].GetTerm() < last.Term || epochOf(entries[i].GetTerm()) != epochOf(last.Term) {
 			return nil, rpc.Errorf(rpc.Invalid, "entry %d of the tail does not follow the log", i)
 		}
+		last = idOf(entries[i])
 	}
 	g.life.Lock()
 	defer g.life.Unlock()

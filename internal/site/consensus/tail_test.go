@@ -10,7 +10,7 @@ import (
 
 func TestAColdStartDoesNotWaitForTheLaggardWithTheBestLog(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"equal logs", "the longest log", "changes of the members"} {
+	for _, name := range []string{"equal logs", "the longest log", "a later leader", "changes of the members"} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s, costs := startWithSlowAppliers(t)
 			s.Leader().Group.PassLeadTo(s.Nodes[1].Group.Self()) // The first name wins a tie.
@@ -32,6 +32,13 @@ func TestAColdStartDoesNotWaitForTheLaggardWithTheBestLog(t *testing.T) {
 			if name == "the longest log" {
 				want = "late"
 				write(t, s.Nodes[1], "k", want)
+				time.Sleep(time.Second)
+			}
+			if name == "a later leader" {
+				s.Nodes[1].Group.PassLeadTo(s.Nodes[2].Group.Self())
+				s.Eventually("the third node to lead", func() bool { return s.Leader().Index == 2 })
+				want = "late"
+				write(t, s.Nodes[2], "k", want)
 				time.Sleep(time.Second)
 			}
 			first := s.CopyDisk(0)
