@@ -53,7 +53,8 @@ func newWriter(dir string) (*writer, error) {
 		}
 	}
 	if beyond || len(volumes) > 0 && len(lists) > 0 {
-		return nil, fmt.Errorf("%s: its %s does not count %.300s, and may be older than they are; put the newest label back, or name another folder",
+		return nil, fmt.Errorf("%s: its %s does not count %.300s, and may be older than they are; put the newest label back, or name another folder; "+
+			"if you know that stopped exports have left them, move them elsewhere",
 			dir, labelFile, strings.Join(slices.Concat(volumes, lists), ", "))
 	}
 	return &writer{dir: dir, label: l}, nil
