@@ -10,4 +10,4 @@
 
 **Test.** `TestBackups/a_guest_that_writes_a_header`.
 
-**Cost.** To put an image that was saved as a plain file back over itself, `image restore` needs `--format raw`.
+**Cost.** To put an image that was saved as a plain file back over itself, `image restore` needs `--format raw` if the header has changed.

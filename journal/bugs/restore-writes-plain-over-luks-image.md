@@ -10,4 +10,4 @@
 
 **Test.** `TestBackups/a_guest_that_writes_a_header`.
 
-**Cost.** A raw disk that its guest has encrypted whole needs `--format raw` too.
+**Cost.** A raw disk that its guest has encrypted whole needs `--format raw` too, if its keys have changed.

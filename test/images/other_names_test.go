@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 func renamedQEMU(h *vmHost) {
@@ -69,13 +71,14 @@ func imageThatHasLostItsBitmaps(h *vmHost) {
 	h.holds(h.backup("no bitmap", "--qcow2", d.file, "--as", "disk"), "/disk", d.want)
 }
 
+const otherDomain = `<domain type="qemu"><name>other</name><memory unit="MiB">32</memory><os><type arch="x86_64">hvm</type></os><devices>%s</devices></domain>`
+
 func diskThatTwoDomainsShare(h *vmHost) {
 	d := h.newDomain("qcow2", "raw")
 	d.redefine("vdb", "<shareable/>")
 	h.must(os.Chmod(d.disks[1].file, 0o666))
-	h.must(os.WriteFile(h.path("other.xml"), fmt.Appendf(nil, `<domain type="qemu"><name>other</name><memory unit="MiB">32</memory>
-		<os><type arch="x86_64">hvm</type></os><devices><disk type="file"><driver name="qemu" type="raw"/>
-		<source file=%q/><target dev="vda"/><shareable/></disk></devices></domain>`, d.disks[1].file), 0o600))
+	disk := fmt.Sprintf(`<disk type="file"><driver name="qemu" type="raw"/><source file=%q/><target dev="vda"/><shareable/></disk>`, d.disks[1].file)
+	h.must(os.WriteFile(h.path("other.xml"), fmt.Appendf(nil, otherDomain, disk), 0o600))
 	d.virsh("create", h.path("other.xml"))
 	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
 	d.virsh("start", "web")
@@ -106,4 +109,38 @@ func diskFromTheCommandLine(h *vmHost) {
 	h.backup("no bitmap", d.flags...)
 	define("")
 	h.holds(h.partial("<qemu:commandline>", d.flags...), "/vda.raw", d.disks[0].want)
+}
+
+func restoreOfAnImageIsRepeated(h *vmHost) {
+	d, target := h.newDisk("a", "qcow2"), h.path("copy")
+	from := h.backup("", d.file).ID + ":" + d.file
+	h.must(os.WriteFile(target, contentOf(h.T, d.file)[:1<<20], 0o600))
+	harness.Exits(h.T, 0, h.home, h.env, "image", "restore", from, "--target", target)
+	sameRawDisks(h.T, d.file, target)
+}
+
+func imageCutWithinACluster(h *vmHost) {
+	image := h.path("a.qcow2")
+	h.img("create", "-f", "qcow2", image, "64M")
+	tool(h.T, "qemu-io", "-f", "qcow2", "-c", "write 60M 4k", image)
+	whole := contentOf(h.T, image) // It ends with a table and a cluster of data.
+	n := h.backup("no bitmap", "--qcow2", image, "--as", "disk")
+	for _, lost := range []int{32 << 10, 124 << 10} {
+		h.must(os.WriteFile(image, whole[:len(whole)-lost], 0o600))
+		h.fails("has lost its end", "--qcow2", image)
+		h.restore(n.ID+":/disk", image, h.saved(n, "/disk"))
+		h.backup("bitmap", "--qcow2", image)
+	}
+}
+
+func deviceThatTwoDomainsShare(h *vmHost) {
+	d := h.newDomain("qcow2")
+	disk := fmt.Sprintf(`<disk type="block"><driver name="qemu" type="raw"/><source dev=%q/><target dev="vdb"/><shareable/></disk>`,
+		h.deviceOn(h.newDisk("shared", "raw").file, "device"))
+	h.must(os.WriteFile(h.path("disk.xml"), []byte(disk), 0o600))
+	h.must(os.WriteFile(h.path("other.xml"), fmt.Appendf(nil, otherDomain, disk), 0o600))
+	d.virsh("attach-device", "web", h.path("disk.xml"), "--config")
+	d.virsh("create", h.path("other.xml"))
+	d.virsh("start", "web")
+	h.holds(h.partial("not saved: /vdb.raw", d.flags...), "/vda.raw", d.disks[0].want)
 }

@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -64,7 +66,7 @@ func openTarget(ctx context.Context, name, format string, file *browse.File) (ta
 
 // formatByName never goes by content, which a guest may have written. It fails if content speaks against the name.
 func formatByName(ctx context.Context, name string, file *browse.File) (string, error) {
-	saved, old := make([]byte, 128), make([]byte, 128)
+	saved, old := make([]byte, blockSize), make([]byte, blockSize)
 	if _, err := file.ReadAt(ctx, saved, 0); err != nil {
 		return "", err
 	}
@@ -82,10 +84,15 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 		defer f.Close()
 		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
 	}
-	switch format := containerOf(old); format {
-	case "":
+	const qcow2SizeAt = 24
+	format := containerOf(old)
+	wraps := format == "qcow2" && binary.BigEndian.Uint64(old[qcow2SizeAt:]) == file.Size()
+	switch {
+	case format == "", bytes.Equal(old, saved) && !wraps: // The target is a copy, and its header stays as it is.
 		return "raw", nil
-	case "qcow2":
+	case format == containerOf(saved) && !wraps:
+		return "", fmt.Errorf("%s and the saved file look like different %s images; give --format raw only if the saved one was backed up as a plain file, or the target is a raw disk", name, format)
+	case format == "qcow2":
 		return "", fmt.Errorf("%s looks like a qcow2 image; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
 	default:
 		return "", fmt.Errorf("%s looks like a %s image; serve it with qemu-nbd and restore to that URI, or give --format raw to overwrite it", name, format)

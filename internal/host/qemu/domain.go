@@ -85,7 +85,7 @@ func (b *domainBackup) chooseDisks(names []string) error {
 			unreadable = checkReadableStopped(d)
 		case d.Device == "lun" && d.Target.Bus == "scsi":
 			unreadable = bypassError("scsi-block")
-		case d.Shareable != nil && isPlainFile(d.path()) && inuse.Writers(d.path()) > 1: // QEMU would refuse it, and libvirtd 9 then crashes.
+		case d.Shareable != nil && inuse.Writers(d.path()) > 1: // QEMU would refuse it, and libvirtd 9 then crashes.
 			unreadable = errShared
 		case d.Transient != nil:
 			unreadable = errors.New("libvirt can't back up a transient disk of a running domain; to leave it out, name the other disks with --qemu-disk")

@@ -142,6 +142,9 @@ func (f File) dropBitmaps() error {
 
 // repair mends an image's reference counts. QEMU counts no cluster past the file's end, so a file that was cut short first gets a hole there.
 func (f File) repair(info *imageInfo) error {
+	if err := info.pad(); err != nil {
+		return err
+	}
 	err := f.check("-r", "all")
 	if file, failure := os.Stat(f.Path); errors.Is(err, errDamaged) && failure == nil && file.Mode().IsRegular() {
 		if err = os.Truncate(f.Path, file.Size()+info.Size); err == nil {

@@ -1,13 +1,19 @@
 package qemu
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 )
 
 var errCutShort = errors.New("has lost its end; to save what is left, back up a copy that qemu-img convert has made")
@@ -21,10 +27,10 @@ func (i *imageInfo) checkWhole(ctx context.Context) error {
 		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
 		// Other damage leaves the guest's bytes readable.
 		said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
-		if bytes.Contains(said, []byte("exceeding the end of the file")) {
+		if bytes.Contains(said, []byte("exceeding the end of the file")) || layer.endsWithinATable() {
 			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
 		}
-		// That check ignores a data file, and passes a file that ends within a cluster, since a table or compressed data may.
+		// That check ignores a data file, and passes a file that ends within a cluster, since compressed data may.
 		file, err := os.Stat(layer.holder())
 		if err != nil || !file.Mode().IsRegular() || layer.holder() == layer.Filename && file.Size()%layer.Cluster == 0 {
 			continue
@@ -56,6 +62,53 @@ func (f File) checkDataWithin(ctx context.Context, holder string, size int64) er
 		}
 		if err = extents.Decode(&x); x.Data && x.Offset != nil && *x.Offset+x.Length > size {
 			return fmt.Errorf("%s %w", holder, errCutShort)
+		}
+	}
+	return nil
+}
+
+// endsWithinATable reports whether the file ends within an L2 table, which QEMU always writes whole.
+func (i *imageInfo) endsWithinATable() bool {
+	const offsetBits = 1<<56 - 1<<9
+	file, err := os.Open(i.Filename)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var header struct {
+		_       [36]byte
+		Entries uint32
+		L1      int64
+	}
+	info, err := file.Stat()
+	if err != nil || info.Size()%i.Cluster == 0 || binary.Read(file, binary.BigEndian, &header) != nil {
+		return false
+	}
+	table := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*int64(header.Entries)))
+	for entry := int64(0); binary.Read(table, binary.BigEndian, &entry) == nil; {
+		if at := entry & offsetBits; at != 0 && at+i.Cluster > info.Size() {
+			return true
+		}
+	}
+	return false
+}
+
+// pad stores as a hole the zeros that QEMU reads past the end of a cut image, so that checkWhole passes it after a restore.
+func (i *imageInfo) pad() error {
+	for _, path := range slices.Compact([]string{i.Filename, i.holder()}) {
+		file, err := os.Stat(path)
+		if err != nil || !file.Mode().IsRegular() {
+			continue
+		}
+		size := (file.Size() + i.Cluster - 1) / i.Cluster * i.Cluster
+		if path != i.Filename {
+			size = i.Size
+		}
+		if err = inuse.Check(path); err == nil && size > file.Size() {
+			err = os.Truncate(path, size)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,0 +1,13 @@
+# A qcow2 file that ended within a table was saved as zeros
+
+**Found by** a model that wrote none of the code.
+
+**Showed as** a backup that exited 0.
+
+**Cause.** `qemu-img check` passes such a table, and its lost entries map nothing.
+
+**Fix.** The backup reads the L1 table, and refuses if an L2 table is not whole.
+
+**Test.** `TestBackups/an_image_cut_within_a_cluster`.
+
+**Cost.** None.
