@@ -117,7 +117,7 @@ func (m *model) commit(site, job int, at time.Time) {
 	var err error
 	f.id, err = s.Listings.Commit(s.Disk, snapshot)
 	m.must(err)
-	m.made = append(m.made, f)
+	f.dated, m.made = snapshot.Time, append(m.made, f)
 }
 
 // settle has the sites that are in contact exchange records and data, and reach all verdicts.
