@@ -123,3 +123,22 @@ I stopped the first two to begin again with the stricter limit, and deleted thei
 - **The slow `gc` calls** fit [the known causes](slow-collections.md). The collections that I read took up to 92 s, and a call may wait for two. Its step `release` took up to 49 s while the site replayed the catalog. That is not fixed. The `check` was not traced.
 - **After `rot-site`, 82 packs were beyond parity** when the time ran out, which ended the run. The load was then near 700. Packs kept returning for another minute, but no last check shows that all did.
 - **The slow restores** stalled together at both sites, and took up to 33 s to die once killed. Tasks waited for the machine's disk 85% of the time, and all six restores that I looked at waited for it in the kernel. These two runs need a repeat on a quiet disk.
+
+## With the oldest snapshots freed first
+
+The first run found two causes: [the order of freeing](bugs/freeing-a-braided-history-stalls-the-site.md), and [the pace of an operator's collection](bugs/gc-crawls-beside-one-restore.md).
+The others ran d16b6273 with only those two fixes, two drills at a time. Other work shared the 32 cores. **Seed 430852 still does not pass,** and 430854 was not run. No violation is lost data, wrong bytes or a wrong listing.
+
+| Seed | Fixes | Minutes in all | Machine's load | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 430852 | Neither | 43 | 20 to 220 | 7,237 | 1,978 | 138 | 16 slow `gc`, 3 late rebuilds, 2 slow backups of a disk |
+| 430852, **with only 15 minutes of load** | Both | 22 | 60 to 170 | 6,363 | 1,814 | 110 | 2 late rebuilds |
+| 77101 | Both | 7 | 90 to 170 | 1,787 | 764 | 52 | None |
+| 77102 | Both | 6 | 90 to 160 | 1,529 | 734 | 51 | None |
+| 77103 | Both | 7 | 60 to 90 | 2,146 | 799 | 57 | None |
+
+- **The short run does not show that `gc` now keeps its minute.** I halved it for lack of time, and the first run's slow calls began after 17 minutes. A mark beside restores took about 1 s, where it had taken 7.5 s on a larger catalog.
+- **After everything had expired,** the first run's collections took up to 88 s, and its space returned in 135 s. It left 21 to 37 MB at each site, which is within the limit, and was not traced.
+  In the short run, the space returned in 11 s, and 36,864 bytes were left at each site. So that run has no leak.
+- **The late rebuilds** took 185, 434 and 390 s, and 213 and 160 s in the short run. In the third, the site's leader fell behind its own log, and a collection waited about 90 s for the nodes to agree. I did not profile that. None of this is fixed.
+- **The two backups** took over a minute while the machine's load was near 200. They were not traced.

@@ -34,3 +34,5 @@ A `gc` that comes during another operator's collection waits for that, and then 
 
 A collection also waited for manifests for as long as it had marked, so a busy site paid for its slow mark twice. Only work beyond a minute now earns more patience (`TestOnlyALongMarkMakesACollectionWaitLongerForOtherSites`). That was not enough.
 Letting the second operator share the first collection was rejected, since it would not free what that operator had just forgotten.
+
+[Later drills](core-recording.md#with-the-oldest-snapshots-freed-first) found two more causes, and one of them explains the space that came late.
