@@ -47,3 +47,27 @@ func TestAnObjectPaysOnceWhicheverUploadStoredItsBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUploadCountsOnceBesideWritesThatCompress(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		meshtest.Ask(s.Site, api.SetQuota, api.Quota{Name: "small", Hosts: []string{id.Owner}, NightlyBytes: 14 << 20})
+		data := noise(1, 10<<20)
+		body, client := io.Pipe()
+		staged := make(chan error, 1)
+		go func() {
+			content, err := s.Lead().Buckets.Stage(t.Context(), id, bucket.Place{}, int64(len(data)), body)
+			if body.Close(); err == nil {
+				content.Release()
+			}
+			staged <- err
+		}()
+		_, _ = client.Write(data[1:])
+		time.Sleep(time.Second)
+		_, err := s.tryPut("zeros", make([]byte, 6<<20))
+		meshtest.Must(t, err)
+		_, _ = client.Write(data[:1])
+		client.Close()
+		meshtest.Must(t, <-staged)
+	})
+}

@@ -162,7 +162,9 @@ func (l *book) checkObjectsShare(r kv.Reader, space store.Space, o *object) erro
 }
 
 func (l *book) checkQuota(r kv.Reader, o *object, quota *api.Quota) error {
-	spent := l.account(r, o.Host).spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled })
+	all := l.account(r, o.Host)
+	spent := all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled })
+	spent -= min(spent, all.paidOf(o.Announced, l.Catalog.Site))
 	if spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes {
 		return nil
 	}
@@ -183,6 +185,16 @@ func (l *book) count(r kv.Reader, host string, bytes uint64, saved bool) *attemp
 	l.unrecorded[host] = true
 	wait.Wake(l.counted)
 	return own
+}
+
+// paidOf returns how much of what an upload at a site has announced other writes have paid for.
+func (all account) paidOf(announced uint64, site string) uint64 {
+	for _, other := range all {
+		if other.Objects && !other.Settled && other.ID.Site == site {
+			announced -= min(announced, all.left(other))
+		}
+	}
+	return announced
 }
 
 // finish has an hour's writes pay for what an upload at their site had announced, unless others have reused that and paid.
