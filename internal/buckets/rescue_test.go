@@ -141,6 +141,31 @@ func TestObjectsOfABucketThatNeverArrivedOutliveTheirSite(t *testing.T) {
 	})
 }
 
+// An object crosses during its upload. A large one then holds up the seal before its own.
+func TestObjectsThatCameAheadOfTheirSealsOutliveTheirSite(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		// With a short trash period, a restore point would soon bring a list of keys of its own.
+		m, all := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: time.Hour})
+		a := site{Site: all[0], t: t, all: all}
+		b, small := a.other(1), noise(1, 10_000)
+		a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		_, err := a.tryWith(small, func(span bucket.Span) bucket.Change {
+			time.Sleep(2 * time.Second) // Its bytes cross.
+			meshtest.Ask(b.Site, api.SetLimit, api.Limit{Site: a.Catalog.Site, Peer: b.Catalog.Site, BitsPerSecond: 8e6})
+			b.Intercept(meshtest.Refuse("/v1/mesh/news"))
+			time.Sleep(time.Second)
+			a.put("large", noise(0, 12<<20))
+			a.awaitSeal()
+			return bucket.Put{Key: "small", Object: bucket.Object{Size: span.Size}, Data: span}
+		})
+		a.must(err)
+		time.Sleep(7 * time.Second)
+		m.Cut(m.Sites[0], m.Sites[1])
+		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
+		b.findsRescued("rescued", false, map[string][]byte{"small": small, "large": nil})
+	})
+}
+
 func TestTheReportLearnsHowFarItsOwnSiteIsBehind(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, _ := startTwo(t)

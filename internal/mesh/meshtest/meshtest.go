@@ -45,6 +45,8 @@ type Options struct {
 	Replacements func(context.Context) ([]catalog.Replacement, error)
 	// LockClock is too.
 	LockClock lockclock.Source
+	// Trash is the trash period, which also spaces out restore points.
+	Trash time.Duration
 	// Idle names the loops that are not to run, such as "repair".
 	Idle []string
 	// DataLog, unless nil, gets what the nodes' data paths log.
@@ -110,7 +112,7 @@ func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
 		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
-		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Log: cmp.Or(o.DataLog, slog.New(slog.DiscardHandler)),
+		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Trash: o.Trash, Log: cmp.Or(o.DataLog, slog.New(slog.DiscardHandler)),
 	})
 	Must(s.tb, err)
 	n.Cleanup(func() { _ = n.Store.Close() })

@@ -78,6 +78,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.wg.Go(d.followAhead)
 	d.wg.Go(d.followHolders)
 	d.wg.Go(d.followRemains)
+	d.wg.Go(d.followKeyLists)
 	d.wg.Go(d.keepPinned)
 	d.wg.Go(d.tendRoom)
 	d.wg.Go(d.announceRoom)

@@ -112,7 +112,7 @@ func (p *planReply) answerTo(plan schedule.Plan) schedule.Page {
 	return page
 }
 
-// FetchManifest stores the manifest of a snapshot that the site does not list, so that collection can tell which
+// FetchManifest stores the manifest of a snapshot that the site does not list, so that collection, or a rescue of objects, can tell which
 // chunks to keep. As any copy does, that keeps to the links' caps and out of the kept room. It works only on the leader.
 func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
 	d := r.director.Load()
