@@ -229,7 +229,6 @@ Models that wrote none of these changes read them. All were as strict or stricte
 | `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup` | It lost its restart, and the bug's script was deleted although it still failed. The script is back. |
 | `TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole` | One case now expects exit 3, since a saved file that still exists is dropped. **Not put back:** exit 0 would hide that loss. It now also demands that the file is named. |
 | `TestATreeThatChangesDuringItsBackupLosesAndExposesNothing` | It is stricter overall, but excuses some losses of rewritten files. Without that, seed 181 fails. [Put back](bugs/copy-of-a-missed-file-is-left-out.md). |
-| The drill's last step | It unholds any lost snapshot, without checking that a clash holds it. |
+| The drill's last step | It unholds any lost restore point of a bucket, without checking that a clash holds it. |
 | The script of a full site's lock | It demanded any small object. The tests in its place demand only restic's locks and indexes. |
 | The audit log's test of full disks | A credential is now issued with no copy on the disks, by design. |
-| The checker's `awaitedTrash` | It excuses a `--wait-for` that ends in the trash under any policy of the host. It should also demand a later backup. |
