@@ -33,12 +33,21 @@ func TestDisksShowABackupThatTheSiteHadFoundDamaged(t *testing.T) {
 	w := start(t, mesh.Config{Disks: 1})
 	s := w.backup(someFiles(1))
 	harness.Kill(w.site.Nodes...)
+	// Nodes may hold their copies in different orders, and only the same bytes at all three are beyond repair.
+	var doomed [][]byte
+	for _, data := range w.volumes(w.site.Nodes[0].Disks) {
+		for at := 600_000; at < 800_000 && len(data) > 800_000; at += 1000 {
+			doomed = append(doomed, data[at:at+32])
+		}
+	}
 	for _, n := range w.site.Nodes {
 		for path, data := range w.volumes(n.Disks) {
-			if len(data) > 800_000 {
-				clear(data[600_000:800_000])
-				w.check(os.WriteFile(path, data, 0o600))
+			for _, piece := range doomed {
+				if at := bytes.Index(data, piece); at >= 0 {
+					clear(data[at : at+len(piece)])
+				}
 			}
+			w.check(os.WriteFile(path, data, 0o600))
 		}
 		w.check(n.Start())
 	}

@@ -33,10 +33,10 @@ type Body struct {
 	Checkpoint Vector `cbor:"15,keyasint,omitempty"`
 	// Verdicts are what the detector found. Any site that lists a snapshot may judge it.
 	Verdicts []Judgement `cbor:"20,keyasint,omitempty"`
-	// Lacks names records that the site's vector covers, and that it does not hold. Format 5.
-	Lacks []Span `cbor:"22,keyasint,omitempty"`
-	// Repeats is a Setting or Event record that another site Lacks. It keeps its author and its clock. Format 5.
-	Repeats Signed `cbor:"23,keyasint,omitempty"`
+	// Lacks names records that the site's vector covers, and that it does not hold.
+	Lacks []Span `cbor:"22,keyasint,omitzero" format:"5"`
+	// Repeats is a Setting or Event record that another site Lacks. It keeps its author and its clock.
+	Repeats Signed `cbor:"23,keyasint,omitzero" format:"5"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`

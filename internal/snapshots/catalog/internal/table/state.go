@@ -33,7 +33,7 @@ type State struct {
 	// OfBuckets has the seals and restore points among the Visible and the Trashed.
 	OfBuckets Counts `cbor:",omitzero"`
 	History   History
-	Review    Review `cbor:",omitzero"` // Format 5
+	Review    Review `cbor:",omitzero" format:"5"`
 }
 
 // Review is the state of the passes over its records that a site makes after it has passed over some.
