@@ -59,7 +59,14 @@ A backup of one file takes about 0.03 s longer.
 A move to another disk is a copy and a deletion. So the backup also hears of deletions and creations, and only an overwrite shows that a saved file is gone.
 With root it asks for them folder by folder, and for the whole disk only beyond 4,096 folders, so that deletions elsewhere can't flood a small backup's queue.
 
-One case stays open. `mv log.2 /archive; mv log.1 log.2` and `rm log.2; mv log.1 log.2` leave the same folders, and give the same events for names. The older file wins in both, and the backup names the path and exits 0.
+At first a new file could not displace a deleted one. That only moved the loss: 13 of a tester's 37 sequences then lost a file that was still in the sources, since an edit makes an old file look new. It was undone.
+
+Now deletions choose no winner, and only raise the alarm. The snapshot is partial if a saved file was deleted under its name, and its successor came from another folder and may be older than the backup.
+With root, a young file that was renamed only once is known to be a temporary one. Without root that is known only if it came from a folder which the walk has passed.
+
+Two cases stay open. In both the newcomer wins, and the backup names the path and exits 0.
+`mv f /archive; mv tmp f` gives the same events as `rm f; mv tmp f`, which is how many programs replace a file.
+And `mv log.2 /archive; mv log.1 log.2` gives the same as `rm log.2; mv log.1 log.2`. For that one:
 
 | Option | Why not |
 |---|---|
@@ -67,9 +74,7 @@ One case stays open. `mv log.2 /archive; mv log.1 log.2` and `rm log.2; mv log.1
 | The saved file stays | That leaves out a file which was in the sources throughout, for one that has left them |
 | Hear of reads too, since a move reads the file first | That is an event for each file that a server sends. `gzip` reads and deletes too, and inotify does not say which reads are the backup's own |
 
-None of these was built. Without its excuses for copies, the property test fails 4 of 6,000 seeds: 2593, 3642, 5177 and 5789. In each, a saved file lives on only as an excluded copy, and an older file takes its name.
-
-**A wrong guess.** Deletions alone seemed enough. But `mv` from another disk deletes its target first, so with a later `sed -i` it looked like a new file. A creation under the name tells them apart.
+None of these was built. Without its excuses for copies, the property test then failed 4 of 6,000 seeds: 2593, 3642, 5177 and 5789. In each, a saved file lives on only as an excluded copy, and an older file takes its name.
 
 ## What was left
 

@@ -6,8 +6,8 @@
 
 **Cause:** Such a move ends in a deletion, which the backup did not tell from an overwrite.
 
-**Fix:** The backup hears of deletions. A new file with times of its own displaces only a file that was overwritten. An older file still displaces a deleted one, [which may be a loss](../contested-names.md#a-deletion-may-be-a-move).
+**Fix:** Only in part. The backup hears of deletions, and is partial if a file from another folder that may be older takes a deleted one's name. Keeping the deleted file [lost others, and was undone](../contested-names.md#a-deletion-may-be-a-move).
 
-**Test:** `TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed`, in the cases with another disk.
+**Test:** `TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed`, in the cases with another disk. `test/known/run files` shows the rest.
 
-**Cost:** A call for each of the first 4,096 folders of a disk, more events to read, and up to 4 MB. If a saved file is really deleted and a new one is renamed into its place, the snapshot has the deleted one, and says so.
+**Cost:** A call for each of the first 4,096 folders of a disk, more events to read, and up to 4 MB. `rm a/f; mv z/f a/f` during a backup can make it exit 3.

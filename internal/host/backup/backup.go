@@ -64,9 +64,11 @@ type Backup struct {
 	unlisted atomic.Bool
 	// now tells when a file is opened.
 	now func() time.Time
-	// These are defaultRereadBytes and maxWorkers, except in tests.
+	// These are defaultRereadBytes, maxWorkers, defaultScratchAge and defaultDrainEvery, except in tests.
 	rereadBytes int64
 	workerLimit int
+	scratchAge  time.Duration
+	drainEvery  time.Duration
 	// watchesByFolder makes a test hear of renames as a user without root does.
 	watchesByFolder bool
 }
@@ -83,7 +85,10 @@ func Prepare(options Options) (*Backup, error) {
 	if all := strings.Join(options.Tags, ","); len(all) > maxTagBytes || !utf8.ValidString(all) {
 		return nil, fmt.Errorf("tags must be UTF-8 text, of at most %d bytes in all", maxTagBytes)
 	}
-	return &Backup{Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now, rereadBytes: defaultRereadBytes, workerLimit: maxWorkers}, nil
+	return &Backup{
+		Options: options, sources: sources, sent: map[chunk.Name]*Counts{}, now: time.Now,
+		rereadBytes: defaultRereadBytes, workerLimit: maxWorkers, scratchAge: defaultScratchAge, drainEvery: defaultDrainEvery,
+	}, nil
 }
 
 // distrust is what a pass must not take for granted, after commits were refused.

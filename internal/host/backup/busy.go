@@ -83,5 +83,7 @@ func (p *pass) reportRestless() {
 	}
 	if path := cmp.Or(p.sightings.restless, p.escaped()); path != "" {
 		p.report(Omitted, manifest.NewPath(path), "", "it keeps moving, so it or others like it may be missing; back up such files from a file system snapshot")
+	} else if p.mayHaveMissed() && p.renames.overflowedInSweeps() {
+		p.report(Omitted, manifest.NewPath("/"), "", "files changed faster than the backup could follow, so some that kept moving may be missing")
 	}
 }

@@ -213,6 +213,11 @@ func TestSourceThatHidesPartOfAnotherIsReported(t *testing.T) {
 	if result := h.save(); result.Omitted.Load() != 1 || !h.reported(backup.Omitted, "one/p") {
 		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
 	}
+	h.options.Started = time.Now()
+	h.write("one/p/hidden", []byte("written to since"))
+	if result := h.save(); result.Omitted.Load() != 1 {
+		t.Errorf("%d omitted, after %v", result.Omitted.Load(), h.events)
+	}
 	// A frozen copy is meant to take the place of the live folder. It lacks what has come since it was made.
 	h.options.Started = time.Now().Add(-time.Hour)
 	if result := h.save(); result.Omitted.Load() != 0 {

@@ -34,8 +34,11 @@ type contest struct {
 	// missable says that the newcomer may have been in a folder ahead of the walk.
 	missable bool
 	// derived says that the newcomer, though it may be new, may hold such a file's content: it was not simply written under this name.
-	// copied says that its times show it to be a copy, or that it has overwritten what may have come from another disk.
-	derived, copied bool
+	derived bool
+	// mayBeOld says that the newcomer may be a missed file that was edited or copied on its way here.
+	mayBeOld bool
+	// mayHaveLeft says that such a file, or a missable one, has come from elsewhere, and that the saved one may have moved unheard, as to another disk.
+	mayHaveLeft bool
 	// supersedes is that of the newcomer's folder, and swap is the top of its successor, or zero.
 	supersedes bool
 	swap       uint64
@@ -195,9 +198,9 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	if c.sure && l.homeOf(c.newcomer).path == path {
 		return false
 	}
-	mayBeHalf := false
+	mayBeHalf, inOldFolder := false, false
 	if around := f.successorFor(item); around != nil {
-		c.swap, mayBeHalf = around.top, around.madeInPlace
+		c.swap, mayBeHalf, inOldFolder = around.top, around.madeInPlace, around.isOld
 	}
 	heard := f.successionOf(item)
 	c.supersedes, c.vacated = f.supersedes && !mayBeHalf, heard.vacated
@@ -208,9 +211,11 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
 		// A rename, or the setting of a copy's times, moves the change time alone. So does a new log's chmod, so that is the last resort.
 		mayHaveArrived := info.ModTime != info.ChangeTime && (!c.sure || !f.hearsArrivals())
-		copiedAndRewritten := mayBeCopy && heard.created && heard.arrival.all > 0
-		c.copied = info.HasTimeBefore(info.BirthTime.Time()) || copiedAndRewritten
-		c.derived = info.Size > 0 && !mayBeHalf && (heard.arrival.all > 0 || mayHaveArrived || c.copied)
+		isSignpost := item.Folder != 0 && info.Type == manifest.Symlink
+		c.derived = info.Size > 0 && !mayBeHalf && !isSignpost && (heard.arrival.all > 0 || mayHaveArrived || info.HasTimeBefore(info.BirthTime.Time()))
+		fromAhead, onlyTemporaries := heard.arrival.fromAhead > 0, heard.arrival.direct == heard.arrival.all && !heard.created && !inOldFolder
+		c.mayBeOld = info.Size > 0 && (heard.incomplete || fromAhead && !onlyTemporaries || mayBeHalf && info.HasTimeBefore(f.began))
+		c.mayHaveLeft = (c.missable || c.mayBeOld) && (heard.incomplete || fromAhead && heard.unlinked)
 	}
 	c.leftOut = (c.missable || c.derived) && c.sure && f.hasLeftOut(at, n, item.ID)
 	c.survives = heard.survives || c.leftOut

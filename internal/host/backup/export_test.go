@@ -13,3 +13,9 @@ func (b *Backup) WatchByFolder() { b.watchesByFolder = true }
 
 // UseOneWorker makes the walk and the sweep take the folders in order of name.
 func (b *Backup) UseOneWorker() { b.workerLimit = 0 }
+
+// SetScratchAge says how long before b a scratch folder may have been made.
+func (b *Backup) SetScratchAge(age time.Duration) { b.scratchAge = age }
+
+// LetEventsPileUp makes b read the kernel's events only when it needs them, as if it were paused in between.
+func (b *Backup) LetEventsPileUp() { b.drainEvery = time.Hour }

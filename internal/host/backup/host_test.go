@@ -94,6 +94,7 @@ func (h *host) try() (*backup.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	job.SetScratchAge(0) // The age of a test's folders depends on the machine's speed.
 	if h.byFolder {
 		job.WatchByFolder()
 	}

@@ -103,7 +103,7 @@ func (t *task) isUnlikeItsSource(at *target) bool {
 		_, err := scan.Top().Glance(filepath.Join(at.place.path, name))
 		if shares = !gone(err); !shares && !hasOld {
 			info, err := dir.Glance(name)
-			hasOld = err == nil && info.Settled(t.Started)
+			hasOld = err == nil && (info.Settled(t.Started) || info.BirthTime != manifest.Time{} && info.OlderThan(t.Started.Add(-scan.Tick)))
 		}
 	})
 	return err == nil && hasOld && !shares

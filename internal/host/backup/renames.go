@@ -23,8 +23,8 @@ const (
 	maxRenames = 1 << 16
 	// maxDepartures is how many of the files that have left one name are remembered.
 	maxDepartures = 4
-	// drainEvery is short enough for the kernel's queue of 16,384 events.
-	drainEvery = 20 * time.Millisecond
+	// defaultDrainEvery is short enough for the kernel's queue of 16,384 events.
+	defaultDrainEvery = 20 * time.Millisecond
 )
 
 // renameLog is what a pass has heard of renames. The zero value is ready, and safe for concurrent use.
@@ -47,11 +47,14 @@ type renameLog struct {
 	busy    map[uint64]busyFolder
 	leavers map[leaver]string
 	earlier map[scan.Handle]bool
+	// walkOverflows is the watcher's count as the first sweep began.
+	walkOverflows int
 }
 
 // arrival counts the files that were renamed onto a name, and those of them that may have been ahead of the walk:
 // in another folder, or under a name that the walk has listed and not found.
-type arrival struct{ all, fromAhead uint32 }
+// direct counts those from another folder that are not known to have been rewritten there, as a temporary file is not.
+type arrival struct{ all, fromAhead, direct uint32 }
 
 // departure is a file that has left a name. beside is the hash of its next one if that is in the same folder, or else zero.
 type departure struct {
@@ -89,7 +92,7 @@ func (f *folder) watch(at *target) uint64 {
 	defer w.mu.Unlock()
 	if w.stop == nil {
 		w.watcher.ByFolder = f.watchesByFolder
-		w.begin(f.ctx, f.began)
+		w.begin(f.ctx, f.began, f.drainEvery)
 	}
 	if !info.Settled(f.began) {
 		w.watcher.Drain(w.add)
@@ -102,7 +105,7 @@ func (f *folder) watch(at *target) uint64 {
 	return number
 }
 
-func (w *renameLog) begin(ctx context.Context, began time.Time) {
+func (w *renameLog) begin(ctx context.Context, began time.Time, drainEvery time.Duration) {
 	w.began, w.seed, w.local = began, maphash.MakeSeed(), map[uint64]bool{}
 	w.arrivals, w.departures = map[uint64]arrival{}, map[uint64][]departure{}
 	ctx, cancel := context.WithCancel(ctx)
@@ -140,6 +143,10 @@ func (w *renameLog) add(r scan.Rename) {
 		left.beside = to
 	} else {
 		arrived.fromAhead++
+		// An editor renames its copy onto the name, or the original aside.
+		if r.From.Folder != 0 && w.arrivals[from].all == 0 && !slices.ContainsFunc(w.departures[from], func(d departure) bool { return d.beside != 0 }) {
+			arrived.direct++
+		}
 	}
 	if len(w.arrivals) < maxRenames {
 		w.arrivals[to] = arrived
@@ -169,7 +176,7 @@ func (w *renameLog) noteMissed(folder uint64, names []string) {
 		link := scan.Link{Folder: folder, Name: name}
 		for _, d := range w.departures[maphash.Comparable(w.seed, link)] {
 			if arrived, known := w.arrivals[d.beside]; known && !w.watcher.WasCreated(link) {
-				w.arrivals[d.beside] = arrival{arrived.all, max(arrived.fromAhead, 1)}
+				w.arrivals[d.beside] = arrival{arrived.all, max(arrived.fromAhead, 1), arrived.direct}
 			}
 		}
 	}
@@ -199,7 +206,14 @@ func (f *folder) hearsArrivals() bool {
 	w := &f.renames
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return f.savedWatch != 0 && f.successor == nil && w.local[f.savedDisk] && len(w.arrivals) < maxRenames
+	return f.savedWatch != 0 && f.successor == nil && w.local[f.savedDisk] && len(w.arrivals) < maxRenames && w.watcher.Overflows() == 0
+}
+
+// overflowedInSweeps reports whether the kernel has dropped events since the walk ended.
+func (w *renameLog) overflowedInSweeps() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.watcher.Overflows() > w.walkOverflows
 }
 
 // succession is what was heard of a name that has passed from a saved file or folder to another.
@@ -207,11 +221,15 @@ type succession struct {
 	arrival arrival
 	// survives says that the saved one was renamed, and still exists.
 	survives bool
-	// vacated says that it was not simply overwritten. If it is deleted, that may have been the end of a move to another disk.
-	vacated bool
+	// vacated says that it was not simply overwritten, and unlinked that it was deleted under this name, which is how a move to another disk ends.
+	vacated, unlinked bool
 	// created says that a file was made under the name, as a copy from another disk is.
 	created bool
+	// incomplete says that the kernel has dropped events, which may have been about this name.
+	incomplete bool
 }
+
+func (s succession) isSilent() bool { return s == succession{incomplete: s.incomplete} }
 
 // successionAt returns that of a name in a watched folder, under which item was saved. That survives with the folder, if the folder does.
 // Only if the folder has been saved again, under its new path, may what was heard of the name count against that.
@@ -225,6 +243,7 @@ func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives
 	name := scan.Link{Folder: folder, Name: item.Name}
 	key := maphash.Comparable(w.seed, name)
 	s := succession{arrival: w.arrivals[key], vacated: w.watcher.WasVacated(name), created: w.watcher.WasCreated(name)}
+	s.unlinked, s.incomplete = s.vacated && len(w.departures[key]) == 0, w.watcher.Overflows() > 0
 	if savedAgain && (s.vacated || s.arrival.all > 0) {
 		folderSurvives = false
 	}
@@ -253,6 +272,9 @@ func (w *renameLog) nextSweep() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.watcher.Drain(w.add)
+	if w.leavers == nil {
+		w.walkOverflows = w.watcher.Overflows()
+	}
 	w.earlier = map[scan.Handle]bool{}
 	for l := range w.leavers {
 		w.earlier[l.file] = true

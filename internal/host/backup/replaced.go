@@ -18,9 +18,9 @@ import (
 // maxSuccessors bounds those that a pass remembers from one sweep to the next, to some 5 MB.
 const maxSuccessors = 1 << 16
 
-// A folder that was made during the pass, or up to scratchAge before it, counts as a scratch folder if it is begun anew.
+// A folder that was made during the pass, or up to defaultScratchAge before it, counts as a scratch folder if it is begun anew.
 // One that lives longer is rarely deleted just while the walk is in it.
-const scratchAge = 2 * time.Second
+const defaultScratchAge = 2 * time.Second
 
 // replacement is what a pass remembers of such a folder.
 type replacement struct {
@@ -38,6 +38,8 @@ type successor struct {
 	top uint64
 	// madeInPlace says that it and those above it, up to top, were made under their paths during the pass. It may be half written.
 	madeInPlace bool
+	// isOld says that it was made before the pass.
+	isOld bool
 	// sweep is the number of the one that found it, and id is its own.
 	sweep int
 	id    uint64
@@ -88,12 +90,12 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 		return
 	}
 	heard := f.parent.successionOf(item)
-	if heard == (succession{}) && !f.kindOf(at).ShowsRenames() { // There an ID may change by itself.
+	if heard.isSilent() && !f.kindOf(at).ShowsRenames() { // There an ID may change by itself.
 		return
 	}
 	f.successor = &successor{
 		succession: heard, top: hashOf(f.path), madeInPlace: heard.arrival.all == 0 && !at.info.OlderThan(f.began),
-		sweep: f.sweep.number, id: at.info.ID(), replaces: fileKey{n.disk, item.ID}, earlier: f.successor,
+		sweep: f.sweep.number, id: at.info.ID(), replaces: fileKey{n.disk, item.ID}, earlier: f.successor, isOld: at.info.OlderThan(f.began),
 	}
 	above := f.parent.successorFor(item)
 	if above != nil {
@@ -130,7 +132,7 @@ func (f *folder) successionOf(item *cache.Item) succession {
 	}
 	home := f.ledger.homeOf(around.replaces).path
 	s := f.renames.successionAt(f.savedWatch, item, around.survives, home != 0 && home != hashOf(f.path))
-	s.arrival = cmp.Or(s.arrival, around.arrival)
+	s.arrival, s.unlinked = cmp.Or(s.arrival, around.arrival), s.unlinked && around.unlinked
 	return s
 }
 
@@ -165,7 +167,7 @@ func (f *folder) noteReplaced(at *target) {
 	if f.sweep != nil {
 		r.sweep += f.sweep.number
 	}
-	if at.info.OlderThan(f.began.Add(-scratchAge)) {
+	if at.info.OlderThan(f.began.Add(-f.scratchAge)) {
 		r.id = at.info.ID()
 	}
 	l.mu.Lock()

@@ -80,7 +80,6 @@ func TestAFolderThatIsBegunAnewDuringItsWalkDisplacesNothing(t *testing.T) {
 	for change, omitted := range map[string]uint64{"rm -r m": 1, "mv m ../last; rm -r ../last": 1, "put m/lock; mv m ../last": 0, "put m/lock; mv m b": 0} {
 		withEachWatch(t, change, func(h *host) {
 			h.sh("put m/a/accounts whole; put m/z/toc whole")
-			time.Sleep(2 * time.Second) // It is no scratch folder.
 			h.midway(change + "; put m/a/accounts half")
 			if h.saveWith(omitted, 0); h.reported(backup.Omitted, "m") != (omitted > 0) {
 				h.Errorf("the events are %v", h.events)
@@ -99,6 +98,14 @@ func TestAScratchFolderThatIsBegunAnewRaisesNoAlarm(t *testing.T) {
 	h.sh("mkdir z")
 	h.midway("put z/work/a; put z/work/b")
 	h.during("z/work/a", func() { h.sh("rm -r z/work; put z/work/a") })
+	h.saveWith(0, 0)
+}
+
+func TestAScratchFolderMayBeMadeJustBeforeTheBackup(t *testing.T) {
+	h := newHost(t)
+	h.sh("put m/a; put m/z")
+	h.midway("rm -r m; put m/a")
+	h.adjust = func(b *backup.Backup) { b.UseOneWorker(); b.SetScratchAge(time.Hour) }
 	h.saveWith(0, 0)
 }
 

@@ -107,24 +107,38 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 		"a log is compressed to an excluded name, and the next is begun": {
 			"put a/log day", "mv a/log a/log.1; cp -p a/log.1 a/log.old; rm a/log.1; put a/log next", []string{"day"}, 0},
 		"a saved folder is replaced by one with old files and new": {
-			"put a/d/1 one; put a/d/2 two; put z/d/1 three", "put z/d/2 four; rm -r a/d; mv z/d a/d", []string{"three", "four"}, 0},
+			"put a/d/1 one; put a/d/2 two; put z/d/1 three", "put z/d/2 four; rm -r a/d; mv z/d a/d", []string{"three", "four"}, 2},
 		"a log is copied away and deleted, and the next is given its mode": {
 			"put a/log day", "cp a/log ../outside; rm a/log; put a/log next; sleep .05; chmod 600 a/log", []string{"day"}, 0},
 		"a saved folder is deleted, and half of it is written anew": {
 			"put a/d/1 one; put a/d/2 two; put a/d/3 three; put z/old copy",
-			"rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; cp -p z/old a/d/2; put a/d/3", []string{"one", "two", "three"}, 0},
+			"rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; cp -p z/old a/d/2; put a/d/3", []string{"one", "two", "three"}, 1},
+		"the same, with only new files": {
+			"put a/d/1 one; put a/d/2 two", "rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; put a/d/2 new", []string{"one", "two"}, 0},
 		"the same, with a further file, and another sweep follows": {
-			"put a/d/1 one; put z/old copy; put b/1; put z/1", "rm -r a/d; put a/d/2; cp -p z/old a/d/1; mv z/1 b", []string{"one"}, 0},
-		"a log moves to another disk, and the next is renamed into place": {
-			"put a/log day", "cp -p a/log ../outside; rm a/log; put a/tmp next; mv a/tmp a/log", []string{"day"}, 0},
-		"the same, from another folder": {
-			"put a/log day", "put z/tmp next; cp -p a/log ../outside; rm a/log; mv z/tmp a/log", []string{"day"}, 0},
-		"the same, at the end of a chain": {
-			"put a/1 tue; put a/2 mon", "cp -p a/2 ../outside; rm a/2; mv a/1 a/2; put a/tmp wed; mv a/tmp a/1", []string{"mon", "tue"}, 0},
-		"the same, after a rename": {
-			"put a/log day", "mv a/log a/1; put a/tmp next; mv a/tmp a/log; cp -p a/1 ../outside; rm a/1", []string{"day"}, 0},
-		"a folder moves to another disk, and the next is renamed into place": {
-			"put a/d/sub/f day", "cp -a a/d ../outside; rm -r a/d; put a/tmp/sub/f next; mv a/tmp a/d", []string{"day"}, 0},
+			"put a/d/1 one; put z/old copy; put b/1; put z/1", "rm -r a/d; put a/d/2; cp -p z/old a/d/1; mv z/1 b", []string{"one"}, 1},
+		"a log moves to another disk, and a missed file takes its name": {
+			"put a/log day; put z/next older", "cp -p a/log ../outside; rm a/log; mv z/next a/log", []string{"older"}, 1},
+		"the same with a new file, which is rewritten": {
+			"put a/log day", "rm a/log; put z/tmp new; mv z/tmp a/log; sed -i s/x/y/ a/log", []string{"new"}, 1},
+		"a missed file is edited, and takes a deleted one's name": {
+			"put a/f first; put z/f second", "sed -i s/x/y/ z/f; rm a/f; mv z/f a/f", []string{"second"}, 1},
+		"a missed folder is edited, and takes a deleted one's name": {
+			"put a/d/f first; put z/d/f second", "sed -i s/x/y/ z/d/f; rm -r a/d; mv z/d a/d", []string{"second"}, 1},
+		"a missed file is edited, and takes the name of one that has left": {
+			"put a/f first; put z/f second", "sed -i s/x/y/ z/f; mv a/f ../outside; mv z/f a/f", []string{"first"}, 1},
+		"a missed folder is copied in place of a deleted one": {
+			"put a/d/f first; put z/d/f second", "rm -r a/d; cp -a z/d a/d; rm -r z/d", []string{"first"}, 1},
+		"a missed file replaces a saved one, and an editor writes it": {
+			"put a/f first; put z/f second", "mv z/f a/f; mv a/f a/f~; cat a/f~ >a/f; rm a/f~", []string{"second"}, 0},
+		"a missed file is packed into a saved one, which is deleted first": {
+			"put a/f old; put z/f new", "cat z/f a/f >a/tmp; rm a/f z/f; mv a/tmp a/f", []string{"newold"}, 0},
+		"logs are rotated into another folder": {
+			"put a/1 tue; put a/2 mon; put z/log wed", "rm a/2; mv a/1 a/2; mv z/log a/1; put z/log", []string{"tue", "wed"}, 0},
+		"the same, keeping one": {
+			"put a/1 tue; put z/log wed", "mv a/1 a/2; mv z/log a/1; put z/log; rm a/2", []string{"wed"}, 0},
+		"temporary files from another folder replace a saved one": {
+			"put a/f first", "put z/tmp second; mv z/tmp a/f; put z/tmp third; mv z/tmp a/f", []string{"third"}, 0},
 		"a folder moves to another disk, and a symlink is renamed into place": {
 			"put a/d/f day", "cp -a a/d ../outside; rm -r a/d; ln -s ../../outside a/tmp; mv a/tmp a/d", []string{"day"}, 0},
 		"a missed folder takes the name of one that was deleted in a new folder": {
@@ -162,12 +176,15 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 }
 
 func TestAFileThatIsMissedBesideASavedOneIsSavedAlthoughItIsRewritten(t *testing.T) {
-	for change, omitted := range map[string]uint64{"true": 0, "rm m/a": 0, "mv m/a ../outside": 1} {
+	for change, c := range map[string]struct {
+		want    string
+		omitted uint64
+	}{"true": {"second", 0}, "rm m/a": {"second", 1}, "mv m/a ../outside": {"first", 1}} {
 		withEachWatch(t, change, func(h *host) {
 			h.sh("put m/a first; put m/z second")
 			h.midway(change + "; mv m/z m/a; sed -i 1amore m/a")
-			h.saveWith(omitted, 0)
-			h.expectSomewhere([]byte([]string{"second", "first"}[omitted]))
+			h.saveWith(c.omitted, 0)
+			h.expectSomewhere([]byte(c.want))
 		})
 	}
 }
@@ -175,10 +192,31 @@ func TestAFileThatIsMissedBesideASavedOneIsSavedAlthoughItIsRewritten(t *testing
 func TestADeletionIsHeardAfterThousandsOfFolders(t *testing.T) {
 	h := newHost(t)
 	h.mountDisk("", "ext4")
-	h.sh("mkdir $(seq 4200) z; put a/log day")
-	h.midway("put z/tmp next; rm a/log; mv z/tmp a/log")
+	h.sh("mkdir $(seq 4200) z; put a/log day; put z/next older")
+	h.midway("rm a/log; mv z/next a/log")
+	h.saveWith(1, 0)
+}
+
+func TestACacheThatIsRefilledFromTemporaryFilesRaisesNoAlarm(t *testing.T) {
+	h := newHost(t)
+	h.mountDisk("", "ext4")
+	h.sh("mkdir z; put a/page first")
+	h.midway("for i in 1 2; do rm a/page; put z/tmp next; mv z/tmp a/page; done")
 	h.saveWith(0, 0)
-	h.expectContent("a/log", []byte("day"))
+}
+
+func TestABackupThatHasMissedEventsDoesNotVouchForAContestedName(t *testing.T) {
+	const flood = `most=$(sort -n /proc/sys/fs/*notify/max_queued_events | tail -1)
+		for step in touch rm; do seq -f b/%.0f $((most/2+9)) | xargs $step; done; `
+	for change, omitted := range map[string]uint64{"mv a/log ../outside": 1, "mv a/log a/1": 0} {
+		withEachWatch(t, change, func(h *host) {
+			h.mountDisk("", "ext4") // Other tests must not hear the flood.
+			h.sh("mkdir b; put a/log day; put z/next older")
+			h.midway(flood + change + "; mv z/next a/log")
+			h.adjust = func(b *backup.Backup) { b.UseOneWorker(); b.LetEventsPileUp() }
+			h.saveWith(omitted, 0)
+		})
+	}
 }
 
 func TestRenamesOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
@@ -201,12 +239,16 @@ func TestRenamesOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
 }
 
 func TestAFileWhoseSavedFolderGivesWayIsSavedUnderItsNewName(t *testing.T) {
-	h := newHost(t)
-	h.adjust = (*backup.Backup).UseOneWorker
-	h.sh("put a/file work; put b/file other; put m/trigger; put z/missed late")
-	h.duringSweep("m/trigger", "a", func() { h.sh("mv z/missed ../outside") }, func() { h.sh("mv a/file b/file; rm -r a; mv ../outside a") })
-	h.saveWith(0, 0)
-	h.expectSomewhere([]byte("work"))
+	for rest, omitted := range map[string]uint64{"mv a/arrival b": 0, "rm a/arrival": 1} {
+		t.Run(rest, func(t *testing.T) {
+			h := newHost(t)
+			h.adjust = (*backup.Backup).UseOneWorker
+			h.sh("put a/file work; put b/file other; put m/trigger; put z/missed late")
+			h.duringSweep("m/trigger", "a", func() { h.sh("mv z/missed ../outside") }, func() { h.sh(rest + "; mv a/file b/file; rm -r a; mv ../outside a") })
+			h.saveWith(omitted, 0)
+			h.expectSomewhere([]byte("work"))
+		})
+	}
 }
 
 func TestAMoveBetweenDisksThatOverwritesAFileInPlaceIsSaved(t *testing.T) {

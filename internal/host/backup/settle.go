@@ -10,23 +10,19 @@ import (
 // One rule settles every contest. The price of a name is what the snapshot loses if the saved file gives it up and
 // follows its own renames, as each of a row of rotated logs can. The claim of a newcomer is what the snapshot loses without it.
 //
-//	the newcomer is | nothing is lost | an overwritten file | a deleted file | a file that still exists
-//	new             | it wins         | it loses            | it loses       | it loses
-//	derived         | it wins         | it wins             | it loses       | it loses
-//	copied          | it wins         | it wins             | it wins        | it loses
-//	missable        | it wins         | it wins             | it wins        | it loses, and the snapshot is partial
+//	the newcomer is | nothing is lost | a file that may be deleted | a file that still exists
+//	new             | it wins         | it loses                   | it loses
+//	derived         | it wins         | it wins                    | it loses
+//	missable        | it wins         | it wins                    | it loses
 //
-// A deleted file may have moved to another disk, so only what shows that it has older content takes its name.
-// A file of which nothing was heard counts as overwritten.
 // The files of a folder that has replaced another win together, so that the snapshot doesn't mix the two.
-// Wherever a file that still exists has had to give way after all, the snapshot is partial.
+// Whichever wins, reportLosers makes the snapshot partial if both may be older than the pass, and the other may still exist.
 
 type price uint8
 
 const (
 	unpriced price = iota
 	free
-	dropsOverwritten
 	dropsDeleted
 	dropsSurvivor
 )
@@ -82,7 +78,7 @@ func (p *pass) settleContests() (won bool) {
 		s.award(s.due[0])
 	}
 	for _, c := range l.contests {
-		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.derived && c.price >= dropsDeleted) && p.lacksNewcomer(&c) {
+		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.mayBeOld && !c.derived && c.price > free || c.derived && c.price == dropsSurvivor) && p.lacksNewcomer(&c) {
 			l.losers = append(l.losers, c)
 		}
 	}
@@ -102,16 +98,14 @@ func (s *settlement) priceOf(first *contest) price {
 			c = next
 		case s.hasSurvivor(c):
 			c.price = dropsSurvivor
-		case c.vacated:
-			c.price = dropsDeleted
 		default:
-			c.price = dropsOverwritten
+			c.price = dropsDeleted
 		}
 	}
 	total := c.price
 	for _, c := range slices.Backward(chain) {
 		if !c.sure || c.folder != nil { // Its new name may hold another file, or fewer entries.
-			total = max(total, dropsOverwritten)
+			total = max(total, dropsDeleted)
 		}
 		c.price = total
 	}
@@ -167,10 +161,7 @@ func (s *settlement) claimOf(c *contest) price {
 		return unpriced
 	// Once is enough, since what is derived from a file that the walk missed stays so.
 	case c.derived && !c.missable && !l.renewed[hashOf(c.path)]:
-		if c.copied {
-			return dropsDeleted
-		}
-		return dropsOverwritten
+		return dropsDeleted
 	}
 	return free
 }
@@ -193,8 +184,12 @@ func (s *settlement) award(c *contest) {
 	if l.hasElsewhere(c) {
 		return
 	}
+	room := maxNamed
+	if c.mayHaveLeft || c.price == dropsSurvivor { // Notices must not crowd out an alarm.
+		room *= 2
+	}
 	// A file that is replaced by a new version of itself is no news.
-	if c.price != free && (c.missable || c.swap != 0 || c.vacated) && len(l.displaced) < maxNamed {
+	if c.price != free && (c.missable || c.swap != 0 || c.vacated || c.mayHaveLeft) && len(l.displaced) < room {
 		l.displaced = append(l.displaced, *c)
 	}
 	l.homes[c.saved] = home{path: path}
@@ -225,12 +220,22 @@ func (s *settlement) follow(c *contest) {
 	}
 }
 
+// hasAllElsewhere reports whether the snapshot has each file in a saved folder of dir under another path.
+func (p *pass) hasAllElsewhere(dir *manifest.Path, folder *cache.Item) bool {
+	return p.eachHome(dir, 0, folder, func(file fileKey, was home) bool {
+		now := p.ledger.homes[file].path
+		return was.isFolder || now != 0 && now != was.path
+	})
+}
+
 // reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.
 func (p *pass) reportLosers() {
 	for _, c := range p.ledger.displaced {
 		switch {
 		case (&settlement{pass: p}).hasSurvivor(&c):
 			p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup, and the one that has moved away is left out")
+		case c.mayHaveLeft && !c.savedAgain && (c.folder == nil || !p.hasAllElsewhere(c.path.Dir(), c.folder)):
+			p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup; the one that had it is left out, and may have been moved away")
 		case c.folder != nil || p.ledger.gaveWay(c.saved):
 			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")
 		}
@@ -238,7 +243,9 @@ func (p *pass) reportLosers() {
 	notices := 0
 	for _, c := range p.ledger.losers {
 		if !c.missable {
-			if notices++; notices <= maxNamed {
+			if c.mayBeOld && c.ripe && !p.ledger.hasOtherHome(c.newcomer, c.path) {
+				p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup, and is left out, though it may be a copy of one that was not saved")
+			} else if notices++; notices <= maxNamed {
 				p.report(Notice, c.path.Dir(), c.path.Name(), "a new file took this name during the backup; the snapshot has the one that had it before")
 			}
 			continue

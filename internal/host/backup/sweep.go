@@ -328,7 +328,7 @@ func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 	if !renumbered {
 		return differs && f.affordsReadingAgain(&at.info)
 	}
-	return differs || changeMark(&at.info) != n.version || f.successionOf(item) != succession{}
+	return differs || changeMark(&at.info) != n.version || !f.successionOf(item).isSilent()
 }
 
 // isArrival reports whether a name that the snapshot lacks belongs in it.

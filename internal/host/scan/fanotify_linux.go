@@ -21,6 +21,7 @@ type diskWatcher struct {
 	// moved has the numbers of up to maxFollowed folders that were renamed.
 	moved            map[uint64]bool
 	vacated, created linkSet
+	overflows        int
 }
 
 // maxMarks is how many folders of a disk are watched for creations and deletions one by one, which keeps them in the kernel's memory.
@@ -100,6 +101,9 @@ func (w *diskWatcher) drain(visit func(Rename)) {
 	w.queue.read(func(events []byte) uint32 {
 		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
 		mask := binary.NativeEndian.Uint64(events[8:]) // The kernel may merge several events into one.
+		if mask&unix.FAN_Q_OVERFLOW != 0 {
+			w.overflows++
+		}
 		r := w.decode(events[header:size], mask)
 		if mask&(unix.FAN_RENAME|unix.FAN_DELETE) != 0 {
 			w.vacated.add(r.From)

@@ -34,6 +34,7 @@ type folderWatcher struct {
 	// heard waits for the next drain.
 	heard            []*Rename
 	vacated, created linkSet
+	overflows        int
 	// deleted has those of folders that no longer exist.
 	deleted map[uint64]bool
 }
@@ -84,6 +85,9 @@ func (w *folderWatcher) drain(visit func(Rename)) {
 func (w *folderWatcher) decode(events []byte) uint32 {
 	word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
 	mask, cookie, size := word(1), word(2), unix.SizeofInotifyEvent+word(3)
+	if mask&unix.IN_Q_OVERFLOW != 0 {
+		w.overflows++
+	}
 	if mask&unix.IN_Q_OVERFLOW != 0 || len(w.named) == maxFollowed {
 		for _, file := range w.named {
 			file.end = ErrRestless

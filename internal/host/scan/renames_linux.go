@@ -54,6 +54,9 @@ func (w *RenameWatcher) WasCreated(name Link) bool {
 // WasDeleted reports whether a watched folder is known to be deleted although its Handle may be out of sight.
 func (w *RenameWatcher) WasDeleted(folder uint64) bool { return w.folders.deleted[folder] }
 
+// Overflows counts the times that the kernel has dropped events, as of the last Drain.
+func (w *RenameWatcher) Overflows() int { return w.disks.overflows + w.folders.overflows }
+
 // Close ends the watch.
 func (w *RenameWatcher) Close() {
 	w.disks.queue.close()

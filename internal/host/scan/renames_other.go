@@ -23,5 +23,8 @@ func (*RenameWatcher) WasCreated(Link) bool { return false }
 // WasDeleted returns false here.
 func (*RenameWatcher) WasDeleted(uint64) bool { return false }
 
+// Overflows returns zero here.
+func (*RenameWatcher) Overflows() int { return 0 }
+
 // Close does nothing here.
 func (*RenameWatcher) Close() {}
