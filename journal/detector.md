@@ -154,7 +154,7 @@ Nor is a shrunken job that slowly fills up with other legible content. The snaps
 A review by a model that wrote none of the code found the last sentence false. A flag lasts until the content is back, but a snapshot without one was weighed anew each night.
 After a few nights the job's ordinary churn explained the loss. And where fewer and smaller files had come, it passed for a deletion, which is kept for two backups.
 
-So a rotation now spares only the flag. The verdict notes that it has excused a rewrite, and counts down the backups for which the snapshot stays. Such snapshots have four places of their own.
+So a rotation now spares only the flag. The verdict notes that it has excused a rewrite, and counts down the backups for which the snapshot stays. Such snapshots had four places of their own, which [were too few](bugs/fifth-grave-loss-drops-a-good-snapshot.md).
 The count starts with the excuse and not with the loss, since a job may have been shrunken for over 100 backups by then.
 
 We drew 600 sudden attacks on large files in memory: over one to three backups, leaving text, zip files, noise or nothing, under the same or other names, beside exports, rotation and growth.

@@ -44,7 +44,16 @@ func verdictOf(r kv.Reader, s *stored) record.Verdict {
 }
 
 func (u *update) announceVerdicts(judgements []record.Judgement) {
-	appendBatches(u, judgements, func(batch []record.Judgement) record.Body { return record.Body{Verdicts: batch} })
+	const envelope = 1 << 10
+	for batch := range slices.Chunk(judgements, u.limits.batch) {
+		// Release 0.4 must make the same records, so only a batch that no site would accept is split.
+		if half := len(batch) / 2; half > 0 && len(kv.Encode(batch)) > record.MaxSize-envelope {
+			u.announceVerdicts(batch[:half])
+			u.announceVerdicts(batch[half:])
+		} else {
+			u.append(record.Body{Verdicts: batch})
+		}
+	}
 }
 
 // applyVerdicts merges each verdict with those that other sites have reached meanwhile.

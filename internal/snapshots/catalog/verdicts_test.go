@@ -2,6 +2,7 @@ package catalog_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -43,5 +44,27 @@ func TestAVerdictReachesNewAndRebuiltSitesAfterACheckpoint(t *testing.T) {
 				t.Errorf("undeleted %t: site %s has the verdict %+v", undeleted, s.Site, e.Verdict)
 			}
 		}
+	}
+}
+
+func TestManyLargeVerdictsReachAnotherSite(t *testing.T) {
+	w := newWorld(1, 0, "a", "b")
+	a, b, want := w.sites[0], w.sites[1], record.Verdict{Judged: true, Round: 100} // It replaces the world's own.
+	for i := range byte(100) {
+		want.Keeps = append(want.Keeps, record.Kept{ID: record.ID{i}, Excused: 99})
+	}
+	var id record.ID
+	err := w.try(func() {
+		w.heal()
+		w.begin(a, policyHost)
+		id = w.commit(a)
+		a.SetBatch(1000)
+		w.apply(a, func(tx kv.Tx) {
+			a.Listings.Judge(tx, slices.Repeat([]record.Judgement{{ID: id, Verdict: want}}, 1000)...)
+		})
+		w.heal()
+	})
+	if e, _ := b.Snapshots.Lookup(b.disk, id); err != nil || !slices.Equal(e.Verdict.Keeps, want.Keeps) {
+		t.Errorf("the other site keeps %d snapshots: %v", len(e.Verdict.Keeps), err)
 	}
 }

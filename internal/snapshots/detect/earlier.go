@@ -168,7 +168,7 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 		}
 		if job := other.Snapshot.Job(); other.Listed && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
 			seen[job] = true
-			g := finder{&comparison{now: f.now, subject: f.subject}, f.cat, f.r}
+			g := finder{&comparison{now: f.now, subject: f.subject, revises: f.revises}, f.cat, f.r}
 			g.add(other, 0)
 			f.otherJobs = append(f.otherJobs, g.comparison)
 		}

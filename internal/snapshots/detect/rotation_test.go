@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
@@ -134,7 +135,35 @@ func TestSmallerLossesDoNotCrowdOutAnExcusedRewrite(t *testing.T) {
 		keeps = append(keeps, &earlier{was: record.Kept{ID: record.ID{i}}})
 	}
 	keeps[maxKeeps].was.Excused = 1
-	if v := withKeeps(record.Verdict{}, keeps); !slices.Contains(v.Keeps, keeps[maxKeeps].was) {
+	if v := withKeeps(record.Verdict{}, keeps, false); !slices.Contains(v.Keeps, keeps[maxKeeps].was) {
 		t.Errorf("the verdict keeps %v", v.Keeps)
+	}
+}
+
+func TestEveryGraveLossKeepsItsSnapshotForManyBackups(t *testing.T) {
+	const losses = 6
+	s, files := newSite(t).upgrade(), folder(prose, 0, 0, 6)
+	s.backup(files)
+	var good []int
+	for range losses {
+		had := len(files)
+		good = append(good, len(s.ids))
+		s.backup(join(files, folder(prose, 0, had, 5*had/2)))
+		files = join(files, folder(noise, 0, had, 5*had/2))
+		s.backup(files)
+	}
+	// Snapshots that cannot be read for a night keep their places too.
+	id := s.commit(join(files, folder(prose, 0, len(files), len(files)+1)))
+	unread, err := prepare(s.cat, s.tx, id).judge(t.Context(), trees{chunk.Map{}, chunk.Map{}})
+	if err == nil {
+		t.Fatal("a verdict needed no chunks")
+	}
+	for name, v := range map[string]record.Verdict{"read": s.last, "unread": unread} {
+		for _, n := range good {
+			left := uint8(many - (int(v.Backups) - n))
+			if !slices.ContainsFunc(v.Keeps, func(k record.Kept) bool { return k.ID == s.ids[n] && k.Excused == left }) {
+				t.Errorf("%s: after %s, snapshot %d is not kept for %d more backups", name, s.marks, n, left)
+			}
+		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 	few, many, remembered = 3, 100, 64
 	// distantDays is how long after an import any content may have been replaced in the ordinary way.
 	distantDays = 28
-	// maxKeeps is how many snapshots a verdict keeps for a flaw, how many for a grave loss without a flag, and how many for a smaller loss.
+	// maxKeeps is how many snapshots a verdict keeps for a flaw, and how many for a smaller loss.
 	maxKeeps = 4
 	// One ordinary edit can replace a job of under fewFiles and fewBytes.
 	fewFiles, fewBytes = 10, 1 << 20
@@ -96,7 +96,7 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 			e.was, keeps = kept, append(keeps, e)
 		}
 	}
-	return withKeeps(v, keeps), failed
+	return withKeeps(v, keeps, c.revises), failed
 }
 
 // judgeFirst judges a job's first snapshot by the jobs that it continues.
@@ -268,7 +268,7 @@ func (h history) explains(l loss, backups int) bool {
 	return times >= 2 || times == 1 && known <= max(young, 2*span)
 }
 
-// Reasons to keep a snapshot. Each has its own maxKeeps, so that lesser losses cannot crowd out a greater one.
+// Reasons to keep a snapshot. Each is counted separately, so that lesser losses cannot crowd out a greater one.
 const (
 	forFlaw = iota
 	forGraveLoss
@@ -276,27 +276,29 @@ const (
 	reasons
 )
 
-func reasonFor(k record.Kept) int {
+func reasonFor(k record.Kept, upgraded bool) int {
 	switch {
+	case k.Excused > 0 && (upgraded || k.Flaws == 0 && !k.Unread):
+		return forGraveLoss
 	case k.Flaws != 0 || k.Unread:
 		return forFlaw
-	case k.Excused > 0:
-		return forGraveLoss
 	}
 	return forSmallerLoss
 }
 
 // withKeeps adds the kept snapshots, given oldest first. Of too many, the oldest and the newest stay.
-func withKeeps(v record.Verdict, keeps []*earlier) record.Verdict {
+// Grave losses are never too many, since each one's countdown ends within many backups.
+// That waits until all sites are upgraded: release 0.4 could put more such verdicts in a record than fit.
+func withKeeps(v record.Verdict, keeps []*earlier, upgraded bool) record.Verdict {
 	var found record.Verdict
 	for reason := range reasons {
 		var some []record.Kept
 		for _, e := range keeps {
-			if reasonFor(e.was) == reason {
+			if reasonFor(e.was, upgraded) == reason {
 				some, found.Flaws = append(some, e.was), found.Flaws|e.was.Flaws
 			}
 		}
-		if len(some) > maxKeeps {
+		if len(some) > maxKeeps && (reason != forGraveLoss || !upgraded) {
 			some = slices.Delete(some, maxKeeps/2, len(some)-maxKeeps/2)
 		}
 		found.Keeps = append(found.Keeps, some...)
