@@ -22,9 +22,9 @@ class Buckets:
     def __init__(self, c: Cluster) -> None:
         self.c, self.key = c, c.must(0, "bucket", "key", "--host", "db")
 
-    def ask(self, site: int, method: str, path: str, body: Path = Path("/dev/null")) -> int:
+    def ask(self, site: int, method: str, path: str, body: Path = Path("/dev/null"), node: int = 0) -> int:
         """Returns the status."""
-        now, address = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), self.c.address(site, 0)
+        now, address = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime()), self.c.address(site, node)
         headers = {"host": address, "x-amz-content-sha256": "UNSIGNED-PAYLOAD", "x-amz-date": now}
         scope, names = f"{now[:8]}/us-east-1/s3/aws4_request", ";".join(headers)
         request = "\n".join([method, path, "", *(f"{k}:{v}" for k, v in headers.items()), "", names, "UNSIGNED-PAYLOAD"])
