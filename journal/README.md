@@ -65,6 +65,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [receipts](receipts.md) | Checking a commit's receipts in bounded memory |
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
+| [unsettled](unsettled.md) | What a site does while its disks take nothing |
 | [slow-collections](slow-collections.md) | Why `gc` can take over a minute under faults |
 | [late-snapshots](late-snapshots.md) | How a sweep keeps what later snapshots need, and still ends |
 | [collection-goes-on](collection-goes-on.md) | Collecting beside open backups, and without nodes that are down or lag |

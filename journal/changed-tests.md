@@ -232,3 +232,20 @@ Models that wrote none of these changes read them. All were as strict or stricte
 | The drill's last step | It unholds any lost restore point of a bucket, without checking that a clash holds it. |
 | The script of a full site's lock | It demanded any small object. The tests in its place demand only restic's locks and indexes. |
 | The audit log's test of full disks | A credential is now issued with no copy on the disks, by design. |
+
+## After d16b6273
+
+Models that wrote none of these changes read them, up to f7171685. These are looser:
+
+| Test | What is looser |
+|---|---|
+| The step `races` | It skips the gate's cases on rot, but for a PUT's. The step `tests` runs them all. |
+| `TestTheSecondLookKeeps…`, and three other tests of contested names | Several cases now expect exit 3 in place of a saved file. Five new ones went with a fix that was undone. |
+| `TestADeletionIsHeardAfterThousandsOfFolders` | It no longer checks content. |
+| The tests of backups | They set the age of a scratch folder to zero, which is not the default. |
+| `TestSourceThatHides…` | A case that was silent now expects exit 3. |
+| The tests of admission | They demand no uploads at a rebuilt site, since that fix was undone. |
+| `TestTheIndexGoesOnPastAPackThatIsAway`, and the test of overflow | Shards no longer overflow into the data folder, so the first has a disk more. |
+| `TestALastCopyOutlastsASuccessor…` | It empties two successors first. |
+| The drill's disk reader | After a forget it shakes hands again, and so reads through no older connection. |
+| The simulation's check of verdicts | It takes an empty list for a nil one. Seeds 31082 and 31137 differed in nothing else. |
