@@ -97,12 +97,15 @@ func (u *update) standingLife(born record.Dot) (*stored, *life) {
 }
 
 func (u *update) applyLacks(lacks *record.Record) {
-	// A site that reads this among the history that it has forgotten, or missed while retired, would only bring the past back.
-	answers := u.Mesh.MaySpeak(u.tx) == nil && lacks.Site != u.Site && !u.retired(u.Site) &&
-		(u.Synced || len(u.agreement().LackingAmong([]string{lacks.Site}, record.Dot{Log: u.Log, Seq: 1})) == 0)
+	answers := u.Mesh.MaySpeak(u.tx) == nil && lacks.Site != u.Site && !u.retired(u.Site)
+	// A site that may be reading this among the history that it has forgotten saves its snapshots, and brings back no more of the past.
+	current := u.Synced || len(u.agreement().LackingAmong([]string{lacks.Site}, record.Dot{Log: u.Log, Seq: 1})) == 0
 	for _, hole := range lacks.Body.Lacks {
 		for r, signed := range ledger.Within(u.tx, hole) {
 			if answers {
+				u.beginAgain(r)
+			}
+			if answers && current {
 				u.sayAgain(r, signed)
 			}
 			// The author will never release this life, nor correct these claims.
@@ -124,8 +127,8 @@ func (u *update) claimedBy(r *record.Record) []record.ID {
 	})
 }
 
-// sayAgain appends what a site that lacks a record needs in its place.
-func (u *update) sayAgain(r *record.Record, signed record.Signed) {
+// beginAgain replaces the life that a record began, if that still keeps a snapshot here.
+func (u *update) beginAgain(r *record.Record) {
 	b := &r.Body
 	if s, l := u.standingLife(r.At); l != nil && s.Listed && !l.expired() { // That is as good as a commit.
 		again := record.Body{Revive: &record.Revive{Snapshot: s.Encoded, Hold: l.Held}}
@@ -136,6 +139,11 @@ func (u *update) sayAgain(r *record.Record, signed record.Signed) {
 		}
 		u.append(again)
 	}
+}
+
+// sayAgain appends what else a site that lacks a record needs in its place.
+func (u *update) sayAgain(r *record.Record, signed record.Signed) {
+	b := &r.Body
 	if r.Site == u.Site {
 		u.restate = append(u.restate, u.claimedBy(r)...)
 	}

@@ -91,6 +91,12 @@ func TestSitesAgreeWhereverARollbackCutsAReplayShort(t *testing.T) {
 }
 
 func TestASnapshotThatAReplayHasMissedKeepsItsHoldAndLock(t *testing.T) {
+	t.Run("at sites that stay up", func(t *testing.T) { testAMissedSnapshot(t, false) })
+	t.Run("at sites that restart before they hear of it", func(t *testing.T) { testAMissedSnapshot(t, true) })
+}
+
+func testAMissedSnapshot(t *testing.T, restart bool) {
+	t.Helper()
 	s := newStory(0, manualHost)
 	until := s.now.Add(time.Hour)
 	if err := errors.Join(s.a.Lives.Hold(s.a.disk, s.id), s.a.Lives.Lock(s.a.disk, record.Lock{UntilMillis: until.UnixMilli(), Length: time.Hour}, s.id)); err != nil {
@@ -119,6 +125,10 @@ func TestASnapshotThatAReplayHasMissedKeepsItsHoldAndLock(t *testing.T) {
 	s.talk(s.sites...)
 	s.tidy(s.a)
 	s.elect(s.a) // The checkpoint that has just begun must begin again.
+	if restart {
+		s.coldStart(s.b)
+		s.coldStart(s.c)
+	}
 	s.heal()
 	for _, at := range s.sites {
 		if e, _ := at.Snapshots.Lookup(at.disk, s.id); !e.Visible() || !e.Held || !e.LockedUntil.Equal(until) {
