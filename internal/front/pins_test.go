@@ -69,3 +69,23 @@ func TestAMountReadsOnWhenTheSiteOfASnapshotDies(t *testing.T) {
 		})
 	}
 }
+
+func TestAMountReadsOnWhenASiteNoLongerListsTheSnapshot(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, sites := startMesh(t, 2, unmetered{})
+		near, far := hostAt(t, m, sites[0]), hostAt(t, m, sites[1])
+		saved := near.backup("text", 1)
+		sites[1].Intercept(func(_ context.Context, c rpc.Request, handle func() error) error {
+			if c.Path == api.Read.Path {
+				return rpc.Errorf(rpc.NotFound, "the site does not list the snapshot")
+			}
+			return handle()
+		})
+		pins := fetch.Pins{Site: near.Site}
+		defer pins.Close()
+		pins.Locate(saved.ID, far.Site, near.Site)
+		if data, err := pins.Source(saved.ID).Get(t.Context(), []chunk.Name{saved.Snapshot.Root}); err != nil || data[0] == nil {
+			t.Errorf("the read fails with %v", err)
+		}
+	})
+}

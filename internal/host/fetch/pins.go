@@ -53,7 +53,7 @@ func (p *Pins) Source(id record.ID) chunk.Source {
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		sites := p.sitesOf(id)
 		data, err := p.read(ctx, sites[0], id, names)
-		for i := 1; i < len(sites) && errors.Is(err, client.ErrUnreachable); i++ {
+		for i := 1; i < len(sites) && (errors.Is(err, client.ErrUnreachable) || rpc.CodeOf(err) == rpc.NotFound); i++ {
 			if data, err := p.read(ctx, sites[i], id, names); err == nil {
 				p.Locate(id, slices.Concat(sites[i:], sites[:i])...)
 				return data, nil
