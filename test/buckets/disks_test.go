@@ -62,11 +62,14 @@ func TestASitesDisksGiveBackTheWritesThatItHadNotSealed(t *testing.T) {
 	restores := func(from ...string) (id string) {
 		t.Helper()
 		from = append([]string{"--kit", w.Kit}, from...)
-		seals := ask[[]struct{ ID string }](t, site, append([]string{"snapshots", "--host", host, "--dataset", "repo+seals"}, from...)...)
-		id, target := seals[len(seals)-1].ID, t.TempDir()
+		seals := ask[[]struct{ ID string }](t, site, append([]string{"snapshots", "--host", host, "--tag", "unsealed", "--dataset", "repo+seals"}, from...)...)
+		if len(seals) != 1 {
+			t.Fatalf("the seals with the tag are %v", seals)
+		}
+		id, target := seals[0].ID, t.TempDir()
 		harness.Exits(t, 0, site, nil, append([]string{"restore", id, "--target", target}, from...)...)
 		if got := filesIn(t, target); !maps.Equal(got, want) {
-			t.Errorf("the last seal has %q", slices.Sorted(maps.Keys(got)))
+			t.Errorf("the seal has %q", slices.Sorted(maps.Keys(got)))
 		}
 		harness.Exits(t, 0, site, nil, append([]string{"check"}, from...)...)
 		return id
@@ -85,6 +88,7 @@ func TestASitesDisksGiveBackTheWritesThatItHadNotSealed(t *testing.T) {
 	}
 	harness.Heal(t, other)
 	harness.Heal(t, site)
+	harness.Eventually(t, "a write", func() bool { return c.tryPut("repo", "later", nil) == nil })
 	harness.Kill(site.Nodes...)
 	for folder, away := range old {
 		harness.Check(t, os.Rename(away, folder))
@@ -93,7 +97,8 @@ func TestASitesDisksGiveBackTheWritesThatItHadNotSealed(t *testing.T) {
 		harness.Check(t, n.Start())
 	}
 	harness.Eventually(t, "the site to name the bucket", func() bool {
-		return strings.Contains(string(harness.Run(t, site, nil, "status").Stdout), "the last writes to bucket repo of host "+host)
+		status := string(harness.Run(t, site, nil, "status").Stdout)
+		return strings.Contains(status, "the last writes to bucket repo of host "+host) && strings.Contains(status, "the tag unsealed")
 	})
 	harness.Kill(site.Nodes...)
 	archive := t.TempDir()

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/machines"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/ondisks"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -40,7 +41,7 @@ func (p *Parts) describe(s stranded) string {
 			text.Count(n, "snapshot"), s.Snapshots[n-1].ID.Short(), p.mesh.Site))
 	}
 	if len(s.Buckets) > 0 {
-		only = append(only, "the last writes to "+some(s.Buckets)+"; `meshvault snapshots --from` lists them as a bucket's last seal")
+		only = append(only, "the last writes to "+some(s.Buckets)+"; `meshvault snapshots --from` lists them as the snapshots with the tag "+ondisks.UnsealedTag)
 	}
 	if len(only) == 0 {
 		return ""

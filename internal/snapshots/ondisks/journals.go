@@ -11,8 +11,12 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/trust"
 )
+
+// UnsealedTag marks a seal that is made from a Journal. A rebuilt site's own seals may sort after it.
+const UnsealedTag = "unsealed"
 
 // Journal is the writes to one bucket that a site had confirmed, and had yet to seal. It has at least one.
 type Journal struct {
@@ -63,6 +67,7 @@ func (j *Journal) Seal(ctx context.Context, nodes chunk.Source, emit manifest.Em
 	}
 	seal := state.Seal(j.Bucket)
 	seal.Origin, seal.Order, seal.Time = j.site, j.order+1, j.head.Unsealed
+	seal.Tags = []string{UnsealedTag}
 	for _, w := range j.writes {
 		if w.Add != nil && w.Add.Modified.After(seal.Time) {
 			seal.Time = w.Add.Modified
@@ -72,4 +77,33 @@ func (j *Journal) Seal(ctx context.Context, nodes chunk.Source, emit manifest.Em
 		seal.Parents = []record.ID{j.head.Seal}
 	}
 	return seal, nil
+}
+
+// lastWrites has the last unsealed write of each bucket, which implies the earlier ones.
+type lastWrites map[bucket.ID]record.Dot
+
+func lastWritesOf(r kv.Reader) lastWrites {
+	last := lastWrites{}
+	for _, id := range journal.Unsealed(r) {
+		h := journal.Load(r, id)
+		for w := range journal.EncryptedWrites(r, id, h.SealedPage, h.LastPage) {
+			last[id] = w.Number
+		}
+	}
+	return last
+}
+
+// within reports whether a site's state is known to have them all, sealed or not.
+func (l lastWrites) within(r kv.Reader) bool {
+	for id, last := range l {
+		h := journal.Load(r, id)
+		has := h.State.Writes.Vector()
+		for w := range journal.EncryptedWrites(r, id, h.SealedPage, h.LastPage) {
+			has[w.Number.Log] = w.Number.Seq
+		}
+		if !has.Has(last) {
+			return false
+		}
+	}
+	return true
 }

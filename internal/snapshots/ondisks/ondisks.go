@@ -151,13 +151,19 @@ func (c *Catalog) queries() *catalog.Snapshots {
 	return catalog.New(members.Mesh{Site: c.Site}, nil, nil).Snapshots
 }
 
-// CompareRecords returns a test for whether a site's state has every record that a copy has.
+// CompareRecords returns a test for whether a site's state has every record, and every write to a bucket, that a copy has.
 func CompareRecords(ctx context.Context, of *statefile.Copy) (func(kv.Reader) bool, error) {
 	c := &Catalog{Copy: of}
-	err := c.load(ctx, headRows)
-	had := record.Vector{}
-	for log, head := range ledger.Heads(&c.rows) {
+	if err := c.load(ctx, headRows, bucketRows); err != nil {
+		return nil, err
+	}
+	return coverTest(&c.rows), nil
+}
+
+func coverTest(copied kv.Reader) func(kv.Reader) bool {
+	had, written := record.Vector{}, lastWritesOf(copied)
+	for log, head := range ledger.Heads(copied) {
 		had[log] = head.Seq
 	}
-	return func(r kv.Reader) bool { return ledger.Vector(r).Covers(had) }, err
+	return func(r kv.Reader) bool { return ledger.Vector(r).Covers(had) && written.within(r) }
 }
