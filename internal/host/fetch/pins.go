@@ -48,7 +48,7 @@ func (p *Pins) sitesOf(id record.ID) []*client.Site {
 }
 
 // Source reads a snapshot, and keeps it from being freed meanwhile. Reading goes on if that can't be had.
-// If the snapshot's site is unreachable, the next one that serves it takes its place.
+// If the snapshot's site is unreachable or no longer lists it, the next one that serves it takes its place.
 func (p *Pins) Source(id record.ID) chunk.Source {
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		sites := p.sitesOf(id)
