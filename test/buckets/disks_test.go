@@ -89,6 +89,7 @@ func TestASitesDisksGiveBackTheWritesThatItHadNotSealed(t *testing.T) {
 	harness.Heal(t, other)
 	harness.Heal(t, site)
 	harness.Eventually(t, "a write", func() bool { return c.tryPut("repo", "later", nil) == nil })
+	harness.Exits(t, 0, site, nil, "bucket", "points", "repo", "--host", host, "--make") // This seals it.
 	harness.Kill(site.Nodes...)
 	for folder, away := range old {
 		harness.Check(t, os.Rename(away, folder))

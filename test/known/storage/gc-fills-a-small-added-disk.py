@@ -1,26 +1,10 @@
 """A site that began without --disk gets disks too small for its old shards. A forget and a gc then fill them, and it refuses backups.
 CONTROL: nothing is forgotten."""
 
-import sys
-from pathlib import Path
+import sys; sys.dont_write_bytecode = True
+import time
 
-sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "lib"))
-from case import *
-
-
-def say(*words: object) -> None:
-    print(time.strftime("%T"), *words, file=sys.stderr)
-
-
-def small_disk(c: Cluster, name: str, megabytes: int) -> Path:
-    disk = c.work / name / "shards"
-    disk.parent.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={megabytes}m", "none", disk.parent], check=True)
-    c.undo.callback(subprocess.run, ["umount", "-l", disk.parent])
-    disk.mkdir()
-    return disk
-
+from disks import *
 
 with cluster(sites=1) as c:
     tree = random_tree(c.work / "tree", files=1200, size=200_000)
@@ -36,7 +20,7 @@ with cluster(sites=1) as c:
         c.must(0, "forget", first)
     until("it is freed", lambda: c.ask(0, "trash") == [])
     for _ in range(3):
-        say(c.call(0, "gc", as_json=False).out.strip())
+        print(c.call(0, "gc", as_json=False).out.strip())
     time.sleep(5)
     reply = c.call(0, "backup", random_tree(c.work / "b", files=5, size=1_000_000), "--host", "b")
     verdict(reply.rc == 0, f"after the gc, a backup of 5 MB exits {reply.rc}: {reply.err[-250:].strip()}")
