@@ -142,3 +142,15 @@ The others ran d16b6273 with only those two fixes, two drills at a time. Other w
   In the short run, the space returned in 11 s, and 36,864 bytes were left at each site. So that run has no leak.
 - **The late rebuilds** took 185, 434 and 390 s, and 213 and 160 s in the short run. In the third, the site's leader fell behind its own log, and a collection waited about 90 s for the nodes to agree. I did not profile that. None of this is fixed.
 - **The two backups** took over a minute while the machine's load was near 200. They were not traced.
+
+## Beside a full CI run
+
+Both ran 6b53d07d at a raised priority, while the machine's load was 140 to 480. **Neither passed.** No violation is lost data or wrong bytes, but neither reached its last checks.
+
+| Seed | Minutes | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|---|
+| 430852 | 19 | 4,302 | 660 | 134 | 7 restores of over a minute |
+| 430854 | 12 | 1,932 | 97 | 85 | 2 such restores, a slow `gc`, a late rebuild, and a `gc` that a lost part of an upload refused |
+
+- **Each ended because a drain did not,** with one or two packs left on the node. One site had been rolled back and the other rebuilt, and their collections were failing. So those were probably remains of lost packs. That is not confirmed.
+- **The restores** probably waited for the machine's disk: three read an archive, with no node involved, and several took seconds to die.
