@@ -28,6 +28,7 @@ func TestAPanicFreesItsLaneAndFailsItsJobs(t *testing.T) {
 		if err := <-outcomes; err == nil || errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("the job that shared the run got %v", err)
 		}
+		synctest.Wait() // The caller that panicked may still be on its way out.
 		if err := ls.share(ctx, bucket.ID{}, 2, 1, 2, func([]int) {}); err != nil || len(ls.open) > 0 {
 			t.Errorf("the next job got %v, and %d lanes are open", err, len(ls.open))
 		}
