@@ -154,3 +154,5 @@ Both ran 6b53d07d at a raised priority, while the machine's load was 140 to 480.
 
 - **Each ended because a drain did not,** with one or two packs left on the node. One site had been rolled back and the other rebuilt, and their collections were failing. So those were probably remains of lost packs. That is not confirmed.
 - **The restores** probably waited for the machine's disk: three read an archive, with no node involved, and several took seconds to die.
+
+Seed 430852 then ran 5afed64a with its folders in memory, at a load that rose from 20 to about 250. **It failed after 7 minutes,** with 6,835 backups, 1,627 restores and 59 faults. No restore was slow. A `gc` took over a minute, and a new node was still catching up after two. Neither was traced.

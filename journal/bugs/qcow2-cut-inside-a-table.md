@@ -6,7 +6,7 @@
 
 **Cause.** `qemu-img check` passes such a table, and its lost entries map nothing.
 
-**Fix.** The backup reads the L1 table, and refuses if an L2 table is not whole.
+**Fix.** The backup reads the L1 table, and refuses if that or an L2 table is not whole. A second model found that the first fix passed a lost L1 table, which a resize puts at the end.
 
 **Test.** `TestBackups/an_image_cut_within_a_cluster`.
 

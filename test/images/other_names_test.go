@@ -131,6 +131,16 @@ func imageCutWithinACluster(h *vmHost) {
 		h.restore(n.ID+":/disk", image, h.saved(n, "/disk"))
 		h.backup("bitmap", "--qcow2", image)
 	}
+
+	h.must(os.WriteFile(image, whole, 0o600))
+	h.img("resize", image, "2G") // That moves the L1 table to the end.
+	h.must(os.Truncate(image, int64(len(whole))))
+	h.fails("has lost its end", "--qcow2", image)
+	h.restore(n.ID+":/disk", image, h.saved(n, "/disk"))
+	h.backup("bitmap", "--qcow2", image)
+
+	h.img("create", "-f", "qcow2", image, "2G") // It ends with its L1 table.
+	h.backup("bitmap", "--qcow2", image)
 }
 
 func deviceThatTwoDomainsShare(h *vmHost) {

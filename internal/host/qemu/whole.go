@@ -67,7 +67,7 @@ func (f File) checkDataWithin(ctx context.Context, holder string, size int64) er
 	return nil
 }
 
-// endsWithinATable reports whether the file ends within an L2 table, which QEMU always writes whole.
+// endsWithinATable reports whether the file lacks part of its L1 table, or ends within an L2 table. QEMU always writes those whole.
 func (i *imageInfo) endsWithinATable() bool {
 	const offsetBits = 1<<56 - 1<<9
 	file, err := os.Open(i.Filename)
@@ -81,8 +81,11 @@ func (i *imageInfo) endsWithinATable() bool {
 		L1      int64
 	}
 	info, err := file.Stat()
-	if err != nil || info.Size()%i.Cluster == 0 || binary.Read(file, binary.BigEndian, &header) != nil {
+	if err != nil || binary.Read(file, binary.BigEndian, &header) != nil {
 		return false
+	}
+	if cut := header.L1+8*int64(header.Entries) > info.Size(); cut || info.Size()%i.Cluster == 0 {
+		return cut
 	}
 	table := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*int64(header.Entries)))
 	for entry := int64(0); binary.Read(table, binary.BigEndian, &entry) == nil; {
