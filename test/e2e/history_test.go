@@ -54,6 +54,10 @@ func TestHistoryIsImportedAfterNewerBackupsInAnyOrder(t *testing.T) {
 
 	w.floorOff(w.Sites[0])
 	w.say(0, "policy", "set", "all", "--host", "*", "--keep-yearly", "3")
+	w.eventually("the imports to be judged", func() bool {
+		plan, _ := w.say(0, "policy", "apply", "--dry-run", "--json")
+		return strings.Contains(plan, `"reasons"`) && !strings.Contains(plan, "verdict pending")
+	})
 	w.say(0, "policy", "apply")
 	for host, want := range map[string]string{
 		"web":     "2022-12-31 23:00:00, 2023-03-01 01:02:03",
