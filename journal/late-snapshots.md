@@ -63,4 +63,4 @@ I had expected slow transfers to be enough. But garbage lasts only about a secon
 A read that missed a chunk voided all verdicts, even if the audit then found nothing lost. Now the log refuses drops until that audit, and only a loss that it finds voids them.
 
 An unfinished upload that had lost the list of a part's chunks stopped all freeing for up to a week. The gate records which packs such a part uses, as it does for a snapshot. So collection keeps that host's packs and goes on.
-Where the pack table [can't tell](bugs/lost-manifest-stops-upgraded-site.md), it still stops. It also does for a lost write that is not yet sealed: that was confirmed, and a survey of the packs' users leaves it out.
+Where the pack table [can't tell](bugs/lost-manifest-stops-upgraded-site.md), it still stopped, until [parts got shields](bugs/lost-part-refuses-gc.md). It frees nothing beside a lost write that is not yet sealed: that was confirmed, and a survey of the packs' users leaves it out.

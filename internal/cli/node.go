@@ -173,7 +173,7 @@ func nodeDrainCommand(a *app) *cobra.Command {
 func explainRemains(a *app, load *api.NodeLoad) {
 	if load.Draining && load.LostPacks > 0 {
 		a.messages.Printf("%s has the remains of %s, which can't be moved. To end the drain, bring back the missing disks, "+
-			"or forget the snapshots that `meshvault check` names, empty them from the trash, and run gc.", load.Name, text.Count(load.LostPacks, "lost pack"))
+			"or forget the snapshots that `meshvault check` names, empty them from the trash, abort any S3 uploads from before the loss, and run gc.", load.Name, text.Count(load.LostPacks, "lost pack"))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/keeper"
-	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -64,18 +63,20 @@ func namesIn(entries []pack.Entry) []chunk.Name {
 	return names
 }
 
-// AbandonRemains has the shards of the packs that were given up deleted, if needless
-// says of the same state that no snapshot lacks their chunks.
-func (rc *Reclaimer) AbandonRemains(ctx context.Context, needless func(kv.Reader) bool) error {
-	var ids []pack.ID
-	rc.group.Look(func(r kv.Reader) {
-		for p := range packtable.Remains(r) {
-			ids = append(ids, p.ID)
+// Absent returns those of the chunks that no pack has, as of the call or later.
+func (rc *Reclaimer) Absent(ctx context.Context, names []chunk.Name) (map[chunk.Name]bool, error) {
+	presence, err := rc.locator.Have(ctx, names, rc.group.Applied())
+	absent := map[chunk.Name]bool{}
+	for i, p := range presence {
+		if p.State == Absent {
+			absent[names[i]] = true
 		}
-		if len(ids) > 0 && (packtable.Summarize(r).Unaudited > 0 || !needless(r)) {
-			ids = nil
-		}
-	})
+	}
+	return absent, err
+}
+
+// AbandonRemains has the shards of packs that were given up deleted.
+func (rc *Reclaimer) AbandonRemains(ctx context.Context, ids []pack.ID) error {
 	for part := range slices.Chunk(ids, commandBatch) {
 		if _, err := packtable.Abandon.Propose(ctx, rc.group, &part); err != nil {
 			return err

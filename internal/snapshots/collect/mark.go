@@ -36,10 +36,11 @@ type marker struct {
 	stale bool
 	// asked has the snapshots whose manifests have been asked for.
 	asked map[record.ID]bool
-	// shielded are the snapshots whose chunks can't be told, with their hosts. shieldedUpload names such an upload, and uploaders the hosts of all.
-	shielded       map[record.ID]packtable.Host
-	shieldedUpload string
-	uploaders      map[packtable.Host]bool
+	// shielded are the snapshots whose chunks can't be told, with their hosts. lostParts are such parts of uploads, by the names of their lists.
+	shielded, lostParts map[record.ID]packtable.Host
+	// lostUnsealed is the report on a list of Config.Unsealed that is lost. keepsAll says that its chunks may be in any pack.
+	lostUnsealed string
+	keepsAll     bool
 	obstacles
 }
 
@@ -56,7 +57,7 @@ type obstacles struct {
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}, uploaders: map[packtable.Host]bool{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}, lostParts: map[record.ID]packtable.Host{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.

@@ -15,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
-	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
 // mostShown bounds the snapshots that a report names.
@@ -30,7 +29,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool, waited t
 		err = t.sweepQueue(ctx, watch, &report)
 	}
 	if err == nil {
-		err = t.Store.AbandonRemains(ctx, func(r kv.Reader) bool { return verify.AllHealed(t.Catalog, r) && !t.hasUnsealed(r) })
+		err = t.abandonRemains(ctx)
 	}
 	if asked { // An operator who asks expects the space now.
 		t.Store.SweepUnless(ctx, true, t.laggards.has)
@@ -162,10 +161,8 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
 	}
 	report.WaitingFor = holdingBack(&report)
-	if u.shieldedUpload != "" {
-		report.Problem = fmt.Sprintf("no data of its host can be freed while part of %s is lost; abort that upload", u.shieldedUpload)
-	}
-	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 {
+	report.Problem = u.lostUnsealed
+	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 && !u.keepsAll {
 		report.Problem = fmt.Sprintf("the older data that snapshot %s may need can't be freed until its manifest is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}
 	u.explain(&report, u.InContact)

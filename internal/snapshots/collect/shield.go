@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
@@ -29,14 +28,29 @@ func (m *marker) shield(r kv.Reader, e catalog.Entry) bool {
 	return ok
 }
 
-// shieldUpload is shield for an unfinished upload that lacks the list of a part's chunks. All its host's packs stay.
-func (m *marker) shieldUpload(h gate.Holder) (ok bool) {
-	host := packtable.HostOf(h.Uploader)
-	m.Group.Look(func(r kv.Reader) { ok = h.Uploader != "" && packtable.Traceable(r, host) && !m.remainsReturn(r) })
-	if ok {
-		m.shieldedUpload, m.uploaders[host] = h.Name, true
+// shieldUnsealed is shield for a lost list of Config.Unsealed. A write that awaits its seal was confirmed, and
+// a survey of the packs' users leaves it out, so only the part of an upload lets any pack go.
+func (m *marker) shieldUnsealed(r kv.Reader, ref unsealedRef) {
+	host := packtable.HostOf(ref.holder.Uploader)
+	if ref.holder.Uploader != "" {
+		m.lostParts[record.ID(ref.Name)] = host
 	}
-	return ok
+	switch {
+	case m.keepsAll:
+	case ref.holder.Uploader == "":
+		m.keepsAll, m.lostUnsealed = true, "nothing can be freed while part of "+ref.holder.Name+" is lost; delete the objects that `meshvault check` names"
+	case m.remainsReturn(r) || kv.Format(r) < 5 && !packtable.Traceable(r, host):
+		m.keepsAll, m.lostUnsealed = true, "nothing can be freed while part of "+ref.holder.Name+" is lost; abort that upload"
+	default:
+		m.lostUnsealed = "the older data that " + ref.holder.Name + " may need can't be freed while part of it is lost; abort that upload"
+	}
+}
+
+// allShielded returns the snapshots and the parts.
+func (m *marker) allShielded() map[record.ID]packtable.Host {
+	all := maps.Clone(m.shielded)
+	maps.Copy(all, m.lostParts)
+	return all
 }
 
 // remainsReturn reports whether repair is storing a lost pack's chunks again, or relies on copies of them in any pack.
@@ -46,10 +60,13 @@ func (m *marker) remainsReturn(r kv.Reader) bool {
 
 // recordShields makes the table's shields those of this mark. It must precede the verdicts, whose sweep moves the chunks of any other snapshot.
 func (m *marker) recordShields(ctx context.Context) error {
+	if m.Group.Format() < 5 {
+		return nil
+	}
 	var needless map[record.ID]packtable.Number
 	m.Group.Look(func(r kv.Reader) { needless = packtable.Shields(r) })
 	var lacking []record.ID
-	for _, id := range slices.SortedFunc(maps.Keys(m.shielded), record.ID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(m.allShielded()), record.ID.Compare) {
 		if _, has := needless[id]; !has {
 			lacking = append(lacking, id)
 		}
@@ -72,16 +89,17 @@ func (m *marker) recordShields(ctx context.Context) error {
 
 // partShielded separates the packs that a shielded snapshot or upload may need, by itself or as a patch's base.
 func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
-	if len(m.shielded)+len(m.uploaders) == 0 {
+	if m.keepsAll {
+		return nil, packs
+	}
+	all := m.allShielded()
+	if len(all) == 0 {
 		return packs, nil
 	}
 	m.Group.Look(func(r kv.Reader) {
 		shields, last, anywhere := packtable.Shields(r), map[packtable.Host]packtable.Number{}, packtable.Number(0)
-		for host := range m.uploaders {
-			last[host] = math.MaxUint64
-		}
 		named := m.lostNames.complete(r)
-		for id, host := range m.shielded {
+		for id, host := range all {
 			bound, has := shields[id]
 			if !has {
 				bound = math.MaxUint64

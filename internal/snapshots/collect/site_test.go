@@ -42,6 +42,7 @@ type options struct {
 	mostChosen            int
 	capacity              int64
 	timing                Timing
+	old                   int // how many of a site's nodes read no later format than the first
 	unsealed              func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 }
 
@@ -81,6 +82,9 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 		},
 		Configure: func(i int, cfg *consensus.Config) {
 			cfg.Commands = append(slices.Clone(cfg.Commands), delayCommand(tb.Context(), i))
+			if i < o.old {
+				cfg.Latest = version.Base
+			}
 		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
 			if !slices.ContainsFunc(sites, func(s *site) bool { return s.Site == ms }) {

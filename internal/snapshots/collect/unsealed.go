@@ -2,7 +2,6 @@ package collect
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -31,16 +30,6 @@ func (c *Collector) unsealedIn(r kv.Reader) (refs []unsealedRef) {
 	return refs
 }
 
-// hasUnsealed reports whether Config.Unsealed yields anything. No audit covers that, so it may need the remains of a lost pack.
-func (c *Collector) hasUnsealed(r kv.Reader) bool {
-	if c.Unsealed != nil {
-		for range c.Unsealed(r) {
-			return true
-		}
-	}
-	return false
-}
-
 // markUnsealed marks what Config.Unsealed has yielded.
 func (m *marker) markUnsealed(ctx context.Context, refs []unsealedRef) error {
 	var mu sync.Mutex
@@ -61,8 +50,8 @@ func (m *marker) markUnsealed(ctx context.Context, refs []unsealedRef) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, ref := range batch {
-			if result.Broken[ref.Name] && !m.shieldUpload(ref.holder) {
-				return fmt.Errorf("nothing can be freed while part of %s is lost; abort such an upload, or delete the objects that `meshvault check` names", ref.holder.Name)
+			if result.Broken[ref.Name] {
+				m.Group.Look(func(r kv.Reader) { m.shieldUnsealed(r, ref) })
 			}
 		}
 		return nil

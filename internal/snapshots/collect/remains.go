@@ -1,0 +1,58 @@
+package collect
+
+import (
+	"context"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/snapshots/treewalk"
+	"github.com/meshvault/meshvault/internal/snapshots/verify"
+)
+
+// abandonRemains has the remains of lost packs deleted, if nothing lacks their chunks. The audit says so
+// of snapshots, but does not cover Config.Unsealed. What comes later than this look has passed the gate without them.
+func (c *Collector) abandonRemains(ctx context.Context) error {
+	var ids []pack.ID
+	var unsealed []unsealedRef
+	c.Group.View(func(r kv.Reader, _ consensus.Position) {
+		if !packtable.HasRemains(r) || packtable.Summarize(r).Unaudited > 0 || !verify.AllHealed(c.Catalog, r) {
+			return
+		}
+		for p := range packtable.Remains(r) {
+			ids = append(ids, p.ID)
+		}
+		unsealed = c.unsealedIn(r)
+	})
+	if !c.areWhole(ctx, unsealed) {
+		return nil
+	}
+	return c.Store.AbandonRemains(ctx, ids)
+}
+
+// areWhole reports whether the site is known to have every chunk of refs. If it can't tell, the next collection asks again.
+func (c *Collector) areWhole(ctx context.Context, refs []unsealedRef) bool {
+	w := &treewalk.Walker{Source: c.Store.ProvenNodes(), Memo: treewalk.NewMemo(), Pass: 1, Pacer: c.sweepPacer}
+	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+		return c.Store.Absent(ctx, treewalk.Names(refs))
+	}
+	for batch := range slices.Chunk(refs, unsealedBatch) {
+		var names, nodes []chunk.Name
+		for _, ref := range batch {
+			if names = append(names, ref.Name); ref.Node {
+				nodes = append(nodes, ref.Name)
+			}
+		}
+		if absent, err := c.Store.Absent(ctx, names); err != nil || len(absent) > 0 {
+			return false
+		}
+		if broken, err := w.Broken(ctx, nodes); err != nil || len(broken) > 0 {
+			return false
+		}
+	}
+	return true
+}
