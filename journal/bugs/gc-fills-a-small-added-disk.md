@@ -1,13 +1,13 @@
-# Collection fills a small disk that was added to a node
+# Collection filled a small added disk
 
-**Found by:** A model that wrote none of the code.
+**Found by** A model that wrote none of the code.
 
-**Showed as:** Nodes with 230 MB in their data folders got disks of 120 MB. After a `forget` and a `gc`, the site refused all backups.
+**Showed as** After a `forget` and a `gc`, a site whose first disks were too small for its old shards refused all backups.
 
-**Cause:** Since [an earlier fix](backup-confirmed-in-data-folders-only.md), collection copies the data folders' live chunks to the disks, and the room that it frees is not used again.
+**Cause** Since [an earlier fix](backup-confirmed-in-data-folders-only.md), the data folder takes no shards. So collection's copies of its live data went to the small disks, and the room that they freed was of no use. Emptying a sparse volume did the same.
 
-**Fix:** None yet. Add disks that hold all of the node's shards. Undoing that fix, or letting collection write to the data folder, would bring back a loss.
+**Fix** Collection copies nothing out of the data folder of a node whose live shards would not fit on its disks. It still drops the packs that are wholly dead. Sparse volumes there wait for room like the rest.
 
-**Test:** `test/known/storage/gc-fills-a-small-added-disk.py`, which is expected to fail.
+**Test** `TestCollectionCopiesNothingFromTheDataFoldersOntoDisksThatAreTooSmall` and `TestASparseVolumeInTheDataFolderWaitsForRoomLikeTheRest`.
 
-**Cost:** None.
+**Cost** Garbage stays in such a data folder until the node has enough disks.

@@ -1,13 +1,13 @@
-# A site that confirms no change says that it is healthy
+# A site that confirmed no change called itself healthy
 
-**Found by:** A model that wrote none of the code.
+**Found by** A model that wrote none of the code.
 
-**Showed as:** Of four nodes, one had no `--disk`, and another program filled two disks. Changes were refused, and `status` only warned about the disks.
+**Showed as** Two of three disks were full, and a fourth node had none. Every change was refused, and `status` only warned.
 
-**Cause:** Since a change needs two copies, `statecopy.Problems` takes each node that is up and not refusing for one that has a copy. A node's report does not say whether it was given a disk.
+**Cause** `status` counted the node without a disk as one that takes a copy of the catalog. Settling did not.
 
-**Fix:** None yet. The report needs that field.
+**Fix** Nodes report whether they were given a disk, and `status` goes by the rules of settling.
 
-**Test:** `test/known/storage/healthy-site-confirms-no-change.py`, which is expected to fail.
+**Test** `TestStatusHasAProblemJustWhenFullDisksStopChanges`.
 
-**Cost:** None.
+**Cost** None.

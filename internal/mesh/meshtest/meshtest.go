@@ -64,6 +64,7 @@ type Site struct {
 	tb        testing.TB
 	nodes     sync.Map // *Node by *consensustest.Node
 	intercept atomic.Pointer[rpc.Interceptor]
+	diskRoom  atomic.Uint64
 }
 
 // Node is one run of a node.
@@ -111,7 +112,7 @@ func Start(tb testing.TB, o Options) (*gossiptest.Mesh, []*Site) {
 func (s *Site) wire(n *Node, o Options) *Node {
 	var err error
 	n.Parts, err = datapath.Open(datapath.Config{
-		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: n.FS, Dir: "/", Capacity: o.Capacity},
+		Store:   store.Config{Group: n.Group, Client: n.Client, Mux: n.Mux, FS: measured{n.FS, &s.diskRoom}, Dir: "/", Capacity: o.Capacity},
 		Catalog: s.Catalog, Credentials: n.Creds, AlonePatience: time.Nanosecond, Replacements: o.Replacements, LockClock: o.LockClock, Trash: o.Trash, Log: cmp.Or(o.DataLog, slog.New(slog.DiscardHandler)),
 	})
 	Must(s.tb, err)

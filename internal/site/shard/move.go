@@ -137,7 +137,7 @@ func (m *mover) stays(n Name) bool {
 // sources returns the volumes to empty, in order. Unless whole is set, only full runs are due.
 func (m *mover) sources(targets map[*disk]room) (volumes []*volume, urgent, whole bool) {
 	s := m.s
-	limit := s.flash.disk.limit.Load()
+	limit, left := s.flash.disk.limit.Load(), s.disks.dataFolder()
 	s.volumes.mu.Lock()
 	defer s.volumes.mu.Unlock()
 	var pinned, waiting int64
@@ -149,7 +149,7 @@ func (m *mover) sources(targets map[*disk]room) (volumes []*volume, urgent, whol
 			volumes = append(volumes, v)
 			pinned += v.Length
 			waiting += v.Live
-		case v.disk.draining.Load() || v.disk.givesWay(targets) || !v.appending && s.volumes.isSparse(v):
+		case v.disk.draining.Load() || v.disk.givesWay(targets) || v.disk != left && !v.appending && s.volumes.isSparse(v):
 			v.sealed, others = true, append(others, v)
 		}
 	}

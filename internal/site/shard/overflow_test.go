@@ -55,3 +55,14 @@ func TestTheDataFolderTakesNoShardsOnceADiskIsAdded(t *testing.T) {
 	expect(t, "the data folder once the disk is removed", n.Disks()[0].Used, 11*FileSize(10_000))
 	n.expectAll()
 }
+
+func TestASparseVolumeInTheDataFolderWaitsForRoomLikeTheRest(t *testing.T) {
+	n := start(t, &smallDisks{measured{FS: vfs.NewMem(), total: 100 << 30, left: 5 << 30}})
+	var names []Name
+	for range 12 {
+		names = append(names, n.put(100_000))
+	}
+	check(t, n.Registry.AddDisk("/disks/a"))
+	check(t, errors.Join(n.Drop(names[1:]), n.Reclaim(t.Context(), true), n.settle()))
+	expect(t, "what is in the data folder", n.LeftBehind(), FileSize(100_000))
+}

@@ -11,10 +11,11 @@ import (
 // Problems says what the nodes' reports show to be amiss with the copies, and what to do.
 func Problems(v *roster.View) (problems []string) {
 	up := v.Where(func(n *roster.Node) bool { return n.Up })
-	refusing := len(v.Where(func(n *roster.Node) bool {
-		return n.Up && slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.RefusesCopy })
-	}))
-	if refusing > 0 && len(up)-refusing < leastCopies(len(up)) {
+	keeping := v.Where(func(n *roster.Node) bool { return n.Up && !n.Report.NoDisk && hasDisk(n) })
+	taking := slices.DeleteFunc(slices.Clone(keeping), func(n *roster.Node) bool {
+		return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.RefusesCopy })
+	})
+	if len(taking) < len(keeping) && len(taking) < leastCopies(len(keeping)) && RestsOnDisks(v) {
 		problems = append(problems, "too few disks take the copy of the site's catalog, so no backup or change is confirmed; free some space on the disks, or replace them")
 	}
 	var files []string

@@ -121,7 +121,7 @@ func (c *Copies) round(ctx context.Context, at consensus.Position) (refusal erro
 	some := func(r readiness) bool { return slices.Contains(slices.Collect(maps.Values(answers)), r) }
 	// The shards of a node that is Gone have been made again elsewhere, or soon will be.
 	lacking := view.Where(func(n *roster.Node) bool { _, destaged := answers[n]; return !destaged && !n.Gone })
-	promised := restsOnDisks(view, answers)
+	promised := restsOnDisks(view, func(n *roster.Node) bool { return answers[n] == diskless })
 	if promised && stuck > 0 && len(lacking) > pack.Spares && ctx.Err() == nil {
 		return errOnFlash
 	}
@@ -162,10 +162,15 @@ func hasDisk(n *roster.Node) bool {
 
 // restsOnDisks reports whether the site is meant to come back from its disks. It is not if the nodes that were
 // given none are more than parity covers, or half of the site, which the failure of one disk must not stop.
-func restsOnDisks(view *roster.View, answers map[*roster.Node]readiness) bool {
-	without := len(view.Where(func(n *roster.Node) bool { return answers[n] == diskless }))
-	with := len(view.Where(func(n *roster.Node) bool { return answers[n] != diskless && n.HasSpindles() }))
+func restsOnDisks(view *roster.View, noDisk func(*roster.Node) bool) bool {
+	without := len(view.Where(noDisk))
+	with := len(view.Where(func(n *roster.Node) bool { return !noDisk(n) && n.HasSpindles() }))
 	return without == 0 || without <= pack.Spares && without < with
+}
+
+// RestsOnDisks is that rule as of the nodes' reports.
+func RestsOnDisks(view *roster.View) bool {
+	return restsOnDisks(view, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk })
 }
 
 // inTurn returns the nodes in the order in which a round asks them for a copy. The first

@@ -1,8 +1,10 @@
 package statecopy_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/statecopy"
@@ -34,4 +36,28 @@ func TestOneCopySettlesNothingWhileTheOtherDisksRefuseTheirs(t *testing.T) {
 			t.Error("the change has not reached the disk that has room again")
 		}
 	})
+}
+
+func TestStatusHasAProblemJustWhenFullDisksStopChanges(t *testing.T) {
+	for _, c := range []struct {
+		nodes, withDisks, full int
+		refused                bool
+	}{{4, 3, 2, true}, {4, 3, 1, false}, {4, 4, 2, false}, {5, 3, 2, true}, {3, 2, 2, true}, {3, 1, 1, false}} {
+		virtual.Run(t, fmt.Sprint(c), func(t *testing.T) {
+			s := startMixed(t, c.nodes, c.withDisks)
+			s.settle(0, "none full", "")
+			s.fault.Store(new(func(node int, _ string) error {
+				if node < c.full {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			s.set(0, "some full", "")
+			refused := s.Store(0).Copies.Settle(t.Context()) != nil
+			time.Sleep(5 * time.Second) // Each node tries its disks, and reports.
+			if problems := statecopy.Problems(s.Store(0).Roster.View()); refused != c.refused || len(problems) > 0 != refused {
+				t.Errorf("refused: %v; problems: %q", refused, problems)
+			}
+		})
+	}
 }

@@ -52,6 +52,11 @@ type site struct {
 }
 
 func start(t *testing.T, nodes int, racks ...string) *site {
+	return startMixed(t, nodes, nodes, racks...)
+}
+
+// startMixed gives disks only to the first nodes.
+func startMixed(t *testing.T, nodes, withDisks int, racks ...string) *site {
 	s := &site{t: t}
 	inRack := func(node int, cfg *consensus.Config) {
 		if node < len(racks) {
@@ -63,6 +68,9 @@ func start(t *testing.T, nodes int, racks ...string) *site {
 		Configure: func(n *consensustest.Node, cfg *store.Config) {
 			s.files.Store(n.Index, cfg.FS)
 			cfg.Disks, cfg.Secret, cfg.Owner = disks, secret, n.Name
+			if n.Index >= withDisks {
+				cfg.Disks = nil
+			}
 			cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if n.Index < int(s.readOnly.Load()) && op.Kind == errorfs.OpFileWriteAt && strings.HasPrefix(op.Path, "/disk") {
 					return syscall.EROFS

@@ -150,6 +150,11 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	for _, w := range worthIt {
 		u.awaited += w.onDisks(min(w.Dead, w.trash))
 	}
+	crowding, err := u.Store.DataFolders.Crowding(ctx, numbersOf(l.candidates), float64(l.live)/float64(max(l.live+l.waste, 1)))
+	if err != nil {
+		return nil, err
+	}
+	l.stays = crowding
 	chosen, pardoned := l.choose()
 	if u.cramped = l.cramped || l.overflowed && len(chosen) == l.limit(); u.cramped {
 		// The report tells the operator, and the next leader, that another collection must follow.

@@ -223,6 +223,45 @@ func (c *client) onRot(request func() error) {
 	})
 }
 
+// onNewDisks gives the nodes their first disks, to which the payload does not move by itself.
+func (c *client) onNewDisks(request func() error) {
+	c.AddDisks(meshtest.TightDisk)
+	meshtest.Must(c.t, request())
+	if left := c.inDataFolders(payload); left > 0 {
+		c.t.Errorf("%d shards of the payload are in the data folders", left)
+	}
+}
+
+func (c *client) inDataFolders(content []byte) (count int) {
+	presence, err := c.node.Store.Locator.Have(c.t.Context(), []chunk.Name{chunk.Sum(content)}, c.node.Group.Applied())
+	meshtest.Must(c.t, err)
+	p := c.node.Store.Table.Pack(presence[0].Pack)
+	for _, n := range c.Running() {
+		for i := range p.Shards {
+			if path, _, err := c.Parts(n).Store.Keeper.Shards.Locate(p.Name(i)); err == nil && strings.HasPrefix(path, "/shards") {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestABackupThatReusesWhatTheNewDisksHaveNoRoomForIsRefused(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		other := sample.Noise(2, 12<<10)
+		c.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(string(other))}))
+		commit := c.commit()
+		c.AddDisks(meshtest.FullDisk)
+		c.expectRefusal(commit, "add a disk")
+		c.AddDisks(meshtest.TightDisk)
+		meshtest.Must(t, commit())
+		if reused, rest := c.inDataFolders(payload), c.inDataFolders(other); reused != 0 || rest != 3 {
+			t.Errorf("the data folders have %d shards of the backup, and %d of another", reused, rest)
+		}
+	})
+}
+
 func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 	for name, p := range map[string]struct {
 		prepare path
@@ -237,7 +276,10 @@ func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 		"a repeated completion": {repeated((*client).complete), false},
 		"a restore point":       {(*client).point, false},
 	} {
-		faults := map[string]func(*client, func() error){"without a spare": (*client).withoutASpare, "on rot": (*client).onRot, "unsettled": (*client).unsettled}
+		faults := map[string]func(*client, func() error){
+			"without a spare": (*client).withoutASpare, "on rot": (*client).onRot, "unsettled": (*client).unsettled,
+			"on new disks": (*client).onNewDisks,
+		}
 		if p.adds {
 			faults["beyond the quota"] = (*client).beyondTheQuota
 		}

@@ -1,0 +1,36 @@
+package meshtest
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const disk, diskSize = "/disk", 100 << 30
+
+// What AddDisks can leave free. A TightDisk takes new shards, but is too full for those of the data folder to move by themselves.
+const (
+	FullDisk  uint64 = 1 << 30
+	TightDisk uint64 = 5 << 30
+)
+
+// AddDisks gives each node a disk that always has so much free space. A second call changes only that.
+func (s *Site) AddDisks(free uint64) {
+	s.diskRoom.Store(free)
+	for _, n := range s.Running() {
+		Must(s.tb, n.FS.MkdirAll(disk, 0o700))
+		Must(s.tb, s.Parts(n).Store.Keeper.Shards.Registry.AddDisk(disk))
+	}
+}
+
+type measured struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (m measured) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if free := m.free.Load(); free > 0 && path == disk {
+		return vfs.DiskUsage{TotalBytes: diskSize, AvailBytes: free, UsedBytes: diskSize - free}, nil
+	}
+	return m.FS.GetDiskUsage(path)
+}

@@ -1,0 +1,168 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statecopy"
+)
+
+// moveLimit is how long a node may take to move the shards that one backup reuses.
+const moveLimit = 24 * time.Hour
+
+// DataFolders knows of the shards that nodes stored before they had disks, and that have yet to move there.
+type DataFolders struct {
+	group  *consensus.Group
+	client *rpc.Client
+	roster *roster.Roster
+	copies *statecopy.Copies
+}
+
+func hasLeftBehind(n *roster.Node) bool { return n.Up && n.Report.LeftBehind > 0 }
+
+// Matter reports whether the site is meant to come back from its disks, and has such shards.
+func (f *DataFolders) Matter(ctx context.Context) bool {
+	if !f.copies.OnDisks() {
+		return false
+	}
+	v := f.roster.View()
+	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk }) {
+		v = f.roster.Refresh(ctx) // It may have been given one since its last report.
+	}
+	return slices.ContainsFunc(v.Nodes, hasLeftBehind) && statecopy.RestsOnDisks(v)
+}
+
+// Leave has the shards of some packs, and of their bases, moved to the disks. It fails if a pack then can't do without the data
+// folders. As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
+func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	v, began, packs := f.roster.View(), time.Now(), f.withBases(numbers)
+	asked := v.Where(hasLeftBehind)
+	// spares is how many shards of each pack are on disks, beyond those that it needs.
+	spares := make([]int, len(packs))
+	for i, p := range packs {
+		spares[i] = -p.Code().Data
+		for _, s := range p.Shards {
+			if n := v.Node(s.Node); !s.Bad && n != nil && n.Up && !n.Report.NoDisk && !hasLeftBehind(n) {
+				spares[i]++
+			}
+		}
+	}
+	answers := make(chan leftAnswer, len(asked))
+	for _, n := range asked {
+		go func() { answers <- f.ask(ctx, n, packs, true) }()
+	}
+	// A pack that was short of shards on disks anyway, as with nodes down, is not for this to judge.
+	stuck := make([]*roster.Node, len(packs))
+	var failure error
+	for pending := len(asked); pending > 0; pending-- {
+		var impatience <-chan time.Time
+		if pending == 1 && len(asked) > 1 && !slices.ContainsFunc(spares, func(n int) bool { return n < 1 }) {
+			impatience = time.After(max(roster.Patience, time.Since(began)))
+		}
+		select {
+		case <-impatience:
+			return nil
+		case a := <-answers:
+			failure = cmp.Or(failure, a.err)
+			for j, i := range a.packs {
+				if a.err != nil || a.left[j] {
+					stuck[i] = a.node
+				} else {
+					spares[i]++
+				}
+			}
+		}
+	}
+	for i, n := range stuck {
+		if n != nil && spares[i] < 0 && failure != nil {
+			return rpc.Errorf(rpc.Busy, "old data could not be moved from the data folders to the disks: %v", failure)
+		} else if n != nil && spares[i] < 0 {
+			return rpc.Errorf(rpc.Full, "the write reuses data that is still in the data folders, and the disks of %s have no room for it; add a disk", n.Name)
+		}
+	}
+	return nil
+}
+
+func (f *DataFolders) withBases(numbers []packtable.Number) (packs []*packtable.Pack) {
+	numbers, seen := slices.Clone(numbers), map[packtable.Number]bool{}
+	f.group.Look(func(r kv.Reader) {
+		for i := 0; i < len(numbers); i++ {
+			if seen[numbers[i]] {
+				continue
+			}
+			seen[numbers[i]] = true
+			if p := packtable.Get(r, numbers[i]); p != nil { // If not, the log refuses the claim.
+				packs = append(packs, p)
+				for _, base := range p.Dependencies {
+					numbers = append(numbers, base.Pack)
+				}
+			}
+		}
+	})
+	return packs
+}
+
+// Crowding returns those of some packs that lie in the data folder of a node whose disks are too small for its live shards.
+// To copy them would free no room that the node can use, and fill its disks. live is the share of all shards that is no garbage.
+func (f *DataFolders) Crowding(ctx context.Context, numbers []packtable.Number, live float64) (map[packtable.Number]bool, error) {
+	var packs []*packtable.Pack
+	crowding := map[packtable.Number]bool{}
+	for _, n := range f.roster.View().Where(hasLeftBehind) {
+		space := n.Report.Space
+		if float64(space.Used)*live <= 0.9*float64(space.Used-n.Report.LeftBehind+space.Free) {
+			continue
+		}
+		if packs == nil {
+			packs = f.withBases(numbers)
+		}
+		a := f.ask(ctx, n, packs, false)
+		if a.err != nil {
+			return nil, a.err
+		}
+		for j, i := range a.packs {
+			crowding[packs[i].Number] = crowding[packs[i].Number] || a.left[j]
+		}
+	}
+	return crowding, nil
+}
+
+// leftAnswer says which packs a node has shards of, by their places, and whether each shard is in its data folder.
+type leftAnswer struct {
+	node  *roster.Node
+	packs []int
+	left  []bool
+	err   error
+}
+
+func (f *DataFolders) ask(ctx context.Context, n *roster.Node, packs []*packtable.Pack, move bool) leftAnswer {
+	a, req := leftAnswer{node: n}, &keeper.LeftRequest{Node: n.ID, Move: move}
+	for i, p := range packs {
+		for j, s := range p.Shards {
+			if s.Node == n.ID && !s.Bad {
+				a.packs, req.Shards = append(a.packs, i), append(req.Shards, shard.Held{Name: p.Name(j), Size: p.Code().ShardSize()})
+			}
+		}
+	}
+	if len(a.packs) == 0 {
+		return a
+	}
+	ctx, cancel := n.BindFor(ctx, moveLimit)
+	defer cancel()
+	if left, err := keeper.LeftBehind.Call(ctx, f.client, n.Addr, req); err != nil {
+		a.err = err
+	} else if a.left = *left; len(a.left) != len(a.packs) {
+		a.err = rpc.Errorf(rpc.Internal, "node %s did not answer for each shard", n.Name)
+	}
+	return a
+}
