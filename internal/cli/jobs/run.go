@@ -105,9 +105,12 @@ func (r Run) prepareAndSave(ctx context.Context) (id string, err error) {
 	var started time.Time
 	if len(r.Before) > 0 {
 		started = time.Now()
-	}
-	if err := r.runHook(ctx, r.Before, "", r.Output); err != nil {
-		return "", WithCause(api.CauseBefore, fmt.Errorf("nothing was saved, because the command before failed: %w", err))
+		if err = context.Cause(ctx); err == nil {
+			err = script.RunToEnd(ctx, r.hookCommand(r.Before, "", r.Output))
+		}
+		if err != nil {
+			return "", WithCause(api.CauseBefore, fmt.Errorf("nothing was saved, because the command before failed: %w", err))
+		}
 	}
 	return r.Save(ctx, started)
 }
@@ -120,20 +123,14 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	r.AwaitSettled(ctx)
 	out, done := script.Unbreakable(r.Output)
 	defer done()
-	return r.runHook(context.WithoutCancel(ctx), r.After, snapshot, out)
+	return script.RunThrough(r.hookCommand(r.After, snapshot, out))
 }
 
-// runHook runs a command in the config file's folder.
-func (j *Job) runHook(ctx context.Context, command Hook, snapshot string, out io.Writer) error {
-	if len(command) == 0 {
-		return nil
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
+// hookCommand returns a command that runs in the config file's folder.
+func (j *Job) hookCommand(command Hook, snapshot string, out io.Writer) *exec.Cmd {
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Dir, _ = filepath.Split(j.File)
 	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+j.Name, "MESHVAULT_SNAPSHOT="+snapshot)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, script.Grace
-	return script.RunToEnd(ctx, cmd)
+	return cmd
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"testing"
 
@@ -110,4 +111,23 @@ func newTerminal(t *testing.T) *os.File {
 		t.Fatal(err)
 	}
 	return open(fmt.Sprint("/dev/pts/", number))
+}
+
+func TestASignalToTheJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
+	const signalToSend = "MESHVAULT_TEST_SIGNAL"
+	if name := os.Getenv(signalToSend); name != "" {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGTERM)
+		if err := RunThrough(exec.Command("sh", "-c", `kill -s "$0" -- "-$1"`, name, fmt.Sprint(syscall.Getpgrp()))); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	for name, atTerminal := range map[string]bool{"INT": true, "HUP": true, "TERM": false} {
+		job := exec.Command(os.Args[0], "-test.run", t.Name())
+		job.Env, job.SysProcAttr = append(os.Environ(), signalToSend+"="+name), &syscall.SysProcAttr{Setsid: true, Setctty: atTerminal}
+		job.Stdin = newTerminal(t)
+		if out, err := job.CombinedOutput(); err != nil {
+			t.Errorf("SIG%s: %v: %s", name, err, out)
+		}
+	}
 }

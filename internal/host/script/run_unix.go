@@ -20,7 +20,7 @@ import (
 // RunToEnd runs a command. If ctx ends first, it ends the command and all that it
 // has started, and waits for them, so that none goes on after what is meant to undo it.
 func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
-	if _, foreground := terminal(); ctx.Done() == nil || foreground {
+	if _, foreground := terminal(); foreground {
 		// In a process group of its own it could not ask for a password. Here Ctrl-C reaches all of it.
 		return cmd.Run()
 	}
@@ -29,6 +29,17 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 		return err
 	}
 	return wait()
+}
+
+// RunThrough runs a command that an interruption of this program does not end. At a terminal it
+// stays in the shell's job, so that it can ask for a password, and ignores Ctrl-C and a hang-up.
+func RunThrough(cmd *exec.Cmd) error {
+	if attached, _ := terminal(); attached {
+		cmd.Path, cmd.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT HUP; exec "$@"`, "sh"}, cmd.Args...)
+	} else {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	}
+	return cmd.Run()
 }
 
 // Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.

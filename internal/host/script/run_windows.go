@@ -4,10 +4,17 @@ import (
 	"context"
 	"io"
 	"os/exec"
+	"syscall"
 )
 
 // RunToEnd runs a command, and waits for it even if ctx ends. Ctrl-C reaches all that it has started.
 func RunToEnd(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
+
+// RunThrough runs a command that Ctrl-C does not reach.
+func RunThrough(cmd *exec.Cmd) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{CreationFlags: syscall.CREATE_NEW_PROCESS_GROUP}
+	return cmd.Run()
+}
 
 // Start starts a command that is killed when ctx ends.
 func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
