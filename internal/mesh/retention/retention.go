@@ -127,10 +127,12 @@ func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over dataset
 }
 
 // mayApply refuses at a site whose policies may long have been replaced: one
-// that is rebuilding, or may yet learn that it was rolled back.
+// that is rebuilding, or may yet learn that it was rolled back. A full site that
+// lacks only data has the policies, and its rebuild may not end until they have made room.
 func (t *Retention) mayApply(r kv.Reader) error {
 	c := t.config.Catalog
-	if progress := rebuild.StatusOf(c.Mesh, r); progress.Stage != rebuild.Whole {
+	progress := rebuild.StatusOf(c.Mesh, r)
+	if lacksRoom := progress.Stage == rebuild.Fetching && catalog.IsFull(r, c.Site); progress.Stage != rebuild.Whole && !lacksRoom {
 		return progress.Refusal()
 	}
 	if sites := c.Mesh.Unsynced(r); len(sites) > 0 {
