@@ -6,8 +6,8 @@
 
 **Cause:** That fix let a site that is not synced abandon the lives in a hole without answering for them.
 
-**Fix:** Such a site too gives a new life to each of those that it lists and that has not expired. It still repeats nothing else, such as settings. Keeping the record until the site is synced would mend that, and has not been tried.
+**Fix:** Such a site too gives a new life to each of those that it lists and that has not expired. It [says the rest later](restarted-site-repeats-nothing.md).
 
 **Test:** `TestASnapshotThatAReplayHasMissedKeepsItsHoldAndLock`.
 
-**Cost:** A site that replays an old `lacks` record may bring back a snapshot that was forgotten after it.
+**Cost:** A site that replayed an old `lacks` record [could bring back a forgotten snapshot](stand-in-life-undoes-a-forget.md).

@@ -16,11 +16,11 @@ import (
 // Untidy reports whether Tidy has work to do.
 func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.History.Writing != nil || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
+	return s.Reap != nil || s.History.Writing != nil || lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
 // Tidy does one bounded step of the catalog's background work: freeing
-// snapshots, reviewing the logs, writing a checkpoint, or dropping the records that it replaces.
+// snapshots, filling or finding holes in the logs, writing a checkpoint, or dropping the records that it replaces.
 func (lg *Log) Tidy(tx kv.Tx) {
 	u := lg.begin(tx)
 	switch {
@@ -28,6 +28,8 @@ func (lg *Log) Tidy(tx kv.Tx) {
 		u.reap()
 	case u.History.Writing != nil:
 		u.writePage()
+	case lg.owesAnswer(tx, &u.State):
+		u.answer()
 	case lg.wantsReview(tx, &u.State):
 		u.review()
 	case lg.mayTrim(tx, &u.State):

@@ -98,8 +98,11 @@ func (u *update) standingLife(born record.Dot) (*stored, *life) {
 
 func (u *update) applyLacks(lacks *record.Record) {
 	answers := u.Mesh.MaySpeak(u.tx) == nil && lacks.Site != u.Site && !u.retired(u.Site)
-	// A site that may be reading this among the history that it has forgotten saves its snapshots, and brings back no more of the past.
+	// A site that may be reading this among the history that it has forgotten saves its snapshots, and says the rest once it is synced.
 	current := u.Synced || len(u.agreement().LackingAmong([]string{lacks.Site}, record.Dot{Log: u.Log, Seq: 1})) == 0
+	if answers && !current {
+		kv.Store(u.tx, table.Unanswered.Key().Dot(lacks.At), lacks.Body.Lacks)
+	}
 	for _, hole := range lacks.Body.Lacks {
 		for r, signed := range ledger.Within(u.tx, hole) {
 			if answers {
@@ -115,6 +118,22 @@ func (u *update) applyLacks(lacks *record.Record) {
 			if r.Site == lacks.Site {
 				u.applyClaims(lacks, u.claimedBy(r), false)
 			}
+		}
+	}
+}
+
+// owesAnswer reports whether answer has work to do.
+func (lg *Log) owesAnswer(r kv.Reader, s *table.State) bool {
+	return s.Synced && len(table.Take(table.Unanswered.Key().All(r), 1)) > 0 && lg.Mesh.Agreement(r).MayPromise(r, s.Log, true, nil) == nil
+}
+
+// answer says again what matters of the holes in one record that came before the site was synced.
+func (u *update) answer() {
+	owed := table.Take(table.Unanswered.Key().All(u.tx), 1)[0]
+	u.tx.Delete(owed.Key)
+	for _, hole := range kv.Decode[[]record.Span](owed.Value) {
+		for r, signed := range ledger.Within(u.tx, hole) {
+			u.sayAgain(r, signed)
 		}
 	}
 }
@@ -138,6 +157,26 @@ func (u *update) beginAgain(r *record.Record) {
 			}
 		}
 		u.append(again)
+		kv.Store(u.tx, table.StandIns.Key().Dot(record.Dot{Log: u.Log, Seq: ledger.HeadOf(u.tx, u.Log).Seq}), r.At)
+	}
+}
+
+// forgetStandIns extends another log's forget to the lives that this site has begun in place of one that the forget knew.
+// Those are no undeletes, and must not win over it.
+func (u *update) forgetStandIns(r *record.Record) {
+	if r.At.Log == u.Log || len(table.Take(table.StandIns.Key().All(u.tx), 1)) == 0 || u.Mesh.MaySpeak(u.tx) != nil || u.retired(u.Site) {
+		return
+	}
+	for _, e := range r.Body.Expire {
+		s := loadLife(u.tx, e.Life)
+		if s == nil || !e.Successor.IsZero() || locked(u.tx, s) {
+			continue
+		}
+		for _, l := range s.Lives {
+			if missed, ok := kv.Load[record.Dot](u.tx, table.StandIns.Key().Dot(l.Born)); ok && r.Body.Knew.Has(missed) && !l.Held && !l.expired() {
+				u.append(record.Body{Expire: []record.Expiry{{Life: l.Born}}, Knew: r.Body.Knew})
+			}
+		}
 	}
 }
 

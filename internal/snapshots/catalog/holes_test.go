@@ -44,7 +44,23 @@ func callsGone(at *site, born record.Dot) bool {
 	})
 }
 
+// restartUnheard lets site a write its lacks records, and restarts the others before they hear of them.
+func (s *story) restartUnheard() {
+	s.talk(s.sites...)
+	for s.a.Log.Untidy(s.a.disk) {
+		s.tidy(s.a)
+	}
+	s.coldStart(s.b)
+	s.coldStart(s.c)
+}
+
 func TestSitesAgreeWhereverARollbackCutsAReplayShort(t *testing.T) {
+	t.Run("at sites that stay up", func(t *testing.T) { testAReplayCutShort(t, func(*story) {}) })
+	t.Run("at sites that restart before they hear of it", func(t *testing.T) { testAReplayCutShort(t, (*story).restartUnheard) })
+}
+
+func testAReplayCutShort(t *testing.T, after func(*story)) {
+	t.Helper()
 	for name, before := range map[string]func(*story){
 		"the first checkpoint": func(*story) {},
 		"a later checkpoint":   func(s *story) { s.trimAway(s.backUp(s.a, manualHost)) },
@@ -73,6 +89,7 @@ func TestSitesAgreeWhereverARollbackCutsAReplayShort(t *testing.T) {
 					told := callsGone(s.a, born)
 					s.rollBack(s.b, 1)
 					s.rollBack(s.c, 1)
+					after(s)
 					s.heal()
 					s.judgeAgreement()
 					if e, _ := s.b.Snapshots.Lookup(s.b.disk, s.id); e.Visible() == told {
@@ -138,6 +155,12 @@ func testAMissedSnapshot(t *testing.T, restart bool) {
 }
 
 func TestSitesAgreeAfterRandomHistoriesAndHalfAReplay(t *testing.T) {
+	t.Run("at sites that stay up", func(t *testing.T) { testRandomHistoriesAndHalfAReplay(t, func(*story) {}) })
+	t.Run("at sites that restart before they hear of it", func(t *testing.T) { testRandomHistoriesAndHalfAReplay(t, (*story).restartUnheard) })
+}
+
+func testRandomHistoriesAndHalfAReplay(t *testing.T, after func(*story)) {
+	t.Helper()
 	for _, seed := range []uint64{5, 11, 39} { // These miss a setting, a successor and an event.
 		w := newWorld(seed, 0, "a", "b", "c")
 		s := &story{world: w, a: w.sites[seed%3], b: w.sites[(seed+1)%3], c: w.sites[(seed+2)%3]}
@@ -159,11 +182,60 @@ func TestSitesAgreeAfterRandomHistoriesAndHalfAReplay(t *testing.T) {
 			}
 			s.rollBack(s.b, 1+s.IntN(3))
 			s.rollBack(s.c, s.IntN(4))
+			after(s)
 			s.rest()
 			s.judgeAgreement()
 			s.judgeReclaim()
 		}); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestAForgetAlsoEndsTheLivesThatReplaceAMissedOne(t *testing.T) {
+	for name, tell := range map[string]func(s *story, forget func()){
+		"forgotten before the hole is named": func(s *story, forget func()) {
+			forget()
+			s.talk(s.a, s.c)
+		},
+		"a site hears late of the hole": func(s *story, forget func()) {
+			s.talk(s.a, s.b)
+			forget()
+		},
+		"a site reads of the hole a second time": func(s *story, forget func()) {
+			s.c.copies = append(s.c.copies, s.c.disk.Clone())
+			s.talk(s.sites...)
+			forget()
+			s.talk(s.sites...)
+			s.rollBack(s.c, len(s.c.copies)-1)
+		},
+	} {
+		for _, undeleted := range []bool{false, true} {
+			s := newStory(0, manualHost)
+			born := catalog.Claim(s.a.disk, "a", s.id)
+			s.trimAway(s.id)
+			for s.replay(0); !ledger.Vector(s.a.disk).Has(born); {
+				s.trickle(s.b, s.a)
+			}
+			s.rollBack(s.b, 1)
+			s.rollBack(s.c, 1)
+			s.talk(s.sites...)
+			for s.a.Log.Untidy(s.a.disk) {
+				s.tidy(s.a)
+			}
+			tell(s, func() {
+				s.forget(s.b, s.id)
+				if undeleted {
+					_ = s.revive(s.b, s.id, false) // A refusal shows below.
+				}
+			})
+			s.heal()
+			s.judgeAgreement()
+			for _, at := range s.sites {
+				if e, _ := at.Snapshots.Lookup(at.disk, s.id); e.Visible() != undeleted {
+					t.Errorf("%s: it was undeleted: %v, and at %s it is visible: %v", name, undeleted, at.Site, e.Visible())
+				}
+			}
 		}
 	}
 }

@@ -136,6 +136,7 @@ func (u *update) apply(r *record.Record) {
 		u.applyVerdicts(b.Verdicts)
 	case b.Expire != nil:
 		u.applyExpire(r)
+		u.forgetStandIns(r)
 	case b.Revive != nil:
 		u.applyRevive(r)
 	case b.Unhold != nil:

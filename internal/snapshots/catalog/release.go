@@ -300,6 +300,9 @@ func (u *update) end(s *stored, l *life) {
 	if prolonged(u.tx, born) {
 		u.tx.Delete(table.Prolonged.Key().Dot(born))
 	}
+	if _, was := u.tx.Get(table.StandIns.Key().Dot(born)); was {
+		u.tx.Delete(table.StandIns.Key().Dot(born))
+	}
 	if _, was := u.tx.Get(table.Guests.Key().ID(s.id)); was && len(s.Lives) == 1 {
 		u.tx.Delete(table.Guests.Key().ID(s.id))
 	}

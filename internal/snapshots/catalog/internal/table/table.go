@@ -87,5 +87,7 @@ const (
 	Prolonged      Table = 'W' // dot -> when the life's first trash period began, if it has had another
 	Guests         Table = 'G' // ID -> when the server of an expired snapshot's disk was last heard. Format 5
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
+	Unanswered     Table = 'A' // dot of a Lacks record -> its holes, until the site is synced and has answered. Format 5
+	StandIns       Table = 'R' // dot -> the life that another site Lacks, and for which this site has begun that one. Format 5
 	ShortCuts      Table = 'S' // host dataset ID -> a snapshot further along its chain of successors. Format 5
 )
