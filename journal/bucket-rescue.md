@@ -16,3 +16,15 @@ Collection already keeps whatever a lost seal's manifest reaches, so the search 
 **Searching only once.** A key derived from the objects keeps a repeat from making a second point, but only until the first is freed. A dismissed clash would then come back with each new leader. So the site stores which writes it has searched, and forgets that if a handover resumes.
 
 **What stays lost.** Bytes whose part of the list of keys never arrived have no name. An object of which two sites each have a part has wholly crossed to neither.
+
+## Bytes that come before their key
+
+An upload's bytes are offered while it runs, and its key follows with the next seal. If the site is lost in those seconds, another holds bytes that it can't name. Such an object has not wholly arrived: the other site can't tell it from an upload that was broken off, or that failed its checksum or its condition.
+
+| Option | Outcome |
+|---|---|
+| Send the key with the bytes | Not built. The restore point would show objects that were never confirmed, and the last word would still take half a round trip. |
+| Hold the bytes back until their list has crossed | Not built. No bytes would be nameless, but no object would be safe sooner, and most later. |
+| Confirm a write only once another site has its key | Not built. A site that is cut off must take writes. |
+
+So the newest list is fetched at once, [even at a full site](bugs/full-site-names-no-arrived-objects.md), and the rest is the lag of any copy.

@@ -3,6 +3,7 @@ package buckets_test
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"testing"
@@ -163,6 +164,60 @@ func TestObjectsThatCameAheadOfTheirSealsOutliveTheirSite(t *testing.T) {
 		m.Cut(m.Sites[0], m.Sites[1])
 		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
 		b.findsRescued("rescued", false, map[string][]byte{"small": small, "large": nil})
+	})
+}
+
+// fill leaves a site just too little room for copies.
+func (s site) fill() {
+	for seed := byte(100); s.Lead().Store.Capacity.Space(s.t.Context()).TakesCopies(0) == nil; seed++ {
+		size := 100_000
+		if s.Lead().Store.Capacity.Space(s.t.Context()).TakesCopies(2<<20) == nil {
+			size = 1 << 20
+		}
+		s.must(s.Lead().Store.Writer.Write(s.t.Context(), block.Build([]chunk.Chunk{chunk.New(noise(seed, size))})))
+	}
+}
+
+// An object crosses during its upload, and the site is full before its seal is made.
+func TestObjectsThatCameJustBeforeASiteWasFullOutliveTheirSite(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		m, all := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: time.Hour, Capacity: 48 << 20})
+		a := site{Site: all[0], t: t, all: all}
+		b, small := a.other(1), noise(1, 10_000)
+		a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		_, err := a.tryWith(small, func(span bucket.Span) bucket.Change {
+			time.Sleep(2 * time.Second) // Its bytes cross.
+			b.fill()
+			a.put("large", noise(0, 1<<20))
+			return bucket.Put{Key: "small", Object: bucket.Object{Size: span.Size}, Data: span}
+		})
+		a.must(err)
+		time.Sleep(10 * time.Second)
+		m.Cut(m.Sites[0], m.Sites[1])
+		meshtest.Ask(b.Site, api.RetireSites, api.RetireRequest{Sites: []string{a.Catalog.Site}})
+		b.findsRescued("rescued", false, map[string][]byte{"small": small, "large": nil})
+	})
+}
+
+func TestListsOfKeysTakeLittleOfAFullSitesRoom(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, all := meshtest.Start(t, meshtest.Options{Sites: 2, Trash: time.Hour, Capacity: 48 << 20})
+		a := site{Site: all[0], t: t, all: all}
+		b := a.other(1)
+		a.Eventually("the bucket", func() bool { return a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{}) == nil })
+		b.fill()
+		for seed := range byte(8) { // Together the keys are a seventh of that room.
+			var puts []bucket.Change
+			for key := range slices.Chunk(noise(seed, 200_000), 500) {
+				puts = append(puts, bucket.Put{Key: hex.EncodeToString(key)})
+			}
+			_, err := a.Lead().Buckets.Apply(t.Context(), id, puts...)
+			a.must(err)
+			time.Sleep(3 * time.Second)
+		}
+		if space := b.Lead().Store.Capacity.Space(t.Context()); space.Free < space.Kept()/100*90 || space.Free > space.Kept()/100*97 {
+			t.Errorf("%d bytes are left of the %d that the site keeps for its hosts", space.Free, space.Kept())
+		}
 	})
 }
 

@@ -14,4 +14,4 @@ Drafts of the test passed without the fix: with a short trash period, restore po
 
 **Cost.** While a site is behind, it asks for one more plan for each such bucket, at most once a second and for about a fifth of the time. A node may cross twice, if a step wants it at the same moment. Neither was measured.
 
-**What stays.** An object can still cross in the seconds before it is sealed and that list has come. A full site fetches no further lists.
+**What stays.** An object can still cross in the seconds before it is sealed and that list has come. [No design avoids that](../bucket-rescue.md#bytes-that-come-before-their-key).

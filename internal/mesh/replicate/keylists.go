@@ -46,11 +46,8 @@ func (d *director) followKeyLists() {
 	lists, tries := map[sealer]*keyList{}, semaphore.NewWeighted(keyListsAtOnce)
 	for seq := uint64(0); d.Group.Rest(d.ctx, followEvery); {
 		d.Group.View(func(r kv.Reader, _ consensus.Position) { seq = d.updateKeyLists(r, lists, seq) })
-		d.mu.Lock()
-		noRoom := d.full || d.closed
-		d.mu.Unlock()
 		for _, l := range lists {
-			if noRoom || l.busy.Load() || l.stored == l.seal || time.Now().Before(l.due) || !tries.TryAcquire(1) {
+			if l.busy.Load() || l.stored == l.seal || time.Now().Before(l.due) || !tries.TryAcquire(1) {
 				continue
 			}
 			l.busy.Store(true)
@@ -59,7 +56,7 @@ func (d *director) followKeyLists() {
 				defer l.busy.Store(false)
 				ctx, cancel := context.WithTimeout(d.ctx, keysPatience)
 				defer cancel()
-				if d.FetchManifest(ctx, seal) == nil { // The seal's own transfer reports what is amiss.
+				if d.storeKeyList(ctx, seal) == nil { // The seal's own transfer reports what is amiss.
 					l.stored = seal
 				}
 				tries.Release(1)
@@ -67,6 +64,18 @@ func (d *director) followKeyLists() {
 			})
 		}
 	}
+}
+
+// storeKeyList stores a seal's manifest. The last objects that a site had room for have their keys in a list that comes when it is full.
+func (d *director) storeKeyList(ctx context.Context, seal record.ID) error {
+	if !d.isFull() {
+		unlessFull, stop := wait.Unless(ctx, roomEvery, d.isFull)
+		err := d.FetchManifest(unlessFull, seal)
+		if stop(); err == nil || !d.isFull() {
+			return err
+		}
+	}
+	return d.storeInKeptRoom(ctx, seal)
 }
 
 // updateKeyLists drops the lists that the site no longer lacks, and notes the seals that have become

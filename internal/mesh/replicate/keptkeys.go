@@ -1,0 +1,98 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/elsewhere"
+)
+
+const (
+	// A full site stores lists of keys until one part in keysShare of the room that it keeps for its hosts is in use.
+	keysShare = 16
+	// keysBatch is how many bytes of a list it stores together.
+	keysBatch = 128 << 10
+)
+
+// storeInKeptRoom is FetchManifest for a seal at a full site, whose queue stands still.
+func (d *director) storeInKeptRoom(ctx context.Context, seal record.ID) error {
+	if err := d.roomForKeys(ctx); err != nil {
+		return err
+	}
+	v := d.look(seal, 0)
+	d.chooseBases(&v)
+	var sites []string
+	for _, p := range v.holders {
+		sites = append(sites, p.site)
+	}
+	here := d.Store.Lenient.FreshNodes()
+	nodes := &keptNodes{d: d, here: here, there: elsewhere.NodesWith(here, d.Group, d.Client, sites, d.Log)}
+	err := manifest.Diff(ctx, manifest.Narrow(nodes), v.base.Snapshot.Root, v.Snapshot.Root, func(item manifest.Item) error {
+		if item.Absent {
+			return errNoManifest
+		}
+		return nil
+	})
+	return cmp.Or(nodes.store(d.ctx), err) // A part of a list names some objects too.
+}
+
+func (d *director) roomForKeys(ctx context.Context) error {
+	space := d.Store.Capacity.Space(ctx)
+	space.Free += space.Kept() / keysShare
+	return space.TakesCopies(0)
+}
+
+// keptNodes is a source of manifest nodes that stores those which it has to get from other sites.
+type keptNodes struct {
+	d     *director
+	here  chunk.Source
+	there *elsewhere.Nodes
+	// came are yet to be stored, and size is their length.
+	came []chunk.Chunk
+	size int
+}
+
+func (k *keptNodes) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	nodes, err := k.here.Get(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	var lacking []chunk.Name
+	for i, data := range nodes {
+		if data == nil && !slices.Contains(lacking, names[i]) {
+			lacking = append(lacking, names[i])
+		}
+	}
+	came, err := k.there.Fetch(ctx, lacking)
+	if err != nil {
+		return nil, err
+	}
+	for i, name := range names {
+		if nodes[i] == nil {
+			nodes[i] = came[name]
+		}
+	}
+	for _, name := range lacking {
+		if data := came[name]; data != nil {
+			k.came, k.size = append(k.came, chunk.Chunk{Name: name, Data: slices.Clone(data)}), k.size+len(data)
+		}
+	}
+	if k.size < keysBatch {
+		return nodes, nil
+	}
+	return nodes, cmp.Or(k.store(ctx), k.d.roomForKeys(ctx))
+}
+
+func (k *keptNodes) store(ctx context.Context) error {
+	if len(k.came) == 0 {
+		return nil
+	}
+	blocks := block.Build(k.came)
+	k.came, k.size = nil, 0
+	return k.d.Store.Writer.Write(ctx, blocks)
+}
