@@ -17,7 +17,7 @@
 3. The others pass over a node that lags, or that has no leader while they have one.
 4. A node catches up before it reports a chunk as absent, and fails if it can't. The first three rules rest on timing, and this one does not.
 
-An S3 client can't be sent to another node. So its request waits for up to 20 s while the node catches up, and only then gets 503.
+An S3 client can't be sent to another node, so the node [passes its request on](bugs/lagging-node-answers-s3-with-503.md).
 
 ## Measurements
 

@@ -124,7 +124,9 @@ func (n *node) wire() error {
 		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
 	})
 	s3Requests := metrics.NewS3Requests()
-	if err := door.Serve(door.Config{Node: cfg, Mux: mux, Store: parts.Buckets, CatchUp: guard.CatchUp, Observe: s3Requests.Observe, Log: log}); err != nil {
+	if err := door.Serve(door.Config{
+		Node: cfg, Mux: mux, Store: parts.Buckets, Group: group, Client: n.client, CatchUp: guard.CatchUp, Observe: s3Requests.Observe, Log: log,
+	}); err != nil {
 		return err
 	}
 	buckets.Serve(mux, links)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,6 +21,30 @@ type Guest interface {
 	Claims(*http.Request) bool
 	// Certificate returns the certificate for an HTTP client, or nil for the node's own.
 	Certificate(*tls.ClientHelloInfo) *tls.Certificate
+}
+
+// relayProtocol marks a connection on which a node passes on a request for the Guest. No server chooses it.
+const relayProtocol = "meshvault-relay"
+
+// DialGuest opens a connection for HTTP to another node.
+func (c *Client) DialGuest(ctx context.Context, addr string) (net.Conn, error) {
+	tcp, err := c.dialTCP(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	config := c.creds.ClientTLS(c.options.Site, func(server trust.Identity) error {
+		if local := c.options.Local; local != nil {
+			return local.vetServer(server)
+		}
+		return nil
+	})
+	config.NextProtos = []string{relayProtocol, "http/1.1"}
+	secure := tls.Client(tcp, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		_ = tcp.Close()
+		return nil, err
+	}
+	return secure, nil
 }
 
 type connKey struct{}
@@ -62,7 +87,10 @@ func (m *Mux) isAstray(r *http.Request) bool {
 // welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs
 // get neither its certificate nor TLS 1.2.
 func (m *Mux) welcomeGuest(config *tls.Config, hello *tls.ClientHelloInfo) {
-	if m.Guest == nil || slices.Contains(hello.SupportedProtos, frameProtocol) || slices.Contains(hello.SupportedProtos, multiplexProtocol) {
+	own := func(protocol string) bool {
+		return protocol == frameProtocol || protocol == multiplexProtocol || protocol == relayProtocol
+	}
+	if slices.ContainsFunc(hello.SupportedProtos, own) || m.Guest == nil {
 		return
 	}
 	if certificate := m.Guest.Certificate(hello); certificate != nil {

@@ -38,7 +38,7 @@ type Config struct {
 	// Keys looks up an access key. It returns s3err.InvalidAccessKeyID for one that is unknown.
 	Keys func(ctx context.Context, accessKey string) (Key, error)
 	// Authorize can refuse a request whose signature holds. Work that strangers must not cause belongs here, and not in Keys.
-	// The request goes on under the context that it returns.
+	// The request goes on under the context that it returns, or at another server if the error is a Relay.
 	Authorize func(ctx context.Context, accessKey, owner string) (context.Context, error)
 	// Recheck can end an authorized request. It is called every second or so while a body is sent or received.
 	Recheck func(ctx context.Context) error
@@ -93,6 +93,8 @@ type request struct {
 	key       string
 	versionID string
 	operation operation
+	// relayed says that the answer is another server's, which has observed it.
+	relayed bool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
@@ -103,7 +105,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 	w.Header().Set("X-Amz-Request-Id", r.id)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	err := h.serve(r, raw)
-	if err == nil {
+	if err == nil && r.relayed {
+		return
+	} else if err == nil {
 		h.Observe(r.operation.method, "")
 		r.conn.start()
 		return
@@ -142,7 +146,9 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	}
 	if h.Authorize != nil {
 		authorized, err := h.Authorize(r.ctx, claim.AccessKey, key.Owner)
-		if err != nil {
+		if other, ok := errors.AsType[*Relay](err); ok {
+			return h.relay(r, raw, key.Owner, other)
+		} else if err != nil {
 			return err
 		}
 		r.ctx = authorized

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/s3/sigv4"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -24,6 +25,9 @@ type Config struct {
 	Node  *config.Node
 	Mux   *rpc.Mux
 	Store bucket.Store
+	// Group and Client find and reach a node that can answer while this one can't.
+	Group  *consensus.Group
+	Client *rpc.Client
 	// CatchUp is access.Service.CatchUp.
 	CatchUp func(context.Context) error
 	// Observe is as in s3.Config.
@@ -69,8 +73,8 @@ func (c Config) key(_ context.Context, accessKey string) (s3.Key, error) {
 
 // authorize makes the key's holder the rpc.Caller, whom the leader admits once more when it decides a change.
 func (c Config) authorize(ctx context.Context, accessKey, host string) (context.Context, error) {
-	if err := c.CatchUp(ctx); err != nil {
-		return nil, content.ExplainAdmission(err)
+	if err := c.catchUpOrRelay(ctx, host); err != nil {
+		return nil, err
 	}
 	ctx = rpc.WithCaller(ctx, trust.Identity{Role: trust.BucketKey, Name: host, Key: trust.AccessKey(accessKey).Fingerprint()})
 	if err := c.admit(ctx); err != nil {

@@ -2,10 +2,13 @@ package s3test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"testing"
@@ -39,6 +42,15 @@ func Serve(t testing.TB, config s3.Config) *httptest.Server {
 	server := httptest.NewTLSServer(s3.NewHandler(config))
 	t.Cleanup(server.Close)
 	return server
+}
+
+// relayTo returns an s3.Config.Authorize that has a server answer every request.
+func relayTo(server *httptest.Server) func(context.Context, string, string) (context.Context, error) {
+	dialer := tls.Dialer{Config: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	return func(ctx context.Context, _, _ string) (context.Context, error) {
+		to, err := dialer.DialContext(ctx, "tcp", server.Listener.Addr().String())
+		return nil, cmp.Or(err, error(&s3.Relay{To: to, Served: func() {}}))
+	}
 }
 
 // Client returns Amazon's client for a test server. It reads no settings from the machine, checks checksums, and never retries.

@@ -18,6 +18,8 @@ type Subject struct {
 	Advance func(time.Duration)
 	// OpenReadOnly shows the present state of a bucket under another name.
 	OpenReadOnly func(ctx context.Context, id bucket.ID, as string) error
+	// Relayed has the client talk to a server that passes each request on.
+	Relayed bool
 }
 
 // Run tests a store through the S3 handler and Amazon's client. It calls open once for each test.
@@ -51,6 +53,9 @@ func Run(t *testing.T, open func(*testing.T) Subject) {
 		t.Run(name, func(t *testing.T) {
 			w := world{T: t, Subject: open(t), ctx: t.Context(), bucket: new("backups")}
 			w.server = Serve(t, s3.Config{Store: w.Store})
+			if w.Relayed {
+				w.server = Serve(t, s3.Config{Authorize: relayTo(w.server)})
+			}
 			w.s3 = Client(w.server, Owner)
 			w.ok(w.s3.CreateBucket(w.ctx, &sdk.CreateBucketInput{Bucket: w.bucket}))
 			test(w)

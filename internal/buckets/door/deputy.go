@@ -1,0 +1,68 @@
+package door
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// An S3 client can't be sent to another node. So a node whose state is not current passes the request on to one whose state is.
+
+const (
+	// lagEvery is how often a request that waits for its node looks whether that lags.
+	lagEvery = 100 * time.Millisecond
+	// deputyPatience is the time that another node has to accept a connection.
+	deputyPatience = 3 * time.Second
+)
+
+// catchUpOrRelay returns nil once this node can answer, and an s3.Relay if only another can.
+func (c Config) catchUpOrRelay(ctx context.Context, host string) error {
+	if rpc.Caller(ctx).Role == trust.Node { // It has been passed on already.
+		return content.ExplainAdmission(c.CatchUp(ctx))
+	}
+	behind := func() bool { return !c.Group.KeepsUp() && len(c.deputies()) > 0 }
+	var refusal error
+	if !behind() {
+		unlessBehind, stop := wait.Unless(ctx, lagEvery, behind)
+		refusal = c.CatchUp(unlessBehind)
+		cutShort := unlessBehind.Err() != nil
+		if stop(); refusal == nil {
+			return nil
+		} else if cutShort {
+			refusal = nil
+		}
+	}
+	if to := c.dialDeputy(ctx); to != nil {
+		return &s3.Relay{To: to, Served: func() { rpc.Authenticated(ctx, host) }}
+	} else if refusal == nil {
+		refusal = c.CatchUp(ctx)
+	}
+	return content.ExplainAdmission(refusal)
+}
+
+// dialDeputy returns nil if no node that is current accepts.
+func (c Config) dialDeputy(ctx context.Context) net.Conn {
+	deputies := c.deputies()
+	for _, i := range rand.Perm(len(deputies)) {
+		dialing, cancel := context.WithTimeout(ctx, deputyPatience)
+		to, err := c.Client.DialGuest(dialing, deputies[i].Addr)
+		if cancel(); err == nil {
+			return to
+		}
+	}
+	return nil
+}
+
+func (c Config) deputies() []consensus.Member {
+	self := c.Group.Self()
+	return slices.DeleteFunc(c.Group.Current(), func(m consensus.Member) bool { return m.Addr == self.Addr })
+}
