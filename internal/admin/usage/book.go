@@ -41,6 +41,8 @@ type book struct {
 
 	mu       sync.Mutex
 	attempts map[string]account
+	// ending has an attempt for each object that is asking the other sites. Only those see it.
+	ending map[string]account
 	// touched has the hosts whose attempts may have changed since sums copied them.
 	touched  map[string]bool
 	fairness fairness
@@ -57,7 +59,7 @@ type book struct {
 // newBook returns the book of the leader whose mandate is given.
 func newBook(mandate context.Context, config Config, panel *gossip.Panel, fleet *Fleet) *book {
 	return &book{
-		Config: config, panel: panel, fleet: fleet, attempts: map[string]account{}, unkept: map[string]uint64{},
+		Config: config, panel: panel, fleet: fleet, attempts: map[string]account{}, ending: map[string]account{}, unkept: map[string]uint64{},
 		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
 		touched: map[string]bool{}, sums: unlistedSums{attempts: map[string]account{}},
 		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1), beyondShare: map[string]map[string]uint64{},

@@ -101,34 +101,80 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 	if o.Unfinished {
 		return nil, l.countUnfinished(ctx, o)
 	}
+	if !o.Records && (o.Stored || o.Added > 0) {
+		return nil, l.settleObject(ctx, o)
+	}
 	space := l.Space(ctx)
-	mustRecord := false
-	refusal := l.look(func(r kv.Reader) (err error) {
-		quota := loadQuotas(r).of(o.Host)
-		if quota != nil && (o.Size > 0 || !o.Records) {
-			err = l.checkQuota(r, o, quota)
+	return nil, l.look(func(r kv.Reader) error {
+		if quota := loadQuotas(r).of(o.Host); quota != nil && (o.Size > 0 || !o.Records) && !l.objectFits(r, o, quota, l.account(r, o.Host), nothing) {
+			return errObjectOverQuota(o.Host, quota)
 		}
-		switch stored := o.Stored || o.Added > 0; {
-		case o.Records:
-			if err == nil {
-				l.count(r, o.Host, o.Size+o.Added, true)
-			}
-		case stored:
-			own := l.count(r, o.Host, o.Added-o.Announced, err == nil)
-			if err == nil && o.Announced > 0 {
-				l.account(r, o.Host).finish(own, o.Announced)
-			}
-			reuses := quota != nil && err == nil && l.account(r, o.Host).reuse(own, o.Size-min(o.Size, o.Added))
-			mustRecord = reuses || quota != nil && o.Added > 0
-		case err == nil:
-			err = l.checkObjectsShare(r, space, o)
+		if !o.Records {
+			return l.checkObjectsShare(r, space, o)
 		}
-		return err
+		l.count(r, o.Host, o.Size+o.Added, true)
+		return nil
 	})
+}
+
+// settleObject counts an object that has been stored, as saved unless it returns an error.
+func (l *book) settleObject(ctx context.Context, o *object) error {
+	c, own := &claim{book: l, host: o.Host}, &attempt{ID: attemptID{l.Catalog.Site, record.NewKey()}, Last: clock.Now()}
+	counted, mustRecord := false, false
+	end := func(r kv.Reader, saved bool) {
+		hour, hasQuota := l.count(r, o.Host, o.Added-o.Announced, saved), loadQuotas(r).of(o.Host) != nil
+		if saved && o.Announced > 0 {
+			l.account(r, o.Host).finish(hour, o.Announced)
+		}
+		reuses := hasQuota && saved && l.account(r, o.Host).reuse(hour, o.Size-min(o.Size, o.Added))
+		counted, mustRecord = true, reuses || hasQuota && o.Added > 0
+		if l.ending[o.Host] = slices.DeleteFunc(l.ending[o.Host], func(a *attempt) bool { return a == own }); len(l.ending[o.Host]) == 0 {
+			delete(l.ending, o.Host)
+		}
+	}
+	refusal := c.pursue(ctx, func() (bool, error) {
+		err := l.look(func(r kv.Reader) error {
+			decided, err := c.decideObject(r, o, own)
+			if decided {
+				end(r, err == nil)
+			}
+			return err
+		})
+		return counted, err
+	})
+	if !counted {
+		_ = l.look(func(r kv.Reader) error { end(r, false); return nil })
+	}
 	if mustRecord {
 		_ = l.recordObjects(ctx, o.Host) // watchObjects tries again. A repeated call would count the object twice.
 	}
-	return nil, refusal
+	return refusal
+}
+
+// decideObject asks the other sites first if the object would take this one past what it may hold back from them.
+func (c *claim) decideObject(r kv.Reader, o *object, own *attempt) (decided bool, _ error) {
+	quota := loadQuotas(r).of(o.Host)
+	if quota == nil {
+		return true, nil
+	}
+	all := c.account(r, o.Host).with(c.pages)
+	fits := func(beside func(*attempt) bool) bool { return c.objectFits(r, o, quota, all, beside) }
+	if !fits(nothing) {
+		return true, errObjectOverQuota(o.Host, quota)
+	}
+	if c.pages == nil {
+		own.Added = o.Added + min(o.Size-min(o.Size, o.Added), all.sum(own.inherits))
+		if own.Added == 0 || untold(c.book.own(r, o.Host))+own.Added <= c.heldBack(r, quota) {
+			return true, nil
+		}
+		c.ending[o.Host] = append(c.ending[o.Host], own)
+	}
+	return c.prevails(own, all, fits), nil
+}
+
+// heldBack is how much of a host's writes a site may keep to itself. Together the sites that a write does not ask hold back only one step.
+func (l *book) heldBack(r kv.Reader, quota *api.Quota) uint64 {
+	return quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1)) / steps
 }
 
 func (l *book) countUnfinished(ctx context.Context, o *object) error {
@@ -161,15 +207,15 @@ func (l *book) checkObjectsShare(r kv.Reader, space store.Space, o *object) erro
 	return nil
 }
 
-func (l *book) checkQuota(r kv.Reader, o *object, quota *api.Quota) error {
-	all := l.account(r, o.Host)
-	spent := all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled })
+func (l *book) objectFits(r kv.Reader, o *object, quota *api.Quota, all account, beside func(*attempt) bool) bool {
+	spent := all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled || beside(a) })
 	spent -= min(spent, all.paidOf(o.Announced, l.Catalog.Site))
-	if spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes {
-		return nil
-	}
+	return spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes
+}
+
+func errObjectOverQuota(host string, quota *api.Quota) error {
 	return rpc.Errorf(rpc.Full, "this write would take host %s past its quota %q of %s a night, less a little that is kept for smaller writes; "+
-		"ask an administrator to raise the quota", o.Host, quota.Name, text.Bytes(quota.NightlyBytes))
+		"ask an administrator to raise the quota", host, quota.Name, text.Bytes(quota.NightlyBytes))
 }
 
 // count adds bytes to one of the two attempts of this hour, and returns that.
@@ -241,12 +287,11 @@ func (l *book) recordObjects(ctx context.Context, hosts ...string) error {
 		news := false
 		_ = l.look(func(r kv.Reader) error {
 			attempts := l.own(r, host)
-			whole := attempts.sum(func(a *attempt) bool { return a.Objects })
+			step := attempts.sum(func(a *attempt) bool { return a.Objects }) / steps
 			if quota := loadQuotas(r).of(host); quota != nil {
-				// A write asks no other site, so together those may hold back only one step.
-				whole = quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1))
+				step = l.heldBack(r, quota)
 			}
-			news = untold(attempts) > whole/steps
+			news = untold(attempts) > step
 			return nil
 		})
 		if news && err == nil {

@@ -1,6 +1,10 @@
 package usage_test
 
 import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +74,59 @@ func TestChangingSitesAddsAtMostASixteenthToAQuota(t *testing.T) {
 		}
 		if taken < quota-quota/16 || taken > quota+quota/16 {
 			t.Errorf("the sites took %d%% of the quota", 100*taken/quota)
+		}
+	})
+}
+
+func TestWritesThatEndTogetherAtSeveralSitesShareOneQuota(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := underQuota(t, meshtest.Options{Sites: 3, Nodes: 1})
+		for _, s := range sites { // The catalog tells of a write only after it has ended.
+			s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if strings.HasPrefix(call.Path, "/usage/") {
+					time.Sleep(100 * time.Millisecond)
+				} else if call.Path == "/gossip/v1" {
+					time.Sleep(time.Second)
+				}
+				return handle()
+			})
+		}
+		for host, c := range map[string]struct{ size, each, fit int }{
+			"one fits": {4 * mib, 1, 1}, "two fit": {2 * mib, 1, 2}, "all fit": {mib, 1, 3}, "several at each": {mib, 3, 4},
+		} {
+			var confirmed atomic.Int64
+			var writes sync.WaitGroup
+			for i := range c.each * len(sites) {
+				meter := sites[i%len(sites)].Lead().Meter
+				writes.Go(func() {
+					err := meter.ChargeObject(t.Context(), host, "", int64(c.size), func(func(uint64) error) (uint64, error) { return uint64(c.size), nil })
+					if err == nil {
+						confirmed.Add(1)
+					} else if rpc.CodeOf(err) != rpc.Full {
+						t.Error(err)
+					}
+				})
+			}
+			if writes.Wait(); int(confirmed.Load()) != c.fit {
+				t.Errorf("%s: %d writes were confirmed", host, confirmed.Load())
+			}
+		}
+	})
+}
+
+func TestASilentSiteHoldsUpNoWriteForLong(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := underQuota(t, meshtest.Options{Sites: 2, Nodes: 1})
+		sites[1].Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == "/usage/page" {
+				<-ctx.Done()
+			}
+			return handle()
+		})
+		for size, most := range map[int64]time.Duration{1000: 1100 * time.Millisecond, mib: 5 * time.Second} {
+			if began := time.Now(); overlapping(t, sites[0], size, uint64(size)) != 1 || time.Since(began) > most {
+				t.Errorf("a write of %d bytes was refused, or took %v", size, time.Since(began))
+			}
 		}
 	})
 }
