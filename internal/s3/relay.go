@@ -34,7 +34,7 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 		return s3err.Overloaded
 	}
 	defer h.admission.leave(owner, streamMemory)
-	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout})
+	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.
 	if own, ok := errors.AsType[*s3err.Error](err); ok {
 		return own
 	} else if err != nil {
