@@ -104,13 +104,15 @@ func (g *Group) checkAddress(ctx context.Context, h *hello) error {
 	return nil
 }
 
-// welcome admits a run that is in the membership. If its state is wrong, the log is first
-// cut past its joining, so that Raft has nothing to send it but the whole state.
+// welcome admits a run that is in the membership. To have Raft send it the whole state, it first cuts the log: past its
+// joining if its state is wrong, and past its next entry if it lacks most of a long history, which is slow to apply.
 func (g *Group) welcome(r *replica, h *hello) *joinReply {
-	if h.Outvoted && !h.Stage.Running {
-		g.state.mu.Lock()
-		defer g.state.mu.Unlock()
-		g.entries.truncate(min(g.Applied(), g.entries.lastID().Index))
+	switch applied := g.Applied(); {
+	case h.Stage.Running:
+	case h.Outvoted:
+		g.cutLog(applied)
+	case applied > h.Last.Index+max(h.Last.Index, promotionLag):
+		g.cutLog(h.Last.Index + 1)
 	}
 	return &joinReply{Epoch: r.epoch}
 }

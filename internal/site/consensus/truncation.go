@@ -35,3 +35,10 @@ func (r *replica) followerNeeds(index Position) (needs bool) {
 	})
 	return needs
 }
+
+// cutLog drops the entries up to index, which must have been applied.
+func (g *Group) cutLog(index Position) {
+	g.state.mu.Lock()
+	defer g.state.mu.Unlock()
+	g.entries.truncate(min(index, g.entries.lastID().Index))
+}

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -76,4 +77,38 @@ func TestAStuckFollowerDoesNotMakeTheLogGrowForEver(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Applying a history takes as long as it took the site, and a busy one adds to it meanwhile.
+func TestANodeThatLacksMostOfALongLogIsSentTheState(t *testing.T) {
+	for name, c := range map[string]struct {
+		had, missed int
+		wiped       bool
+		states      int64
+	}{
+		"it is empty":            {missed: 1100, wiped: true, states: 1},
+		"its disk is old":        {had: 10, missed: 1100, states: 1},
+		"the log is short":       {missed: 10, wiped: true},
+		"it has most of the log": {had: 1200, missed: 1100},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, disks := startWithLaggingDisks(t, 0)
+			a, b, joiner := roles(s)
+			for i := range c.had + c.missed {
+				if i == c.had {
+					s.Settle()
+					s.Kill(joiner)
+				}
+				write(t, s.Nodes[a], "k", strconv.Itoa(i))
+			}
+			if c.wiped {
+				s.Wipe(joiner)
+			}
+			s.Restart(joiner)
+			expectEverywhere(t, s, "k", strconv.Itoa(c.had+c.missed-1))
+			if got, other := disks[joiner].states.Load(), disks[b].states.Load(); got != c.states || other > 0 {
+				t.Errorf("it was sent the state %d times, and the other follower %d times", got, other)
+			}
+		})
+	}
 }
