@@ -11,7 +11,7 @@ freeing one site's snapshots linked each of the rest to all its elders. The dril
 
 Dropping the redundant links would work for any order. I rejected that, since `exposeParents` and a bucket's `coveredBy` read only direct links.
 
-A checkpoint's pages still end lives log by log. That can stall a site which is rebuilt while another writes a checkpoint.
+A checkpoint's pages still ended lives log by log, so [the redundant links are now dropped](checkpoint-stalls-a-rebuilt-site.md) after all, where they are many.
 
 **Test.** `TestFreeingABraidedHistoryTakesWorkInProportionToItsLength`. For 180 snapshots, the 14,044 to 16,084 reads became 6,584 to 7,617. For 1,200 they are now 42,861 to 49,443.
 

@@ -59,7 +59,12 @@ func (u *update) bypass(freed *stored) {
 		u.change(id, func(s *stored) { s.Down = with(without(s.Down, freed.id), freed.Down...) })
 	}
 	for _, id := range freed.Down {
-		u.change(id, func(s *stored) { s.Up = with(without(s.Up, freed.id), freed.Up...) })
+		u.change(id, func(s *stored) {
+			s.Up = with(without(s.Up, freed.id), freed.Up...)
+			if len(freed.Up) > 0 {
+				u.dropImpliedLinks(s)
+			}
+		})
 	}
 	for _, displaced := range table.Take(table.DisplaceIndex.Key().ID(freed.id).All(u.tx), -1) {
 		u.change(table.LastID(displaced.Key), func(s *stored) {

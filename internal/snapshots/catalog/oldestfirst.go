@@ -17,7 +17,7 @@ type lifeName struct {
 // ancestorsFirst returns a batch of lives that are ready: candidates, and before each the ready lives of its ancestors.
 //
 // The indexes hold lives log by log. Where sites build on each other's snapshots, freeing in that order
-// has bypass link each snapshot of the other logs to all its elders, which takes time by the cube of their number.
+// has bypass link each snapshot of the other logs to its elders, which dropImpliedLinks must then undo.
 func (c *rules) ancestorsFirst(r kv.Reader, candidates iter.Seq2[*stored, *life], ready func(*stored, *life) bool) (batch []lifeName) {
 	seen, deepest := map[record.Dot]bool{}, c.limits.batch // A stretch from the middle of a history will do, if it spans all logs.
 	if kv.Format(r) < 5 {
