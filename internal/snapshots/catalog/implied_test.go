@@ -41,6 +41,26 @@ func reachable(from record.ID, up func(record.ID) []record.ID) map[record.ID]boo
 	return found
 }
 
+// hasAncestry demands few links, which give so many snapshots the ancestors that parents does.
+func (l locker) hasAncestry(parents map[record.ID][]record.ID, kept int) {
+	l.t.Helper()
+	links, count := map[record.ID][]record.ID{}, 0
+	for e := range l.Snapshots.Dataset(l.Disk, "", "") {
+		links[e.ID], count = e.Ancestors, count+len(e.Ancestors)
+	}
+	if err := l.Audit(l.Disk); err != nil || len(links) != kept || count > 8*kept {
+		l.t.Fatalf("%d snapshots have %d links (%v)", len(links), count, err)
+	}
+	for id := range links {
+		want, got := reachable(id, func(id record.ID) []record.ID { return parents[id] }), reachable(id, func(id record.ID) []record.ID { return links[id] })
+		for other := range links {
+			if got[other] != want[other] {
+				l.t.Fatalf("%s descends from %s: %v", id.Short(), other.Short(), got[other])
+			}
+		}
+	}
+}
+
 func TestABraidedHistoryThatIsFreedInAnyOrderKeepsItsAncestryAndFewLinks(t *testing.T) {
 	const length, kept = 300, 60
 	for name, thin := range map[string]func(rng *rand.Rand, a locker, ids []record.ID){
@@ -69,25 +89,7 @@ func TestABraidedHistoryThatIsFreedInAnyOrderKeepsItsAncestryAndFewLinks(t *test
 				}
 				talk()
 			}
-			check := func(site locker) {
-				t.Helper()
-				links, count := map[record.ID][]record.ID{}, 0
-				for e := range site.Snapshots.Dataset(site.Disk, "", "") {
-					links[e.ID], count = e.Ancestors, count+len(e.Ancestors)
-				}
-				if err := site.Audit(site.Disk); err != nil || len(links) != kept || count > 8*kept {
-					t.Fatalf("%d snapshots have %d links (%v)", len(links), count, err)
-				}
-				for id := range links {
-					want, got := reachable(id, func(id record.ID) []record.ID { return parents[id] }), reachable(id, func(id record.ID) []record.ID { return links[id] })
-					for other := range links {
-						if got[other] != want[other] {
-							t.Fatalf("%s descends from %s: %v", id.Short(), other.Short(), got[other])
-						}
-					}
-				}
-			}
-			check(a)
+			a.hasAncestry(parents, kept)
 
 			// A rebuilt site frees nothing until it reads the checkpoint, whose pages end the lives log by log.
 			a.Shrink(0)
@@ -99,7 +101,7 @@ func TestABraidedHistoryThatIsFreedInAnyOrderKeepsItsAncestryAndFewLinks(t *test
 			if c.Hear(tx, a.Site); tx.reads > 80*length {
 				t.Errorf("the rebuild took %d reads", tx.reads)
 			}
-			check(c)
+			c.hasAncestry(parents, kept)
 		})
 	}
 }
