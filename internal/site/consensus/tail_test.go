@@ -83,3 +83,46 @@ func TestALaggardThatOutlivesTheOthersDoesNotHoldUpTheirRestart(t *testing.T) {
 		}
 	})
 }
+
+// This shows an open bug of docs/known-issues.md, and passes only while that is there. Once it fails, make it a case of the first test.
+func TestKnownBugAColdStartWaitsForALaggardThatAloneHasTheLastEpoch(t *testing.T) {
+	for name, alone := range map[string]bool{"alone": true, "control": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, costs := startWithSlowAppliers(t)
+			restart := func(between func()) {
+				costs[0].Store(0)
+				s.Kill(0, 1, 2)
+				costs[0].Store(int64(100 * time.Millisecond))
+				between()
+				for i := range s.Nodes {
+					s.Boot(i)
+				}
+			}
+			serves := func() bool { return s.Nodes[1].Group.Blocked() == "" }
+			s.Leader().Group.PassLeadTo(s.Nodes[1].Group.Self())
+			s.Eventually("the second node to lead", func() bool { return s.Leader().Index == 1 })
+			if err := s.Nodes[1].Group.RaiseFormat(t.Context(), version.Latest); err != nil {
+				t.Fatal(err)
+			}
+			costs[0].Store(int64(100 * time.Millisecond))
+			defer costs[0].Store(0)
+			keepBusy(s, s.Nodes[1], 900, func() {})
+			time.Sleep(time.Second)
+			first, second, third := s.CopyDisk(0), s.CopyDisk(1), s.CopyDisk(2)
+			restart(func() { s.SetDisk(0, first) })
+			s.Eventually("the site to serve", serves)
+			write(t, s.Nodes[1], "k", "late")
+			time.Sleep(time.Second)
+			if first = s.CopyDisk(0); !alone {
+				second = s.CopyDisk(1)
+			}
+			restart(func() { s.SetDisk(0, first); s.SetDisk(1, second); s.SetDisk(2, third) })
+			time.Sleep(5 * time.Second)
+			if waits := !serves(); waits != alone {
+				t.Errorf("the site waits: %v", waits)
+			}
+			costs[0].Store(0)
+			expectEverywhere(t, s, "k", "late")
+		})
+	}
+}
