@@ -24,25 +24,25 @@ type DataFolders struct {
 	group  *consensus.Group
 	client *rpc.Client
 	roster *roster.Roster
-	copies *statecopy.Copies
+	disks  *shard.Registry
 }
 
 func hasLeftBehind(n *roster.Node) bool { return n.Up && n.Report.LeftBehind > 0 }
 
 // Matter reports whether the site is meant to come back from its disks, and has such shards.
 func (f *DataFolders) Matter(ctx context.Context) bool {
-	if !f.copies.OnDisks() {
-		return false
-	}
 	v := f.roster.View()
-	if slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk }) {
-		v = f.roster.Refresh(ctx) // It may have been given one since its last report.
+	some := func(noDisk bool) bool {
+		return slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return n.Up && n.Report.Counted && n.Report.NoDisk == noDisk })
+	}
+	if some(true) && (some(false) || f.disks.WasGivenDisk()) { // The rest may have been given theirs since their last reports.
+		v = f.roster.Refresh(ctx)
 	}
 	return slices.ContainsFunc(v.Nodes, hasLeftBehind) && statecopy.RestsOnDisks(v)
 }
 
-// Leave has the shards of some packs, and of their bases, moved to the disks. It fails if a pack then can't do without the data
-// folders. As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
+// Leave has the shards of some packs, and of their bases, moved to the disks. It fails if that leaves a pack no spare
+// there. As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
 func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -85,9 +85,13 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 		}
 	}
 	for i, n := range stuck {
-		if n != nil && spares[i] < 0 && failure != nil {
+		switch {
+		case n == nil || spares[i] >= 1:
+		case failure != nil:
 			return rpc.Errorf(rpc.Busy, "old data could not be moved from the data folders to the disks: %v", failure)
-		} else if n != nil && spares[i] < 0 {
+		case n.Report.Space.Failure != "":
+			return rpc.Errorf(rpc.NodesDown, "the write reuses data that is still in the data folders, and no disk of %s works: %s", n.Name, n.Report.Space.Failure)
+		default:
 			return rpc.Errorf(rpc.Full, "the write reuses data that is still in the data folders, and the disks of %s have no room for it; add a disk", n.Name)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,6 +261,26 @@ func TestABackupThatReusesWhatTheNewDisksHaveNoRoomForIsRefused(t *testing.T) {
 			t.Errorf("the data folders have %d shards of the backup, and %d of another", reused, rest)
 		}
 	})
+}
+
+func TestOnlyOneNodeMayKeepWhatABackupReusesInItsDataFolder(t *testing.T) {
+	for stuck := 1; stuck <= 2; stuck++ {
+		virtual.Run(t, fmt.Sprint(stuck), func(t *testing.T) {
+			c := newClient(t, false)
+			commit := c.commit()
+			c.AddDisks(meshtest.TightDisk)
+			var calls atomic.Int64
+			c.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == keeper.LeftBehind.Path && calls.Add(1)%3 < int64(stuck) {
+					return rpc.Errorf(rpc.Internal, "the disk has failed")
+				}
+				return handle()
+			})
+			if err := commit(); (err == nil) != (stuck == 1) {
+				t.Errorf("with %d shards in data folders, the commit gives %v", c.inDataFolders(payload), err)
+			}
+		})
+	}
 }
 
 func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
