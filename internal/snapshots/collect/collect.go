@@ -78,7 +78,7 @@ type Collector struct {
 	laggards laggards
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
-	// sweeping says that the collection which this node leads has chosen packs to empty.
+	// sweeping says that the collection which this node leads has chosen packs to empty, or its sweep has begun on them.
 	sweeping atomic.Bool
 	// operators counts those who wait for a collection that this node leads.
 	operators atomic.Int32

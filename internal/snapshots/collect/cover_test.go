@@ -225,3 +225,25 @@ func TestANewLeaderDoesNotMakeAnOperatorWaitForManifestsAgain(t *testing.T) {
 		}
 	})
 }
+
+// Each new leader sweeps at once, and so comes before an operator whose call it inherits.
+func TestASweepThatWaitsForManifestsGivesWayToAnOperator(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, garbage := startWithGarbage(t, 8)
+		_, err := a.gcAround(stepDrop, func() {
+			a.Intercept(meshtest.Refuse(settlePath, planPath))
+			a.awaitPending(b.backup(garbage[:4], fresh(1)))
+		})
+		meshtest.Must(t, err)
+		p := &pause{step: stepCover, reached: make(chan struct{}), resume: make(chan struct{})}
+		a.pause.Store(p)
+		<-p.reached
+		defer time.AfterFunc(fetchPatience, func() { close(p.resume) }).Stop()
+		a.Intercept(meshtest.Refuse(settlePath))
+		began := time.Now()
+		got := a.gc()
+		if took := time.Since(began); took >= fetchPatience || a.stored(garbage[:4]) != 4 || a.stored(garbage[4:]) > 0 {
+			t.Errorf("after %v, %d chunks are left, and got %+v", took, a.stored(garbage), got)
+		}
+	})
+}

@@ -76,7 +76,7 @@ func (c *Collector) lead(ctx context.Context) {
 	}
 }
 
-// workUnasked runs an automatic collection, or sweep. Until that has chosen packs it gives
+// workUnasked runs an automatic collection, or sweep. Until that has chosen or touched packs it gives
 // way to an operator's, which would have to do the same again afterwards.
 func (t *term) workUnasked(ctx context.Context, plan *schedule, work func(context.Context) outcome) {
 	running, giveWay := context.WithCancel(ctx)

@@ -107,7 +107,6 @@ func (u *run) leftover() leftover {
 
 // sweepQueue empties what it can of the queue, and adds that to a report.
 func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Collection) error {
-	t.sweeping.Store(true)
 	u := &sweeper{Collector: t.Collector, stopwatch: watch, covered: t.covered}
 	report.Problem = t.marked.Problem
 	err := treewalk.Retry(ctx, func() error {

@@ -68,6 +68,7 @@ func (u *sweeper) drain(ctx context.Context) error {
 	u.sentence, u.marked, u.dropped = sentence, markedThrough(packs), time.Now()
 	_, _, err := u.cover(ctx) // Nothing is copied while a missing manifest would stop the drop.
 	if err == nil {
+		u.sweeping.Store(true)
 		if err = u.sweep(ctx, ready); u.intact(err) {
 			err = cmp.Or(u.dropEmptied(ctx), err)
 		}
