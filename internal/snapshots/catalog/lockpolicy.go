@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -50,12 +51,15 @@ func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
 // If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
-func (u *update) lateLock(s *record.Snapshot) time.Duration {
+func (u *update) lateLock(s *record.Snapshot, replaying bool) time.Duration {
 	committed := s.Time
 	if !s.ImportedAt.IsZero() {
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
 	return longestOfPolicies(u.tx, func(policy settings.Change, apart []settings.Change) time.Duration {
+		if replaying && !ledger.Vector(u.tx).Has(policy.At) { // A rebuild's summaries bring policies early.
+			return 0
+		}
 		then, now := lockBy(policy.ValueOn(u.tx, committed), s), lockBy(policy.Value, s)
 		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
 			return lockBy(c.Value, s) < then && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
@@ -94,12 +98,35 @@ type newcomer struct {
 	lock time.Duration
 }
 
+// noteNewcomer decides the lock of a snapshot from another log. A rolled-back site may be the only one that
+// has a policy. During its replay it only notes such locks, since later records may free their snapshots.
 func (u *update) noteNewcomer(s *stored) {
 	came := newcomer{stored: s}
-	if !table.LoadRebuild(u.tx).Replaying() { // A rebuild's summaries bring policies early.
-		came.lock = u.lateLock(&s.snapshot)
+	switch b := table.LoadRebuild(u.tx); {
+	case !b.Replaying():
+		came.lock = u.lateLock(&s.snapshot, false)
+	case b.RolledBack && kv.Format(u.tx) >= 5:
+		if owed := u.lateLock(&s.snapshot, true); u.lacksLock(s, owed) {
+			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
+		}
 	}
 	u.newcomers = append(u.newcomers, came)
+}
+
+func (u *update) lacksLock(s *stored, length time.Duration) bool {
+	return length > 0 && lockedUntil(u.tx, s.id).Before(s.snapshot.LockFrom().Add(length))
+}
+
+// giveOwedLocks gives the locks that were noted during the replay, which has just ended.
+func (u *update) giveOwedLocks() {
+	u.newcomers = nil
+	for _, row := range table.Take(table.OwedLocks.Key().All(u.tx), -1) {
+		u.tx.Delete(row.Key)
+		if s := load(u.tx, table.LastID(row.Key)); s != nil {
+			u.newcomers = append(u.newcomers, newcomer{s, kv.Decode[time.Duration](row.Value)})
+		}
+	}
+	u.lockNewcomers()
 }
 
 // lockNewcomers locks the snapshots that have just arrived from a site which had not heard of a locking policy.
@@ -112,7 +139,7 @@ func (u *update) lockNewcomers() {
 		if kv.Format(u.tx) < 5 { // All nodes must apply the log alike.
 			length = policyLock(u.tx, &came.snapshot)
 		}
-		if length == 0 || !lockedUntil(u.tx, came.id).Before(from.Add(length)) {
+		if !u.lacksLock(came.stored, length) {
 			continue
 		}
 		if s := load(u.tx, came.id); s != nil && u.mayRevive(s) {

@@ -127,3 +127,32 @@ func TestWhateverTakesASnapshotFromTheTrashCountsAsAnUndelete(t *testing.T) {
 		}
 	}
 }
+
+func TestARolledBackSiteLocksWhatComesDuringItsReplay(t *testing.T) {
+	for name, c := range map[string]struct {
+		policyAt int
+		restarts bool
+		locked   bool
+	}{
+		"set before the backup":         {policyAt: -5, locked: true},
+		"set before it, and a restart":  {policyAt: -5, restarts: true, locked: true},
+		"set after the backup was made": {policyAt: 5},
+	} {
+		a, b, third, talk := lockers(t)
+		old := b.Disk.Clone()
+		b.commit("db")
+		talk()
+		b.StartOn(old)
+		if b.locksFor(10, c.policyAt); c.restarts {
+			b.StartOn(b.Disk)
+		}
+		id := a.commit("web")
+		catalogtest.Talk(b.Site, a.Site)
+		talk()
+		for _, site := range []locker{a, b, third} {
+			if until := site.entry(id).LockedUntil; until.Equal(atHour(10)) != c.locked || until.IsZero() == c.locked {
+				t.Errorf("%s: at %s it is locked until %s", name, site.Catalog.Site, until)
+			}
+		}
+	}
+}

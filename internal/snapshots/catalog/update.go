@@ -40,6 +40,7 @@ func (u *update) finish() {
 	u.restateVerdicts()
 	if rebuild.NoteReplay(u.tx) {
 		u.reconsider()
+		u.giveOwedLocks()
 	}
 	if !u.Synced && !ledger.Superseded(u.tx) && u.agreement().Admits(u.Site, u.Log, nil) {
 		u.Synced, u.acknowledge = true, true

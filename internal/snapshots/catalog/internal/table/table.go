@@ -89,5 +89,6 @@ const (
 	Exposed        Table = 'E' // ID dot -> nothing, if the members may have freed that life unjudged; no parts for all lives
 	Unanswered     Table = 'A' // dot of a Lacks record -> its holes, until the site is synced and has answered. Format 5
 	StandIns       Table = 'R' // dot -> the life that another site Lacks, and for which this site has begun that one. Format 5
+	OwedLocks      Table = 'D' // ID -> the length of the lock that a policy gives it, until the replay has ended. Format 5
 	ShortCuts      Table = 'S' // host dataset ID -> a snapshot further along its chain of successors. Format 5
 )
