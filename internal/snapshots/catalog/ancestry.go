@@ -68,7 +68,7 @@ func (u *update) bypass(freed *stored) {
 	}
 	for _, displaced := range table.Take(table.DisplaceIndex.Key().ID(freed.id).All(u.tx), -1) {
 		u.change(table.LastID(displaced.Key), func(s *stored) {
-			if !freed.Listed && slices.Contains(freed.lastSuccessors, record.ID{}) && u.viewer(u.tx).lastCopy(s) {
+			if slices.Contains(freed.lastSuccessors, record.ID{}) && u.viewer(u.tx).outlasts(s, freed) {
 				return // NewSuccessors finds it another.
 			}
 			for i := range s.Lives {

@@ -19,7 +19,7 @@ const (
 	forChainEnd search = iota
 	forCover
 	forReplacement
-	// These follow descendants, to one that is visible here, that is unexpired and some member has, or that this site has and has not released.
+	// These follow descendants, to one that is visible here, that is unexpired and some member has, or that this site has, unreleased and not forgotten.
 	forVisible
 	forOffered
 	forKept
@@ -78,9 +78,12 @@ func (s *stored) successors() (ids []record.ID) {
 	return ids
 }
 
+// forgotten reports whether a snapshot has expired by an operator's word.
+func (s *stored) forgotten() bool { return slices.Contains(s.successors(), record.ID{}) }
+
 // succeeded reports whether this site can do without a snapshot that has these successors: their chain leads to one
 // that is visible here, or that an operator has forgotten, or that has a visible descendant which is a replacement too.
-// A forgotten one that this site lacks is not enough for a lastCopy.
+// A forgotten one is not enough for a copy that outlasts it.
 func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 	if slices.Contains(successors, record.ID{}) {
 		return true
@@ -90,7 +93,7 @@ func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 		end := v.chainEnd(old.id)
 		v.recall(question{search: forChainEnd, from: all[0]}, func() answer { return end })
 	}
-	if end := v.descendant(firstFound(successors, v.chainEnd).id); end != nil && (end.Listed || !v.lastCopy(old)) {
+	if end := v.descendant(firstFound(successors, v.chainEnd).id); end != nil && (end.visible() || !v.outlasts(old, end)) {
 		return true
 	}
 	return v.meeting(old, func(n need) answer { return v.coverAlong(successors, n) }).found()

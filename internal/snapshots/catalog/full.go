@@ -63,11 +63,10 @@ func (v *viewer) ofJob(job jobOfDataset) iter.Seq[*stored] {
 
 // displacedCopy reports whether this site has the whole of a snapshot that only policies have expired.
 func (s *stored) displacedCopy() bool {
-	return s.Listed && s.snapshot.Kind != record.KindSeal && s.expired() && !slices.Contains(s.successors(), record.ID{})
+	return s.Listed && s.snapshot.Kind != record.KindSeal && s.expired() && !s.forgotten()
 }
 
 // lastCopy reports whether a displacedCopy is the best that this site has of a job that is not gone.
-// Such a copy does not go with a successor that an operator has forgotten before it came here.
 // A job is gone once all of it has expired, and this site has released the forgotten snapshots that it lacks.
 func (v *viewer) lastCopy(s *stored) bool {
 	if kv.Format(v.r) < 5 || !s.displacedCopy() || v.hasAnother(s) {
@@ -75,7 +74,21 @@ func (v *viewer) lastCopy(s *stored) bool {
 	}
 	for other := range v.ofJob(jobOf(s)) {
 		if other.visible() || other.PendingSeq != 0 ||
-			!other.Listed && !other.releasedBy(v.Site) && slices.Contains(other.successors(), record.ID{}) {
+			!other.Listed && !other.releasedBy(v.Site) && other.forgotten() {
+			return true
+		}
+	}
+	return false
+}
+
+// outlasts reports whether a snapshot stays although an operator has forgotten its successor.
+// A lastCopy does if this site lacks that successor, or a snapshot that the job keeps.
+func (v *viewer) outlasts(s, forgotten *stored) bool {
+	if !v.lastCopy(s) {
+		return false
+	}
+	for other := range v.ofJob(jobOf(s)) {
+		if !forgotten.Listed || other.PendingSeq != 0 {
 			return true
 		}
 	}
@@ -93,10 +106,13 @@ func (v *viewer) strandedLastCopy(job jobOfDataset) *stored {
 	return nil
 }
 
-// mayYetCome reports whether a member offers a snapshot that no operator has forgotten.
+// mayYetCome reports whether a member offers a snapshot that no operator has forgotten, or this site can still undelete one.
 func (v *viewer) mayYetCome(id record.ID) bool {
 	s := load(v.r, id)
-	return s != nil && !slices.Contains(s.successors(), record.ID{}) && v.offers(s)
+	if s != nil && s.forgotten() {
+		return s.Listed && !s.releasedBy(v.Site)
+	}
+	return s != nil && v.offers(s)
 }
 
 // StandsIn reports whether a policy has expired a snapshot for a successor that this site lacks. Until the site

@@ -113,3 +113,56 @@ func TestALastCopyOutlastsItsForgottenSuccessorUntilTheJobIsGone(t *testing.T) {
 		})
 	}
 }
+
+func TestALastCopyOutlastsAForgottenSuccessorThatTheSiteHasToo(t *testing.T) {
+	for _, third := range []string{"comes", "is lost", "is forgotten"} {
+		t.Run("the third "+third, func(t *testing.T) {
+			a, b, c, talk := lockers(t)
+			nights := []record.ID{a.commit("db")}
+			for i := range 2 {
+				nights = append(nights, a.commit("db", nights[i]))
+			}
+			talk()
+			b.Listings.List(b.Disk, nights[0])
+			b.Listings.List(b.Disk, nights[1])
+			b.Set(catalog.FullTopic, "b", "1")
+			a.Lives.Displace(a.Disk, []catalog.Displacement{{ID: nights[0], Successor: nights[1]}})
+			a.forgets(nights[1], true)
+			goes := func() bool {
+				talk()
+				b.Retrials.Restate(b.Disk, b.Retrials.NewSuccessors(b.Disk, 0))
+				return b.empties(nights[0])
+			}
+			free := func(id record.ID) {
+				for _, site := range []locker{a, b, c} {
+					talk()
+					site.empties(id)
+				}
+				talk()
+				if _, known := b.Snapshots.Lookup(b.Disk, id); known {
+					t.Fatal("a forgotten snapshot is not freed")
+				}
+			}
+			if goes() {
+				t.Fatal("the site has released its last copy for one in the trash")
+			}
+			if free(nights[1]); goes() {
+				t.Fatal("the site has released its last copy")
+			}
+			switch third {
+			case "comes":
+				b.Listings.List(b.Disk, nights[2])
+			case "is lost":
+				a.Listings.Withdraw(a.Disk, nights[2])
+			default:
+				a.forgets(nights[2], true)
+				free(nights[2])
+			}
+			talk()
+			back, released := slices.Contains(b.Retrials.Stranded(b.Disk), nights[0]), goes()
+			if lost := third == "is lost"; back != lost || released == lost {
+				t.Errorf("the first comes back: %t, and is released: %t", back, released)
+			}
+		})
+	}
+}

@@ -102,7 +102,7 @@ func (v *viewer) descendant(id record.ID) *stored {
 
 func (v *viewer) accepts(accepting search, s *stored) bool {
 	if accepting == forKept {
-		return s.Listed && !s.releasedBy(v.Site)
+		return s.Listed && !s.releasedBy(v.Site) && !s.forgotten()
 	}
 	if accepting == forOffered {
 		return !s.expired() && v.offers(s)
