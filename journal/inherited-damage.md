@@ -70,7 +70,7 @@ node, whatever the size of the snapshot or the store.
 - An ordinary read may be served from memory or flash, and then says nothing of the disk. The scrub always reads the disk.
 - Bytes that were wrong before they were checksummed pass the scrub. A read or `check --read-data` finds them.
 - A write through a memory map is seen when the file is closed. One through a hard link in another folder, or from another
-  machine, is seen at the node's next start. It is missed if it falls within one of the node's own writes to that volume.
+  machine, is seen within an hour. It is missed if it falls within one of the node's own writes to that volume.
 - A node reads doubted volumes for at most a minute, during which commits wait if two nodes are doing so. It then logs a warning
   and leaves the rest to the scrub. Expect that after copying a node's folders, or after `chown -R` on them.
 - A stream can't be read twice. It gets no base while the site knows of damage, so it sends everything. If damage is found

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -55,6 +56,21 @@ func TestOthersChangesAreReportedAndTheNodesOwnAreNot(t *testing.T) {
 			n.put(10_000)
 			n.expectAll()
 		})
+	}
+}
+
+func TestAChangeThroughAHardLinkIsFoundWithinAnHour(t *testing.T) {
+	n := startOnDisk(t)
+	shard, link := n.put(10_000), filepath.Join(t.TempDir(), "link")
+	n.touched()
+	path, _ := n.locate(shard)
+	check(t, os.Link(path, link))
+	check(t, os.Truncate(link, 100))
+	n.volumes.watch.trustedSince = time.Now().Add(-time.Hour)
+	names, _, err := n.Touched(false)
+	check(t, err)
+	if !slices.Equal(names, []Name{shard}) {
+		t.Fatalf("doubted %v", names)
 	}
 }
 

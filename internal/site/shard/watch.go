@@ -4,12 +4,17 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // maxTouched bounds the files that a watch remembers. With more it has missed some.
 const maxTouched = 1 << 16
+
+// The kernel reports no change that is made through a hard link in another folder, or by another machine.
+// So after longestTrust all files are looked at again.
+const longestTrust = time.Hour
 
 // watch learns from the kernel which files have been written, cut short, replaced
 // or deleted. Its cost follows those changes, and not the number of files.
@@ -23,12 +28,14 @@ type watch struct {
 	touched map[string]bool
 	// missed says that touched may be incomplete.
 	missed bool
+	// trustedSince is when take last returned an incomplete list, or else when the watch began.
+	trustedSince time.Time
 }
 
 func (w *watch) start() (err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.own, w.touched = map[string]int{}, map[string]bool{}
+	w.own, w.touched, w.trustedSince = map[string]int{}, map[string]bool{}, time.Now()
 	w.events, err = openEvents()
 	return err
 }
@@ -112,7 +119,10 @@ func (w *watch) take() (touched map[string]bool, complete bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.drain()
-	touched, complete = w.touched, w.events != nil && !w.missed
+	touched, complete = w.touched, w.events != nil && !w.missed && time.Since(w.trustedSince) < longestTrust
+	if !complete {
+		w.trustedSince = time.Now()
+	}
 	w.touched, w.missed = map[string]bool{}, false
 	return touched, complete
 }
