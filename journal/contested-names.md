@@ -64,7 +64,7 @@ At first a new file could not displace a deleted one. That only moved the loss: 
 Now deletions choose no winner, and only raise the alarm. The snapshot is partial if a saved file was deleted under its name, and its successor came from another folder and may be older than the backup.
 With root, a young file that was renamed only once is known to be a temporary one. Without root that is known only if it came from a folder which the walk has passed.
 
-Two cases stay open. In both the newcomer wins, and the backup names the path and exits 0.
+Two cases stayed open, until the backup [heard of reads](reads-before-deletions.md). In both the newcomer won, and the backup named the path and exited 0.
 `mv f /archive; mv tmp f` gives the same events as `rm f; mv tmp f`, which is how many programs replace a file.
 And `mv log.2 /archive; mv log.1 log.2` gives the same as `rm log.2; mv log.1 log.2`. For that one:
 
@@ -74,7 +74,7 @@ And `mv log.2 /archive; mv log.1 log.2` gives the same as `rm log.2; mv log.1 lo
 | The saved file stays | That leaves out a file which was in the sources throughout, for one that has left them |
 | Hear of reads too, since a move reads the file first | That is an event for each file that a server sends. `gzip` reads and deletes too, and inotify does not say which reads are the backup's own |
 
-None of these was built. Without its excuses for copies, the property test then failed 4 of 6,000 seeds: 2593, 3642, 5177 and 5789. In each, a saved file lives on only as an excluded copy, and an older file takes its name.
+None of these was built then. Without its excuses for copies, the property test then failed 4 of 6,000 seeds: 2593, 3642, 5177 and 5789. In each, a saved file lives on only as an excluded copy, and an older file takes its name.
 
 ## What was left
 

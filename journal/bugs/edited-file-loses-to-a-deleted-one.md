@@ -10,4 +10,4 @@
 
 **Test:** `TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed`, in the cases with edits.
 
-**Cost:** A saved file that moves to another disk again gives way to a new one that is renamed into its place.
+**Cost:** A saved file that moved to another disk again gave way to a new one that was renamed into its place, until [the backup heard of reads](file-moved-to-another-disk-gives-way.md).

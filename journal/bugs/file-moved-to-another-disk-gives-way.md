@@ -6,8 +6,8 @@
 
 **Cause:** Such a move ends in a deletion, which the backup did not tell from an overwrite.
 
-**Fix:** Only in part. The backup hears of deletions, and is partial if a file from another folder that may be older takes a deleted one's name. Keeping the deleted file [lost others, and was undone](../contested-names.md#a-deletion-may-be-a-move).
+**Fix:** The backup hears of deletions and [of reads](../reads-before-deletions.md). A saved file that was read and deleted stays, or else the snapshot is partial. Keeping every deleted file [lost others, and was undone](../contested-names.md#a-deletion-may-be-a-move).
 
-**Test:** `TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed`, in the cases with another disk. `test/known/run files` shows the rest.
+**Test:** `TestOnlyAFileThatWasReadBeforeItsDeletionMayHaveMoved` and `TestWhateverBecomesOfASavedFileAndItsNameNothingIsLeftOutInSilence`.
 
-**Cost:** A call for each of the first 4,096 folders of a disk, more events to read, and up to 4 MB. `rm a/f; mv z/f a/f` during a backup can make it exit 3.
+**Cost:** Four calls for each of the first 4,096 folders of a disk, an event for each file that is read, and up to 25 MB. `rm a/f; mv z/f a/f` during a backup can make it exit 3.

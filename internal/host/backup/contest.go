@@ -44,8 +44,14 @@ type contest struct {
 	swap       uint64
 	// survives says that the saved file is known to exist still, and leftOut that it lies beside the newcomer, under a name that the backup leaves out.
 	survives, leftOut bool
-	// vacated is that of the name's succession.
-	vacated bool
+	// vacated and copied are those of the name's succession.
+	vacated, copied bool
+	// unread says that the saved file was deleted unread with a folder that had been renamed away, which so was not moved to another disk.
+	unread bool
+	// refills says that the newcomer is a temporary file which was made after the saved one was deleted, as in a cache.
+	refills bool
+	// isCopy says that the newcomer has been given the times of an older file.
+	isCopy bool
 	// price is what it would cost to free the name, once that has been worked out.
 	price price
 	// ripe says that the sweeps would have found the newcomer's home by now, if it had one.
@@ -106,6 +112,7 @@ func (f *folder) noteHome(at *target, name string) {
 		}
 		room /= 2
 	}
+	f.renames.noteSavedLate(scan.Link{Folder: f.savedWatch, Name: name})
 	file, h := fileKey{at.info.Disk(), at.info.ID()}, home{path: hashOf(f.path.Child(name)), size: at.out.Size, isFolder: at.out.Type == manifest.Dir}
 	if f.sweep != nil {
 		h.sweep = uint8(f.sweep.number)
@@ -198,24 +205,15 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 	if c.sure && l.homeOf(c.newcomer).path == path {
 		return false
 	}
-	mayBeHalf, inOldFolder := false, false
+	mayBeHalf, heard := false, f.successionOf(item)
 	if around := f.successorFor(item); around != nil {
-		c.swap, mayBeHalf, inOldFolder = around.top, around.madeInPlace, around.isOld
+		c.swap, mayBeHalf = around.top, around.madeInPlace
+		c.unread = item.Size > 0 && !heard.copied && !heard.survives && !around.topUnlinked
 	}
-	heard := f.successionOf(item)
-	c.supersedes, c.vacated = f.supersedes && !mayBeHalf, heard.vacated
+	c.supersedes, c.vacated, c.copied = f.supersedes && !mayBeHalf, heard.vacated, heard.copied
+	c.isCopy = info.HasTimeBefore(info.BirthTime.Time())
 	if f.mayHaveMissed() {
-		// A move between disks, or out of an overlay's lower layer, makes a new file with the old times.
-		mayBeCopy := kind != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
-		movedAndRewritten := heard.arrival.fromAhead > 0 && (heard.arrival.all > heard.arrival.fromAhead || heard.created && info.HasTimeBefore(f.began))
-		c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
-		// A rename, or the setting of a copy's times, moves the change time alone. So does a new log's chmod, so that is the last resort.
-		mayHaveArrived := info.ModTime != info.ChangeTime && (!c.sure || !f.hearsArrivals())
-		isSignpost := item.Folder != 0 && info.Type == manifest.Symlink
-		c.derived = info.Size > 0 && !mayBeHalf && !isSignpost && (heard.arrival.all > 0 || mayHaveArrived || info.HasTimeBefore(info.BirthTime.Time()))
-		fromAhead, onlyTemporaries := heard.arrival.fromAhead > 0, heard.arrival.direct == heard.arrival.all && !heard.created && !inOldFolder
-		c.mayBeOld = info.Size > 0 && (heard.incomplete || fromAhead && !onlyTemporaries || mayBeHalf && info.HasTimeBefore(f.began))
-		c.mayHaveLeft = (c.missable || c.mayBeOld) && (heard.incomplete || fromAhead && heard.unlinked)
+		f.trace(&c, at, item, heard)
 	}
 	c.leftOut = (c.missable || c.derived) && c.sure && f.hasLeftOut(at, n, item.ID)
 	c.survives = heard.survives || c.leftOut
@@ -238,6 +236,25 @@ func (f *folder) contend(at *target, item *cache.Item, n *note) (won bool) {
 		f.passOver(errManyContests)
 	}
 	return false
+}
+
+// trace works out whether at, the newcomer of c, may hold something that the walk has missed.
+func (f *folder) trace(c *contest, at *target, item *cache.Item, heard succession) {
+	info, around := &at.info, f.successorFor(item)
+	mayBeHalf, inOldFolder := around != nil && around.madeInPlace, around != nil && around.isOld
+	// A move between disks, or out of an overlay's lower layer, makes a new file with the old times.
+	mayBeCopy := f.kindOf(at) != scan.Reliable || f.untimed.Load() || f.changedDisks.hasOtherThan(info.Disk())
+	movedAndRewritten := heard.arrival.fromAhead > 0 && (heard.arrival.all > heard.arrival.fromAhead || heard.created && info.HasTimeBefore(f.began))
+	c.missable = info.Type == manifest.Dir || info.OlderThan(f.began) || mayBeCopy && info.HasTimeBefore(f.began) || movedAndRewritten
+	// A rename, or the setting of a copy's times, moves the change time alone. So does a new log's chmod, so that is the last resort.
+	mayHaveArrived := info.ModTime != info.ChangeTime && (!c.sure || !f.hearsArrivals())
+	isSignpost := item.Folder != 0 && info.Type == manifest.Symlink
+	c.derived = info.Size > 0 && !mayBeHalf && !isSignpost && (heard.arrival.all > 0 || mayHaveArrived || c.isCopy)
+	fromAhead, onlyTemporaries := heard.arrival.fromAhead > 0, heard.arrival.direct == heard.arrival.all && !heard.created && !inOldFolder
+	c.mayBeOld = info.Size > 0 && (heard.incomplete || fromAhead && !onlyTemporaries || heard.arrival.relayed > 0 ||
+		mayBeHalf && info.HasTimeBefore(f.began) || c.swap != 0 && f.mayHaveEntered(at))
+	c.refills = heard.refilled && !heard.created && !c.missable && !c.mayBeOld && !c.isCopy && c.swap == 0
+	c.mayHaveLeft = (c.missable || c.mayBeOld) && (heard.incomplete || fromAhead && heard.unlinked)
 }
 
 // leftOutFiles has, by a folder's path on the host, the IDs of those files in it that the backup leaves out.

@@ -68,7 +68,7 @@ type folder struct {
 	savedDisk     uint64
 	onOtherVolume bool
 	leftOut       leftOutFiles
-	// savedWatch is the watch in the note that it was saved with.
+	// savedWatch is the watch in the note that it is saved with.
 	savedWatch uint64
 	// metAgain means that it, or a folder above it, was renamed during the pass before it was opened.
 	metAgain bool
@@ -159,6 +159,7 @@ func (f *folder) save(at *target, old origin) error {
 	f.old, f.opened = old, time.Now()
 	f.old.top = nil
 	note := f.noteFolder(at)
+	f.savedWatch = note.watch
 	f.counts.Folders.Add(1)
 	f.past = f.openPast(old)
 	list := f.list(f.began)

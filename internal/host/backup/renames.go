@@ -23,6 +23,8 @@ const (
 	maxRenames = 1 << 16
 	// maxDepartures is how many of the files that have left one name are remembered.
 	maxDepartures = 4
+	// maxHops is how many of a deleted file's renames are retraced.
+	maxHops = 8
 	// defaultDrainEvery is short enough for the kernel's queue of 16,384 events.
 	defaultDrainEvery = 20 * time.Millisecond
 )
@@ -37,6 +39,8 @@ type renameLog struct {
 	// arrivals and departures are by the hash of a scan.Link.
 	arrivals   map[uint64]arrival
 	departures map[uint64][]departure
+	// savedLate has the names that may have had another file, earlier in the pass, than the one that was saved.
+	savedLate scan.LinkSet
 	// unpruned counts the departures since those of deleted and young files were last dropped.
 	unpruned int
 	began    time.Time
@@ -54,12 +58,16 @@ type renameLog struct {
 // arrival counts the files that were renamed onto a name, and those of them that may have been ahead of the walk:
 // in another folder, or under a name that the walk has listed and not found.
 // direct counts those from another folder that are not known to have been rewritten there, as a temporary file is not.
-type arrival struct{ all, fromAhead, direct uint32 }
+// relayed counts those from a name in the same folder to which one from ahead had come.
+type arrival struct{ all, fromAhead, direct, relayed uint32 }
 
-// departure is a file that has left a name. beside is the hash of its next one if that is in the same folder, or else zero.
+// departure is a file that has left a name for another. beside is the hash of that if it is in the same folder, or else zero.
 type departure struct {
 	file   scan.Handle
+	to     scan.Link
 	beside uint64
+	// unheard says that reads and deletions under the new name were not heard as it arrived there.
+	unheard bool
 }
 
 // leaver is a file that has left a name in a folder.
@@ -105,6 +113,14 @@ func (f *folder) watch(at *target) uint64 {
 	return number
 }
 
+// numberOf watches a folder that is not about to be saved as a whole, and returns its number in a scan.Link.
+func (w *renameLog) numberOf(dir *scan.File, info *scan.Info) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	number, _ := w.watcher.Watch(dir, info, false)
+	return number
+}
+
 func (w *renameLog) begin(ctx context.Context, began time.Time, drainEvery time.Duration) {
 	w.began, w.seed, w.local = began, maphash.MakeSeed(), map[uint64]bool{}
 	w.arrivals, w.departures = map[uint64]arrival{}, map[uint64][]departure{}
@@ -138,9 +154,12 @@ func (w *renameLog) close() {
 // add needs w.mu.
 func (w *renameLog) add(r scan.Rename) {
 	from, to := maphash.Comparable(w.seed, r.From), maphash.Comparable(w.seed, r.To)
-	arrived, left := w.arrivals[to], departure{file: r.File}
+	arrived, left := w.arrivals[to], departure{file: r.File, to: r.To, unheard: !w.watcher.HearsReadsIn(r.To.Folder)}
 	if arrived.all++; r.From.Folder == r.To.Folder {
 		left.beside = to
+		if before := w.arrivals[from]; before.fromAhead+before.relayed > 0 {
+			arrived.relayed++
+		}
 	} else {
 		arrived.fromAhead++
 		// An editor renames its copy onto the name, or the original aside.
@@ -151,8 +170,12 @@ func (w *renameLog) add(r scan.Rename) {
 	if len(w.arrivals) < maxRenames {
 		w.arrivals[to] = arrived
 	}
-	isKnown := func(d departure) bool { return d.file == r.File }
-	if files := w.departures[from]; len(w.departures) < maxRenames && len(files) < maxDepartures && !slices.ContainsFunc(files, isKnown) {
+	files := w.departures[from]
+	if i := slices.IndexFunc(files, func(d departure) bool { return d.file == r.File }); i >= 0 {
+		if files[i].to.Folder == 0 { // Only the first half of this rename had been heard.
+			files[i] = left
+		}
+	} else if len(w.departures) < maxRenames && len(files) < maxDepartures {
 		w.departures[from] = append(files, left)
 		w.unpruned++
 	}
@@ -176,10 +199,17 @@ func (w *renameLog) noteMissed(folder uint64, names []string) {
 		link := scan.Link{Folder: folder, Name: name}
 		for _, d := range w.departures[maphash.Comparable(w.seed, link)] {
 			if arrived, known := w.arrivals[d.beside]; known && !w.watcher.WasCreated(link) {
-				w.arrivals[d.beside] = arrival{arrived.all, max(arrived.fromAhead, 1), arrived.direct}
+				arrived.fromAhead = max(arrived.fromAhead, 1)
+				w.arrivals[d.beside] = arrived
 			}
 		}
 	}
+}
+
+func (w *renameLog) noteSavedLate(name scan.Link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.savedLate.Add(name)
 }
 
 // prune drops the departures of files that have not existed throughout the pass.
@@ -223,8 +253,10 @@ type succession struct {
 	survives bool
 	// vacated says that it was not simply overwritten, and unlinked that it was deleted under this name, which is how a move to another disk ends.
 	vacated, unlinked bool
-	// created says that a file was made under the name, as a copy from another disk is.
-	created bool
+	// copied says that it no longer exists, but that another program may have read it first, as a move to another disk does.
+	copied bool
+	// created says that a file was made under the name, as a copy from another disk is. refilled is scan.RenameWatcher.WasRefilled.
+	created, refilled bool
 	// incomplete says that the kernel has dropped events, which may have been about this name.
 	incomplete bool
 }
@@ -252,7 +284,44 @@ func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives
 		return err == nil && info.ID() == item.ID || errors.Is(err, scan.ErrOutOfSight)
 	})
 	s.survives = survives && !w.watcher.WasDeleted(noteOf(item).watch)
+	s.copied, s.refilled = !s.survives && item.Size > 0 && w.mayHaveBeenCopied(name), w.watcher.WasRefilled(name)
 	return s
+}
+
+// mayHaveBeenCopied reports whether some file that has had a name may have been read, under that or a later one, and deleted. It needs w.mu.
+func (w *renameLog) mayHaveBeenCopied(name scan.Link) bool {
+	if !w.watcher.HearsReadsIn(name.Folder) || w.watcher.FirstEndedUnread(name) && !w.savedLate.MayHave(name) {
+		return false
+	}
+	read := w.watcher.MayHaveBeenRead(name)
+	return read && w.watcher.WasUnlinked(name) || slices.ContainsFunc(w.departures[maphash.Comparable(w.seed, name)], func(d departure) bool {
+		if _, err := d.file.Look(); err == nil {
+			return false
+		}
+		wasRead := read
+		for range maxHops {
+			wasRead = wasRead || d.unheard || w.watcher.MayHaveBeenRead(d.to)
+			next := w.departures[maphash.Comparable(w.seed, d.to)]
+			i := slices.IndexFunc(next, func(later departure) bool { return later.file == d.file })
+			if i < 0 {
+				return wasRead && (d.unheard || w.watcher.WasUnlinked(d.to))
+			}
+			d = next[i]
+		}
+		return wasRead
+	})
+}
+
+// mayHaveEntered reports whether at, which lies in a folder that has replaced a saved one, may be an edited file that has moved in from elsewhere.
+func (f *folder) mayHaveEntered(at *target) bool {
+	w := &f.renames
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.watcher.HeardEarlierRenames(f.successor.watch) || len(w.arrivals) >= maxRenames {
+		return at.info.ModTime != at.info.ChangeTime
+	}
+	arrived := w.arrivals[maphash.Comparable(w.seed, scan.Link{Folder: f.successor.watch, Name: at.name})]
+	return arrived.relayed > 0 || arrived.fromAhead > 0 && arrived.direct < arrived.all
 }
 
 // To be missed by every look, a file must be renamed during every sweep, and out of a folder that the sweep then finds busy.

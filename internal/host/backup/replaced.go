@@ -38,11 +38,15 @@ type successor struct {
 	top uint64
 	// madeInPlace says that it and those above it, up to top, were made under their paths during the pass. It may be half written.
 	madeInPlace bool
+	// topUnlinked says that the folder which had the path top was deleted there.
+	topUnlinked bool
 	// isOld says that it was made before the pass.
 	isOld bool
 	// sweep is the number of the one that found it, and id is its own.
 	sweep int
 	id    uint64
+	// watch is its number in a scan.Link, or zero.
+	watch uint64
 	// replaces is the folder that had the path before.
 	replaces fileKey
 	// earlier is nil unless the folder that it has replaced was a successor too.
@@ -94,12 +98,16 @@ func (f *folder) noteSuccession(at *target, item *cache.Item, n *note) {
 		return
 	}
 	f.successor = &successor{
-		succession: heard, top: hashOf(f.path), madeInPlace: heard.arrival.all == 0 && !at.info.OlderThan(f.began),
+		succession: heard, top: hashOf(f.path), topUnlinked: heard.unlinked, madeInPlace: heard.arrival.all == 0 && !at.info.OlderThan(f.began),
 		sweep: f.sweep.number, id: at.info.ID(), replaces: fileKey{n.disk, item.ID}, earlier: f.successor, isOld: at.info.OlderThan(f.began),
+	}
+	if f.dir != nil {
+		f.successor.watch = f.renames.numberOf(f.dir, &at.info)
 	}
 	above := f.parent.successorFor(item)
 	if above != nil {
-		f.successor.top, f.successor.madeInPlace = above.top, above.madeInPlace && f.successor.madeInPlace
+		f.successor.top, f.successor.topUnlinked = above.top, above.topUnlinked
+		f.successor.madeInPlace = above.madeInPlace && f.successor.madeInPlace
 	}
 	f.ledger.noteSuccessor(f.path, f.successor)
 	if f.successor.madeInPlace && !heard.survives && above == nil {

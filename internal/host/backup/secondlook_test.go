@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -132,7 +133,7 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 		"a missed file replaces a saved one, and an editor writes it": {
 			"put a/f first; put z/f second", "mv z/f a/f; mv a/f a/f~; cat a/f~ >a/f; rm a/f~", []string{"second"}, 0},
 		"a missed file is packed into a saved one, which is deleted first": {
-			"put a/f old; put z/f new", "cat z/f a/f >a/tmp; rm a/f z/f; mv a/tmp a/f", []string{"newold"}, 0},
+			"put a/f old; put z/f new", "cat z/f a/f >a/tmp; rm a/f z/f; mv a/tmp a/f", []string{"newold"}, 1},
 		"logs are rotated into another folder": {
 			"put a/1 tue; put a/2 mon; put z/log wed", "rm a/2; mv a/1 a/2; mv z/log a/1; put z/log", []string{"tue", "wed"}, 0},
 		"the same, keeping one": {
@@ -167,7 +168,11 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			h.must(h.options.Exclude.Patterns.Add("*.old", false))
 			h.sh("mkdir z; " + c.before)
 			h.midway("put z/lock; rm z/lock; " + c.change)
-			h.saveWith(c.omitted, 0)
+			omitted := c.omitted
+			if h.byFolder && strings.Contains(c.change, "rm -r a/d; put a/d/tmp") { // Nothing says from where a file was renamed into a folder that is not yet watched.
+				omitted++
+			}
+			h.saveWith(omitted, 0)
 			for _, text := range c.want {
 				h.expectSomewhere([]byte(text))
 			}

@@ -10,13 +10,15 @@ import (
 // One rule settles every contest. The price of a name is what the snapshot loses if the saved file gives it up and
 // follows its own renames, as each of a row of rotated logs can. The claim of a newcomer is what the snapshot loses without it.
 //
-//	the newcomer is | nothing is lost | a file that may be deleted | a file that still exists
-//	new             | it wins         | it loses                   | it loses
-//	derived         | it wins         | it wins                    | it loses
-//	missable        | it wins         | it wins                    | it loses
+//	the newcomer is   | nothing is lost | a deleted file | one that was read first | one that still exists
+//	new               | it wins         | it loses       | it loses                | it loses
+//	a refill or saved | it wins         | it wins        | it loses                | it loses
+//	derived           | it wins         | it wins        | it wins                 | it loses
+//	missable          | it wins         | it wins        | it wins                 | it loses
 //
+// A move to another disk is a read and a deletion. So only a file that was overwritten, or deleted unread, is known to be gone.
 // The files of a folder that has replaced another win together, so that the snapshot doesn't mix the two.
-// Whichever wins, reportLosers makes the snapshot partial if both may be older than the pass, and the other may still exist.
+// reportLosers makes the snapshot partial if it has lost a saved file that is not known to be gone, or lacks a newcomer that may be older than the pass.
 
 type price uint8
 
@@ -24,6 +26,7 @@ const (
 	unpriced price = iota
 	free
 	dropsDeleted
+	dropsCopied
 	dropsSurvivor
 )
 
@@ -41,6 +44,11 @@ func (l *ledger) gaveWay(file fileKey) bool {
 func (p *pass) lacksNewcomer(c *contest) bool {
 	h := p.ledger.homes[c.newcomer]
 	return !c.sure || h.isFolder || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
+}
+
+// seemsSaved reports whether the snapshot has the newcomer under another name, if from before it grew, and it is no copy that was then half done.
+func (l *ledger) seemsSaved(c *contest) bool {
+	return !c.isCopy && c.size >= l.homes[c.newcomer].size && !l.homes[c.newcomer].isFolder && l.hasOtherHome(c.newcomer, c.path)
 }
 
 // settlement is the state of settleContests.
@@ -67,6 +75,13 @@ func (p *pass) settleContests() (won bool) {
 			s.bySwap[c.swap] = append(s.bySwap[c.swap], c)
 		}
 	}
+	for _, swap := range s.bySwap {
+		if slices.ContainsFunc(swap, func(c *contest) bool { return c.unread }) {
+			for _, c := range swap {
+				c.copied = false
+			}
+		}
+	}
 	for i := range l.contests {
 		// A newcomer that has moved during a busy sweep may have left a folder that was already swept. The next sweep then finds its home.
 		c := &l.contests[i]
@@ -78,7 +93,10 @@ func (p *pass) settleContests() (won bool) {
 		s.award(s.due[0])
 	}
 	for _, c := range l.contests {
-		if _, decided := l.winners[hashOf(c.path)]; !decided && (c.missable || c.mayBeOld && !c.derived && c.price > free || c.derived && c.price == dropsSurvivor) && p.lacksNewcomer(&c) {
+		if _, decided := l.winners[hashOf(c.path)]; decided || !p.lacksNewcomer(&c) || c.price == dropsCopied && l.seemsSaved(&c) {
+			continue
+		}
+		if c.missable || c.mayBeOld && !c.derived && c.price > free || c.derived && c.price == dropsSurvivor || c.refills && c.price == dropsCopied {
 			l.losers = append(l.losers, c)
 		}
 	}
@@ -96,10 +114,8 @@ func (s *settlement) priceOf(first *contest) price {
 		case s.ledger.hasElsewhere(c):
 		case next != nil:
 			c = next
-		case s.hasSurvivor(c):
-			c.price = dropsSurvivor
 		default:
-			c.price = dropsDeleted
+			c.price = s.lossAt(c)
 		}
 	}
 	total := c.price
@@ -118,50 +134,58 @@ func (l *ledger) hasOtherHome(file fileKey, path *manifest.Path) bool {
 	return h.path != 0 && h.path != hashOf(path)
 }
 
-// hasSurvivor reports whether c's name holds the snapshot's only copy of a file that still exists, and has no other name to go to.
-func (s *settlement) hasSurvivor(c *contest) bool {
+// lossAt returns the price of what c's name holds, as far as it has no other name to go to.
+func (s *settlement) lossAt(c *contest) price {
 	c.savedAgain = c.savedAgain || s.ledger.hasOtherHome(c.saved, c.path)
-	return s.holdsSurvivor(c.path, c.saved, c.folder, c.survives, c.savedAgain)
+	return s.lossOf(c.path, c.saved, c.folder, succession{survives: c.survives, copied: c.copied}, c.savedAgain)
 }
 
-// holdsSurvivor is hasSurvivor for what is saved at a path. folder is its item, or nil for a file. survives says that it still exists.
-func (s *settlement) holdsSurvivor(path *manifest.Path, saved fileKey, folder *cache.Item, survives, savedAgain bool) bool {
-	if s.byNewcomer[saved] != nil {
-		return false
+// lossOf is lossAt for what is saved at a path, and of which something was heard. folder is its item, or nil for a file.
+func (s *settlement) lossOf(path *manifest.Path, saved fileKey, folder *cache.Item, heard succession, savedAgain bool) price {
+	switch isFile := folder == nil || folder.Folder == 0; {
+	case s.byNewcomer[saved] != nil, isFile && s.ledger.hasOtherHome(saved, path):
+		return dropsDeleted
+	case isFile && heard.survives:
+		return dropsSurvivor
+	case isFile && heard.copied:
+		return dropsCopied
+	case isFile:
+		return dropsDeleted
 	}
-	if folder == nil || folder.Folder == 0 {
-		return survives && !s.ledger.hasOtherHome(saved, path)
-	}
-	n, items := noteOf(folder), s.sweep.saved.Folder(folder.Folder)
+	n, items, loss := noteOf(folder), s.sweep.saved.Folder(folder.Folder), dropsDeleted
 	defer items.Close()
 	for item := range items.Rest() {
-		exists := s.renames.successionAt(n.watch, item, survives, savedAgain).survives
 		at, inside := path.Child(item.Name), fileKey{n.disk, item.ID}
-		if s.holdsSurvivor(at, inside, item, exists, s.ledger.hasOtherHome(inside, at)) {
-			return true
+		loss = max(loss, s.lossOf(at, inside, item, s.renames.successionAt(n.watch, item, heard.survives, savedAgain), s.ledger.hasOtherHome(inside, at)))
+		if loss == dropsSurvivor {
+			break
 		}
 	}
-	return false
+	return loss
 }
 
 // claimOf returns the highest price at which c's newcomer wins.
 // The claims shrink with the number of the sweep, so that the sweeps come to an end.
 func (s *settlement) claimOf(c *contest) price {
+	most := dropsCopied
+	if c.refills || s.ledger.seemsSaved(c) {
+		most = dropsDeleted
+	}
 	switch l, number := &s.ledger, s.sweep.number; {
 	case c.supersedes && number <= maxSweeps && !c.leftOut:
 		return dropsSurvivor
 	// A win in the last sweep only raises the alarm. That takes more than a key, which a new file may have from a deleted one.
 	case l.gaveWay(c.newcomer) && (number < maxSweeps+extraSweeps || c.sure || l.homes[c.newcomer].survives):
-		return dropsDeleted
+		return dropsCopied
 	case number > maxSweeps || !s.lacksNewcomer(c):
 		return unpriced
 	case c.missable && (c.ripe || number == maxSweeps):
-		return dropsDeleted
+		return most
 	case number == maxSweeps:
 		return unpriced
 	// Once is enough, since what is derived from a file that the walk missed stays so.
 	case c.derived && !c.missable && !l.renewed[hashOf(c.path)]:
-		return dropsDeleted
+		return most
 	}
 	return free
 }
@@ -185,11 +209,11 @@ func (s *settlement) award(c *contest) {
 		return
 	}
 	room := maxNamed
-	if c.mayHaveLeft || c.price == dropsSurvivor { // Notices must not crowd out an alarm.
+	if c.mayHaveLeft || c.price == dropsSurvivor || c.price == dropsCopied && !c.survives { // Notices must not crowd out an alarm.
 		room *= 2
 	}
 	// A file that is replaced by a new version of itself is no news.
-	if c.price != free && (c.missable || c.swap != 0 || c.vacated || c.mayHaveLeft) && len(l.displaced) < room {
+	if c.price != free && (c.missable || c.swap != 0 || c.vacated || c.mayHaveLeft || c.copied) && len(l.displaced) < room {
 		l.displaced = append(l.displaced, *c)
 	}
 	l.homes[c.saved] = home{path: path}
@@ -215,7 +239,7 @@ func (s *settlement) giveWay(file fileKey, at home) (more bool) {
 
 // follow lets c's newcomer win because another has.
 func (s *settlement) follow(c *contest) {
-	if c.price <= dropsDeleted {
+	if c.price < dropsSurvivor {
 		s.due = append(s.due, c)
 	}
 }
@@ -231,10 +255,10 @@ func (p *pass) hasAllElsewhere(dir *manifest.Path, folder *cache.Item) bool {
 // reportLosers names the saved files that the snapshot has lost, and marks it if it lacks a newcomer that the walk may have missed.
 func (p *pass) reportLosers() {
 	for _, c := range p.ledger.displaced {
-		switch {
-		case (&settlement{pass: p}).hasSurvivor(&c):
+		switch loss := (&settlement{pass: p}).lossAt(&c); {
+		case loss == dropsSurvivor:
 			p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup, and the one that has moved away is left out")
-		case c.mayHaveLeft && !c.savedAgain && (c.folder == nil || !p.hasAllElsewhere(c.path.Dir(), c.folder)):
+		case loss == dropsCopied, c.mayHaveLeft && !c.savedAgain && (c.folder == nil || !p.hasAllElsewhere(c.path.Dir(), c.folder)):
 			p.report(Omitted, c.path.Dir(), c.path.Name(), "another file took this name during the backup; the one that had it is left out, and may have been moved away")
 		case c.folder != nil || p.ledger.gaveWay(c.saved):
 			p.report(Notice, c.path.Dir(), c.path.Name(), "the snapshot has what was moved here during the backup, in place of what it had saved under this name")

@@ -19,9 +19,9 @@ type diskWatcher struct {
 	byDisk map[uint64]*watchedDisk
 	byID   map[fsid]*watchedDisk
 	// moved has the numbers of up to maxFollowed folders that were renamed.
-	moved            map[uint64]bool
-	vacated, created linkSet
-	overflows        int
+	moved map[uint64]bool
+	nameLog
+	overflows int
 }
 
 // maxMarks is how many folders of a disk are watched for creations and deletions one by one, which keeps them in the kernel's memory.
@@ -54,16 +54,27 @@ func (w *diskWatcher) watch(dir *File, info *Info, urgent bool) uint64 {
 	if disk == nil {
 		return 0
 	}
-	handle, _, err := unix.NameToHandleAt(dir.fd, "", unix.AT_EMPTY_PATH)
-	if err != nil {
+	number := numberOf(dir, disk.id)
+	if number == 0 {
 		return 0
 	}
 	w.markNames(dir, disk)
 	if urgent {
 		disk.doors[1] = dir
 	}
-	return folderNumber(append(appendPair(disk.id[:], int32(handle.Size()), handle.Type()), handle.Bytes()...))
+	return number
 }
+
+// numberOf returns the folderNumber of a folder on a file system, or zero.
+func numberOf(dir *File, disk fsid) uint64 {
+	handle, _, err := unix.NameToHandleAt(dir.fd, "", unix.AT_EMPTY_PATH)
+	if err != nil {
+		return 0
+	}
+	return folderNumber(append(appendPair(disk[:], int32(handle.Size()), handle.Type()), handle.Bytes()...))
+}
+
+func fsidOf(fs *unix.Statfs_t) fsid { return fsid(appendPair(nil, fs.Fsid.Val[0], fs.Fsid.Val[1])) }
 
 // mark watches the file system of dir, or returns nil.
 func (w *diskWatcher) mark(dir *File, info *Info) *watchedDisk {
@@ -72,7 +83,7 @@ func (w *diskWatcher) mark(dir *File, info *Info) *watchedDisk {
 		unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, unix.FAN_RENAME|unix.FAN_ONDIR, dir.fd, "") != nil {
 		return nil
 	}
-	disk := &watchedDisk{id: fsid(appendPair(nil, fs.Fsid.Val[0], fs.Fsid.Val[1])), device: info.Device, doors: [2]*File{dir, dir}}
+	disk := &watchedDisk{id: fsidOf(&fs), device: info.Device, doors: [2]*File{dir, dir}}
 	if w.byID[disk.id] == nil { // Another mount may show it already.
 		w.byID[disk.id] = disk
 	}
@@ -97,6 +108,8 @@ func appendPair(b []byte, first, second int32) []byte {
 // folderNumber is never zero, nor a number that inotify gives.
 func folderNumber(handle []byte) uint64 { return xxhash.Sum64(handle) | 1<<63 }
 
+func isOfDisk(folder uint64) bool { return folder>>63 != 0 }
+
 func (w *diskWatcher) drain(visit func(Rename)) {
 	w.queue.read(func(events []byte) uint32 {
 		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
@@ -105,11 +118,15 @@ func (w *diskWatcher) drain(visit func(Rename)) {
 			w.overflows++
 		}
 		r := w.decode(events[header:size], mask)
-		if mask&(unix.FAN_RENAME|unix.FAN_DELETE) != 0 {
-			w.vacated.add(r.From)
-		}
 		if mask&unix.FAN_CREATE != 0 {
-			w.created.add(r.From)
+			w.noteCreation(r.From)
+		}
+		if mask&unix.FAN_DELETE != 0 {
+			w.noteDeletion(r.From)
+		}
+		if mask&unix.FAN_RENAME != 0 {
+			w.vacated.Add(r.From)
+			w.noteArrival(r.From, r.To)
 		}
 		if r.File != nil {
 			visit(r)
@@ -118,26 +135,32 @@ func (w *diskWatcher) drain(visit func(Rename)) {
 	})
 }
 
-// decode reads the records that follow an event's header, each of which is a struct fanotify_event_info_fid. What is no rename has only a From.
+// nextRecord splits a struct fanotify_event_info_fid off the records that follow an event's header. handle begins with the fsid.
+func nextRecord(records []byte) (kind byte, handle, name, rest []byte) {
+	size := binary.NativeEndian.Uint16(records[2:])
+	body := records[4:size]
+	end := fsidSize + handleHeaderSize + binary.NativeEndian.Uint32(body[fsidSize:])
+	name, _, _ = bytes.Cut(body[end:], []byte{0})
+	return records[0], body[:end], name, records[size:]
+}
+
+// decode reads an event's records. What is no rename has only a From.
 func (w *diskWatcher) decode(records []byte, mask uint64) (r Rename) {
 	for len(records) > 0 {
-		size := binary.NativeEndian.Uint16(records[2:])
-		kind, body := records[0], records[4:size]
-		end := fsidSize + handleHeaderSize + binary.NativeEndian.Uint32(body[fsidSize:])
-		name, _, _ := bytes.Cut(body[end:], []byte{0})
-		switch disk := w.byID[fsid(body)]; {
+		kind, handle, name, rest := nextRecord(records)
+		switch disk := w.byID[fsid(handle)]; {
 		case disk == nil:
 		case kind == unix.FAN_EVENT_INFO_TYPE_FID && mask&unix.FAN_RENAME != 0:
-			r.File = fileHandle{disk, string(body[fsidSize:end])}
+			r.File = fileHandle{disk, string(handle[fsidSize:])}
 			if mask&unix.FAN_ONDIR != 0 && len(w.moved) < maxFollowed {
-				w.moved[folderNumber(body[:end])] = true
+				w.moved[folderNumber(handle)] = true
 			}
 		case kind == unix.FAN_EVENT_INFO_TYPE_OLD_DFID_NAME, kind == unix.FAN_EVENT_INFO_TYPE_DFID_NAME:
-			r.From = Link{folderNumber(body[:end]), string(name)}
+			r.From = Link{folderNumber(handle), string(name)}
 		case kind == unix.FAN_EVENT_INFO_TYPE_NEW_DFID_NAME:
-			r.To = Link{folderNumber(body[:end]), string(name)}
+			r.To = Link{folderNumber(handle), string(name)}
 		}
-		records = records[size:]
+		records = rest
 	}
 	return r
 }

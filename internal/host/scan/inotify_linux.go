@@ -32,11 +32,11 @@ type folderWatcher struct {
 	// leaving has, by the cookie of the rename, the files that have left a name and not yet arrived at another.
 	leaving map[uint32]*followed
 	// heard waits for the next drain.
-	heard            []*Rename
-	vacated, created linkSet
-	overflows        int
-	// deleted has those of folders that no longer exist.
-	deleted map[uint64]bool
+	heard []*Rename
+	nameLog
+	overflows int
+	// gone has those of folders that no longer exist.
+	gone map[uint64]bool
 }
 
 // followed is a Handle that knows a file by its last rename.
@@ -51,7 +51,7 @@ func (w *folderWatcher) watch(dir *File, urgent bool) (number uint64, moved bool
 	if w.folders == nil {
 		w.queue = newQueue(unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK))
 		w.folders, w.named, w.leaving = map[uint64]*File{}, map[Link]*followed{}, map[uint32]*followed{}
-		w.deleted = map[uint64]bool{}
+		w.gone = map[uint64]bool{}
 		const leastDefault = 8192
 		text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
 		limit, err := strconv.Atoi(string(bytes.TrimSpace(text)))
@@ -99,12 +99,15 @@ func (w *folderWatcher) decode(events []byte) uint32 {
 	}
 	at := Link{uint64(word(0)), string(bytes.TrimRight(events[unix.SizeofInotifyEvent:size], "\x00"))}
 	if mask&unix.IN_DELETE_SELF != 0 {
-		w.deleted[at.Folder] = true
+		w.gone[at.Folder] = true
 	}
-	if mask&(unix.IN_MOVED_FROM|unix.IN_DELETE) != 0 {
-		w.vacated.add(at)
-	} else if mask&unix.IN_CREATE != 0 {
-		w.created.add(at)
+	switch {
+	case mask&unix.IN_MOVED_FROM != 0:
+		w.vacated.Add(at)
+	case mask&unix.IN_DELETE != 0:
+		w.noteDeletion(at)
+	case mask&unix.IN_CREATE != 0:
+		w.noteCreation(at)
 	}
 	file := w.named[at]
 	delete(w.named, at)
@@ -121,6 +124,7 @@ func (w *folderWatcher) decode(events []byte) uint32 {
 		}
 		delete(w.leaving, cookie)
 		file.last.To, w.named[at] = at, file
+		w.noteArrival(file.last.From, at)
 	}
 	return size
 }

@@ -2,7 +2,7 @@ package scan
 
 import "golang.org/x/sys/unix"
 
-// RenameWatcher hears of the renames, creations and deletions that this machine makes in some folders. It keeps no file system from being unmounted.
+// RenameWatcher hears of the renames, creations, deletions and reads that this machine makes in some folders. It keeps no file system from being unmounted.
 // The zero value is ready. It is not safe for concurrent use.
 type RenameWatcher struct {
 	// ByFolder forgoes the watches of whole file systems, as a process without root must.
@@ -10,6 +10,7 @@ type RenameWatcher struct {
 
 	disks   diskWatcher
 	folders folderWatcher
+	reads   readWatcher
 }
 
 // Watch adds a folder, which info describes, and returns the number that stands for it in a Link, or zero if it can't be watched.
@@ -18,11 +19,22 @@ type RenameWatcher struct {
 func (w *RenameWatcher) Watch(dir *File, info *Info, urgent bool) (number uint64, moved bool) {
 	if !w.ByFolder {
 		if number := w.disks.watch(dir, info, urgent); number != 0 {
+			if disk := w.disks.byDisk[info.Disk()]; disk.marks < maxMarks {
+				w.reads.watch(dir, number)
+			} else {
+				w.reads.watchDisk(dir, disk.id)
+			}
 			return number, w.disks.moved[number]
 		}
 	}
-	return w.folders.watch(dir, urgent)
+	if number, moved = w.folders.watch(dir, urgent); number != 0 {
+		w.reads.watch(dir, number)
+	}
+	return number, moved
 }
+
+// HeardEarlierRenames reports whether the renames in a watched folder were heard even before its own Watch.
+func (*RenameWatcher) HeardEarlierRenames(folder uint64) bool { return isOfDisk(folder) }
 
 // HearsAllIn reports whether only this host can rename files on a folder's disk, whose Kind must show renames.
 func (*RenameWatcher) HearsAllIn(dir *File) bool {
@@ -38,21 +50,47 @@ func (*RenameWatcher) HearsAllIn(dir *File) bool {
 func (w *RenameWatcher) Drain(visit func(Rename)) {
 	w.disks.drain(visit)
 	w.folders.drain(visit)
+	w.reads.drain()
 }
 
 // WasVacated reports whether a file or folder has left a name or was deleted there, as of the last Drain.
 // One that another was renamed over has done neither. On a very busy host it may say so wrongly.
 func (w *RenameWatcher) WasVacated(name Link) bool {
-	return w.disks.vacated.mayHave(name) || w.folders.vacated.mayHave(name)
+	return w.disks.vacated.MayHave(name) || w.folders.vacated.MayHave(name)
 }
 
 // WasCreated is like WasVacated, for a name under which something was made.
 func (w *RenameWatcher) WasCreated(name Link) bool {
-	return w.disks.created.mayHave(name) || w.folders.created.mayHave(name)
+	return w.disks.created.MayHave(name) || w.folders.created.MayHave(name)
+}
+
+// WasUnlinked is like WasVacated, for a name under which something was deleted.
+func (w *RenameWatcher) WasUnlinked(name Link) bool {
+	return w.disks.deleted.MayHave(name) || w.folders.deleted.MayHave(name)
+}
+
+// WasRefilled is like WasVacated, for a name onto which a file was renamed that was made only after the one before was deleted.
+func (w *RenameWatcher) WasRefilled(name Link) bool {
+	return w.disks.refilled.MayHave(name) || w.folders.refilled.MayHave(name)
+}
+
+// HearsReadsIn reports whether MayHaveBeenRead can be false in a folder.
+func (w *RenameWatcher) HearsReadsIn(folder uint64) bool { return w.reads.numberFor(folder) != 0 }
+
+// MayHaveBeenRead is false if no other process of this machine has closed a file that it had opened under a name to read it.
+func (w *RenameWatcher) MayHaveBeenRead(name Link) bool {
+	name.Folder = w.reads.numberFor(name.Folder)
+	return name.Folder == 0 || w.reads.overflowed || w.reads.read.MayHave(name)
+}
+
+// FirstEndedUnread reports whether the file that had a name as the watch began is known to have been deleted or overwritten there, unread.
+func (w *RenameWatcher) FirstEndedUnread(name Link) bool {
+	name.Folder = w.reads.numberFor(name.Folder)
+	return w.reads.unread[name.hash()]
 }
 
 // WasDeleted reports whether a watched folder is known to be deleted although its Handle may be out of sight.
-func (w *RenameWatcher) WasDeleted(folder uint64) bool { return w.folders.deleted[folder] }
+func (w *RenameWatcher) WasDeleted(folder uint64) bool { return w.folders.gone[folder] }
 
 // Overflows counts the times that the kernel has dropped events, as of the last Drain.
 func (w *RenameWatcher) Overflows() int { return w.disks.overflows + w.folders.overflows }
@@ -61,6 +99,7 @@ func (w *RenameWatcher) Overflows() int { return w.disks.overflows + w.folders.o
 func (w *RenameWatcher) Close() {
 	w.disks.queue.close()
 	w.folders.queue.close()
+	w.reads.queue.close()
 }
 
 // eventQueue is a descriptor of fanotify or inotify. A nil one has no events.

@@ -20,6 +20,24 @@ func (*RenameWatcher) WasVacated(Link) bool { return false }
 // WasCreated returns false here.
 func (*RenameWatcher) WasCreated(Link) bool { return false }
 
+// HeardEarlierRenames returns false here.
+func (*RenameWatcher) HeardEarlierRenames(uint64) bool { return false }
+
+// WasUnlinked returns false here.
+func (*RenameWatcher) WasUnlinked(Link) bool { return false }
+
+// WasRefilled returns false here.
+func (*RenameWatcher) WasRefilled(Link) bool { return false }
+
+// HearsReadsIn returns false here.
+func (*RenameWatcher) HearsReadsIn(uint64) bool { return false }
+
+// MayHaveBeenRead returns true here.
+func (*RenameWatcher) MayHaveBeenRead(Link) bool { return true }
+
+// FirstEndedUnread returns false here.
+func (*RenameWatcher) FirstEndedUnread(Link) bool { return false }
+
 // WasDeleted returns false here.
 func (*RenameWatcher) WasDeleted(uint64) bool { return false }
 

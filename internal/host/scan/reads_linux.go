@@ -1,0 +1,113 @@
+package scan
+
+import (
+	"encoding/binary"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// readWatcher hears which files other processes have had open for reading, through fanotify, which any user may do since Linux 5.13.
+// It has a queue of its own, so that reads can't crowd out renames.
+type readWatcher struct {
+	queue *eventQueue
+	// folders has the folderNumber for each number in a Link. wholeDisks has the file systems whose every folder is heard.
+	folders    map[uint64]uint64
+	wholeDisks map[fsid]bool
+	read, left LinkSet
+	// unread has the hashes of up to maxFollowed names whose first file was deleted or overwritten before anybody had read or renamed it.
+	unread map[uint64]bool
+	// open has the hashes of the names that this process has open, and says of each whether another has closed it since.
+	open       map[uint64]bool
+	overflowed bool
+}
+
+// readEvents include those that end a file's time under a name, since only one queue shows what came first.
+const readEvents = unix.FAN_OPEN | unix.FAN_CLOSE_NOWRITE | unix.FAN_DELETE | unix.FAN_MOVE
+
+// watch adds a folder, which has a number in a Link.
+func (w *readWatcher) watch(dir *File, number uint64) {
+	if w.folders == nil {
+		w.queue = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY))
+		w.folders, w.wholeDisks = map[uint64]uint64{}, map[fsid]bool{}
+		w.unread, w.open = map[uint64]bool{}, map[uint64]bool{}
+	}
+	var fs unix.Statfs_t
+	if w.queue == nil || unix.Fstatfs(dir.fd, &fs) != nil {
+		return
+	}
+	own := numberOf(dir, fsidOf(&fs))
+	if own != 0 && unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD, readEvents|unix.FAN_EVENT_ON_CHILD, dir.fd, "") == nil {
+		w.folders[number] = own
+	}
+}
+
+// watchDisk adds the whole file system of dir.
+func (w *readWatcher) watchDisk(dir *File, id fsid) {
+	if w.queue != nil && !w.wholeDisks[id] {
+		w.wholeDisks[id] = unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, readEvents, dir.fd, "") == nil
+	}
+}
+
+// numberFor returns the folderNumber of a folder in a Link, or zero if its reads are not heard.
+func (w *readWatcher) numberFor(folder uint64) uint64 {
+	if own := w.folders[folder]; own != 0 || !isOfDisk(folder) {
+		return own
+	}
+	for _, heard := range w.wholeDisks {
+		if heard {
+			return folder
+		}
+	}
+	return 0
+}
+
+func (w *readWatcher) drain() {
+	self := uint32(os.Getpid())
+	w.queue.read(func(events []byte) uint32 {
+		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
+		mask, process := binary.NativeEndian.Uint64(events[8:]), binary.NativeEndian.Uint32(events[20:])
+		if mask&unix.FAN_Q_OVERFLOW != 0 {
+			w.overflowed = true
+		} else if size > uint32(header) {
+			_, handle, name, _ := nextRecord(events[header:size])
+			w.add(Link{folderNumber(handle), string(name)}, mask, process == self)
+		}
+		return size
+	})
+}
+
+// add takes in the events at a name that the kernel has merged into a mask.
+func (w *readWatcher) add(name Link, mask uint64, own bool) {
+	switch {
+	case w.isOthersRead(name.hash(), mask, own):
+		w.read.Add(name)
+	case mask&unix.FAN_MOVED_FROM != 0:
+		w.left.Add(name)
+	case mask&(unix.FAN_DELETE|unix.FAN_MOVED_TO) == 0:
+	case !w.overflowed && !w.read.MayHave(name) && !w.left.MayHave(name) && len(w.unread) < maxFollowed:
+		w.unread[name.hash()] = true
+	}
+}
+
+// isOthersRead reports whether events show that another process has read a file.
+// A child that this one starts inherits its open files for a moment, and may be the last to close one.
+func (w *readWatcher) isOthersRead(name, mask uint64, own bool) bool {
+	opens, closes := mask&unix.FAN_OPEN != 0, mask&unix.FAN_CLOSE_NOWRITE != 0
+	closedByOther, isOpen := w.open[name]
+	switch {
+	case own && closes:
+		if delete(w.open, name); closedByOther { // That was no child, since only the last close is heard.
+			delete(w.unread, name)
+		}
+		return closedByOther
+	case own && opens && len(w.open) < maxFollowed:
+		w.open[name] = false
+	case opens && !closedByOther:
+		delete(w.open, name)
+	case closes && isOpen && !closedByOther:
+		w.open[name] = true
+		return false
+	}
+	return closes
+}
