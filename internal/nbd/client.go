@@ -3,6 +3,7 @@ package nbd
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -30,6 +31,8 @@ type Client struct {
 
 	size  int64
 	flags uint16
+	// readFlags go with each read.
+	readFlags uint16
 	// Requests are in multiples of minBlock, with a payload of at most maxBlock.
 	minBlock, maxBlock int64
 	// contexts has the server's number for each that it has granted.
@@ -55,6 +58,14 @@ func (c *Client) ReadOnly() bool { return c.flags&flagReadOnly != 0 }
 func (c *Client) Has(context string) bool {
 	_, ok := c.contexts[context]
 	return ok
+}
+
+// ReadInOnePart has the server send holes as zeros, if it can. QEMU then answers a read that fails with ErrIO, where it
+// would otherwise hang up. Other servers may refuse long reads of that kind. It must be called before the first read.
+func (c *Client) ReadInOnePart() {
+	if c.flags&flagSendDF != 0 {
+		c.readFlags = cmdFlagDF
+	}
 }
 
 // Close ends the connection. It does not flush.
@@ -144,7 +155,7 @@ func (c *Client) Zero(offset, length int64) error {
 			n = min(length, c.minBlock-offset%c.minBlock)
 			err = c.write(make([]byte, n), offset)
 		default:
-			err = c.do(&call{command: cmdWriteZeroes, offset: offset, length: n})
+			err = c.writeZeroes(offset, n)
 		}
 		if err != nil {
 			return fmt.Errorf("zero %d bytes at %d over NBD: %w", n, offset, err)
@@ -152,6 +163,16 @@ func (c *Client) Zero(offset, length int64) error {
 		offset, length = offset+n, length-n
 	}
 	return nil
+}
+
+// writeZeroes tries again after a trim. To zero the end of a qcow2 image with subclusters, QEMU may read what is there, which may be damaged.
+func (c *Client) writeZeroes(offset, length int64) error {
+	do := func(command uint16) error { return c.do(&call{command: command, offset: offset, length: length}) }
+	err := do(cmdWriteZeroes)
+	if errors.Is(err, ErrIO) && c.flags&flagSendTrim != 0 && do(cmdTrim) == nil {
+		return do(cmdWriteZeroes)
+	}
+	return err
 }
 
 // Flush makes the writes that have returned durable. A server that offers no flush needs none.
@@ -206,10 +227,14 @@ func (c *Client) do(k *call) error {
 	c.mu.Unlock()
 	defer time.AfterFunc(patience, func() { c.fail(errSilent) }).Stop()
 	var payload []byte
-	if k.command == cmdWrite {
+	var flags uint16
+	switch k.command {
+	case cmdWrite:
 		payload = k.data
+	case cmdRead:
+		flags = c.readFlags
 	}
-	c.send(request{Command: k.command, Cookie: cookie, Offset: uint64(k.offset), Length: uint32(k.length)}, payload)
+	c.send(request{Flags: flags, Command: k.command, Cookie: cookie, Offset: uint64(k.offset), Length: uint32(k.length)}, payload)
 	<-k.done // Not ctx, since the receiver may be writing to k.data.
 	return k.err
 }

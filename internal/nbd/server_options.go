@@ -10,7 +10,6 @@ import (
 const (
 	flagHasFlags  = 1 << 0
 	flagSendFUA   = 1 << 3
-	flagSendTrim  = 1 << 5
 	flagMultiConn = 1 << 8
 
 	optExportName      = 1

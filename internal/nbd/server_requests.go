@@ -15,14 +15,11 @@ import (
 
 // The parts of a request and its reply that only a server needs.
 const (
-	cmdTrim = 4
-
 	cmdFlagFUA    = 1 << 0
 	cmdFlagNoHole = 1 << 1
 	cmdFlagOne    = 1 << 3
 
 	errnoPermission Errno = 1
-	errnoIO         Errno = 5
 	errnoInvalid    Errno = 22
 	errnoNoSpace    Errno = 28
 
@@ -157,5 +154,5 @@ func errnoOf(err error) Errno {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return errnoNoSpace
 	}
-	return errnoIO
+	return ErrIO
 }

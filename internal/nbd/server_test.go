@@ -89,7 +89,7 @@ func TestTheServerAnswersEachRequest(t *testing.T) {
 		"a read":                {request: aRequest(0, cmdRead, 8000, 192), bytes: 192},
 		"a read past the end":   {request: aRequest(0, cmdRead, 8000, 193), errno: errnoInvalid},
 		"an offset that wraps":  {request: aRequest(0, cmdRead, 1<<64-1, 2), errno: errnoInvalid},
-		"a failed read":         {request: aRequest(0, cmdRead, 0, 1), failure: errors.New("lost"), errno: errnoIO},
+		"a failed read":         {request: aRequest(0, cmdRead, 0, 1), failure: errors.New("lost"), errno: ErrIO},
 		"a write":               {request: write(0, 0)},
 		"a forced write":        {request: write(cmdFlagFUA, 0), flushes: 1},
 		"forced zeros":          {request: aRequest(cmdFlagFUA, cmdWriteZeroes, 0, 1), flushes: 1},

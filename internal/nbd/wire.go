@@ -29,7 +29,9 @@ const (
 const (
 	flagReadOnly        = 1 << 1
 	flagSendFlush       = 1 << 2
+	flagSendTrim        = 1 << 5
 	flagSendWriteZeroes = 1 << 6
+	flagSendDF          = 1 << 7
 )
 
 // Options, their replies, and the kinds of repInfo.
@@ -53,9 +55,13 @@ const (
 	cmdWrite       = 1
 	cmdDisconnect  = 2
 	cmdFlush       = 3
+	cmdTrim        = 4
 	cmdWriteZeroes = 6
 	cmdBlockStatus = 7
 )
+
+// cmdFlagDF asks for a read's data in one part.
+const cmdFlagDF = 1 << 2
 
 // The flag of a structured reply's last part, and the types of parts.
 const (
@@ -93,9 +99,12 @@ type Extent struct {
 // Errno is the error with which a server answers a request.
 type Errno uint32
 
+// ErrIO says that the server's storage has failed the request.
+const ErrIO Errno = 5
+
 func (e Errno) Error() string {
 	if text, ok := map[Errno]string{
-		1: "not permitted", 5: "input/output error", 12: "out of memory", 22: "invalid request", 28: "no space left",
+		1: "not permitted", ErrIO: "input/output error", 12: "out of memory", 22: "invalid request", 28: "no space left",
 		75: "request too large", 95: "not supported", 108: "the server is shutting down",
 	}[e]; ok {
 		return text

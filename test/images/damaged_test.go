@@ -5,6 +5,7 @@ package images
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,6 +48,31 @@ func (d *savedDisk) testDamagedImages(t *testing.T) {
 	harness.Exits(t, 0, d.site, d.env, "image", "restore", saveDisk(t, d.site, d.env, raw).name(), "--target", damaged)
 	tool(t, "qemu-img", "compare", "-f", "raw", "-F", "qcow2", raw, damaged)
 	tool(t, "qemu-img", "check", damaged)
+}
+
+// QEMU can neither read a compressed cluster that has lost its end, nor write a part of it.
+func (d *savedDisk) testCutCompressedImages(t *testing.T) {
+	dir := t.TempDir()
+	raw, cut := filepath.Join(dir, "good"), filepath.Join(dir, "cut.qcow2")
+	data := []byte(hex.EncodeToString(sample.Noise(1, 5<<20)))
+	for at := 0; at < len(data); at += 32 << 10 {
+		clear(data[at:][:8<<10])
+	}
+	for _, c := range []struct {
+		options    string
+		size, lost int
+	}{
+		{"compat=1.1", 9 << 20, 3 << 20},
+		{"compat=0.10", 9<<20 + 50<<10, 4 << 10},
+		{"compression_type=zstd,extended_l2=on", 9<<20 + 50_001, 4 << 10},
+	} {
+		harness.Check(t, os.WriteFile(raw, data[:c.size], 0o600))
+		tool(t, "qemu-img", "convert", "-c", "-f", "raw", "-O", "qcow2", "-o", c.options, raw, cut)
+		harness.Check(t, os.Truncate(cut, int64(len(bytes.TrimRight(contentOf(t, cut), "\x00"))-c.lost)))
+		harness.Exits(t, 0, d.site, d.env, "image", "restore", saveDisk(t, d.site, d.env, raw).name(), "--target", cut)
+		tool(t, "qemu-img", "compare", "-f", "raw", "-F", "qcow2", raw, cut)
+		tool(t, "qemu-img", "check", cut)
+	}
 }
 
 func (d *savedDisk) testOtherFormats(t *testing.T) {

@@ -128,6 +128,7 @@ func TestASavedDisk(t *testing.T) {
 	t.Run("outlasts its snapshot", d.testPin)
 	t.Run("boots and moves", d.testGuest)
 	t.Run("is not spoilt by a damaged image", d.testDamagedImages)
+	t.Run("mends a cut compressed image", d.testCutCompressedImages)
 	t.Run("overwrites no other format", d.testOtherFormats)
 	t.Run("is restored to files", d.testRestoreToFiles)
 	t.Run("is restored to an export", d.testRestoreToExport)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/nbd"
 )
 
 const (
@@ -116,7 +118,11 @@ func (r *restorer) restore(ctx context.Context, from, to uint64, spans []manifes
 	}
 	around := loan.Get(int(last - first))
 	empty, err := r.read(around, int64(first))
-	if err != nil {
+	unreadable := errors.Is(err, nbd.ErrIO) // as a compressed cluster is that has lost its end
+	if unreadable {
+		empty = true
+		clear(around)
+	} else if err != nil {
 		return err
 	}
 	var lacking []manifest.Span
@@ -129,6 +135,11 @@ func (r *restorer) restore(ctx context.Context, from, to uint64, spans []manifes
 	copy(want, have)
 	if err := r.file.Fill(ctx, want, from, lacking); err != nil {
 		return err
+	}
+	if unreadable { // To write a part of such a cluster, QEMU would have to read the rest.
+		if err := r.target.Zero(int64(from), int64(to-from)); err != nil {
+			return err
+		}
 	}
 	if err := r.write(have, want, int64(from)); err != nil {
 		return err

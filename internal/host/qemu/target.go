@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
+	"github.com/meshvault/meshvault/internal/nbd"
 )
 
 // Qcow2Magic begins a qcow2 image.
@@ -66,11 +67,12 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	if err != nil {
 		return nil, err
 	}
+	served.ReadInOnePart()
 	if info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
 		err = served.markZeros()
 	}
 	if err == nil && exact < size {
-		_, err = served.WriteAt(make([]byte, size-exact), exact)
+		err = served.zeroFrom(exact, info.Cluster)
 	}
 	if err != nil {
 		return nil, errors.Join(err, served.Close())
@@ -167,6 +169,16 @@ func (f File) resize(info *imageInfo, size int64) error {
 		}
 	}
 	return f.change([]string{"resize", "-q", "--shrink"}, strconv.FormatInt(size, 10))
+}
+
+// zeroFrom zeroes the end of the last sector. If QEMU can't read that cluster, all of it goes.
+func (s *Served) zeroFrom(offset, cluster int64) error {
+	_, err := s.WriteAt(make([]byte, s.Size()-offset), offset)
+	if errors.Is(err, nbd.ErrIO) {
+		offset -= offset % cluster
+		return s.Zero(offset, s.Size()-offset)
+	}
+	return err
 }
 
 // markZeros makes the image say that it has zeros where it says nothing. A machine's definition
