@@ -16,7 +16,7 @@ A snapshot is compared with the one before it, and with any that the verdict on 
 - A loss does not count if the job has lost as much in as many backups before, unless legible content gave way to noise or holes.
 
 An ordinary host has one comparison, which is a diff in each direction. So has a flagged one on a quiet night, since what was said of a kept snapshot then still holds.
-The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It keeps at most four for flaws and four for smaller losses.
+The verdict names the snapshots to keep, so retention needs no "unproven" or "rewritten again". It kept at most four for flaws and four for smaller losses, which [were too few](bugs/fifth-flag-drops-a-good-snapshot.md).
 
 The package has about 1,310 lines: 780 measure and decide, 240 find what to compare with (branches, imports, changed wildcards), 240 run it, and 50 read old records.
 The aim was a few hundred. The rest went into keeping each sudden case that the old design had.

@@ -9,7 +9,7 @@
 **Fix.** A snapshot whose countdown runs needs no place. The countdown itself bounds them, at about 100 for each branch of a job.
 That alone would have broken replication: a record takes 1,000 verdicts, which could now be 4 MB, and no site accepts over 2 MiB. So such a batch is split.
 Release 0.4 accepts a verdict of any length, but splits no batch, and cuts the list to four when it judges. So the four places remain until all sites are upgraded.
-Flaws and smaller losses still have four places each.
+Flaws and smaller losses [had the same fault](fifth-flag-drops-a-good-snapshot.md).
 
 **Test.** `TestEveryGraveLossKeepsItsSnapshotForManyBackups` and `TestManyLargeVerdictsReachAnotherSite`.
 

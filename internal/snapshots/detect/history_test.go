@@ -52,6 +52,49 @@ func TestAFlaggedHostKeepsItsLastSnapshotBeforeAnotherLoss(t *testing.T) {
 	}
 }
 
+func TestEveryFlagKeepsItsLastGoodSnapshot(t *testing.T) {
+	s := newSite(t).upgrade()
+	var good []int
+	for files := 2187; files > 1; files /= 3 {
+		for range 5 {
+			s.backup(folder(prose, 0, 0, files))
+		}
+		good = append(good, len(s.ids)-1)
+	}
+	s.backup(tree{})
+	if !slices.Equal(s.kept(), good) {
+		t.Errorf("%s keeps %v, want %v", s.marks, s.kept(), good)
+	}
+}
+
+// Two earlier losses must not leave a slow attack without a place for the snapshot before it.
+func TestEverySmallerLossKeepsItsSnapshot(t *testing.T) {
+	s := newSite(t).upgrade()
+	for _, ruined := range []int{0, 7, 14} {
+		for range 10 {
+			s.backup(join(folder(prose, 0, 0, 100), folder(noise, 9, 0, ruined)))
+		}
+	}
+	for _, ruined := range []int{29, 44, 59} {
+		s.backup(join(folder(prose, 0, 0, 100), folder(noise, 9, 0, ruined)))
+	}
+	if !slices.Contains(s.kept(), 29) {
+		t.Errorf("%s keeps %v, and not the last one before the attack", s.marks, s.kept())
+	}
+}
+
+func TestFlagsCannotMakeAVerdictOfAnySize(t *testing.T) {
+	var keeps []*earlier
+	for i := range byte(2 * many) {
+		keeps = append(keeps, &earlier{was: record.Kept{ID: record.ID{i}, Flaws: record.Rewritten}})
+	}
+	for upgraded, want := range map[bool]int{false: maxKeeps, true: many} {
+		if got := withKeeps(record.Verdict{}, keeps, upgraded).Keeps; len(got) != want || got[0] != keeps[0].was || got[want-1] != keeps[2*many-1].was {
+			t.Errorf("upgraded: %t: the verdict keeps %v", upgraded, got)
+		}
+	}
+}
+
 func TestADiskThatIsBackUndoesNoAttackOnTheRest(t *testing.T) {
 	s, disk, docs, ruined := newSite(t), letters("/disk/%d", 0, 200), folder(prose, 0, 0, 10), folder(noise, 9, 0, 10)
 	for _, files := range []tree{join(disk, docs), docs, docs, ruined, join(disk, ruined)} {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -27,7 +28,7 @@ const (
 	few, many, remembered = 3, 100, 64
 	// distantDays is how long after an import any content may have been replaced in the ordinary way.
 	distantDays = 28
-	// maxKeeps is how many snapshots a verdict keeps for a flaw, and how many for a smaller loss.
+	// maxKeeps is how many snapshots a verdict of release 0.4 keeps for each reason.
 	maxKeeps = 4
 	// One ordinary edit can replace a job of under fewFiles and fewBytes.
 	fewFiles, fewBytes = 10, 1 << 20
@@ -286,9 +287,20 @@ func reasonFor(k record.Kept, upgraded bool) int {
 	return forSmallerLoss
 }
 
+// placesFor returns how many snapshots a verdict keeps for one reason. A loss without a flag ends within many backups.
+// A flag need never end, so without a limit a host could make a verdict that no record can hold.
+// More than maxKeeps wait until all sites are upgraded: release 0.4 could put more such verdicts in a record than fit.
+func placesFor(reason int, upgraded bool) int {
+	switch {
+	case !upgraded:
+		return maxKeeps
+	case reason == forGraveLoss:
+		return math.MaxInt
+	}
+	return many
+}
+
 // withKeeps adds the kept snapshots, given oldest first. Of too many, the oldest and the newest stay.
-// Grave losses are never too many, since each one's countdown ends within many backups.
-// That waits until all sites are upgraded: release 0.4 could put more such verdicts in a record than fit.
 func withKeeps(v record.Verdict, keeps []*earlier, upgraded bool) record.Verdict {
 	var found record.Verdict
 	for reason := range reasons {
@@ -298,8 +310,8 @@ func withKeeps(v record.Verdict, keeps []*earlier, upgraded bool) record.Verdict
 				some, found.Flaws = append(some, e.was), found.Flaws|e.was.Flaws
 			}
 		}
-		if len(some) > maxKeeps && (reason != forGraveLoss || !upgraded) {
-			some = slices.Delete(some, maxKeeps/2, len(some)-maxKeeps/2)
+		if places := placesFor(reason, upgraded); len(some) > places {
+			some = slices.Delete(some, places/2, len(some)-places/2)
 		}
 		found.Keeps = append(found.Keeps, some...)
 	}
