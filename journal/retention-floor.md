@@ -33,14 +33,14 @@ I had expected gaps to add one or two snapshots to an ordinary policy. They add 
 Freed snapshots leave no trace, yet the promise covers them. Any freed G lies between two that are left, B and C. It was made before C, and replaced no later than C arrived.
 So B may go if a kept ancestor is within the gap *of C*, or C is older than the period. Then that ancestor and C are the two that are left, and the argument repeats.
 
-Measuring to C is too careful for a weekly policy, whose snapshots are often a few minutes over a week apart. If C's record names B as its parent, nothing lay between them, and the week is measured to B.
+Measuring to C is too careful for a weekly policy, whose snapshots are often a few minutes over a week apart. If C's record names B as its parent, and [C is not much later](bugs/forgotten-newest-widens-the-floors-gap.md), the week is measured to B.
 Doing that for twelve weeks too kept snapshots for over fifteen months when a job paused, so it is done only for the week. Twelve weeks fit into any three months, and with a year into any fifteen.
 
 ## Which clock
 
 | Quantity | Needed | Taken from | Why not otherwise |
 |---|---|---|---|
-| Age | A lower bound | The site's running time, from C's arrival to the job's latest | One wrong date would use up the floor. Counting up to now would thin a host that has stopped |
+| Age | A lower bound | The site's running time, from C's arrival to the job's latest, and [no more than their dates say](bugs/late-last-backup-ages-the-floor.md) | One wrong date would use up the floor. Counting up to now would thin a host that has stopped |
 | Gap | An upper bound | The larger of the differences in date and in arrival | Dates fail if a clock is set back. Arrivals fail after a cut or a rebuild, when weeks arrive at once |
 | Age of an import | A lower bound | Its date, against the earliest present that any commit's clock implies | By arrival, three years of imports would keep 150 weeklies. By the first backup's clock, one wrong date would age them all. So an import's record has `ImportedAt` |
 

@@ -34,13 +34,22 @@ var tiers = []tier{
 	{gap: 12 * week, period: year, reason: "floor: one in twelve weeks for a year"},
 }
 
+// overrun is how much wider an exact gap may be up to the next snapshot. A backup does not build on
+// one that was forgotten just before it, so a longer step may hide snapshots of which nothing is left.
+const overrun = day + 3*time.Hour
+
+// covers reports whether a kept snapshot can stand in for all up to next, from which the step leads back.
+func (t tier) covers(rung *candidate, s step, next *candidate) bool {
+	return near(rung, next, t.gap) || t.exact && s.direct && near(rung, s.to, t.gap) && near(rung, next, t.gap+overrun)
+}
+
 // maxRungs is how many kept ancestors are tried in a snapshot's place. Trying too few can only keep more.
 const maxRungs = 8
 
 // step leads back from a snapshot to a nearest ancestor that counts and is of the grade.
 type step struct {
 	to *candidate
-	// direct means that no snapshot of the grade has ever been between the two.
+	// direct means that the later one has never had an ancestor of the grade in between.
 	direct bool
 }
 
@@ -69,14 +78,10 @@ func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Durat
 				s.to.keepForFloor("floor: the last good one of its branch")
 			}
 			for _, t := range tiers {
-				end := c
-				if t.exact && s.direct {
-					end = s.to
-				}
 				if s.to.kept() || age(c) > t.period+skew {
 					continue
 				}
-				if i := slices.IndexFunc(rungs[s.to], func(rung *candidate) bool { return near(rung, end, t.gap) }); i >= 0 {
+				if i := slices.IndexFunc(rungs[s.to], func(rung *candidate) bool { return t.covers(rung, s, c) }); i >= 0 {
 					s.to.neighbours = append(s.to.neighbours, rungs[s.to][i].ID)
 				} else {
 					s.to.keepForFloor(t.reason)
@@ -131,14 +136,18 @@ func near(a, b *candidate, gap time.Duration) bool {
 
 // floorAges returns how old each snapshot of a series is at least. That is the site's running time since it arrived,
 // which no wrong date can hurry. It stops at the job's last backup, so a host that has stopped keeps all that it has.
+// That backup may have arrived long after it was made, so the age is also no more than the dates say, unless those are in the future.
 //
 // An import was old when it arrived. Its age is counted up to the earliest date that any clock gives for the job's latest arrival.
 func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duration {
 	var latest, lastBackup time.Duration
-	var newest time.Time
+	var newest, lastDate time.Time
 	for _, c := range series {
 		if !c.Expired && !c.Snapshot.Imported {
 			lastBackup = max(lastBackup, c.Arrived)
+			if !c.future && c.Snapshot.Time.After(lastDate) {
+				lastDate = c.Snapshot.Time
+			}
 		}
 		if !c.Expired {
 			if latest = max(latest, c.Arrived); c.Snapshot.Time.After(newest) {
@@ -158,9 +167,12 @@ func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duratio
 	}
 	present := slices.MinFunc(dates, time.Time.Compare)
 	return func(c *candidate) time.Duration {
-		if c.Snapshot.Imported {
+		switch {
+		case c.Snapshot.Imported:
 			return present.Sub(c.Snapshot.Time)
+		case c.future:
+			return lastBackup - c.Arrived
 		}
-		return lastBackup - c.Arrived
+		return min(lastBackup-c.Arrived, lastDate.Sub(c.Snapshot.Time))
 	}
 }

@@ -161,7 +161,7 @@ func TestWhatTheFloorAdds(t *testing.T) {
 		"nightly, last 3":                      {counts{api.Last: 3}, day, 11},
 		"nightly, last 1":                      {counts{api.Last: 1}, day, 11},
 		"four a day, last 3":                   {counts{api.Last: 3}, day / 4, 12},
-		"weekly, last 3":                       {counts{api.Last: 3}, week, 9},
+		"weekly, last 3":                       {counts{api.Last: 3}, week, 10},
 		"monthly, last 3":                      {counts{api.Last: 3}, 30 * day, 7},
 		"nightly, daily 14 monthly 12":         {counts{api.Daily: 14, api.Monthly: 12}, day, 6},
 		"nightly, daily 7 weekly 4 monthly 12": {counts{api.Daily: 7, api.Weekly: 4, api.Monthly: 12}, day, 5},
@@ -294,4 +294,41 @@ func TestABranchKeepsItsFloorWhileASiteLacksItsNewestSnapshot(t *testing.T) {
 	fork.Held, newest.listed[0] = false, false
 	w.apply(0)
 	w.checkPromise(t)
+}
+
+func TestALastBackupThatArrivesLateAgesNoOther(t *testing.T) {
+	w := newWorld(1, lastOne)
+	for night := range 31 {
+		w.now, w.cut = time.Duration(night)*day, night == 30
+		w.backup(1, 0)
+		w.apply(0)
+	}
+	stopped := w.now
+	w.now, w.cut = w.now+5*week, false
+	w.deliver()
+	w.lastHeard[0] = stopped
+	w.apply(0)
+	w.checkPromise(t)
+}
+
+// The next backup builds on none of the forgotten ones, and they leave the trash while the one before them is listed.
+func TestForgettingTheNewestSnapshotsWidensNoGap(t *testing.T) {
+	for last := 7; last < 21; last++ {
+		for forgotten := 1; forgotten < 7; forgotten++ {
+			w := newWorld(1, api.Policy{Keep: counts{api.Last: 10}})
+			for night := range last + 30 {
+				w.now = time.Duration(night) * (day - time.Minute)
+				w.backup(0, 0)
+				if night == last {
+					for _, s := range w.all[last+1-forgotten:] {
+						s.Expired, s.expired = true, w.now
+					}
+				}
+				w.apply(0)
+			}
+			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired }) {
+				t.Errorf("with %d forgotten, nothing is left of the week up to night %d", forgotten, last)
+			}
+		}
+	}
 }

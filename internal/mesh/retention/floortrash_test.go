@@ -64,3 +64,38 @@ func TestNoForgetLowersTheFloor(t *testing.T) {
 		}
 	}
 }
+
+// If a forgotten snapshot could stand in for the last one, it would then be the last, and so on back to the first.
+func TestAForgottenJobDoesNotUnravelFromItsEnd(t *testing.T) {
+	for _, interval := range []time.Duration{2 * day, 5 * day, week} {
+		s, _, _ := catalogtest.Found(t)
+		pass := func(d time.Duration) {
+			s.Trash.Tick(s.Disk, s.Trash.Elapsed(s.Disk)+d)
+			s.Trash.Prolong(s.Disk, FloorNeeds(s.Catalog, s.Disk, s.Trash.Due(s.Disk, week), week))
+			s.Trash.Release(s.Disk, s.Trash.Due(s.Disk, week), week)
+		}
+		var ids []record.ID
+		for n := range 6 {
+			id, err := s.Listings.Commit(s.Disk, record.Snapshot{Host: "web", Dataset: "d", Time: monday.Add(time.Duration(n) * interval), Parents: ids[max(n-1, 0):]})
+			if ids = append(ids, id); err != nil {
+				t.Fatal(err)
+			}
+			pass(interval)
+		}
+		if err := s.Lives.Forget(s.Disk, ids...); err != nil {
+			t.Fatal(err)
+		}
+		for range 20 {
+			pass(week)
+		}
+		newest := 0
+		for e := range s.Trash.All(s.Disk, week, nil) {
+			if e.Obstacle == catalog.Floor {
+				newest = max(newest, slices.Index(ids, e.ID))
+			}
+		}
+		if time.Duration(len(ids)-1-newest)*interval > week {
+			t.Errorf("with a backup every %v, the newest that is left is number %d", interval, newest)
+		}
+	}
+}
