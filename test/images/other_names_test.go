@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
@@ -27,12 +28,40 @@ func renamedQEMU(h *vmHost) {
 	if os.Getuid() != 0 {
 		h.Skip("a container needs root")
 	}
-	plain := h.home.Command(h.env, restore...)
+	h.refusesInAContainer(restore...)
+}
+
+func (h *vmHost) refusesInAContainer(args ...string) {
+	h.Helper()
+	plain := h.home.Command(h.env, args...)
 	contained := exec.Command("unshare", append([]string{"--pid", "--fork", "--mount-proc", plain.Path}, plain.Args[1:]...)...)
 	contained.Env = plain.Env
-	if said, err := contained.CombinedOutput(); err == nil || !bytes.Contains(said, []byte("in use by")) {
-		h.Errorf("a restore in a container said %q: %v", said, err)
+	if said, err := contained.CombinedOutput(); err == nil || !bytes.Contains(said, []byte("in use")) {
+		h.Errorf("in a container, %q said %q: %v", args, said, err)
 	}
+}
+
+// On btrfs, /proc/locks and stat give different devices. Both subvolumes have a file with the same inode.
+func guestOutsideTheContainer(h *vmHost) {
+	need(h.T, "mkfs.btrfs")
+	h.must(os.WriteFile(h.path("fs"), nil, 0o600))
+	h.must(os.Truncate(h.path("fs"), 128<<20))
+	tool(h.T, "mkfs.btrfs", "-q", h.path("fs"))
+	tool(h.T, "mount", "--mkdir", loopDevice(h.T, h.path("fs")), h.path("m"))
+	h.Cleanup(func() { h.must(exec.Command("umount", h.path("m")).Run()) })
+	used, idle := h.path("m/used"), h.path("m/idle")
+	tool(h.T, "btrfs", "subvolume", "create", used)
+	h.must(os.WriteFile(used+"/disk", bytes.Repeat([]byte{7}, 1<<20), 0o600))
+	id := h.backup("", used).ID
+	h.must(os.WriteFile(used+"/disk", bytes.Repeat([]byte{8}, 2<<20), 0o600))
+	tool(h.T, "btrfs", "subvolume", "snapshot", used, idle)
+	daemon(h.T, h.path("live"), exec.Command("qemu-nbd", "--persistent", "-f", "raw", "--socket", h.path("live"), used+"/disk"))
+	tool(h.T, "qemu-io", "-f", "raw", "-c", "read 0 512", nbd.SocketURI(h.path("live"), "")) // QEMU has now opened the disk.
+
+	h.refusesInAContainer("restore", id+":"+used, "--target", used, "--overwrite", "always")
+	h.refusesInAContainer("dump", id+":"+used+"/disk", "--target", used+"/disk")
+	h.refusesInAContainer("image", "restore", id+":"+used+"/disk", "--target", used+"/disk")
+	harness.Exits(h.T, 0, h.home, h.env, "restore", id+":"+used, "--target", idle, "--overwrite", "always")
 }
 
 func imageWithADataFile(h *vmHost) {
@@ -61,6 +90,7 @@ func guestThatWritesAHeader(h *vmHost) {
 
 	h.must(os.WriteFile(image, []byte("LUKS\xba\xbe\x00\x01"), 0o600))
 	h.refuses("a LUKS image", "image", "restore", from, "--target", image)
+	h.refuses("keep the machine's definition", "image", "restore", from, "--target", image)
 }
 
 func imageThatHasLostItsBitmaps(h *vmHost) {

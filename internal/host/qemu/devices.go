@@ -60,11 +60,16 @@ func (d device) name() string {
 
 // bypassesQEMU reports whether a device stores the guest's data without QEMU's block layer, through which backups read.
 func (q *qmp) bypassesQEMU(d device) bool {
-	if strings.HasPrefix(d.kind, "vfio-pci") {
-		return isStorageController(q.property(d.path, "sysfsdev"))
+	return storesPastQEMU(d.kind, func() string { return q.property(d.path, "sysfsdev") })
+}
+
+// storesPastQEMU is bypassesQEMU for a kind of device. folder returns where sysfs has one that is passed through.
+func storesPastQEMU(kind string, folder func() string) bool {
+	if strings.HasPrefix(kind, "vfio-pci") {
+		return isStorageController(folder())
 	}
 	return slices.ContainsFunc([]string{"vhost-user-blk", "vhost-user-scsi", "vhost-scsi", "nvdimm", "virtio-pmem"},
-		func(kind string) bool { return strings.HasPrefix(d.kind, kind) })
+		func(known string) bool { return strings.HasPrefix(kind, known) })
 }
 
 // isStorageController takes the folder in sysfs of a PCI device of the host.

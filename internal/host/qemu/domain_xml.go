@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"regexp"
@@ -78,11 +79,29 @@ var (
 // hasUnmanagedDisk reports whether <qemu:commandline> gives the guest a disk, of which libvirt knows nothing.
 func (d *domainXML) hasUnmanagedDisk() bool {
 	for i := 1; i < len(d.Arguments); i++ {
-		if driveOption.MatchString(d.Arguments[i-1].Value) && !unwritable.MatchString(d.Arguments[i].Value) {
+		option, value := d.Arguments[i-1].Value, d.Arguments[i].Value
+		if driveOption.MatchString(option) && !unwritable.MatchString(value) || (option == "-device" || option == "--device") && isStorageDevice(value) {
 			return true
 		}
 	}
 	return false
+}
+
+// isStorageDevice takes the value of a -device, in JSON or as a list.
+func isStorageDevice(value string) bool {
+	property := func(name string) string {
+		if found := regexp.MustCompile(`(?:(?:^|,)` + name + `=|"` + name + `"\s*:\s*")([^,"]*)`).FindStringSubmatch(value); found != nil {
+			return found[1]
+		}
+		return ""
+	}
+	return storesPastQEMU(cmp.Or(property("driver"), value), func() string {
+		host := property("host")
+		if strings.Count(host, ":") == 1 {
+			host = "0000:" + host
+		}
+		return cmp.Or(property("sysfsdev"), "/sys/bus/pci/devices/"+strings.ToLower(host))
+	})
 }
 
 type diskXML struct {

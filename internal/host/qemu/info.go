@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 )
 
 // maxChain bounds a chain of backing files, which may be a loop.
@@ -26,15 +28,25 @@ type imageInfo struct {
 	Backing          *imageInfo `json:"backing-image"`
 	Specific         struct {
 		Data struct {
-			Compat   string
-			DataFile string `json:"data-file"`
-			RawData  bool   `json:"data-file-raw"`
-			Bitmaps  []struct {
+			Compat      string
+			DataFile    string `json:"data-file"`
+			RawData     bool   `json:"data-file-raw"`
+			Compression string `json:"compression-type"`
+			Subclusters bool   `json:"extended-l2"`
+			// Extents are the files of a VMDK image.
+			Extents []part
+			Bitmaps []struct {
 				Name  string
 				Flags []string
 			}
 		}
 	} `json:"format-specific"`
+}
+
+// part is a file that has the next so many of a disk's bytes.
+type part struct {
+	Filename string
+	Size     int64 `json:"virtual-size"`
 }
 
 // storesBitmaps reports whether a bitmap can outlive QEMU and stay true. A raw data file is there for other programs to use.
@@ -53,9 +65,11 @@ func inspect(ctx context.Context, file File) (*imageInfo, error) {
 		if file.Format == "" {
 			return nil, fmt.Errorf("the format of %q is not recorded, and a guess is not safe; state that of a backing file with qemu-img rebase -u -F", file.Path)
 		}
+		rawfile.Refresh(file.Path)
 		if err := info.read(ctx, file); err != nil {
 			return nil, err
 		}
+		rawfile.Refresh(info.Specific.Data.DataFile)
 		if file = *cmp.Or(file.Backing, &File{Path: info.BackingName, Format: info.BackingFormat}); file.Path == "" {
 			return top, nil
 		}

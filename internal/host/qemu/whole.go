@@ -3,47 +3,70 @@ package qemu
 import (
 	"bufio"
 	"bytes"
+	"compress/flate"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"os/exec"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/host/disk/inuse"
+	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 )
 
 var errCutShort = errors.New("has lost its end; to save what is left, back up a copy that qemu-img convert has made")
 
-// checkWhole fails if a qcow2 file of the chain is shorter than its tables say. QEMU reads zeros there, and reports no error.
+// checkWhole fails if an image of the chain is shorter than its tables say. QEMU reads zeros there, and reports no error.
 func (i *imageInfo) checkWhole(ctx context.Context) error {
 	for _, layer := range i.layers() {
-		if layer.Format != "qcow2" || !isPlainFile(layer.Filename) {
+		size, local := sizeOf(layer.Filename)
+		if !local || !slices.Contains([]string{"qcow2", "qcow", "vmdk", "vdi", "parallels"}, layer.Format) { // QEMU checks the rest.
 			continue
 		}
 		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
-		// Other damage leaves the guest's bytes readable.
-		said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
-		if bytes.Contains(said, []byte("exceeding the end of the file")) || layer.endsWithinATable() {
-			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
+		if layer.Format == "qcow2" {
+			// Other damage leaves the guest's bytes readable.
+			said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
+			if bytes.Contains(said, []byte("exceeding the end of the file")) || layer.tablesReachPast(size) {
+				return fmt.Errorf("%s %w", layer.Filename, errCutShort)
+			}
+			// That check ignores a data file, and passes a file that ends within a cluster, since compressed data may.
+			if layer.holder() == layer.Filename && size%layer.Cluster == 0 {
+				continue
+			}
 		}
-		// That check ignores a data file, and passes a file that ends within a cluster, since compressed data may.
-		file, err := os.Stat(layer.holder())
-		if err != nil || !file.Mode().IsRegular() || layer.holder() == layer.Filename && file.Size()%layer.Cluster == 0 {
-			continue
+		parts := layer.Specific.Data.Extents
+		if len(parts) == 0 {
+			parts = []part{{layer.holder(), layer.Size}}
 		}
-		if err := alone.checkDataWithin(ctx, layer.holder(), file.Size()); err != nil {
+		if err := alone.checkDataWithin(ctx, parts); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkDataWithin fails if the image maps a guest's bytes beyond the size of their holder. Tables that can't be read fail the backup's own reads.
-func (f File) checkDataWithin(ctx context.Context, holder string, size int64) error {
+// sizeOf reports false for all but a plain file or a block device.
+func sizeOf(path string) (int64, bool) {
+	if !isPlainFile(path) && !rawfile.IsDevice(path) {
+		return 0, false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, false
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	return size, err == nil && (size > 0 || isPlainFile(path)) // macOS tells no device's size.
+}
+
+// checkDataWithin fails if the image maps a guest's bytes beyond the end of their part. Tables that can't be read fail the backup's own reads.
+func (f File) checkDataWithin(ctx context.Context, parts []part) error {
 	cmd := exec.CommandContext(ctx, "qemu-img", "map", "--output=json", "-f", f.Format, "--", f.name())
 	out, err := cmd.StdoutPipe()
 	if err == nil {
@@ -53,22 +76,27 @@ func (f File) checkDataWithin(ctx context.Context, holder string, size int64) er
 		return err
 	}
 	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
-	extents := json.NewDecoder(out)
+	extents, end := json.NewDecoder(out), parts[0].Size
+	size, local := sizeOf(parts[0].Filename)
 	for _, err := extents.Token(); err == nil && extents.More(); {
 		var x struct {
-			Offset *int64
-			Length int64
-			Data   bool
+			Offset        *int64
+			Start, Length int64
+			Data          bool
 		}
-		if err = extents.Decode(&x); x.Data && x.Offset != nil && *x.Offset+x.Length > size {
-			return fmt.Errorf("%s %w", holder, errCutShort)
+		for err = extents.Decode(&x); x.Start >= end && len(parts) > 1; end += parts[0].Size {
+			parts = parts[1:]
+			size, local = sizeOf(parts[0].Filename)
+		}
+		if local && x.Data && x.Offset != nil && *x.Offset+min(x.Length, end-x.Start) > size {
+			return fmt.Errorf("%s %w", parts[0].Filename, errCutShort)
 		}
 	}
 	return nil
 }
 
-// endsWithinATable reports whether the file lacks part of its L1 table, or ends within an L2 table. QEMU always writes those whole.
-func (i *imageInfo) endsWithinATable() bool {
+// tablesReachPast reports whether a qcow2 image of that size lacks part of a table, which QEMU always writes whole, or of a compressed cluster.
+func (i *imageInfo) tablesReachPast(size int64) bool {
 	const offsetBits = 1<<56 - 1<<9
 	file, err := os.Open(i.Filename)
 	if err != nil {
@@ -80,16 +108,43 @@ func (i *imageInfo) endsWithinATable() bool {
 		Entries uint32
 		L1      int64
 	}
-	info, err := file.Stat()
-	if err != nil || binary.Read(file, binary.BigEndian, &header) != nil {
+	if binary.Read(file, binary.BigEndian, &header) != nil {
 		return false
 	}
-	if cut := header.L1+8*int64(header.Entries) > info.Size(); cut || info.Size()%i.Cluster == 0 {
-		return cut
+	if header.L1+8*int64(header.Entries) > size {
+		return true
 	}
-	table := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*int64(header.Entries)))
-	for entry := int64(0); binary.Read(table, binary.BigEndian, &entry) == nil; {
-		if at := entry & offsetBits; at != 0 && at+i.Cluster > info.Size() {
+	l1, l2 := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*int64(header.Entries))), make([]byte, i.Cluster)
+	for entry := int64(0); binary.Read(l1, binary.BigEndian, &entry) == nil; {
+		at := entry & offsetBits
+		if at == 0 {
+			continue
+		}
+		if at+i.Cluster > size {
+			return true
+		}
+		if _, err := file.ReadAt(l2, at); err == nil && i.namesACutCluster(l2, file, size) {
+			return true
+		}
+	}
+	return false
+}
+
+// namesACutCluster reports whether an L2 table has a compressed cluster that needs bytes past the end. Deflate may
+// take QEMU's zeros there for data, where zstd fails. The table gives only a bound, so such a cluster is unpacked.
+func (i *imageInfo) namesACutCluster(l2 []byte, file io.ReaderAt, size int64) bool {
+	const compressed, sector = 1 << 62, 512
+	width, offsetWidth := 8, 62-(bits.TrailingZeros64(uint64(i.Cluster))-8)
+	if i.Specific.Data.Subclusters {
+		width = 16
+	}
+	for entry := range slices.Chunk(l2, width) {
+		e := int64(binary.BigEndian.Uint64(entry))
+		at, moreSectors := e&(1<<offsetWidth-1), e&(compressed-1)>>offsetWidth
+		if e&compressed == 0 || i.Specific.Data.Compression == "zstd" || (at/sector+1+moreSectors)*sector <= size {
+			continue
+		}
+		if _, err := io.CopyN(io.Discard, flate.NewReader(io.NewSectionReader(file, at, max(0, size-at))), i.Cluster); err != nil {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -183,7 +184,7 @@ func (r *restorer) clearPlace(it *item) error {
 	if !it.exists {
 		return nil
 	} else if it.old.Type != manifest.Dir {
-		return r.checkDetached(it.old)
+		return r.checkDetached(it.in.dir, it.Name, it.old)
 	}
 	if err := it.in.dir.RemoveDir(it.Name); err != nil {
 		if r.Delete {
@@ -195,17 +196,17 @@ func (r *restorer) clearPlace(it *item) error {
 }
 
 // checkDetached fails for a file that is a disk in use. Its guest would go on writing to a file that has no name.
-func (r *restorer) checkDetached(old dirfs.Info) error {
+func (r *restorer) checkDetached(dir *dirfs.Dir, name string, old dirfs.Info) error {
 	if old.Type != manifest.File {
 		return nil
 	}
-	return r.attached.Check(old.ID.Device, old.ID.Inode)
+	return r.attached.Check(old.ID.Device, old.ID.Inode, func() (*os.File, error) { return dir.OpenFile(name, os.O_RDONLY) })
 }
 
 // unlink removes what is no folder, unless it is a disk in use.
 func (r *restorer) unlink(dir *dirfs.Dir, name string) error {
 	old, err := dir.Lstat(name)
-	if err = cmp.Or(err, r.checkDetached(old)); err != nil {
+	if err = cmp.Or(err, r.checkDetached(dir, name, old)); err != nil {
 		return err
 	}
 	return dir.Remove(name)

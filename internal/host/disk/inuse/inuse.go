@@ -4,9 +4,13 @@ package inuse
 
 import (
 	"fmt"
+	"os"
+	"slices"
 	"sync"
 	"time"
 )
+
+const lockingEmulator = "a QEMU, which has locked it"
 
 // Check fails, and names the user, if this host uses any of the bytes of a file or a block device.
 // A file that is missing or empty has no bytes to use. The calling process is no user.
@@ -43,18 +47,36 @@ type Disks struct {
 	taken time.Time
 	// users has them by the file's device and inode.
 	users map[[2]uint64]string
+	// locked has the devices for each inode that a QEMU has locked.
+	locked map[uint64][]uint64
 }
 
-// Check fails, and names the user, if a file is the disk of one.
-func (d *Disks) Check(device, inode uint64) error {
+// Check fails, and names the user, if a file is the disk of one. It calls open only if the file may be locked.
+func (d *Disks) Check(device, inode uint64, open func() (*os.File, error)) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if time.Since(d.taken) > surveyLife {
-		d.users = usersOfDisks()
+		d.users, d.locked = usersOfDisks(), lockedInodes()
 		d.taken = time.Now()
 	}
-	if user := d.users[[2]uint64{device, inode}]; user != "" {
+	user := d.users[[2]uint64{device, inode}]
+	if user == "" && d.isLocked(device, inode, open) {
+		user = lockingEmulator
+	}
+	if user != "" {
 		return fmt.Errorf("it is a disk in use by %s", user)
 	}
 	return nil
+}
+
+func (d *Disks) isLocked(device, inode uint64, open func() (*os.File, error)) bool {
+	if devices := d.locked[inode]; len(devices) == 0 || slices.Contains(devices, device) {
+		return len(devices) > 0
+	}
+	f, err := open()
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return isLocked(f, true)
 }

@@ -36,7 +36,7 @@ func findUser(path string, readers bool) (string, error) {
 	}
 	processes = slices.DeleteFunc(processes, func(p procfs.Proc) bool { return p.PID == os.Getpid() })
 	s := search{hostSysfs.locate(target), readers, map[object]bool{target: true}}
-	return cmp.Or(s.process(processes), s.mount(), s.device()), nil
+	return cmp.Or(s.process(processes), s.mount(), s.device(), lockHolder(path, target, readers)), nil
 }
 
 func (s search) touches(o object) bool {
@@ -135,19 +135,8 @@ func (a storage) isBuiltOn(o object) bool {
 	return slices.Contains(a.path, o) || slices.ContainsFunc(a.within, func(lower storage) bool { return lower.isBuiltOn(o) })
 }
 
-// emulatorsLock matches a lock of QEMU's in /proc/locks, which has those of other users and containers too.
-var emulatorsLock = regexp.MustCompile(`(?m) OFDLCK .* ([0-9a-f]+:[0-9a-f]+:\d+) [12]0\d [12]0\d$`)
-
 func usersOfDisks() map[[2]uint64]string {
 	users := map[[2]uint64]string{}
-	locks, _ := os.ReadFile("/proc/locks")
-	for _, lock := range emulatorsLock.FindAllStringSubmatch(string(locks), -1) {
-		var major, minor uint32
-		var inode uint64
-		if _, err := fmt.Sscanf(lock[1], "%x:%x:%d", &major, &minor, &inode); err == nil {
-			users[[2]uint64{unix.Mkdev(major, minor), inode}] = "a QEMU, which has locked it"
-		}
-	}
 	folders, _ := filepath.Glob(string(hostSysfs) + "/block/loop*")
 	for _, folder := range folders {
 		if o, ok := behindLoop(folder); ok {

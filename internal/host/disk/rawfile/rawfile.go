@@ -34,6 +34,16 @@ func IsDevice(path string) bool {
 	return err == nil && info.Mode().Type() == os.ModeDevice
 }
 
+// Refresh drops what this host has cached of a block device, to which another host may have written. It passes over all else.
+func Refresh(path string) {
+	if !IsDevice(path) {
+		return
+	}
+	if f, err := os.Open(path); err == nil { // Otherwise its reader fails too.
+		_, _ = File{f}.dropCache(), f.Close()
+	}
+}
+
 // OpenDevice opens a block device that has room for size bytes.
 func OpenDevice(path string, size uint64) (File, error) {
 	f, err := open(path, os.O_EXCL) // which Linux refuses for one that is mounted
