@@ -42,6 +42,18 @@ A bitmap starts before its snapshot has an ID. A file on the host could link the
 
 On a thin disk nearly all random offsets fall in holes. So in the sample, a place in a hole also stands for the next chunk.
 
+## Can a bitmap be proved right?
+
+No. Let another program change one sector of an image's data, and then let the guest run. The tables, the bitmap and the file's times are those of a night without that write, and qcow2 has no checksums. So a backup that skips any block can be wrong.
+
+| Option | |
+|---|---|
+| Read every disk whole | It is always right, and `--force` does it. For 2 GiB in memory with 64 KiB changed, it read 2,147 MB in 9.7 and 10.0 s, where the bitmap read 0.6 and 0.8 MB in 1.2 and 1.5 s. As the default it would end the promise to read only what was written. |
+| Distrust an image whose time has changed while its bitmap is empty | One write of the guest's defeats it. Not built. |
+| Read another thirtieth of the disk each night | A miss would last a month at most, but those snapshots would still be wrong. Not built. |
+
+`clients/write-past-the-bitmap-is-missed` shows the miss.
+
 ## Doing the guest no harm
 
 - **A full scratch disk.** QEMU 7.2's backup job fails the guest's write if it can't copy the old bytes. Its filter can fail the view instead, but is inserted device by device, outside a transaction, and was not tried.

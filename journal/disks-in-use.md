@@ -11,6 +11,8 @@ A tester administered the guests that earlier tests had left alone, and found 18
 | Any process that has it open | Nothing on this host, but it refuses for udev and multipathd |
 | **Writers, lock holders, QEMU, mounts and stacked devices, by where their bytes lie** | Other hosts, and processes outside the caller's container |
 
+A lease as a last resort would find a writer in another container that takes no lock. It was not built: only the file's owner or root may take one, NFS refuses it for idle files too, and the caller's own descriptors count.
+
 The locks stay, since they also keep a later user out. Where another host may be the user, a backup writes nothing and reads all.
 
 ## What is a disk called?

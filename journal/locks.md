@@ -17,6 +17,9 @@ A change of a lock replaces its lives. It therefore takes over what is left of t
 
 The price is in [the manual](../docs/retention.md#locks).
 
+A clock that is far ahead gives a lock a far date. Once it is put right, the site has the very state of one whose clock is slow, and `TestALockEndsOnlyByBothClockAndRunningTime` demands that such a lock stay.
+For snapshots, running time alone would be enough in true time, unless that count is wrong too. But a lock could then end before the date that `lock` has printed. We left it: a lock that is too long costs space, and one that is too short costs data.
+
 ## Locks on snapshots
 
 **A lock is a life.** A hold already wins over an expiry that was made apart, survives rollbacks and outlasts checkpoints, because it gives the snapshot a new life. A lock is the same record with a date and a length. A setting for each snapshot would have needed all of that again.
