@@ -78,6 +78,7 @@ func TestBackups(t *testing.T) {
 		"a device that is too short":           deviceThatIsTooShort,
 		"cut images of other formats":          cutImagesOfOtherFormats,
 		"a data file on a shared device":       dataFileOnASharedDevice,
+		"a mounted data file":                  mountedDataFile,
 		"a truncated image":                    truncatedImage,
 		"the node of a file":                   nodeOfAFile,
 		"odd targets":                          oddTargets,

@@ -64,6 +64,26 @@ func guestOutsideTheContainer(h *vmHost) {
 	harness.Exits(h.T, 0, h.home, h.env, "restore", id+":"+used, "--target", idle, "--overwrite", "always")
 }
 
+// btrfs gives its mounts made-up device numbers. A mount that has been detached stands for one in another namespace.
+func mountedDataFile(h *vmHost) {
+	need(h.T, "mkfs.btrfs")
+	h.img("create", "-f", "raw", h.path("lun"), "128M")
+	device, image := loopDevice(h.T, h.path("lun")), h.path("a.qcow2")
+	h.img("create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+device, image, "128M")
+	tool(h.T, "mkfs.btrfs", "-q", device)
+	from := h.backup("bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+	tool(h.T, "mount", "--mkdir", device, h.path("m"))
+	h.Cleanup(func() { _ = exec.Command("umount", "--lazy", h.path("m")).Run() })
+	h.fails("mounted at "+h.path("m"), "--qcow2", image)
+	h.refuses("mounted at "+h.path("m"), "image", "restore", from, "--target", image)
+
+	open, err := os.Open(h.path("m"))
+	h.must(err)
+	defer open.Close()
+	tool(h.T, "umount", "--lazy", h.path("m"))
+	h.refuses("mounted or otherwise in use", "image", "restore", from, "--target", image)
+}
+
 func imageWithADataFile(h *vmHost) {
 	image, data := h.path("a.qcow2"), h.path("a.data")
 	h.img("create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+data, image, "16M")

@@ -49,7 +49,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 		}
 	}
 	if err == nil {
-		err = inuse.Check(info.holder())
+		err = checkUnused(info.holder())
 	}
 	if err == nil && info.Size < size && info.Backing == nil {
 		err = f.checkRoom(ctx, size, data)
@@ -78,6 +78,18 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 		return nil, errors.Join(err, served.Close())
 	}
 	return served, nil
+}
+
+// checkUnused also has the kernel say whether a device is claimed, as by a mount in another namespace.
+func checkUnused(path string) error {
+	if !rawfile.IsDevice(path) {
+		return inuse.Check(path)
+	}
+	device, err := rawfile.OpenDevice(path, 0)
+	if err != nil {
+		return err
+	}
+	return device.Close()
 }
 
 // isBlank makes a file that is missing.

@@ -113,7 +113,13 @@ func (s search) process(all procfs.Procs) string {
 func (s search) mount() string {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
-		if s.touches(parseDevice(m.MajorMinorVer)) {
+		device := parseDevice(m.MajorMinorVer)
+		if m.FSType == "btrfs" { // Its number is made up.
+			if source, ok := objectAt(m.Source); ok && source.isDevice() {
+				device = source
+			}
+		}
+		if s.touches(device) {
 			return "the file system that is mounted at " + m.MountPoint
 		}
 	}
