@@ -156,3 +156,42 @@ Both ran 6b53d07d at a raised priority, while the machine's load was 140 to 480.
 - **The restores** probably waited for the machine's disk: three read an archive, with no node involved, and several took seconds to die.
 
 Seed 430852 then ran 5afed64a with its folders in memory, at a load that rose from 20 to about 250. **It failed after 7 minutes,** with 6,835 backups, 1,627 restores and 59 faults. No restore was slow. A `gc` took over a minute, and a new node was still catching up after two. Neither was traced.
+
+## With fewer links, and the state for new nodes
+
+These had the settings of seed 430852 above, and their folders in memory. Other work shared the 32 cores. **No run passed, and none reached its last checks.** No violation is lost data, wrong bytes or a wrong listing.
+
+| Seed | Fixes | Minutes | Machine's load | Backups | Restores | Faults | Violations | It ended because |
+|---|---|---|---|---|---|---|---|---|
+| 430852 | None | 0.5 | 80 | 167 | 18 | 8 | 2, at its stop | I stopped it, to turn profiles on |
+| 430852 | None | 4 | 130 to 210 | 645 | 73 | 29 | 1 slow `gc`, 1 late repair, 1 read that the end broke off | A rebuilt site had two packs with one spare |
+| 430852, held to 8 cores | 1 | 16 | 80 to 280 | 1,564 | 214 | 84 | 15 slow `gc`, 13 slow S3 reads, 1 late rebuild, 1 late node | That node had not caught up |
+| 430854 | 1 to 3 | 14 | 100 to 230 | 2,148 | 328 | 88 | 6 slow `gc`, 1 late rebuild | I stopped it, to add the last fix |
+| 430852 | All | 4.5 | 130 to 620 | 666 | 80 | 29 | 1 slow `gc`, 2 slow backups, 4 slow S3 reads, 1 late recovery | A rolled-back site had 58 snapshots to go |
+| 430854 | All | 5 | 130 to 620 | 767 | 84 | 36 | 2 slow `gc`, 3 slow S3 reads, 1 late recovery | A rolled-back site had 15 to go |
+
+The last two ran together. The fixes are these:
+
+1. [A lost part](bugs/lost-part-refuses-gc.md) no longer makes `gc` fail, and [a busy bucket](bugs/busy-bucket-keeps-remains-and-stops-drain.md) no longer stops a drain.
+2. [A new node is sent the state.](bugs/new-node-replays-the-whole-log.md) One was then ready in 2 s, at position 5,157.
+3. [A checkpoint no longer stalls a rebuild.](bugs/checkpoint-stalls-a-rebuilt-site.md) None of these runs had a history as long as those that stalled, so only a catalog in memory shows that.
+4. [A sweep gives way](bugs/new-leaders-sweep-delays-gc.md) to an operator.
+
+**These runs say more about the machine than about the fixes.** They made about 150 backups a minute, where an earlier one made 1,000. In the rebuild that took 259 s, a node had a fifth of a core, and its profile had no peak. The drill still needs a run on a quiet machine.
+
+### Why `gc` still takes over a minute
+
+No traced call was stuck. Its minute is a sum, in which three things recur:
+
+- Marks took up to 28 s for under 1,000 snapshots. Each level of a tree takes several calls between nodes, and each call waits for a core.
+- A call that comes during another operator's collection waits for that, and then for its own.
+- Each new leader waits again for cut-off sites and for pins, 6 to 8 s in all. `TestKnownIssueGCTakesOverAMinuteWhileTheLeadKeepsPassing` shows that this has no bound.
+
+One step `release` took 51 s at a site that was being rebuilt, and was not traced. Counting an operator's earlier wait towards the new leader's would save about 6 s a call, and would not bring these under a minute, so I left it.
+Answering before the collection has ended would pass the drill, but `gc` promises to wait.
+
+### Two things that break no promise
+
+- **A node that counts as impaired on an overloaded machine.** That happened to two nodes in the run whose load reached 280, for about 5 s each. With no suspect link, that verdict needs steps of over 200 ms that are also eight times those of most voters.
+  That is what [the runbook](../docs/runbook.md) calls impaired, as is a node whose port alone drops packets.
+- **[The 22 s at half the rate](progress.md)** under caps. No rate is promised, and the estimate excepts a change of rate. Its cause is still unknown, since this machine was too busy to measure rates.
