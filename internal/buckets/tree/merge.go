@@ -15,7 +15,7 @@ import (
 //
 // They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
 // That needs no common key: one may have pruned the data that the other's new index names.
-// They also clash if one gets an object under a key at which it has deleted one. A clash does not change the result.
+// They also clash if one gets an object under a key at which it has deleted one, or a backup under a lock of restic. A clash does not change the result.
 func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
 	return (&merger{nodes: nodes}).merge(ctx, ours, theirs)
 }
@@ -70,6 +70,8 @@ type merger struct {
 	seen   [2]record.Vector
 	totals Totals
 	clash  bool
+	// restic says that they differ in a lock or a snapshot of restic.
+	restic bool
 	// base has the key lists of the base of MergeSince, by name.
 	base map[string]manifest.Entry
 }
@@ -94,8 +96,14 @@ func (m *merger) trees(ctx context.Context, ours, theirs State) (State, error) {
 			return State{}, err
 		}
 	}
-	if f.versions, err = m.versions(ctx, f.versions, other.versions, m.cursors(f.removed, other.removed)); err != nil {
+	before := f.versions
+	if f.versions, err = m.versions(ctx, before, other.versions, m.cursors(f.removed, other.removed)); err != nil {
 		return State{}, err
+	}
+	if m.restic && !m.clash {
+		if err := m.noteBrokenLock(ctx, before, other.versions); err != nil {
+			return State{}, err
+		}
 	}
 	if f.removed, err = m.removed(ctx, f.removed, other.removed); err != nil {
 		return State{}, err
@@ -213,7 +221,9 @@ func (m *merger) versions(ctx context.Context, ours, theirs manifest.Entry, remo
 		if len(differing) > 0 && differing[0].either().key != p.either().key {
 			err = settle()
 		}
-		differing = append(differing, p)
+		if differing = append(differing, p); !m.restic {
+			_, _, m.restic = concernsRestic(p.either())
+		}
 		return err
 	})
 	if err == nil {

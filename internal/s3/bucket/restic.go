@@ -11,7 +11,7 @@ import (
 // The most bytes that such a lock and such an index may have.
 const maxResticLock, maxResticIndex = 4 << 10, 8 << 20
 
-var resticFile = regexp.MustCompile(`^(.*/)?(locks|index)/[0-9a-f]{64}$`)
+var resticFile = regexp.MustCompile(`^(.*/)?(locks|index|snapshots)/[0-9a-f]{64}$`)
 
 // ResticLock reports whether an object has the key and the size of a lock of restic. If so, it returns the key of its repository's configuration.
 func ResticLock(key string, size int64) (config string, is bool) {
@@ -28,6 +28,14 @@ func ResticLock(key string, size int64) (config string, is bool) {
 func IsResticIndex(key string, size int64) bool {
 	parts := resticFile.FindStringSubmatch(key)
 	return parts != nil && parts[2] == "index" && size <= maxResticIndex
+}
+
+// ResticSnapshot is ResticLock for a snapshot.
+func ResticSnapshot(key string) (config string, is bool) {
+	if parts := resticFile.FindStringSubmatch(key); parts != nil && parts[2] == "snapshots" {
+		return parts[1] + "config", true
+	}
+	return "", false
 }
 
 // ResticKind returns "lock" or "index" for those objects of restic, and nothing for any other.
