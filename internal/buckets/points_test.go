@@ -123,3 +123,19 @@ func TestALostObjectCostsARestorePointOnlyThatObject(t *testing.T) {
 		}
 	})
 }
+
+func TestAPointShowsNothingFromLaterInTheSecondBeforeWhichItIsOpened(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		s.put("k", []byte("good"))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1010 * time.Millisecond)))
+		attack := time.Now()
+		s.put("k", []byte("bad"))
+		meshtest.Ask(s.Site, api.MakeBucketPoint, named)
+		points := s.points()
+		meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: points[len(points)-1].ID.String(), As: "old", Before: attack})
+		if got, err := s.getFrom(s.Follower(), bucket.ID{Owner: id.Owner, Name: "old"}, "k"); string(got) != "good" {
+			t.Errorf("the key had %q: %v", got, err)
+		}
+	})
+}

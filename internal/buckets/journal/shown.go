@@ -3,6 +3,7 @@ package journal
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -48,8 +49,9 @@ func (v *View) pointItems(from bucket.Position) iter.Seq2[tree.Item, error] {
 		return v.Shown.State.Versions(v.ctx, v.journal.nodes, from.Key, from.ID)
 	}
 	return func(yield func(tree.Item, error) bool) {
+		before := v.Shown.Before.Truncate(time.Second) // Versions are dated to the second.
 		for item, err := range v.Shown.State.WithRemoved(v.ctx, v.journal.nodes, from.Key, from.ID) {
-			if (err != nil || v.Shown.Before.IsZero() || item.Modified.Before(v.Shown.Before)) && !yield(item, err) {
+			if (err != nil || v.Shown.Before.IsZero() || item.Modified.Before(before)) && !yield(item, err) {
 				return
 			}
 		}
