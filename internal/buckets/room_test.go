@@ -82,6 +82,15 @@ func TestAHostBeyondItsShareCanWriteWhatResticNeedsToPrune(t *testing.T) {
 }
 
 func TestResticsIndexWaitsForTheReserveThatACollectionHasTaken(t *testing.T) {
+	testIndexBesideACollection(t, 10*time.Second, 0)
+}
+
+func TestResticsIndexIsToldToRetryWhileALongCollectionHasTheReserve(t *testing.T) {
+	testIndexBesideACollection(t, 30*time.Second, 1)
+}
+
+func testIndexBesideACollection(t *testing.T, holds time.Duration, retries int) {
+	t.Helper()
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := startWith(t, meshtest.Options{Capacity: 24 << 20}, bucket.Settings{})
 		live, junk := noise(0, 600_000), noise(1, 600_000)
@@ -104,7 +113,7 @@ func TestResticsIndexWaitsForTheReserveThatACollectionHasTaken(t *testing.T) {
 		s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 			if call.Path == "/collect/prove" {
 				hasCopied()
-				time.Sleep(10 * time.Second)
+				time.Sleep(holds)
 			}
 			return handle()
 		})
@@ -119,6 +128,11 @@ func TestResticsIndexWaitsForTheReserveThatACollectionHasTaken(t *testing.T) {
 			t.Error("the collection has not taken the reserve")
 		}
 		at := bucket.Place{Key: fmt.Sprintf("index/%064x", 1)}
+		for range retries {
+			if _, err := s.Follower().Buckets.Stage(t.Context(), id, at, size, bytes.NewReader(noise(seed, size))); !errors.Is(err, s3err.Overloaded) {
+				t.Errorf("the index got %v", err)
+			}
+		}
 		if staged, err := s.Follower().Buckets.Stage(t.Context(), id, at, size, bytes.NewReader(noise(seed, size))); err != nil {
 			t.Error(err)
 		} else {

@@ -10,4 +10,4 @@
 
 **Test.** `TestResticsIndexWaitsForTheReserveThatACollectionHasTaken`.
 
-**Cost.** A refusal can take 20 s. A collection that holds the reserve for longer still causes one.
+**Cost.** A refusal can take 20 s. If a collection holds the reserve for longer, the answer is 503, which restic retries. It was 403 at first (`TestResticsIndexIsToldToRetryWhileALongCollectionHasTheReserve`).

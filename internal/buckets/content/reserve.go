@@ -37,6 +37,9 @@ func (w *writer) putInReserve(blocks []block.Block) (stored bool, err error) {
 			break
 		}
 	}
+	if !stored && err == nil && patience.Err() != nil {
+		err = rpc.Errorf(rpc.Unavailable, "the site is full, and a collection is using its reserve")
+	}
 	return stored, err
 }
 
