@@ -9,7 +9,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
-	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -26,6 +25,9 @@ const (
 
 // call is the orders of one caller, and what came of them.
 type call struct {
+	client context.Context //nolint:containedctx // Another caller may send the call.
+	// queued is zero unless it shares a request.
+	queued  time.Time
 	orders  []order
 	answers []answer
 	err     error
@@ -94,7 +96,7 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 }
 
 func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]bucket.Result, error) {
-	c := &call{orders: orders}
+	c := &call{client: ctx, orders: orders}
 	size, old := uint64(0), false
 	for i := range orders {
 		size += orders[i].Content.Size
@@ -103,7 +105,11 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]buc
 			orders[i].By = caller.Key
 		}
 	}
-	if size >= largeCall || old { // No deadline fits these, and no other call should wait for them.
+	alone := size >= largeCall || old
+	if !alone {
+		c.queued = time.Now()
+	}
+	if alone { // No deadline fits these, and no other call should wait for them.
 		s.send(ctx, id, []*call{c})
 	} else if err := s.sending.share(ctx, id, c, weight(orders), maxWeight, func(calls []*call) {
 		ctx, cancel := context.WithTimeout(s.life, patience) // A client that leaves must not fail the others.
@@ -140,7 +146,7 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 			s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
 		}
 		req.Claim, asked = claim, true
-		answers, err = s.ask(ctx, req)
+		answers, err = s.ask(ctx, req, calls)
 		return err
 	})
 	if half := len(calls) / 2; err != nil && !asked && half > 0 && ctx.Err() == nil {
@@ -156,10 +162,10 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	}
 }
 
-func (s *Store) ask(ctx context.Context, req request) ([]answer, error) {
+func (s *Store) ask(ctx context.Context, req request, calls []*call) ([]answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	switch reply, err := consensus.CallLeader(ctx, s.Group, s.Client, askLeader, &req); {
+	switch reply, err := s.askAttended(ctx, req, calls); {
 	case err != nil:
 		return nil, err
 	case reply.Overtaken:

@@ -13,7 +13,7 @@ import (
 // Meter holds hosts to their quotas. It is usage.Service.
 type Meter interface {
 	ChargeObject(ctx context.Context, host, kind string, size int64, store func(announce func(uint64) error) (added uint64, err error)) error
-	ChargeRecords(ctx context.Context, host string, optional, needed uint64) error
+	ChargeRecords(ctx context.Context, host, kind string, optional, needed uint64) error
 }
 
 // bucketBytes is about what a site keeps of an empty bucket, even once it is deleted.
@@ -26,6 +26,8 @@ type bill struct {
 	optional, needed uint64
 	// refusal, if set, is the answer to every change that would add to optional.
 	refusal error
+	// takesLocks exempts restic's locks from that.
+	takesLocks bool
 }
 
 // add carries out a change that needs so many optional bytes, unless it is refused.
@@ -55,6 +57,10 @@ func (b *bill) addEdit(state bucket.State, edit bucket.Edit, ref content.Ref, ch
 		case b.refusal != nil && errors.Is(err, s3err.NoSuchKey):
 			return bucket.Edit{}, nil
 		}
+	}
+	if v := edit.Add; b.takesLocks && v != nil && !v.DeleteMarker && bucket.ResticKind(bucket.Place{Key: v.Key}, v.Size) == "lock" {
+		b.optional += bytes
+		return edit, change()
 	}
 	return edit, b.add(bytes, change)
 }

@@ -35,6 +35,9 @@ type decision struct {
 }
 
 func (s *Store) serve(ctx context.Context, req *request) (*reply, error) {
+	if s.isLate(req) {
+		return &reply{Late: true}, nil
+	}
 	d := &decision{request: req}
 	if err := s.deciding.share(ctx, req.Bucket, d, weight(req.Orders), maxWeight, s.decideAll); err != nil {
 		return nil, err
@@ -102,21 +105,22 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	return progress.Applied + 1, nil
 }
 
-// chargedDraft decides some requests, and counts their records. If those don't fit the quota, it refuses the changes that would add any.
+// chargedDraft decides some requests, and counts their records. If those don't fit the quota, it refuses the changes that would add any,
+// and at first tries to spare restic's locks.
 func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, noRoom error, waiting []*decision) (*journal.Draft, error) {
-	for b := new(bill); ; {
+	for b, kind := new(bill), ""; ; kind = "lock" {
 		draft := s.draft(ctx, now, noRoom, waiting, b)
 		if b.optional+b.needed == 0 {
 			return draft, nil
 		}
-		err := s.Meter.ChargeRecords(ctx, waiting[0].Bucket.Owner, b.optional, b.needed)
-		if rpc.CodeOf(err) != rpc.Full || b.refusal != nil {
+		err := s.Meter.ChargeRecords(ctx, waiting[0].Bucket.Owner, kind, b.optional, b.needed)
+		if rpc.CodeOf(err) != rpc.Full || b.refusal != nil && !b.takesLocks {
 			for _, d := range waiting {
 				d.charged = d.charged || err == nil && b.refusal == nil
 			}
 			return draft, err
 		}
-		b = &bill{refusal: err}
+		b = &bill{refusal: err, takesLocks: b.refusal == nil}
 	}
 }
 
@@ -142,6 +146,8 @@ func (s *Store) draft(ctx context.Context, now lockclock.Reading, noRoom error, 
 			for i := range d.Orders {
 				if refusal := refusals[d.Orders[i].By]; refusal != nil {
 					d.reply.Answers[i] = answerOf(bucket.Edit{}, refusal)
+				} else if _, withdrawn := slices.BinarySearch(d.Withdrawn, i); withdrawn {
+					d.reply.Answers[i] = answerOf(bucket.Edit{}, errWithdrawn)
 				} else {
 					d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i], owed))
 				}

@@ -3,6 +3,7 @@ package buckets
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
 	"github.com/meshvault/meshvault/internal/buckets/journal"
@@ -23,12 +24,17 @@ type request struct {
 	// Claim covers the bytes of all the orders.
 	Claim  gate.Claim
 	Orders []order
+	// The node saw its clients waiting after Seen, but for those of the Withdrawn orders. Leeway is zero if it took no reading.
+	Seen      reading       `cbor:",omitzero"`
+	Leeway    time.Duration `cbor:",omitzero"`
+	Withdrawn []int         `cbor:",omitzero"`
 }
 
-// reply has an answer to each order, unless the claim was overtaken.
+// reply has an answer to each order, unless the claim was overtaken or the request came late.
 type reply struct {
 	Answers   []answer
 	Overtaken bool
+	Late      bool `cbor:",omitzero"`
 }
 
 // order is a change, with the place of its bytes instead of a hold on them. One of the pointers is set.

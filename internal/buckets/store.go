@@ -14,6 +14,7 @@ package buckets
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,8 @@ type Store struct {
 	regained sync.Map
 	// term is nil until this node first leads.
 	term atomic.Pointer[term]
+	// reading is the last of the leader's clock, or nil.
+	reading atomic.Pointer[ownReading]
 	// These are the constants of their names, except in tests.
 	manySeals             int
 	stepBytes             int64
@@ -78,7 +81,9 @@ var _ bucket.Store = (*Store)(nil)
 
 // term is a time for which this node leads.
 type term struct {
-	ctx context.Context
+	ctx   context.Context
+	id    uint64
+	began time.Time
 	// written wakes the sealer.
 	written chan struct{}
 }
@@ -92,6 +97,7 @@ func New(cfg Config) *Store {
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.
 	askLeader.Handle(cfg.Mux, s.serve)
+	readClock.Handle(cfg.Mux, s.serveClock)
 	return s
 }
 
@@ -105,7 +111,7 @@ func (s *Store) Run(ctx context.Context) {
 }
 
 func (s *Store) lead(ctx context.Context) {
-	t := &term{ctx: ctx, written: make(chan struct{}, 1)}
+	t := &term{ctx: ctx, id: rand.Uint64(), began: time.Now(), written: make(chan struct{}, 1)}
 	s.term.Store(t)
 	var loops sync.WaitGroup
 	defer loops.Wait()

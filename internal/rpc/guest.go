@@ -59,6 +59,13 @@ func Authenticated(ctx context.Context, user string) {
 	}
 }
 
+// HasLeft reports whether a caller has given up. For a user of the Guest it asks the
+// kernel, since a node that wakes from a pause takes a moment to end its requests' contexts.
+func HasLeft(ctx context.Context) bool {
+	c, ok := ctx.Value(connKey{}).(*acceptedConn)
+	return ctx.Err() != nil || ok && hungUp(c.socket.Conn)
+}
+
 // AdmitGuest holds a user of the Guest to the Guard and the Screen, as the Mux does every caller.
 func (m *Mux) AdmitGuest(user trust.Identity) error {
 	if err := m.Vet(user); err != nil {

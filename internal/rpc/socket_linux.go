@@ -74,6 +74,15 @@ func lastReceived(c net.Conn) (last time.Time) {
 	return last
 }
 
+// hungUp reports whether the peer has closed a connection, even if not all that it sent has been read.
+func hungUp(c net.Conn) (closed bool) {
+	control(c, func(socket uintptr) {
+		info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
+		closed = ok && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+	return closed
+}
+
 // descriptorLimit returns how many files and sockets the process may have open.
 func descriptorLimit() int {
 	var limit unix.Rlimit

@@ -54,6 +54,8 @@ type book struct {
 	counted    chan struct{}
 	// beyondShare has the bytes of the small objects that each host has written since it went beyond its share, by kind.
 	beyondShare map[string]map[string]uint64
+	// locks has the hosts that have written locks beyond their quotas.
+	locks map[string]spared
 }
 
 // newBook returns the book of the leader whose mandate is given.
@@ -62,7 +64,7 @@ func newBook(mandate context.Context, config Config, panel *gossip.Panel, fleet 
 		Config: config, panel: panel, fleet: fleet, attempts: map[string]account{}, ending: map[string]account{}, unkept: map[string]uint64{},
 		telling: make(chan struct{}, 1), keeping: make(chan struct{}, 1),
 		touched: map[string]bool{}, sums: unlistedSums{attempts: map[string]account{}},
-		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1), beyondShare: map[string]map[string]uint64{},
+		unrecorded: map[string]bool{}, counted: make(chan struct{}, 1), beyondShare: map[string]map[string]uint64{}, locks: map[string]spared{},
 		propose: func(hosts []keptHost) error {
 			_, err := keepCommand.Propose(mandate, config.Group, &hosts)
 			return err

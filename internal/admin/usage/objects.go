@@ -34,6 +34,8 @@ const (
 	spareFactor = 16
 	// smallObject is half the size of restic's packs.
 	smallObject = 8 << 20
+	// mostLocks bounds the bytes of restic's locks that a host may write in a night in which it is beyond its quota.
+	mostLocks = 1 << 20
 )
 
 // object is an object or a part of one, or else some records of a bucket.
@@ -90,9 +92,9 @@ func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int6
 }
 
 // ChargeRecords counts the bytes that some changes add to a bucket's own lists. If the optional
-// ones don't fit the host's quota, it counts nothing and returns rpc.Full.
-func (s *Service) ChargeRecords(ctx context.Context, host string, optional, needed uint64) error {
-	_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Size: optional, Added: needed, Records: true})
+// ones don't fit the host's quota, it counts nothing and returns rpc.Full. They are all of that kind, unless it is empty.
+func (s *Service) ChargeRecords(ctx context.Context, host, kind string, optional, needed uint64) error {
+	_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, &object{Host: host, Kind: kind, Size: optional, Added: needed, Records: true})
 	return err
 }
 
@@ -106,8 +108,10 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 	}
 	space := l.Space(ctx)
 	return nil, l.look(func(r kv.Reader) error {
-		if quota := loadQuotas(r).of(o.Host); quota != nil && (o.Size > 0 || !o.Records) && !l.objectFits(r, o, quota, l.account(r, o.Host), nothing) {
-			return errObjectOverQuota(o.Host, quota)
+		if quota := loadQuotas(r).of(o.Host); quota != nil && (o.Size > 0 || !o.Records) {
+			if all := l.account(r, o.Host); !l.objectFits(r, o, quota, all, nothing) && !l.sparesLock(r, o, quota, all) {
+				return errObjectOverQuota(o.Host, quota)
+			}
 		}
 		if !o.Records {
 			return l.checkObjectsShare(r, space, o)
@@ -160,6 +164,9 @@ func (c *claim) decideObject(r kv.Reader, o *object, own *attempt) (decided bool
 	all := c.account(r, o.Host).with(c.pages)
 	fits := func(beside func(*attempt) bool) bool { return c.objectFits(r, o, quota, all, beside) }
 	if !fits(nothing) {
+		if c.sparesLock(r, o, quota, all) {
+			return true, nil
+		}
 		return true, errObjectOverQuota(o.Host, quota)
 	}
 	if c.pages == nil {
@@ -211,6 +218,29 @@ func (l *book) objectFits(r kv.Reader, o *object, quota *api.Quota, all account,
 	spent := all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled || beside(a) })
 	spent -= min(spent, all.paidOf(o.Announced, l.Catalog.Site))
 	return spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes
+}
+
+// spared is what sparesLock has let through since a time.
+type spared struct {
+	since time.Time
+	bytes uint64
+}
+
+// sparesLock lets a host write a few of restic's locks, without which it can't restore. That is for one
+// whose room for small writes is gone because it is beyond its quota, as after a cut or if the quota was lowered.
+func (l *book) sparesLock(r kv.Reader, o *object, quota *api.Quota, all account) bool {
+	if o.Kind != "lock" || all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled }) <= quota.NightlyBytes {
+		return false
+	}
+	locks := l.locks[o.Host]
+	if isOver(locks.since) {
+		locks = spared{since: clock.Now()}
+	}
+	if locks.bytes += o.Size; locks.bytes > min(quota.NightlyBytes/spareFactor, mostLocks) {
+		return false
+	}
+	l.locks[o.Host] = locks
+	return true
 }
 
 func errObjectOverQuota(host string, quota *api.Quota) error {

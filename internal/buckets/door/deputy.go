@@ -42,11 +42,24 @@ func (c Config) catchUpOrRelay(ctx context.Context, host string) error {
 		}
 	}
 	if to := c.dialDeputy(ctx); to != nil {
-		return &s3.Relay{To: to, Served: func() { rpc.Authenticated(ctx, host) }}
+		return &s3.Relay{To: attended{to, func() bool { return rpc.HasLeft(ctx) }}, Served: func() { rpc.Authenticated(ctx, host) }}
 	} else if refusal == nil {
 		refusal = c.CatchUp(ctx)
 	}
 	return content.ExplainAdmission(refusal)
+}
+
+// attended passes on no more of a request once its client has left. The other node can't see that in time.
+type attended struct {
+	net.Conn
+	hasLeft func() bool
+}
+
+func (c attended) Write(p []byte) (int, error) {
+	if c.hasLeft() {
+		_ = c.Close()
+	}
+	return c.Conn.Write(p)
 }
 
 // dialDeputy returns nil if no node that is current accepts.
