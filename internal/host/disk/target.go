@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/qemu"
 	"github.com/meshvault/meshvault/internal/nbd"
@@ -120,7 +121,9 @@ func containerOf(start []byte) string {
 
 type raw struct{ rawfile.File }
 
-func (r raw) Flush() error { return r.Sync() }
+// Flush also fails if a writer has come meanwhile, since no lock keeps out a QEMU that has a /dev of its own.
+// Once a device is closed, the system may start the volumes that it now holds.
+func (r raw) Flush() error { return cmp.Or(r.Sync(), inuse.CheckWriters(r.Name())) }
 
 func (r raw) nextData(from, to int64) (int64, error) { return min(r.NextData(from), to), nil }
 
@@ -133,10 +136,10 @@ func (r raw) Zero(offset, length int64) (err error) {
 
 type export struct {
 	*nbd.Client
-	closer io.Closer
+	close func() error
 }
 
-func (e export) Close() error { return e.closer.Close() }
+func (e export) Close() error { return e.close() }
 
 func (e export) nextData(from, to int64) (int64, error) {
 	if !e.Has(nbd.Allocation) {
@@ -160,7 +163,7 @@ func openExport(ctx context.Context, uri string, size int64) (target, error) {
 	case c.Size() < size:
 		err = fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", uri, c.Size(), size)
 	default:
-		return export{c, c}, nil
+		return export{c, c.Close}, nil
 	}
 	_ = c.Close()
 	return nil, err
@@ -171,7 +174,7 @@ func openQcow2(ctx context.Context, path string, file *browse.File) (target, err
 	if err != nil {
 		return nil, err
 	}
-	return export{served.Client, served}, nil
+	return export{served.Client, func() error { return cmp.Or(served.Close(), inuse.CheckWriters(path)) }}, nil
 }
 
 // allocated returns the size of a file without its holes, in whole clusters.
