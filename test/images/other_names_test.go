@@ -36,7 +36,7 @@ func (h *vmHost) refusesInAContainer(args ...string) {
 	plain := h.home.Command(h.env, args...)
 	contained := exec.Command("unshare", append([]string{"--pid", "--fork", "--mount-proc", plain.Path}, plain.Args[1:]...)...)
 	contained.Env = plain.Env
-	if said, err := contained.CombinedOutput(); err == nil || !bytes.Contains(said, []byte("in use")) {
+	if said, err := contained.CombinedOutput(); err == nil || !bytes.Contains(said, []byte("in use by")) {
 		h.Errorf("in a container, %q said %q: %v", args, said, err)
 	}
 }

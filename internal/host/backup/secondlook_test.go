@@ -200,6 +200,7 @@ func TestADeletionIsHeardAfterThousandsOfFolders(t *testing.T) {
 	h.sh("mkdir $(seq 4200) z; put a/log day; put z/next older")
 	h.midway("rm a/log; mv z/next a/log")
 	h.saveWith(1, 0)
+	h.expectContent("a/log", []byte("older"))
 }
 
 func TestACacheThatIsRefilledFromTemporaryFilesRaisesNoAlarm(t *testing.T) {

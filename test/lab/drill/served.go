@@ -54,6 +54,7 @@ func (w *workload) serve(ctx context.Context, e checker.Event, path, socket stri
 }
 
 // readDisk reads every byte of a disk, in pieces of any size and order, over some seconds. Often its snapshot is forgotten first.
+// It then reads through a connection from before that, and one from after it.
 func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event, socket string, conn net.Conn) error {
 	target, err := os.MkdirTemp(w.scratch, "")
 	if err != nil {
@@ -62,19 +63,18 @@ func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event
 	e.Kind = checker.ReadDisk
 	w.history.Begin(&e)
 	defer w.history.End(&e)
-	var size int
-	var failure error
-	if w.sometimes(rng, "forget", 2) {
+	size, failure := blocks.Open(conn)
+	conns := []net.Conn{conn}
+	if w.sometimes(rng, "forget", 2) && failure == nil {
 		w.writing.RLock()
 		w.mark(ctx, checker.Forget, pick(rng, w.sites), e.ID)
 		w.writing.RUnlock()
-		// The forget may have taken longer than the server waits for a handshake.
-		if conn, failure = w.dial(ctx, socket); failure == nil {
-			defer conn.Close()
+		var later net.Conn
+		if later, failure = w.dial(ctx, socket); failure == nil {
+			defer later.Close()
+			conns = append(conns, later)
+			size, failure = blocks.Open(later)
 		}
-	}
-	if failure == nil {
-		size, failure = blocks.Open(conn)
 	}
 	disk, cuts := make([]byte, size), []int{0}
 	for at := 0; at < size; cuts = append(cuts, at) {
@@ -83,7 +83,7 @@ func (w *workload) readDisk(ctx context.Context, rng *rand.Rand, e checker.Event
 	pause := pick(rng, []time.Duration{0, 2 * time.Second, 4 * trash}) / time.Duration(len(cuts))
 	for _, i := range rng.Perm(len(cuts) - 1) {
 		if failure == nil && sleep(ctx, pause) {
-			failure = blocks.Read(conn, disk[cuts[i]:cuts[i+1]], cuts[i])
+			failure = blocks.Read(conns[i%len(conns)], disk[cuts[i]:cuts[i+1]], cuts[i])
 		}
 	}
 	if failure != nil || ctx.Err() != nil {
