@@ -55,7 +55,7 @@ func (h *host) expectCarried(name string, from *backup.Result) {
 func (h *host) saveWith(omitted, dropped uint64) {
 	h.Helper()
 	if r := h.save().Snapshot.Snapshot; r.Omitted != omitted || r.Dropped != dropped {
-		h.Errorf("%d omitted and %d dropped, want %d and %d", r.Omitted, r.Dropped, omitted, dropped)
+		h.Errorf("%d omitted and %d dropped, want %d and %d, after %v", r.Omitted, r.Dropped, omitted, dropped, h.events)
 	}
 }
 
