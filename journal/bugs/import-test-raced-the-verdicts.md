@@ -4,10 +4,10 @@
 
 **Showed as** a policy that expired nothing.
 
-**Cause.** Probably pending verdicts, which come after the commit and keep a job's snapshots meanwhile. I did not reproduce it.
+**Cause.** An import that comes out of order outdates verdicts, and the job's snapshots stay until the leader's next review has reopened them. `policy apply` waits only for verdicts that are open.
 
-**Fix.** The test waits for the verdicts before its one `policy apply`, and demands the same. No second model has read that.
+**Fix.** The test waits for the verdicts before its one `policy apply`, and demands the same.
 
-**Test.** The test itself.
+**Test.** The test itself. With the reviews 20 s apart, its old form failed in that way and its new form passed.
 
 **Cost.** None.
