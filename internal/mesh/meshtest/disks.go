@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 )
 
 const disk, diskSize = "/disk", 100 << 30
@@ -12,12 +14,15 @@ const disk, diskSize = "/disk", 100 << 30
 const (
 	FullDisk  uint64 = 1 << 30
 	TightDisk uint64 = 5 << 30
+	RoomyDisk uint64 = 50 << 30
 )
 
-// AddDisks gives each node a disk that always has so much free space. A second call changes only that.
-func (s *Site) AddDisks(free uint64) {
-	s.diskRoom.Store(free)
-	for _, n := range s.Running() {
+// AddDisks gives some nodes, or else all, a disk that always has so much free space. A second call changes only that.
+func (s *Site) AddDisks(free uint64, nodes ...*consensustest.Node) {
+	if s.diskRoom.Store(free); len(nodes) == 0 {
+		nodes = s.Running()
+	}
+	for _, n := range nodes {
 		Must(s.tb, n.FS.MkdirAll(disk, 0o700))
 		Must(s.tb, s.Parts(n).Store.Keeper.Shards.Registry.AddDisk(disk))
 	}

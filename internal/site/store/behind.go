@@ -14,10 +14,12 @@ import (
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statecopy"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
-// moveLimit is how long a node may take to move the shards that one backup reuses.
-const moveLimit = 24 * time.Hour
+// A node may take moveLimit to move the shards that one backup reuses. If the others leave a spare,
+// the last gets as long again as they took, or movePatience.
+const moveLimit, movePatience = 24 * time.Hour, 3 * time.Second
 
 // DataFolders knows of the shards that nodes stored before they had disks, and that have yet to move there.
 type DataFolders struct {
@@ -67,8 +69,8 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 	var failure error
 	for pending := len(asked); pending > 0; pending-- {
 		var impatience <-chan time.Time
-		if pending == 1 && len(asked) > 1 && !slices.ContainsFunc(spares, func(n int) bool { return n < 1 }) {
-			impatience = time.After(max(roster.Patience, time.Since(began)))
+		if pending == 1 && !slices.ContainsFunc(spares, func(n int) bool { return n < 1 }) {
+			impatience = time.After(max(movePatience, time.Since(began)))
 		}
 		select {
 		case <-impatience:
@@ -117,19 +119,19 @@ func (f *DataFolders) withBases(numbers []packtable.Number) (packs []*packtable.
 	return packs
 }
 
-// Crowding returns those of some packs that lie in the data folder of a node whose disks are too small for its live shards.
-// To copy them would free no room that the node can use, and fill its disks. live is the share of all shards that is no garbage.
+// Crowding returns those of some packs that lie in the data folders of nodes whose disks are too small for their live shards. To copy
+// them would fill those disks, which matters only if the site is then full. live is the share of all shards that is no garbage.
 func (f *DataFolders) Crowding(ctx context.Context, numbers []packtable.Number, live float64) (map[packtable.Number]bool, error) {
-	var packs []*packtable.Pack
-	crowding := map[packtable.Number]bool{}
-	for _, n := range f.roster.View().Where(hasLeftBehind) {
+	v := f.roster.View()
+	small := v.Where(func(n *roster.Node) bool {
 		space := n.Report.Space
-		if float64(space.Used)*live <= 0.9*float64(space.Used-n.Report.LeftBehind+space.Free) {
-			continue
-		}
-		if packs == nil {
-			packs = f.withBases(numbers)
-		}
+		return hasLeftBehind(n) && n.ReportsRoom() && float64(space.Used)*live > 0.9*float64(space.Used-n.Report.LeftBehind+space.Free)
+	})
+	if len(small) == 0 || stripe.RoomFor(v, PackSize, true).SufficesWithout(small) {
+		return nil, nil
+	}
+	packs, crowding := f.withBases(numbers), map[packtable.Number]bool{}
+	for _, n := range small {
 		a := f.ask(ctx, n, packs, false)
 		if a.err != nil {
 			return nil, a.err

@@ -80,10 +80,18 @@ func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Numbe
 	} else if err != nil {
 		return nil, err
 	}
+	var all []packtable.Number
 	proofs := make([]Emptied, len(numbers))
 	for i, n := range numbers {
 		slices.Sort(replacements[n])
 		proofs[i] = Emptied{Pack: n, Replacements: slices.Compact(replacements[n])}
+		all = append(all, proofs[i].Replacements...)
+	}
+	// A confirmed backup may rely on these packs being on the disks, while an older twin is not.
+	if len(all) > 0 && rc.dataFolders.Matter(ctx) {
+		if err := rc.dataFolders.Leave(ctx, all); err != nil {
+			return nil, fmt.Errorf("%w: %s", ErrNeeded, err.Error())
+		}
 	}
 	return proofs, nil
 }

@@ -182,7 +182,7 @@ func (s *Store) assemble(cfg Config) {
 	}
 	s.Writer.life, s.Writer.end = context.WithCancel(context.Background())
 
-	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer}
+	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, dataFolders: s.DataFolders}
 	s.Capacity.reclaimer = s.Reclaimer
 	s.Salvager = &Salvager{
 		group: group, client: client, roster: nodes, stripes: stripes, log: s.Log,

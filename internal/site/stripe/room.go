@@ -89,6 +89,12 @@ func (r Room) Sparing(spared func(*roster.Node) bool) Room {
 	return r
 }
 
+// SufficesWithout reports whether the site would still take data if some nodes were full.
+func (r Room) SufficesWithout(full []*roster.Node) bool {
+	r.Now = slices.DeleteFunc(slices.Clone(r.Now), func(n *roster.Node) bool { return slices.Contains(full, n) })
+	return r.suffices()
+}
+
 // Soon counts the nodes that take a shard now, or will once they are back.
 func (r Room) Soon() int { return len(r.Now) + len(r.Away) }
 

@@ -125,14 +125,14 @@ func (l *chooser) choose() (chosen, pardoned []weight) {
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	allowed := l.allowed()
 	for _, w := range l.candidates {
-		if l.stays[w.Pack] && w.live() > 0 { // No other pack is copied to make up for it.
+		if l.stays[w.Pack] && !w.Unused { // No other pack is copied to make up for it.
 			waste -= uint64(w.Dead)
 		}
 	}
 	for _, w := range l.candidates {
 		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed)
 		switch {
-		case l.stays[w.Pack] && w.live() > 0:
+		case l.stays[w.Pack] && !w.Unused:
 			passedOver = append(passedOver, w)
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
 			passedOver = append(passedOver, w)

@@ -1,9 +1,11 @@
 package collect
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -23,5 +25,39 @@ func TestCollectionCopiesNothingFromTheDataFoldersOntoDisksThatAreTooSmall(t *te
 		time.Sleep(5 * time.Second)
 		s.gc()
 		s.expectOnly(kept)
+	})
+}
+
+func TestOneSmallDiskKeepsNoGarbageAtASiteThatCanDoWithoutIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startSite(t, options{nodes: 8})
+		shared := fresh(200)
+		expired, kept := s.backup(shared, fresh(300)), s.backup(shared)
+		s.AddDisks(meshtest.FullDisk+1<<10, s.Nodes[:1]...)
+		s.forget(expired)
+		time.Sleep(5 * time.Second)
+		s.gc()
+		s.expectOnly(kept)
+	})
+}
+
+func TestCollectionLeavesOnTheDisksAChunkThatHasATwinInTheDataFolders(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startSite(t, options{})
+		file := fresh(80) // Its pack is too large to be merged.
+		kept := s.backup(file)
+		s.AddDisks(meshtest.TightDisk)
+		time.Sleep(5 * time.Second)
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
+		s.gc()
+		s.expectOnly(kept)
+		p := s.packOf(file[0].Name)
+		for _, n := range s.Running() {
+			for i := range p.Shards {
+				if path, _, _ := s.node(n).Store.Keeper.Shards.Locate(p.Name(i)); strings.HasPrefix(path, "/shards") {
+					t.Errorf("%s has the chunk only in its data folder", n.Name)
+				}
+			}
+		}
 	})
 }

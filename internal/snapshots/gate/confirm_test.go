@@ -25,6 +25,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -281,6 +282,26 @@ func TestOnlyOneNodeMayKeepWhatABackupReusesInItsDataFolder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACommitGoesOnWithoutTheLastNodeToMoveItsShardsIfThatStalls(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == keeper.LeftBehind.Path {
+				wait.Sleep(ctx, time.Minute)
+			}
+			return handle()
+		})
+		began := time.Now()
+		if meshtest.Must(t, commit()); time.Since(began) > 10*time.Second {
+			t.Errorf("the commit took %v", time.Since(began))
+		}
+	})
 }
 
 func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
