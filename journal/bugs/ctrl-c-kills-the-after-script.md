@@ -6,8 +6,10 @@
 
 **Cause.** The script was in the backup's process group, so each signal to that group reached it.
 
-**Fix.** With no terminal the script has a group of its own. At a terminal it stays in the shell's job, where it can ask for a password, and ignores SIGINT and SIGHUP.
+**Fix.** With no terminal the script has a group of its own. At a terminal it stays in the shell's job, where it can ask for a password, and on Linux the terminal's Ctrl-C is off meanwhile.
 
-**Test.** `TestASignalToTheJobDoesNotEndACommandThatRunsThrough`.
+The first fix had the script ignore SIGINT and SIGHUP. Another such model found that a service which it restarts then ignores them for life.
 
-**Cost.** At a terminal it takes Ctrl-\\ to end an `after` script that hangs. `timeout` at a terminal still ends it, since a service that the script starts must not inherit an ignored SIGTERM.
+**Test.** `TestAnInterruptedJobDoesNotEndACommandThatRunsThrough`.
+
+**Cost.** At a terminal it takes Ctrl-\\ to end an `after` script that hangs. A hang-up of the terminal still ends it.

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +76,8 @@ func TestACommandInTheBackgroundOfATerminalStaysInTheShellsJob(t *testing.T) {
 	const inBackground = "MESHVAULT_TEST_IN_BACKGROUND"
 	if os.Getenv(inBackground) == "" {
 		shell := exec.Command("sh", "-mc", `"$0" -test.run "$1" & wait $!`, os.Args[0], t.Name())
-		shell.Env, shell.Stdin = append(os.Environ(), inBackground+"=1"), newTerminal(t)
+		shell.Env = append(os.Environ(), inBackground+"=1")
+		_, shell.Stdin = newTerminal(t)
 		shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Setctty: true}
 		if out, err := shell.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
@@ -96,7 +98,7 @@ func TestACommandInTheBackgroundOfATerminalStaysInTheShellsJob(t *testing.T) {
 	}
 }
 
-func newTerminal(t *testing.T) *os.File {
+func newTerminal(t *testing.T) (keyboard, tty *os.File) {
 	open := func(name string) *os.File {
 		file, err := os.OpenFile(name, os.O_RDWR|syscall.O_NOCTTY, 0)
 		if err != nil {
@@ -105,29 +107,50 @@ func newTerminal(t *testing.T) *os.File {
 		t.Cleanup(func() { _ = file.Close() })
 		return file
 	}
-	master := int(open("/dev/ptmx").Fd())
+	keyboard = open("/dev/ptmx")
+	master := int(keyboard.Fd())
 	number, err := unix.IoctlGetUint32(master, unix.TIOCGPTN)
 	if err = errors.Join(err, unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0)); err != nil {
 		t.Fatal(err)
 	}
-	return open(fmt.Sprint("/dev/pts/", number))
+	return keyboard, open(fmt.Sprint("/dev/pts/", number))
 }
 
-func TestASignalToTheJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
-	const signalToSend = "MESHVAULT_TEST_SIGNAL"
-	if name := os.Getenv(signalToSend); name != "" {
+func TestAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
+	const inJob = "MESHVAULT_TEST_IN_JOB"
+	if os.Getenv(inJob) != "" {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGTERM)
-		if err := RunThrough(exec.Command("sh", "-c", `kill -s "$0" -- "-$1"`, name, fmt.Sprint(syscall.Getpgrp()))); err != nil {
+		// A service that the command starts would inherit the signals that it ignores.
+		cmd := exec.Command("sh", "-ec", `echo; read typed; grep -q '^SigIgn:.*[048c]$' /proc/self/status`)
+		cmd.Stdin, cmd.Stdout = os.Stdin, os.NewFile(3, "begun")
+		if err := RunThrough(cmd); err != nil {
 			t.Fatal(err)
+		}
+		if attached, _ := terminal(); attached && swapInterruptKey(0) != 3 {
+			t.Error("Ctrl-C does not work again")
 		}
 		return
 	}
-	for name, atTerminal := range map[string]bool{"INT": true, "HUP": true, "TERM": false} {
+	for _, atTerminal := range []bool{true, false} {
+		begun, w, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out bytes.Buffer
+		keyboard, tty := newTerminal(t)
 		job := exec.Command(os.Args[0], "-test.run", t.Name())
-		job.Env, job.SysProcAttr = append(os.Environ(), signalToSend+"="+name), &syscall.SysProcAttr{Setsid: true, Setctty: atTerminal}
-		job.Stdin = newTerminal(t)
-		if out, err := job.CombinedOutput(); err != nil {
-			t.Errorf("SIG%s: %v: %s", name, err, out)
+		job.Env, job.SysProcAttr = append(os.Environ(), inJob+"=1"), &syscall.SysProcAttr{Setsid: true, Setctty: atTerminal}
+		job.Stdin, job.Stdout, job.ExtraFiles = tty, &out, []*os.File{w}
+		if err := errors.Join(job.Start(), w.Close()); err != nil {
+			t.Fatal(err)
+		}
+		_, err = begun.Read(make([]byte, 1))
+		if !atTerminal {
+			err = errors.Join(err, syscall.Kill(-job.Process.Pid, syscall.SIGTERM))
+		}
+		_, typing := keyboard.WriteString("\x03\n")
+		if err := errors.Join(err, typing, job.Wait(), begun.Close()); err != nil {
+			t.Errorf("at a terminal: %t: %v: %s", atTerminal, err, &out)
 		}
 	}
 }

@@ -32,12 +32,12 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 }
 
 // RunThrough runs a command that an interruption of this program does not end. At a terminal it
-// stays in the shell's job, so that it can ask for a password, and ignores Ctrl-C and a hang-up.
+// stays in the shell's job, so that it can ask for a password, and Ctrl-C is off meanwhile.
 func RunThrough(cmd *exec.Cmd) error {
-	if attached, _ := terminal(); attached {
-		cmd.Path, cmd.Args = "/bin/sh", append([]string{"sh", "-c", `trap '' INT HUP; exec "$@"`, "sh"}, cmd.Args...)
-	} else {
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	attached, foreground := terminal()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !attached}
+	if foreground {
+		defer disableCtrlC()()
 	}
 	return cmd.Run()
 }
