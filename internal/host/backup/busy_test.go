@@ -22,9 +22,9 @@ func (h *host) inEachPass(step func(pass int) bool) {
 	for i := range 9 {
 		h.write(fmt.Sprintf("m/%d/waiting", i))
 	}
-	pass := 0
+	pass, record := 0, h.options.Notify
 	h.options.Notify = func(e backup.Event) {
-		if e.Kind != backup.New || filepath.Base(e.Path) != "trigger" {
+		if record(e); e.Kind != backup.New || filepath.Base(e.Path) != "trigger" {
 			return
 		}
 		if more := step(pass); more {
@@ -167,6 +167,9 @@ func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
 
 func TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed(t *testing.T) {
 	withEachWatch(t, "one folder", func(h *host) {
+		if os.Getuid() == 0 { // Root's backups hear of every rename on their disk, and other tests must not hear this flood.
+			h.mountDisk("", "ext4")
+		}
 		h.write("z/job-0", []byte("work"))
 		for i := range 2000 { // The backup looks at these between its listing and the job.
 			h.write(fmt.Sprint("z/", i))

@@ -1,5 +1,6 @@
-# Needs: python3 jq
+# Needs: root mkfs.ext4 python3 jq
 # 200 files move among 200 folders all the time. No snapshot that lacks one passes for a whole one, or displaces that.
+disk ext4 queue # Other tests must not hear the flood of renames.
 mkdir -p queue/{0..199}
 for i in {0..199}; do touch "queue/$i/job$i" "queue/$i/"other{1..30}; done
 meshvault policy floor --host "$HOST" --off --kit "$(dirname "$MESHVAULT_PROFILE")"
