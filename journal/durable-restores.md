@@ -86,7 +86,7 @@ A symlink or special file can't be opened, and so can't be synced. On ext4 witho
 | **`quotactl_fd` with `Q_SYNC`** | Any user may call it. With no quotas on, the kernel does just that sync of the block device. All 250 survived, on ext2 too |
 
 That is what the call does, not what its manual promises, so the test cuts the power. With quotas the kernel may skip the sync, and before Linux 5.19 a long symlink is not among those buffers. There the restore ends with `syncfs`.
-btrfs kept all 250 without help. An overlay does not tell what is under it, and is taken to have a journal.
+btrfs kept all 250 without help. An overlay does not tell what is under it. It was first taken to have a journal, which [lost symlinks](bugs/restore-onto-an-overlay-loses-symlinks.md), and now gets a `syncfs`.
 
 ## What waiting for a flush changed
 

@@ -252,10 +252,12 @@ func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 	for name, c := range map[string]struct {
 		features, target string
 		tree             mt.Tree
+		overlay          bool
 	}{
-		"special files":                {"^has_journal", "", special},
-		"special files with a journal": {"has_journal", "", special},
-		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1)},
+		"special files":                {"^has_journal", "", special, false},
+		"special files with a journal": {"has_journal", "", special, false},
+		"special files on an overlay":  {"^has_journal", "upper", special, true},
+		"folders above the target":     {"^has_journal", "three/new/levels", version("new", 1), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, image, disk := newFixture(t), filepath.Join(t.TempDir(), "image"), t.TempDir()
@@ -265,6 +267,10 @@ func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 			}
 			t.Cleanup(func() { f.must(unix.Unmount(disk, unix.MNT_DETACH)) })
 			f.opts.Target = filepath.Join(disk, c.target)
+			if c.overlay {
+				const mount = `cd "$0" && mkdir lower upper work && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay upper && sync -f .`
+				f.must(exec.Command("sh", "-c", mount, disk).Run())
+			}
 			f.load(c.tree)
 			r := &restorer{Options: f.opts, src: f.src, tally: &Tally{}}
 			f.must(r.run(t.Context()))
@@ -279,7 +285,7 @@ func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 			f.must(err)
 			f.expect(Failed)
 			for _, s := range r.fileSystems {
-				if flushes := s.begun.Load(); flushes != 0 {
+				if flushes := s.begun.Load(); flushes != 0 && !c.overlay {
 					t.Errorf("%d flushes of the whole file system", flushes)
 				}
 			}

@@ -17,7 +17,11 @@ import (
 // Such a file can't be opened, and so not synced. A journal has it with its folder. Without one, ext4 keeps it among the
 // buffers of the block device, and the one call by which any user can write just those is the sync of quotas, if none are on.
 func (d *Dir) SyncInodes() (done bool, err error) {
-	if !d.mayLackJournal() {
+	var fs unix.Statfs_t
+	if unix.Fstatfs(d.fd, &fs) != nil || fs.Type == unix.OVERLAYFS_SUPER_MAGIC { // An overlay does not tell what is under it.
+		return false, nil
+	}
+	if fs.Type != unix.EXT4_SUPER_MAGIC || d.hasJournal() {
 		return true, nil
 	}
 	const quotaSync, quotaFormat = 0x800001, 0x800004
@@ -38,19 +42,18 @@ func (d *Dir) quotactl(command uintptr) unix.Errno {
 	return errno
 }
 
-// mayLackJournal reports whether d is on ext2, ext3 or ext4, and that is not known to have a journal.
-func (d *Dir) mayLackJournal() bool {
-	var fs unix.Statfs_t
+// hasJournal reports whether the ext2, ext3 or ext4 of d is known to have a journal.
+func (d *Dir) hasJournal() bool {
 	var st unix.Stat_t
-	if unix.Fstatfs(d.fd, &fs) != nil || fs.Type != unix.EXT4_SUPER_MAGIC || unix.Fstat(d.fd, &st) != nil {
+	if unix.Fstat(d.fd, &st) != nil {
 		return false
 	}
 	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(st.Dev), unix.Minor(st.Dev)))
 	if err != nil {
-		return true
+		return false
 	}
 	task, err := os.ReadFile(filepath.Join("/sys/fs/ext4", filepath.Base(device), "journal_task"))
-	return err != nil || bytes.HasPrefix(task, []byte("<none>"))
+	return err == nil && !bytes.HasPrefix(task, []byte("<none>"))
 }
 
 // keepsSymlinksInBuffers reports whether this is Linux 5.19 or later. Before that, a long symlink's text was cached as a file's content is.
