@@ -15,8 +15,8 @@ The two sides have the same renames, creations and deletions, so no rule about t
 
 ## The rule
 
-A saved file is known to be gone if it was overwritten, or deleted without having been read under any of its names. Any other stays in the snapshot, or the snapshot is partial.
-If reads were not heard, since the queue overflowed or the file was renamed into a folder that was not watched, it counts as read.
+A saved file is known to be gone if it was overwritten, or deleted without having been read under its last name. It is also if a process that has not read it deletes it and makes the next, as `tar` does, which only root can tell. Any other stays in the snapshot, or the snapshot is partial.
+A file that was renamed into a folder that was not watched counts as read.
 
 That alone would raise the alarm on three ordinary hosts. In the first two the saved file can stay, so there is no need for one.
 
@@ -37,18 +37,30 @@ That alone would raise the alarm on three ordinary hosts. In the first two the s
 | inotify for reads | It does not say which are the backup's own |
 | **A second fanotify queue** | Any user may have one, it tells the backup's own reads from others, and a flood of reads can't push out a rename |
 
+## Costs
+
+100,000 unchanged files in 5,000 folders on ext4 took 1.04 s of processor time where they had taken 0.87, as the median of five runs on a loaded machine.
+Beside a cache, state files, mail and five kinds of `logrotate`, 16 of 16 backups exited 0, half of them without root.
+While a backup of over 4,096 folders runs, each open on that disk costs an event. A tester timed that only on a loaded machine.
+
 ## Wrong guesses
 
 - The first version counted any read under the name. An editor's or `sed`'s read of the *newcomer* then raised the alarm. Two queues have no common order, so the second hears deletions and renames too.
 - inotify reports a rename in two halves. If a drain fell between them, the file seemed to have left for a folder that was not watched.
 - A close was taken for a read by whoever made it. But a child that the backup starts may be the last to close one of the backup's own files, which raised one alarm in 1,000 tests. So it hears of opens too.
+- A model that wrote none of the code then found four more. A read under an earlier name counted, so a `zgrep` before a rotation raised the alarm. So did any overflow of the queue, which readers elsewhere on a loaded disk cause: now only what was heard counts.
+  A file that was edited on its way passed for a cache's. And without birth times, a reused inode passed for a saved file.
 - It asked at the end whether a folder's reads were heard. But the walk may have come to that folder only after the file had passed through it.
 
 `TestWhateverBecomesOfASavedFileAndItsNameNothingIsLeftOutInSilence` tries ten fates of a saved file with twelve ways to take its name. In a first form, which tried most pairs both with and without root, the old rules failed 96 of 216 cases.
 
-## What no rule can tell
+## What was left
 
 - A program reads a file, writes its next version, deletes the first and renames the second. That is also an archive's move with the next file ready. The backup exits 3.
 - A saved file is read and deleted, and a missed one is then copied to a temporary file without its times, which takes the name. That is also a cache. The saved file stays, and the backup says so and exits 0.
-- Some files are moved out of a folder to another disk, and it is then renamed aside, replaced and deleted. That is also the web site.
+- Some files are moved out of a folder to another disk, and it is then renamed aside, replaced and deleted. That is also the web site. Only the order of those deletions and the rename differs, and the backup does not keep it. `test/known/run files` shows this.
+- Another client of a file server raises no events at all. A file that it keeps renaming is listed and not found, and leaves its folder changed, exactly as a temporary file does. To exit 3 for that would be to do so for every share that is in use.
+- `rm -r d/*` and a refill while the walk is in `d` gives old files and new with exit 0. So does writing the same files in place: both gave the same snapshot. No name is lost, and a backup of live files does not show one moment.
+- No read is heard in a btrfs subvolume, which can't share a queue with another file system, on an overlay, or after the queue has overflowed. Nor is one of a file that is open for writing too, or has another link. There a moved file still gives way. A queue for each file system was not tried.
+- Without root, a folder that is rebuilt with temporary files or `chmod` raises the alarm.
 - A file is copied before the backup has come to its folder, and deleted afterwards. That is a deletion.

@@ -6,8 +6,8 @@
 
 **Cause:** Only a deletion under the saved name raised the alarm. One under a later name looked like the end of a rotation.
 
-**Fix:** The backup retraces the file's renames, and is partial if it was [read under any of its names](../reads-before-deletions.md) and then deleted.
+**Fix:** The backup retraces the file's renames, and is partial if it was [read under its last name](../reads-before-deletions.md) and then deleted.
 
 **Test:** `TestOnlyAFileThatWasReadBeforeItsDeletionMayHaveMoved`.
 
-**Cost:** A backup exits 3 if a rotation deletes the oldest log just after something has read it.
+**Cost:** A backup exits 3 if a rotation reads the oldest log and deletes it under the same name.

@@ -50,6 +50,8 @@ type contest struct {
 	unread bool
 	// refills says that the newcomer is a temporary file which was made after the saved one was deleted, as in a cache.
 	refills bool
+	// renamed says that the newcomer is known to be a file that was saved under another name, and not just to have its key.
+	renamed bool
 	// isCopy says that the newcomer has been given the times of an older file.
 	isCopy bool
 	// price is what it would cost to free the name, once that has been worked out.
@@ -253,7 +255,7 @@ func (f *folder) trace(c *contest, at *target, item *cache.Item, heard successio
 	fromAhead, onlyTemporaries := heard.arrival.fromAhead > 0, heard.arrival.direct == heard.arrival.all && !heard.created && !inOldFolder
 	c.mayBeOld = info.Size > 0 && (heard.incomplete || fromAhead && !onlyTemporaries || heard.arrival.relayed > 0 ||
 		mayBeHalf && info.HasTimeBefore(f.began) || c.swap != 0 && f.mayHaveEntered(at))
-	c.refills = heard.refilled && !heard.created && !c.missable && !c.mayBeOld && !c.isCopy && c.swap == 0
+	c.refills = heard.refilled && heard.arrival.rewritten == 0 && !heard.created && !c.missable && !c.mayBeOld && !c.isCopy && c.swap == 0
 	c.mayHaveLeft = (c.missable || c.mayBeOld) && (heard.incomplete || fromAhead && heard.unlinked)
 }
 

@@ -30,7 +30,7 @@ func TestWhateverBecomesOfASavedFileAndItsNameNothingIsLeftOutInSilence(t *testi
 		"away a/d/f ../archive",
 		"mv a/d/f a/d/f.1; away a/d/f.1 ../archive",
 		"mv a/d/f z/f.1; mv z/f.1 z/f.2; away z/f.2 ../archive",
-		"cp a/d/f ../archive; mv a/d/f a/d/f.1; rm a/d/f.1",
+		"mv a/d/f a/d/f.1; mv a/d/f.1 a/d/f.2; away a/d/f.2 ../archive",
 		"rm -r a/d; mkdir a/d",
 		"mv a/d ../archive; mkdir a/d",
 		"away a/d ../archive; mkdir a/d",
@@ -79,13 +79,39 @@ func TestOnlyAFileThatWasReadBeforeItsDeletionMayHaveMoved(t *testing.T) {
 		"it is read and overwritten":                         {read + "put a/d/tmp new; mv a/d/tmp a/d/f", "new", 0},
 		"a cache serves, drops and refills it":               {"for i in 1 2 3; do " + read + "rm a/d/f; put a/tmp new; mv a/tmp a/d/f; done", "saved", 0},
 		"it is rotated and archived":                         {"mv a/d/f a/d/f.1; mv z/d/f a/d/f; away a/d/f.1 ../archive", "missed", 1},
-		"it is rotated and deleted":                          {"mv a/d/f a/d/f.1; mv z/d/f a/d/f; rm a/d/f.1", "missed", 0},
+		"it is rotated and deleted":                          {read + "mv a/d/f a/d/f.1; mv z/d/f a/d/f; rm a/d/f.1", "missed", 0},
+		"a missed file is copied beside it and edited":       {read + "rm a/d/f; away z/d/f a/d/tmp; edit a/d/tmp; mv a/d/tmp a/d/f", "missed", 1},
 	} {
 		withEachWatch(t, name, func(h *host) {
 			if omitted := h.contestOf(c.change).Omitted.Load(); omitted != c.omitted {
 				h.Errorf("%d omitted, after %v", omitted, h.events)
 			}
 			h.expectContent("a/d/f", []byte(c.want))
+		})
+	}
+}
+
+func TestAFileThatIsReadAndThenUnpackedAnewRaisesNoAlarm(t *testing.T) {
+	h := newHost(t)
+	h.mountDisk("", "ext4")
+	h.sh("put ../f new; tar cf ../release -C .. f")
+	if h.contestOf("cat a/d/f; tar xf ../release -C a/d").Omitted.Load() > 0 {
+		t.Errorf("the events are %v", h.events)
+	}
+}
+
+func TestAFileIsNotTakenForTheOneWhoseInodeItHasGot(t *testing.T) {
+	for text, change := range map[string]string{
+		"missed": "rm a/d/other; cat a/d/f; away z/d/f a/d/tmp; rm a/d/f; mv a/d/tmp a/d/f",
+		"saved":  "away a/d/f ../archive; put a/d/pid; put a/d/tmp new; mv a/d/tmp a/d/f",
+	} {
+		withEachWatch(t, text, func(h *host) {
+			h.mountDisk("", "ext4 -I 128")
+			h.sh("put a/d/f saved; put a/d/other; put z/d/f missed; mkdir ../archive")
+			h.midway(away + "put z/lock; " + change)
+			if h.save().Omitted.Load() == 0 {
+				h.expectSomewhere([]byte(text))
+			}
 		})
 	}
 }
@@ -138,7 +164,8 @@ func TestLogsThatAreCompressedADayLateRaiseNoAlarm(t *testing.T) {
 		withEachWatch(t, kind, func(h *host) {
 			h.mountDisk("a", kind)
 			h.sh("put a/log wed; put a/log.1 tue; put a/log.2.gz mon; put a/log.3.gz sun; mkdir z")
-			h.midway(`put z/lock; cd a; echo >>log; cp -p log.1 log.1.gz; rm log.1
+			// Without birth times, a file that is made in the backup's first second looks older.
+			h.midway(`sleep 1; put z/lock; cd a; echo >>log; cp -p log.1 log.1.gz; rm log.1
 				mv log.3.gz log.4.gz; mv log.2.gz log.3.gz; mv log.1.gz log.2.gz; mv log log.1; put log; rm log.4.gz`)
 			h.saveWith(0, 0)
 			for _, text := range []string{"mon", "tue", "wed"} {

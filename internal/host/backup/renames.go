@@ -59,7 +59,8 @@ type renameLog struct {
 // in another folder, or under a name that the walk has listed and not found.
 // direct counts those from another folder that are not known to have been rewritten there, as a temporary file is not.
 // relayed counts those from a name in the same folder to which one from ahead had come.
-type arrival struct{ all, fromAhead, direct, relayed uint32 }
+// rewritten counts those from any folder that were rewritten under their last name.
+type arrival struct{ all, fromAhead, direct, relayed, rewritten uint32 }
 
 // departure is a file that has left a name for another. beside is the hash of that if it is in the same folder, or else zero.
 type departure struct {
@@ -155,6 +156,11 @@ func (w *renameLog) close() {
 func (w *renameLog) add(r scan.Rename) {
 	from, to := maphash.Comparable(w.seed, r.From), maphash.Comparable(w.seed, r.To)
 	arrived, left := w.arrivals[to], departure{file: r.File, to: r.To, unheard: !w.watcher.HearsReadsIn(r.To.Folder)}
+	// An editor renames its copy onto the name, or the original aside.
+	rewritten := w.arrivals[from].all > 0 || slices.ContainsFunc(w.departures[from], func(d departure) bool { return d.beside != 0 && d.beside != to })
+	if rewritten {
+		arrived.rewritten++
+	}
 	if arrived.all++; r.From.Folder == r.To.Folder {
 		left.beside = to
 		if before := w.arrivals[from]; before.fromAhead+before.relayed > 0 {
@@ -162,8 +168,7 @@ func (w *renameLog) add(r scan.Rename) {
 		}
 	} else {
 		arrived.fromAhead++
-		// An editor renames its copy onto the name, or the original aside.
-		if r.From.Folder != 0 && w.arrivals[from].all == 0 && !slices.ContainsFunc(w.departures[from], func(d departure) bool { return d.beside != 0 }) {
+		if r.From.Folder != 0 && !rewritten {
 			arrived.direct++
 		}
 	}
@@ -288,27 +293,25 @@ func (w *renameLog) successionAt(folder uint64, item *cache.Item, folderSurvives
 	return s
 }
 
-// mayHaveBeenCopied reports whether some file that has had a name may have been read, under that or a later one, and deleted. It needs w.mu.
+// mayHaveBeenCopied reports whether some file that has had a name may have been read and deleted, both under that or a later one. It needs w.mu.
 func (w *renameLog) mayHaveBeenCopied(name scan.Link) bool {
 	if !w.watcher.HearsReadsIn(name.Folder) || w.watcher.FirstEndedUnread(name) && !w.savedLate.MayHave(name) {
 		return false
 	}
-	read := w.watcher.MayHaveBeenRead(name)
-	return read && w.watcher.WasUnlinked(name) || slices.ContainsFunc(w.departures[maphash.Comparable(w.seed, name)], func(d departure) bool {
+	endedRead := func(at scan.Link) bool { return w.watcher.WasUnlinked(at) && w.watcher.MayHaveBeenRead(at) }
+	return endedRead(name) || slices.ContainsFunc(w.departures[maphash.Comparable(w.seed, name)], func(d departure) bool {
 		if _, err := d.file.Look(); err == nil {
 			return false
 		}
-		wasRead := read
 		for range maxHops {
-			wasRead = wasRead || d.unheard || w.watcher.MayHaveBeenRead(d.to)
 			next := w.departures[maphash.Comparable(w.seed, d.to)]
 			i := slices.IndexFunc(next, func(later departure) bool { return later.file == d.file })
 			if i < 0 {
-				return wasRead && (d.unheard || w.watcher.WasUnlinked(d.to))
+				break
 			}
 			d = next[i]
 		}
-		return wasRead
+		return d.unheard || endedRead(d.to)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 //	derived           | it wins         | it wins        | it wins                 | it loses
 //	missable          | it wins         | it wins        | it wins                 | it loses
 //
-// A move to another disk is a read and a deletion. So only a file that was overwritten, or deleted unread, is known to be gone.
+// A move to another disk is a read and a deletion. So only a file that was overwritten, or deleted unread under its last name, is known to be gone.
 // The files of a folder that has replaced another win together, so that the snapshot doesn't mix the two.
 // reportLosers makes the snapshot partial if it has lost a saved file that is not known to be gone, or lacks a newcomer that may be older than the pass.
 
@@ -46,9 +46,12 @@ func (p *pass) lacksNewcomer(c *contest) bool {
 	return !c.sure || h.isFolder || h.path == 0 || h.size < c.size && p.changedDisks.hasOtherThan(c.newcomer.device)
 }
 
+// hasLostKey reports whether the saved file was read and deleted on a disk where another may have its key now.
+func (c *contest) hasLostKey() bool { return c.copied && !c.sure && !c.survives }
+
 // seemsSaved reports whether the snapshot has the newcomer under another name, if from before it grew, and it is no copy that was then half done.
 func (l *ledger) seemsSaved(c *contest) bool {
-	return !c.isCopy && c.size >= l.homes[c.newcomer].size && !l.homes[c.newcomer].isFolder && l.hasOtherHome(c.newcomer, c.path)
+	return (c.sure || c.renamed) && !c.isCopy && c.size >= l.homes[c.newcomer].size && !l.homes[c.newcomer].isFolder && l.hasOtherHome(c.newcomer, c.path)
 }
 
 // settlement is the state of settleContests.
@@ -83,6 +86,11 @@ func (p *pass) settleContests() (won bool) {
 		}
 	}
 	for i := range l.contests {
+		if c := &l.contests[i]; c.survives && s.byNewcomer[c.saved] != nil {
+			s.byNewcomer[c.saved].renamed = true
+		}
+	}
+	for i := range l.contests {
 		// A newcomer that has moved during a busy sweep may have left a folder that was already swept. The next sweep then finds its home.
 		c := &l.contests[i]
 		if c.ripe = waited[c.newcomer] || !p.isBusy() || l.gaveWay(c.newcomer); s.priceOf(c) <= s.claimOf(c) {
@@ -112,7 +120,7 @@ func (s *settlement) priceOf(first *contest) price {
 		c.price, chain = free, append(chain, c) // So it stays if the chain is a circle.
 		switch next := s.byNewcomer[c.saved]; {
 		case s.ledger.hasElsewhere(c):
-		case next != nil:
+		case next != nil && !c.hasLostKey():
 			c = next
 		default:
 			c.price = s.lossAt(c)
@@ -136,6 +144,9 @@ func (l *ledger) hasOtherHome(file fileKey, path *manifest.Path) bool {
 
 // lossAt returns the price of what c's name holds, as far as it has no other name to go to.
 func (s *settlement) lossAt(c *contest) price {
+	if c.hasLostKey() {
+		return dropsCopied
+	}
 	c.savedAgain = c.savedAgain || s.ledger.hasOtherHome(c.saved, c.path)
 	return s.lossOf(c.path, c.saved, c.folder, succession{survives: c.survives, copied: c.copied}, c.savedAgain)
 }

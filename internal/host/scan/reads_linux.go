@@ -15,22 +15,26 @@ type readWatcher struct {
 	folders    map[uint64]uint64
 	wholeDisks map[fsid]bool
 	read, left LinkSet
-	// unread has the hashes of up to maxFollowed names whose first file was deleted or overwritten before anybody had read or renamed it.
+	// unread has the hashes of up to maxFollowed names whose first file was deleted or overwritten before anybody had read or renamed it, or as in noteOverwrite.
 	unread map[uint64]bool
 	// open has the hashes of the names that this process has open, and says of each whether another has closed it since.
 	open       map[uint64]bool
 	overflowed bool
+	// readBy has a name, with a process's number added to its folder's, if that has read it.
+	readBy LinkSet
+	// deleters has, by the hashes of up to maxFollowed names that were read, the process that first deleted a file there, or zero.
+	deleters map[uint64]uint32
 }
 
 // readEvents include those that end a file's time under a name, since only one queue shows what came first.
-const readEvents = unix.FAN_OPEN | unix.FAN_CLOSE_NOWRITE | unix.FAN_DELETE | unix.FAN_MOVE
+const readEvents = unix.FAN_OPEN | unix.FAN_CLOSE_NOWRITE | unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE
 
 // watch adds a folder, which has a number in a Link.
 func (w *readWatcher) watch(dir *File, number uint64) {
 	if w.folders == nil {
 		w.queue = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY))
 		w.folders, w.wholeDisks = map[uint64]uint64{}, map[fsid]bool{}
-		w.unread, w.open = map[uint64]bool{}, map[uint64]bool{}
+		w.unread, w.open, w.deleters = map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint32{}
 	}
 	var fs unix.Statfs_t
 	if w.queue == nil || unix.Fstatfs(dir.fd, &fs) != nil {
@@ -72,6 +76,7 @@ func (w *readWatcher) drain() {
 		} else if size > uint32(header) {
 			_, handle, name, _ := nextRecord(events[header:size])
 			w.add(Link{folderNumber(handle), string(name)}, mask, process == self)
+			w.noteOverwrite(Link{folderNumber(handle), string(name)}, mask, process)
 		}
 		return size
 	})
@@ -110,4 +115,26 @@ func (w *readWatcher) isOthersRead(name, mask uint64, own bool) bool {
 		return false
 	}
 	return closes
+}
+
+// noteOverwrite counts a file as unread if a process that has not read it deletes it and makes the next, as tar and a move from another disk do.
+// Without root, process is zero.
+func (w *readWatcher) noteOverwrite(name Link, mask uint64, process uint32) {
+	if process == 0 || w.overflowed || len(w.deleters) >= maxFollowed {
+		return
+	}
+	key, reading := name.hash(), Link{name.Folder + uint64(process), name.Name}
+	if mask&unix.FAN_CLOSE_NOWRITE != 0 {
+		w.readBy.Add(reading)
+	}
+	deleter, known := w.deleters[key]
+	if !known && mask&unix.FAN_DELETE != 0 && w.read.MayHave(name) {
+		if !w.readBy.MayHave(reading) && !w.left.MayHave(name) {
+			deleter = process
+		}
+		w.deleters[key] = deleter
+	}
+	if deleter == process && mask&unix.FAN_CREATE != 0 && len(w.unread) < maxFollowed {
+		w.unread[key] = true
+	}
 }

@@ -77,10 +77,10 @@ func (w *RenameWatcher) WasRefilled(name Link) bool {
 // HearsReadsIn reports whether MayHaveBeenRead can be false in a folder.
 func (w *RenameWatcher) HearsReadsIn(folder uint64) bool { return w.reads.numberFor(folder) != 0 }
 
-// MayHaveBeenRead is false if no other process of this machine has closed a file that it had opened under a name to read it.
+// MayHaveBeenRead is false if no other process of this machine was heard to close a file that it had opened under a name only to read it.
 func (w *RenameWatcher) MayHaveBeenRead(name Link) bool {
 	name.Folder = w.reads.numberFor(name.Folder)
-	return name.Folder == 0 || w.reads.overflowed || w.reads.read.MayHave(name)
+	return name.Folder == 0 || w.reads.read.MayHave(name)
 }
 
 // FirstEndedUnread reports whether the file that had a name as the watch began is known to have been deleted or overwritten there, unread.
