@@ -41,7 +41,7 @@ That alone would raise the alarm on three ordinary hosts. In the first two the s
 
 100,000 unchanged files in 5,000 folders on ext4 took 1.04 s of processor time where they had taken 0.87, as the median of five runs on a loaded machine.
 Beside a cache, state files, mail and five kinds of `logrotate`, 16 of 16 backups exited 0, half of them without root.
-While a backup of over 4,096 folders runs, each open on that disk costs an event. A tester timed that only on a loaded machine.
+While a backup of over 4,096 folders runs, each open on that disk costs an event. On a loaded machine, an open, a read and a close took 7.2 µs of processor time where they had taken 4.0.
 
 ## Wrong guesses
 
