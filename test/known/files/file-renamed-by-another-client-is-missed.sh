@@ -1,0 +1,27 @@
+#!/bin/bash
+# Another client of a file server keeps renaming a file. CONTROL: this host does, on a disk of its own.
+. "$(dirname "$0")/../lib/case.bash"
+
+cd "$W" && mkdir server share && echo work >server/job-0 || setup "no folders"
+(cd server && seq 500 | xargs touch) # The backup looks at these between its listing and the job.
+source=$W/server
+if ! control; then
+	source=$W/share
+	bindfs server share || setup "no file server"
+	UNDO="umount -l $W/share"
+fi
+sleep 1
+python3 -c '
+import itertools, os
+for n in itertools.count():
+    os.rename(f"server/job-{n}", f"server/job-{n + 1}")' &
+UNDO="kill $!; $UNDO"
+for _ in $(seq 20); do
+	meshvault backup -q --json --host web "$source" >out.json
+	status=$?
+	[ $status = 3 ] && continue
+	[ $status = 0 ] || setup "the backup failed"
+	meshvault ls "$(jq -r .id out.json):$source" >names || setup "no list"
+	grep -q job- names || wrong "the backup exits 0 without a file that existed throughout"
+done
+right "each snapshot has the file, or is partial"
