@@ -52,9 +52,9 @@ func (p *planner) floorWithForgotten(entries []catalog.Entry) map[record.ID]bool
 		keepFloor(series, p.now)
 		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts })
 		for i, c := range slices.Backward(series) {
-			// A forgotten one would be the last in its turn, and go for the one before it.
+			// A forgotten ancestor would be the last in its turn, and go for the one before it.
 			suffices := func(earlier *candidate) bool {
-				return earlier.kept() && !earlier.Forgotten && earlier.flaws.within(c.flaws) && near(earlier, c, week)
+				return earlier.kept() && (!earlier.Forgotten || !followed[earlier]) && earlier.flaws.within(c.flaws) && near(earlier, c, week)
 			}
 			if c.counts && !followed[c] && !slices.ContainsFunc(series[i+1:], suffices) {
 				c.keepForFloor("floor: the last of its branch")

@@ -99,3 +99,30 @@ func TestAForgottenJobDoesNotUnravelFromItsEnd(t *testing.T) {
 		}
 	}
 }
+
+// Each is the last of a branch of its own, since no backup builds on a forgotten one.
+func TestBackupsThatAreEachForgottenLeaveOneAWeek(t *testing.T) {
+	s, _, _ := catalogtest.Found(t)
+	const nights = 50
+	var ids []record.ID
+	for n := range nights + 20 {
+		if n < nights {
+			id, err := s.Listings.Commit(s.Disk, record.Snapshot{Host: "web", Dataset: "d", Time: monday.AddDate(0, 0, n)})
+			if ids = append(ids, id); err != nil || s.Lives.Forget(s.Disk, id) != nil {
+				t.Fatal("no snapshot was made and forgotten", err)
+			}
+		}
+		s.Trash.Tick(s.Disk, s.Trash.Elapsed(s.Disk)+day)
+		s.Trash.Prolong(s.Disk, FloorNeeds(s.Catalog, s.Disk, s.Trash.Due(s.Disk, week), week))
+		s.Trash.Release(s.Disk, s.Trash.Due(s.Disk, week), week)
+	}
+	var left []int
+	for e := range s.Trash.All(s.Disk, week, nil) {
+		if e.Obstacle == catalog.Floor {
+			left = append(left, slices.Index(ids, e.ID))
+		}
+	}
+	if slices.Sort(left); !slices.Equal(left, []int{0, 8, 16, 24, 32, 40, 48}) {
+		t.Errorf("the trash keeps the nights %v", left)
+	}
+}
