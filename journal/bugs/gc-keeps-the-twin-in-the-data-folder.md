@@ -10,4 +10,4 @@
 
 **Test** `TestCollectionLeavesOnTheDisksAChunkThatHasATwinInTheDataFolders`.
 
-**Cost** The duplicate stays if the disks have no room for its twin.
+**Cost** The duplicate stays if the disks have no room for its twin, and `gc` then fails and asks for a disk. That is open, since a sweep has no way to pardon one pack. `TestKnownBugCollectionFailsWhileTheDisksHaveNoRoomForADuplicatesTwin` shows it.

@@ -43,8 +43,9 @@ func (f *DataFolders) Matter(ctx context.Context) bool {
 	return slices.ContainsFunc(v.Nodes, hasLeftBehind) && statecopy.RestsOnDisks(v)
 }
 
-// Leave has the shards of some packs, and of their bases, moved to the disks. It fails if that leaves a pack no spare
-// there. As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
+// Leave has the shards of some packs, and of their bases, moved to the disks. It fails if a pack then needs the data folders,
+// or if several nodes have failed and so left it no spare.
+// As in settling, a node that is down, very slow or has no room counts as one of those whose disks may be missing.
 func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -65,7 +66,7 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 		go func() { answers <- f.ask(ctx, n, packs, true) }()
 	}
 	// A pack that was short of shards on disks anyway, as with nodes down, is not for this to judge.
-	stuck := make([]*roster.Node, len(packs))
+	stuck, failed := make([]*roster.Node, len(packs)), make([]int, len(packs))
 	var failure error
 	for pending := len(asked); pending > 0; pending-- {
 		var impatience <-chan time.Time
@@ -79,7 +80,7 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 			failure = cmp.Or(failure, a.err)
 			for j, i := range a.packs {
 				if a.err != nil || a.left[j] {
-					stuck[i] = a.node
+					stuck[i], failed[i] = a.node, failed[i]+1
 				} else {
 					spares[i]++
 				}
@@ -88,7 +89,7 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 	}
 	for i, n := range stuck {
 		switch {
-		case n == nil || spares[i] >= 1:
+		case n == nil || spares[i] >= min(failed[i]-1, 1):
 		case failure != nil:
 			return rpc.Errorf(rpc.Busy, "old data could not be moved from the data folders to the disks: %v", failure)
 		case n.Report.Space.Failure != "":

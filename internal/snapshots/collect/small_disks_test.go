@@ -61,3 +61,21 @@ func TestCollectionLeavesOnTheDisksAChunkThatHasATwinInTheDataFolders(t *testing
 		}
 	})
 }
+
+// This shows an open bug of docs/known-issues.md, and passes only while that is there.
+func TestKnownBugCollectionFailsWhileTheDisksHaveNoRoomForADuplicatesTwin(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := startSite(t, options{})
+		file := fresh(80)
+		kept := s.backup(file)
+		s.AddDisks(meshtest.TightDisk)
+		time.Sleep(5 * time.Second)
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
+		s.AddDisks(meshtest.FullDisk)
+		time.Sleep(5 * time.Second)
+		if _, err := s.gcAround(stepProve, func() {}); err == nil || !strings.Contains(err.Error(), "add a disk") {
+			t.Errorf("the collection gives %v", err)
+		}
+		s.Restore(kept)
+	})
+}

@@ -304,6 +304,20 @@ func TestACommitGoesOnWithoutTheLastNodeToMoveItsShardsIfThatStalls(t *testing.T
 	})
 }
 
+func TestANodeMayStopBesideOneWhoseNewDiskIsTooSmall(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit, own := c.commit(), slices.Index(c.Nodes, c.node.Node)
+		other := (own + 1) % 3
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[other], c.Nodes[(own+2)%3])
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.FullDisk)
+		c.Kill(other)
+		time.Sleep(10 * time.Second)
+		meshtest.Must(t, commit())
+	})
+}
+
 func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 	for name, p := range map[string]struct {
 		prepare path
