@@ -226,10 +226,10 @@ Models that wrote none of these changes read them. All were as strict or stricte
 
 | Test | What is looser |
 |---|---|
-| `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup` | It lost its restart, and the bug's script was deleted although it still failed. The script is back. |
+| `TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup` | It lost its restart, and the bug's script was deleted although it still failed. The script is back. With the restart, all three cases still fail at 58d5ddc3. |
 | `TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole` | One case now expects exit 3, since a saved file that still exists is dropped. **Not put back:** exit 0 would hide that loss. It now also demands that the file is named. |
 | `TestATreeThatChangesDuringItsBackupLosesAndExposesNothing` | It is stricter overall, but excuses some losses of rewritten files. Without that, seed 181 fails. [Put back](bugs/copy-of-a-missed-file-is-left-out.md). |
-| The drill's last step | It unholds any lost restore point of a bucket, without checking that a clash holds it. |
+| The drill's last step | It unholds any lost restore point of a bucket, without checking that a clash holds it. `site lost` does not say which are clashes. |
 | The script of a full site's lock | It demanded any small object. The tests in its place demand only restic's locks and indexes. |
 | The audit log's test of full disks | A credential is now issued with no copy on the disks, by design. |
 
@@ -241,11 +241,26 @@ Models that wrote none of these changes read them, up to f7171685. These are loo
 |---|---|
 | The step `races` | It skips the gate's cases on rot, but for a PUT's. The step `tests` runs them all. |
 | `TestTheSecondLookKeeps…`, and three other tests of contested names | Several cases now expect exit 3 in place of a saved file. Five new ones went with a fix that was undone. |
-| `TestADeletionIsHeardAfterThousandsOfFolders` | It no longer checks content. |
+| `TestADeletionIsHeardAfterThousandsOfFolders` | It no longer checked content. That is put back. |
 | The tests of backups | They set the age of a scratch folder to zero, which is not the default. |
 | `TestSourceThatHides…` | A case that was silent now expects exit 3. |
 | The tests of admission | They demand no uploads at a rebuilt site, since that fix was undone. |
 | `TestTheIndexGoesOnPastAPackThatIsAway`, and the test of overflow | Shards no longer overflow into the data folder, so the first has a disk more. |
 | `TestALastCopyOutlastsASuccessor…` | It empties two successors first. |
-| The drill's disk reader | After a forget it shakes hands again, and so reads through no older connection. |
+| The drill's disk reader | After a forget it shook hands again, and so read through no older connection. It now reads through both. |
 | The simulation's check of verdicts | It takes an empty list for a nil one. Seeds 31082 and 31137 differed in nothing else. |
+
+## After f7171685
+
+A model that wrote none of these changes read them. Those that are not listed only add cases or follow a renaming.
+
+| Test | Verdict |
+|---|---|
+| `TestAPanicFreesItsLaneAndFailsItsJobs` | As strict. Its wait takes no virtual time, and a lane or a turn that the panic kept would still fail it. |
+| `TestHistoryIsImportedAfterNewerBackupsInAnyOrder` | As strict. One `policy apply` must still expire exactly the same. [Its cause is now shown](bugs/import-test-raced-the-verdicts.md). |
+| `TestASitesDisksGiveBackTheWritesThatItHadNotSealed` | Stricter. It demands exactly one seal with the tag. |
+| The refusal in a container | **It had come to accept any "in use",** which includes "can't tell whether it is in use". It demands "in use by" again. |
+| `TestWhatTheFloorAdds` | Looser by one snapshot for a weekly job, which is [the recorded cost of a fix](bugs/forgotten-newest-widens-the-floors-gap.md). |
+| The test of an `after` script's signals | It types a real Ctrl-C, and demands that no signal stays ignored. **It lost its case of a hang-up,** which [ends the script again](bugs/ctrl-c-kills-the-after-script.md). |
+
+That reader's own changes have had no other: the three checks that it put back, [`TestConformance`](bugs/conformance-test-wrote-at-a-node-that-lagged.md), and [the disks of two floods](bugs/tests-heard-each-others-renames.md).
