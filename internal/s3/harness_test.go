@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,7 +115,14 @@ func newSite(t *testing.T, setUp func(*site, *s3.Config)) site {
 	if setUp != nil {
 		setUp(&s, &config)
 	}
-	s.server.Config.Handler = s3.NewHandler(config)
+	handler := s3.NewHandler(config)
+	var running sync.RWMutex
+	s.server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		running.RLock()
+		defer running.RUnlock()
+		handler.ServeHTTP(w, r)
+	})
+	t.Cleanup(running.Lock) // Over HTTP/2, the server's Close does not wait for the handlers.
 	s.server.StartTLS()
 	t.Cleanup(s.server.Close)
 	s.expect("OK", "PUT", "/backups", "")
