@@ -262,5 +262,9 @@ A model that wrote none of these changes read them. Those that are not listed on
 | The refusal in a container | **It had come to accept any "in use",** which includes "can't tell whether it is in use". It demands "in use by" again. |
 | `TestWhatTheFloorAdds` | Looser by one snapshot for a weekly job, which is [the recorded cost of a fix](bugs/forgotten-newest-widens-the-floors-gap.md). |
 | The test of an `after` script's signals | It types a real Ctrl-C, and demands that no signal stays ignored. **It lost its case of a hang-up,** which [ends the script again](bugs/ctrl-c-kills-the-after-script.md). |
+| `TestTheSecondLookKeeps…` | Looser. One more case expects exit 3, and two expect a further omission without root. These are [the price of hearing reads](reads-before-deletions.md). |
+| `TestWhateverBecomesOfASavedFile…` | **It lost a file that is copied, renamed and deleted,** which [now counts as gone](bugs/hearing-of-reads-lost-files-and-raised-alarms.md). It can't be put back while a `zgrep` before a rotation must exit 0. |
+| `TestLogsThatAreCompressedADayLate…` | Looser. It now waits a second, since without birth times a rotation in a backup's first second may raise the alarm. |
+| `TestSpecialFilesAndNewFoldersSurviveAPowerCut` | As strict. Only its new case may flush the whole file system. |
 
-That reader's own changes have had no other: the three checks that it put back, [`TestConformance`](bugs/conformance-test-wrote-at-a-node-that-lagged.md), and [the disks of two floods](bugs/tests-heard-each-others-renames.md).
+That reader's own changes have had no other: the three checks that it put back, [`TestConformance`](bugs/conformance-test-wrote-at-a-node-that-lagged.md), [the wait for S3's handlers](bugs/s3-test-counted-before-its-handler-ended.md), and [the disks of three floods](bugs/tests-heard-each-others-renames.md).

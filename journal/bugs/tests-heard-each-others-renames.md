@@ -6,7 +6,7 @@
 
 **Cause.** Root's backup hears of every rename on its disk, and two other tests renamed files at full speed on the same one. A short stall then overflowed the kernel's queue, and the backup rightly said that it could not vouch for its contested names.
 
-**Fix.** `TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed` and the script `busy-queue` have disks of their own. Every test demands the same.
+**Fix.** `TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed` and the script `busy-queue` have disks of their own, and so has the known issue `files/file-renamed-by-another-client-is-missed`. Every test demands the same.
 
 **Test.** The test itself. With pauses of up to 1.2 s beside the first of those, it failed 2 of 6 runs before, and none of 6 after. Pauses alone failed none of 72.
 

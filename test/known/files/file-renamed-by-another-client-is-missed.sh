@@ -2,13 +2,16 @@
 # Another client of a file server keeps renaming a file. CONTROL: this host does, on a disk of its own.
 . "$(dirname "$0")/../lib/case.bash"
 
-cd "$W" && mkdir server share && echo work >server/job-0 || setup "no folders"
+# Other tests must not hear the flood of renames.
+cd "$W" && mkdir server share && truncate -s 64M img && mkfs.ext4 -q img && mount -o loop img server || setup "no disk"
+UNDO="umount -l $W/server"
+echo work >server/job-0
 (cd server && seq 500 | xargs touch) # The backup looks at these between its listing and the job.
 source=$W/server
 if ! control; then
 	source=$W/share
 	bindfs server share || setup "no file server"
-	UNDO="umount -l $W/share"
+	UNDO="umount -l $W/share; $UNDO"
 fi
 sleep 1
 python3 -c '
