@@ -169,8 +169,9 @@ These had the settings of seed 430852 above, and their folders in memory. Other 
 | 430854 | 1 to 3 | 14 | 100 to 230 | 2,148 | 328 | 88 | 6 slow `gc`, 1 late rebuild | I stopped it, to add the last fix |
 | 430852 | All | 4.5 | 130 to 620 | 666 | 80 | 29 | 1 slow `gc`, 2 slow backups, 4 slow S3 reads, 1 late recovery | A rolled-back site had 58 snapshots to go |
 | 430854 | All | 5 | 130 to 620 | 767 | 84 | 36 | 2 slow `gc`, 3 slow S3 reads, 1 late recovery | A rolled-back site had 15 to go |
+| 430852 | All | 19 | 80 to 300 | 3,402 | 607 | 113 | 10 slow `gc`, 2 late rebuilds, of 244 and 216 s | I stopped it, for lack of time |
 
-The last two ran together. The fixes are these:
+The two at a load of 620 ran together. The fixes are these:
 
 1. [A lost part](bugs/lost-part-refuses-gc.md) no longer makes `gc` fail, and [a busy bucket](bugs/busy-bucket-keeps-remains-and-stops-drain.md) no longer stops a drain.
 2. [A new node is sent the state.](bugs/new-node-replays-the-whole-log.md) One was then ready in 2 s, at position 5,157.
@@ -183,7 +184,7 @@ The last two ran together. The fixes are these:
 
 No traced call was stuck. Its minute is a sum, in which three things recur:
 
-- Marks took up to 28 s for under 1,000 snapshots. Each level of a tree takes several calls between nodes, and each call waits for a core.
+- Marks took up to 28 s for about 1,000 snapshots. Each level of a tree takes several calls between nodes, and each call waits for a core.
 - A call that comes during another operator's collection waits for that, and then for its own.
 - Each new leader waits again for cut-off sites and for pins, 6 to 8 s in all. `TestKnownIssueGCTakesOverAMinuteWhileTheLeadKeepsPassing` shows that this has no bound.
 
