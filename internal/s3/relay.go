@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -44,7 +44,12 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 		other.Served()
 	}
 	r.conn.drain()
-	maps.Copy(r.conn.Header(), answer.Header)
+	for name, values := range answer.Header {
+		if lower := strings.ToLower(name); strings.HasPrefix(lower, metadataPrefix) {
+			name = lower // as the other server has sent it
+		}
+		r.conn.Header()[name] = values
+	}
 	if answer.Close {
 		r.conn.Header().Set("Connection", "close")
 	}

@@ -42,6 +42,7 @@ func Run(t *testing.T, open func(*testing.T) Subject) {
 		"Multipart":             testMultipart,
 		"CompletionRefusals":    testCompletionRefusals,
 		"Checksums":             testChecksums,
+		"MetadataNames":         testMetadataNames,
 		"PartCopy":              testPartCopy,
 		"UploadListings":        testUploadListings,
 		"Versions":              testVersions,
