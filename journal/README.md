@@ -26,6 +26,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [live-source](live-source.md) | Files that move, change or cannot be read |
 | [second-look](second-look.md) | What a backup keeps and adds when files move under it |
 | [contested-names](contested-names.md) | Which of two files gets a name that both have had during a backup |
+| [reads-before-deletions](reads-before-deletions.md) | Telling a deleted file from one that has moved to another disk |
 | [disks-in-use](disks-in-use.md) | One check before any write to a disk |
 | [durable-restores](durable-restores.md) | A restore that survives a power cut, without a sync for each file |
 | [what-delete-may-delete](what-delete-may-delete.md) | Which mounted disks `--delete` may enter |
