@@ -63,4 +63,6 @@ While a backup of over 4,096 folders runs, each open on that disk costs an event
 - `rm -r d/*` and a refill while the walk is in `d` gives old files and new with exit 0. So does writing the same files in place: both gave the same snapshot. No name is lost, and a backup of live files does not show one moment.
 - No read is heard in a btrfs subvolume, which can't share a queue with another file system, on an overlay, or after the queue has overflowed. Nor is one of a file that is open for writing too, or has another link. There a moved file still gives way. A queue for each file system was not tried.
 - Without root, a folder that is rebuilt with temporary files or `chmod` raises the alarm.
+- A file is copied, renamed and then deleted. That is also a `zgrep` before a rotation, so the file gives way with exit 0.
+- Of 52 ordinary changes during one paused backup, 8 raised the alarm with root and 16 without. Before this rule, 1 and 3 did. Among the new ones are a folder that is swapped for its copy, and without root a file that is edited through another disk.
 - A file is copied before the backup has come to its folder, and deleted afterwards. That is a deletion.
