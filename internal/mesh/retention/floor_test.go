@@ -332,3 +332,22 @@ func TestForgettingTheNewestSnapshotsWidensNoGap(t *testing.T) {
 		}
 	}
 }
+
+// This passes only while the bug shows: see journal/bugs/forgotten-newest-widens-the-floors-gap.md.
+func TestKnownBugForgettingTheNewestOfAFrequentJobWidensAGap(t *testing.T) {
+	const interval, last = day / 4, 31
+	w := newWorld(1, api.Policy{Keep: counts{api.Last: 40}})
+	for n := range last + 60 {
+		w.now = time.Duration(n) * interval
+		w.backup(0, 0)
+		if n == last {
+			for _, s := range w.all[last-3:] {
+				s.Expired, s.expired = true, w.now
+			}
+		}
+		w.apply(0)
+	}
+	if slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired }) {
+		t.Error("the week up to the last forgotten snapshot has one left, so the bug is fixed")
+	}
+}

@@ -50,17 +50,48 @@ func (p *planner) floorWithForgotten(entries []catalog.Entry) map[record.ID]bool
 			}
 		}
 		keepFloor(series, p.now)
-		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts })
-		for i, c := range slices.Backward(series) {
-			// A forgotten ancestor would be the last in its turn, and go for the one before it.
-			suffices := func(earlier *candidate) bool {
-				return earlier.kept() && (!earlier.Forgotten || !followed[earlier]) && earlier.flaws.within(c.flaws) && near(earlier, c, week)
-			}
-			if c.counts && !followed[c] && !slices.ContainsFunc(series[i+1:], suffices) {
-				c.keepForFloor("floor: the last of its branch")
-			}
+		keepLastOfBranches(series)
+		for _, c := range series {
 			needed[c.ID] = c.floor
 		}
 	}
 	return needed
+}
+
+// keepLastOfBranches keeps the forgotten snapshots that end a branch, unless an earlier one can stand in for them.
+//
+// A freed snapshot leaves no trace, so only a later one that is left stops its stand-in from going for an earlier one in turn.
+// That is why a job's newest always stays, and why an ancestor stands in only if the job has gone on from it.
+func keepLastOfBranches(series []*candidate) {
+	followed := ancestorsOf(series, func(c *candidate) bool { return c.counts })
+	newest := map[bool]time.Time{}       // by whether they are imports
+	wentOn := map[*candidate]time.Time{} // the date of each one's latest listed descendant
+	for _, c := range series {
+		latest := wentOn[c]
+		if date := c.Snapshot.Time; c.counts && !c.future {
+			if date.After(newest[c.Snapshot.Imported]) {
+				newest[c.Snapshot.Imported] = date
+			}
+			if !c.Forgotten && date.After(latest) {
+				latest = date
+			}
+		}
+		for _, a := range c.ancestors {
+			if latest.After(wentOn[a]) {
+				wentOn[a] = latest
+			}
+		}
+	}
+	for i, c := range slices.Backward(series) {
+		if !c.counts || followed[c] {
+			continue
+		}
+		suffices := func(earlier *candidate) bool {
+			lasts := !followed[earlier] || !earlier.Forgotten && wentOn[earlier].After(c.Snapshot.Time)
+			return earlier.kept() && lasts && earlier.flaws.within(c.flaws) && near(earlier, c, week)
+		}
+		if !newest[c.Snapshot.Imported].After(c.Snapshot.Time) || !slices.ContainsFunc(series[i+1:], suffices) {
+			c.keepForFloor("floor: the last of its branch")
+		}
+	}
 }

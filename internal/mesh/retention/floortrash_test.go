@@ -122,7 +122,102 @@ func TestBackupsThatAreEachForgottenLeaveOneAWeek(t *testing.T) {
 			left = append(left, slices.Index(ids, e.ID))
 		}
 	}
-	if slices.Sort(left); !slices.Equal(left, []int{0, 8, 16, 24, 32, 40, 48}) {
+	if slices.Sort(left); !slices.Equal(left, []int{0, 8, 16, 24, 32, 40, 48, 49}) {
 		t.Errorf("the trash keeps the nights %v", left)
+	}
+}
+
+// forgetful is a job at a site with a trash period of a week.
+type forgetful struct {
+	*catalogtest.Site
+	t   *testing.T
+	ids []record.ID
+	now time.Duration
+}
+
+func newForgetful(t *testing.T) *forgetful {
+	s, _, _ := catalogtest.Found(t)
+	return &forgetful{Site: s, t: t}
+}
+
+func (f *forgetful) pass(d time.Duration) {
+	f.now += d
+	f.Trash.Tick(f.Disk, f.Trash.Elapsed(f.Disk)+d)
+	f.Trash.Prolong(f.Disk, FloorNeeds(f.Catalog, f.Disk, f.Trash.Due(f.Disk, week), week))
+	f.Trash.Release(f.Disk, f.Trash.Due(f.Disk, week), week)
+}
+
+// night makes a backup that builds on the one of so many nights before, and lets a day pass.
+func (f *forgetful) night(back int) {
+	s := record.Snapshot{Host: "web", Dataset: "d", Time: monday.Add(f.now)}
+	if n := len(f.ids) - back; n >= 0 {
+		s.Parents = []record.ID{f.ids[n]}
+	}
+	id, err := f.Listings.Commit(f.Disk, s)
+	if f.ids = append(f.ids, id); err != nil {
+		f.t.Fatal(err)
+	}
+	f.pass(day)
+}
+
+func (f *forgetful) forget(from, to int) {
+	if err := f.Lives.Forget(f.Disk, f.ids[from:to]...); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// needed returns the nights that stay in the trash for the floor.
+func (f *forgetful) needed() (nights []int) {
+	for e := range f.Trash.All(f.Disk, week, nil) {
+		if e.Obstacle == catalog.Floor {
+			nights = append(nights, slices.Index(f.ids, e.ID))
+		}
+	}
+	slices.Sort(nights)
+	return nights
+}
+
+func TestForgettingAStoppedJobBitByBitLeavesItsFloor(t *testing.T) {
+	for _, branches := range []int{1, 2} {
+		for _, atOnce := range []int{2, 7, 29} {
+			f := newForgetful(t)
+			for range 29 {
+				f.night(branches)
+			}
+			for end := 29; end > 0; end -= atOnce {
+				f.forget(max(end-atOnce, 0), end)
+				f.pass(week)
+				f.pass(week)
+			}
+			for range 10 {
+				f.pass(week)
+			}
+			left := f.needed()
+			for night := range 29 {
+				if !slices.ContainsFunc(left, func(n int) bool { return night-7 <= n && n <= night }) || len(left) > 6*branches {
+					t.Errorf("with %d branches and %d forgotten at once, the trash has %v for night %d", branches, atOnce, left, night)
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestAForgottenNewestSnapshotGoesOnceItsJobGoesOn(t *testing.T) {
+	for _, pause := range []int{0, 3} {
+		f := newForgetful(t)
+		for range 10 {
+			f.night(1)
+		}
+		f.forget(8, 10)
+		for range pause {
+			f.pass(week)
+		}
+		f.night(3)
+		f.pass(week)
+		f.pass(week)
+		if left := f.needed(); len(left) > 0 {
+			t.Errorf("after a pause of %d weeks, the trash keeps the nights %v", pause, left)
+		}
 	}
 }
