@@ -32,20 +32,26 @@ func TestARestoreFailsIfAWriterHasComeMeanwhile(t *testing.T) {
 	if _, err := exec.LookPath("qemu-nbd"); err != nil {
 		t.Skip("it needs qemu-nbd")
 	}
-	for _, format := range []string{"raw", "qcow2"} {
+	for _, c := range []struct{ format, written string }{{"raw", "disk"}, {"qcow2", "disk"}, {"qcow2", "data"}} {
 		last := strings.Repeat("last", 5000)
 		image, store := imageOf(t, mt.File(strings.Repeat("first", 5000), 1<<20, last))
-		target, guest := filepath.Join(t.TempDir(), "disk"), exec.Command("sleep", "600")
+		dir, guest := t.TempDir(), exec.Command("sleep", "600")
+		target, written := filepath.Join(dir, "disk"), filepath.Join(dir, c.written)
+		if written != target {
+			if err := exec.Command("qemu-img", "create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+written, target, "1M").Run(); err != nil {
+				t.Fatal(err)
+			}
+		}
 		err := image.Restore(t.Context(), watched{store, chunk.Sum([]byte(last)), func() {
-			f, err := os.OpenFile(target, os.O_RDWR, 0)
+			f, err := os.OpenFile(written, os.O_RDWR, 0)
 			if guest.ExtraFiles = []*os.File{f}; err != nil || guest.Start() != nil || f.Close() != nil {
 				t.Error("no guest has started")
 				return
 			}
 			t.Cleanup(func() { _, _ = guest.Process.Kill(), guest.Wait() })
-		}}, target, format, &Tally{})
+		}}, target, c.format, &Tally{})
 		if err == nil || !strings.Contains(err.Error(), "in use by") {
-			t.Errorf("%s: the error is %v", format, err)
+			t.Errorf("%v: the error is %v", c, err)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/host/browse"
-	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/qemu"
 	"github.com/meshvault/meshvault/internal/nbd"
@@ -121,10 +120,6 @@ func containerOf(start []byte) string {
 
 type raw struct{ rawfile.File }
 
-// Flush also fails if a writer has come meanwhile, since no lock keeps out a QEMU that has a /dev of its own.
-// Once a device is closed, the system may start the volumes that it now holds.
-func (r raw) Flush() error { return cmp.Or(r.Sync(), inuse.CheckWriters(r.Name())) }
-
 func (r raw) nextData(from, to int64) (int64, error) { return min(r.NextData(from), to), nil }
 
 func (r raw) Zero(offset, length int64) (err error) {
@@ -174,7 +169,7 @@ func openQcow2(ctx context.Context, path string, file *browse.File) (target, err
 	if err != nil {
 		return nil, err
 	}
-	return export{served.Client, func() error { return cmp.Or(served.Close(), inuse.CheckWriters(path)) }}, nil
+	return export{served.Client, served.Close}, nil
 }
 
 // allocated returns the size of a file without its holes, in whole clusters.

@@ -54,8 +54,8 @@ func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) e
 		if err != nil {
 			return err
 		}
-		if err := inuse.Check(behind); err != nil { // Its user would go on writing to a file that has no name.
-			return fmt.Errorf("%w, so nothing was written", err)
+		if err := checkReplaceable(behind); err != nil {
+			return err
 		}
 		return replaceFile(behind, buffered)
 	}
@@ -85,6 +85,14 @@ func isStdout(stdout io.Writer, file fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, file)
 }
 
+// checkReplaceable fails if a file has a user, who would go on writing to a file that has no name.
+func checkReplaceable(path string) error {
+	if err := inuse.Check(path); err != nil {
+		return fmt.Errorf("%w, so nothing was written", err)
+	}
+	return nil
+}
+
 // replaceFile writes a file under another name, and gives it its own once it is whole. It waits until both are on the disk.
 func replaceFile(path string, write func(io.Writer) error) error {
 	folder := localpath.Beside(path, ".")
@@ -97,6 +105,9 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		config.KeepAccess(f, path, 0o777)
 	}
 	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := checkReplaceable(path); err != nil {
 		return err
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
@@ -112,5 +123,5 @@ func writeDevice(path string, size uint64, write func(io.Writer) error) error {
 		return err
 	}
 	defer f.Close()
-	return cmp.Or(write(f.File), f.Sync())
+	return cmp.Or(write(f.File), f.Flush())
 }

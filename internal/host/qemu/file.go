@@ -89,6 +89,13 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	return view, nil
 }
 
+func checkWriters(paths []string) (err error) {
+	for _, path := range paths {
+		err = cmp.Or(err, inuse.CheckWriters(path))
+	}
+	return err
+}
+
 // watchWrites returns a check that none of an image's files has been written to since this call.
 func watchWrites(paths []string) (unwritten func() error, err error) {
 	versions := make([]string, len(paths))
@@ -109,11 +116,13 @@ func watchWrites(paths []string) (unwritten func() error, err error) {
 func (i *imageInfo) watchBacking() (unwritten func() error) {
 	look := func() (versions []string) {
 		for _, layer := range i.layers()[1:] {
-			if file, err := os.Stat(layer.holder()); err == nil && file.Mode().IsRegular() {
-				versions = append(versions, fmt.Sprint(file.Size(), file.ModTime().UnixNano()))
-			} else {
-				version, _, _ := inuse.Version(layer.holder()) // An export has none.
-				versions = append(versions, version)
+			for _, path := range layer.files() {
+				if file, err := os.Stat(path); err == nil && file.Mode().IsRegular() {
+					versions = append(versions, fmt.Sprint(file.Size(), file.ModTime().UnixNano()))
+				} else {
+					version, _, _ := inuse.Version(path) // An export has none.
+					versions = append(versions, version)
+				}
 			}
 		}
 		return versions

@@ -1,38 +1,85 @@
 package qemu
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-// libvirt changes a template's owner and attributes whenever a machine that shares it starts.
-func TestOnlyAWriteToABackingFileSpoilsAView(t *testing.T) {
+func succeeds(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func needQemu(t *testing.T) {
 	if _, err := exec.LookPath("qemu-nbd"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("it needs Linux and qemu-nbd")
 	}
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
+}
+
+// libvirt changes a template's owner and attributes whenever a machine that shares it starts.
+func TestOnlyAWriteToABackingFileSpoilsAView(t *testing.T) {
+	needQemu(t)
+	for _, kind := range []string{"file", "extent", "device"} {
+		t.Run(kind, func(t *testing.T) {
+			dir := t.TempDir()
+			holder, top := filepath.Join(dir, "base-flat.vmdk"), filepath.Join(dir, "top")
+			base, format := holder, "raw"
+			if kind == "extent" {
+				base, format = filepath.Join(dir, "base.vmdk"), "vmdk"
+				succeeds(t, exec.Command("qemu-img", "create", "-f", format, "-o", "subformat=monolithicFlat", base, "1M").Run())
+			}
+			succeeds(t, os.WriteFile(holder, make([]byte, 1<<20), 0o600))
+			succeeds(t, os.Chtimes(holder, time.Time{}, time.Now().Add(-time.Hour)))
+			written := holder
+			if kind == "device" {
+				out, err := exec.Command("losetup", "--find", "--show", holder).Output()
+				if err != nil {
+					t.Skip("it needs a loop device:", err)
+				}
+				base = strings.TrimSpace(string(out))
+				written = base
+				t.Cleanup(func() { succeeds(t, exec.Command("losetup", "--detach", base).Run()) })
+			}
+			succeeds(t, exec.Command("qemu-img", "create", "-f", "qcow2", "-F", format, "-b", base, top).Run())
+			view, err := OpenFile(t.Context(), Job{DryRun: true}, top, "/disk")
+			succeeds(t, err)
+			defer func() { succeeds(t, view.Close(record.ID{})) }()
+			succeeds(t, os.Chmod(holder, 0o644))
+			succeeds(t, view.Disks[0].Intact())
+			succeeds(t, os.WriteFile(written, make([]byte, 1<<20), 0o600))
+			if view.Disks[0].Intact() == nil {
+				t.Error("the view is intact after a write")
+			}
+		})
+	}
+}
+
+// A table that is lost reads as empty, and so names no data past the end.
+func TestAQcowImageThatIsCutAtATableIsNotWhole(t *testing.T) {
+	needQemu(t)
+	const header, table, mapped = 4 << 10, 4 << 10, 2 << 20
+	raw, image := filepath.Join(t.TempDir(), "raw"), filepath.Join(t.TempDir(), "image")
+	succeeds(t, os.WriteFile(raw, []byte(strings.Repeat("x", 3*mapped)), 0o600))
+	succeeds(t, exec.Command("qemu-img", "convert", "-f", "raw", "-O", "qcow", raw, image).Run())
+	info, err := inspect(t.Context(), File{Path: image, Format: "qcow"})
+	succeeds(t, err)
+	succeeds(t, info.checkWhole(t.Context()))
+	for _, size := range []int64{header + table + mapped, header, 48} {
+		succeeds(t, os.Truncate(image, size))
+		if err := info.checkWhole(t.Context()); !errors.Is(err, errCutShort) {
+			t.Errorf("at %d bytes the error is %v", size, err)
 		}
 	}
-	base, top := filepath.Join(t.TempDir(), "base"), filepath.Join(t.TempDir(), "top")
-	must(os.WriteFile(base, make([]byte, 1<<20), 0o600))
-	must(os.Chtimes(base, time.Time{}, time.Now().Add(-time.Hour)))
-	must(exec.Command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", base, top).Run())
-	view, err := OpenFile(t.Context(), Job{DryRun: true}, top, "/disk")
-	must(err)
-	defer func() { must(view.Close(record.ID{})) }()
-	must(os.Chmod(base, 0o644))
-	must(view.Disks[0].Intact())
-	must(os.WriteFile(base, make([]byte, 1<<20), 0o600))
-	if view.Disks[0].Intact() == nil {
-		t.Error("the view is intact after a write")
-	}
+	succeeds(t, exec.Command("qemu-img", "create", "-f", "qcow", image, "6M").Run())
+	succeeds(t, info.checkWhole(t.Context()))
 }

@@ -57,6 +57,15 @@ func (i *imageInfo) storesBitmaps() bool {
 // holder returns the file that has the guest's bytes.
 func (i *imageInfo) holder() string { return cmp.Or(i.Specific.Data.DataFile, i.Filename) }
 
+// files returns all the files of one image, without its backing files.
+func (i *imageInfo) files() []string {
+	files := []string{i.Filename, i.holder()}
+	for _, extent := range i.Specific.Data.Extents {
+		files = append(files, extent.Filename)
+	}
+	return slices.Compact(files)
+}
+
 // inspect describes an image, and fails unless the format of each file behind it is stated too.
 func inspect(ctx context.Context, file File) (*imageInfo, error) {
 	top := &imageInfo{}

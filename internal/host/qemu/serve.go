@@ -67,6 +67,8 @@ type Served struct {
 	// ended is closed once err says how qemu-nbd did.
 	ended chan struct{}
 	err   error
+	// restored are the files of a restore's target.
+	restored []string
 }
 
 // ServeFile starts qemu-nbd, which ends with the connection, with ctx or with this process.
@@ -123,11 +125,11 @@ func serve(ctx context.Context, file File) (*Served, error) {
 	}
 }
 
-// Close returns once qemu-nbd has let go of the file.
+// Close returns once qemu-nbd has let go of the file. It fails if another writer has come to a restore's target.
 func (s *Served) Close() error {
 	err := s.Client.Close()
 	<-s.ended
-	return errors.Join(err, s.err)
+	return errors.Join(err, s.err, checkWriters(s.restored))
 }
 
 // editBitmap takes the steps as qemu-img bitmap does.

@@ -67,6 +67,7 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	if err != nil {
 		return nil, err
 	}
+	served.restored = info.files()
 	served.ReadInOnePart()
 	if info.Specific.Data.Compat != "0.10" { // which has no mark for zeros
 		err = served.markZeros()

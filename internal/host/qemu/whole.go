@@ -29,6 +29,9 @@ func (i *imageInfo) checkWhole(ctx context.Context) error {
 			continue
 		}
 		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
+		if layer.Format == "qcow" && qcowTablesReachPast(layer.Filename, size) {
+			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
+		}
 		if layer.Format == "qcow2" {
 			// Other damage leaves the guest's bytes readable.
 			said, _ := exec.CommandContext(ctx, "qemu-img", "check", "-q", "-f", alone.Format, "--", alone.name()).CombinedOutput()
@@ -128,6 +131,33 @@ func (i *imageInfo) tablesReachPast(size int64) bool {
 		}
 	}
 	return false
+}
+
+// qcowTablesReachPast is tablesReachPast for version 1 of the format. QEMU has opened the image, so its header is sane.
+func qcowTablesReachPast(path string, size int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var header struct {
+		_                   [24]byte
+		Size                int64
+		ClusterBits, L2Bits uint8
+		_                   [6]byte
+		L1                  int64
+	}
+	if binary.Read(file, binary.BigEndian, &header) != nil {
+		return false
+	}
+	entries := (header.Size-1)>>(header.ClusterBits+header.L2Bits) + 1
+	l1 := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*entries))
+	for at := int64(0); binary.Read(l1, binary.BigEndian, &at) == nil; {
+		if at != 0 && at+8<<header.L2Bits > size {
+			return true
+		}
+	}
+	return header.L1+8*entries > size
 }
 
 // namesACutCluster reports whether an L2 table has a compressed cluster that needs bytes past the end. Deflate may

@@ -148,6 +148,9 @@ func Version(path string) (string, time.Time, error) {
 	if s.Mode&unix.S_IFMT != unix.S_IFBLK {
 		return fmt.Sprint(s.Ino, s.Size, s.Mtim.Nano(), s.Ctim.Nano()), time.Unix(s.Ctim.Unix()), nil
 	}
+	if f, err := os.Open(path); err == nil { // Readers see a write that is only in the cache, and the counts don't.
+		_, _ = f.Sync(), f.Close()
+	}
 	const sectorsWritten, sectorsDiscarded = 6, 13
 	device, _ := objectAt(path)
 	var counts [sectorsDiscarded + 1]string

@@ -80,6 +80,10 @@ func open(path string, flag int) (File, error) {
 	return File{f}, err
 }
 
+// Flush syncs, and fails if a writer has come meanwhile, since no lock keeps out a QEMU that has a /dev of its own.
+// Once a device is closed, the system may start the volumes that it now holds.
+func (f File) Flush() error { return cmp.Or(f.Sync(), inuse.CheckWriters(f.Name())) }
+
 // NextData returns the first offset from offset on that is not in a hole.
 func (f File) NextData(offset int64) int64 { return dirfs.NextData(f.File, offset) }
 
