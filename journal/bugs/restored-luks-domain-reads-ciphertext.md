@@ -9,6 +9,6 @@
 **Fix.** The instructions were wrong, and the definition stays as it is. The manual now gives both ways, and the refusal of a LUKS target says that the machine must keep its own definition.
 A definition that kept `<encryption>` would start from no disk that `image restore` can make by itself. Nothing stops an operator who mixes the two ways all the same.
 
-**Test.** `TestBackups/a_guest_that_writes_a_header`, for the advice.
+**Test.** `TestBackups/a_guest_that_writes_a_header`, for the advice. `test/known/clients/restored-luks-domain-reads-ciphertext.sh` shows what stays open.
 
 **Cost.** None.
