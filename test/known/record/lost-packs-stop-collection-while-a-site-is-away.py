@@ -17,8 +17,7 @@ with cluster(sites=2) as c:
         with open(file, "r+b") as volume:
             volume.seek(4096)
             volume.write(os.urandom(max(size - 4096, 0)))
-    if c.call(0, "check", "--read-data").rc == 0 and not CONTROL:
-        raise RuntimeError("the check has found no damage")
+    c.call(0, "check", "--read-data")  # It passes if the nodes have already found the damage, and hidden the snapshot.
     until("s0 hides the snapshot, or has mended it", lambda: (web in c.listed(0)) == CONTROL)
     replies = []
 
