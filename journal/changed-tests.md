@@ -270,3 +270,4 @@ A model that wrote none of these changes read them. Those that are not listed on
 That reader's own changes have had no other: the three checks that it put back, [`TestConformance`](bugs/conformance-test-wrote-at-a-node-that-lagged.md), [the wait for S3's handlers](bugs/s3-test-counted-before-its-handler-ended.md), and [the disks of three floods](bugs/tests-heard-each-others-renames.md).
 
 The script `record/lost-packs-stop-collection-while-a-site-is-away` no longer demands that `check` fails, since the nodes may have hidden the snapshot first. That failed its set-up once. It still demands that the snapshot is hidden. This change has had no second reader.
+Nor has `TestBackupsThatAreEachForgottenLeaveOneAWeek`, which now also expects the job's newest night.
