@@ -12,7 +12,7 @@ The first fix had the script ignore SIGINT and SIGHUP. Another such model found 
 
 **Test.** `TestAnInterruptedJobDoesNotEndACommandThatRunsThrough`.
 
-**Cost.** At a terminal it takes Ctrl-\\ to end an `after` script that hangs. A hang-up of the terminal still ends it.
+**Cost.** At a terminal it takes Ctrl-\\ to end an `after` script that hangs. A hang-up of the terminal still ends it (`clients/hang-up-ends-the-after-script`).
 
 **What is left.** That model then found two faults of the second fix. Ctrl-C during `after` is lost, so the next job starts (`clients/ctrl-c-during-after-is-lost`). A backup that is killed then leaves the terminal without Ctrl-C (`clients/killed-after-leaves-ctrl-c-off`). The fix stays, since a frozen database is worse.
 A group of its own at a terminal too would end both. It needs a shell's handling of stopped jobs, to let the script ask for a password, and was not built.
