@@ -196,3 +196,26 @@ Answering before the collection has ended would pass the drill, but `gc` promise
 - **A node that counts as impaired on an overloaded machine.** That happened to two nodes in the run whose load reached 280, for about 5 s each. With no suspect link, that verdict needs steps of over 200 ms that are also eight times those of most voters.
   That is what [the runbook](../docs/runbook.md) calls impaired, as is a node whose port alone drops packets.
 - **[The 22 s at half the rate](progress.md)** under caps. No rate is promised, and the estimate excepts a change of rate. Its cause is still unknown, since this machine was too busy to measure rates.
+
+## The last checks of 0.5
+
+The three short drills ran 88eb44a5 together, with their folders in memory, beside the scripts of all earlier bugs. Seeds 430852 and 430854 were not run again, so **the long drill has never passed.**
+
+| Seed | Backups | Restores | Faults | Violations |
+|---|---|---|---|---|
+| 77101 | 656 | 571 | 41 | None |
+| 77102 | 902 | 611 | 43 | None |
+| 77103 | 1,069 | 683 | 49 | None |
+
+A model that wrote none of the code tried 165582db, which has the same program. The README's commands and the first steps worked. Stores of all four releases opened whole.
+Four rolling upgrades from 18b3fb4c failed none of 1,912 backups and 2,490 writes to buckets. It did not try old archives or disk images, multipart uploads, or a site that is cut off.
+
+The night of `estate-spindles` with seven earlier nights, in seconds, for runs that alternated with 18b3fb4c:
+
+| Commit | 18b3fb4c | That commit |
+|---|---|---|
+| 2bab9bbd | 0.78 (0.70–0.79) | 0.93 (0.89–0.94) |
+| 5694003c | 0.76, 0.73, 0.78 | 0.99, 0.93, 0.95 |
+| 88eb44a5 | 0.98, 0.93, 0.75 | 1.40, 1.21, 0.91 |
+
+The last series' first two pairs waited longer for their cores. No single fix was timed by itself in these runs.
