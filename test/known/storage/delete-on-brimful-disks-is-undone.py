@@ -26,8 +26,12 @@ with cluster(sites=1, start=False) as c:
     c.kill_site(0, wipe=True)
     for disk in disks:
         (disk / "filler").unlink(missing_ok=True)
-    c.start()
+    # A full disk may have cut a write to the catalog's copy short. The site then says that changes may be lost, and is not healthy.
+    c.start_site(0)
+    until("the site has formed", lambda: c.status(0).get("leader"))
     until("the bucket is back", lambda: buckets.ask(0, "HEAD", "/repo") == 200)
     until("the site answers", lambda: all(buckets.ask(0, "HEAD", key) in (200, 404) for key in deleted[-1:]))
     back = sum(buckets.ask(0, "HEAD", key) == 200 for key in deleted)
+    if not back:
+        c.wait_healthy(0)
     verdict(not back, f"{back} of {len(deleted)} deleted objects are back")
