@@ -17,7 +17,6 @@ with cluster(sites=2, start=False) as c:
     c.start()
     tree = random_tree(c.work / "tree", files=1, size=1000)
     c.wait_listed([c.backup(0, tree, "web")])
-    time.sleep(5)  # for the sites to agree on their format
     c.isolate(1)
     until("the policy is set", lambda: c.call(0, "policy", "set", "l", "--host", "*", "--lock", "30d").rc == 0)
     time.sleep(2)

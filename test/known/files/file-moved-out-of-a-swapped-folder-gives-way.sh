@@ -3,8 +3,8 @@
 . "$(dirname "$0")/../lib/case.bash"
 . "$(dirname "$0")/midway.bash"
 
-cd "$W" && mkdir -p srv/a/d srv/z archive && mount -t tmpfs none archive && cd srv || setup "no folders"
-UNDO="umount $W/archive"
+own_disk
+mkdir archive srv/a/d && cd srv || setup "no folders"
 echo first >a/d/f
 echo other >a/d/g
 swap="mv a/d a/last; mv a/next a/d; rm -r a/last"
@@ -13,6 +13,6 @@ id=$(midway "$W/srv" "mv a/d/f ../archive; mkdir a/next; echo new | tee a/next/f
 status=$?
 [ $status = 3 ] && right "the snapshot is partial"
 [ $status = 0 ] || setup "the backup failed"
-meshvault restore -q "$id:$W/srv" --target ../back --exclude 'm-video-*' || setup "no restore"
+meshvault restore -q "$id:$W/srv" --target ../back || setup "no restore"
 grep -rqx first ../back && right "the snapshot has the moved file"
 wrong "the backup exits 0 without the moved file"

@@ -19,12 +19,14 @@ import itertools, os
 for n in itertools.count():
     os.rename(f"server/job-{n}", f"server/job-{n + 1}")' &
 UNDO="kill $!; $UNDO"
-for _ in $(seq 20); do
+tries=200
+control && tries=20
+for try in $(seq $tries); do
 	meshvault backup -q --json --host web "$source" >out.json
 	status=$?
 	[ $status = 3 ] && continue
 	[ $status = 0 ] || setup "the backup failed"
 	meshvault ls "$(jq -r .id out.json):$source" >names || setup "no list"
-	grep -q job- names || wrong "the backup exits 0 without a file that existed throughout"
+	grep -q job- names || wrong "backup $try exits 0 without a file that existed throughout"
 done
 right "each snapshot has the file, or is partial"

@@ -13,6 +13,6 @@ id=$(midway "$W/srv" "$copy; rm srv/a/db; sqlite3 srv/a/tmp 'create table t(a)';
 status=$?
 [ $status = 3 ] && right "the snapshot is partial"
 [ $status = 0 ] || setup "the backup failed"
-meshvault restore -q "$id:$W/srv" --target back --exclude 'm-video-*' || setup "no restore"
+meshvault restore -q "$id:$W/srv" --target back || setup "no restore"
 grep -rqa yesterday back && right "the snapshot has the database that it had saved"
 wrong "the backup exits 0 without the database that it had saved"

@@ -8,6 +8,6 @@ UNDO="umount $W/archive $W/srv"
 if control; then mkdir srv/a; else btrfs -q subvolume create srv/a; fi
 mkdir srv/z; echo day >srv/a/log
 id=$(midway "$W/srv" "mv srv/a/log archive; echo next >srv/a/tmp; mv srv/a/tmp srv/a/log; touch srv/z/lock; rm srv/z/lock") || setup "the backup failed"
-meshvault restore -q "$id:$W/srv" --target back --exclude 'm-video-*' || setup "no restore"
+meshvault restore -q "$id:$W/srv" --target back || setup "no restore"
 grep -rqx day back && right "the snapshot has the saved log"
 wrong "the backup exits 0 without the log that it had saved"

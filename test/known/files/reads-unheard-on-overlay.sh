@@ -14,6 +14,6 @@ id=$(midway "$W/srv" "mv srv/a/log archive; echo next >srv/a/tmp; mv srv/a/tmp s
 status=$?
 [ $status = 3 ] && right "the snapshot is partial"
 [ $status = 0 ] || setup "the backup failed"
-meshvault restore -q "$id:$W/srv" --target back --exclude 'm-video-*' || setup "no restore"
+meshvault restore -q "$id:$W/srv" --target back || setup "no restore"
 grep -rqx day back && right "the snapshot has the saved log"
 wrong "the backup exits 0 without the log that it had saved"

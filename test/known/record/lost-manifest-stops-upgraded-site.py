@@ -16,10 +16,9 @@ with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
         c.backup(0, random_tree(c.work / f"web{i}", 500, 4000), f"web{i}")
     node = leader(c, 0)
     copies[node] = c.copy_disk(0, node)
-    roll_back(c, 0, [copies[node] for node in c.nodes])
+    roll_back(c, 0, [copies[node] for node in c.nodes], first=node)
     c.isolate(0, cut=False)
-    until("s0 answers", lambda: c.ask(0, "snapshots") is not None)
-    time.sleep(15)
+    until("s0 has hidden the five", lambda: sum(c.status(0).get("snapshots", {}).get(kind, 0) for kind in ("pending", "lost")) == 5)
     for site in c.sites:
         c.kill_site(site, sig=signal.SIGTERM)
     c.program = PROGRAM
@@ -34,7 +33,7 @@ with cluster(sites=2, nodes=6, program=PROGRAM if CONTROL else PREVIOUS) as c:
     def collected() -> bool:
         replies.append(c.call(0, "gc", as_json=False))
         time.sleep(3)
-        return int(c.status(0)["storage"]["bytes"]) < 30 * MB
+        return stores_less(c, 0, 30 * MB)
 
     freed = within(45, collected)
     verdict(freed, f"another host's 40 MB, forgotten and released, are freed: {freed}; gc: {' '.join((replies[-1].out + replies[-1].err).split())}")

@@ -11,9 +11,8 @@ with cluster(sites=1) as c:
         for volume in volumes(c.data(0, node) / "shards"):
             volume.write_bytes(bytes(volume.stat().st_size))
     c.start_site(0)
-    until("the site has checked its data", lambda: c.call(0, "check", "--read-data").out)
-    until("the snapshot counts as lost", lambda: c.ask(0, "site", "lost"))
+    until("a check has found the snapshot lost", lambda: c.call(0, "check", "--read-data").out and c.ask(0, "site", "lost"))
     c.call(0, "forget", lost)
     c.must(0, "forget", c.backup(0, random_tree(c.work / "second", 4, 2_000_000), "db"))
-    freed = within(15, lambda: c.must(0, "gc")["freed_bytes"] > 4_000_000)
+    freed = within(15, lambda: until("a collection ends", lambda: c.ask(0, "gc"))["freed_bytes"] > 4_000_000)
     verdict(freed, f"the later backup's space is freed: {freed}")

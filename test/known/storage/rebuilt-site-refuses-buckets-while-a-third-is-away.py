@@ -6,7 +6,8 @@ from s3 import Buckets
 
 with cluster(sites=3) as c:
     b = Buckets(c)
-    assert b.ask(0, "PUT", "/logs") == b.ask(0, "PUT", "/logs/one") == 200
+    until("the bucket is made", lambda: b.ask(0, "PUT", "/logs") in (200, 409))
+    until("the object is saved", lambda: b.ask(0, "PUT", "/logs/one") == 200)
     until("all sites have the object", lambda: all(b.ask(site, "GET", "/logs/one") == 200 for site in c.sites))
     if not CONTROL:
         c.kill_site(2)

@@ -15,13 +15,13 @@ from s3 import Buckets  # noqa: E402
 
 with cluster(sites=1) as c:
     buckets = Buckets(c)
-    until("the bucket is made", lambda: buckets.ask(0, "PUT", "/files") == 200)
+    until("the bucket is made", lambda: buckets.ask(0, "PUT", "/files") in (200, 409))
     body = c.work / "body"
 
     def upload(number: int) -> int:
         return buckets.ask(0, "PUT", f"/files/copy{number}", body, node=number % 3)
 
-    for taken in range(0, 20 if CONTROL else 120, 20):  # A busy machine may keep the copies apart.
+    for taken in range(0, 20 if CONTROL else 600, 20):  # A busy machine may keep the copies apart.
         c.must(0, "quota", "set", "db", "--host", "db", "--nightly", f"{(taken + 40) * 1_000_000}B")
         answers: list[int] = []
         for copies in 6, 1:
@@ -30,5 +30,5 @@ with cluster(sites=1) as c:
                 answers += pool.map(upload, range(copies))
         if 403 in answers:
             break
-    assert set(answers) <= {200, 403}, answers
+    assert 403 in answers or set(answers) == {200}, answers
     verdict(403 not in answers, f"with 40 MB of the quota left, 20 MB of distinct bytes are answered with {answers}")

@@ -19,9 +19,10 @@ while folder.exists() and not (folder / "end").exists():
 
 with cluster(sites=1, nodes=6) as c, ThreadPoolExecutor() as pool:
     def voters() -> set[str]:
-        return {node["name"] for node in c.status(0).get("nodes", []) if node["voter"]}
+        names = {node["name"] for node in c.status(0).get("nodes") or [] if node["voter"]}
+        return names if len(names) == 5 else set()
 
-    until("the site has five voters", lambda: len(voters()) == 5)
+    until("the site has five voters", voters)
     small = c.work / "small"
     small.mkdir()
     subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=100M", "none", small])
@@ -30,7 +31,7 @@ with cluster(sites=1, nodes=6) as c, ThreadPoolExecutor() as pool:
     backup = pool.submit(c.call, 0, "backup", "--host", "db", "--no-cache", "--stdin-from-command", "--stdin-filename", "dump", "--",
                          sys.executable, "-c", DUMP, c.work, timeout=400)
     until("the dump is sent", (c.work / "sent").exists, 300)
-    voting = voters()
+    voting = until("the site has five voters", voters)
     for node in sorted(c.nodes, key=lambda n: f"s0-{n + 1}" in voting)[:2 if CONTROL else 3]:
         c.kill(0, node)
     (c.work / "end").touch()
