@@ -106,7 +106,8 @@ func (u *update) noteNewcomer(s *stored) {
 	case !b.Replaying():
 		came.lock = u.lateLock(&s.snapshot, false)
 	case b.RolledBack && kv.Format(u.tx) >= 5:
-		if owed := u.lateLock(&s.snapshot, true); u.lacksLock(s, owed) {
+		// A summary may have brought a longest lock that was raised after the commit.
+		if owed := min(u.lateLock(&s.snapshot, true), LongestLock(settings.Recorded(u.tx))); u.lacksLock(s, owed) {
 			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
 		}
 	}

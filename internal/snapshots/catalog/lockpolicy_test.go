@@ -156,3 +156,29 @@ func TestARolledBackSiteLocksWhatComesDuringItsReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestALongestLockThatIsRaisedLaterLengthensNoLockInAReplay(t *testing.T) {
+	a, b, third, talk := lockers(t)
+	allows := func(hours time.Duration) {
+		err := settings.Assign(a.Log, a.Disk, settings.Assignment{Topic: catalog.LongestLockTopic, Value: kv.Encode(hours * time.Hour), Try: settings.Try{Key: record.NewKey()}})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	allows(2)
+	b.locksFor(10, -5)
+	talk()
+	old := b.Disk.Clone()
+	b.commit("db")
+	id := a.commit("web")
+	talk()
+	allows(99)
+	talk()
+	b.StartOn(old)
+	talk()
+	for _, site := range []locker{a, b, third} {
+		if until := site.entry(id).LockedUntil; !until.Equal(atHour(2)) {
+			t.Errorf("at %s it is locked until %s", site.Catalog.Site, until)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"iter"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -24,6 +25,39 @@ func Anticipate(tx kv.Tx, topic string, s Stamped) {
 		kv.Store(tx, table.RecordedSettings.Rekey(k), &old)
 	}
 	kv.Store(tx, k, &s)
+}
+
+// Recorded returns a reader whose settings are what the records say, without the values that came ahead of theirs.
+func Recorded(r kv.Reader) kv.Reader { return recordedReader{r} }
+
+type recordedReader struct{ all kv.Reader }
+
+func (r recordedReader) Get(k []byte) ([]byte, bool) {
+	v, exists := r.all.Get(k)
+	return r.value(k, v), exists
+}
+
+func (r recordedReader) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return r.rows(r.all.Scan(lo, hi))
+}
+
+func (r recordedReader) ScanBack(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return r.rows(r.all.ScanBack(lo, hi))
+}
+
+func (r recordedReader) rows(all iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(k, v []byte) bool) {
+		all(func(k, v []byte) bool { return yield(k, r.value(k, v)) })
+	}
+}
+
+func (r recordedReader) value(k, v []byte) []byte {
+	if bytes.HasPrefix(k, table.Settings.Key()) {
+		if old, aside := r.all.Get(table.RecordedSettings.Rekey(k)); aside {
+			return old
+		}
+	}
+	return v
 }
 
 // Settle makes the settings follow the records again. It returns the revocations that only
