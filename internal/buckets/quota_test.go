@@ -74,33 +74,39 @@ func TestAnUploadCountsOnceBesideWritesThatCompress(t *testing.T) {
 	})
 }
 
-func TestAHostBeyondItsQuotaCanWriteResticsLocksAndLittleElse(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		const quota, size = 1 << 20, 200
-		s, _ := start(t, 1, bucket.Settings{})
-		s.put("pack", noise(0, 2*quota))
-		meshtest.Ask(s.Site, api.SetQuota, api.Quota{Name: "lowered", Hosts: []string{id.Owner}, NightlyBytes: quota})
-		put := func(folder string, n int) error {
-			at, node := bucket.Place{Key: fmt.Sprintf("%s/%064x", folder, n)}, s.Follower()
-			staged, err := node.Buckets.Stage(t.Context(), id, at, size, bytes.NewReader(noise(byte(n), size)))
-			if err == nil {
-				defer staged.Release()
-				_, err = s.try(node, bucket.Put{Key: at.Key, Object: bucket.Object{Size: size}, Data: bucket.Span{Content: staged, Size: size}})
+func TestAHostAtItsQuotaCanWriteResticsLocksAndLittleElse(t *testing.T) {
+	const quota, size = 1 << 20, 200
+	for name, used := range map[string]int{"beyond it": 2 * quota, "just under it": quota - 20_000} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			s.put("pack", noise(0, used))
+			meshtest.Ask(s.Site, api.SetQuota, api.Quota{Name: "lowered", Hosts: []string{id.Owner}, NightlyBytes: quota})
+			put := func(folder string, n int) error {
+				at, node := bucket.Place{Key: fmt.Sprintf("%s/%064x", folder, n)}, s.Follower()
+				staged, err := node.Buckets.Stage(t.Context(), id, at, size, bytes.NewReader(noise(byte(n), size)))
+				if err == nil {
+					defer staged.Release()
+					_, err = s.try(node, bucket.Put{Key: at.Key, Object: bucket.Object{Size: size}, Data: bucket.Span{Content: staged, Size: size}})
+				}
+				return err
 			}
-			return err
-		}
-		if err := put("data", 0); !errors.Is(err, s3err.Full) {
-			t.Errorf("another small object got %v", err)
-		}
-		locks := 0
-		for locks < 1000 && put("locks", locks) == nil {
-			locks++
-		}
-		if locks < 50 || locks*size > quota/16 {
-			t.Errorf("it could write %d locks", locks)
-		}
-		if _, err := s.try(s.Follower(), bucket.Put{Key: fmt.Sprintf("locks/%064x", locks), Object: bucket.Object{Headers: map[string]string{"a": strings.Repeat("a", 1000)}}}); !errors.Is(err, s3err.Full) {
-			t.Errorf("a lock with no body got %v", err)
-		}
-	})
+			small := 0
+			for used < quota && put("data", small) == nil {
+				small++
+			}
+			if err := put("data", small); !errors.Is(err, s3err.Full) {
+				t.Errorf("another small object got %v", err)
+			}
+			locks := 0
+			for locks < 1000 && put("locks", locks) == nil {
+				locks++
+			}
+			if locks < 50 || locks*size > quota/16 {
+				t.Errorf("it could write %d locks", locks)
+			}
+			if _, err := s.try(s.Follower(), bucket.Put{Key: fmt.Sprintf("locks/%064x", locks), Object: bucket.Object{Headers: map[string]string{"a": strings.Repeat("a", 1000)}}}); !errors.Is(err, s3err.Full) {
+				t.Errorf("a lock with no body got %v", err)
+			}
+		})
+	}
 }

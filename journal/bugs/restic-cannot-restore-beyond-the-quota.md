@@ -8,6 +8,6 @@
 
 **Fix.** A host that is beyond its quota may write restic's locks, up to a sixteenth of the quota or 1 MiB a night.
 
-**Test.** `TestAHostBeyondItsQuotaCanWriteResticsLocksAndLittleElse`.
+**Test.** `TestAHostAtItsQuotaCanWriteResticsLocksAndLittleElse`.
 
 **Cost.** Such a host can add that much more at each site, and again under each new leader.

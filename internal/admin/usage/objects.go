@@ -34,7 +34,7 @@ const (
 	spareFactor = 16
 	// smallObject is half the size of restic's packs.
 	smallObject = 8 << 20
-	// mostLocks bounds the bytes of restic's locks that a host may write in a night in which it is beyond its quota.
+	// mostLocks bounds the bytes of restic's locks that a host may write in a night once its quota has no room for them.
 	mostLocks = 1 << 20
 )
 
@@ -109,7 +109,7 @@ func (l *book) chargeObject(ctx context.Context, o *object) (*rpc.Empty, error) 
 	space := l.Space(ctx)
 	return nil, l.look(func(r kv.Reader) error {
 		if quota := loadQuotas(r).of(o.Host); quota != nil && (o.Size > 0 || !o.Records) {
-			if all := l.account(r, o.Host); !l.objectFits(r, o, quota, all, nothing) && !l.sparesLock(r, o, quota, all) {
+			if !l.objectFits(r, o, quota, l.account(r, o.Host), nothing) && !l.sparesLock(o, quota) {
 				return errObjectOverQuota(o.Host, quota)
 			}
 		}
@@ -164,7 +164,7 @@ func (c *claim) decideObject(r kv.Reader, o *object, own *attempt) (decided bool
 	all := c.account(r, o.Host).with(c.pages)
 	fits := func(beside func(*attempt) bool) bool { return c.objectFits(r, o, quota, all, beside) }
 	if !fits(nothing) {
-		if c.sparesLock(r, o, quota, all) {
+		if c.sparesLock(o, quota) {
 			return true, nil
 		}
 		return true, errObjectOverQuota(o.Host, quota)
@@ -227,9 +227,9 @@ type spared struct {
 }
 
 // sparesLock lets a host write a few of restic's locks, without which it can't restore. That is for one
-// whose room for small writes is gone because it is beyond its quota, as after a cut or if the quota was lowered.
-func (l *book) sparesLock(r kv.Reader, o *object, quota *api.Quota, all account) bool {
-	if o.Kind != "lock" || all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled }) <= quota.NightlyBytes {
+// whose room for small writes is gone, as when other small objects have used it or the quota was lowered.
+func (l *book) sparesLock(o *object, quota *api.Quota) bool {
+	if o.Kind != "lock" {
 		return false
 	}
 	locks := l.locks[o.Host]
