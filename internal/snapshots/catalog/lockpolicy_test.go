@@ -159,20 +159,20 @@ func TestARolledBackSiteLocksWhatComesDuringItsReplay(t *testing.T) {
 
 func TestALongestLockThatIsRaisedLaterLengthensNoLockInAReplay(t *testing.T) {
 	a, b, third, talk := lockers(t)
-	allows := func(hours time.Duration) {
-		err := settings.Assign(a.Log, a.Disk, settings.Assignment{Topic: catalog.LongestLockTopic, Value: kv.Encode(hours * time.Hour), Try: settings.Try{Key: record.NewKey()}})
+	allows := func(longest time.Duration) {
+		err := settings.Assign(a.Log, a.Disk, settings.Assignment{Topic: catalog.LongestLockTopic, Value: kv.Encode(longest), Try: settings.Try{Key: record.NewKey()}})
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	allows(2)
+	allows(2 * time.Hour)
 	b.locksFor(10, -5)
 	talk()
 	old := b.Disk.Clone()
 	b.commit("db")
 	id := a.commit("web")
 	talk()
-	allows(99)
+	allows(99 * time.Hour)
 	talk()
 	b.StartOn(old)
 	talk()
