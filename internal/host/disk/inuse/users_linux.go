@@ -31,7 +31,7 @@ func findUser(path string, readers bool) (string, error) {
 		return "", nil
 	}
 	processes, err := procfs.AllProcs()
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A rescue system may have no /proc. Locks and devices still show.
 		return "", err
 	}
 	processes = slices.DeleteFunc(processes, func(p procfs.Proc) bool { return p.PID == os.Getpid() })
