@@ -105,7 +105,7 @@ func checkDetached(attached *inuse.Disks, path string) error {
 	if err != nil {
 		return err
 	}
-	return attached.Check(info.ID.Device, info.ID.Inode, func() (*os.File, error) { return dir.OpenFile(filepath.Base(path), os.O_RDONLY) })
+	return attached.Check(info.ID.Device, info.ID.Inode, info.Size, func() (*os.File, error) { return dir.OpenFile(filepath.Base(path), os.O_RDONLY) })
 }
 
 // remove removes a file or an empty folder, also from a folder that is read-only.

@@ -200,7 +200,7 @@ func (r *restorer) checkDetached(dir *dirfs.Dir, name string, old dirfs.Info) er
 	if old.Type != manifest.File {
 		return nil
 	}
-	return r.attached.Check(old.ID.Device, old.ID.Inode, func() (*os.File, error) { return dir.OpenFile(name, os.O_RDONLY) })
+	return r.attached.Check(old.ID.Device, old.ID.Inode, old.Size, func() (*os.File, error) { return dir.OpenFile(name, os.O_RDONLY) })
 }
 
 // unlink removes what is no folder, unless it is a disk in use.

@@ -37,8 +37,12 @@ type Process struct {
 	Started time.Time
 }
 
-// surveyLife is how long Disks goes by one look at the host.
-const surveyLife = 5 * time.Second
+const (
+	// surveyLife is how long Disks goes by one look at the host.
+	surveyLife = 5 * time.Second
+	// A user may have come since. So a file of smallDisk bytes is asked for its locks, and one of largeDisk is worth a new look.
+	smallDisk, largeDisk = 64 << 10, 256 << 20
+)
 
 // Disks is Check for a caller that replaces many files of any kind, and can't search the host for each.
 // It minds only the users that take a file for a disk: QEMU, loop devices and Meshvault. The zero value is ready.
@@ -52,15 +56,9 @@ type Disks struct {
 }
 
 // Check fails, and names the user, if a file is the disk of one. It calls open only if the file may be locked.
-func (d *Disks) Check(device, inode uint64, open func() (*os.File, error)) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Since(d.taken) > surveyLife {
-		d.users, d.locked = usersOfDisks(), lockedInodes()
-		d.taken = time.Now()
-	}
-	user := d.users[[2]uint64{device, inode}]
-	if user == "" && d.isLocked(device, inode, open) {
+func (d *Disks) Check(device, inode, size uint64, open func() (*os.File, error)) error {
+	user, locked := d.look(device, inode, size >= largeDisk)
+	if user == "" && (slices.Contains(locked, device) || (size >= smallDisk || len(locked) > 0) && hasEmulatorsLock(open)) {
 		user = lockingEmulator
 	}
 	if user != "" {
@@ -69,14 +67,13 @@ func (d *Disks) Check(device, inode uint64, open func() (*os.File, error)) error
 	return nil
 }
 
-func (d *Disks) isLocked(device, inode uint64, open func() (*os.File, error)) bool {
-	if devices := d.locked[inode]; len(devices) == 0 || slices.Contains(devices, device) {
-		return len(devices) > 0
+// look returns what the survey has of a file.
+func (d *Disks) look(device, inode uint64, anew bool) (user string, locked []uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if anew || time.Since(d.taken) > surveyLife {
+		d.users, d.locked = usersOfDisks(), lockedInodes()
+		d.taken = time.Now()
 	}
-	f, err := open()
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	return isLocked(f, true)
+	return d.users[[2]uint64{device, inode}], d.locked[inode]
 }

@@ -29,7 +29,7 @@ func usersOfDisks() map[[2]uint64]string { return nil }
 
 func lockedInodes() map[uint64][]uint64 { return nil }
 
-func isLocked(*os.File, bool) bool { return false }
+func hasEmulatorsLock(func() (*os.File, error)) bool { return false }
 
 // Writers finds none outside Linux.
 func Writers(string) int { return 0 }

@@ -39,6 +39,21 @@ func isLocked(f *os.File, readers bool) bool {
 	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK && lock.Start >= firstLock
 }
 
+// hasEmulatorsLock asks a file of any kind for a lock that emulatorsLock would match. Databases lock bytes nearby.
+func hasEmulatorsLock(open func() (*os.File, error)) bool {
+	const span, noProcess = 10, -1
+	f, err := open()
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return slices.ContainsFunc([]int64{firstLock, lastLock + 1 - span}, func(start int64) bool {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: span}
+		return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK &&
+			lock.Pid == noProcess && lock.Start >= start && lock.Len > 0 && lock.Start+lock.Len <= start+span
+	})
+}
+
 // lockHolder finds a QEMU whose process can't be seen.
 func lockHolder(path string, o object, readers bool) string {
 	if o.isDevice() {
