@@ -44,6 +44,8 @@ type Config struct {
 	Recheck func(ctx context.Context) error
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
+	// Relayed, if set, reports whether the caller is another server with a Relay. The request is then read by that server's Domains.
+	Relayed func(ctx context.Context) bool
 	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 10 MiB. One owner may use a quarter.
 	Memory int64
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
@@ -157,7 +159,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		r.conn.recheck, r.conn.checked = func() error { return h.Recheck(r.ctx) }, time.Now()
 	}
 	r.bucket.Owner, r.region = key.Owner, claim.Region
-	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.Domains)
+	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.domainsFor(raw))
 	op, err := r.route()
 	if err != nil {
 		return err

@@ -25,6 +25,17 @@ type Relay struct {
 
 func (*Relay) Error() string { return "another server answers" }
 
+// domainsHeader has the Domains of the server that a client has called. No signature covers it.
+const domainsHeader = "Meshvault-Domains"
+
+// domainsFor returns the domains by which a request names its bucket. Those of two servers may differ.
+func (h *handler) domainsFor(raw *http.Request) []string {
+	if h.Relayed != nil && h.Relayed(raw.Context()) {
+		return strings.Fields(raw.Header.Get(domainsHeader))
+	}
+	return h.Domains
+}
+
 // relay passes a request on, and its answer back.
 func (h *handler) relay(r *request, raw *http.Request, owner string, other *Relay) error {
 	to := other.To
@@ -34,6 +45,7 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 		return s3err.Overloaded
 	}
 	defer h.admission.leave(owner, streamMemory)
+	raw.Header.Set(domainsHeader, strings.Join(h.Domains, " "))
 	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.
 	if own, ok := errors.AsType[*s3err.Error](err); ok {
 		return own

@@ -24,9 +24,11 @@ const (
 	deputyPatience = 3 * time.Second
 )
 
+func isRelayed(ctx context.Context) bool { return rpc.Caller(ctx).Role == trust.Node }
+
 // catchUpOrRelay returns nil once this node can answer, and an s3.Relay if only another can.
 func (c Config) catchUpOrRelay(ctx context.Context, host string) error {
-	if rpc.Caller(ctx).Role == trust.Node { // It has been passed on already.
+	if isRelayed(ctx) {
 		return content.ExplainAdmission(c.CatchUp(ctx))
 	}
 	behind := func() bool { return !c.Group.KeepsUp() && len(c.deputies()) > 0 }
@@ -75,7 +77,8 @@ func (c Config) dialDeputy(ctx context.Context) net.Conn {
 	return nil
 }
 
+// deputies leaves out the nodes of release 0.4, which would read a request by their own domains.
 func (c Config) deputies() []consensus.Member {
 	self := c.Group.Self()
-	return slices.DeleteFunc(c.Group.Current(), func(m consensus.Member) bool { return m.Addr == self.Addr })
+	return slices.DeleteFunc(c.Group.Current(), func(m consensus.Member) bool { return m.Addr == self.Addr || m.Reads() < 5 })
 }

@@ -48,7 +48,8 @@ func Serve(c Config) error {
 		return err
 	}
 	c.Mux.Guest = door{s3.NewHandler(s3.Config{
-		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Observe: c.Observe, Log: c.Log,
+		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
+		Observe: c.Observe, Log: c.Log,
 	}), own}
 	return nil
 }
