@@ -1,0 +1,121 @@
+package collect
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
+	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+// These show open bugs of docs/known-issues.md, and pass only while those are there. Each also has a case without the trigger.
+
+// startUpload returns a site at which host db has an unfinished upload, and the list and a chunk of that upload's one part.
+func startUpload(t *testing.T) (s *site, h *holding, list, data chunk.Name) {
+	h = &holding{Holder: gate.Holder{Name: "upload 7", Uploader: "db"}}
+	s = startSite(t, options{nodes: 4, unsealed: h.all})
+	s.useLatestFormat()
+	part := fresh(20)
+	s.write(part)
+	tree := s.backupOf("db", part)
+	h.Store(&manifest.Ref{Name: tree.Root, Node: true})
+	s.forget(tree)
+	return s, h, tree.Root, part[0].Name
+}
+
+// ruin destroys all shards but one of the pack that holds a chunk, and waits until the site has given it up.
+func (s *site) ruin(name chunk.Name) {
+	s.tb.Helper()
+	s.destroy(name, 3)
+	s.check(true)
+	s.Eventually("the pack to be given up", func() bool { return s.stored([]chunk.Chunk{{Name: name}}) == 0 })
+	s.awaitAudit()
+}
+
+func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string]bool{"the part is lost": true, "the part is whole": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, h, list, _ := startUpload(t)
+			garbage := fresh(20)
+			s.forget(s.backupOf("db", garbage))
+			if lost {
+				s.ruin(list)
+			}
+			for range 2 {
+				s.awaitHealth()
+				if got := s.gc(); (s.stored(garbage) > 0) != lost || strings.Contains(got.Problem, h.Name) != lost {
+					t.Errorf("%d chunks of garbage are left: %+v", s.stored(garbage), got)
+				}
+			}
+			h.Store(nil)
+			if got := s.gc(); s.stored(garbage) > 0 {
+				t.Errorf("%d chunks of garbage outlast the upload: %+v", s.stored(garbage), got)
+			}
+		})
+	}
+}
+
+func TestKnownBugAnUploadThatHasLostAPartHoldsUpADrain(t *testing.T) {
+	t.Parallel()
+	for name, needed := range map[string]bool{"the lost pack has the part": true, "the lost pack has garbage": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, h, _, data := startUpload(t)
+			if !needed {
+				garbage := fresh(20)
+				s.write(garbage)
+				data = garbage[0].Name
+			}
+			s.ruin(data)
+			// A drain waits for the remains on its node.
+			waits := func() (packs uint64) {
+				s.gc()
+				for _, n := range s.Nodes {
+					packs += s.leader().Repair.RemainsOn(n.Group.Self().ID)
+				}
+				return packs
+			}
+			if packs := waits(); (packs > 0) != needed {
+				t.Errorf("the nodes must keep the remains of %d packs", packs)
+			}
+			h.Store(nil)
+			if packs := waits(); packs > 0 {
+				t.Errorf("the remains of %d packs outlast the upload", packs)
+			}
+		})
+	}
+}
+
+func TestKnownBugNothingIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"a lost pack waits to return": true, "no lost pack can return": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _, list, _ := startUpload(t)
+			base := storetest.Chunks(seeds.Add(1), 10, patchable)
+			s.write(base)
+			if returns { // Patches are given up with their bases. Their pack has all its shards, and so is tried again and again.
+				s.edit(base)
+			}
+			s.ruin(list)
+			s.ruin(base[0].Name)
+			s.Eventually("the patches to be given up", func() (ready bool) {
+				s.View(func(r kv.Reader) { ready = store.RemainsReturn(r, s.leader().Store.Roster.View()) == returns })
+				return ready
+			})
+			s.awaitAudit()
+			s.gc()
+
+			garbage := fresh(20)
+			s.forget(s.backupOf("web", garbage))
+			s.awaitHealth()
+			if got := s.gc(); (s.stored(garbage) > 0) != returns || strings.Contains(got.Problem, "nothing can be freed") != returns {
+				t.Errorf("%d chunks of another host's later garbage are left: %+v", s.stored(garbage), got)
+			}
+		})
+	}
+}
