@@ -211,7 +211,8 @@ A model that wrote none of the code tried 165582db, which has the same program. 
 Four rolling upgrades from 18b3fb4c failed none of 1,912 backups and 2,490 writes to buckets. It did not try old archives or disk images, multipart uploads, or a site that is cut off.
 
 Another recorded 165582db for 31.5 minutes, 29 of them under load, on three sites of three nodes. There were 371 faults and 93 cuts, and no site was destroyed. Its own checker raised no flag for 3,050 backups of files, streams and images, 5,142 restores and 43,037 answers of S3.
-Its last reading reached 59% of what each site had, and `check --read-data` passed everywhere. It did not judge quotas or reports. One site that had lost every data folder answered 14 S3 requests with 503, apparently after `status` had said healthy. That was not traced.
+Its last reading reached 59% of what each site had, and `check --read-data` passed everywhere. It did not judge quotas or reports. One site that had lost every data folder answered 14 S3 requests with 503, after `status` had said healthy.
+The record shows why. The site came back during a cut of 6 s, and a site that hears from nobody for 4 s calls itself healthy, with a warning. When the cut ended, it learnt that it lacked records of its own, and rebuilt for over 2 s. That is open. Its test makes the lack with old data folders.
 
 The night of `estate-spindles` with seven earlier nights, in seconds, for runs that alternated with 18b3fb4c:
 

@@ -6,7 +6,7 @@
 
 **Cause.** The file's users were looked for only before the dump.
 
-**Fix.** The dump looks again just before the rename, also if the file was missing at first. A guest that starts between that look and the rename is still missed.
+**Fix.** The dump looks again just before the rename, also if the file was missing at first. A guest that starts between that look and the rename is still missed, as `TestKnownBugAGuestThatStartsJustBeforeTheRenameLosesItsDisk` shows.
 
 **Test.** `TestADumpFailsIfAWriterHasComeMeanwhile`.
 

@@ -13,4 +13,4 @@ The new test also showed that a site without format 5 tried to record shields, s
 
 **Test.** `TestCollectionGoesOnBesideALostListOutsideAnySnapshot` and `TestALostManifestDoesNotStopCollectionDuringAnUpgrade`.
 
-**Cost.** None. The packs that the part may need still stay until the upload ends.
+**Cost.** None. The packs that the part may need still stay until the upload ends, as `internal/snapshots/collect/lost_part_test.go` shows.

@@ -14,4 +14,4 @@ Refusing a write whose key has changed since it arrived would be exact, but seve
 
 **Cost.** A node that writes makes up to four more small calls to the leader a second.
 
-**What stays.** A write can still be made up to a second after its client has left. A large write or a copy has no limit of 50 s, so it can be made late if the node never hears the client hang up.
+**What stays.** A write can still be made up to a second after its client has left. A large write or a copy has no limit of 50 s, so it can be made late if the node never hears the client hang up. `internal/buckets/known_test.go` shows both.
