@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
@@ -22,16 +26,32 @@ func (k *Keeper) changeDisk(_ context.Context, req *DiskChange) (*rpc.Empty, err
 	if !filepath.IsAbs(req.Path) {
 		return nil, rpc.Errorf(rpc.Invalid, "%q is not an absolute path on the node", req.Path)
 	}
-	change := k.Shards.Registry.AddDisk
+	path, change := filepath.Clean(req.Path), k.Shards.Registry.AddDisk
 	if req.Remove {
 		change = k.Shards.Registry.RemoveDisk
+	} else if old := k.oldNodes(); old != "" && k.Shards.Registry.WouldBeFirstDisk(path) {
+		return nil, rpc.Errorf(rpc.Conflict, "upgrade %s before you give a node its first disk: release 0.4 goes on storing backups in the data folder, so they would not come back from the disks", old)
 	}
-	if err := change(filepath.Clean(req.Path)); errors.Is(err, shard.ErrStarting) {
+	if err := change(path); errors.Is(err, shard.ErrStarting) {
 		return nil, rpc.Errorf(rpc.Unavailable, "%w", err)
 	} else if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	return nil, nil
+}
+
+// oldNodes lists the members that run release 0.4, or last did.
+func (k *Keeper) oldNodes() string {
+	var names []string
+	k.Group.Look(func(r kv.Reader) {
+		for _, m := range consensus.MembersOf(r) {
+			if m.Reads() < 5 {
+				names = append(names, m.Name)
+			}
+		}
+	})
+	slices.Sort(names)
+	return strings.Join(names, ", ")
 }
 
 // LeftBehind says of each shard whether it has yet to move from the node's data folder to its disks.

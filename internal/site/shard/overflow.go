@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A site comes back from its disks only with the shards that are outside the data folders. So once a node
@@ -25,6 +26,11 @@ func (d *disk) givesWay(rooms map[*disk]room) bool {
 // WasGivenDisk reports whether the node has a disk that would outlast its data folder, even if that does not work now.
 // One that the operator has removed does not count.
 func (reg *Registry) WasGivenDisk() bool { return reg.disks.givenBesides(nil) }
+
+// WouldBeFirstDisk reports whether AddDisk would give the node its first new disk. Shards that were set aside are no such disk.
+func (reg *Registry) WouldBeFirstDisk(path string) bool {
+	return !reg.WasGivenDisk() && reg.disks.at(path) == nil && !strings.HasPrefix(path, reg.fs.PathJoin(reg.cfg.Dir, AsidePrefix))
+}
 
 func (ds *diskSet) givenBesides(leaving *disk) bool {
 	return slices.ContainsFunc(ds.all(), func(d *disk) bool { return d != leaving && d.outlastsData() && !d.draining.Load() })

@@ -1,4 +1,4 @@
-"""Three of a site's six nodes still run 0.4. All get a first disk, and a backup is repeated through an upgraded node.
+"""A site's six nodes get their first disks under 0.4. Three are upgraded, and a backup is repeated through one of those.
 Then the data folders are lost.
 
 In the control, all nodes are upgraded.
@@ -18,14 +18,14 @@ with tempfile.TemporaryDirectory() as folder:
     with cluster(sites=1, nodes=6, program=release) as c:
         tree = random_tree(c.work / "tree", files=2, size=MB)
         c.backup(0, tree, "web")
+        for node, disk in enumerate(give_disks(c)):
+            disk.mkdir()
+            c.must(0, "disk", "add", f"s0-{node + 1}", disk)
         c.program = PROGRAM
         for node in c.nodes if CONTROL else c.nodes[3:]:
             c.kill(0, node, sig=signal.SIGTERM)
             c.start_node(0, node)
             c.wait_healthy(0)
-        for node, disk in enumerate(give_disks(c)):
-            disk.mkdir()
-            c.must(0, "disk", "add", f"s0-{node + 1}", disk)
         time.sleep(4)
         # The host has a namespace of its own, and reaches only the upgraded nodes.
         c.mesh.run(1, ["nft", "add table inet host { chain out { type filter hook output priority 0; "
