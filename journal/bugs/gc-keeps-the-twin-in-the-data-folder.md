@@ -10,4 +10,4 @@
 
 **Test** `TestCollectionLeavesOnTheDisksAChunkThatHasATwinInTheDataFolders`.
 
-**Cost** The duplicate stays if the disks have no room for its twin, and `gc` then fails and asks for a disk. That is open, since a sweep has no way to pardon one pack. `TestKnownBugCollectionFailsWhileTheDisksHaveNoRoomForADuplicatesTwin` shows it.
+**Cost** The duplicate stays if the disks have no room for its twin. At first [`gc` then failed](gc-fails-beside-small-first-disks.md).

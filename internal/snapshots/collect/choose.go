@@ -55,6 +55,8 @@ type chooser struct {
 	beside uint64
 	// stays has the packs whose live data is not to be copied.
 	stays map[packtable.Number]bool
+	// crowded says that one of those was worth emptying.
+	crowded bool
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
@@ -124,13 +126,15 @@ func (l *chooser) choose() (chosen, pardoned []weight) {
 	var small, passedOver []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	allowed := l.allowed()
+	isWorthwhile := func(w weight) bool { return w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed) }
 	for _, w := range l.candidates {
 		if l.stays[w.Pack] && !w.Unused { // No other pack is copied to make up for it.
+			l.crowded = l.crowded || isWorthwhile(w)
 			waste -= uint64(w.Dead)
 		}
 	}
 	for _, w := range l.candidates {
-		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed)
+		worthwhile := isWorthwhile(w)
 		switch {
 		case l.stays[w.Pack] && !w.Unused:
 			passedOver = append(passedOver, w)

@@ -181,7 +181,7 @@ func (c *Collector) copyLive(ctx context.Context, o *copyOrder) (*copyResult, er
 
 var doProve = rpc.Method[[]packtable.Number, []store.Emptied]{Path: "/collect/prove", Allow: rpc.SiteNodes}
 
-// proveEmptied shows that queued packs may be dropped, or fails.
+// proveEmptied shows which queued packs may be dropped, or fails.
 func (c *Collector) proveEmptied(ctx context.Context, packs *[]packtable.Number) (*[]store.Emptied, error) {
 	// The copies may be in packs that the leader had yet to apply when it gave the order.
 	if _, err := c.Group.Barrier(ctx); err != nil {

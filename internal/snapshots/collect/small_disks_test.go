@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
@@ -18,12 +19,14 @@ func TestCollectionCopiesNothingFromTheDataFoldersOntoDisksThatAreTooSmall(t *te
 		s.AddDisks(meshtest.FullDisk + 100<<10)
 		s.forget(expired, unshared)
 		time.Sleep(5 * time.Second) // The nodes report their disks.
-		if got := s.gc(); got.CopiedBytes > 0 || got.FreedBytes < 3*20*chunkSize {
+		if got := s.gc(); got.CopiedBytes > 0 || got.FreedBytes < 3*20*chunkSize || !strings.Contains(got.Problem, "add a disk") {
 			t.Errorf("onto small disks: %+v", got)
 		}
 		s.AddDisks(meshtest.TightDisk)
 		time.Sleep(5 * time.Second)
-		s.gc()
+		if got := s.gc(); got.Problem != "" {
+			t.Errorf("with room: %+v", got)
+		}
 		s.expectOnly(kept)
 	})
 }
@@ -62,20 +65,38 @@ func TestCollectionLeavesOnTheDisksAChunkThatHasATwinInTheDataFolders(t *testing
 	})
 }
 
-// This shows an open bug of docs/known-issues.md, and passes only while that is there.
-func TestKnownBugCollectionFailsWhileTheDisksHaveNoRoomForADuplicatesTwin(t *testing.T) {
+func TestCollectionGoesOnPastDuplicatesWhoseTwinsHaveNoRoomOnTheDisks(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s := startSite(t, options{})
-		file := fresh(80)
-		kept := s.backup(file)
+		var files [][]chunk.Chunk
+		var kept []*snapshot
+		for range mostFailures + 1 {
+			files = append(files, fresh(80))
+			kept = append(kept, s.backup(files[len(files)-1]))
+		}
+		s.gc()
 		s.AddDisks(meshtest.TightDisk)
 		time.Sleep(5 * time.Second)
-		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
+		for _, file := range files {
+			meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), block.Build(file)))
+		}
+		garbage := fresh(20)
+		s.forget(s.backup(garbage))
 		s.AddDisks(meshtest.FullDisk)
 		time.Sleep(5 * time.Second)
-		if _, err := s.gcAround(stepProve, func() {}); err == nil || !strings.Contains(err.Error(), "add a disk") {
-			t.Errorf("the collection gives %v", err)
+		before := s.leader().Store.Table.Summary().Chunks
+		if got := s.gc(); !strings.Contains(got.Problem, "add a disk") {
+			t.Errorf("without room: %+v", got)
 		}
-		s.Restore(kept)
+		if gone := before - s.leader().Store.Table.Summary().Chunks; gone < 20 || gone >= 80 {
+			t.Errorf("%d chunks have gone, though only the forgotten backup may", gone)
+		}
+		s.Restore(kept...)
+		s.AddDisks(meshtest.TightDisk)
+		time.Sleep(5 * time.Second)
+		if got := s.gc(); got.Problem != "" {
+			t.Errorf("with room: %+v", got)
+		}
+		s.expectOnly(kept...)
 	})
 }
