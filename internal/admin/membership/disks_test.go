@@ -1,4 +1,4 @@
-package keeper_test
+package membership_test
 
 import (
 	"strings"
