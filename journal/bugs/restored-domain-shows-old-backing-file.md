@@ -8,7 +8,7 @@
 
 **Cause:** `internal/host/qemu/domain.go` saves a definition whose `<backingStore>` names the chain, while the snapshot has the chain flattened. libvirt obeys that element over the file's header. `internal/host/disk/restore.go` leaves zeros unallocated in the new qcow2, so they fall through. The header is taken for the only source of the chain.
 
-**Fix:** The saved definition has no chain, slices or encryption for a saved disk. A restore also marks a qcow2 image's zeros, so that none falls through under an old definition.
+**Fix:** The saved definition has no chain for a saved disk. A restore also marks a qcow2 image's zeros, so that none falls through under an old definition.
 
 **Test:** `TestBackups`: `a domain comes back with its disks`, and `the chain of the definition`.
 

@@ -2,13 +2,23 @@
 
 **Found by** a model that wrote none of the code.
 
-**Showed as** a guest whose disk was the LUKS container.
+**Showed as** a guest whose disk was the LUKS container, so that it could overwrite its keys.
 
-**Cause.** The saved definition describes the saved bytes, which are in the clear. The manual said to restore each disk in the format that it had, and then to use that definition.
+**Cause.** [An earlier fix](restored-domain-shows-old-backing-file.md) cut `<encryption>` and `<slices>` out of the saved definition, along with the chain. That fits a new, plain file, but not a disk that is restored in place.
 
-**Fix.** The instructions were wrong, and the definition stays as it is. The manual now gives both ways, and the refusal of a LUKS target says that the machine must keep its own definition.
-A definition that kept `<encryption>` would start from no disk that `image restore` can make by itself. Nothing stops an operator who mixes the two ways all the same.
+**Fix.** The definition keeps both. The first fix changed only the manual, and stopped nobody who mixed the two ways.
+No definition fits both kinds of target, so I tried each mix under libvirt 9.0, and chose the one whose mistakes show:
 
-**Test.** `TestBackups/a_guest_that_writes_a_header`, for the advice. `test/known/clients/restored-luks-domain-reads-ciphertext.sh` shows what stays open.
+| Definition | Image | The domain |
+|---|---|---|
+| Without `<encryption>` | Raw LUKS | Starts, and reads ciphertext |
+| With `<encryption>` | Plain raw or qcow2 | Does not start |
+| With a slice at an offset | New raw or qcow2 file | Does not start |
+| Without a chain | Overlay of a LUKS file, raw or qcow2 | Does not start |
+| Without a chain | Overlay of a slice | Finds the slice in the header |
 
-**Cost.** None.
+The chain is still cut. It would show old blocks through a new overlay that is restored over NBD.
+
+**Test.** `TestADefinitionLosesOnlyTheWrappingsOfSavedDisks`, and `TestBackups/an_encrypted_domain`.
+
+**Cost.** Whoever restores such a disk into a plain file must delete the element.

@@ -74,7 +74,9 @@ func encryptedDomain(h *vmHost) {
 	if got, err := h.home.Command(h.env, "dump", "latest", "/vda.raw").Output(); err != nil || !bytes.Equal(got, before) {
 		h.Errorf("the disk is not as it was when the backup began: %v", err)
 	}
-	d.night("", 1)
+	if saved := d.saved(d.night("", 1), "/domain.xml"); !bytes.Contains(saved, []byte(uuid)) {
+		h.Errorf("the definition does not name the disk's key: %s", saved)
+	}
 	if secrets := strings.TrimSpace(d.virsh("secret-list")); strings.Contains(secrets, "\n") {
 		h.Errorf("libvirt has the secrets %q", secrets)
 	}

@@ -110,7 +110,6 @@ func guestThatWritesAHeader(h *vmHost) {
 
 	h.must(os.WriteFile(image, []byte("LUKS\xba\xbe\x00\x01"), 0o600))
 	h.refuses("a LUKS image", "image", "restore", from, "--target", image)
-	h.refuses("keep the machine's definition", "image", "restore", from, "--target", image)
 }
 
 func imageThatHasLostItsBitmaps(h *vmHost) {

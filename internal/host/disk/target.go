@@ -94,8 +94,6 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 		return "", fmt.Errorf("%s and the saved file look like different %s images; give --format raw only if the saved one was backed up as a plain file, or the target is a raw disk", name, format)
 	case format == "qcow2":
 		return "", fmt.Errorf("%s looks like a qcow2 image; give --format qcow2 to restore into it, or --format raw to overwrite it", name)
-	case format == "LUKS":
-		return "", fmt.Errorf("%s looks like a LUKS image; serve it with qemu-nbd, restore to that URI and keep the machine's definition, since a saved one is for disks in the clear; or give --format raw to overwrite it", name)
 	default:
 		return "", fmt.Errorf("%s looks like a %s image; serve it with qemu-nbd and restore to that URI, or give --format raw to overwrite it", name, format)
 	}

@@ -46,10 +46,11 @@ func (d *domainXML) diskSources() (all []string) {
 	return all
 }
 
-// wrappings are the elements of a disk that say how the guest's bytes were stored. A snapshot has only those bytes.
+// wrappings are the elements of a disk that name other files than its image. A snapshot has their bytes in one.
 // Without a backingStore, libvirt follows the header of the restored image, as the restore has done. An empty one
 // would hide the backing file of an image that was restored in place.
-var wrappings = []string{"backingStore", "mirror", "encryption", "source/encryption", "source/slices", "source/dataStore"}
+// Encryption and slices stay. QEMU refuses a plain file with them, but without them it would hand the guest the whole container.
+var wrappings = []string{"backingStore", "mirror", "source/dataStore"}
 
 // flatten cuts the wrappings out of each saved disk of a definition, and keeps all other text. The disks count from zero.
 func flatten(text []byte, saved func(disk int) bool) (flat []byte, _ error) {
