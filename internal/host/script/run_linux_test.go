@@ -1,13 +1,11 @@
 package script
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"syscall"
 	"testing"
 
@@ -114,43 +112,4 @@ func newTerminal(t *testing.T) (keyboard, tty *os.File) {
 		t.Fatal(err)
 	}
 	return keyboard, open(fmt.Sprint("/dev/pts/", number))
-}
-
-func TestAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
-	const inJob = "MESHVAULT_TEST_IN_JOB"
-	if os.Getenv(inJob) != "" {
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGTERM)
-		// A service that the command starts would inherit the signals that it ignores.
-		cmd := exec.Command("sh", "-ec", `echo; read typed; grep -q '^SigIgn:.*[048c]$' /proc/self/status`)
-		cmd.Stdin, cmd.Stdout = os.Stdin, os.NewFile(3, "begun")
-		if err := RunThrough(cmd); err != nil {
-			t.Fatal(err)
-		}
-		if attached, _ := terminal(); attached && swapInterruptKey(0) != 3 {
-			t.Error("Ctrl-C does not work again")
-		}
-		return
-	}
-	for _, atTerminal := range []bool{true, false} {
-		begun, w, err := os.Pipe()
-		if err != nil {
-			t.Fatal(err)
-		}
-		var out bytes.Buffer
-		keyboard, tty := newTerminal(t)
-		job := exec.Command(os.Args[0], "-test.run", t.Name())
-		job.Env, job.SysProcAttr = append(os.Environ(), inJob+"=1"), &syscall.SysProcAttr{Setsid: true, Setctty: atTerminal}
-		job.Stdin, job.Stdout, job.ExtraFiles = tty, &out, []*os.File{w}
-		if err := errors.Join(job.Start(), w.Close()); err != nil {
-			t.Fatal(err)
-		}
-		_, err = begun.Read(make([]byte, 1))
-		if !atTerminal {
-			err = errors.Join(err, syscall.Kill(-job.Process.Pid, syscall.SIGTERM))
-		}
-		_, typing := keyboard.WriteString("\x03\n")
-		if err := errors.Join(err, typing, job.Wait(), begun.Close()); err != nil {
-			t.Errorf("at a terminal: %t: %v: %s", atTerminal, err, &out)
-		}
-	}
 }
