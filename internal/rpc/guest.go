@@ -59,10 +59,13 @@ func Authenticated(ctx context.Context, user string) {
 	}
 }
 
-// HasLeft reports whether a caller has given up. For a user of the Guest it asks the
+// HasLeft reports whether a caller has given up. It also asks the
 // kernel, since a node that wakes from a pause takes a moment to end its requests' contexts.
 func HasLeft(ctx context.Context) bool {
 	c, ok := ctx.Value(connKey{}).(*acceptedConn)
+	if s, framed := ctx.Value(sessionKey{}).(*session); framed {
+		c, ok = s.conn, true
+	}
 	return ctx.Err() != nil || ok && hungUp(c.socket.Conn)
 }
 

@@ -68,6 +68,10 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 		}
 		var resp *Resp
 		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
+			// A call that has waited at a paused node must not undo what its caller has done since giving it up.
+			if Caller(ctx).Role != trust.Node && HasLeft(ctx) {
+				return Errorf(Unavailable, "the caller has given up")
+			}
 			resp, err = handler(ctx, req)
 			return err
 		})
