@@ -111,3 +111,31 @@ func TestAFloorIsTurnedOffOnlyByASwitchThatKnewItWasOn(t *testing.T) {
 	turnOff("test-*")
 	expectLast(api.FloorRule{Hosts: "test-*"})
 }
+
+func TestALateSwitchOfTheFloorUndoesNoLaterOne(t *testing.T) {
+	m := startApart(t)
+	m.Heal()
+	for _, lateIsOn := range []bool{false, true} {
+		turn := func(on bool, req *api.FloorRequest) (err error) {
+			if on {
+				_, err = api.TurnFloorOn.Call(t.Context(), m.Client(m.Admin(), rpc.Options{}), m.a.Leader().Addr, req)
+			} else {
+				_, err = api.TurnFloorOff.Call(t.Context(), m.Client(m.Node("a", "kit"), rpc.Options{}), m.a.Leader().Addr, req)
+			}
+			return err
+		}
+		look := func() uint64 {
+			seen, err := api.BeginChange.Call(t.Context(), m.Client(m.Admin(), rpc.Options{}), m.a.Leader().Addr, nil)
+			meshtest.Must(t, err)
+			return *seen
+		}
+		late := &api.FloorRequest{Hosts: "db-*"}
+		late.Try = &api.Try{Key: record.NewKey(), Seen: look()}
+		meshtest.Must(t, turn(!lateIsOn, &api.FloorRequest{Hosts: "db-1"}))
+		if err := turn(lateIsOn, late); rpc.CodeOf(err) != rpc.Overtaken {
+			t.Errorf("a late switch to on=%t got %v", lateIsOn, err)
+		}
+		late.Try.Seen = look() // A command that still runs looks again.
+		meshtest.Must(t, turn(lateIsOn, late))
+	}
+}

@@ -9,9 +9,11 @@ import (
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -97,8 +99,11 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 		return rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	err := t.config.Group.Read(ctx, func(r kv.Reader) error {
-		knew := []record.Dot{}
+		knew, seen := []record.Dot{}, gossip.TryOf(ctx).Seen
 		for _, earlier := range storedSwitches(r) {
+			if seen != 0 && ledger.Arrival(r, earlier.at) > seen { // Assign looks only at this pattern, and another may overlap it.
+				return rpc.Errorf(rpc.Overtaken, "the floor has been changed since this command began")
+			}
 			if s.Seq = max(s.Seq, earlier.Seq+1); !earlier.Off {
 				knew = append(knew, earlier.at)
 			}
