@@ -10,4 +10,4 @@
 
 **Test** `TestOneSmallDiskKeepsNoGarbageAtASiteThatCanDoWithoutIt`.
 
-**Cost** Collection may fill that node's disk. Where packs do stay, `gc` does not say so, and only `status` asks for a disk.
+**Cost** Collection may fill that node's disk. Where packs do stay, `gc` [at first did not say so](gc-fails-beside-small-first-disks.md).

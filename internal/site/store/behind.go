@@ -18,7 +18,7 @@ import (
 )
 
 // A node may take moveLimit to move the shards that one backup reuses. If the others leave a spare,
-// the last gets as long again as they took, or movePatience.
+// the last gets as long again as they took, or movePatience, to move any.
 const moveLimit, movePatience = 24 * time.Hour, 3 * time.Second
 
 // DataFolders knows of the shards that nodes stored before they had disks, and that have yet to move there.
@@ -68,15 +68,20 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 	// A pack that was short of shards on disks anyway, as with nodes down, is not for this to judge.
 	stuck, failed := make([]*roster.Node, len(packs)), make([]int, len(packs))
 	var failure error
-	for pending := len(asked); pending > 0; pending-- {
+	for len(asked) > 0 {
 		var impatience <-chan time.Time
-		if pending == 1 && !slices.ContainsFunc(spares, func(n int) bool { return n < 1 }) {
+		if len(asked) == 1 && !slices.ContainsFunc(spares, func(n int) bool { return n < 1 }) {
 			impatience = time.After(max(movePatience, time.Since(began)))
 		}
 		select {
 		case <-impatience:
-			return nil
+			last := f.roster.Refresh(ctx).Node(asked[0].ID)
+			if last == nil || !last.Up || last.Report.LeftBehind >= asked[0].Report.LeftBehind {
+				return nil
+			}
+			asked[0], began = last, time.Now()
 		case a := <-answers:
+			asked = slices.DeleteFunc(asked, func(n *roster.Node) bool { return n.ID == a.node.ID })
 			failure = cmp.Or(failure, a.err)
 			for j, i := range a.packs {
 				if a.err != nil || a.left[j] {

@@ -23,6 +23,8 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -234,10 +236,14 @@ func (c *client) onNewDisks(request func() error) {
 	}
 }
 
-func (c *client) inDataFolders(content []byte) (count int) {
+func (c *client) packOf(content []byte) *packtable.Pack {
 	presence, err := c.node.Store.Locator.Have(c.t.Context(), []chunk.Name{chunk.Sum(content)}, c.node.Group.Applied())
 	meshtest.Must(c.t, err)
-	p := c.node.Store.Table.Pack(presence[0].Pack)
+	return c.node.Store.Table.Pack(presence[0].Pack)
+}
+
+func (c *client) inDataFolders(content []byte) (count int) {
+	p := c.packOf(content)
 	for _, n := range c.Running() {
 		for i := range p.Shards {
 			if path, _, err := c.Parts(n).Store.Keeper.Shards.Locate(p.Name(i)); err == nil && strings.HasPrefix(path, "/shards") {
@@ -300,6 +306,54 @@ func TestACommitGoesOnWithoutTheLastNodeToMoveItsShardsIfThatStalls(t *testing.T
 		began := time.Now()
 		if meshtest.Must(t, commit()); time.Since(began) > 10*time.Second {
 			t.Errorf("the commit took %v", time.Since(began))
+		}
+	})
+}
+
+func TestACommitWaitsForTheLastNodeWhileThatKeepsMovingShards(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		var others [][]shard.Held
+		for seed := range 10 {
+			content := sample.Noise(uint64(2+seed), 12<<10)
+			c.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(string(content))}))
+			p, held := c.packOf(content), []shard.Held{}
+			for i := range p.Shards {
+				held = append(held, shard.Held{Name: p.Name(i), Size: p.Code().ShardSize()})
+			}
+			others = append(others, held)
+		}
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			// It moves a run each second, as for a large backup.
+			for i := 0; call.Path == keeper.LeftBehind.Path && i < len(others) && wait.Sleep(ctx, time.Second); i++ {
+				if err := c.Parts(c.Nodes[0]).Store.Keeper.Shards.BringToDisks(ctx, others[i]); err != nil {
+					return err
+				}
+			}
+			return handle()
+		})
+		meshtest.Must(t, commit())
+		if left := c.inDataFolders(payload); left > 0 {
+			t.Errorf("%d shards of the payload are in the data folders", left)
+		}
+	})
+}
+
+// This shows an open bug of docs/known-issues.md, and passes only while that is there.
+func TestKnownBugABackupIsConfirmedThoughOneFirstDiskHasNoRoomForIt(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.FullDisk + 4<<10)
+		meshtest.Must(t, commit())
+		if left := c.inDataFolders(payload); left != 1 {
+			t.Errorf("%d shards of the payload are in the data folders", left)
 		}
 	})
 }
