@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier fix](rolled-back-site-locks-no-newcomer.md) gives locks after a replay. It passed over the policies that a summary brings early, but took the longest lock from that summary.
 
-**Fix.** A lock that a replay owes is also cut to the longest lock as the records have it at that point.
+**Fix.** A replay reads the policies and the longest lock as the records have them at that point.
 
 **Test.** `TestALongestLockThatIsRaisedLaterLengthensNoLockInAReplay`.
 

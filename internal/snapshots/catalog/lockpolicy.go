@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -51,16 +50,13 @@ func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
 // If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
-func (u *update) lateLock(s *record.Snapshot, replaying bool) time.Duration {
+func (u *update) lateLock(policies kv.Reader, s *record.Snapshot) time.Duration {
 	committed := s.Time
 	if !s.ImportedAt.IsZero() {
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
-	return longestOfPolicies(u.tx, func(policy settings.Change, apart []settings.Change) time.Duration {
-		if replaying && !ledger.Vector(u.tx).Has(policy.At) { // A rebuild's summaries bring policies early.
-			return 0
-		}
-		then, now := lockBy(policy.ValueOn(u.tx, committed), s), lockBy(policy.Value, s)
+	return longestOfPolicies(policies, func(policy settings.Change, apart []settings.Change) time.Duration {
+		then, now := lockBy(policy.ValueOn(policies, committed), s), lockBy(policy.Value, s)
 		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
 			return lockBy(c.Value, s) < then && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
 		}) {
@@ -104,10 +100,10 @@ func (u *update) noteNewcomer(s *stored) {
 	came := newcomer{stored: s}
 	switch b := table.LoadRebuild(u.tx); {
 	case !b.Replaying():
-		came.lock = u.lateLock(&s.snapshot, false)
+		came.lock = u.lateLock(u.tx, &s.snapshot)
 	case b.RolledBack && kv.Format(u.tx) >= 5:
-		// A summary may have brought a longest lock that was raised after the commit.
-		if owed := min(u.lateLock(&s.snapshot, true), LongestLock(settings.Recorded(u.tx))); u.lacksLock(s, owed) {
+		// The settings that a summary has brought early can only shorten the lock.
+		if owed := min(u.lateLock(settings.Recorded(u.tx), &s.snapshot), LongestLock(u.tx)); u.lacksLock(s, owed) {
 			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
 		}
 	}

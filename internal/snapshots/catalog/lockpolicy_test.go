@@ -182,3 +182,24 @@ func TestALongestLockThatIsRaisedLaterLengthensNoLockInAReplay(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayLocksNothingThatWasMadeAfterThePolicyHadLostItsLock(t *testing.T) {
+	a, b, third, talk := lockers(t)
+	b.locksFor(10, -9)
+	talk()
+	old := b.Disk.Clone()
+	b.setsPolicy([]byte(`{"hosts": ["*"], "keep_last": 100}`), -5)
+	talk()
+	id := a.commit("web")
+	talk()
+	b.setsPolicy([]byte(`{"hosts": ["*"], "keep_last": 200}`), 2)
+	talk()
+	b.StartOn(old)
+	b.setsPolicy([]byte(`{"hosts": ["*"], "keep_last": 200}`), 5)
+	talk()
+	for _, site := range []locker{a, b, third} {
+		if until := site.entry(id).LockedUntil; !until.IsZero() {
+			t.Errorf("at %s it is locked until %s", site.Catalog.Site, until)
+		}
+	}
+}
