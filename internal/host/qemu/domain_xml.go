@@ -2,8 +2,10 @@ package qemu
 
 import (
 	"cmp"
+	"encoding/json"
 	"encoding/xml"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -71,20 +73,44 @@ func (d *domainXML) otherStorage() map[string]string {
 }
 
 var (
-	// driveOption matches the options that give QEMU a disk, and unwritable a value that says that the guest keeps no data there.
-	driveOption = regexp.MustCompile(`^--?(drive|blockdev|hd[a-d]|sd)$`)
-	unwritable  = regexp.MustCompile(`(^|,)(read-?only(=on|=yes|=true)?|media=cdrom|if=pflash)(,|$)|"read-only": *true`)
+	// driveOption matches the options that give QEMU a disk, and unwritable a list that says that the guest keeps no data there.
+	driveOption = regexp.MustCompile(`^-(drive|blockdev|hd[a-d]|fd[ab]|sd)$`)
+	unwritable  = regexp.MustCompile(`(^|,)(read-?only(=on|=yes|=true)?|media=cdrom|if=pflash)(,|$)`)
+	// driveSection and driverLine match parts of a file for -readconfig.
+	driveSection = regexp.MustCompile(`(?m)^\s*\[drive\b`)
+	driverLine   = regexp.MustCompile(`(?m)^\s*driver\s*=\s*"([^"]*)"`)
 )
 
 // hasUnmanagedDisk reports whether <qemu:commandline> gives the guest a disk, of which libvirt knows nothing.
 func (d *domainXML) hasUnmanagedDisk() bool {
 	for i := 1; i < len(d.Arguments); i++ {
-		option, value := d.Arguments[i-1].Value, d.Arguments[i].Value
-		if driveOption.MatchString(option) && !unwritable.MatchString(value) || (option == "-device" || option == "--device") && isStorageDevice(value) {
+		option, value := strings.Replace(d.Arguments[i-1].Value, "--", "-", 1), d.Arguments[i].Value
+		if driveOption.MatchString(option) && isWritable(value) || option == "-device" && isStorageDevice(value) || option == "-readconfig" && mayNameADisk(value) {
 			return true
 		}
 	}
 	return false
+}
+
+// isWritable takes the options of a drive, in JSON or as a list. Those of a node within it say nothing.
+func isWritable(value string) bool {
+	var node struct {
+		ReadOnly bool `json:"read-only"`
+	}
+	if json.Unmarshal([]byte(value), &node) == nil {
+		return !node.ReadOnly
+	}
+	return !unwritable.MatchString(value)
+}
+
+// mayNameADisk takes a file for -readconfig.
+func mayNameADisk(path string) bool {
+	if !isPlainFile(path) {
+		return true
+	}
+	text, err := os.ReadFile(path)
+	return err != nil || driveSection.Match(text) ||
+		slices.ContainsFunc(driverLine.FindAllSubmatch(text, -1), func(line [][]byte) bool { return isStorageDevice(string(line[1])) })
 }
 
 // isStorageDevice takes the value of a -device, in JSON or as a list.
@@ -162,7 +188,8 @@ func (d *domainXML) disks(chosen []string) (disks []diskXML, _ error) {
 	var all []string
 	for _, disk := range d.Disks {
 		all = append(all, disk.Target.Name)
-		if slices.Contains(chosen, disk.Target.Name) || len(chosen) == 0 && disk.ReadOnly == nil && disk.Device != "floppy" {
+		emptyDrive := disk.Device == "floppy" && disk.Source == layerXML{}.Source
+		if slices.Contains(chosen, disk.Target.Name) || len(chosen) == 0 && disk.ReadOnly == nil && !emptyDrive {
 			disks = append(disks, disk)
 		}
 	}

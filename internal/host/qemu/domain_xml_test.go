@@ -13,6 +13,11 @@ func TestWhichArgumentsGiveAGuestADisk(t *testing.T) {
 	if err := os.WriteFile(controller+"/class", []byte("0x010802\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	for name, text := range map[string]string{
+		"drive": "# a comment\n[drive \"a\"]\nfile = \"a\"\n", "nvdimm": "[device]\n  driver = \"nvdimm\"\n", "usb": "# [drive]\n[device]\n  driver = \"usb-tablet\"\n",
+	} {
+		succeeds(t, os.WriteFile(controller+"/"+name, []byte(text), 0o600))
+	}
 	for arguments, want := range map[[2]string]bool{
 		{"-drive", "file=a"}:                                      true,
 		{"-drive", "file=a,readonly=on"}:                          false,
@@ -23,7 +28,15 @@ func TestWhichArgumentsGiveAGuestADisk(t *testing.T) {
 		{"-device", "vfio-pci,host=ffff:ff:1f.7"}:                 false,
 		{"-device", "virtio-net-pci,id=nvdimm"}:                   false,
 		{"-device", `{"driver": "vhost-user-fs-pci", "addr": 3}`}: false,
-		{"-name", "nvdimm"}:                                       false,
+		{"-fda", "a"}: true,
+		{"-blockdev", `{"driver": "raw", "read-only": true}`}: false,
+		{"-blockdev", `{"backing": {"read-only": true}}`}:     true,
+		{"-blockdev", `driver=qcow2,backing.read-only=on`}:    true,
+		{"-readconfig", controller + "/drive"}:                true,
+		{"-readconfig", controller + "/nvdimm"}:               true,
+		{"-readconfig", controller + "/missing"}:              true,
+		{"-readconfig", controller + "/usb"}:                  false,
+		{"-name", "nvdimm"}:                                   false,
 	} {
 		var d domainXML
 		text := fmt.Sprintf(`<domain><commandline><arg value="%s"/><arg value="%s"/></commandline></domain>`, arguments[0], html.EscapeString(arguments[1]))
