@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 func succeeds(t *testing.T, err error) {
@@ -82,4 +83,27 @@ func TestAQcowImageThatIsCutAtATableIsNotWhole(t *testing.T) {
 	}
 	succeeds(t, exec.Command("qemu-img", "create", "-f", "qcow", image, "6M").Run())
 	succeeds(t, info.checkWhole(t.Context()))
+}
+
+// QEMU reads zeros for the rest of a file's last sector, and in QED for the rest of its last cluster.
+func TestAnImageThatLacksItsLastBytesIsNotWhole(t *testing.T) {
+	needQemu(t)
+	raw := filepath.Join(t.TempDir(), "raw")
+	succeeds(t, os.WriteFile(raw, sample.Text(1, 4<<20), 0o600))
+	for _, c := range []struct {
+		format, option string
+		lost           int64
+	}{{"qed", "-q", 32 << 10}, {"vpc", "-oforce_size=on", 1000}, {"vhdx", "-oblock_size=1M", 400}, {"qcow", "-c", 200}} {
+		image := filepath.Join(t.TempDir(), "image")
+		_ = exec.Command("qemu-img", "convert", "-f", "raw", "-O", c.format, c.option, raw, image).Run() // It exits 1 after a good compressed qcow.
+		succeeds(t, exec.Command("qemu-img", "compare", "-f", "raw", "-F", c.format, raw, image).Run())
+		info, err := inspect(t.Context(), File{Path: image, Format: c.format})
+		succeeds(t, err)
+		succeeds(t, info.checkWhole(t.Context()))
+		size, _ := sizeOf(image)
+		succeeds(t, os.Truncate(image, size-c.lost))
+		if err := info.checkWhole(t.Context()); !errors.Is(err, errCutShort) {
+			t.Errorf("for %s the error is %v", c.format, err)
+		}
+	}
 }

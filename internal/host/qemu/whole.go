@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/bits"
 	"os"
 	"os/exec"
@@ -19,17 +20,20 @@ import (
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 )
 
+const sector = 512
+
 var errCutShort = errors.New("has lost its end; to save what is left, back up a copy that qemu-img convert has made")
 
 // checkWhole fails if an image of the chain is shorter than its tables say. QEMU reads zeros there, and reports no error.
 func (i *imageInfo) checkWhole(ctx context.Context) error {
 	for _, layer := range i.layers() {
 		size, local := sizeOf(layer.Filename)
-		if !local || !slices.Contains([]string{"qcow2", "qcow", "vmdk", "vdi", "parallels"}, layer.Format) { // QEMU checks the rest.
+		if !local || !slices.Contains([]string{"qcow2", "qcow", "vmdk", "vdi", "parallels", "qed", "vpc", "vhdx"}, layer.Format) {
 			continue
 		}
 		alone := File{Path: layer.Filename, Format: layer.Format, Backing: &File{}}
-		if layer.Format == "qcow" && qcowTablesReachPast(layer.Filename, size) {
+		// QEMU maps no offsets of a VHDX image. It finds a sector missing, but not part of one.
+		if layer.Format == "qcow" && qcowTablesReachPast(layer.Filename, size) || layer.Format == "vhdx" && size%sector != 0 {
 			return fmt.Errorf("%s %w", layer.Filename, errCutShort)
 		}
 		if layer.Format == "qcow2" {
@@ -151,10 +155,22 @@ func qcowTablesReachPast(path string, size int64) bool {
 		return false
 	}
 	entries := (header.Size-1)>>(header.ClusterBits+header.L2Bits) + 1
-	l1 := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*entries))
+	l1, l2 := bufio.NewReader(io.NewSectionReader(file, header.L1, 8*entries)), make([]byte, 8<<header.L2Bits)
+	offsetWidth := 63 - header.ClusterBits
 	for at := int64(0); binary.Read(l1, binary.BigEndian, &at) == nil; {
-		if at != 0 && at+8<<header.L2Bits > size {
+		if at == 0 {
+			continue
+		}
+		if at+int64(len(l2)) > size {
 			return true
+		}
+		if _, err := file.ReadAt(l2, at); err != nil {
+			continue
+		}
+		for entry := range slices.Chunk(l2, 8) { // The top bit marks a compressed cluster, and the next ones have its length.
+			if e := int64(binary.BigEndian.Uint64(entry)); e < 0 && e&(1<<offsetWidth-1)+e&math.MaxInt64>>offsetWidth > size {
+				return true
+			}
 		}
 	}
 	return header.L1+8*entries > size
@@ -163,7 +179,7 @@ func qcowTablesReachPast(path string, size int64) bool {
 // namesACutCluster reports whether an L2 table has a compressed cluster that needs bytes past the end. Deflate may
 // take QEMU's zeros there for data, where zstd fails. The table gives only a bound, so such a cluster is unpacked.
 func (i *imageInfo) namesACutCluster(l2 []byte, file io.ReaderAt, size int64) bool {
-	const compressed, sector = 1 << 62, 512
+	const compressed = 1 << 62
 	width, offsetWidth := 8, 62-(bits.TrailingZeros64(uint64(i.Cluster))-8)
 	if i.Specific.Data.Subclusters {
 		width = 16
