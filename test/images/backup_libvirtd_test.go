@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
@@ -112,4 +113,30 @@ func stoppedDomainHasADevice(h *vmHost) {
 	h.holds(h.partial("vdb is no plain file", d.flags...), "/vda.raw", d.disks[0].want)
 	d.virsh("start", "web", "--paused")
 	d.night("qcow2", 0)
+}
+
+func domainsTemplateIsWritten(h *vmHost) {
+	d, template := h.newDomain(), h.oldTemplate()
+	d.disks = append(d.disks, template.overlay("top"))
+	d.virsh("attach-disk", "web", d.disks[0].file, "vda", "--config", "--driver", "qemu", "--subdriver", "qcow2")
+	d.playAgent()
+	d.virsh("start", "web")
+	if d.atBegin(func(*os.Process) { h.must(template.writePastQEMU()) }) == nil {
+		h.Error("it has saved a disk that changed while it was read")
+	}
+	d.disks[0].want[0] = 1
+	d.night("no bitmap", 1)
+}
+
+// The second drive is empty.
+func floppy(h *vmHost) {
+	d, want := h.newDomain("qcow2"), sample.Noise(1, 1440<<10)
+	h.must(os.WriteFile(h.path("floppy"), want, 0o600))
+	drives := fmt.Sprintf(`<disk type="file" device="floppy"><source file=%q/><target dev="fda"/></disk>
+		<disk type="file" device="floppy"><target dev="fdb"/></disk></devices>`, h.path("floppy"))
+	h.must(os.WriteFile(h.path("web.xml"), []byte(strings.Replace(d.virsh("dumpxml", "web"), "</devices>", drives, 1)), 0o600))
+	d.virsh("define", h.path("web.xml"))
+	h.holds(h.backup("bitmap", d.flags...), "/fda.raw", want)
+	d.virsh("start", "web")
+	h.holds(h.backup("bitmap", d.flags...), "/fda.raw", want)
 }

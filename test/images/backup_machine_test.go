@@ -4,6 +4,7 @@ package images
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -203,4 +204,41 @@ func templatesUnderARunningGuest(h *vmHost) {
 		v = start()
 		v.savesVDA([]string{"no bitmap", "backing file"}[i])
 	}
+}
+
+// oldTemplate returns a raw disk whose time of modification any write changes.
+func (h *vmHost) oldTemplate() *vmDisk {
+	template := h.newDisk("template", "raw")
+	tool(h.T, "touch", "-d", "yesterday", template.file)
+	return template
+}
+
+// writePastQEMU changes the first byte of a raw disk.
+func (d *vmDisk) writePastQEMU() error {
+	f, err := os.OpenFile(d.file, os.O_WRONLY, 0)
+	if err == nil {
+		_, err = f.Write([]byte{1})
+		err = errors.Join(err, f.Close())
+	}
+	return err
+}
+
+// QEMU goes on reading a file that another has replaced.
+func templateIsWrittenMeanwhile(h *vmHost) {
+	template := h.oldTemplate()
+	v := h.startMachine(template.overlay("top"), "")
+	v.startAgent()
+	meanwhile := func(do func() error) {
+		v.atThaw(func() {
+			if err := do(); err != nil {
+				h.Error(err)
+			}
+		})
+	}
+	meanwhile(template.writePastQEMU)
+	h.fails("a backing file was written to", v.flags...)
+	v.disks[0].want[0] = 1
+	h.must(os.WriteFile(h.path("newer"), nil, 0o600))
+	meanwhile(func() error { return os.Rename(h.path("newer"), template.file) })
+	v.savesVDA("no bitmap")
 }

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -82,6 +83,54 @@ func (i *imageInfo) backingAsReadBy(reader *inuse.Process, locate finder) backin
 		return backing{}
 	}
 	return backing{hash: shortHash(state.String())}
+}
+
+// watchBackingOfStopped returns a check that no backing file has been written to or replaced since this call.
+func (i *imageInfo) watchBackingOfStopped() (unwritten func() error) {
+	return watchBacking(i.backingFiles(), false)
+}
+
+// watchBackingOfRunning is for an image that a QEMU has open, and so goes on reading if a file is moved or replaced.
+// It passes over the files that QEMU itself may write to, as a commit does, since that leaves the disk's bytes as they are.
+func (i *imageInfo) watchBackingOfRunning(locate finder, written []string) (unwritten func() error) {
+	var paths []string
+	for _, name := range i.backingFiles() {
+		if !slices.Contains(written, name) {
+			paths = append(paths, locate(name))
+		}
+	}
+	return watchBacking(paths, true)
+}
+
+func (i *imageInfo) backingFiles() (names []string) {
+	for _, layer := range i.layers()[1:] {
+		names = slices.Concat(names, []string{layer.file()}, layer.files()[1:])
+	}
+	return names
+}
+
+// watchBacking goes only by writes, since libvirt relabels a template whenever a clone starts.
+func watchBacking(paths []string, open bool) (unwritten func() error) {
+	look := func(path string) (os.FileInfo, string) {
+		file, err := os.Stat(path)
+		if err == nil && file.Mode().IsRegular() {
+			return file, fmt.Sprint(file.Size(), file.ModTime().UnixNano())
+		}
+		version, _, _ := inuse.Version(path) // An export has none.
+		return file, version
+	}
+	files, versions := make([]os.FileInfo, len(paths)), make([]string, len(paths))
+	for i, path := range paths {
+		files[i], versions[i] = look(path)
+	}
+	return func() error {
+		for i, path := range paths {
+			if file, version := look(path); version != versions[i] && (!open || os.SameFile(file, files[i])) {
+				return errors.New("a backing file was written to while the disk was read")
+			}
+		}
+		return nil
+	}
 }
 
 func isPlainFile(path string) bool {

@@ -172,7 +172,7 @@ func (b *domainBackup) openRunning(ctx context.Context) error {
 		if err != nil {
 			return cmp.Or(b.intact(), err)
 		}
-		disk.Export, disk.Intact = client, b.intact
+		disk.Export = client
 	}
 	return nil
 }
@@ -216,7 +216,9 @@ func (b *domainBackup) startBitmaps(ctx context.Context) error {
 	var t tracking // Its lists of bitmaps to remove are the same for each disk.
 	var started []string
 	for _, d := range b.disks {
-		t = b.job.track(b.pathOf(d), examine(ctx, d), b.view.Checkpoint, bitmaps)
+		disk := examine(ctx, d)
+		unchangedBeneath := disk.top.watchBackingOfRunning(from("/"), nil) // libvirt runs no other job beside a backup.
+		t = b.job.track(b.pathOf(d), disk, b.view.Checkpoint, bitmaps)
 		if t.next != "" {
 			if err := b.addBitmap(t.next, d.Target.Name); err != nil {
 				b.job.Notify(noBitmap, b.pathOf(d), err)
@@ -224,7 +226,8 @@ func (b *domainBackup) startBitmaps(ctx context.Context) error {
 				started = append(started, t.next)
 			}
 		}
-		b.view.Disks = append(b.view.Disks, &image.Disk{Path: b.pathOf(d), Changes: t.changes})
+		intact := func() error { return cmp.Or(b.intact(), unchangedBeneath()) }
+		b.view.Disks = append(b.view.Disks, &image.Disk{Path: b.pathOf(d), Changes: t.changes, Intact: intact})
 	}
 	b.closers = append(b.closers, func(saved record.ID) error {
 		if saved.IsZero() {

@@ -183,6 +183,16 @@ func (g guestDisks) imageIn(n *node) *node {
 	return n
 }
 
+// writableImages returns the files of those that QEMU may write to. The node of a file alone may be writable under an image that is not.
+func (g guestDisks) writableImages() (files []string) {
+	for _, n := range g.nodes {
+		if !n.ReadOnly && (n.Image.Format == "raw" || isContainer(n.Image.Format)) {
+			files = slices.Concat(files, []string{n.Image.file()}, n.Image.files())
+		}
+	}
+	return files
+}
+
 func isContainer(format string) bool {
 	return takesBacking(format) || slices.Contains([]string{"luks", "vdi", "vhdx", "vpc"}, format)
 }

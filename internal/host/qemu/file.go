@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,7 +66,7 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	if err != nil {
 		return nil, errors.Join(err, remove(t.failed))
 	}
-	unchangedBeneath := info.watchBacking()
+	unchangedBeneath := info.watchBackingOfStopped()
 	served, err := serve(ctx, file)
 	if err != nil {
 		return nil, errors.Join(err, remove(t.failed))
@@ -110,30 +108,6 @@ func watchWrites(paths []string) (unwritten func() error, err error) {
 		}
 		return err
 	}, nil
-}
-
-// watchBacking is watchWrites for the backing files. It goes only by their writes, since libvirt relabels a template whenever a clone starts.
-func (i *imageInfo) watchBacking() (unwritten func() error) {
-	look := func() (versions []string) {
-		for _, layer := range i.layers()[1:] {
-			for _, path := range layer.files() {
-				if file, err := os.Stat(path); err == nil && file.Mode().IsRegular() {
-					versions = append(versions, fmt.Sprint(file.Size(), file.ModTime().UnixNano()))
-				} else {
-					version, _, _ := inuse.Version(path) // An export has none.
-					versions = append(versions, version)
-				}
-			}
-		}
-		return versions
-	}
-	before := look()
-	return func() error {
-		if !slices.Equal(before, look()) {
-			return errors.New("a backing file was written to while the disk was read")
-		}
-		return nil
-	}
 }
 
 // checkUnwritten fails if an image has changed since it had that version. QEMU's locks don't keep a machine off a raw file or a device that is being read.

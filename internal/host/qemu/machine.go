@@ -62,6 +62,8 @@ type drive struct {
 	shared bool
 	// view names its overlay, the job that fills that, and its export.
 	view string
+	// unchangedBeneath fails once a backing file has been written to.
+	unchangedBeneath func() error
 }
 
 // OpenMachine freezes a view of a machine's disks, to be saved in the folder stored. The guest runs on.
@@ -179,7 +181,9 @@ func (s *session) chooseDrives(view *image.View, stored string) error {
 			view.Omit(d.path, bypassError(chosen[name].kind))
 			continue
 		}
-		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(locator(peerFolder(s.conn), all.nodes)), shared: d.shared, inMemory: true}
+		locate := locator(peerFolder(s.conn), all.nodes)
+		d.unchangedBeneath = d.Image.watchBackingOfRunning(locate, all.writableImages())
+		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(locate), shared: d.shared, inMemory: true}
 		d.tracking = s.job.track(d.path, disk, view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 		if _, taken := chosen[d.Name]; !taken {
@@ -284,7 +288,7 @@ func (s *session) intact(d *drive) error {
 	if !slices.ContainsFunc(jobs, func(j job) bool { return j.ID == d.view && (j.Status == "running" || j.Status == "paused") }) {
 		return errCancelled
 	}
-	return nil
+	return d.unchangedBeneath()
 }
 
 // confirm ties the new bitmaps to their snapshot, if there is one, and only with that drops the old.
