@@ -8,15 +8,18 @@ import (
 )
 
 // readWatcher hears which files other processes have had open for reading, through fanotify, which any user may do since Linux 5.13.
-// It has a queue of its own, so that reads can't crowd out renames.
+// It has queues of its own, so that reads can't crowd out renames.
 type readWatcher struct {
-	queue *eventQueue
+	// queues has one for each btrfs subvolume, which the kernel lets share none, and one for all other file systems under the zero fsid.
+	queues map[fsid]*eventQueue
 	// folders has the folderNumber for each number in a Link. wholeDisks has the file systems whose every folder is heard.
 	folders    map[uint64]uint64
 	wholeDisks map[fsid]bool
 	read, left LinkSet
 	// unread has the hashes of up to maxFollowed names whose first file was deleted or overwritten before anybody had read or renamed it, or as in noteOverwrite.
 	unread map[uint64]bool
+	// lingering has those of unread under which nothing was opened since. What is closed there is still the first file.
+	lingering map[uint64]bool
 	// open has the hashes of the names that this process has open, and says of each whether another has closed it since.
 	open       map[uint64]bool
 	overflowed bool
@@ -29,27 +32,48 @@ type readWatcher struct {
 // readEvents include those that end a file's time under a name, since only one queue shows what came first.
 const readEvents = unix.FAN_OPEN | unix.FAN_CLOSE_NOWRITE | unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE
 
-// watch adds a folder, which has a number in a Link.
-func (w *readWatcher) watch(dir *File, number uint64) {
-	if w.folders == nil {
-		w.queue = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY))
-		w.folders, w.wholeDisks = map[uint64]uint64{}, map[fsid]bool{}
-		w.unread, w.open, w.deleters = map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint32{}
+// maxSubvolumes bounds those whose reads are heard, since a user gets only 128 queues.
+const maxSubvolumes = 16
+
+// queueFor returns the queue for the file system of dir, or nil.
+func (w *readWatcher) queueFor(dir *File) (*eventQueue, fsid) {
+	if w.queues == nil {
+		w.queues, w.folders, w.wholeDisks = map[fsid]*eventQueue{}, map[uint64]uint64{}, map[fsid]bool{}
+		w.unread, w.lingering, w.open, w.deleters = map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]uint32{}
 	}
 	var fs unix.Statfs_t
-	if w.queue == nil || unix.Fstatfs(dir.fd, &fs) != nil {
+	if unix.Fstatfs(dir.fd, &fs) != nil {
+		return nil, fsid{}
+	}
+	var key fsid
+	if uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC {
+		key = fsidOf(&fs)
+	}
+	if _, tried := w.queues[key]; !tried && (key == fsid{} || len(w.queues) < maxSubvolumes) {
+		w.queues[key] = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY))
+	}
+	return w.queues[key], fsidOf(&fs)
+}
+
+// watch adds a folder, which has a number in a Link.
+func (w *readWatcher) watch(dir *File, number uint64) {
+	queue, id := w.queueFor(dir)
+	if queue == nil {
 		return
 	}
-	own := numberOf(dir, fsidOf(&fs))
-	if own != 0 && unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD, readEvents|unix.FAN_EVENT_ON_CHILD, dir.fd, "") == nil {
+	own := numberOf(dir, id)
+	if own != 0 && unix.FanotifyMark(queue.fd, unix.FAN_MARK_ADD, readEvents|unix.FAN_EVENT_ON_CHILD, dir.fd, "") == nil {
 		w.folders[number] = own
 	}
 }
 
 // watchDisk adds the whole file system of dir.
 func (w *readWatcher) watchDisk(dir *File, id fsid) {
-	if w.queue != nil && !w.wholeDisks[id] {
-		w.wholeDisks[id] = unix.FanotifyMark(w.queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, readEvents, dir.fd, "") == nil
+	if w.wholeDisks[id] {
+		return
+	}
+	if queue, _ := w.queueFor(dir); queue != nil {
+		w.wholeDisks[id] = unix.FanotifyMark(queue.fd, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, readEvents, dir.fd, "") == nil
 	}
 }
 
@@ -67,8 +91,14 @@ func (w *readWatcher) numberFor(folder uint64) uint64 {
 }
 
 func (w *readWatcher) drain() {
+	for _, queue := range w.queues {
+		w.drainQueue(queue)
+	}
+}
+
+func (w *readWatcher) drainQueue(queue *eventQueue) {
 	self := uint32(os.Getpid())
-	w.queue.read(func(events []byte) uint32 {
+	queue.read(func(events []byte) uint32 {
 		size, header := binary.NativeEndian.Uint32(events), binary.NativeEndian.Uint16(events[6:])
 		mask, process := binary.NativeEndian.Uint64(events[8:]), binary.NativeEndian.Uint32(events[20:])
 		if mask&unix.FAN_Q_OVERFLOW != 0 {
@@ -84,14 +114,22 @@ func (w *readWatcher) drain() {
 
 // add takes in the events at a name that the kernel has merged into a mask.
 func (w *readWatcher) add(name Link, mask uint64, own bool) {
+	if mask&unix.FAN_OPEN != 0 {
+		delete(w.lingering, name.hash())
+	}
 	switch {
 	case w.isOthersRead(name.hash(), mask, own):
-		w.read.Add(name)
+		if w.read.Add(name); w.lingering[name.hash()] {
+			delete(w.unread, name.hash())
+			delete(w.lingering, name.hash())
+		}
 	case mask&unix.FAN_MOVED_FROM != 0:
 		w.left.Add(name)
 	case mask&(unix.FAN_DELETE|unix.FAN_MOVED_TO) == 0:
 	case !w.overflowed && !w.read.MayHave(name) && !w.left.MayHave(name) && len(w.unread) < maxFollowed:
-		w.unread[name.hash()] = true
+		if !w.unread[name.hash()] {
+			w.unread[name.hash()], w.lingering[name.hash()] = true, true
+		}
 	}
 }
 

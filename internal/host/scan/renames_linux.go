@@ -99,7 +99,9 @@ func (w *RenameWatcher) Overflows() int { return w.disks.overflows + w.folders.o
 func (w *RenameWatcher) Close() {
 	w.disks.queue.close()
 	w.folders.queue.close()
-	w.reads.queue.close()
+	for _, queue := range w.reads.queues {
+		queue.close()
+	}
 }
 
 // eventQueue is a descriptor of fanotify or inotify. A nil one has no events.
