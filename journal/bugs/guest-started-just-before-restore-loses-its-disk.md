@@ -10,7 +10,7 @@
 
 **Fix:** Each file of 64 KiB or more is asked for QEMU's locks just before it is replaced or deleted. One of 256 MiB or more also gets a new survey, which finds loop devices and a QEMU that takes no locks. The question is as narrow as the survey's, since SQLite and tdb lock bytes nearby.
 
-**Left:** The survey can still be 5 s old for a smaller disk whose user takes no lock. A survey reads all of `/proc`, so one for each file would stall a restore of many.
+**Left:** The survey can still be 5 s old for a smaller disk whose user takes none of those locks (`TestKnownBugASmallDisksNewUserIsMissedUnlessItLocksAsQEMUDoes`). A survey reads all of `/proc`, so one for each file would stall a restore of many.
 
 **Test:** `TestAGuestThatHasComeSinceTheSurveyIsFound`, `TestALargeDiskGetsASurveyOfItsOwn`.
 

@@ -93,3 +93,17 @@ func TestWithoutProcOnlyLocksShow(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Meshvault locks the whole of an overlay. That shows only in a survey, as a loop device does.
+func TestKnownBugASmallDisksNewUserIsMissedUnlessItLocksAsQEMUDoes(t *testing.T) {
+	f := newFile(t, smallDisk)
+	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		t.Fatal(err)
+	}
+	if checkAfterASurvey(f, largeDisk, nil) == nil {
+		t.Error("a large disk's user is missed too")
+	}
+	if err := checkAfterASurvey(f, largeDisk-1, nil); err != nil {
+		t.Errorf("the bug is gone, so delete this test and the known issue: %v", err)
+	}
+}
