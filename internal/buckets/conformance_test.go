@@ -28,7 +28,7 @@ type spread struct {
 }
 
 func (s *spread) Stage(ctx context.Context, id bucket.ID, at bucket.Place, size int64, data io.Reader) (bucket.Content, error) {
-	if err := s.writer.Group.CatchUp(ctx); err != nil { // as the door does before each request
+	if _, err := s.writer.Group.Barrier(ctx); err != nil { // The door does so before each request, or else passes that on to another node.
 		return nil, err
 	}
 	return s.writer.Buckets.Stage(ctx, id, at, size, data)

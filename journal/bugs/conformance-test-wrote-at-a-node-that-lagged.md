@@ -10,4 +10,7 @@
 
 **Test.** The test itself. With delays planted in the first entries, `BatchDelete` failed 10 of 28 runs before, and none of 28 after.
 
+**It failed again,** with a 500. That catching up gives up two seconds into an election, where the door would ask another node. And elections came, since under the detector all the nodes shared one thread with tests on virtual time.
+The follower now waits the election out, and CI runs the test in a process of its own. On crowded cores and one thread, `ConditionsAreAtomic` failed 3 of 16 runs before, and none of 10 after.
+
 **Cost.** None.

@@ -48,7 +48,7 @@ func guestOutsideTheContainer(h *vmHost) {
 	h.must(os.Truncate(h.path("fs"), 128<<20))
 	tool(h.T, "mkfs.btrfs", "-q", h.path("fs"))
 	tool(h.T, "mount", "--mkdir", loopDevice(h.T, h.path("fs")), h.path("m"))
-	h.Cleanup(func() { h.must(exec.Command("umount", h.path("m")).Run()) })
+	h.Cleanup(func() { h.must(exec.Command("umount", "--lazy", h.path("m")).Run()) })
 	used, idle := h.path("m/used"), h.path("m/idle")
 	tool(h.T, "btrfs", "subvolume", "create", used)
 	h.must(os.WriteFile(used+"/disk", bytes.Repeat([]byte{7}, 1<<20), 0o600))
