@@ -267,7 +267,24 @@ A model that wrote none of these changes read them. Those that are not listed on
 | `TestLogsThatAreCompressedADayLate…` | Looser. It now waits a second, since without birth times a rotation in a backup's first second may raise the alarm. |
 | `TestSpecialFilesAndNewFoldersSurviveAPowerCut` | As strict. Only its new case may flush the whole file system. |
 
-That reader's own changes have had no other: the three checks that it put back, [`TestConformance`](bugs/conformance-test-wrote-at-a-node-that-lagged.md), [the wait for S3's handlers](bugs/s3-test-counted-before-its-handler-ended.md), and [the disks of three floods](bugs/tests-heard-each-others-renames.md).
+## After e7d5c6bb
 
-The script `record/lost-packs-stop-collection-while-a-site-is-away` no longer demands that `check` fails, since the nodes may have hidden the snapshot first. That failed its set-up once. It still demands that the snapshot is hidden. This change has had no second reader.
-Nor has `TestBackupsThatAreEachForgottenLeaveOneAWeek`, which now also expects the job's newest night.
+A model that wrote none of these changes read them, including the last reader's own. It agrees with the verdicts above. Those that are not listed only add cases or follow a renaming.
+
+| Test | Verdict |
+|---|---|
+| `TestWhatTheFloorAdds` | **Looser in two ways.** A weekly job does reach 10, so 9 can't be put back. The limit for a young one had followed from 10 to 11 without need, and is 10 again. |
+| `TestBackupsThatAreEachForgottenLeaveOneAWeek` | As strict. Its list is still exact, and has gained only the newest night. |
+| `TestTheSecondLookKeeps…` | Looser about false alarms in three cases, which can't be put back without the product. Each is a known issue with a script. The counts are exact, and the contents that must be saved are the same. |
+| `TestOnlyAFileThatWasRead…` | **It had lost the log that is rotated and deleted unread.** That is back. |
+| `TestLogsThatAreCompressedADayLate…` | **It also waited on a disk that has birth times.** There it no longer does. |
+| The three checks that were put back | Stricter. |
+| `TestConformance` | As strict, but it [could still fail by chance](bugs/conformance-test-wrote-at-a-node-that-lagged.md). |
+| The wait for S3's handlers | As strict. Whatever a handler keeps after its end still counts. |
+| The disks of three floods | As strict. Each backup still hears its own flood. |
+| The script of lost packs | As strict. Its set-up no longer demands that `check` fails, but the snapshot must still be hidden. |
+| The test of an `after` script's signals | Stricter. The hang-up is back. |
+| The tests of a quota's locks, of a lagging node and of collection beside small disks | As strict or stricter. |
+| The tests of a domain's definition | As strict, for the new rule that it keeps its encryption. A hint that this made needless is no longer demanded. |
+
+That reader's own changes have had no other: the three checks that it put back, `TestConformance`, a lazy unmount after one test of images, and [the scripts' waits](bugs/known-issue-scripts-raced-the-product.md).

@@ -79,7 +79,8 @@ func TestOnlyAFileThatWasReadBeforeItsDeletionMayHaveMoved(t *testing.T) {
 		"it is read and overwritten":                         {read + "put a/d/tmp new; mv a/d/tmp a/d/f", "new", 0},
 		"a cache serves, drops and refills it":               {"for i in 1 2 3; do " + read + "rm a/d/f; put a/tmp new; mv a/tmp a/d/f; done", "saved", 0},
 		"it is rotated and archived":                         {"mv a/d/f a/d/f.1; mv z/d/f a/d/f; away a/d/f.1 ../archive", "missed", 1},
-		"it is rotated and deleted":                          {read + "mv a/d/f a/d/f.1; mv z/d/f a/d/f; rm a/d/f.1", "missed", 0},
+		"it is rotated and deleted":                          {"mv a/d/f a/d/f.1; mv z/d/f a/d/f; rm a/d/f.1", "missed", 0},
+		"it is read, rotated and deleted":                    {read + "mv a/d/f a/d/f.1; mv z/d/f a/d/f; rm a/d/f.1", "missed", 0},
 		"a missed file is copied beside it and edited":       {read + "rm a/d/f; away z/d/f a/d/tmp; edit a/d/tmp; mv a/d/tmp a/d/f", "missed", 1},
 	} {
 		withEachWatch(t, name, func(h *host) {
@@ -160,12 +161,12 @@ func TestASiteThatIsReadAndSwappedRaisesNoAlarm(t *testing.T) {
 
 // The first of the older logs is read and deleted, and a log that has grown since it was saved takes its name.
 func TestLogsThatAreCompressedADayLateRaiseNoAlarm(t *testing.T) {
-	for _, kind := range []string{"ext4", "ext4 -I 128"} {
+	// Without birth times, a file that is made in the backup's first second looks older.
+	for kind, pause := range map[string]string{"ext4": "", "ext4 -I 128": "sleep 1; "} {
 		withEachWatch(t, kind, func(h *host) {
 			h.mountDisk("a", kind)
 			h.sh("put a/log wed; put a/log.1 tue; put a/log.2.gz mon; put a/log.3.gz sun; mkdir z")
-			// Without birth times, a file that is made in the backup's first second looks older.
-			h.midway(`sleep 1; put z/lock; cd a; echo >>log; cp -p log.1 log.1.gz; rm log.1
+			h.midway(pause + `put z/lock; cd a; echo >>log; cp -p log.1 log.1.gz; rm log.1
 				mv log.3.gz log.4.gz; mv log.2.gz log.3.gz; mv log.1.gz log.2.gz; mv log log.1; put log; rm log.4.gz`)
 			h.saveWith(0, 0)
 			for _, text := range []string{"mon", "tue", "wed"} {

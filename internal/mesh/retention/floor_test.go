@@ -156,16 +156,17 @@ func TestWhatTheFloorAdds(t *testing.T) {
 	for name, c := range map[string]struct {
 		keep     counts
 		interval time.Duration
-		most     int
+		// A young job also keeps its first snapshot.
+		most, whileYoung int
 	}{
-		"nightly, last 3":                      {counts{api.Last: 3}, day, 11},
-		"nightly, last 1":                      {counts{api.Last: 1}, day, 11},
-		"four a day, last 3":                   {counts{api.Last: 3}, day / 4, 12},
-		"weekly, last 3":                       {counts{api.Last: 3}, week, 10},
-		"monthly, last 3":                      {counts{api.Last: 3}, 30 * day, 7},
-		"nightly, daily 14 monthly 12":         {counts{api.Daily: 14, api.Monthly: 12}, day, 6},
-		"nightly, daily 7 weekly 4 monthly 12": {counts{api.Daily: 7, api.Weekly: 4, api.Monthly: 12}, day, 5},
-		"nightly, daily 7 weekly 8 monthly 15": {counts{api.Daily: 7, api.Weekly: 8, api.Monthly: 15}, day, 0},
+		"nightly, last 3":                      {counts{api.Last: 3}, day, 11, 12},
+		"nightly, last 1":                      {counts{api.Last: 1}, day, 11, 12},
+		"four a day, last 3":                   {counts{api.Last: 3}, day / 4, 12, 13},
+		"weekly, last 3":                       {counts{api.Last: 3}, week, 10, 10},
+		"monthly, last 3":                      {counts{api.Last: 3}, 30 * day, 7, 8},
+		"nightly, daily 14 monthly 12":         {counts{api.Daily: 14, api.Monthly: 12}, day, 6, 7},
+		"nightly, daily 7 weekly 4 monthly 12": {counts{api.Daily: 7, api.Weekly: 4, api.Monthly: 12}, day, 5, 6},
+		"nightly, daily 7 weekly 8 monthly 15": {counts{api.Daily: 7, api.Weekly: 8, api.Monthly: 15}, day, 0, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -176,7 +177,7 @@ func TestWhatTheFloorAdds(t *testing.T) {
 				added := w.apply(0)
 				if w.now > 460*day {
 					most, sum, n = max(most, added), sum+added, n+1
-				} else if added > c.most+1 { // A young job also keeps its first snapshot.
+				} else if added > c.whileYoung {
 					t.Fatalf("the floor adds %d snapshots on day %d", added, w.now/day)
 				}
 			}
