@@ -46,7 +46,7 @@ type fileSystem struct {
 	entries atomic.Int64 // finished so far
 	// dirty says that the restore must end with a flush.
 	dirty atomic.Bool
-	// hasSpecial says that it has made a symlink or special file.
+	// hasSpecial says that it has made a symlink or special file. An overlay makes one for a deletion.
 	hasSpecial atomic.Bool
 	syncs      errgroup.Group
 
@@ -198,6 +198,7 @@ func (r *restorer) syncPruned(dir *dirfs.Dir, path *manifest.Path) {
 	f := &folder{dir: dir, path: path}
 	err := r.beginWriting(f)
 	if f.on != nil {
+		f.on.hasSpecial.Store(true)
 		err = f.on.syncFolder(dir)
 	}
 	if err != nil {

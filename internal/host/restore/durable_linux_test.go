@@ -292,3 +292,27 @@ func TestSpecialFilesAndNewFoldersSurviveAPowerCut(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletionsOnAnOverlaySurviveAPowerCut(t *testing.T) {
+	f, image, disk := newFixture(t), filepath.Join(t.TempDir(), "image"), t.TempDir()
+	const format = `truncate -s 32M "$0" && mkfs.ext4 -q -b 4096 -O ^has_journal "$0" && mount -o loop "$0" "$1"`
+	if out, err := exec.Command("sh", "-c", format, image, disk).CombinedOutput(); err != nil {
+		t.Skipf("a disk needs privileges: %s", out)
+	}
+	t.Cleanup(func() { f.must(unix.Unmount(disk, unix.MNT_DETACH)) })
+	const overlay = `cd "$1" && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged`
+	f.opts.Target = filepath.Join(disk, "lower")
+	f.load(version("new", 1))
+	f.run()
+	const fill = `cd "$1" && mkdir upper work merged lower/d/extra && touch lower/d/extra/file && ` + overlay + ` && sync -f .`
+	f.must(exec.Command("sh", "-c", fill, image, disk).Run())
+	f.opts.Target, f.opts.Delete, f.opts.TrustMounts = filepath.Join(disk, "merged"), true, true
+	f.run()
+	f.expect(Deleted, "/d/extra", "/d/extra/file")
+	// A copy of the device has what a power cut would leave.
+	const reboot = `cp "$0" "$0.after" && umount -l "$1" && { e2fsck -fy "$0.after"; mount -o loop "$0.after" "$1"; } && ` + overlay
+	f.must(exec.Command("sh", "-c", reboot, image, disk).Run())
+	if _, err := os.Lstat(filepath.Join(f.opts.Target, "d", "extra")); !os.IsNotExist(err) {
+		t.Errorf("the deleted folder is back: %v", err)
+	}
+}
