@@ -56,9 +56,10 @@ func (u *update) lateLock(policies kv.Reader, s *record.Snapshot) time.Duration 
 		committed = s.LockFrom() // That date is in whole seconds.
 	}
 	return longestOfPolicies(policies, func(policy settings.Change, apart []settings.Change) time.Duration {
-		then, now := lockBy(policy.ValueOn(policies, committed), s), lockBy(policy.Value, s)
+		valueThen := policy.ValueOn(policies, committed)
+		then, now := lockBy(valueThen, s), lockBy(policy.Value, s)
 		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
-			return lockBy(c.Value, s) < then && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
+			return lockBy(c.Value, s) < then && c.Knew(policies, valueThen) && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
 		}) {
 			return now
 		}

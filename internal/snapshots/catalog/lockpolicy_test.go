@@ -76,6 +76,10 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 			before: func(a, b locker) { b.locksFor(10, -5); catalogtest.Talk(a.Site, b.Site); a.setsPolicy(nil, -1) },
 			after:  func(_, b locker) { b.setsPolicy(nil, 5) },
 		},
+		"and removed later, beside an edit that never knew of it": {
+			before: func(a, b locker) { a.locksFor(0, -9); b.locksFor(10, -5) }, hours: 10,
+			after: func(_, b locker) { b.setsPolicy(nil, 5) },
+		},
 		"and removed and set anew": {
 			before: func(_, b locker) { b.locksFor(10, -5) }, after: func(_, b locker) { b.setsPolicy(nil, 5); b.locksFor(99, 6) }, hours: 10,
 		},

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -46,6 +47,14 @@ func (c Change) ValueOn(r kv.Reader, date time.Time) []byte {
 		from = d.Date
 	}
 	return value
+}
+
+// Knew reports whether the change has replaced a value, or may have: one without a date, or with a full history, does not tell.
+func (c Change) Knew(r kv.Reader, value []byte) bool {
+	return c.Date == 0 || len(c.Earlier) >= maxEarlier || slices.ContainsFunc(c.Earlier, func(d dated) bool {
+		earlier, has := Get(r, earlierTopic, d.Key)
+		return d.Key != "" && (!has || bytes.Equal(earlier.Value, value))
+	})
 }
 
 // LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
