@@ -304,7 +304,9 @@ func TestDeletionsOnAnOverlaySurviveAPowerCut(t *testing.T) {
 	f.opts.Target = filepath.Join(disk, "lower")
 	f.load(version("new", 1))
 	f.run()
-	const fill = `cd "$1" && mkdir upper work merged lower/d/extra && touch lower/d/extra/file && ` + overlay + ` && sync -f .`
+	// The hundred files keep the deletion's inode out of the block that the sync of its folder writes.
+	const fill = `cd "$1" && mkdir upper work merged lower/d/extra && touch lower/d/extra/file && ` + overlay +
+		` && touch merged/d $(seq 100) && sync -f .`
 	f.must(exec.Command("sh", "-c", fill, image, disk).Run())
 	f.opts.Target, f.opts.Delete, f.opts.TrustMounts = filepath.Join(disk, "merged"), true, true
 	f.run()
