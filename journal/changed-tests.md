@@ -287,4 +287,4 @@ A model that wrote none of these changes read them, including the last reader's 
 | The tests of a quota's locks, of a lagging node and of collection beside small disks | As strict or stricter. |
 | The tests of a domain's definition | As strict, for the new rule that it keeps its encryption. A hint that this made needless is no longer demanded. |
 
-That reader's own changes have had no other: the three checks that it put back, `TestConformance`, a lazy unmount after one test of images, and [the scripts' waits](bugs/known-issue-scripts-raced-the-product.md).
+Another model read that reader's own changes: the three checks that it put back, `TestConformance`, a lazy unmount after one test of images, and [the scripts' waits](bugs/known-issue-scripts-raced-the-product.md). They are as strict, but for the scripts' time limits, which had been raised with no failure to call for it. Those are as they were again.
