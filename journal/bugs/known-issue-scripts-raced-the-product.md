@@ -2,7 +2,7 @@
 
 **Found by** CI, in which one script failed its set-up by chance. A model that wrote none of them then read them all.
 
-**Showed as** that one failure. The other races come from reading, and were not seen to fail.
+**Showed as** that one failure. The other races come from reading. One of them was then made to fail, by a site that took 45 s to return.
 
 **Cause and fix.**
 
@@ -15,6 +15,7 @@
 | The node with the newest copy starting in time, and the site finding its loss in 15 s | That node starts first, and the script waits for the loss. |
 | Every node having its shards, and none mending them while the others' were being damaged | The script waits for the shards, and pauses the nodes. |
 | `status` always giving a leader, voters and the bytes stored | It is asked again. |
+| A site being back within the 30 s that its host waits | The host keeps trying. |
 | Two races being won within 6 and 20 tries | They get 30 and 200. |
 
 **Test.** The scripts themselves. Their verdicts and controls are the same.

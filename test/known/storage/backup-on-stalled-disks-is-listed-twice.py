@@ -17,7 +17,7 @@ with cluster(sites=2, start=False) as c, ThreadPoolExecutor() as pool:
     first = c.backup(0, tree, "web", "--wait-for", "all")  # The next backup then needs the disks only for its commit.
     stalled = [] if CONTROL else disks
     with frozen(stalled):
-        backup = pool.submit(c.backup, 0, tree, "web", timeout=300)
+        backup = pool.submit(c.backup, 0, tree, "web", timeout=700)
         until("the other site lists the backup", lambda: c.listed(1) - {first})
         c.isolate(0)  # The host is to reach the site before the other site does.
         for node in c.nodes:
