@@ -127,6 +127,9 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	began := time.Now()
 	tcp, err := dial(ctx, "tcp", addr)
 	if err == nil {
+		if c.creds.Identity().Role != trust.Node { // A request that a cut has held up must not arrive after its command has ended.
+			dropUnsentOnClose(tcp)
+		}
 		took := time.Since(began)
 		// The kernel's figure leaves out the wait for a processor, which would make a busy host take its site for distant.
 		if least, _ := roundTrips(tcp); least > 0 {

@@ -37,7 +37,7 @@ func putObject(r *request) error {
 
 // newPut reads what the headers say of a new object.
 func (r *request) newPut() (put bucket.Put, err error) {
-	put.Key, put.Condition, put.Began = r.key, r.writeCondition(), r.signature.Sent(r.arrived)
+	put.Key, put.Condition, put.Began = r.key, r.writeCondition(), r.arrived
 	if put.Object.Headers, err = r.storedHeaders(); err != nil {
 		return put, err
 	}

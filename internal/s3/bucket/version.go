@@ -153,7 +153,7 @@ type Put struct {
 	Lock      Lock
 	Condition WriteCondition
 	Data      Span
-	// Began is when the request was sent.
+	// Began is when the request arrived.
 	Began time.Time `cbor:",omitzero"`
 	// PlannedID is from PlanID.
 	PlannedID string `cbor:",omitzero"`

@@ -22,8 +22,6 @@ const (
 	timeFormat = "20060102T150405Z"
 	maxSkew    = 15 * time.Minute
 	maxExpiry  = 7 * 24 * 60 * 60 // seconds
-	// longestWait is how long most clients wait before they sign a request anew. It bounds what a wrong date does to Sent.
-	longestWait = time.Minute
 )
 
 // QueryParameters are those that make up a presigned URL's signature.
@@ -166,14 +164,6 @@ func (c *Claim) Verify(secret string, now time.Time) (*Verified, error) {
 		return nil, err
 	}
 	return v, nil
-}
-
-// Sent returns when the request left its client, as far as the signature tells. It may have waited at a paused or lagging node.
-func (v *Verified) Sent(arrived time.Time) time.Time {
-	if v.claim.presigned {
-		return arrived
-	}
-	return arrived.Add(-min(max(arrived.Sub(v.claim.time), 0), longestWait))
 }
 
 // check compares a signature with that of a request, a chunk or a trailer.
