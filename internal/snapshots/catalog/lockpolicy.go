@@ -103,8 +103,8 @@ func (u *update) noteNewcomer(s *stored) {
 	case !b.Replaying():
 		came.lock = u.lateLock(u.tx, &s.snapshot)
 	case b.RolledBack && kv.Format(u.tx) >= 5:
-		// The settings that a summary has brought early can only shorten the lock.
-		if owed := min(u.lateLock(settings.Recorded(u.tx), &s.snapshot), LongestLock(u.tx)); u.lacksLock(s, owed) {
+		// A summary has brought settings early. Each view may lack the change that excuses the commit, and a wrong lock stays.
+		if owed := min(u.lateLock(settings.Recorded(u.tx), &s.snapshot), u.lateLock(u.tx, &s.snapshot)); u.lacksLock(s, owed) {
 			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
 		}
 	}

@@ -207,3 +207,35 @@ func TestAReplayLocksNothingThatWasMadeAfterThePolicyHadLostItsLock(t *testing.T
 		}
 	}
 }
+
+func TestAReplayLocksNothingByALockThatALostRecordHadTakenBack(t *testing.T) {
+	a, b, third, talk := lockers(t)
+	b.locksFor(10, -9)
+	old := b.Disk.Clone()
+	b.locksFor(0, -5)
+	id := a.commit("web")
+	talk()
+	b.StartOn(old)
+	talk()
+	for _, site := range []locker{a, b, third} {
+		if until := site.entry(id).LockedUntil; !until.IsZero() {
+			t.Errorf("at %s it is locked until %s", site.Catalog.Site, until)
+		}
+	}
+}
+
+func TestKnownBugAnEditMadeApartEscapesALockThatThePolicyOnceHad(t *testing.T) {
+	for earlier, escapes := range map[int]bool{10: true, 9: false} {
+		a, b, _, talk := lockers(t)
+		b.locksFor(earlier, -20)
+		b.locksFor(0, -19)
+		talk()
+		a.setsPolicy([]byte(`{"hosts": ["*"], "keep_last": 200}`), -9)
+		b.locksFor(10, -5)
+		id := a.commit("web")
+		b.locksFor(0, 5)
+		if talk(); a.entry(id).LockedUntil.IsZero() != escapes {
+			t.Errorf("after an earlier lock of %d hours it is locked until %s", earlier, a.entry(id).LockedUntil)
+		}
+	}
+}
