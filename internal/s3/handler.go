@@ -159,7 +159,9 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		r.conn.recheck, r.conn.checked = func() error { return h.Recheck(r.ctx) }, time.Now()
 	}
 	r.bucket.Owner, r.region = key.Owner, claim.Region
-	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, h.domainsFor(raw))
+	var domains []string
+	domains, r.arrived = h.atFirstServer(raw, r.arrived)
+	r.bucket.Name, r.key = address(raw.Host, raw.URL.Path, domains)
 	op, err := r.route()
 	if err != nil {
 		return err

@@ -25,15 +25,16 @@ type Relay struct {
 
 func (*Relay) Error() string { return "another server answers" }
 
-// domainsHeader has the Domains of the server that a client has called. No signature covers it.
-const domainsHeader = "Meshvault-Domains"
+// The server that a client has called adds its Domains, and how long the request has waited there. No signature covers these.
+const domainsHeader, waitedHeader = "Meshvault-Domains", "Meshvault-Waited"
 
-// domainsFor returns the domains by which a request names its bucket. Those of two servers may differ.
-func (h *handler) domainsFor(raw *http.Request) []string {
-	if h.Relayed != nil && h.Relayed(raw.Context()) {
-		return strings.Fields(raw.Header.Get(domainsHeader))
+// atFirstServer returns the domains of the server that the client has called, and when the request arrived there.
+func (h *handler) atFirstServer(raw *http.Request, arrived time.Time) ([]string, time.Time) {
+	if h.Relayed == nil || !h.Relayed(raw.Context()) {
+		return h.Domains, arrived
 	}
-	return h.Domains
+	waited, _ := time.ParseDuration(raw.Header.Get(waitedHeader)) // relay has written it.
+	return strings.Fields(raw.Header.Get(domainsHeader)), arrived.Add(-waited)
 }
 
 // relay passes a request on, and its answer back.
@@ -46,6 +47,7 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 	}
 	defer h.admission.leave(owner, streamMemory)
 	raw.Header.Set(domainsHeader, strings.Join(h.Domains, " "))
+	raw.Header.Set(waitedHeader, time.Since(r.arrived).Round(time.Millisecond).String())
 	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.
 	if own, ok := errors.AsType[*s3err.Error](err); ok {
 		return own

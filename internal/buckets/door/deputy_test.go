@@ -26,6 +26,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -125,6 +126,22 @@ func TestARelayedRequestNamesTheBucketThatItsFirstNodeWouldHaveUsed(t *testing.T
 					t.Fatalf("what was written by %s: %v", style, err)
 				}
 			}
+		}
+	})
+}
+
+// `aws s3 sync` skips a file that is no newer than its object, so an edit while its PUT waits for a deputy must be newer.
+func TestARelayedObjectIsDatedByItsArrivalAtTheFirstNode(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _, client := startLaggard(t)
+		s.Eventually("the latest format", func() bool { return s.Lead().Group.Format() == version.Latest })
+		sent, key := time.Now(), new("file")
+		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: name, Key: key})
+		meshtest.Must(t, err)
+		waited := time.Since(sent)
+		head, err := client.HeadObject(t.Context(), &sdk.HeadObjectInput{Bucket: name, Key: key})
+		if meshtest.Must(t, err); waited < time.Second || head.LastModified.Sub(sent).Abs() >= time.Second {
+			t.Errorf("it was sent at %v, has waited for %v, and is dated %v", sent, waited, head.LastModified)
 		}
 	})
 }
