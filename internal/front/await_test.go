@@ -39,7 +39,7 @@ func TestKnownBugAWaitCountsASiteThatWasLostBeforeAnotherHadTheSnapshot(t *testi
 		id := call(first, api.Commit, req).Snapshot.ID
 		sites[1].Eventually("the record arrives", func() bool { _, known := sites[1].Lookup(id); return known })
 		m.Cut(sites[0].Site, sites[1].Site)
-		time.Sleep(time.Hour)
+		time.Sleep(2 * time.Minute)
 
 		// The host has missed the confirmation, and saves the same backup at the other site.
 		blocks := meshtest.Build(manifesttest.Tree{"/file": manifesttest.File("text")}).Blocks()
