@@ -203,7 +203,8 @@ func (r *Roster) Refresh(ctx context.Context) *View {
 	for _, m := range r.group.Live() {
 		polls.Go(func() { r.poll(ctx, m) })
 	}
-	polls.Wait()
+	go func() { polls.Wait(); cancel() }()
+	<-ctx.Done() // This node's own report outlasts the deadline if a disk hangs.
 	return r.View()
 }
 

@@ -310,6 +310,30 @@ func TestACommitGoesOnWithoutTheLastNodeToMoveItsShardsIfThatStalls(t *testing.T
 	})
 }
 
+func TestACommitGoesOnWithoutTheLastNodeEvenIfReportsHang(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		var stalled atomic.Bool
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == keeper.LeftBehind.Path {
+				stalled.Store(true)
+				wait.Sleep(ctx, time.Minute)
+			} else if call.Path == "/store/report" && stalled.Load() && rpc.Caller(ctx).Name == c.node.Name {
+				wait.Sleep(t.Context(), time.Minute) // A disk that hangs heeds no deadline.
+			}
+			return handle()
+		})
+		began := time.Now()
+		if meshtest.Must(t, commit()); time.Since(began) > 10*time.Second {
+			t.Errorf("the commit took %v", time.Since(began))
+		}
+	})
+}
+
 func TestACommitWaitsForTheLastNodeWhileThatKeepsMovingShards(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newClient(t, false)
