@@ -8,6 +8,8 @@
 
 **Fix.** Each subvolume has a group of its own, up to 16, since a user gets only 128. Later ones stay unheard, as do all before Linux 6.8 (`TestKnownBugReadsAreUnheardInTheSeventeenthSubvolume`).
 
+That [left out plain folders of a btrfs](plain-btrfs-unheard-after-many-subvolumes.md) at first.
+
 **Test.** `TestReadsAreHeardInAndBesideSubvolumes`.
 
 **Cost.** Those folders now pay [what hearing reads costs](../reads-before-deletions.md) elsewhere, false alarms included.

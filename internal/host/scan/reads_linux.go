@@ -48,11 +48,21 @@ func (w *readWatcher) queueFor(dir *File) (*eventQueue, fsid) {
 	var key fsid
 	if uint32(fs.Type) == unix.BTRFS_SUPER_MAGIC {
 		key = fsidOf(&fs)
+		if w.queues[key] == nil && len(w.queues) >= maxSubvolumes && inBtrfsTopLevel(dir) {
+			key = fsid{}
+		}
 	}
 	if _, tried := w.queues[key]; !tried && (key == fsid{} || len(w.queues) < maxSubvolumes) {
 		w.queues[key] = newQueue(unix.FanotifyInit(unix.FAN_CLASS_NOTIF|unix.FAN_CLOEXEC|unix.FAN_NONBLOCK|unix.FAN_REPORT_DFID_NAME, unix.O_RDONLY))
 	}
 	return w.queues[key], fsidOf(&fs)
+}
+
+// inBtrfsTopLevel reports whether dir is outside all subvolumes, and so can share a queue. A handle's second number is its tree's.
+func inBtrfsTopLevel(dir *File) bool {
+	const topLevel = 5
+	handle, _, err := unix.NameToHandleAt(dir.fd, "", unix.AT_EMPTY_PATH)
+	return err == nil && handle.Size() >= 16 && binary.NativeEndian.Uint64(handle.Bytes()[8:]) == topLevel
 }
 
 // watch adds a folder, which has a number in a Link.

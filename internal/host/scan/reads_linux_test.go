@@ -84,13 +84,24 @@ func TestReadsAreHeardInAndBesideSubvolumes(t *testing.T) {
 	}
 }
 
-func TestKnownBugReadsAreUnheardInTheSeventeenthSubvolume(t *testing.T) {
+// afterSixteenSubvolumes returns a watcher that has no queue left for another.
+func afterSixteenSubvolumes() *RenameWatcher {
 	var w RenameWatcher
 	w.reads.queueFor(Top())
 	for i := range byte(16) { // Real queues would be taken from the tests that run beside this one.
 		w.reads.queues[fsid{i + 1}] = nil
 	}
-	if hearsReads(t, &w, "a")[0] {
+	return &w
+}
+
+func TestReadsAreHeardInAPlainFolderAfterManySubvolumes(t *testing.T) {
+	if !hearsReads(t, afterSixteenSubvolumes(), "a", "plain")[1] {
+		t.Error("they are not heard")
+	}
+}
+
+func TestKnownBugReadsAreUnheardInTheSeventeenthSubvolume(t *testing.T) {
+	if hearsReads(t, afterSixteenSubvolumes(), "a")[0] {
 		t.Error("they are heard, so the bug is fixed")
 	}
 }
