@@ -1,23 +1,20 @@
 # Running `after` at a terminal
 
-A job's `after` script must outlast Ctrl-C and a hang-up, which go to the terminal's foreground group. It should also be able to ask for a password, which only that group may do.
+A job's `after` script should outlast Ctrl-C and a hang-up, which go to the terminal's foreground group. It must also be able to ask for a password, which only that group may do.
 
 | Option | What came of it |
 |---|---|
-| Ignore the signals in the script | Shipped, and undone. A service that it restarts ignores them for life. |
-| Turn off the terminal's Ctrl-C | Shipped, and undone. It caused [two faults, and left a third](bugs/after-spoils-the-terminal.md). |
+| Ignore the signals in the script | Built, and undone. A service that it restarts ignores them for life. |
+| Turn off the terminal's Ctrl-C | Built, and undone. It caused [two faults, and left a third](bugs/after-spoils-the-terminal.md). |
 | A session of its own | Not built. With no `/dev/tty`, neither `sudo` nor `ssh` could ask. |
-| A group of its own, which is lent the terminal when the kernel stops it for asking | Chosen, on Linux. |
+| A group of its own, which is lent the terminal when the kernel stops it for asking | Built, and undone. It caused [five faults](bugs/after-cannot-always-borrow-the-terminal.md), among them a hang. |
+| The same, with a helper in the group that reports stops and signals | Not built. It would mend two of the five. |
+| A group of its own only where there is no terminal | Chosen. At a terminal that is what release 0.4 does. |
 
-The backup takes the terminal back when the echo has gone off and on again, or when the script ends. I dropped the idea of taking it back after a moment: `ssh` reads a visible answer byte by byte, and would start again after the first.
+The loan took 147 lines, and passed trials by hand with `sudo` and `ssh-keygen`. The wrong guess was that every program which asks is stopped, and its group's leader with it. Nor does anything show when a question is over: watching the echo misses a quick answer, and a visible one.
 
-I tried it under an interactive bash with `sudo` 1.9.13 and `ssh-keygen`: with a wrong password, Ctrl-C and Ctrl-Z at the prompt, Ctrl-C and a hang-up after it, `&` and `fg`, a pipe, and `$(...)`. These needed care:
-
-- Within `$(...)`, bash ignores the terminal's stops, so the script would get an error where it should stop.
-- After Ctrl-C, `sudo` turns the echo on before the script dies. So the run is interrupted whenever a script that has asked dies of that signal.
-- If the backup's shell has left, nobody can lend the terminal. A script that asks then gets SIGTERM, since it would wait for good.
+Going back to the turned-off key would have kept Ctrl-C from the script, but also from the run, and from the terminal after a kill. The release has neither fault. The choice breaks nothing that works there, and still guards jobs that run from a timer, which are most.
 
 ## What is left
 
-- A script keeps the terminal after a visible answer, so Ctrl-C or a hang-up can end it (`TestKnownBugCtrlCEndsACommandThatHasAskedForAVisibleAnswer`).
-- A program that won't wait for the terminal can't ask (`TestKnownBugACommandThatWillNotWaitForTheTerminalCannotAsk`). `sudo` with `timestamp_timeout=0` is one, and it worked before. I accepted that: a nightly job can't ask anyway, while any job that is run by hand can meet a hang-up.
+At a terminal, Ctrl-C or a hang-up during `after` ends it halfway (`TestKnownBugAtATerminalCtrlCOrAHangUpEndsACommandThatRunsThrough`). One that comes earlier lets it run to its end.

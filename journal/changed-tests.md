@@ -283,7 +283,7 @@ A model that wrote none of these changes read them, including the last reader's 
 | The wait for S3's handlers | As strict. Whatever a handler keeps after its end still counts. |
 | The disks of three floods | As strict. Each backup still hears its own flood. |
 | The script of lost packs | As strict. Its set-up no longer demands that `check` fails, but the snapshot must still be hidden. |
-| The test of an `after` script's signals | Stricter. The hang-up is back. |
+| The test of an `after` script's signals | Stricter. The hang-up is back. **Later it lost Ctrl-C and the hang-up at a terminal,** when [their fix was undone](after-at-a-terminal.md). They are now a known issue's test. The cases of the undone loan, Ctrl-Z among them, are gone. |
 | The tests of a quota's locks, of a lagging node and of collection beside small disks | As strict or stricter. |
 | The tests of a domain's definition | As strict, for the new rule that it keeps its encryption. A hint that this made needless is no longer demanded. |
 

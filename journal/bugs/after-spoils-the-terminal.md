@@ -6,8 +6,8 @@
 
 **Cause.** The script stayed in the backup's process group, and the terminal's Ctrl-C was turned off meanwhile.
 
-**Fix.** [It has a group of its own](../after-at-a-terminal.md), and the keys stay as they are.
+**Fix.** The keys stay as they are, which ends the first two. A fix for the hang-up [was undone](../after-at-a-terminal.md).
 
-**Test.** `TestAnInterruptedJobDoesNotEndACommandThatRunsThrough`.
+**Test.** `TestACommandThatRunsThroughCanUseTheTerminal`.
 
-**Cost.** A program that won't wait for the terminal can no longer ask at it.
+**Cost.** Ctrl-C ends the script again, as a hang-up still does.

@@ -6,8 +6,8 @@
 
 **Cause.** The script was in the backup's process group, so each signal to that group reached it.
 
-**Fix.** The script has a process group of its own, and [is lent the terminal when it asks](../after-at-a-terminal.md). Two earlier fixes caused bugs of their own.
+**Fix.** With no terminal the script has a process group of its own. At a terminal the bug is open: [three fixes caused bugs of their own](../after-at-a-terminal.md).
 
-**Test.** `TestAnInterruptedJobDoesNotEndACommandThatRunsThrough`.
+**Test.** `TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough`, and `TestKnownBugAtATerminalCtrlCOrAHangUpEndsACommandThatRunsThrough`.
 
-**Cost.** Ctrl-C does not end an `after` script that hangs. A second one ends the backup, and leaves the script running.
+**Cost.** With no terminal, a signal to the backup's group does not end an `after` script that hangs.

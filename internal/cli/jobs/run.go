@@ -123,7 +123,7 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	r.AwaitSettled(ctx)
 	out, done := script.Unbreakable(r.Output)
 	defer done()
-	return script.RunThrough(ctx, r.hookCommand(r.After, snapshot, out))
+	return script.RunThrough(r.hookCommand(r.After, snapshot, out))
 }
 
 // hookCommand returns a command that runs in the config file's folder.

@@ -31,6 +31,14 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 	return wait()
 }
 
+// RunThrough runs a command that an interruption of this program does not end, unless that comes
+// from a terminal. There it stays in the shell's job, so that it can ask for a password.
+func RunThrough(cmd *exec.Cmd) error {
+	attached, _ := terminal()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !attached}
+	return cmd.Run()
+}
+
 // Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.
 // At a terminal only the command itself is ended. It stays in the shell's job there, so that fg lets it ask for a password.
 func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {

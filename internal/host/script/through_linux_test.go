@@ -13,17 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The scripts below type at their own terminal on descriptor 3. Their input ends once the job is interrupted.
+// The scripts below type at their own terminal on descriptor 3.
 const (
-	ctrlC      = `printf '\3' >&3; cat; `
-	fatalCtrlC = `printf '\3' >&3; while :; do :; done`
-	ask        = `echo yes >&3; read answer </dev/tty; test "$answer" = yes; `
-	// The two stops let the job see that the echo is off.
-	hideTyping  = `stty -echo </dev/tty; kill -STOP $$; kill -STOP $$; `
-	askPassword = hideTyping + ask + `stty echo </dev/tty; while [ "$(cut -d' ' -f8 /proc/$$/stat)" = $$ ]; do sleep .01; done; `
+	ask         = `echo yes >&3; read answer </dev/tty; test "$answer" = yes; `
+	ctrlC       = `printf '\3' >&3; `
+	awaitSignal = `for i in $(seq 3000); do sleep .1; done`
 )
 
-// throughCase is a script that a job runs through.
+// throughCase is a script that a job runs through. Unless it dies, its input ends once the job is interrupted.
 type throughCase struct {
 	script string
 	// shell starts the job as "$@".
@@ -31,32 +28,34 @@ type throughCase struct {
 	noTerminal, interrupted, dies bool
 }
 
-func TestAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
+func TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
+	for _, name := range []string{"INT", "HUP", "TERM"} {
+		t.Run(name, throughCase{script: `kill -s ` + name + ` -- -$PPID; cat`, noTerminal: true, interrupted: true}.run)
+	}
+}
+
+func TestACommandThatRunsThroughCanUseTheTerminal(t *testing.T) {
 	const awaitStop = `until grep -q '^State:.T' /proc/$!/status; do sleep .01; done; `
 	for name, c := range map[string]throughCase{
-		"no terminal":             {script: `kill -s TERM -- -$PPID; cat`, noTerminal: true, interrupted: true},
-		"Ctrl-C":                  {script: ctrlC, interrupted: true},
-		"a hang-up":               {script: `kill -s HUP -- -$PPID; cat`, interrupted: true},
-		"the keys stay":           {script: `stty -a </dev/tty | grep -q 'intr = ^C'`},
-		"services hear signals":   {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
-		"a question":              {script: ask},
-		"stops are ignored":       {script: ask, shell: `trap '' TTIN TTOU; exec "$@"`},
-		"a question waits for fg": {script: ask, shell: `set -m; "$@" & ` + awaitStop + `fg`},
-		"Ctrl-Z at a question":    {script: ask + `kill -s TSTP 0; ` + ask},
-		"Ctrl-C after a password": {script: askPassword + askPassword + ctrlC, interrupted: true},
-		"Ctrl-C at a password":    {script: hideTyping + fatalCtrlC, interrupted: true, dies: true},
-		"the echo returns first":  {script: askPassword + `kill -s INT $$`, interrupted: true, dies: true},
+		"the keys stay":              {script: `stty -a </dev/tty | grep -q 'intr = ^C'`},
+		"services hear signals":      {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
+		"a question":                 {script: ask},
+		"stops are ignored":          {script: ask, shell: `trap '' TTIN TTOU; exec "$@"`},
+		"a question waits for fg":    {script: ask, shell: `set -m; "$@" & ` + awaitStop + `fg`},
+		"an asker will not wait":     {script: `trap '' TTIN; ` + ask},
+		"a child of timeout asks":    {script: `exec timeout --foreground -k 1 300 sh -ec '` + ask + `'`},
+		"the job keeps the terminal": {script: ask + `test "$(cut -d' ' -f8 /proc/$$/stat)" = $PPID`},
+		"a trap hides no Ctrl-C":     {script: `trap 'exit 130' INT; ` + ask + ctrlC + awaitSignal, interrupted: true, dies: true},
 	} {
 		t.Run(name, c.run)
 	}
 }
 
-func TestKnownBugCtrlCEndsACommandThatHasAskedForAVisibleAnswer(t *testing.T) {
-	throughCase{script: ask + fatalCtrlC, interrupted: true, dies: true}.run(t)
-}
-
-func TestKnownBugACommandThatWillNotWaitForTheTerminalCannotAsk(t *testing.T) {
-	throughCase{script: `trap '' TTIN; ` + ask, dies: true}.run(t)
+// This shows an open bug of docs/known-issues.md, and passes only while that is there.
+func TestKnownBugAtATerminalCtrlCOrAHangUpEndsACommandThatRunsThrough(t *testing.T) {
+	for name, send := range map[string]string{"Ctrl-C": ctrlC, "a hang-up": `kill -s HUP -- -$PPID; `} {
+		t.Run(name, throughCase{script: send + awaitSignal, interrupted: true, dies: true}.run)
+	}
 }
 
 // run starts the test again, as a job in a session of its own.
@@ -96,7 +95,7 @@ func (c throughCase) job(t *testing.T) {
 			_ = input.Close()
 		}
 	})
-	if err := RunThrough(ctx, cmd); (err != nil) != c.dies {
+	if err := RunThrough(cmd); (err != nil) != c.dies {
 		t.Errorf("the script ends with %v", err)
 	}
 	if c.interrupted {
