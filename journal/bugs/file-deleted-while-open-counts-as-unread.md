@@ -13,3 +13,5 @@
 **Cost.** None measured.
 
 **What is left.** That model also had a script run `cp`, and then itself delete the file and copy an older one to its name (`TestKnownBugAFileThatAChildHasCopiedCountsAsUnread`). Its events are those of any reader beside `tar -x`, and the child is gone before its parent can be looked up. Counting them would make such an unpacking exit 3, so I left it.
+
+Another such model opened the next file before the first was closed (`TestKnownBugAFileThatIsClosedAfterTheNextIsOpenedCountsAsUnread`). I tried to let any close take the mark back. A plain reader of the next file then counted too, and `TestOnlyAnotherProcessReadsAFile` failed. These events carry only the name, and don't say whether an open is for writing.

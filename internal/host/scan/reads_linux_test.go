@@ -105,3 +105,14 @@ func TestKnownBugReadsAreUnheardInTheSeventeenthSubvolume(t *testing.T) {
 		t.Error("they are heard, so the bug is fixed")
 	}
 }
+
+// The last two events are also those of a program that reads the next file, which must raise no alarm.
+func TestKnownBugAFileThatIsClosedAfterTheNextIsOpenedCountsAsUnread(t *testing.T) {
+	w, name := readWatcher{unread: map[uint64]bool{}, lingering: map[uint64]bool{}}, Link{1, "file"}
+	for _, mask := range []uint64{unix.FAN_OPEN, unix.FAN_DELETE, unix.FAN_MOVED_TO, unix.FAN_OPEN, unix.FAN_CLOSE_NOWRITE} {
+		w.add(name, mask, false)
+	}
+	if !w.unread[name.hash()] {
+		t.Error("it counts as read, so the bug is fixed")
+	}
+}
