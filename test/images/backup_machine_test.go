@@ -242,3 +242,36 @@ func templateIsWrittenMeanwhile(h *vmHost) {
 	meanwhile(func() error { return os.Rename(h.path("newer"), template.file) })
 	v.savesVDA("no bitmap")
 }
+
+// QEMU reads the file that had the name when it started.
+func newTemplateIsWrittenMeanwhile(h *vmHost) {
+	template := h.oldTemplate()
+	v := h.startMachine(template.overlay("top"), "")
+	v.startAgent()
+	h.must(os.Rename(template.file, h.path("aside")))
+	h.must(os.WriteFile(template.file, nil, 0o600))
+	v.atThaw(func() {
+		if err := template.writePastQEMU(); err != nil {
+			h.Error(err)
+		}
+	})
+	v.savesVDA("that now have those names")
+}
+
+// The job is over, and the node read-only again, before the backup reads anything.
+func streamIntoABackingFile(h *vmHost) {
+	base := &vmDisk{h, h.path("base.qcow2"), "qcow2", make([]byte, vmSize)}
+	h.img("create", "-f", base.format, base.file, fmt.Sprint(vmSize))
+	base.write(guestWrite{at: cluster, data: []byte("streamed")})
+	middle := base.overlay("middle")
+	tool(h.T, "touch", "-d", "yesterday", middle.file)
+	v := h.startMachine(middle.overlay("top"), ",backing.driver=qcow2,backing.node-name=middle,backing.file.driver=file,backing.file.filename="+middle.file)
+	v.startAgent()
+	v.atThaw(func() {
+		if reply := v.monitor("block-stream", `"job-id": "shorten", "device": "middle"`); strings.Contains(reply, `"error"`) {
+			h.Error(reply)
+		}
+		harness.Eventually(h.T, "the stream's end", func() bool { return !strings.Contains(v.monitor("query-jobs", ""), "shorten") })
+	})
+	v.savesVDA("no bitmap")
+}

@@ -60,6 +60,8 @@ func TestBackups(t *testing.T) {
 		"templates under a running guest":      templatesUnderARunningGuest,
 		"a template is written meanwhile":      templateIsWrittenMeanwhile,
 		"a domain has its template written":    domainsTemplateIsWritten,
+		"a new template is written meanwhile":  newTemplateIsWrittenMeanwhile,
+		"a stream into a backing file":         streamIntoABackingFile,
 		"a floppy":                             floppy,
 		"a disk keeps its name":                diskKeepsItsName,
 		"a disk that went by its node":         diskThatWentByItsNode,

@@ -87,7 +87,7 @@ func (i *imageInfo) backingAsReadBy(reader *inuse.Process, locate finder) backin
 
 // watchBackingOfStopped returns a check that no backing file has been written to or replaced since this call.
 func (i *imageInfo) watchBackingOfStopped() (unwritten func() error) {
-	return watchBacking(i.backingFiles(), false)
+	return watchBacking(i.backingFiles(), func(string, bool) bool { return true })
 }
 
 // watchBackingOfRunning is for an image that a QEMU has open, and so goes on reading if a file is moved or replaced.
@@ -99,7 +99,16 @@ func (i *imageInfo) watchBackingOfRunning(locate finder, written []string) (unwr
 			paths = append(paths, locate(name))
 		}
 	}
-	return watchBacking(paths, true)
+	return watchBacking(paths, func(path string, sameFile bool) bool {
+		return sameFile && mayBeReadWith(locate(i.layers()[0].file()), path)
+	})
+}
+
+// mayBeReadWith is false if the reader of an image can be seen, and does not have the file open that now has that path.
+func mayBeReadWith(image, path string) bool {
+	_, seen := inuse.WhoHasOpen(image)
+	_, hasBoth := inuse.WhoHasOpen(image, path)
+	return hasBoth || !seen
 }
 
 func (i *imageInfo) backingFiles() (names []string) {
@@ -110,7 +119,7 @@ func (i *imageInfo) backingFiles() (names []string) {
 }
 
 // watchBacking goes only by writes, since libvirt relabels a template whenever a clone starts.
-func watchBacking(paths []string, open bool) (unwritten func() error) {
+func watchBacking(paths []string, matters func(path string, sameFile bool) bool) (unwritten func() error) {
 	look := func(path string) (os.FileInfo, string) {
 		file, err := os.Stat(path)
 		if err == nil && file.Mode().IsRegular() {
@@ -125,7 +134,7 @@ func watchBacking(paths []string, open bool) (unwritten func() error) {
 	}
 	return func() error {
 		for i, path := range paths {
-			if file, version := look(path); version != versions[i] && (!open || os.SameFile(file, files[i])) {
+			if file, version := look(path); version != versions[i] && matters(path, os.SameFile(file, files[i])) {
 				return errors.New("a backing file was written to while the disk was read")
 			}
 		}

@@ -117,8 +117,9 @@ func examine(ctx context.Context, d diskXML) tracked {
 	disk := tracked{top: &imageInfo{}, shared: d.Shareable != nil}
 	for info := disk.top; ; info = info.Backing {
 		*info = imageInfo{Filename: file.Path, Format: file.Format, Size: unknownSize}
-		// Only its header tells whether it has a data file.
-		if file.Format == "qcow2" && (isPlainFile(file.Path) || rawfile.IsDevice(file.Path)) {
+		// Only its header tells whether it has a data file, or extents.
+		mayHaveParts := file.Format == "qcow2" || file.Format == "vmdk" && info != disk.top
+		if mayHaveParts && (isPlainFile(file.Path) || rawfile.IsDevice(file.Path)) {
 			if err := info.read(ctx, *file, "--force-share"); err != nil {
 				disk.beneath.unknown = fmt.Sprintf("its image or a backing file can't be examined: %v", err)
 				return disk

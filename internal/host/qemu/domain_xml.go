@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -159,6 +160,7 @@ type layerXML struct {
 		File       string    `xml:"file,attr"`
 		Device     string    `xml:"dev,attr"`
 		Remote     string    `xml:"name,attr"`
+		Policy     string    `xml:"startupPolicy,attr"`
 		Encryption *struct{} `xml:"encryption"`
 		Slices     *struct{} `xml:"slices"`
 	} `xml:"source"`
@@ -188,8 +190,7 @@ func (d *domainXML) disks(chosen []string) (disks []diskXML, _ error) {
 	var all []string
 	for _, disk := range d.Disks {
 		all = append(all, disk.Target.Name)
-		emptyDrive := disk.Device == "floppy" && disk.Source == layerXML{}.Source
-		if slices.Contains(chosen, disk.Target.Name) || len(chosen) == 0 && disk.ReadOnly == nil && !emptyDrive {
+		if slices.Contains(chosen, disk.Target.Name) || len(chosen) == 0 && disk.ReadOnly == nil && !d.isEmptyDrive(disk) {
 			disks = append(disks, disk)
 		}
 	}
@@ -202,6 +203,20 @@ func (d *domainXML) disks(chosen []string) (disks []diskXML, _ error) {
 		return nil, fmt.Errorf("the domain has no disk that can be written; name one of %q with --qemu-disk", all)
 	}
 	return disks, nil
+}
+
+// isEmptyDrive reports whether a floppy drive has no medium, or would get none if the domain started now.
+func (d *domainXML) isEmptyDrive(disk diskXML) bool {
+	if disk.Device != "floppy" {
+		return false
+	}
+	source := disk.Source
+	if path := cmp.Or(source.File, source.Device); path != "" && d.ID == "" && source.Policy == "optional" {
+		_, err := os.Stat(path)
+		return errors.Is(err, os.ErrNotExist)
+	}
+	source.Policy = "" // It outlasts the medium.
+	return source == layerXML{}.Source
 }
 
 func (d *domainXML) hasAgent() bool {

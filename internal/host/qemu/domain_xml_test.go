@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -42,6 +43,32 @@ func TestWhichArgumentsGiveAGuestADisk(t *testing.T) {
 		text := fmt.Sprintf(`<domain><commandline><arg value="%s"/><arg value="%s"/></commandline></domain>`, arguments[0], html.EscapeString(arguments[1]))
 		if err := xml.Unmarshal([]byte(text), &d); err != nil || d.hasUnmanagedDisk() != want {
 			t.Errorf("%q should give a disk: %t (%v)", arguments, want, err)
+		}
+	}
+}
+
+func TestWhichFloppiesAreSaved(t *testing.T) {
+	dir := t.TempDir()
+	succeeds(t, os.WriteFile(dir+"/there", nil, 0o600))
+	for _, c := range []struct {
+		id, device, source string
+		saved              bool
+	}{
+		{"", "floppy", ``, false},
+		{"", "floppy", `file="DIR/gone" startupPolicy="optional"`, false},
+		{"", "floppy", `dev="DIR/gone" startupPolicy="optional"`, false},
+		{"1", "floppy", `startupPolicy="optional"`, false},
+		{"1", "floppy", `file="DIR/gone" startupPolicy="optional"`, true},
+		{"", "floppy", `file="DIR/there" startupPolicy="optional"`, true},
+		{"", "floppy", `file="DIR/gone" startupPolicy="requisite"`, true},
+		{"", "floppy", `file="DIR/gone"`, true},
+		{"", "disk", `file="DIR/gone" startupPolicy="optional"`, true},
+	} {
+		var d domainXML
+		text := fmt.Sprintf(`<domain id=%q><devices><disk/><disk device=%q><source %s/></disk></devices></domain>`, c.id, c.device, strings.Replace(c.source, "DIR", dir, 1))
+		succeeds(t, xml.Unmarshal([]byte(text), &d))
+		if disks, err := d.disks(nil); err != nil || (len(disks) == 2) != c.saved {
+			t.Errorf("%+v gives %d disks (%v)", c, len(disks), err)
 		}
 	}
 }

@@ -278,6 +278,7 @@ func (s *session) export(ctx context.Context, server string, d *drive) (*image.D
 
 // intact fails unless the old bytes of all that the guest has written so far have been kept.
 func (s *session) intact(d *drive) error {
+	written := d.unchangedBeneath() // First, so that QEMU has told of the job behind a write by its next answer.
 	var jobs []job
 	if err := cmp.Or(s.checkOwner(), s.call("query-jobs", nil, &jobs)); err != nil {
 		return err
@@ -288,7 +289,7 @@ func (s *session) intact(d *drive) error {
 	if !slices.ContainsFunc(jobs, func(j job) bool { return j.ID == d.view && (j.Status == "running" || j.Status == "paused") }) {
 		return errCancelled
 	}
-	return d.unchangedBeneath()
+	return s.unlessByAJob(written)
 }
 
 // confirm ties the new bitmaps to their snapshot, if there is one, and only with that drops the old.

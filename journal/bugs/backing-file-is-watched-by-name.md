@@ -1,0 +1,17 @@
+# A write to a file that a guest never reads fails its backup
+
+**Found by:** A model that wrote none of the code, testing recent fixes.
+
+**Kind:** other, a regression
+
+**Showed as:** A running guest's template is renamed aside, and a new one takes its name. A write to the new one fails the backup. A write to the old one is missed.
+
+**Cause:** The backup watched whatever had the name when it began.
+
+**Fix:** A write does not count if the image's reader can be seen, and does not have the written file open. If no reader can be seen, the backup still fails.
+
+**Left:** The renamed file is not watched (`TestKnownBugAWriteToARenamedBackingFileIsMissed`). QEMU tells only its old name, and nothing says which of its descriptors belongs to which node.
+
+**Test:** `TestBackups`: `a new template is written meanwhile`.
+
+**Cost:** Two searches of `/proc`, only after such a write.
