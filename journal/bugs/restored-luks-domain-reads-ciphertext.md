@@ -14,6 +14,7 @@ No definition fits both kinds of target, so I tried each mix under libvirt 9.0, 
 | Without `<encryption>` | Raw LUKS | Starts, and reads ciphertext |
 | With `<encryption>` | Plain raw or qcow2 | Does not start |
 | With a slice at an offset | New raw or qcow2 file | Does not start |
+| With a slice at an offset | A device, written from its first byte | [Starts, and reads shifted bytes](sliced-device-restored-in-place-reads-shifted-bytes.md) |
 | Without a chain | Overlay of a LUKS file, raw or qcow2 | Does not start |
 | Without a chain | Overlay of a slice | Finds the slice in the header |
 

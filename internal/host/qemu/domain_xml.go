@@ -77,6 +77,10 @@ var (
 	// driveOption matches the options that give QEMU a disk, and unwritable a list that says that the guest keeps no data there.
 	driveOption = regexp.MustCompile(`^-(drive|blockdev|hd[a-d]|fd[ab]|sd)$`)
 	unwritable  = regexp.MustCompile(`(^|,)(read-?only(=on|=yes|=true)?|media=cdrom|if=pflash)(,|$)`)
+	// switches are QEMU's options that take no value.
+	switches = strings.Fields(`-S -s -async-teardown -daemonize -enable-kvm -enable-sync-profile -full-screen -mem-prealloc -no-acpi
+		-no-fd-bootchk -no-hpet -no-reboot -no-shutdown -no-user-config -nodefaults -nographic -only-migratable -portrait
+		-preconfig -singlestep -snapshot -usb -win2k-hack -xen-attach -xen-domid-restrict`)
 	// driveSection and driverLine match parts of a file for -readconfig.
 	driveSection = regexp.MustCompile(`(?m)^\s*\[drive\b`)
 	driverLine   = regexp.MustCompile(`(?m)^\s*driver\s*=\s*"([^"]*)"`)
@@ -84,8 +88,14 @@ var (
 
 // hasUnmanagedDisk reports whether <qemu:commandline> gives the guest a disk, of which libvirt knows nothing.
 func (d *domainXML) hasUnmanagedDisk() bool {
-	for i := 1; i < len(d.Arguments); i++ {
-		option, value := strings.Replace(d.Arguments[i-1].Value, "--", "-", 1), d.Arguments[i].Value
+	for i, argument := range d.Arguments {
+		option, value := "", argument.Value
+		if i > 0 {
+			option = strings.Replace(d.Arguments[i-1].Value, "--", "-", 1)
+		}
+		if !strings.HasPrefix(value, "-") && (!strings.HasPrefix(option, "-") || slices.Contains(switches, option)) {
+			return true // QEMU takes a bare path as -hda.
+		}
 		if driveOption.MatchString(option) && isWritable(value) || option == "-device" && isStorageDevice(value) || option == "-readconfig" && mayNameADisk(value) {
 			return true
 		}

@@ -72,3 +72,20 @@ func TestWhichFloppiesAreSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestABarePathGivesAGuestADisk(t *testing.T) {
+	for line, want := range map[string]bool{
+		"a": true, "a -name b": true, "-name b a": true, "-no-reboot a": true, "--usb a": true,
+		"": false, "-name a": false, "-usb -name a -cpu b": false, "-name -usb -cpu b": false, "-unknown -name a": false,
+	} {
+		var d domainXML
+		text := "<domain><commandline>"
+		for argument := range strings.FieldsSeq(line) {
+			text += fmt.Sprintf("<arg value=%q/>", argument)
+		}
+		succeeds(t, xml.Unmarshal([]byte(text+"</commandline></domain>"), &d))
+		if d.hasUnmanagedDisk() != want {
+			t.Errorf("%q should give a disk: %t", line, want)
+		}
+	}
+}

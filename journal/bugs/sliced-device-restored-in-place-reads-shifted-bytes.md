@@ -1,0 +1,15 @@
+# A sliced disk that is restored straight onto its device reads shifted bytes
+
+**Found by:** A model that wrote none of the code, testing recent fixes.
+
+**Kind:** other, open
+
+**Showed as:** A disk is a slice at 1 MiB of a device. After `image restore --target DEVICE`, the saved definition starts, and the guest reads 768 of 1,024 blocks wrong. The manual says to restore such a disk through `qemu-nbd`.
+
+**Cause:** The definition keeps `<slices>`, as release 0.4 did. The restore writes from the first byte, and a device stays long enough for the slice.
+
+**Fix:** None. Cutting `<slices>` [was tried](restored-luks-domain-reads-ciphertext.md), and shifts the bytes for whoever does restore into the slice. The restore of one disk does not know which definition will be used.
+
+**Test:** `TestKnownBugADefinitionKeepsTheOffsetOfASlicedDevice`.
+
+**Cost:** None.
