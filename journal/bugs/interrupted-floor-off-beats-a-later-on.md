@@ -6,8 +6,8 @@
 
 **Cause.** A late change was refused only if the same pattern had changed since its command began.
 
-**Fix.** A switch is refused if any switch has arrived since. A command that still runs looks again and repeats it.
+**Fix.** A switch is refused if one whose pattern may overlap has arrived since. A command that still runs looks again and repeats it. At first any switch counted, and a second tester showed that a distant operator then never got through beside a script that switched other hosts.
 
 **Test.** `TestALateSwitchOfTheFloorUndoesNoLaterOne`.
 
-**Cost.** None.
+**Cost.** Two patterns with wildcards always count as overlapping, so such commands can still make each other start again.

@@ -136,6 +136,7 @@ func TestALateSwitchOfTheFloorUndoesNoLaterOne(t *testing.T) {
 			t.Errorf("a late switch to on=%t got %v", lateIsOn, err)
 		}
 		late.Try.Seen = look() // A command that still runs looks again.
+		meshtest.Must(t, turn(!lateIsOn, &api.FloorRequest{Hosts: "web"}))
 		meshtest.Must(t, turn(lateIsOn, late))
 	}
 }

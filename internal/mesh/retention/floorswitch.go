@@ -86,6 +86,11 @@ func floorIsOn(floor api.Floor, host string) bool {
 	return true
 }
 
+// mayOverlap reports whether a host may match both patterns.
+func mayOverlap(a, b string) bool {
+	return glob.HasMeta(a) && glob.HasMeta(b) || glob.Match(a, b) || glob.Match(b, a)
+}
+
 func (t *Retention) turnFloorOn(ctx context.Context, req *api.FloorRequest) (*rpc.Empty, error) {
 	return &rpc.Empty{}, t.switchFloor(ctx, floorSwitch{Hosts: req.Hosts})
 }
@@ -101,7 +106,7 @@ func (t *Retention) switchFloor(ctx context.Context, s floorSwitch) error {
 	err := t.config.Group.Read(ctx, func(r kv.Reader) error {
 		knew, seen := []record.Dot{}, gossip.TryOf(ctx).Seen
 		for _, earlier := range storedSwitches(r) {
-			if seen != 0 && ledger.Arrival(r, earlier.at) > seen { // Assign looks only at this pattern, and another may overlap it.
+			if seen != 0 && ledger.Arrival(r, earlier.at) > seen && mayOverlap(s.Hosts, earlier.Hosts) { // Assign looks only at this pattern.
 				return rpc.Errorf(rpc.Overtaken, "the floor has been changed since this command began")
 			}
 			if s.Seq = max(s.Seq, earlier.Seq+1); !earlier.Off {
