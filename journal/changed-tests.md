@@ -288,3 +288,5 @@ A model that wrote none of these changes read them, including the last reader's 
 | The tests of a domain's definition | As strict, for the new rule that it keeps its encryption. A hint that this made needless is no longer demanded. |
 
 Another model read that reader's own changes: the three checks that it put back, `TestConformance`, a lazy unmount after one test of images, and [the scripts' waits](bugs/known-issue-scripts-raced-the-product.md). They are as strict, but for the scripts' time limits, which had been raised with no failure to call for it. Those are as they were again.
+It also read two later changes. The set-up's backups now retry, which no verdict depends on, and the test of a wait that counts a lost site cuts its link for two minutes, not an hour. Both are as strict.
+The test of an `after` script's signals is **looser** again, since the fix that it checked was undone: Ctrl-C and a hang-up at a terminal have moved to a test of the known issue.

@@ -221,5 +221,6 @@ The night of `estate-spindles` with seven earlier nights, in seconds, for runs t
 | 2bab9bbd | 0.78 (0.70–0.79) | 0.93 (0.89–0.94) |
 | 5694003c | 0.76, 0.73, 0.78 | 0.99, 0.93, 0.95 |
 | 88eb44a5 | 0.98, 0.93, 0.75 | 1.40, 1.21, 0.91 |
+| d1db3915 | 0.75, 0.76, 0.75 | 0.96, 0.90, 0.94 |
 
-The last series' first two pairs waited longer for their cores. No single fix was timed by itself in these runs.
+The third series' first two pairs waited longer for their cores. No single fix was timed by itself in these runs.

@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyANodesSocketGoesOnSendingOnceItIsClosed`.
 
-**Cost.** Their connections end with a reset.
+**Cost.** Their connections end with a reset, [which can be lost](lost-reset-lets-an-interrupted-backup-become-latest.md). If the line is down as a command ends, its pin stays until the lease runs out: `gc` then freed nothing for 22 to 39 s.

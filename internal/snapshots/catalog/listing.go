@@ -198,6 +198,9 @@ func (u *update) announce(ids []record.ID, listed bool) {
 func (u *update) applyClaims(r *record.Record, ids []record.ID, listed bool) {
 	for _, id := range ids {
 		u.change(id, func(s *stored) { u.noteClaim(s, r, listed) })
+		if r.Site == u.Site && r.At.Log != u.Log {
+			u.oweNoLock(id)
+		}
 	}
 }
 

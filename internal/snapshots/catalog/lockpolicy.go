@@ -111,6 +111,14 @@ func (u *update) noteNewcomer(s *stored) {
 	u.newcomers = append(u.newcomers, came)
 }
 
+// oweNoLock is for a snapshot that this site knew before its rollback. It gave any lock then, and knew more.
+func (u *update) oweNoLock(id record.ID) {
+	key := table.OwedLocks.Key().ID(id)
+	if _, owed := u.tx.Get(key); owed {
+		u.tx.Delete(key)
+	}
+}
+
 func (u *update) lacksLock(s *stored, length time.Duration) bool {
 	return length > 0 && lockedUntil(u.tx, s.id).Before(s.snapshot.LockFrom().Add(length))
 }

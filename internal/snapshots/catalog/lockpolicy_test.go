@@ -239,3 +239,38 @@ func TestKnownBugAnEditMadeApartEscapesALockThatThePolicyOnceHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayLocksNothingThatTheSiteHadJudgedBeforeItsRollback(t *testing.T) {
+	a, b, third, talk := lockers(t)
+	b.locksFor(10, -9)
+	old := b.Disk.Clone()
+	b.locksFor(0, -5)
+	fetched, own := a.commit("web"), b.commit("db")
+	talk()
+	b.Listings.List(b.Disk, fetched)
+	talk()
+	b.StartOn(old)
+	b.locksFor(0, 5)
+	talk()
+	for _, site := range []locker{a, b, third} {
+		for _, id := range []record.ID{fetched, own} {
+			if e := site.entry(id); !e.LockedUntil.IsZero() {
+				t.Errorf("at %s the backup of %s is locked until %s", site.Catalog.Site, e.Snapshot.Host, e.LockedUntil)
+			}
+		}
+	}
+}
+
+func TestKnownBugALockThatIsTakenOffAgainAfterARollbackLocksABackupThatHadNotBeenFetched(t *testing.T) {
+	a, b, _, talk := lockers(t)
+	b.locksFor(10, -9)
+	old := b.Disk.Clone()
+	b.locksFor(0, -5)
+	id := a.commit("web")
+	talk()
+	b.StartOn(old)
+	b.locksFor(0, 5)
+	if talk(); a.entry(id).LockedUntil.IsZero() {
+		t.Error("it has no lock, so the known issue is fixed")
+	}
+}
