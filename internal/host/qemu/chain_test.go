@@ -66,3 +66,15 @@ func TestKnownBugAWriteToABackingFileBesideAnotherJobIsMissed(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugAWriteToANewTemplateCountsIfQEMUCannotBeSeen(t *testing.T) {
+	base := imageInfo{Filename: filepath.Join(t.TempDir(), "base"), Format: "raw"}
+	succeeds(t, os.WriteFile(base.Filename, []byte("read by the guest"), 0o600))
+	succeeds(t, os.Rename(base.Filename, base.Filename+".old"))
+	succeeds(t, os.WriteFile(base.Filename, []byte("new"), 0o600))
+	unwritten := (&imageInfo{Format: "qcow2", Backing: &base}).watchBackingOfRunning(from("/"), nil)
+	succeeds(t, os.WriteFile(base.Filename, []byte("newer"), 0o600))
+	if unwritten() == nil {
+		t.Error("the write does not count, so the known issue is fixed")
+	}
+}
