@@ -44,8 +44,9 @@ func TestASiteThatFillsDuringItsRebuildAppliesThePolicies(t *testing.T) {
 	call(m, a, api.ApplyPolicies, &api.PlanRequest{})
 	exchangeAll(m.Mesh)
 	for i, id := range line {
-		if e, _ := b.Lookup(id); e.Expired != (i < 3) {
-			t.Errorf("snapshot %d of 4 has expired: %v", i+1, e.Expired)
+		// With no trash period, one that has expired may be freed already.
+		if e, known := b.Lookup(id); (e.Expired || !known) != (i < 3) {
+			t.Errorf("snapshot %d of 4 has expired: %t, and is known: %t", i+1, e.Expired, known)
 		}
 	}
 }
