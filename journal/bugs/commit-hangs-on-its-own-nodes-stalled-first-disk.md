@@ -6,7 +6,9 @@
 
 **Cause.** That fix asks the nodes for fresh reports. A node's call to itself runs in its own process, and so did not end at its deadline while the disk hung.
 
-**Fix.** The refresh returns at its deadline, whatever its calls do. A report that came after that was of no use to its caller anyway.
+**Fix.** The commit goes by the reports that the node gathers each second anyway, and asks for none.
+
+**A fix that was undone** had the refresh return at its deadline. The calls that it left behind could then read the state after the node had closed it, which panicked in 1 of 105 runs of the gate's tests.
 
 **Test.** `TestACommitGoesOnWithoutTheLastNodeEvenIfReportsHang`.
 

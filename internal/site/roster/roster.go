@@ -203,8 +203,7 @@ func (r *Roster) Refresh(ctx context.Context) *View {
 	for _, m := range r.group.Live() {
 		polls.Go(func() { r.poll(ctx, m) })
 	}
-	go func() { polls.Wait(); cancel() }()
-	<-ctx.Done() // This node's own report outlasts the deadline if a disk hangs.
+	polls.Wait()
 	return r.View()
 }
 

@@ -75,7 +75,7 @@ func (f *DataFolders) Leave(ctx context.Context, numbers []packtable.Number) err
 		}
 		select {
 		case <-impatience:
-			last := f.roster.Refresh(ctx).Node(asked[0].ID)
+			last := f.roster.View().Node(asked[0].ID)
 			if last == nil || !last.Up || last.Report.LeftBehind >= asked[0].Report.LeftBehind {
 				return nil
 			}
