@@ -289,4 +289,7 @@ A model that wrote none of these changes read them, including the last reader's 
 
 Another model read that reader's own changes: the three checks that it put back, `TestConformance`, a lazy unmount after one test of images, and [the scripts' waits](bugs/known-issue-scripts-raced-the-product.md). They are as strict, but for the scripts' time limits, which had been raised with no failure to call for it. Those are as they were again.
 It also read two later changes. The set-up's backups now retry, which no verdict depends on, and the test of a wait that counts a lost site cuts its link for two minutes, not an hour. Both are as strict.
-The test of an `after` script's signals is **looser** again, since the fix that it checked was undone: Ctrl-C and a hang-up at a terminal have moved to a test of the known issue.
+The test of an `after` script's signals is **looser** again, since the fix that it checked was undone: Ctrl-C and a hang-up at a terminal have moved to a test of the known issue. It also no longer checks the script's ignored signals without a terminal.
+
+A further model found the tests of a full rebuild, of a quota's locks and of a lagging node, and the script on brimful disks, as strict as before. [The wait for a loop device](bugs/tests-raced-for-a-loop-device.md) came after its reading.
+It also showed that `TestSitesThatThinApartLeaveNoGapInTheFloor` would fail if retention's own turn, after 15 s, fell just before the cut. That has not been seen, and the test is unchanged.

@@ -214,6 +214,9 @@ Another recorded 165582db for 31.5 minutes, 29 of them under load, on three site
 Its last reading reached 59% of what each site had, and `check --read-data` passed everywhere. It did not judge quotas or reports. One site that had lost every data folder answered 14 S3 requests with 503, after `status` had said healthy.
 The record shows why. The site came back during a cut of 6 s, and a site that hears from nobody for 4 s calls itself healthy, with a warning. When the cut ended, it learnt that it lacked records of its own, and rebuilt for over 2 s. That is open. Its test makes the lack with old data folders.
 
+A third recorded ba87793d for 15 minutes on three sites of three nodes, with 185 faults, 12 of them lost sites, and 142 cuts. Its checker found no violation in 803 backups, 1,922 restores and 14,406 requests of S3, and every site read back all 805 items.
+The checker caught eight of nine planted faults. It missed a restore point's dropped entry, probably since a lost site excuses that.
+
 The night of `estate-spindles` with seven earlier nights, in seconds, for runs that alternated with 18b3fb4c:
 
 | Commit | 18b3fb4c | That commit |

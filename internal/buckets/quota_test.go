@@ -91,7 +91,7 @@ func TestAHostAtItsQuotaCanWriteResticsLocksAndLittleElse(t *testing.T) {
 				return err
 			}
 			small := 0
-			for used < quota && put("data", small) == nil {
+			for used < quota && small < 1000 && put("data", small) == nil {
 				small++
 			}
 			if err := put("data", small); !errors.Is(err, s3err.Full) {

@@ -5,12 +5,15 @@ package images
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 	"github.com/meshvault/meshvault/test/lab/proc"
@@ -77,5 +80,9 @@ func loopDevice(t *testing.T, args ...string) string {
 	}
 	device := strings.TrimSpace(string(out))
 	t.Cleanup(func() { harness.Check(t, exec.Command("losetup", "--detach", device).Run()) })
+	// Another test's losetup may have been given the same free device, and then has it open for a moment.
+	for strings.Contains(fmt.Sprint(inuse.Check(device)), `("losetup")`) {
+		time.Sleep(10 * time.Millisecond)
+	}
 	return device
 }

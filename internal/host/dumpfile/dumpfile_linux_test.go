@@ -7,6 +7,9 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 )
 
 func TestADumpFailsIfAWriterHasComeMeanwhile(t *testing.T) {
@@ -23,6 +26,10 @@ func TestADumpFailsIfAWriterHasComeMeanwhile(t *testing.T) {
 				}
 				target = strings.TrimSpace(string(out))
 				t.Cleanup(func() { check(t, exec.Command("losetup", "--detach", target).Run()) })
+				// Another test's losetup may have been given the same free device, and then has it open for a moment.
+				for inuse.Check(target) != nil {
+					time.Sleep(10 * time.Millisecond)
+				}
 			}
 			var used os.FileInfo
 			err := Write(target, io.Discard, 0, func(w io.Writer) error {
@@ -35,6 +42,9 @@ func TestADumpFailsIfAWriterHasComeMeanwhile(t *testing.T) {
 				used, err = f.Stat()
 				return errors.Join(err, writing(nil)(f), f.Close(), writing(nil)(w))
 			})
+			if used == nil {
+				t.Fatalf("it was refused before the guest came: %v", err)
+			}
 			if err == nil || !strings.Contains(err.Error(), "in use by") {
 				t.Errorf("the error is %v", err)
 			}
