@@ -13,7 +13,7 @@ const (
 	// Base is the format of release 0.4. It is always on.
 	Base Format = 4
 	// Latest is the highest format that this program reads.
-	Latest = Base + 1
+	Latest Format = 6
 )
 
 // Needs returns the highest format among the fields that are set in a value. A field names its format in a tag, as in `format:"5"`.

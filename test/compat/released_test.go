@@ -29,7 +29,7 @@ func TestTheLastReleaseIsUpgradedNodeByNode(t *testing.T) {
 	l.install(self, first.Nodes[:2]...)
 	l.install(old, first.Nodes[0]) // Until the last node has the new program, any other can go back.
 	l.install(self, first.Nodes[2], first.Nodes[0])
-	l.awaitFormats(first, version.Latest, version.Base, second.Name)
+	l.awaitFormats(first, version.Latest, version.Latest-1, second.Name)
 	l.install(self, second.Nodes...)
 	for _, site := range m.Sites {
 		l.awaitFormats(site, version.Latest, version.Latest)
