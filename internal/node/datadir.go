@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,7 @@ const (
 	consensusDir = "consensus"
 	shardsDir    = "shards"
 	indexDir     = "index"
+	mapDir       = "shardmap"
 	headroomDir  = "headroom"
 )
 
@@ -75,10 +77,22 @@ func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("another meshvault process is using it (%w)", err)
 	}
-	if err := checkOwner(dir, ownerOf(cfg)); err != nil {
+	if err := errors.Join(inheritDir(vfs.Default, dir), checkOwner(dir, ownerOf(cfg))); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// inheritDir makes durable what earlier runs have left in the data folder. The store of shards does the
+// same for its own folders, which may be on disks that hang.
+func inheritDir(files vfs.FS, dir string) error {
+	return vfsutil.Inherit(files, dir, func(path string) bool {
+		name := filepath.Base(path)
+		if filepath.Dir(path) != filepath.Clean(dir) {
+			return name == shardsDir
+		}
+		return name != consensusDir && name != indexDir && name != mapDir && !strings.HasPrefix(name, shard.AsidePrefix)
+	})
 }
 
 func checkOwner(dir string, self owner) error {

@@ -52,6 +52,8 @@ type disk struct {
 	dir   string
 	flash bool
 	fs    folders
+	// inherited says that what earlier processes left here is durable. Registry.looking guards it.
+	inherited bool
 
 	condition atomic.Pointer[condition]
 	draining  atomic.Bool

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,6 +43,9 @@ func (reg *Registry) probe(d *disk) bool {
 	if noFolder != nil && now.state == Working && (!d.flash || d.limit.Load() > 0) {
 		_ = vfsutil.MakeDir(d.fs, d.dir) // A disk that can't do this fails its first write, and can still be read.
 	}
+	if now.state == Working && !d.inherited {
+		d.inherit()
+	}
 	if info, err := d.fs.Stat(d.dir); err == nil {
 		now.folder = inode(info)
 	}
@@ -66,6 +70,15 @@ func (reg *Registry) probe(d *disk) bool {
 		reg.log.Error("a disk is out of use", "disk", d.path, "state", now.state, "reason", now.problem)
 	}
 	return now.state == Working
+}
+
+// inherit makes the disk's folders and its copies of the site's state durable. After a failure the disk
+// takes no writes, and the next probe tries again.
+func (d *disk) inherit() {
+	err := d.fs.inherit(d.env.fs.PathDir(d.dir))
+	if d.inherited = err == nil; err != nil && !vfsutil.IsShortage(err) {
+		d.failure.Store(&failure{err: err, when: time.Now()})
+	}
 }
 
 // look notices if a disk has gone, returned or been replaced. With thorough, or

@@ -5,7 +5,7 @@
 //
 // These rules hold at every moment, so a power cut needs no other care:
 //
-//   - A record is synced before the map or a caller hears of it.
+//   - A record is synced before the map or a caller hears of it, also if an earlier process wrote it.
 //   - No byte of a volume is written twice, and no process appends to a volume
 //     that another began, or after a failed write.
 //   - The map is on disk before the space that a moved record has left is freed.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
 
 // unlessHung returns what f does, or errHung once something that dog watches hangs. f may then still be running.
@@ -62,6 +63,11 @@ func (f folders) MkdirAll(path string, perm os.FileMode) error {
 
 func (f folders) Remove(path string) error {
 	return f.change(func() error { return f.FS.Remove(path) })
+}
+
+// inherit is vfsutil.Inherit. Within a folder it leaves the volumes to scan, since the map knows only of records that are synced.
+func (f folders) inherit(path string) error {
+	return f.change(func() error { return vfsutil.Inherit(f.FS, path, isVolume) })
 }
 
 func (f folders) change(operation func() error) error {

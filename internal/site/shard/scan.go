@@ -114,11 +114,14 @@ func (sc *scanner) relist(d *disk, there bool) func(context.Context) error {
 	}
 }
 
-// scan enters the records beyond v.Length in the map.
+// scan enters the records beyond v.Length in the map. Their writer may have died before it synced them.
 func (sc *scanner) scan(ctx context.Context, v *volume, d *disk) error {
 	sc.volumes.mu.Lock()
 	start, end := v.Length, roundUp(v.Stamp.Size)
 	sc.volumes.mu.Unlock()
+	if err := d.fs.inherit(d.volumePath(v.id)); err != nil {
+		return err
+	}
 	var found []scanned
 	complete := true
 	end, err := eachHeader(v.id, start, end, func(at place, buf []byte) error {

@@ -58,7 +58,7 @@ func (n *node) settleThroughPowerCut(operation int, seed uint64) {
 	n.restartOn(left)
 }
 
-func TestWhatWasStoredSurvivesAnySequenceOfWorkAndPowerCuts(t *testing.T) {
+func TestWhatWasStoredSurvivesAnySequenceOfWorkKillsAndPowerCuts(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		n := start(t, vfs.NewCrashableMem(), []string{"/disks/a", "/disks/b"}[:rapid.IntRange(0, 2).Draw(t, "disks")]...)
@@ -73,6 +73,18 @@ func TestWhatWasStoredSurvivesAnySequenceOfWorkAndPowerCuts(t *testing.T) {
 			"settle": func(t *rapid.T) {
 				n.forgetWindows()
 				check(t, n.settle())
+			},
+			"kill a move": func(t *rapid.T) {
+				n.killDuring(rapid.IntRange(0, 6).Draw(t, "operation"), n.settle)
+				n.expectAll()
+			},
+			"kill a put, which is sent again": func(t *rapid.T) {
+				name, data := n.newShard(rapid.IntRange(1, 3*PageSize).Draw(t, "size"))
+				how := Handling{Background: rapid.Bool().Draw(t, "background")}
+				put := func() error { return n.Put(name, labelOf(data), data, how) }
+				n.killDuring(rapid.IntRange(0, 6).Draw(t, "operation"), put)
+				check(t, put())
+				n.held[name] = data
 			},
 			"cut": func(t *rapid.T) {
 				n.settleThroughPowerCut(rapid.IntRange(0, 20).Draw(t, "operation"), rapid.Uint64().Draw(t, "seed"))

@@ -100,6 +100,8 @@ func parseVolumeFile(file string) (uint64, bool) {
 	return id, err == nil && volumeFile(id) == file
 }
 
+func isVolume(path string) bool { return strings.HasSuffix(path, volumeSuffix) }
+
 // fileStamp changes whenever a file does. No program can put an inode's time of change back.
 type fileStamp struct {
 	_             struct{} `cbor:",toarray"`
