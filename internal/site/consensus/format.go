@@ -16,6 +16,7 @@ import (
 //   - From that entry on, no run joins that can't read it.
 //   - No command that needs a format is proposed before that entry.
 //   - A program that finds a later format than its own, on its disk or at another node, stops.
+//   - Each member truncates its log up to that entry, so no node is sent the entries of an earlier format.
 
 // ErrTooOld means that the site has turned on a format that this program can't read.
 var ErrTooOld = errors.New("install the later release of meshvault on this node")
@@ -33,13 +34,24 @@ func checkReaders(members []Member, format version.Format) error {
 	return nil
 }
 
-var raiseFormat = Change("consensus.format", func(tx kv.Tx, format *version.Format) error {
+var raiseFormat = Command[version.Format, rpc.Empty]{Kind: "consensus.format", Apply: applyFormat}
+
+func applyFormat(tx kv.Tx, at Position, format *version.Format) (*rpc.Empty, error) {
 	if err := checkReaders(MembersOf(tx), *format); err != nil {
-		return err
+		return nil, err
+	}
+	if *format > kv.Format(tx) && *format >= 6 {
+		kv.Store(tx, []byte(formatSinceKey), at)
 	}
 	kv.Store(tx, []byte(kv.FormatKey), max(*format, kv.Format(tx)))
-	return nil
-})
+	return &rpc.Empty{}, nil
+}
+
+// formatSinceOf returns the position of the entry that turned the site's format on, or zero before format 6.
+func formatSinceOf(r kv.Reader) Position {
+	at, _ := kv.Load[Position](r, []byte(formatSinceKey))
+	return at
+}
 
 // RaiseFormat turns a format on for good, unless a member can't read it.
 func (g *Group) RaiseFormat(ctx context.Context, format version.Format) error {

@@ -24,6 +24,8 @@ const (
 	termPrefix    = "mt" // + index: the term that starts there, for the whole history
 	// nodesChangedKey has the last position at which the membership changed, or a member was found absent.
 	nodesChangedKey = "mn"
+	// formatSinceKey has the position at which the site's format came on.
+	formatSinceKey = "mo"
 
 	endedPrefix     = "me" // + caller: its run has ended
 	endedSlotPrefix = "mq" // + slot: a caller in that ring, which bounds them
@@ -55,12 +57,15 @@ type machine struct {
 
 // head is the part of the state that is kept in memory.
 type head struct {
-	applied    entryID
-	membership membership
-	format     version.Format
+	applied     entryID
+	membership  membership
+	format      version.Format
+	formatSince Position
 }
 
-func headOf(r kv.Reader) *head { return &head{appliedOf(r), membershipOf(r), kv.Format(r)} }
+func headOf(r kv.Reader) *head {
+	return &head{appliedOf(r), membershipOf(r), kv.Format(r), formatSinceOf(r)}
+}
 
 func appliedOf(r kv.Reader) entryID {
 	id, _ := kv.Load[entryID](r, []byte(appliedKey))
@@ -133,7 +138,7 @@ func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry)
 }
 
 func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
-	after := &head{idOf(entry), before.membership, before.format}
+	after := &head{idOf(entry), before.membership, before.format, before.formatSince}
 	o := outcome{index: entry.GetIndex()}
 	t := m.disk.begin(before.applied.Index)
 	e, fresh := freshEnvelope(t, before.membership, entry)
@@ -159,7 +164,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 		}
 	}
 	if e.kind == raiseFormat.Kind {
-		after.format = kv.Format(t)
+		after.format, after.formatSince = kv.Format(t), formatSinceOf(t)
 	}
 	kv.Store(t, []byte(appliedKey), after.applied)
 	m.feed.Load().Note(t, maps.Keys(t.written), o.index)

@@ -348,5 +348,6 @@ func (r *replica) applier() func([]*pb.Message) {
 			r.g.state.mu.Unlock()
 			mark, bytes = applied, 0
 		}
+		r.dropEarlierFormats()
 	}
 }

@@ -36,6 +36,15 @@ func (r *replica) followerNeeds(index Position) (needs bool) {
 	return needs
 }
 
+// dropEarlierFormats truncates the log up to the entry that turned the site's format on. A leader first lets
+// the followers that answer take those entries, which is far cheaper than to send each of them the state.
+func (r *replica) dropEarlierFormats() {
+	since := r.g.state.head.Load().formatSince
+	if since >= r.g.entries.firstIndex() && r.sending.Load() == 0 && !r.followerNeeds(since) {
+		r.g.cutLog(since)
+	}
+}
+
 // cutLog drops the entries up to index, which must have been applied.
 func (g *Group) cutLog(index Position) {
 	g.state.mu.Lock()

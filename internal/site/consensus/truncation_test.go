@@ -12,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -108,6 +109,55 @@ func TestANodeThatLacksMostOfALongLogIsSentTheState(t *testing.T) {
 			expectEverywhere(t, s, "k", strconv.Itoa(c.had+c.missed-1))
 			if got, other := disks[joiner].states.Load(), disks[b].states.Load(); got != c.states || other > 0 {
 				t.Errorf("it was sent the state %d times, and the other follower %d times", got, other)
+			}
+		})
+	}
+}
+
+func TestNoNodeIsSentTheEntriesOfAnEarlierFormat(t *testing.T) {
+	for name, c := range map[string]struct {
+		format        version.Format
+		misses, wiped bool
+		states        int64
+	}{
+		"it was down":             {format: version.Latest, misses: true, states: 1},
+		"it is empty":             {format: version.Latest, wiped: true, states: 1},
+		"it has the entries":      {format: version.Latest},
+		"format 5 truncates none": {format: 5, misses: true},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, disks := startWithLaggingDisks(t, 0)
+			a, slow, away := roles(s)
+			if c.misses {
+				s.Kill(away)
+				s.Settle()
+			}
+			if !c.misses { // The two others are a majority.
+				disks[slow].delay.Store(int64(300 * time.Millisecond))
+			}
+			for range 300 { // more than the leader sends without an answer
+				write(t, s.Nodes[a], "before", "v")
+			}
+			before := s.Nodes[a].Group.Applied()
+			check(t, s.Nodes[a].Group.RaiseFormat(patiently(t), c.format))
+			disks[slow].delay.Store(0)
+			time.Sleep(time.Second) // On virtual time, that lets the slow write end.
+			write(t, s.Nodes[a], "after", "v")
+			time.Sleep(time.Second)
+			for _, n := range s.Running() {
+				if truncated := n.Group.LastIndex() - n.Group.LogLength(); (truncated > before) != (c.format > 5) {
+					t.Errorf("the log of %s is truncated up to %d, and the format came on after %d", n.Name, truncated, before)
+				}
+			}
+
+			if c.wiped {
+				s.Wipe(away)
+			}
+			s.Restart(away)
+			expectEverywhere(t, s, "before", "v")
+			expectEverywhere(t, s, "after", "v")
+			if got, other := disks[away].states.Load(), disks[slow].states.Load(); got != c.states || other > 0 {
+				t.Errorf("it was sent the state %d times, and the slow follower %d times", got, other)
 			}
 		})
 	}
