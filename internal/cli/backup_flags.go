@@ -16,11 +16,14 @@ import (
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/machine"
+	"github.com/meshvault/meshvault/internal/host/sourcelist"
 )
 
 // backupFlags are the options of backup. A config file may set any of them.
 type backupFlags struct {
 	config, host, dataset string
+	machineName           string
 	date                  instant
 	tags                  []string
 	sourceFlags
@@ -45,6 +48,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 	set.StringSliceVar(&f.jobs, "job", nil, "run only the config file's jobs with these `names`")
 	set.StringVarP(&f.host, "host", "H", "", "back up as the host with this `name` (default: the profile's host, or this machine's name)")
 	set.StringVar(&f.dataset, "dataset", "default", "the `name` of the series that the snapshot belongs to")
+	set.StringVar(&f.machineName, "machine-name", "", "count as one machine with all that give this `name`, and not as their clone")
 	set.StringSliceVar(&f.tags, "tag", nil, "add these `tags`, separated by commas")
 	set.Var(&f.date, "time", "for operators: import the snapshot as history of this local `time`"+`, as in "2021-12-31 23:00:00"`)
 	f.sourceFlags.register(set)
@@ -77,6 +81,10 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	}
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
+	}
+	o.Gone = func(others [][]byte) [][]byte { return sourcelist.Gone(o.Sources, others) }
+	if o.Machine = machine.This(); f.machineName != "" {
+		o.Machine = machine.Named(f.machineName)
 	}
 	if err = f.checkDisks(o.Sources); err != nil {
 		return o, err

@@ -39,7 +39,8 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
-		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing,
+		OtherSources: begun.OtherSources,
+		Nodes:        f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing,
 	}, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
@@ -202,10 +203,15 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		return s
 	}
 	// A parent must be of the same dataset, or a host could pass its snapshot off as another's successor.
+	var parents []*record.Snapshot
 	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(req.Parents), record.ID.Compare)) {
 		if e, _ := in.Catalog.Lookup(r, id); e.Snapshot.Host == s.Host && e.Snapshot.Dataset == s.Dataset {
-			s.Parents = append(s.Parents, id)
+			s.Parents, parents = append(s.Parents, id), append(parents, &e.Snapshot)
 		}
+	}
+	if formats.BetweenSites(r) >= 6 {
+		s.Follow(req.Machine, parents)
+		s.Gone = req.Gone
 	}
 	s.Began, s.Passed = req.Began, in.Catalog.Passed(r, &s)
 	if s.Omitted > 0 && !in.followsOnly(r, &s, req.Base) {

@@ -129,6 +129,11 @@ type Snapshot struct {
 	Busy bool `json:"busy,omitzero"`
 	// Recipe is a hash of how the backup was told its sources, or zero. A host knows it even when it can't find out the Job.
 	Recipe uint64 `json:"-"`
+	// Machine is the computer that ran the backup, and Followed are the others that made its ancestors. See Cloned.
+	Machine  Machine  `json:"-"`
+	Followed Machines `json:"-"`
+	// Gone are sources of the dataset's other recent jobs that the backup looked for, and that no longer existed.
+	Gone [][]byte `json:"-"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
 	// LockedUntil is the end of the lock that it was committed with, or zero.

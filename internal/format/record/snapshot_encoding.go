@@ -48,10 +48,13 @@ type snapshotMap struct {
 	Busy        bool              `cbor:"26,keyasint,omitempty"`
 	Unread      uint64            `cbor:"27,keyasint,omitempty"`
 	Recipe      uint64            `cbor:"28,keyasint,omitempty"`
+	Machine     uint64            `cbor:"29,keyasint,omitzero" format:"6"`
+	Followed    []byte            `cbor:"30,keyasint,omitzero" format:"6"`
+	Gone        [][]byte          `cbor:"31,keyasint,omitzero" format:"6"`
 }
 
 // lastSnapshotKey is the highest key of snapshotMap.
-const lastSnapshotKey = 28
+const lastSnapshotKey = 31
 
 // ID returns the hash of the snapshot's bytes.
 func (s *Snapshot) ID() ID { return hash(snapshotDomain, s.Encode()) }
@@ -77,6 +80,7 @@ func (s *Snapshot) Reencode() []byte {
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
 		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
 		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations, Busy: s.Busy, Unread: s.Unread, Recipe: s.Recipe,
+		Machine: uint64(s.Machine), Followed: append([]byte(nil), s.Followed...), Gone: append([][]byte(nil), s.Gone...),
 	})
 	var was, fields map[any]cbor.RawMessage
 	if s.encoded == "" || decoding.Unmarshal([]byte(s.encoded), &was) != nil || decoding.Unmarshal(known, &fields) != nil {
@@ -121,7 +125,8 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Order: m.Order, Parents: m.Parents, Root: m.Root, Key: m.Key, Paths: m.Paths, Tags: m.Tags,
 		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
 		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
-		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, Recipe: m.Recipe, encoded: string(data),
+		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, Recipe: m.Recipe,
+		Machine: Machine(m.Machine), Followed: Machines(m.Followed), Gone: m.Gone, encoded: string(data),
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
 	"github.com/meshvault/meshvault/internal/host/image"
@@ -21,6 +22,10 @@ type Options struct {
 	Exclude       Exclusions
 	// Recipe becomes the snapshot's.
 	Recipe uint64
+	// Machine is the computer that runs the backup, or zero.
+	Machine record.Machine
+	// Gone, unless nil, returns those of the dataset's other sources that no longer exist.
+	Gone func(others [][]byte) [][]byte
 	// Config and Patterns are as in api.CommitRequest.
 	Config, Patterns string
 	// Time, unless zero, imports the snapshot as history of that date.

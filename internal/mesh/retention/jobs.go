@@ -14,14 +14,21 @@ type member struct {
 	unbroken bool
 }
 
-// byJob splits a dataset's snapshots into one series for each job, in the given order.
+// byJob splits a dataset's snapshots into one series for each job, in the given order. Clones have a series each.
 func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
-	seriesOf, places, byJob := map[record.ID]int{}, map[record.ID]int{}, map[record.Job]int{}
+	type history struct {
+		job     record.Job
+		machine record.Machine
+	}
+	seriesOf, places, byHistory, cloned := map[record.ID]int{}, map[record.ID]int{}, map[history]int{}, catalog.Cloned(entries)
 	for i, job := range p.jobsOf(entries) {
-		e := entries[i]
-		n, ok := byJob[job]
+		e, h := entries[i], history{job: job}
+		if cloned {
+			h.machine = e.Snapshot.Machine
+		}
+		n, ok := byHistory[h]
 		if !ok {
-			n, byJob[job] = len(all), len(all)
+			n, byHistory[h] = len(all), len(all)
 			all = append(all, nil)
 		}
 		all[n] = append(all[n], member{Entry: e})

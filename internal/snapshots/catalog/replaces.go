@@ -17,6 +17,8 @@ type need struct {
 	job                             record.Job
 	flaws                           record.Flaws
 	pending, omitted, changed, busy bool
+	machine                         record.Machine
+	followed                        record.Machines
 	// files and bytes are zero unless the snapshot is shrunken, since only then can a shrunken one replace it.
 	files, bytes uint64
 }
@@ -24,6 +26,7 @@ type need struct {
 func needOfEntry(e *Entry) need {
 	s := &e.Snapshot
 	n := need{job: s.Job(), flaws: e.Verdict.Flaws, pending: e.Verdict.Pending(), omitted: s.Omitted > 0, changed: s.Changed > 0, busy: s.Busy}
+	n.machine, n.followed = s.Machine, s.Followed
 	if e.Verdict.Shrunken() {
 		n.files, n.bytes = s.Files, s.Bytes
 	}
@@ -36,6 +39,8 @@ func (n need) objection(later *Entry) string {
 	switch s := &later.Snapshot; {
 	case s.Job() != n.job:
 		return "no later snapshot builds on it with the same paths"
+	case s.Alternates(&record.Snapshot{Machine: n.machine, Followed: n.followed}):
+		return "every later snapshot is of another machine"
 	case later.Verdict.Pending() && !n.pending, s.Omitted > 0 && !n.omitted,
 		later.Verdict.Flaws&^n.flaws != 0, later.Verdict.Shrunken() && s.FarSmaller(&record.Snapshot{Files: n.files, Bytes: n.bytes}):
 		return Flawed

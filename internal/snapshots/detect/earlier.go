@@ -107,7 +107,7 @@ func (f finder) addAncestors(e *catalog.Entry) {
 			continue
 		}
 		delete(open, a.ID)
-		enough := covered[a.ID] || a.ID != e.ID && exists(&a) && a.Snapshot.Job() == f.now.Job() && f.add(a, f.skipped(&a))
+		enough := covered[a.ID] || a.ID != e.ID && exists(&a) && a.Snapshot.Job() == f.now.Job() && !f.now.Alternates(&a.Snapshot) && f.add(a, f.skipped(&a))
 		for _, id := range a.Ancestors {
 			if covered[id] = covered[id] || enough; covered[id] {
 				delete(open, id)
