@@ -85,6 +85,8 @@ type BeginResponse struct {
 	LastPack uint64
 	// Began is the Order that the site would have given a snapshot as the job started, for the commit.
 	Began uint64
+	// Started is the site's time as the job started, for the commit.
+	Started time.Time `cbor:",omitzero"`
 	// TakesRaw says that chunks with a Like may come uncompressed. The site then stores them as patches.
 	TakesRaw bool
 	// Repairing says that the commit would wait for a long repair of the host's old data, so another site may be quicker.
@@ -206,6 +208,8 @@ type CommitRequest struct {
 	LastPack uint64
 	// Began is that of Begin, from a host that marks mount points in its manifests, or zero.
 	Began uint64
+	// Started is that of Begin, or zero.
+	Started time.Time `cbor:"Started?,omitzero"`
 	// Private becomes the snapshot's.
 	Private bool `cbor:",omitempty"`
 	// Config and Patterns, unless empty, become its record.NoteConfig and record.NotePatterns.

@@ -39,8 +39,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	}
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
-		OtherSources: begun.OtherSources,
-		Nodes:        f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing,
+		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherSources: begun.OtherSources,
 	}, nil
 }
 

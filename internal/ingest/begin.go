@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
@@ -18,9 +19,10 @@ import (
 type Begun struct {
 	// Base is a snapshot whose chunks need not be sent, or zero.
 	Base record.ID
-	// Parents, Began and LastPack go into the commit as they are.
+	// Parents, Began, Started and LastPack go into the commit as they are.
 	Parents  []record.ID
 	Began    uint64
+	Started  time.Time
 	LastPack packtable.Number
 	// TakesRaw says that the site would rather compress edited chunks itself.
 	TakesRaw bool
@@ -53,7 +55,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 	if err != nil {
 		return nil, err
 	}
-	begun := &Begun{Parents: opened.Parents}
+	begun := &Begun{Parents: opened.Parents, Started: started}
 	if in.mayBuildOn(ctx, opened.Base, req.OnePass) {
 		begun.Base = opened.Base
 	}

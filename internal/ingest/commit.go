@@ -214,6 +214,12 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 		s.Gone = req.Gone
 	}
 	s.Began, s.Passed = req.Began, in.Catalog.Passed(r, &s)
+	if kv.Format(r) >= 6 {
+		s.Previous = in.Catalog.Previous(r, &s)
+		if req.Started.Unix() > 0 && req.Started.Before(s.Time) {
+			s.Started = req.Started
+		}
+	}
 	if s.Omitted > 0 && !in.followsOnly(r, &s, req.Base) {
 		s.Dropped = s.Omitted
 	}

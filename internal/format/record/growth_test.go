@@ -45,6 +45,10 @@ func TestEveryFieldIsEncoded(t *testing.T) {
 	if got := must(record.DecodeSnapshot(recordtest.WithKey(s.Encode(), 28, 7))); got.Recipe != 7 || string(got.Reencode()) != string(got.Encode()) {
 		t.Errorf("with key 28, the recipe is %d", got.Recipe)
 	}
+	dated := must(record.DecodeSnapshot(recordtest.WithKey(recordtest.WithKey(s.Encode(), 32, 7), 33, 5)))
+	if dated.Started.Unix() != 7 || dated.Previous.Unix() != 5 || string(dated.Reencode()) != string(dated.Encode()) {
+		t.Errorf("with keys 32 and 33, it started at %s, and the previous one is of %s", dated.Started, dated.Previous)
+	}
 	cleared := must(record.DecodeSnapshot(s.Encode()))
 	cleared.Annotations = nil
 	if got := must(record.DecodeSnapshot(cleared.Reencode())); got.Annotations != nil {

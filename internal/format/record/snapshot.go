@@ -138,6 +138,11 @@ type Snapshot struct {
 	Kind string `json:"kind,omitzero"`
 	// LockedUntil is the end of the lock that it was committed with, or zero.
 	LockedUntil time.Time `json:"locked_until,omitzero"`
+	// Started is what the origin's clock said as the backup began, to the second. It is zero in imports, and from hosts of release 0.5.
+	Started time.Time `json:"started,omitzero"`
+	// Previous is the Time, to the second, of the job's last snapshot that the origin knew, even a forgotten one.
+	// It is zero if the origin found none, and up to release 0.5.
+	Previous time.Time `json:"-"`
 	// Annotations are notes of the program that made it. See MaxAnnotations.
 	Annotations map[string]string `json:"annotations,omitempty"`
 
@@ -157,6 +162,11 @@ func (s *Snapshot) KnowsMounts() bool { return s.Began != 0 }
 // RanPast reports whether an earlier snapshot was committed while the backup of s ran, so that either may have the newer files.
 func (s *Snapshot) RanPast(earlier *Snapshot) bool {
 	return s.Began != 0 && s.Began <= earlier.Order && earlier.Order < s.Order
+}
+
+// CameNextAfter reports whether s records that its job made no snapshot between an earlier one and s.
+func (s *Snapshot) CameNextAfter(earlier *Snapshot) bool {
+	return !s.Previous.IsZero() && s.Previous.Unix() == earlier.Time.Unix()
 }
 
 // Compare returns a positive number if s is later than other, which decides "latest".

@@ -34,13 +34,9 @@ var tiers = []tier{
 	{gap: 12 * week, period: year, reason: "floor: one in twelve weeks for a year"},
 }
 
-// overrun is how much wider an exact gap may be up to the next snapshot. A backup does not build on
-// one that was forgotten just before it, so a longer step may hide snapshots of which nothing is left.
-const overrun = day + 3*time.Hour
-
 // covers reports whether a kept snapshot can stand in for all up to next, from which the step leads back.
 func (t tier) covers(rung *candidate, s step, next *candidate) bool {
-	return near(rung, next, t.gap) || t.exact && s.direct && near(rung, s.to, t.gap) && near(rung, next, t.gap+overrun)
+	return near(rung, next, t.gap) || t.exact && s.direct && near(rung, s.to, t.gap)
 }
 
 // maxRungs is how many kept ancestors are tried in a snapshot's place. Trying too few can only keep more.
@@ -49,7 +45,7 @@ const maxRungs = 8
 // step leads back from a snapshot to a nearest ancestor that counts and is of the grade.
 type step struct {
 	to *candidate
-	// direct means that the later one has never had an ancestor of the grade in between.
+	// direct means that the records show the job to have made no snapshot of the grade in between, not even a forgotten one.
 	direct bool
 }
 
@@ -114,7 +110,7 @@ func stepsBack(c *candidate, grade flaws, known map[*candidate][]step) (steps []
 		}
 	}
 	for _, a := range c.ancestors {
-		direct := c.unbroken && !a.Snapshot.Imported // No record tells which imports there have been.
+		direct := c.Snapshot.CameNextAfter(&a.Snapshot) && !a.Snapshot.Imported // No record tells which imports there have been.
 		if a.counts && a.flaws.within(grade) {
 			add(a, direct)
 			continue

@@ -74,7 +74,14 @@ func (g *tangle) backUp(percentFlawed, percentAstray int) {
 		parents = g.IntN(4)
 		g.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
 	}
+	var previous time.Time
+	for _, s := range g.snapshots {
+		if !s.freed && !s.entry.Snapshot.Imported {
+			previous = s.entry.Snapshot.Time
+		}
+	}
 	s := g.add(g.now, percentFlawed)
+	s.entry.Snapshot.Previous = previous
 	s.parents = known[:min(parents, len(known))]
 	for _, i := range s.parents {
 		s.ancestors.Or(s.ancestors, g.snapshots[i].ancestors).SetBit(s.ancestors, i, 1)

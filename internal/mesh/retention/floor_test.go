@@ -162,7 +162,7 @@ func TestWhatTheFloorAdds(t *testing.T) {
 		"nightly, last 3":                      {counts{api.Last: 3}, day, 11, 12},
 		"nightly, last 1":                      {counts{api.Last: 1}, day, 11, 12},
 		"four a day, last 3":                   {counts{api.Last: 3}, day / 4, 12, 13},
-		"weekly, last 3":                       {counts{api.Last: 3}, week, 10, 10},
+		"weekly, last 3":                       {counts{api.Last: 3}, week, 9, 10},
 		"monthly, last 3":                      {counts{api.Last: 3}, 30 * day, 7, 8},
 		"nightly, daily 14 monthly 12":         {counts{api.Daily: 14, api.Monthly: 12}, day, 6, 7},
 		"nightly, daily 7 weekly 4 monthly 12": {counts{api.Daily: 7, api.Weekly: 4, api.Monthly: 12}, day, 5, 6},
@@ -334,8 +334,7 @@ func TestForgettingTheNewestSnapshotsWidensNoGap(t *testing.T) {
 	}
 }
 
-// This passes only while the bug shows: see journal/bugs/forgotten-newest-widens-the-floors-gap.md.
-func TestKnownBugForgettingTheNewestOfAFrequentJobWidensAGap(t *testing.T) {
+func TestForgettingTheNewestOfAFrequentJobWidensNoGap(t *testing.T) {
 	const interval, last = day / 4, 31
 	w := newWorld(1, api.Policy{Keep: counts{api.Last: 40}})
 	for n := range last + 60 {
@@ -348,7 +347,7 @@ func TestKnownBugForgettingTheNewestOfAFrequentJobWidensAGap(t *testing.T) {
 		}
 		w.apply(0)
 	}
-	if slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired }) {
-		t.Error("the week up to the last forgotten snapshot has one left, so the bug is fixed")
+	if !slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired }) {
+		t.Error("nothing is left of the week up to the last forgotten snapshot")
 	}
 }

@@ -99,9 +99,9 @@ func (p *planner) eventualGaps(policies []*policy, interval time.Duration) []tim
 	series := make([]member, span/interval+1)
 	for i := range series {
 		ago := time.Duration(i) * interval
-		series[i] = member{unbroken: true, Entry: catalog.Entry{
+		series[i] = member{Entry: catalog.Entry{
 			ID: idOf(i), Ancestors: []record.ID{idOf(i + 1)}, Arrived: span - ago,
-			Snapshot: record.Snapshot{Time: p.now.Add(-ago)}, Verdict: record.Verdict{Judged: true},
+			Snapshot: record.Snapshot{Time: p.now.Add(-ago), Previous: p.now.Add(-ago - interval)}, Verdict: record.Verdict{Judged: true},
 		}}
 	}
 	model := planner{zones: p.zones, now: p.now, elapsed: span}

@@ -151,7 +151,8 @@ func (f *forgetful) pass(d time.Duration) {
 func (f *forgetful) night(back int) {
 	s := record.Snapshot{Host: "web", Dataset: "d", Time: monday.Add(f.now)}
 	if n := len(f.ids) - back; n >= 0 {
-		s.Parents = []record.ID{f.ids[n]}
+		parent, _ := f.Snapshots.Lookup(f.Disk, f.ids[n])
+		s.Parents, s.Previous = []record.ID{f.ids[n]}, parent.Snapshot.Time // as at a site that knows only this branch
 	}
 	id, err := f.Listings.Commit(f.Disk, s)
 	if f.ids = append(f.ids, id); err != nil {

@@ -1,18 +1,12 @@
 package retention
 
 import (
-	"slices"
-
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
 // member is a snapshot in the series of its job. Its Ancestors are the nearest ones of that series.
-type member struct {
-	catalog.Entry
-	// unbroken means that no snapshot between it and those has been freed.
-	unbroken bool
-}
+type member struct{ catalog.Entry }
 
 // byJob splits a dataset's snapshots into one series for each job, in the given order. Clones have a series each.
 func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
@@ -35,18 +29,11 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
 		seriesOf[e.ID] = n
 		places[e.ID] = i
 	}
-	hasItsParents := func(e *catalog.Entry) bool {
-		return !slices.ContainsFunc(e.Ancestry(), func(id record.ID) bool {
-			_, known := places[id]
-			return !known || !slices.Contains(e.Snapshot.Parents, id)
-		})
-	}
 	for n, series := range all {
 		oldest := places[series[len(series)-1].ID]
 		for i := range series {
 			var nearest []record.ID
 			m, seen := &series[i], map[record.ID]bool{}
-			m.unbroken = hasItsParents(&m.Entry)
 			for todo := m.Ancestry(); len(todo) > 0; todo = todo[1:] {
 				place, known := places[todo[0]]
 				if !known || seen[todo[0]] || place > oldest {
@@ -56,7 +43,7 @@ func (p *planner) byJob(entries []catalog.Entry) (all [][]member) {
 				if seriesOf[todo[0]] == n {
 					nearest = append(nearest, todo[0])
 				} else {
-					todo, m.unbroken = append(todo, entries[place].Ancestry()...), m.unbroken && hasItsParents(&entries[place])
+					todo = append(todo, entries[place].Ancestry()...)
 				}
 			}
 			m.Ancestors = nearest

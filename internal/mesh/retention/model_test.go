@@ -114,6 +114,9 @@ func (m *model) commit(site, job int, at time.Time) {
 	for _, head := range s.Snapshots.Heads(s.Disk, "web", "d") {
 		snapshot.Parents = append(snapshot.Parents, head.ID)
 	}
+	if !f.imported {
+		snapshot.Previous = s.Snapshots.Previous(s.Disk, &snapshot)
+	}
 	var err error
 	f.id, err = s.Listings.Commit(s.Disk, snapshot)
 	m.must(err)

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -178,22 +177,17 @@ func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade f
 				because(c, string(period))
 			}
 		} else if left != 0 {
-			for c, rule := range standIns(period, series) {
+			for c, rule := range byEitherTime(period, series, func(n int, _ dated) bool { return left < 0 || n < left }) {
 				because(c, rule)
-				if left == 1 {
-					break
-				}
-				left--
 			}
 		}
 		if length, ok := policy.within[period]; ok && len(series) > 0 {
 			start := length.before(series[0].date)
 			age := p.runningAge(series)
-			for c, rule := range standIns(period, series) {
-				// If the newest date is years ahead and no other clock says so, the site's own count of time protects the rest.
-				if c.date.After(start) || age(c) < series[0].date.Sub(start) {
-					because(c, strings.TrimPrefix(rule+" within "+policy.Within[period], "last "))
-				}
+			// If the newest date is years ahead and no other clock says so, the site's own count of time protects the rest.
+			recent := func(_ int, c dated) bool { return c.date.After(start) || age(c) < series[0].date.Sub(start) }
+			for c, rule := range byEitherTime(period, series, recent) {
+				because(c, strings.TrimPrefix(rule+" within "+policy.Within[period], "last "))
 			}
 		}
 	}
@@ -201,30 +195,6 @@ func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade f
 		for _, tags := range policy.Tags {
 			if hasAll(c.Snapshot.Tags, tags) {
 				because(c, "tag "+strings.Join(tags, ","))
-			}
-		}
-	}
-}
-
-// standIns yields the newest snapshot of each period, with a name for that, and
-// then the oldest of all, so that a young dataset reaches back as far as it can.
-func standIns(period api.Period, series []dated) iter.Seq2[dated, string] {
-	return func(yield func(dated, string) bool) {
-		last := ""
-		for i, c := range series {
-			name := bucket(period, c.date)
-			switch {
-			case period == api.Last:
-				name = string(period)
-			case name != last:
-				last, name = name, string(period)+" "+name
-			case i == len(series)-1:
-				name = "oldest " + string(period)
-			default:
-				continue
-			}
-			if !yield(c, name) {
-				return
 			}
 		}
 	}

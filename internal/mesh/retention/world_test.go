@@ -90,7 +90,14 @@ func (w *world) heads(test func(int) bool) (heads []int, covered []bool) {
 func (w *world) backup(site, job int) *truth {
 	heads, ancestors := w.heads(func(i int) bool { return w.all[i].listed[site] && !w.all[i].Expired })
 	previous, _ := w.heads(func(i int) bool { return ancestors[i] && w.all[i].job == job })
+	var last time.Time
+	for _, s := range w.all {
+		if s.job == job && s.heard[site] && !s.Snapshot.Imported && !w.freed(s) {
+			last = s.Snapshot.Time
+		}
+	}
 	s := w.add(site, job, w.now, w.date(site))
+	s.Snapshot.Previous = last
 	s.parents, s.previous = heads, previous
 	for _, head := range heads {
 		if !w.all[head].Snapshot.Imported {
@@ -123,6 +130,8 @@ func (w *world) rebuild(site int) {
 	}
 }
 
+func (w *world) freed(s *truth) bool { return s.Expired && w.now >= s.expired+w.trash }
+
 // catalogAt returns what a site knows, newest first. Snapshots that have left the trash are gone without trace.
 func (w *world) catalogAt(site int) (entries []catalog.Entry) {
 	nearest := make([][]record.ID, len(w.all)) // each snapshot itself, or if it is freed, its nearest ancestors
@@ -135,7 +144,7 @@ func (w *world) catalogAt(site int) (entries []catalog.Entry) {
 				ancestors = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(ancestors, more)), record.ID.Compare))
 			}
 		}
-		if nearest[i] = ancestors; !s.heard[site] || s.Expired && w.now >= s.expired+w.trash {
+		if nearest[i] = ancestors; !s.heard[site] || w.freed(s) {
 			continue
 		}
 		e := s.Entry

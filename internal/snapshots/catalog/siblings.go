@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -32,6 +33,23 @@ func (sn *Snapshots) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
 		}
 	}
 	return ids
+}
+
+// previousSearch bounds the snapshots that Previous looks at, since a job with a date in its paths has no earlier one.
+const previousSearch = 100
+
+// Previous returns the Previous of a backup that is being committed.
+func (sn *Snapshots) Previous(r kv.Reader, s *record.Snapshot) time.Time {
+	looked := 0
+	for e := range sn.Dataset(r, s.Host, s.Dataset) { // newest first, and imports last
+		if looked++; looked > previousSearch || e.Snapshot.Imported {
+			break
+		}
+		if e.Snapshot.Job() == s.Job() {
+			return e.Snapshot.Time
+		}
+	}
+	return time.Time{}
 }
 
 // Siblings returns the heads that were made apart from e, which has none unless it is a head itself.

@@ -83,3 +83,24 @@ func TestARebuiltSiteTakesNoUndeletedParentForAHead(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviousIsTheJobsLastSnapshotEvenIfThatIsForgotten(t *testing.T) {
+	a, _, _, _ := lockers(t)
+	draft := func(job byte, hour int) *record.Snapshot {
+		return &record.Snapshot{Host: "web", Dataset: "d", Key: record.NewKey(), MadeBy: record.Job{job}, Time: atHour(hour)}
+	}
+	var ids []record.ID
+	for _, s := range []*record.Snapshot{draft(1, 5), draft(1, 2), draft(2, 9)} { // The clock was set back.
+		id, err := a.Listings.Commit(a.Disk, *s)
+		if ids = append(ids, id); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.forgets(ids[1], true)
+	if got := a.Snapshots.Previous(a.Disk, draft(1, 10)); !got.Equal(atHour(2)) {
+		t.Errorf("it is of %s", got)
+	}
+	if got := a.Snapshots.Previous(a.Disk, draft(3, 10)); !got.IsZero() {
+		t.Errorf("a new job's is of %s", got)
+	}
+}

@@ -180,6 +180,7 @@ func (s *Site) Lookup(id record.ID) (entry catalog.Entry, known bool) {
 func (s *Site) Commit(host string, at time.Time, parents ...record.ID) record.ID {
 	s.tb.Helper()
 	snapshot := record.Snapshot{Host: host, Dataset: "default", Time: at, Key: record.NewKey(), Parents: parents, Bytes: 100}
+	s.View(func(r kv.Reader) { snapshot.Previous = s.Catalog.Snapshots.Previous(r, &snapshot) })
 	id, err := s.commit.Propose(s.tb.Context(), s.Leader().Group, &snapshot)
 	if err != nil {
 		s.tb.Fatal(err)
