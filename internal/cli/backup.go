@@ -159,6 +159,7 @@ func (a *app) concludeBackup(ctx context.Context, result *savedBackup, flags *ba
 		}
 		summary.Sites = info.Sites
 	}
+	a.nameBusyFolders(result.BusyFolders, flags)
 	if err := exit.UnlessReaderLeft(a.printBackup(summary, result.Snapshot, flags.quiet)); err != nil {
 		return err
 	}
@@ -210,6 +211,18 @@ func (a *app) backupEvent(e backup.Event, flags *backupFlags) {
 	}
 }
 
+// nameBusyFolders says why a snapshot is busy. That is usual on a live server, so --quiet leaves it out.
+func (a *app) nameBusyFolders(folders []string, flags *backupFlags) {
+	const shown = 5
+	if len(folders) == 0 || flags.quiet {
+		return
+	}
+	if len(folders) > shown && !flags.verbose {
+		folders = append(folders[:shown:shown], "and more, which --verbose lists")
+	}
+	a.messages.Printf("the snapshot is busy, and may lack a file that kept moving, since these folders never rested: %s", strings.Join(folders, ", "))
+}
+
 func backupProgress(c *backup.Counts, started time.Time) string {
 	elapsed := time.Since(started).Round(time.Second)
 	if c == nil {
@@ -233,11 +246,14 @@ type backupSummary struct {
 	Omitted        uint64  `json:"omitted"`
 	Changed        uint64  `json:"changed"`
 	Vanished       uint64  `json:"vanished"`
+	Displaced      uint64  `json:"displaced"`
 	Bytes          uint64  `json:"bytes"`
 	BytesRead      uint64  `json:"bytes_read"`
 	BytesAdded     uint64  `json:"bytes_added"`
 	BytesSent      uint64  `json:"bytes_sent"`
 	Seconds        float64 `json:"seconds"`
+
+	BusyFolders []text.JSONPath `json:"busy_folders,omitempty"`
 }
 
 func summarize(r *backup.Result, took time.Duration) *backupSummary {
@@ -246,7 +262,10 @@ func summarize(r *backup.Result, took time.Duration) *backupSummary {
 		FilesNew: r.New.Load(), FilesModified: r.Modified.Load(), FilesUnchanged: r.Unchanged.Load(), FilesCarried: r.Carried.Load(),
 		Omitted: r.Omitted.Load(), Changed: r.Changed.Load(), Vanished: r.Vanished.Load(),
 		Bytes: r.Bytes.Load(), BytesRead: r.Read.Load(), BytesAdded: r.Added.Load(), BytesSent: r.Sent.Load(),
-		Seconds: took.Seconds(),
+		Displaced: r.Displaced.Load(), Seconds: took.Seconds(),
+	}
+	for _, folder := range r.BusyFolders {
+		s.BusyFolders = append(s.BusyFolders, text.NewJSONPath(folder))
 	}
 	if r.Snapshot != nil {
 		s.snapshotJSON = describeSnapshot(r.Snapshot)
@@ -269,11 +288,14 @@ func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) 
 	if quiet {
 		return nil
 	}
-	carried := ""
+	more := ""
 	if s.FilesCarried > 0 {
-		carried = fmt.Sprintf(", %d carried forward", s.FilesCarried)
+		more = fmt.Sprintf(", %d carried forward", s.FilesCarried)
 	}
-	err := a.printf("%s, %s: %d new, %d modified, %d unchanged%s", text.Count(s.Files, "file"), text.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged, carried)
+	if s.Displaced > 0 {
+		more += fmt.Sprintf("; also %d displaced", s.Displaced)
+	}
+	err := a.printf("%s, %s: %d new, %d modified, %d unchanged%s", text.Count(s.Files, "file"), text.Bytes(s.Bytes), s.FilesNew, s.FilesModified, s.FilesUnchanged, more)
 	if info == nil {
 		return errors.Join(err, a.printf("dry run: would add %s before compression", text.Bytes(s.BytesAdded)))
 	}

@@ -60,7 +60,11 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		return fmt.Errorf("nothing was written: %s; name the snapshot of that time, or restore it into an empty folder", browse.DescribeCarry(e.Carried))
 	}
 	defer s.Pin(ctx, e)()
+	displaced := r.displacedAt(ctx, s, path.Join(s.Folder, at), e)
 	if e.Type != manifest.Dir {
+		if displaced != nil {
+			r.messages.Printf("warning: another file had this name earlier in the backup; `meshvault find` shows where the snapshot keeps that one")
+		}
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")
 		}
@@ -75,8 +79,11 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if rawfile.IsDevice(r.target) {
 		return fmt.Errorf("that is a folder, and %s is a device, so nothing was written; name the device's image in the snapshot, which ls --recursive shows", r.target)
 	}
-	archive := browse.Archive{Source: s.Src, Path: at, Entry: e, LeftOut: func(path, why string) {
+	archive := browse.Archive{Source: s.Src, Path: at, Entry: e, Displaced: displaced, LeftOut: func(path, why string) {
 		r.messages.Printf("warning: %s: %s", path, why)
 	}}
+	if displaced != nil {
+		r.messages.Printf("the archive has files that lost their names to others during the backup, below %s", path.Join(at, displaced.Entry.Name)[1:])
+	}
 	return dumpfile.Write(r.target, r.stdout, 0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
 	"io/fs"
 	"path"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -31,6 +33,7 @@ type entryJSON struct {
 	LinkTargetBase64 []byte      `json:"linktarget_base64,omitempty"`
 	Omitted          string      `json:"omitted,omitempty"`
 	Changed          bool        `json:"changed,omitempty"`
+	Displaced        bool        `json:"displaced,omitempty"`
 	Carried          *carryJSON  `json:"carried,omitempty"`
 }
 
@@ -50,7 +53,7 @@ func describeEntry(at string, e *manifest.Entry) entryJSON {
 		MessageType: "node", Name: path.Base(at), Type: e.Type.String(), JSONPath: text.NewJSONPath(at),
 		UID: e.UID, GID: e.GID, User: e.User, Group: e.Group, Size: e.Size, Mode: e.FileMode(), Permissions: permissions(e),
 		ModTime: timeJSON(e.ModTime), LinkTarget: e.Target, LinkTargetBase64: text.UnlessText(e.Target),
-		Omitted: e.Omitted, Changed: e.Changed, Carried: carried,
+		Omitted: e.Omitted, Changed: e.Changed, Displaced: e.Displaced, Carried: carried,
 	}
 }
 
@@ -77,6 +80,8 @@ func (a *app) printEntry(at string, e *manifest.Entry, long bool) error {
 		note = "  (not backed up: " + e.Omitted + ")"
 	case e.Changed:
 		note = "  (changed during the backup)"
+	case e.Displaced:
+		note = "  (holds the files that lost their names to others during the backup)"
 	case e.Via != "":
 		note = "  (reached through a symlink to " + e.Via + ")"
 	case e.Type == manifest.Symlink:
@@ -93,6 +98,16 @@ func (a *app) warnIfCarried(at fmt.Stringer, e *manifest.Entry) {
 	if e.Carried != nil {
 		a.messages.Printf("warning: %s: %s", at, browse.DescribeCarry(e.Carried))
 	}
+}
+
+// displacedAt returns the displaced entries that belong with e, which s has at a path, or nil.
+// Damage there must not keep the user from e itself, so it is only a warning.
+func (a *app) displacedAt(ctx context.Context, s *choose.Chosen, at string, e *manifest.Entry) *browse.Displaced {
+	displaced, err := browse.DisplacedAt(ctx, s.Src, s.ID, s.Snapshot.Root, at, e)
+	if err != nil && ctx.Err() == nil {
+		a.messages.Printf("warning: snapshot %s may have displaced files, which can't be read: %v", s.ID.Short(), err)
+	}
+	return displaced
 }
 
 // buffered runs a command that prints many lines.

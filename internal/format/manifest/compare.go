@@ -20,9 +20,25 @@ type Change struct {
 // and everything inside one that was added or removed. It looks only inside the
 // directories that into accepts, or all if into is nil.
 // Where Diff finds chunks, Compare finds paths; it reads no lists of extents.
+// A folder of displaced entries below top counts as absent, since the host did not have it.
 //
 // It asks oldSrc only for nodes of the old tree, and newSrc only for the new one's.
 func Compare(ctx context.Context, oldSrc, newSrc chunk.Source, top Change, into func(dir *Path) bool, visit func(Change) error) error {
+	return CompareAll(ctx, oldSrc, newSrc, top, into, func(c Change) error {
+		if c.Path != top.Path && c.IsOfDisplaced() {
+			return nil
+		}
+		return visit(c)
+	})
+}
+
+// IsOfDisplaced reports whether c is about a folder of displaced entries.
+func (c Change) IsOfDisplaced() bool { return isDisplaced(c.Old) || isDisplaced(c.New) }
+
+func isDisplaced(e *Entry) bool { return e != nil && e.Displaced }
+
+// CompareAll is Compare, but also visits a folder of displaced entries that has changed. It does not look inside that.
+func CompareAll(ctx context.Context, oldSrc, newSrc chunk.Source, top Change, into func(dir *Path) bool, visit func(Change) error) error {
 	c := &comparison{sources: [2]chunk.Source{oldSrc, newSrc}, side: map[chunk.Name]int{}, into: into}
 	return traverse(ctx, c, stretch{comparison: c}.entries(nil, top), visit)
 }
@@ -74,6 +90,17 @@ func (s stretch) entries(steps []step[Change], c Change) []step[Change] {
 	return steps
 }
 
+// keeping returns c with only those sides that are folders of displaced entries, or only those that are not.
+func (c Change) keeping(displaced bool) Change {
+	if isDisplaced(c.Old) != displaced {
+		c.Old = nil
+	}
+	if isDisplaced(c.New) != displaced {
+		c.New = nil
+	}
+	return c
+}
+
 func dirParts(e *Entry) []part {
 	if e == nil || e.Type != Dir {
 		return nil
@@ -122,7 +149,14 @@ func (s stretch) comparing(was, now []part) step[Change] {
 			if e == nil {
 				named = old
 			}
-			steps = s.entries(steps, Change{s.path.Child(named.Name), old, e})
+			c := Change{s.path.Child(named.Name), old, e}
+			if c.IsOfDisplaced() {
+				steps = append(steps, step[Change]{result: c.keeping(true)})
+				if c = c.keeping(false); c.Old == nil && c.New == nil {
+					continue
+				}
+			}
+			steps = s.entries(steps, c)
 		}
 		return steps, nil
 	}}}

@@ -17,7 +17,7 @@ func Sources(ctx context.Context, src chunk.Source, root chunk.Name, top string)
 			return nil
 		}
 		for below, err := range Entries(ctx, src, e.Tree) {
-			if err == nil {
+			if err == nil && !below.Displaced {
 				err = add(Join(path, below.Name), below)
 			}
 			if err != nil {

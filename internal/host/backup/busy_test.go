@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -84,8 +85,9 @@ func TestChangesDuringTheLastSweepMarkTheSnapshotWithoutAnAlarm(t *testing.T) {
 				h.must(os.WriteFile(fmt.Sprint(staging, "/", i), nil, 0o600))
 			}
 			h.inEachPass(func(pass int) bool { change(h, fmt.Sprint(staging, "/", pass)); return true })
-			if s := h.save().Snapshot.Snapshot; !s.Busy || s.Omitted+s.Changed > 0 || !h.entry("z").Partial || h.entry("a").Partial {
-				t.Errorf("the snapshot is %+v, with %+v and %+v", s, h.entry("a"), h.entry("z"))
+			result := h.save()
+			if h.expectBusy(result, "z"); result.Changed.Load() > 0 || h.entry("a").Partial || slices.Contains(result.BusyFolders, h.path("a")) {
+				t.Errorf("the folder that rested is %+v, the busy ones are %q, and the events %v", h.entry("a"), result.BusyFolders, h.events)
 			}
 		})
 	}
@@ -115,18 +117,16 @@ func TestAFileThatIsRotatedOntoAUsedNameAndChangesAgainIsSaved(t *testing.T) {
 	h.expectSomewhere([]byte("z/log"))
 }
 
-func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, begin, end string
-		omitted            uint64
-	}{
-		"a file":              {before: "put z/job work", omitted: 1},
-		"a folder":            {before: "put z/job/file work", omitted: 1},
+// Such a file leaves the same listings as temporary files do. So the snapshot is busy, and the folder is named.
+func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotBusy(t *testing.T) {
+	for name, c := range map[string]struct{ before, begin, end string }{
+		"a file":              {before: "put z/job work"},
+		"a folder":            {before: "put z/job/file work"},
 		"one that is younger": {begin: "put z/job work"},
 		"one that is deleted": {before: "put z/job work", end: "rm a/job"},
 		"one that is large":   {before: "truncate -s 2M z/job"},
 	} {
-		withEachWatch(t, name, func(h *host) {
+		withHost(t, name, func(h *host) {
 			h.options.Exclude.LargerThan = 1 << 20
 			h.sh("mkdir a z; for i in 0 1 2 3 4 5 6 7 8 9; do put 0/$i/waiting; done; " + c.before)
 			h.inEachPass(func(pass int) bool {
@@ -147,10 +147,20 @@ func TestAFileThatIsNeverWhereTheBackupLooksMakesTheSnapshotPartial(t *testing.T
 					h.rename("a/job", "z/job")
 				}
 			}
-			if h.saveWith(c.omitted, 0); !h.entry("a").IsEmptyDir() || !h.entry("z").IsEmptyDir() {
+			result := h.save()
+			if !h.entry("a").IsEmptyDir() || !h.entry("z").IsEmptyDir() {
 				h.Error("the file did not evade the backup")
 			}
+			h.expectBusy(result, "z")
 		})
+	}
+}
+
+// expectBusy checks that a backup raised no alarm, and is busy because of a folder, which a restore will not prune.
+func (h *host) expectBusy(result *backup.Result, folder string) {
+	h.Helper()
+	if s := result.Snapshot.Snapshot; !s.Busy || s.Omitted > 0 || !slices.Contains(result.BusyFolders, h.path(folder)) || !h.entry(folder).Partial {
+		h.Errorf("the snapshot is %+v, with %+v, and the busy folders are %q", s, h.entry(folder), result.BusyFolders)
 	}
 }
 
@@ -165,11 +175,8 @@ func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
 	h.expectSomewhere([]byte("work"))
 }
 
-func TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed(t *testing.T) {
-	withEachWatch(t, "one folder", func(h *host) {
-		if os.Getuid() == 0 { // Root's backups hear of every rename on their disk, and other tests must not hear this flood.
-			h.mountDisk("", "ext4")
-		}
+func TestAFileThatIsRenamedAtFullSpeedIsSavedOrItsFolderIsNamed(t *testing.T) {
+	withHost(t, "one folder", func(h *host) {
 		h.write("z/job-0", []byte("work"))
 		for i := range 2000 { // The backup looks at these between its listing and the job.
 			h.write(fmt.Sprint("z/", i))
@@ -182,14 +189,14 @@ func TestAFileThatIsRenamedAtFullSpeedIsSavedOrNamed(t *testing.T) {
 			}
 		})
 		for range 5 {
-			if h.save().Omitted.Load() == 0 {
+			if result := h.save(); result.Omitted.Load() == 0 && !slices.Contains(result.BusyFolders, h.path("z")) {
 				h.expectSomewhere([]byte("work"))
 			}
 		}
 	})
 }
 
-func TestALiveServerRaisesNoAlarm(t *testing.T) { withEachWatch(t, "logs and mail", playLiveServer) }
+func TestALiveServerRaisesNoAlarm(t *testing.T) { withHost(t, "logs and mail", playLiveServer) }
 
 func playLiveServer(h *host) {
 	h.must(h.options.Exclude.Patterns.Add("*.old", false))
@@ -203,12 +210,14 @@ func playLiveServer(h *host) {
 		return true
 	})
 	h.saveWith(0, 0)
-	h.expectContent("a/audit", []byte("day"))
+	if e := h.displaced()["1/a/audit"]; e == nil || string(h.content(e)) != "day" {
+		h.Errorf("the log that was rotated to an excluded name is displaced as %+v", e)
+	}
 }
 
 // Each temporary file gets the inode of the file that was replaced just before.
 func TestFilesThatAreRewrittenOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
-	withEachWatch(t, "state files", func(h *host) {
+	withHost(t, "state files", func(h *host) {
 		h.mountDisk("", "ext4 -I 128")
 		// A name that is won in one sweep is saved in the next, so the names take turns.
 		rewrite := func(pass int) bool {

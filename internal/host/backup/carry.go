@@ -118,7 +118,7 @@ func (t *task) baseVersion(at *target) (old *manifest.Entry, certain bool) {
 // canBeCarriedFrom reports whether a saved entry has content, and is a folder only if at may be one.
 func (at *target) canBeCarriedFrom(e *manifest.Entry) bool {
 	isFolder := e.Type == manifest.Dir
-	return (e.Omitted == "" || isFolder && !e.IsEmptyDir()) && (at.info.Type == manifest.Unknown || isFolder == (at.info.Type == manifest.Dir))
+	return !e.Displaced && (e.Omitted == "" || isFolder && !e.IsEmptyDir()) && (at.info.Type == manifest.Unknown || isFolder == (at.info.Type == manifest.Dir))
 }
 
 // renamedVersion returns an entry with the content that the cache knows from another place, or nil if

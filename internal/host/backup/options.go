@@ -134,11 +134,16 @@ type Counts struct {
 	Read atomic.Uint64
 	// Omitted, Changed and Vanished count the events of those kinds.
 	Omitted, Changed, Vanished atomic.Uint64
+	// Displaced counts the files and folders that lost their names to others. No other count includes them, or what they hold.
+	Displaced atomic.Uint64
 	// Dropped counts the omitted items that the base may have, and that could not be carried forward.
 	Dropped atomic.Uint64
 	// Renumbered counts the files that were read for nothing, and had a new inode.
 	Renumbered atomic.Uint64
 	upload.Counters
+
+	// BusyFolders are some of the folders that changed during the last sweep, in order. They are set when the pass ends.
+	BusyFolders []string
 
 	baseFiles uint64
 }

@@ -52,43 +52,34 @@ func TestAFolderThatIsReplacedIsSavedWhole(t *testing.T) {
 	}
 }
 
-func TestOneVersionOfAFolderThatIsSwappedDuringItsWalkIsWhole(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, change, want string
-		omitted              uint64
-	}{
-		"the old one is deleted":               {"true", "fill next new; rm -r m; mv next m", "new", 0},
-		"only a subfolder is emptied":          {"true", "fill next new; mv m ../last; mv next m; rm ../last/z/toc", "new", 1},
-		"the new one was saved under its name": {"fill b new", "rm -r m; mv b m", "new", 0},
-		"the old one leaves the sources whole": {"true", "fill next new; mv m ../last; mv next m", "old", 0},
+func TestAFolderThatIsSwappedDuringItsWalkIsSavedWholeAndNotMixed(t *testing.T) {
+	for name, c := range map[string]struct{ before, change, displaced string }{
+		"the old one is deleted":               {"true", "fill next new; rm -r m; mv next m", ""},
+		"only a subfolder is emptied":          {"true", "fill next new; mv m ../last; mv next m; rm ../last/z/toc", ""},
+		"the new one was saved under its name": {"fill b new", "rm -r m; mv b m", ""},
+		"the old one leaves the sources whole": {"true", "fill next new; mv m ../last; mv next m", " 1/m/z/toc=old"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		withHost(t, name, func(h *host) {
 			const fill = "fill() { put $1/a/accounts $2; put $1/z/toc $2; }; "
-			h := newHost(t)
 			h.sh(fill + "fill m old; " + c.before)
 			h.midway(fill + c.change)
-			if h.saveWith(c.omitted, 0); h.reported(backup.Omitted, "m/a/accounts") != (c.omitted > 0) {
-				t.Errorf("the events are %v", h.events)
-			}
-			h.expectContent("m/a/accounts", []byte(c.want))
-			h.expectContent("m/z/toc", []byte(c.want))
+			h.saveWith(0, 0)
+			h.expectContent("m/a/accounts", []byte("new"))
+			h.expectContent("m/z/toc", []byte("new"))
+			h.expectDisplaced("1/m/a/accounts=old 1/m/trigger=" + c.displaced)
 		})
 	}
 }
 
-func TestAFolderThatIsBegunAnewDuringItsWalkDisplacesNothing(t *testing.T) {
-	for change, omitted := range map[string]uint64{"rm -r m": 1, "mv m ../last; rm -r ../last": 1, "put m/lock; mv m ../last": 0, "put m/lock; mv m b": 0} {
-		withEachWatch(t, change, func(h *host) {
+func TestAFolderThatIsBegunAnewDuringItsWalkKeepsWhatWasRead(t *testing.T) {
+	const read, all = "1/m/a/accounts=whole 1/m/trigger=", "1/m/a/accounts=whole 1/m/trigger= 1/m/z/toc=whole"
+	for change, displaced := range map[string]string{"rm -r m": read, "mv m ../last; rm -r ../last": read, "put m/lock; mv m ../last": all, "put m/lock; mv m b": all} {
+		withHost(t, change, func(h *host) {
 			h.sh("put m/a/accounts whole; put m/z/toc whole")
 			h.midway(change + "; put m/a/accounts half")
-			if h.saveWith(omitted, 0); h.reported(backup.Omitted, "m") != (omitted > 0) {
-				h.Errorf("the events are %v", h.events)
-			}
-			if _, err := os.Stat(h.path("b")); err == nil {
-				h.expectContent("b/a/accounts", []byte("whole"))
-			} else {
-				h.expectContent("m/a/accounts", []byte("whole"))
-			}
+			h.saveWith(0, 0)
+			h.compare()
+			h.expectDisplaced(displaced)
 		})
 	}
 }
@@ -101,17 +92,9 @@ func TestAScratchFolderThatIsBegunAnewRaisesNoAlarm(t *testing.T) {
 	h.saveWith(0, 0)
 }
 
-func TestAScratchFolderMayBeMadeJustBeforeTheBackup(t *testing.T) {
-	h := newHost(t)
-	h.sh("put m/a; put m/z")
-	h.midway("rm -r m; put m/a")
-	h.adjust = func(b *backup.Backup) { b.UseOneWorker(); b.SetScratchAge(time.Hour) }
-	h.saveWith(0, 0)
-}
-
 func TestSourcesInAFolderThatIsSwappedBetweenThemAreOfOneVersion(t *testing.T) {
-	for end, omitted := range map[string]uint64{"true": 3, "rm -r ../last": 0} {
-		withEachWatch(t, end, func(h *host) {
+	for _, end := range []string{"true", "rm -r ../last"} {
+		withHost(t, end, func(h *host) {
 			const fill = "fill() { put $1/a/accounts $2; put $1/b $2; put $1/m/trigger; put $1/z/toc $2; }; "
 			h.sh(fill + "fill dump old")
 			h.options.Sources, h.adjust = nil, (*backup.Backup).UseOneWorker
@@ -119,7 +102,8 @@ func TestSourcesInAFolderThatIsSwappedBetweenThemAreOfOneVersion(t *testing.T) {
 				h.options.Sources = append(h.options.Sources, backup.Source{Path: h.path("dump/" + name)})
 			}
 			h.during("dump/m/trigger", func() { time.Sleep(tick); h.sh(fill + "fill next new; mv dump ../last; mv next dump; " + end) })
-			h.saveWith(omitted, 0)
+			h.saveWith(0, 0)
+			h.expectDisplaced("1/dump/a/accounts=old 1/dump/b=old 1/dump/m/trigger=")
 			for _, name := range []string{"a/accounts", "b", "z/toc"} {
 				h.expectContent("dump/"+name, []byte("new"))
 			}

@@ -130,8 +130,7 @@ func TestOnFUSEAFileThatReplacesOneOfItsSizeAndTimeIsSaved(t *testing.T) {
 	for name, c := range map[string]struct {
 		moved    string
 		onServer bool
-		omitted  uint64 // A deletion that is heard may have been a move to another disk.
-	}{"a file": {"d/f", false, 1}, "a folder": {"d", false, 1}, "by another client": {"d/f", true, 0}} {
+	}{"a file": {"d/f", false}, "a folder": {"d", false}, "by another client": {"d/f", true}} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)
 			for path, text := range map[string]string{"a/d/f": "one", "m/trigger": "", "z/d/f": "two"} {
@@ -151,8 +150,9 @@ func TestOnFUSEAFileThatReplacesOneOfItsSizeAndTimeIsSaved(t *testing.T) {
 				h.must(os.RemoveAll(where + "/a/" + c.moved))
 				h.must(os.Rename(where+"/z/"+c.moved, where+"/a/"+c.moved))
 			})
-			h.saveWith(c.omitted, 0)
+			h.saveWith(0, 0)
 			h.expectContent("a/d/f", []byte("two"))
+			h.expectDisplaced("1/a/d/f=one")
 		})
 	}
 }

@@ -25,14 +25,24 @@ type Archive struct {
 	Entry *manifest.Entry
 	// LeftOut hears of each entry that the archive can't have, or not all of, or only in an old version.
 	LeftOut func(path, why string)
+	// Displaced, unless it is nil, is added to the folder, in place of the snapshot's own folder of displaced entries.
+	Displaced *Displaced
 }
 
 // write calls add for each entry that was backed up, with its name in the archive. wanted is as for stream.
 func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, error),
 	add func(at *manifest.Path, name string, e *manifest.Entry) (io.Writer, error),
 ) error {
-	return stream(ctx, a.Source, a.Path, a.Entry, wanted, func(at *manifest.Path, e *manifest.Entry) (io.Writer, error) {
+	src, top, err := a.tree(ctx)
+	if err != nil {
+		return err
+	}
+	guarded := "" // All below this path lies in a folder of displaced entries.
+	return stream(ctx, src, a.Path, top, wanted, func(at *manifest.Path, e *manifest.Entry) (io.Writer, error) {
 		path := at.String()
+		if e.Displaced && at.Depth() > 0 {
+			guarded = path + "/"
+		}
 		if e.Omitted != "" {
 			a.LeftOut(path, "the backup could not read it: "+e.Omitted)
 		} else if acl.Incomplete(e.Xattrs) {
@@ -49,7 +59,7 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 		case name == "", e.Omitted != "" && e.Type != manifest.Dir:
 			return nil, nil
 		case e.IsMadeUp() && !e.IsEmptyDir(): // It would be unpacked over a real one's owner and mode.
-			if e.Mode&0o001 == 0 {
+			if e.Mode&0o001 == 0 && (guarded == "" || !strings.HasPrefix(path, guarded)) {
 				a.LeftOut(path, "its mode and owner are not known, so it is unpacked as any new folder")
 			}
 			return nil, nil
@@ -61,6 +71,21 @@ func (a Archive) write(ctx context.Context, wanted func(manifest.Event) (bool, e
 		}
 		return add(at, name, e)
 	})
+}
+
+// tree returns the folder to write, and a source of it.
+func (a Archive) tree(ctx context.Context) (chunk.Source, *manifest.Entry, error) {
+	if a.Displaced == nil {
+		return a.Source, a.Entry, nil
+	}
+	top := *a.Entry
+	tree, src, err := manifest.WithoutDisplaced(ctx, a.Displaced.Source, top.Tree)
+	if err != nil {
+		return nil, nil, err
+	}
+	made, folder := manifest.NewOverlay(src), a.Displaced.Entry
+	top.Tree, err = manifest.EditDir(ctx, src, manifest.Root(tree), []manifest.Edit{{Name: folder.Name, Entry: folder}}, made.Emit)
+	return made, &top, err
 }
 
 var tarTypes = map[manifest.Type]byte{

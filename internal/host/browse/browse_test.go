@@ -87,7 +87,7 @@ func sample() (a Archive, leftOut *[]string) {
 		"/d/o": mt.File().With(func(e *manifest.Entry) { e.Omitted = "locked" }), "/z": mt.File("z"),
 	}.Build(store)
 	leftOut = new([]string)
-	return Archive{store, "/", manifest.Root(root), func(path, _ string) { *leftOut = append(*leftOut, path) }}, leftOut
+	return Archive{Source: store, Path: "/", Entry: manifest.Root(root), LeftOut: func(path, _ string) { *leftOut = append(*leftOut, path) }}, leftOut
 }
 
 func TestTar(t *testing.T) {

@@ -42,11 +42,35 @@ type Finder struct {
 	swamped bool
 	// carried has the marks of that tree's folders, by path.
 	carried map[string]*manifest.Carry
+	// displaced is that tree's folder of displaced entries, or nil.
+	displaced *manifest.Entry
 }
 
-// Search visits what the filter selects in a tree, in the order of manifest.Walk.
+// Search visits what the filter selects in a tree, in the order of manifest.Walk. Then it visits the displaced
+// entries that the filter selects by their old paths, and gives each the path that it has in the tree.
 func (f *Finder) Search(ctx context.Context, src chunk.Source, tree chunk.Name, visit func(Match) error) error {
-	root := manifest.Root(tree)
+	if err := f.search(ctx, src, manifest.Root(tree), visit); err != nil || f.displaced == nil {
+		return err
+	}
+	for generation, err := range manifest.Entries(ctx, src, f.displaced.Tree) {
+		if err != nil {
+			return err
+		}
+		once := &Finder{Filter: f.Filter, swamped: true}
+		if err := once.search(ctx, src, generation, func(m Match) error {
+			if m.IsMadeUp() {
+				return nil
+			}
+			m.Path = "/" + f.displaced.Name + "/" + generation.Name + m.Path
+			return visit(m)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Finder) search(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(Match) error) error {
 	if !f.swamped {
 		err := f.update(ctx, src, root)
 		if f.swamped = errors.Is(err, errTooMany); !f.swamped {
@@ -107,14 +131,20 @@ func (f *Finder) update(ctx context.Context, src chunk.Source, root *manifest.En
 // compare visits each path at which root differs from f.root, with its new entry if that matches.
 func (f *Finder) compare(ctx context.Context, src chunk.Source, root *manifest.Entry, visit func(*manifest.Path, *manifest.Entry) error) error {
 	if f.root == nil {
-		f.carried = map[string]*manifest.Carry{}
+		f.carried, f.displaced = map[string]*manifest.Carry{}, nil
 	}
 	selector := f.Filter.Below(0)
 	mayMatch := func(dir *manifest.Path) bool {
 		_, below := selector.Select(dir, true)
 		return below
 	}
-	return manifest.Compare(ctx, f.src, src, manifest.Change{Path: manifest.NewPath("/"), Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
+	return manifest.CompareAll(ctx, f.src, src, manifest.Change{Path: manifest.NewPath("/"), Old: f.root, New: root}, mayMatch, func(c manifest.Change) error {
+		if c.IsOfDisplaced() {
+			if c.New != nil || f.displaced != nil && f.displaced.Name == c.Old.Name {
+				f.displaced = c.New
+			}
+			return nil
+		}
 		if c.New != nil && c.New.Carried != nil && c.New.Type == manifest.Dir {
 			f.carried[c.Path.String()] = c.New.Carried
 		} else if c.Old != nil && c.Old.Carried != nil {

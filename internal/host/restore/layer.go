@@ -60,13 +60,13 @@ func (l *Layer) Overlaps(other *Layer) bool {
 	return slices.ContainsFunc(other.sources, func(source string) bool { return l.touches(manifest.NewPath(source)) })
 }
 
-// shareBusy makes the restore of another layer busy if l is. A file that l has missed may have moved into any source.
-func (l *Layer) shareBusy(opts *Options) { opts.Busy = opts.Busy || l.snapshot.Busy }
+// announce tells the restore of another layer of l, and makes it busy if l is. A file that l has missed may have moved into any source.
+func (l *Layer) announce(opts *Options) { opts.layered, opts.Busy = true, opts.Busy || l.snapshot.Busy }
 
 // Under makes a restore of l leave alone what belongs to a newer layer, as all of a folder does that it has whole. If
 // that can't be read, it is whatever the target has in its sources, and Under reports that it is not exact.
 func (l *Layer) Under(ctx context.Context, newer *Layer, opts *Options) (exact bool) {
-	newer.shareBusy(opts)
+	newer.announce(opts)
 	if !l.Overlaps(newer) {
 		return true
 	}
@@ -147,7 +147,7 @@ type Link struct {
 // It returns the folders that l has not seen, and the symlinks at which it stops short of the sources.
 // A folder in the place of such a link has the older layer's files, and must be protected too.
 func (l *Layer) Over(ctx context.Context, older *Layer, opts *Options) (links []Link, blind []Blind, err error) {
-	older.shareBusy(opts)
+	older.announce(opts)
 	if !l.Overlaps(older) {
 		return nil, nil, nil
 	}

@@ -60,6 +60,9 @@ type Summary struct {
 	Carried   uint64 `json:"carried"`
 	Inexact   uint64 `json:"inexact"`
 	Failed    uint64 `json:"failed"`
+	// Displaced counts what is no folder in DisplacedFolder, which is empty if none was needed. Files and Dirs leave that folder out.
+	Displaced       uint64 `json:"displaced"`
+	DisplacedFolder string `json:"displaced_folder,omitempty"`
 	// Bytes is how much content has been dealt with, and FetchedBytes how much
 	// of it had to come from the site, before compression.
 	Bytes        uint64 `json:"bytes"`
@@ -128,7 +131,9 @@ func (r *restorer) report(path *manifest.Path, typ manifest.Type, action Action,
 		}
 	}
 	r.tally.mu.Lock()
-	r.tally.sum.count(action, typ)
+	if !r.countDisplaced(path, typ, action) {
+		r.tally.sum.count(action, typ)
+	}
 	if r.Report != nil {
 		r.Report(Outcome{action, err, r, path})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/fetch"
@@ -85,10 +86,10 @@ func (r *restorer) plan(ctx context.Context, top *folder, out *lead) error {
 		maxOpen: max(1, dirfs.MaxOpen()/(2*workers)),
 	}
 	defer p.links.Close()
-	err := manifest.Walk(ctx, r.src, r.Path, r.Entry, r.choose, func(ev manifest.Event) error {
-		p.visit(ctx, ev)
-		return ctx.Err()
-	})
+	err := p.walk(ctx, r.src, r.Path, r.Entry)
+	if err == nil && r.Displaced != nil {
+		err = p.planDisplaced(ctx)
+	}
 	if err != nil {
 		r.abort(err) // before current is let go, or it would pass for complete
 	}
@@ -100,6 +101,13 @@ func (r *restorer) plan(ctx context.Context, top *folder, out *lead) error {
 		r.release(f)
 	}
 	return err
+}
+
+func (p *planner) walk(ctx context.Context, src chunk.Source, path string, e *manifest.Entry) error {
+	return manifest.Walk(ctx, src, path, e, p.choose, func(ev manifest.Event) error {
+		p.visit(ctx, ev)
+		return ctx.Err()
+	})
 }
 
 func (p *planner) visit(ctx context.Context, ev manifest.Event) {
@@ -146,7 +154,7 @@ func (p *planner) visitFolder(ctx context.Context, ev manifest.Event) {
 			f := &folder{path: ev.Path, entry: p.withLocks(ev.Path, ev.Entry), carried: carried, named: named}
 			f.refs.Store(1)
 			p.stack = append(p.stack, f)
-			if selected {
+			if selected && !p.onlyLeadsToDisplaced(ev.Path, ev.Entry) {
 				p.openUpTo(ctx, last+1)
 			}
 			if e := f.entry; e != nil && len(e.Xattrs) > 0 && e.Omitted == "" && isKnown(e) {
@@ -196,6 +204,9 @@ func (p *planner) openIn(ctx context.Context, parent, f *folder) bool {
 	err := p.admit(parent, f.entry.Name)
 	if err == nil {
 		err = p.openFolder(ctx, parent, f)
+	}
+	if err == nil && f.entry != nil && f.entry.Displaced && !p.DryRun {
+		_ = p.dress(f) // It may have been there, and open to others. A failure is reported when the folder is finished.
 	}
 	if errors.Is(err, errYields) {
 		p.report(f.path, manifest.Dir, Kept, nil)

@@ -41,6 +41,9 @@ func (r *restorer) prune(ctx context.Context) error {
 		}
 	}()
 	choose := func(path *manifest.Path, e *manifest.Entry) manifest.Choice {
+		if e.Displaced && e != r.Entry {
+			return manifest.Skip
+		}
 		if e.Type == manifest.Dir && e.Carried == nil && r.choose(path, e) == manifest.Open {
 			return manifest.Open
 		}
@@ -211,9 +214,9 @@ func (r *restorer) isUpForDeletion(dir *dirfs.Dir, path *manifest.Path) bool {
 	return (selected || below && isFolder) && !r.isProtected(path)
 }
 
-// isProtected reports whether a path may belong to another layer.
+// isProtected reports whether a path may belong to another layer, or holds displaced entries.
 func (r *restorer) isProtected(path *manifest.Path) bool {
-	return r.yields(path) || len(r.Unpruned) > 0 && r.unpruned.covers(path)
+	return r.yields(path) || r.sparesDisplaced(path) || len(r.Unpruned) > 0 && r.unpruned.covers(path)
 }
 
 // remove deletes what the filter selects at and below a path, which lies in

@@ -57,6 +57,14 @@ type loss struct {
 // file data only if a notable share has, and then a sample of a fixed size.
 func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d difference, err error) {
 	gone, come := newChange(), newChange()
+	if was.Root != now.Root { // Otherwise nothing need be read.
+		if was, err = t.hideDisplaced(ctx, was); err == nil {
+			now, err = t.hideDisplaced(ctx, now)
+		}
+		if err != nil {
+			return d, err
+		}
+	}
 	t.nodes = &inTurn{t.nodes, make(chan struct{}, 1)}
 	added, stop := t.diffAhead(ctx, was.Root, now.Root)
 	defer stop()
@@ -81,6 +89,14 @@ func (t trees) measure(ctx context.Context, was, now *record.Snapshot) (d differ
 		}
 	}
 	return d, nil
+}
+
+// hideDisplaced returns s without its displaced entries, and makes t read that. They would hide
+// an attack that ran during the backup, and blame it on the next.
+func (t *trees) hideDisplaced(ctx context.Context, s *record.Snapshot) (_ *record.Snapshot, err error) {
+	bare := *s
+	bare.Root, t.nodes, err = manifest.WithoutDisplaced(ctx, t.nodes, s.Root)
+	return &bare, err
 }
 
 func (t trees) lossOf(ctx context.Context, went, came *sample, whole float64) (loss, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
@@ -66,10 +67,12 @@ func (s *site) commit(files tree, edits ...func(*record.Snapshot)) record.ID {
 	paths := [][]byte{[]byte("/d")}
 	snapshot := record.Snapshot{
 		Host: "web", Dataset: "d", Time: today, Key: record.NewKey(), Paths: paths, MadeBy: record.JobOf(paths),
-		Root: files.Build(s.chunks), Files: uint64(len(files)),
+		Root: files.Build(s.chunks),
 	}
-	for _, item := range files {
-		snapshot.Bytes += uint64(len(item.Text()))
+	for path, item := range files {
+		if !strings.HasPrefix(path, "/"+manifest.DisplacedName) {
+			snapshot.Files, snapshot.Bytes = snapshot.Files+1, snapshot.Bytes+uint64(len(item.Text()))
+		}
 	}
 	for _, head := range s.cat.Snapshots.Heads(s.tx, "web", "d") {
 		snapshot.Parents = append(snapshot.Parents, head.ID)
