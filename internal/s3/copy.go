@@ -96,9 +96,10 @@ func copyObject(r *request) error {
 	defer o.data.Content.Release()
 	if r.headerIs("x-amz-metadata-directive", "REPLACE") {
 		o.object.Headers = put.Object.Headers
-	} else if o.source == (copySource{bucket: r.bucket.Name, key: r.key}) && algorithm == "" && !r.has("x-amz-storage-class") {
+	} else if o.source == (copySource{bucket: r.bucket.Name, key: r.key}) && algorithm == "" && !r.has(classHeader) {
 		return s3err.InvalidRequest.Withf("A copy of an object onto itself must replace its metadata or its checksum.")
 	}
+	o.object.Headers = withClass(o.object.Headers, put.Object.Headers[classHeader]) // A copy does not inherit the class.
 	if algorithm != "" && algorithm != o.object.Checksum.Algorithm {
 		if _, o.object.Checksum, err = r.digest(o.data, algorithm); err != nil {
 			return err

@@ -124,6 +124,7 @@ func (r *request) describe(v bucket.Version) error {
 			r.conn.onSuccess[name] = []string{value} // In lower case, since some clients show names as they arrive.
 		}
 	}
+	r.set(classHeader, v.Headers[classHeader])
 	r.setLock(v.Lock)
 	return nil
 }

@@ -72,7 +72,7 @@ func TestPresignedURLs(t *testing.T) {
 
 	for query, code := range map[string]string{
 		"86400": "OK", "60": "AccessDenied", "604801": "AuthorizationQueryParametersError",
-		"86400&x-amz-checksum-mode=ENABLED": "OK", "86400&x-amz-request-payer=requester": "NotImplemented",
+		"86400&x-amz-checksum-mode=ENABLED": "OK", "86400&x-amz-server-side-encryption-customer-algorithm=AES256": "NotImplemented",
 	} {
 		r := s.request("GET", "/backups/a%20b?X-Amz-Expires="+query, "")
 		url, _, err := signer.PresignHTTP(t.Context(), s.credentials(), r, "UNSIGNED-PAYLOAD", "s3", "any-region", time.Now().Add(-time.Hour))
@@ -101,7 +101,7 @@ func TestUnsupportedIsRefused(t *testing.T) {
 	s := newSite(t, nil)
 	s.expect("OK", "PUT", "/backups/k", "old", "x-amz-acl: private", "x-amz-storage-class: STANDARD")
 	for _, header := range []string{
-		"x-amz-server-side-encryption: AES256", "x-amz-acl: public-read", "x-amz-storage-class: GLACIER", "x-amz-tagging: a=b", "x-amz-write-offset-bytes: 3",
+		"x-amz-server-side-encryption: AES256", "x-amz-acl: public-read", "x-amz-tagging: a=b", "x-amz-write-offset-bytes: 3",
 		"x-amz-checksum-xxhash3: AAAAAAAAAAA=", "content-range: bytes 0-2/9", "if-unmodified-since: Sat, 01 Jan 2000 00:00:00 GMT", "x-amz-from-the-future: 1",
 	} {
 		s.expect("NotImplemented", "PUT", "/backups/k", "new", header)

@@ -54,10 +54,14 @@ func (r *request) storedHeaders() (map[string]string, error) {
 		total += len(name) + len(value)
 		stored[name] = value
 	}
+	class, err := r.classLabel()
+	if err != nil {
+		return nil, err
+	}
 	if metadata > maxMetadata || total > maxStoredHeaders {
 		return nil, s3err.MetadataTooLarge
 	}
-	return stored, nil
+	return withClass(stored, class), nil
 }
 
 func (r *request) writeCondition() bucket.WriteCondition {

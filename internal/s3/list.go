@@ -44,12 +44,16 @@ func readPage[T any](r *request, limitName string, after bucket.Position, list f
 	if q.Limit, err = r.number(limitName, bucket.MaxPage, bucket.MaxPage); err != nil {
 		return page, common, err
 	}
+	asked := q.Limit
+	if q.Headers = []string{classHeader}; r.listsMetadata() {
+		q.Limit, q.Headers = min(q.Limit, pageWithMetadata), nil
+	}
 	encoding := r.query.Get("encoding-type")
 	if r.query.Has("encoding-type") && encoding != "url" {
 		return page, common, s3err.InvalidArgument.Withf("encoding-type can only be url.")
 	}
 	page, err = read(r, func(s bucket.State) (bucket.Page[T], error) { return list(s, q) })
-	common = xmlPage{limit: q.Limit, Prefix: r.encodeKey(q.Prefix), Delimiter: r.encodeKey(q.Delimiter), EncodingType: encoding, IsTruncated: page.Truncated}
+	common = xmlPage{limit: asked, Prefix: r.encodeKey(q.Prefix), Delimiter: r.encodeKey(q.Delimiter), EncodingType: encoding, IsTruncated: page.Truncated}
 	for _, prefix := range page.Prefixes {
 		common.CommonPrefixes = append(common.CommonPrefixes, struct{ Prefix text }{r.encodeKey(prefix)})
 	}
@@ -69,6 +73,7 @@ type xmlEntry struct {
 	Size              *int64
 	StorageClass      string `xml:",omitempty"`
 	Owner             *xmlOwner
+	UserMetadata      *xmlMetadata
 }
 
 func (r *request) entries(element string, items []bucket.Listed, owner *xmlOwner) []xmlEntry {
@@ -76,8 +81,11 @@ func (r *request) entries(element string, items []bucket.Listed, owner *xmlOwner
 	for i, v := range items {
 		e := xmlEntry{XMLName: xml.Name{Local: "DeleteMarker"}, Key: r.encodeKey(v.Key), LastModified: xmlTime(v.LastModified()), Owner: owner}
 		if !v.DeleteMarker {
-			e.XMLName.Local, e.ETag, e.Size, e.StorageClass = element, text(quoted(v.ETag)), new(v.Size), storageClass
+			e.XMLName.Local, e.ETag, e.Size, e.StorageClass = element, text(quoted(v.ETag)), new(v.Size), classOf(v.Headers)
 			e.ChecksumAlgorithm, e.ChecksumType = v.Checksum.Algorithm, v.Checksum.Type()
+			if r.listsMetadata() {
+				e.UserMetadata = metadataXML(v.Headers)
+			}
 		}
 		entries[i] = e
 	}

@@ -202,7 +202,7 @@ type xmlUpload struct {
 }
 
 func (r *request) uploadXML(u bucket.Upload) xmlUpload {
-	return xmlUpload{u.ID, r.owner(), r.owner(), storageClass, u.Algorithm, u.ChecksumType}
+	return xmlUpload{u.ID, r.owner(), r.owner(), classOf(u.Headers), u.Algorithm, u.ChecksumType}
 }
 
 func listMultipartUploads(r *request) error {

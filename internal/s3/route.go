@@ -56,7 +56,6 @@ const (
 // No object has tags or annotations, so either directive for them is met.
 var supportedValues = map[string][]string{
 	"x-amz-acl":                         {"", "private", "bucket-owner-read", "bucket-owner-full-control"},
-	"x-amz-storage-class":               {"", storageClass},
 	"x-amz-tagging":                     {""},
 	"x-amz-tagging-directive":           {"COPY", "REPLACE"},
 	"x-amz-object-annotation-directive": {"COPY", "EXCLUDE"},
@@ -77,8 +76,8 @@ var (
 		{"GET", "versioning", false, getBucketVersioning, streamMemory, "", ""},
 		{"GET", "object-lock", false, getObjectLockConfiguration, streamMemory, "", ""},
 		{"GET", "uploads", false, listMultipartUploads, listMemory, listQuery + "max-uploads key-marker upload-id-marker", ""},
-		{"GET", "versions", false, listObjectVersions, listMemory, listQuery + "max-keys key-marker version-id-marker", ""},
-		{"GET", "list-type", false, listObjectsV2, listMemory, listQuery + "max-keys continuation-token start-after fetch-owner", ""},
+		{"GET", "versions", false, listObjectVersions, listMemory, listQuery + "max-keys key-marker version-id-marker metadata", ""},
+		{"GET", "list-type", false, listObjectsV2, listMemory, listQuery + "max-keys continuation-token start-after fetch-owner metadata", ""},
 		{"GET", "", false, listObjects, listMemory, listQuery + "max-keys marker", ""},
 		{"HEAD", "", false, headBucket, streamMemory, "", ""},
 		{"PUT", "versioning", false, putBucketVersioning, streamMemory, "", bodyHeaders},
@@ -123,7 +122,7 @@ func address(host, path string, domains []string) (name, key string) {
 	return name, key
 }
 
-// route finds the request's operation, and refuses all that the operation would otherwise ignore.
+// route finds the request's operation, and refuses the options that it lacks, unless they can't change the answer to a read.
 func (r *request) route() (*operation, error) {
 	if err := r.normalizeQuery(); err != nil {
 		return nil, err
@@ -178,7 +177,7 @@ func (r *request) normalizeQuery() error {
 
 func (r *request) checkQuery(op *operation) error {
 	for name := range r.query {
-		if name != op.selector && !hasWord(op.query, name) {
+		if name != op.selector && !hasWord(op.query, name) && !(op.reads() && isHint(name, r.query.Get(name))) {
 			return s3err.NotImplemented.Withf("The query parameter %q is not supported in this request.", name)
 		}
 	}
@@ -194,6 +193,9 @@ func (r *request) checkHeaders(op *operation) error {
 		if !asksForSomething(name) || strings.HasPrefix(name, metadataPrefix) && hasWord(op.headers, metadataPrefix+"*") {
 			continue
 		}
+		if op.reads() && !hasWord(commonHeaders, name) && !hasWord(op.headers, name) && !concernsReads(name) {
+			continue
+		}
 		supported, restricted := supportedValues[name]
 		switch value := values[0]; {
 		case !hasWord(commonHeaders, name) && !hasWord(op.headers, name):
@@ -207,6 +209,20 @@ func (r *request) checkHeaders(op *operation) error {
 		}
 	}
 	return nil
+}
+
+func (op *operation) reads() bool { return op.method == http.MethodGet || op.method == http.MethodHead }
+
+// isHint reports whether a query parameter means nothing to any operation here. One without a value, as in ?acl, names an operation that is missing.
+func isHint(name, value string) bool {
+	return value != "" && !slices.ContainsFunc(slices.Concat(serviceOperations, bucketOperations, objectOperations), func(op operation) bool {
+		return name == op.selector || hasWord(op.query, name)
+	})
+}
+
+// concernsReads reports whether a header can change the answer to a read: it is a condition, a range, a key for decryption or a credential.
+func concernsReads(name string) bool {
+	return !strings.HasPrefix(name, "x-amz-") || strings.HasPrefix(name, "x-amz-server-side-encryption-customer-") || name == "x-amz-security-token"
 }
 
 // asksForSomething tells the headers that change what a request means from those that proxies and HTTP libraries add.

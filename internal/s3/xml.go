@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	namespace    = "http://s3.amazonaws.com/doc/2006-03-01/"
-	storageClass = "STANDARD"
+	namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 
 	maxElementBytes = 8 << 10 // a key in which every byte is escaped
 )

@@ -72,7 +72,7 @@ func TestPagesAddUpToAScan(t *testing.T) {
 			s.versions = append(s.versions, Version{Key: key, ID: fmt.Sprintf("%016x", i), DeleteMarker: rapid.Bool().Draw(t, "marker")})
 		}
 		slices.SortFunc(s.versions, compare)
-		q := Query{word(0, 1).Draw(t, "prefix"), word(0, 2).Draw(t, "delimiter"), Position{Key: word(0, 2).Draw(t, "after")}, rapid.IntRange(1, 4).Draw(t, "limit")}
+		q := Query{word(0, 1).Draw(t, "prefix"), word(0, 2).Draw(t, "delimiter"), Position{Key: word(0, 2).Draw(t, "after")}, rapid.IntRange(1, 4).Draw(t, "limit"), nil}
 		all, list := rapid.Bool().Draw(t, "all"), ListObjects
 		if all {
 			list = ListVersions

@@ -17,9 +17,26 @@ type Query struct {
 	Delimiter string // keys that have this after Prefix are listed as one prefix
 	After     Position
 	Limit     int
+	// Headers, unless it is nil, names the only stored headers that the page needs. A full page with all of them can take 8 MiB more.
+	Headers []string
 }
 
-// Page is a page of a listing. Its items have no headers or layout.
+func (q Query) wanted(stored map[string]string) (headers map[string]string) {
+	if q.Headers == nil {
+		return stored
+	}
+	for _, name := range q.Headers {
+		if value, has := stored[name]; has {
+			if headers == nil {
+				headers = map[string]string{}
+			}
+			headers[name] = value
+		}
+	}
+	return headers
+}
+
+// Page is a page of a listing. Its items have no layout.
 type Page[T any] struct {
 	Items     []T
 	Prefixes  []string
@@ -33,8 +50,8 @@ type Listed struct {
 	Latest bool
 }
 
-func listed(v Version, latest bool) Listed {
-	v.Headers, v.Layout = nil, Layout{}
+func (q Query) listed(v Version, latest bool) Listed {
+	v.Headers, v.Layout = q.wanted(v.Headers), Layout{}
 	return Listed{v, latest}
 }
 
@@ -62,7 +79,7 @@ func ListObjects(s State, q Query) (Page[Listed], error) {
 						continue seek
 					}
 					previous = v.Key
-					if !v.DeleteMarker && !yield(listed(v, true), nil) {
+					if !v.DeleteMarker && !yield(q.listed(v, true), nil) {
 						return
 					}
 				}
@@ -98,7 +115,7 @@ func ListVersions(s State, q Query) (Page[Listed], error) {
 				}
 			}
 			for v, err := range s.Versions(key, id) {
-				if !yield(listed(v, v.Key != previous), err) {
+				if !yield(q.listed(v, v.Key != previous), err) {
 					return
 				}
 				previous = v.Key
@@ -112,7 +129,7 @@ func ListUploads(s State, q Query) (Page[Upload], error) {
 	return list(q, func(key, id string) iter.Seq2[Upload, error] {
 		return func(yield func(Upload, error) bool) {
 			for u, err := range s.Uploads(key, id) {
-				if u.Headers = nil; !yield(u, err) {
+				if u.Headers = q.wanted(u.Headers); !yield(u, err) {
 					return
 				}
 			}

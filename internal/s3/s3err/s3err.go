@@ -57,6 +57,7 @@ var (
 	InvalidRange                      = &Error{http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "The range is outside the object."}
 	InvalidRequest                    = &Error{http.StatusBadRequest, "InvalidRequest", "The request is not valid."}
 	InvalidRetentionPeriod            = &Error{http.StatusBadRequest, "InvalidRetentionPeriod", "The retention period must be positive."}
+	InvalidStorageClass               = &Error{http.StatusBadRequest, "InvalidStorageClass", "A storage class has up to 32 capital letters, digits and underscores."}
 	InvalidURI                        = &Error{http.StatusBadRequest, "InvalidURI", "The URI cannot be parsed."}
 	KeyTooLong                        = &Error{http.StatusBadRequest, "KeyTooLongError", "A key has at most 1,024 bytes."}
 	MalformedTrailer                  = &Error{http.StatusBadRequest, "MalformedTrailerError", "The body's trailer is not the one that x-amz-trailer names."}
