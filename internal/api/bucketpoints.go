@@ -14,6 +14,8 @@ var (
 	OpenBucketPoint = rpc.Method[OpenBucketPointRequest, OpenedBucketPoint]{Path: "/v1/buckets/open", Allow: rpc.Admins | rpc.Hosts, MaxBytes: smallMessage}
 	// MakeBucketPoint makes a restore point of what the site shows now.
 	MakeBucketPoint = rpc.Method[NamedBucket, rpc.Empty]{Path: "/v1/buckets/make-point", Allow: rpc.Admins, MaxBytes: smallMessage}
+	// RevertBucket makes a bucket show what one of its restore points does.
+	RevertBucket = rpc.Method[RevertBucketRequest, RevertedBucket]{Path: "/v1/buckets/revert", Allow: rpc.Admins, MaxBytes: smallMessage}
 	// AcceptBucketLoss lets a bucket go on without the parts of its list of keys that no site has.
 	AcceptBucketLoss = rpc.Method[NamedBucket, BucketLoss]{Path: "/v1/buckets/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
 	// DismissClashes leaves the restore points of a bucket's clashes to the retention policies, and returns them.
@@ -72,6 +74,19 @@ type OpenedBucketPoint struct {
 	Host string    `json:"host"`
 	Name string    `json:"name"`
 	Site string    `json:"site"`
+}
+
+// RevertBucketRequest names a restore point by the first digits of its ID.
+type RevertBucketRequest struct {
+	Point string `json:"point"`
+}
+
+// RevertedBucket says what RevertBucket has done.
+type RevertedBucket struct {
+	ID     record.ID   `json:"id"`
+	Bucket NamedBucket `json:"bucket"`
+	// Changed counts the keys that were written or deleted.
+	Changed uint64 `json:"changed"`
 }
 
 // ShareBucketRequest says whether several sites write a bucket as a matter of course, so that its clashes are not reported.

@@ -128,7 +128,7 @@ func (s site) tryWith(data []byte, change func(bucket.Span) bucket.Change) (buck
 
 func (s site) tryPut(key string, data []byte) (bucket.Edit, error) {
 	return s.tryWith(data, func(span bucket.Span) bucket.Change {
-		return bucket.Put{Key: key, Object: bucket.Object{Size: span.Size}, Data: span}
+		return bucket.Put{Key: key, Object: bucket.Object{Size: span.Size, ETag: chunk.Sum(data).String()[:32]}, Data: span}
 	})
 }
 

@@ -60,22 +60,26 @@ func TestClashesSlowDownWhileNobodyDismissesThem(t *testing.T) {
 func TestABucketIsMadeAgainDuringACut(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, m := startTwo(t)
+		a.put("gone", nil)
 		a.put("old", []byte("old"))
 		b.await("old", "old")
 		m.Cut(m.Sites[0], m.Sites[1])
 		a.apply(bucket.Delete{Key: "old"})
+		a.apply(bucket.Delete{Key: "gone"})
 		a.apply(bucket.RemoveBucket{})
 		a.must(a.Lead().Buckets.Create(t.Context(), id, bucket.Settings{Versioning: bucket.Enabled, Locking: true}))
 		locked := a.put("k", []byte("a"))
 		a.apply(bucket.SetLegalHold{Key: "k", On: true})
 		a.put("from-a", []byte("a"))
+		b.apply(bucket.Delete{Key: "gone"})
 		b.put("k", []byte("b"))
 		m.Heal()
 		for _, s := range []site{a, b} {
 			s.await("k", "b")
 			s.await("from-a", "a")
-			if _, err := s.get(s.Follower(), "old"); !errors.Is(err, s3err.NoSuchKey) {
-				t.Errorf("reading what was deleted: %v", err)
+			s.await("old", "old") // The side that has won k shows it.
+			if _, err := s.get(s.Follower(), "gone"); !errors.Is(err, s3err.NoSuchKey) {
+				t.Errorf("reading what both sides have deleted: %v", err)
 			}
 			if _, err := s.try(s.Follower(), bucket.Delete{Key: "k", VersionID: locked.ID}); !errors.Is(err, s3err.AccessDenied) {
 				t.Errorf("deleting what is locked: %v", err)

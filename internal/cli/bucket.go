@@ -8,6 +8,7 @@ func bucketCommand(a *app) *cobra.Command {
 		bucketListCommand(a),
 		bucketPointsCommand(a),
 		bucketOpenCommand(a),
+		bucketRevertCommand(a),
 		bucketDismissCommand(a), bucketAcceptLossCommand(a),
 		bucketShareCommand(a),
 	)

@@ -118,6 +118,27 @@ attack, give it the time at which that began, and open the first point after it.
 	return cmd
 }
 
+func bucketRevertCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "revert ID",
+		Short: "Take a bucket back to one of its restore points",
+		Long: `Make each key of a bucket show what it does in a restore point, in one step, at every site.
+Stop the bucket's program first.
+
+The state that this replaces becomes a restore point. A bucket with versioning keeps all its
+versions, and gets new ones and delete markers. Its settings and clashes stay as they are.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			done, err := call(cmd.Context(), a, api.RevertBucket, &api.RevertBucketRequest{Point: args[0]})
+			if err != nil {
+				return err
+			}
+			return a.result(done, "Bucket %s of host %s shows restore point %s. That changed %s.",
+				done.Bucket.Name, done.Bucket.Host, done.ID.Short(), text.Count(done.Changed, "key"))
+		},
+	}
+}
+
 func bucketDismissCommand(a *app) *cobra.Command {
 	return onBucket(a, &cobra.Command{
 		Use:   "dismiss BUCKET --host NAME",

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
@@ -38,6 +39,8 @@ func isShared(r kv.Reader, id bucket.ID) bool {
 func (s *Service) serve() {
 	api.BucketPoints.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.points))
 	api.OpenBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.open))
+	api.RevertBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.revert))
+	consensus.ServeAtLeader(s.Group, revertAtLeader, s.revertAtLeader)
 	api.MakeBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.makePoint))
 	api.DismissClashes.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.dismiss))
 	api.AcceptBucketLoss.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.acceptLoss))
@@ -91,13 +94,14 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 	return resp, err
 }
 
-func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*api.OpenedBucketPoint, error) {
+// findPoint returns the restore point that the first digits of its ID name.
+func (s *Service) findPoint(ctx context.Context, prefix string) (*catalog.Entry, error) {
+	if len(prefix) < minPrefix {
+		return nil, rpc.Errorf(rpc.Invalid, "name a restore point by at least %d digits of its ID", minPrefix)
+	}
 	var found []catalog.Entry
 	err := s.Group.Read(ctx, func(r kv.Reader) error {
-		if len(req.Point) < minPrefix {
-			return rpc.Errorf(rpc.Invalid, "name a restore point by at least %d digits of its ID", minPrefix)
-		}
-		for e := range s.Catalog.Snapshots.ByPrefix(r, req.Point) {
+		for e := range s.Catalog.Snapshots.ByPrefix(r, prefix) {
 			if e.Snapshot.Kind == record.KindPoint && mayKnow(ctx, e.Snapshot.Host) && s.Catalog.Buckets.CanOpen(r, e.ID) {
 				found = append(found, e)
 			}
@@ -108,13 +112,21 @@ func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*a
 	case err != nil:
 		return nil, err
 	case len(found) > 1:
-		return nil, rpc.Errorf(rpc.Invalid, "several restore points start with %q; give more digits", req.Point)
+		return nil, rpc.Errorf(rpc.Invalid, "several restore points start with %q; give more digits", prefix)
 	case len(found) == 0:
-		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no restore point %q", s.Catalog.Site, req.Point)
+		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no restore point %q", s.Catalog.Site, prefix)
 	case found[0].Expired:
 		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is in the trash: run `meshvault undelete %[1]s` first", found[0].ID.Short())
 	}
-	opened := &api.OpenedBucketPoint{ID: found[0].ID, Host: found[0].Snapshot.Host, Name: req.As, Site: s.Catalog.Site}
+	return &found[0], nil
+}
+
+func (s *Service) open(ctx context.Context, req *api.OpenBucketPointRequest) (*api.OpenedBucketPoint, error) {
+	point, err := s.findPoint(ctx, req.Point)
+	if err != nil {
+		return nil, err
+	}
+	opened := &api.OpenedBucketPoint{ID: point.ID, Host: point.Snapshot.Host, Name: req.As, Site: s.Catalog.Site}
 	how := journal.Rewinding{WithRemoved: req.Removed || !req.Before.IsZero(), Before: req.Before}
 	return opened, forOperator(s.Buckets.Show(ctx, bucket.ID{Owner: opened.Host, Name: req.As}, opened.ID, how), req.As)
 }

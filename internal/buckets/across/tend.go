@@ -106,7 +106,9 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 	m, began := &merge{}, time.Now()
 	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		var v *view
-		t.Group.Look(func(r kv.Reader) { v, m.shared = look(r, t.Catalog, id), isShared(r, id) }) // Replace may have sealed more writes.
+		t.Group.Look(func(r kv.Reader) { // Replace may have sealed more writes.
+			v, m.shared, m.longestLock = look(r, t.Catalog, id), isShared(r, id), catalog.LongestLock(r)
+		})
 		step, err := v.Adopt(ctx, nodes)
 		switch {
 		case err != nil || step.Other == nil:
@@ -114,7 +116,7 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		case step.Merged == nil:
 			return buckets.Next{Switch: step.Other.ID}, nil
 		}
-		return m.next(head, state, step), nil
+		return m.next(ctx, nodes, head, state, step)
 	})
 	rest := wait.Times(restFactor, began, longestRest)
 	if m.clashed && err == nil {
@@ -128,36 +130,6 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		t.rested.Store(id, time.Now().Add(rest))
 	}
 	return err
-}
-
-// merge is the taking in of one seal, over as many rounds as it needs to catch up with the site's own writes.
-type merge struct{ shared, begun, clashed bool }
-
-// next ends a round that has merged the bucket's seal with another.
-func (m *merge) next(head record.ID, base tree.State, step seals.Step) buckets.Next {
-	next, now := buckets.Next{State: step.Merged, With: []record.ID{step.Other.ID}}, clock.Now()
-	m.begun, m.clashed = true, m.clashed || step.Clash && !m.shared
-	if m.clashed { // Its last writes may name what an earlier round has dropped.
-		next.Points = append(next.Points, catalog.Point{Seal: head, Time: now, Clash: true})
-	}
-	if m.clashed && step.Clash {
-		next.Points = append(next.Points, catalog.Point{Seal: step.Other.ID, Time: now, Clash: true})
-	}
-	if step.Other.State.Covers(*step.Merged) { // The head was only too old to compare, so no test for a clash has run.
-		return next
-	}
-	next.CatchUp = func(sealed record.ID, merged tree.State) buckets.Chooser {
-		return func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
-			again, clash, err := tree.MergeSince(ctx, nodes, base, merged, state)
-			if err != nil {
-				return buckets.Next{}, err
-			}
-			next := m.next(head, state, seals.Step{Other: &seals.Seal{ID: sealed, State: merged}, Merged: &again, Clash: clash})
-			next.Like = sealed
-			return next, nil
-		}
-	}
-	return next
 }
 
 func (t *tender) empty(ctx context.Context, id bucket.ID, point *seals.Seal) error {

@@ -115,7 +115,7 @@ func (w *world) request(x *site, a action) {
 		w.note(x, "creates the bucket")
 		w.apply(x, tree.Write{Number: x.number(), Create: w.clockAt(x)})
 	case a.name == "put":
-		w.put(x, key, "")
+		w.put(x, key, fmt.Sprint(a.c%3))
 	case a.name == "log":
 		w.put(x, fmt.Sprint("w", w.tick()), "")
 	case a.name == "years": // of elections, with a write after each

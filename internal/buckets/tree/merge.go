@@ -11,29 +11,36 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
+// Clash is what a merge has found out about its two sides.
+type Clash struct {
+	Found bool
+	// Won says, for ours and for theirs, that the sides wrote different bytes to some key and that this side's object is now the current one.
+	Won [2]bool
+}
+
 // Merge returns the state that has the writes of both. Its work grows with their difference, and its memory with the versions of one key.
 //
 // They clash if each has a write that the other lacks, and the result drops or replaces an object that either shows.
 // That needs no common key: one may have pruned the data that the other's new index names.
-// They also clash if one gets an object under a key at which it has deleted one, or a backup under a lock of restic. A clash does not change the result.
-func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash bool, err error) {
+// They also clash if one gets an object under a key at which it has deleted one, or a backup under a lock of restic. A clash does not change the result, but see KeepWinners.
+func Merge(ctx context.Context, nodes Nodes, ours, theirs State) (merged State, clash Clash, err error) {
 	return (&merger{nodes: nodes}).merge(ctx, ours, theirs)
 }
 
 // MergeSince is Merge for two states that were both made from base, where ours has no write that theirs has gained since.
 // Its work grows only with the versions of the keys that theirs has changed, and it looks for a clash only in those.
-func MergeSince(ctx context.Context, nodes Nodes, base, ours, theirs State) (merged State, clash bool, err error) {
+func MergeSince(ctx context.Context, nodes Nodes, base, ours, theirs State) (merged State, clash Clash, err error) {
 	since, err := readFolders(ctx, nodes, base.Root)
 	if err != nil {
-		return State{}, false, err
+		return State{}, Clash{}, err
 	}
 	return (&merger{nodes: nodes, base: map[string]manifest.Entry{since.versions.Name: since.versions, since.removed.Name: since.removed}}).merge(ctx, ours, theirs)
 }
 
-func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, clash bool, err error) {
+func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, clash Clash, err error) {
 	for side, s := range []State{ours, theirs} {
 		if m.seen[side], err = s.Vector(ctx, m.nodes); err != nil {
-			return State{}, false, err
+			return State{}, Clash{}, err
 		}
 	}
 	switch {
@@ -43,7 +50,7 @@ func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, c
 		merged = theirs
 	default:
 		if merged, err = m.trees(ctx, ours, theirs); err != nil {
-			return State{}, false, err
+			return State{}, Clash{}, err
 		}
 	}
 	all := maps.Clone(m.seen[0])
@@ -54,7 +61,7 @@ func (m *merger) merge(ctx context.Context, ours, theirs State) (merged State, c
 		Recent: recent(all, slices.Concat(heads[:]...), interleave(ours.Writes.Recent, theirs.Writes.Recent)),
 	}
 	merged.Setups = surviving([2][]Setup{ours.Setups, theirs.Setups}, m.seen, func(u Setup) record.Dot { return u.Born })
-	return merged, m.clash, nil
+	return merged, Clash{Found: m.clash, Won: m.won}, nil
 }
 
 func interleave(a, b []record.Dot) (both []record.Dot) {
@@ -70,6 +77,7 @@ type merger struct {
 	seen   [2]record.Vector
 	totals Totals
 	clash  bool
+	won    [2]bool
 	// restic says that they differ in a lock or a snapshot of restic.
 	restic bool
 	// base has the key lists of the base of MergeSince, by name.
@@ -288,21 +296,32 @@ func shown(v *version) bool { return v != nil && !v.hidden() }
 
 // key merges the versions of one key, which come newest first.
 func (m *merger) key(ctx context.Context, out *editor, pairs []pair) error {
-	var hasCurrent bool
+	var current pair // as the sides have the version that the merge makes current
 	var hadCurrent [2]bool
 	for p, v := range m.survivors(pairs) {
 		for side, was := range p {
 			if !shown(was) {
 				continue
 			}
-			dropped, replaced := !shown(v), hasCurrent && !hadCurrent[side]
+			dropped, replaced := !shown(v), current.either() != nil && !hadCurrent[side]
 			m.clash = m.clash || !was.DeleteMarker && (dropped || replaced)
+			if replaced && current[side] == nil && m.beats(1-side, current[1-side], was, v) {
+				m.won[1-side] = true
+			}
 			hadCurrent[side] = true
 		}
-		hasCurrent = hasCurrent || shown(v)
+		if current.either() == nil && shown(v) {
+			current = p
+		}
 		if err := out.replace(ctx, p[0], v); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// beats reports whether a side's object was written apart from the other side's current one, and has other bytes.
+// left is what the merge leaves of the loser. It can be outranked without being news, since a side's writes may arrive in steps.
+func (m *merger) beats(side int, winner, loser, left *version) bool {
+	return isObject(winner) && isObject(left) && winner.ETag != loser.ETag && m.isNews(side, winner) && (left.Outranked || m.isNews(1-side, loser))
 }

@@ -130,3 +130,22 @@ func (b *bucket) mayBeGone(o *object, t time.Duration) bool {
 	return len(begunBy(o.deletes, t)) > 0 ||
 		slices.ContainsFunc(b.byKey[o.Key], func(other *object) bool { return other != o && other.put.Replaces && other.put.Start <= t })
 }
+
+// mayBeWrittenAgain reports whether a merge may have undone a delete of o by t. That takes two puts of one key that
+// were made apart, and the site of one must have known as little of the delete as the deleting site knew of that put.
+func (b *bucket) mayBeWrittenAgain(o *object, t time.Duration) bool {
+	return slices.ContainsFunc(b.objects, func(winner *object) bool {
+		if len(b.byKey[winner.Key]) == 1 || winner.put.Start > t || o.removed.at(winner.put.moment()) {
+			return false
+		}
+		return slices.ContainsFunc(begunBy(o.deletes, t), func(e *Event) bool { return !b.knows(winner, e.moment()) }) &&
+			slices.ContainsFunc(b.byKey[winner.Key], func(loser *object) bool {
+				return loser != winner && loser.put.Start <= t && !b.knows(loser, winner.put.moment()) && !b.knows(winner, loser.put.moment())
+			})
+	})
+}
+
+// knows reports whether a site must know of a put at some moment, since it has shown that object or one that was put over it.
+func (b *bucket) knows(o *object, m moment) bool {
+	return o.written.at(m) || slices.ContainsFunc(b.byKey[o.Key], func(later *object) bool { return later.written.at(m) && o.written.at(later.put.moment()) })
+}

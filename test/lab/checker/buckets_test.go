@@ -57,6 +57,8 @@ func TestBucketPromises(t *testing.T) {
 		{BucketPrefix, both + "put a y; delete a x; ", "list-objects b x", "list-objects b"},
 		{BucketPrefix, both + "put b y; wipe a; ", "list-objects a x y", "list-objects a y"},
 		{BucketPrefix, both + "put b x2; ", "list-objects a x2 x", "list-objects a x x2"},
+		{BucketSaved, both + "delete a x; replace a i1; ", "replace b i2; list-objects a x i2", "replace a i2; list-objects a x i2"},
+		{BucketSaved, both + "replace b i1; ", "replace a i2; delete a x; list-objects a x i2", "list-objects a x i1; replace a i2; delete a x; list-objects a x i2"},
 		{BucketSame, "put a x; ", "list-objects b x", "list-objects b y"},
 		{BucketSame, "put a x; ", "get a x", "get a x other"},
 		{BucketSame, "put a x; rest; list-objects a x; ", "list-objects b; list-objects b x", "list-objects b"},

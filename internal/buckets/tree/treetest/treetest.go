@@ -74,8 +74,8 @@ func (n *Nodes) Apply(s tree.State, writes ...tree.Write) tree.State {
 
 // Merge is tree.Merge.
 func (n *Nodes) Merge(ours, theirs tree.State) (merged tree.State, clash bool) {
-	merged, clash, err := tree.Merge(context.Background(), n, ours, theirs)
-	return n.Done(merged, err), clash
+	merged, found, err := tree.Merge(context.Background(), n, ours, theirs)
+	return n.Done(merged, err), found.Found
 }
 
 // Versions returns all that a state shows. The caller must not change it.
@@ -103,10 +103,9 @@ func collect(items iter.Seq2[tree.Item, error]) (all []bucket.Version) {
 
 // Decide returns the write that a change makes to a state, or S3's refusal.
 func (n *Nodes) Decide(s tree.State, number record.Dot, stamp bucket.Stamp, change bucket.Change) (tree.Write, error) {
-	e, err := bucket.Decide(view{n, s, stamp}, change)
-	w := tree.Write{Number: number, Settings: e.Settings, RemoveBucket: e.RemoveBucket, Remove: e.Remove, Add: e.Add, Relock: e.Relock, Relocked: e.Relocked}
-	if e.Add != nil {
-		w.Content = Content(e.Add)
+	w, err := s.Decide(context.Background(), n, stamp, bucket.DefaultLongestLock, change)
+	if w.Number = number; w.Add != nil {
+		w.Content = Content(w.Add)
 	}
 	return w, err
 }
@@ -126,39 +125,4 @@ func Content(v *bucket.Version) manifest.Content {
 		return manifest.Content{}
 	}
 	return manifest.Content{Size: uint64(v.Size), Extents: []manifest.Extent{{Name: chunk.Sum([]byte(v.Key + v.ID)), Size: uint64(v.Size)}}}
-}
-
-// view is a bucket.State without uploads.
-type view struct {
-	nodes *Nodes
-	state tree.State
-	stamp bucket.Stamp
-}
-
-func (v view) Stamp() bucket.Stamp { return v.stamp }
-
-func (v view) Info() bucket.Info {
-	info := v.state.Info()
-	info.LongestLock = bucket.DefaultLongestLock
-	return info
-}
-
-func (v view) Versions(key, id string) iter.Seq2[bucket.Version, error] {
-	return func(yield func(bucket.Version, error) bool) {
-		for item, err := range v.state.Versions(context.Background(), v.nodes, key, id) {
-			if !yield(item.Version, err) {
-				return
-			}
-		}
-	}
-}
-
-func (view) Upload(string, string) *bucket.Upload { return nil }
-
-func (view) Uploads(string, string) iter.Seq2[bucket.Upload, error] {
-	return func(func(bucket.Upload, error) bool) {}
-}
-
-func (view) Parts(string, int) iter.Seq2[bucket.Part, error] {
-	return func(func(bucket.Part, error) bool) {}
 }

@@ -1,0 +1,67 @@
+package across
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/buckets"
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+)
+
+// revertAtLeader answers with the number of keys that it has changed. Only the leader can hold back a bucket's writes.
+var revertAtLeader = rpc.Method[reversion, uint64]{Path: "/buckets/revert", Allow: rpc.SiteNodes, MaxBytes: 1 << 20}
+
+// reversion names a bucket, and the state of the restore point to which it goes back.
+type reversion struct {
+	Bucket bucket.ID
+	To     tree.State
+}
+
+func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*api.RevertedBucket, error) {
+	point, err := s.findPoint(ctx, req.Point)
+	if err != nil {
+		return nil, err
+	}
+	if !point.Listed {
+		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is damaged: open it, and copy back what can be read", point.ID.Short())
+	}
+	to, err := tree.StateOf(&point.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	name, _ := record.BucketOf(point.Snapshot.Dataset)
+	done := &api.RevertedBucket{ID: point.ID, Bucket: api.NamedBucket{Host: point.Snapshot.Host, Name: name}}
+	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{bucket.ID{Owner: done.Bucket.Host, Name: name}, to})
+	if err != nil {
+		return nil, err
+	}
+	done.Changed = *changed
+	_, err = s.makePoint(ctx, &done.Bucket) // The gate confirms the new state, as it does a client's writes.
+	return done, err
+}
+
+func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *uint64, _ error) {
+	changed = new(uint64)
+	return changed, s.Buckets.Replace(ctx, req.Bucket, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
+		if head.IsZero() {
+			return buckets.Next{}, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, req.Bucket.Name)
+		}
+		var longestLock time.Duration
+		s.Group.Look(func(r kv.Reader) { longestLock = catalog.LongestLock(r) })
+		now, log := clock.Now(), record.Log(rand.Uint64())
+		reverted, writes, err := tree.Revert(ctx, nodes, state, req.To, log, now, longestLock)
+		if *changed = writes; err != nil || writes == 0 {
+			return buckets.Next{}, err
+		}
+		return buckets.Next{State: &reverted, Points: []catalog.Point{{Seal: head, Time: now}}}, nil
+	})
+}

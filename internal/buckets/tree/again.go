@@ -1,0 +1,159 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+)
+
+// KeepWinners returns a merged state that also has, as new writes, the objects that a winning side shows and the merge has taken away.
+// A key that both sides wrote may be a program's index, and the one that has won may name any object that its side shows.
+//
+// The result depends only on the two sides, in either order, so sites that merge the same seals make the same writes.
+func KeepWinners(ctx context.Context, nodes Nodes, merged State, sides [2]State, won [2]bool, longestLock time.Duration) (_ State, err error) {
+	if bytes.Compare(sides[0].Root[:], sides[1].Root[:]) > 0 {
+		slices.Reverse(sides[:])
+		slices.Reverse(won[:])
+	}
+	both := chunk.Sum(fmt.Append(nil, sides[0].Root, sides[1].Root, won, longestLock))
+	r := &rewriter{nodes: nodes, state: merged, last: record.Dot{Log: record.Log(binary.BigEndian.Uint64(both[:]))}, longestLock: longestLock}
+	for side, winner := range sides {
+		if !won[side] {
+			continue
+		}
+		err := r.eachDifference(ctx, winner, func(has, wanted *version) error {
+			if !isObject(wanted) || isObject(has) && has.id <= wanted.id { // A later object has replaced it.
+				return nil
+			}
+			return r.put(ctx, wanted, wanted.modified)
+		})
+		if err != nil {
+			return State{}, err
+		}
+	}
+	return r.state, nil
+}
+
+// Revert returns s after the writes that make each key show the object that it has in an earlier state, or none.
+// They are the first writes of log, and follow S3's rules: a bucket with versions keeps them all. It also returns their number.
+func Revert(ctx context.Context, nodes Nodes, s, earlier State, log record.Log, now time.Time, longestLock time.Duration) (_ State, writes uint64, _ error) {
+	r := &rewriter{nodes: nodes, state: s, last: record.Dot{Log: log}, longestLock: longestLock}
+	err := r.eachDifference(ctx, earlier, func(has, wanted *version) error {
+		switch {
+		case isObject(wanted) && !(isObject(has) && sameObject(has, wanted)):
+			return r.put(ctx, wanted, now)
+		case isObject(has) && !isObject(wanted):
+			return r.write(ctx, has, now, bucket.Delete{Key: has.key})
+		}
+		return nil
+	})
+	return r.state, r.last.Seq, err
+}
+
+func isObject(v *version) bool { return v != nil && !v.DeleteMarker }
+
+func sameObject(a, b *version) bool {
+	return reflect.DeepEqual(a.item().Object, b.item().Object) && reflect.DeepEqual(a.content, b.content)
+}
+
+// rewriterBatch is how many writes a rewriter holds before it applies them.
+const rewriterBatch = 8192
+
+// rewriter makes writes that no client has sent, in a log of their own.
+type rewriter struct {
+	nodes       Nodes
+	state       State
+	last        record.Dot
+	longestLock time.Duration
+	// waiting are decided on state, and each is about another key.
+	waiting []Write
+}
+
+// eachDifference visits the current versions, or nil, of the keys in which the state differs from other. It then applies the writes that visit has made.
+func (r *rewriter) eachDifference(ctx context.Context, other State, visit func(has, wanted *version) error) error {
+	if err := r.nodes.Flush(ctx); err != nil {
+		return err
+	}
+	var lists [2]manifest.Entry
+	for side, s := range []State{r.state, other} {
+		f, err := readFolders(ctx, r.nodes, s.Root)
+		if err != nil {
+			return err
+		}
+		lists[side] = f.versions
+	}
+	m, last := &merger{nodes: r.nodes}, ""
+	sides := m.cursors(lists[0], lists[1])
+	if err := m.compare(ctx, lists[0], lists[1], func(p pair) (err error) {
+		if p.either().key == last {
+			return nil
+		}
+		last = p.either().key
+		for side, c := range sides {
+			if p[side], err = currentOf(ctx, c, last); err != nil {
+				return err
+			}
+		}
+		return visit(p[0], p[1])
+	}); err != nil {
+		return err
+	}
+	return r.apply(ctx)
+}
+
+// currentOf returns the newest version of a key that clients see, or nil.
+func currentOf(ctx context.Context, c *manifest.Cursor, key string) (*version, error) {
+	for from := manifest.BeforeKey(key); ; {
+		e, err := c.From(ctx, from)
+		if err != nil || e == nil || e.Name >= manifest.AfterKey(key) {
+			return nil, err
+		}
+		if v, err := decodeVersion(e); err != nil || shown(v) {
+			return v, err
+		}
+		from = e.Name + "\x00"
+	}
+}
+
+// put writes an object again. A lock of restic is left out, since it would stop a repository whose program has long ended.
+func (r *rewriter) put(ctx context.Context, v *version, at time.Time) error {
+	if _, isLock := bucket.ResticLock(v.key, int64(v.content.Size)); isLock {
+		return nil
+	}
+	item := v.item()
+	return r.write(ctx, v, at, bucket.Put{Key: v.key, Object: item.Object, Began: item.LastModified()})
+}
+
+// write decides a change that concerns v.
+func (r *rewriter) write(ctx context.Context, v *version, at time.Time, change bucket.Change) error {
+	r.last.Seq++
+	stamp := bucket.Stamp{Time: at, Write: fmt.Sprintf("%016x%x", uint64(r.last.Log), r.last.Seq)}
+	w, err := r.state.Decide(ctx, r.nodes, stamp, r.longestLock, change)
+	if err != nil {
+		return fmt.Errorf("key %q: %w", v.key, err)
+	}
+	if w.Number = r.last; w.Add != nil && !w.Add.DeleteMarker {
+		w.Content = v.content
+	}
+	if r.waiting = append(r.waiting, w); len(r.waiting) < rewriterBatch {
+		return nil
+	}
+	return r.apply(ctx)
+}
+
+func (r *rewriter) apply(ctx context.Context) (err error) {
+	if r.state, err = Apply(ctx, r.nodes, r.state, r.waiting, r.nodes.Emit); err != nil {
+		return err
+	}
+	r.waiting = nil
+	return r.nodes.Flush(ctx)
+}
