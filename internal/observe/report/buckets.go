@@ -7,7 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 )
 
-// bucketPatience is how far behind a site may be and still count as holding a bucket. A busy one always has a write on its way.
+// bucketPatience is how far behind a site may be before that is a finding. A busy bucket always has a write on its way.
 const bucketPatience = 15 * time.Minute
 
 // bucket judges a bucket like a dataset of the same name, whose last backup is its last change.
@@ -16,7 +16,7 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		Host: b.Host, Dataset: b.Name, Bucket: true, Time: b.Changed, LastBackup: b.Changed,
 		Files: uint64(b.Objects), Bytes: uint64(b.Bytes), Revoked: j.revoked(b.Host),
 	}
-	stuck := false
+	stuck, keepingUp := false, 0
 	for _, site := range j.members {
 		away := slices.Contains(j.Away, site)
 		switch lag := b.Behind[site]; {
@@ -25,7 +25,9 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		case away:
 			row.Away = append(row.Away, site)
 		default:
-			row.Sites = append(row.Sites, site)
+			if keepingUp++; lag == 0 {
+				row.Sites = append(row.Sites, site)
+			}
 		}
 	}
 	expected := j.expected.of(b.Host, b.Name)
@@ -35,8 +37,8 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		api.OutOfReach:    slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) > 0 && !slices.ContainsFunc(sites, inReach) }),
 		api.Clash:         b.Clashes > 0,
 		api.Late:          !expected.Never && !row.Revoked && j.now.Sub(b.Changed).Abs() > expected.Within,
-		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,
-		api.MissingCopies: len(row.Sites) > 1 && stuck,
+		api.OneSite:       keepingUp == 1 && len(j.members) > 1,
+		api.MissingCopies: keepingUp > 1 && stuck,
 	}
 	row.Findings = slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
 	return row

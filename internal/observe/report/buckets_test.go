@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -25,4 +26,13 @@ func TestASiteWithADamagedBucketDoesNotHoldIt(t *testing.T) {
 	s.hear(newSite(t, "b", "a"))
 	s.sites.Buckets = []api.Bucket{{Host: "db", Name: "repo", Changed: morning, MissingAt: "a", Awaited: [][]string{{"b"}}}}
 	s.shows("db[one_site]")
+}
+
+func TestABucketIsHeldOnlyAtTheSitesThatHaveAllItsWrites(t *testing.T) {
+	j := &judge{members: []string{"a", "b", "c"}, now: morning}
+	j.listsObjects = func(api.Bucket, string) bool { return true }
+	row := j.bucket(api.Bucket{Host: "db", Name: "repo", Changed: morning, BucketFigures: api.BucketFigures{Objects: 2, Behind: api.Lags{"b": 5, "c": 0}}})
+	if !slices.Equal(row.Sites, []string{"a", "c"}) || len(row.Findings) > 0 {
+		t.Errorf("it is held at %v, with the findings %v", row.Sites, row.Findings)
+	}
 }
