@@ -170,7 +170,7 @@ If a retired site returns after all, its snapshots are imported, and
 				return err
 			}
 			retired := strings.Join(args, ", ")
-			lost, err := a.findLost(cmd.Context())
+			lost, err := awaitLost(cmd.Context(), a.findLost, a.messages.Printf)
 			if err != nil {
 				return fmt.Errorf("retired %s, but run `meshvault site lost` to learn what is lost: %w", retired, err)
 			}

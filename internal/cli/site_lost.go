@@ -2,12 +2,16 @@ package cli
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 func siteLostCommand(a *app) *cobra.Command {
@@ -50,6 +54,20 @@ func noneLost(lost *api.LostResponse) string {
 func (a *app) noteLostTrash(lost *api.LostResponse) {
 	if lost.InTrash > 0 {
 		a.messages.Printf("no remaining site has the whole of %s in the trash, so `meshvault undelete` can't bring that back", text.Count(lost.InTrash, "snapshot"))
+	}
+}
+
+// lostPatience outlasts the minute for which a site that has gone silent may only be filling a slow link with its last records.
+const lostPatience = 75 * time.Second
+
+// awaitLost repeats find while the sites are not yet sure that they have all they can get of a retired site's records.
+func awaitLost(ctx context.Context, find func(context.Context) (*api.LostResponse, error), say func(string, ...any)) (*api.LostResponse, error) {
+	tell := sync.OnceFunc(func() { say("waiting for the last records of the retired sites, to learn what is lost") })
+	for deadline := time.Now().Add(lostPatience); ; tell() {
+		late := !time.Now().Before(deadline)
+		if lost, err := find(ctx); rpc.CodeOf(err) != rpc.Rebuilding || late || !wait.Sleep(ctx, time.Second) {
+			return lost, err
+		}
 	}
 }
 
