@@ -142,8 +142,9 @@ the wait for other sites ran out; 10 no site reachable; 12 not allowed; 130 inte
 		Version:       version.Current().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
 			a.purpose = rpc.Purpose{Command: cmd.Name(), Run: rand.Text()}
+			return refuseRemoteFolders(cmd)
 		},
 	}
 	root.SetFlagErrorFunc(explainFlagError)

@@ -67,6 +67,9 @@ behind can't write what it has yet to fetch: the result counts those snapshots, 
 A site that is out of contact may have lost its data. Its backlog is written first, and
 then, as far as the disks have room, all that it last said that it had.`,
 		RunE: func(cmd *cobra.Command, more []string) error {
+			if err := refuseRemote("to", more); err != nil {
+				return err
+			}
 			export.Dirs, export.Scratch = append(export.Dirs, more...), os.TempDir()
 			var whole bool
 			var omitted *api.Omitted

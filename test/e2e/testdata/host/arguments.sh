@@ -22,3 +22,10 @@ exits 141 "" bash -o pipefail -c 'meshvault ls latest --host "$HOST" --dataset m
 set +o pipefail
 
 same "$(meshvault snapshots --json --host 'argu*' --dataset '[!dm]*' | grep -o '"dataset":"[a-z]*"')" '"dataset":"plain"'
+
+for place in s3://longterm/2027 s3:s3.example/longterm sftp:backup.example:/srv; do
+	exits 1 "takes a folder on this machine" meshvault export latest --host "$HOST" --dataset plain --to "$place"
+	exits 1 "takes a folder on this machine" restore latest --dataset plain --target "$place"
+	exits 1 "takes a folder on this machine" meshvault seed export --for other --to disk "$place"
+	absent "${place%%/*}"
+done
