@@ -35,7 +35,7 @@ func TestAsAnAdministratorWould(t *testing.T) {
 			args := append(prerequisites(t, file), "bash", "-euxc", `. "$0"; . "$1"`, scripts+"/helpers.bash", file)
 			cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
 			cmd.Dir = t.TempDir()
-			cmd.Env = append(program.Environ(), "PATH="+bin+":"+os.Getenv("PATH")+":/usr/sbin", "XDG_CACHE_HOME="+t.TempDir(), "HOST="+name, "PWD="+cmd.Dir, "examples="+scripts+"/../../../../examples")
+			cmd.Env = append(program.Environ(), "PATH="+bin+":"+os.Getenv("PATH")+":/usr/sbin", "XDG_CACHE_HOME="+t.TempDir(), "XDG_STATE_HOME="+t.TempDir(), "HOST="+name, "PWD="+cmd.Dir, "examples="+scripts+"/../../../../examples")
 			if out, err := cmd.CombinedOutput(); err != nil {
 				t.Errorf("%v, after:\n%s", err, out[max(0, len(out)-3000):])
 			}
