@@ -22,7 +22,7 @@ import (
 
 const (
 	// nodesPerCore bounds the nodes that a user's tests run at once, over all test binaries.
-	nodesPerCore = 4
+	nodesPerCore = 3
 	// leastSlots lets a small machine run two large meshes at once, since they mostly wait.
 	leastSlots = 24
 	// longestWait is when the first in the queue starts anyway. The tests that hold the

@@ -11,7 +11,7 @@ import (
 	"testing/fstest"
 )
 
-func TestRunFailsUnlessEveryScriptGivesTheExpectedVerdict(t *testing.T) {
+func TestRunNamesEachScriptThatLacksTheExpectedVerdict(t *testing.T) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip(err)
 	}
@@ -22,14 +22,15 @@ func TestRunFailsUnlessEveryScriptGivesTheExpectedVerdict(t *testing.T) {
 	const wrong, right = "echo WRONG: lost; exit 1", "echo RIGHT: kept"
 	for _, c := range []struct {
 		name, option, first, second string
-		passes                      bool
+		passes, blames              bool
 	}{
-		{"every bug shows", "--expect-wrong", wrong, wrong, true},
-		{"a bug does not show", "--expect-wrong", wrong, right, false},
-		{"a set-up fails", "--expect-wrong", wrong, "echo SETUP FAILED: no disk; exit 2", false},
-		{"a script ends without a verdict", "--expect-wrong", wrong, "exit 1", false},
-		{"every control is right", "--control", right, right, true},
-		{"a control is wrong", "--control", right, wrong, false},
+		{"every bug shows", "--report", wrong, wrong, true, false},
+		{"a bug does not show", "--report", wrong, right, true, true},
+		{"every script is right", "--jobs=1", right, right, true, false},
+		{"a bug is back", "--jobs=1", right, wrong, false, true},
+		{"a set-up fails", "--jobs=1", right, "echo SETUP FAILED: no disk; exit 2", false, true},
+		{"a script ends without a verdict", "--jobs=1", right, "exit 0", false, true},
+		{"a control is wrong", "--control", right, wrong, false, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -41,7 +42,7 @@ func TestRunFailsUnlessEveryScriptGivesTheExpectedVerdict(t *testing.T) {
 			run := exec.CommandContext(t.Context(), "python3", filepath.Join(dir, "run"), c.option)
 			run.Env = append(os.Environ(), "MESHVAULT=unused")
 			out, err := run.CombinedOutput()
-			if blamed := strings.HasSuffix(string(out), ": part/second-bug\n"); (err == nil) != c.passes || blamed == c.passes {
+			if blamed := strings.HasSuffix(string(out), ": part/second-bug\n"); (err == nil) != c.passes || blamed != c.blames {
 				t.Errorf("run ended with %v:\n%s", err, out)
 			}
 		})
