@@ -1,4 +1,4 @@
-# Sites whose clocks differ by over a night each grant a whole quota
+# Sites whose clocks differ by over a night each granted a whole quota
 
 **Found by** reading the code.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A backup counts for the night of its date, which the site that took it gave.
 
-**Not fixed.** Counting from a backup's arrival would charge tonight for the backlog of a cut. Counting the nights of both clocks would charge it for an earlier night's backups. Both would refuse honest hosts, which is worse, so neither was built.
+**Fix.** A quota judges each date by the clock of the site that gave it, as last heard. Sites already exchange their clocks.
+Counting from a backup's arrival would charge tonight for the backlog of a cut, and counting the nights of both clocks would charge it for an earlier night's backups. Both would refuse honest hosts, so neither was built.
 
-**Test.** `test/known/record/quota-once-for-each-clock.py`, which is expected to fail.
+**Test.** `TestSitesWhoseClocksDifferGrantOneQuota`.
+
+**Cost.** While some clock differs by two seconds or more, one more read for each recent backup of the host. If a site's clock is set back, its older backups count as tonight's at every site, and not only there.
+A new leader takes a site's clock for right until it has heard from it. A freed snapshot counts by the clock of the site that told of it. `usage` still shows saved backups by the clock of the site that is asked.

@@ -66,8 +66,6 @@ func (a *attempt) total() uint64 {
 	return total
 }
 
-func (a *attempt) isOver() bool { return isOver(a.Last) }
-
 // watch notes which attempts at other sites are still growing.
 func (a *attempt) watch(others []*attempt) {
 	for _, other := range others {
@@ -151,20 +149,20 @@ func (all account) takeOver(own, other *attempt, most uint64) uint64 {
 }
 
 // spent returns what a host's night has cost apart from own: by the catalog, and by the matching attempts that are not in that.
-func (all account) spent(c *catalog.Catalog, r kv.Reader, host string, own *attempt, match func(*attempt) bool) uint64 {
-	now, byBackup := clock.Now(), map[record.Key]uint64{}
+func (all account) spent(l *book, r kv.Reader, host string, own *attempt, match func(*attempt) bool) uint64 {
+	now, clocks, byBackup := clock.Now(), l.clocks(), map[record.Key]uint64{}
 	for _, a := range all {
 		if match(a) {
 			byBackup[a.ID.Key] += all.left(a)
 		}
 	}
-	told := slices.DeleteFunc(toldCosts(r, host), func(cost catalog.FreedCost) bool { return isOver(cost.Time) })
+	told := slices.DeleteFunc(clocks.toldCosts(r, host), func(cost catalog.FreedCost) bool { return isOver(cost.Time) })
 	for _, cost := range slices.AppendSeq(told, catalog.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}
-	total := addedSince(catalog.Costs(r, host), now, api.Night)
+	total := clocks.addedTonight(l.Catalog.Snapshots, r, host)
 	for key, bytes := range byBackup {
-		if _, listed := c.Snapshots.ByKey(r, key); !listed && key != own.ID.Key {
+		if _, listed := l.Catalog.Snapshots.ByKey(r, key); !listed && key != own.ID.Key {
 			total += bytes
 		}
 	}

@@ -111,7 +111,7 @@ func (l *book) stillCounting(r kv.Reader, attempts account) account {
 		if (a.Settled || a.Withdrawn) && !a.Saved {
 			l.noteOutcome(r, a)
 		}
-		return a.isOver() || a.isAllInCatalog()
+		return isOver(a.Last) || a.isAllInCatalog()
 	})
 }
 
@@ -171,7 +171,7 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 			if u.Behind {
 				size, freshSize = net.Added-presumed, fresh.Added
 			}
-			saved := all.spent(l.Catalog, r, u.Host, own, func(a *attempt) bool { return a.Saved })
+			saved := all.spent(l, r, u.Host, own, func(a *attempt) bool { return a.Saved })
 			sure := all.left(own) - min(all.left(own), own.Resending.Refundable)
 			if saved+sure+freshSize > quota.NightlyBytes || (saved+unsaved+size)/abandonedQuotas > quota.NightlyBytes {
 				return errOverQuota(u.Host, quota)

@@ -50,14 +50,14 @@ func (l *book) page(_ context.Context, host *string) (*page, error) {
 }
 
 // with returns the account, with the attempts that other sites have just shown in place of what they had told.
-func (all account) with(pages map[string]*page) account {
+func (all account) with(pages map[string]*page, c clocks) account {
 	all = slices.DeleteFunc(slices.Clone(all), func(a *attempt) bool {
 		p := pages[a.ID.Site]
 		return p != nil && slices.ContainsFunc(p.Attempts, func(shown *attempt) bool { return shown != nil && shown.ID == a.ID })
 	})
 	for site, p := range pages {
 		for _, a := range p.Attempts {
-			if a != nil && a.ID.Site == site && !a.isOver() {
+			if a != nil && a.ID.Site == site && !c.isOver(a) {
 				if slices.Contains(p.Claiming, a.ID) {
 					a.claims = 1
 				}
@@ -126,12 +126,12 @@ func (c *claim) stand(on *attempt) {
 
 // decide settles the backup or refuses it. It returns neither if the other sites must be asked.
 func (c *claim) decide(r kv.Reader, e *Ending, own *attempt, all account, quota *api.Quota) (*record.Added, error) {
-	all = all.with(c.pages)
+	all = all.with(c.pages, c.clocks())
 	own.refund(e.Receipted)
 	all.inherit(own, e.Changed)
 	if size := all.left(own); quota != nil && size > 0 {
 		fits := func(beside func(*attempt) bool) bool {
-			return all.spent(c.Catalog, r, c.host, own, func(a *attempt) bool { return a.Settled || own.yieldsTo(a) || beside(a) })+size <= quota.NightlyBytes
+			return all.spent(c.book, r, c.host, own, func(a *attempt) bool { return a.Settled || own.yieldsTo(a) || beside(a) })+size <= quota.NightlyBytes
 		}
 		if !fits(nothing) {
 			c.stand(nil)

@@ -26,22 +26,21 @@ type toldCost struct {
 	Time time.Time
 }
 
-func isOver(t time.Time) bool { return clock.Now().Sub(t).Abs() > api.Night }
-
-// decodeTold returns a cost that is long over if the value is not one.
-func decodeTold(setting settings.Setting) catalog.FreedCost {
+// decodeTold dates a cost by this site's clock. A freed snapshot's origin is not known, so the site that told of it,
+// by whose clock it was recent, counts as that. The cost is long over if the value is not one.
+func (c clocks) decodeTold(setting settings.Setting) catalog.FreedCost {
 	var told toldCost
 	if kv.Unmarshal(setting.Value, &told) != nil {
 		return catalog.FreedCost{}
 	}
-	told.Cost.Time = told.Time
+	told.Cost.Time = c.here(setting.Site, told.Time)
 	return told.Cost
 }
 
 // toldCosts returns those of a host, of any date.
-func toldCosts(r kv.Reader, host string) (costs []catalog.FreedCost) {
+func (c clocks) toldCosts(r kv.Reader, host string) (costs []catalog.FreedCost) {
 	for setting := range settings.Under(r, freedTopic, host+"/", "") {
-		costs = append(costs, decodeTold(setting))
+		costs = append(costs, c.decodeTold(setting))
 	}
 	return costs
 }
@@ -76,9 +75,10 @@ func (l *book) tellFreed(ctx context.Context) error {
 // retractFreed takes the told costs out of the catalog once they are a night old.
 func (l *book) retractFreed(ctx context.Context) {
 	var over []string
+	clocks := l.clocks()
 	l.Group.Look(func(r kv.Reader) {
 		for setting := range settings.All(r, freedTopic) {
-			if isOver(decodeTold(setting).Time) {
+			if isOver(clocks.decodeTold(setting).Time) {
 				over = append(over, setting.Key)
 			}
 		}

@@ -161,7 +161,7 @@ func (c *claim) decideObject(r kv.Reader, o *object, own *attempt) (decided bool
 	if quota == nil {
 		return true, nil
 	}
-	all := c.account(r, o.Host).with(c.pages)
+	all := c.account(r, o.Host).with(c.pages, c.clocks())
 	fits := func(beside func(*attempt) bool) bool { return c.objectFits(r, o, quota, all, beside) }
 	if !fits(nothing) {
 		if c.sparesLock(o, quota) {
@@ -215,7 +215,7 @@ func (l *book) checkObjectsShare(r kv.Reader, space store.Space, o *object) erro
 }
 
 func (l *book) objectFits(r kv.Reader, o *object, quota *api.Quota, all account, beside func(*attempt) bool) bool {
-	spent := all.spent(l.Catalog, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled || beside(a) })
+	spent := all.spent(l, r, o.Host, new(attempt), func(a *attempt) bool { return a.Settled || beside(a) })
 	spent -= min(spent, all.paidOf(o.Announced, l.Catalog.Site))
 	return spent+o.Size+min(o.Size*spareFactor, quota.NightlyBytes/spareFactor) <= quota.NightlyBytes
 }

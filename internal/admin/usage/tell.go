@@ -20,10 +20,11 @@ const (
 
 // told returns the attempts of a host that the catalog has: those of this site, or else those of the others.
 func (l *book) told(r kv.Reader, host string, own bool) (all account) {
+	clocks := l.clocks()
 	for setting := range settings.Under(r, attemptsTopic, host+"/", "") {
 		var attempts account
 		if (setting.Key == host+"/"+l.Catalog.Site) == own && kv.Unmarshal(setting.Value, &attempts) == nil {
-			all = append(all, slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil || a.isOver() })...)
+			all = append(all, slices.DeleteFunc(attempts, func(a *attempt) bool { return a == nil || clocks.isOver(a) })...)
 		}
 	}
 	for _, a := range all {

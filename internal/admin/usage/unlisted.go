@@ -139,8 +139,8 @@ func (l *book) mayHaveUnlisted(r kv.Reader) []string {
 }
 
 func (l *book) sumOf(r kv.Reader, host string) (sum unlistedSum, found bool) {
-	freed := map[record.Key]bool{}
-	for _, cost := range slices.AppendSeq(toldCosts(r, host), catalog.FreedCostsOf(r, host, time.Time{}, never)) {
+	freed, clocks := map[record.Key]bool{}, l.clocks()
+	for _, cost := range slices.AppendSeq(clocks.toldCosts(r, host), catalog.FreedCostsOf(r, host, time.Time{}, never)) {
 		if isOver(cost.Time) {
 			sum.others = append(sum.others, cost.Time)
 		} else if !freed[cost.Key] && !l.inCatalog(r, cost.Key) {
@@ -155,7 +155,7 @@ func (l *book) sumOf(r kv.Reader, host string) (sum unlistedSum, found bool) {
 	all := slices.Concat(l.stillCounting(r, slices.Clone(own)), l.told(r, host, false))
 	counted := map[record.Key]uint64{} // A backup that failed over is an attempt at each site.
 	for _, a := range all {
-		sum.counted = append(sum.counted, a.Last)
+		sum.counted = append(sum.counted, clocks.here(a.ID.Site, a.Last))
 		switch {
 		case freed[a.ID.Key] && a.Settled:
 			continue

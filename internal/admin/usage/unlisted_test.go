@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/site/follow/followtest"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -21,7 +22,7 @@ func TestTheBookReadsOnlyTheAccountsThatHaveChanged(t *testing.T) {
 	c, state := catalog.New(members.Mesh{Site: "a", Founders: founders}, key, pin.Holds), followtest.New()
 	c.Log.Open(state, [16]byte{1})
 	members.Introduce(c.Log, state, founders)
-	l := newBook(t.Context(), Config{Catalog: c}, nil, new(Fleet))
+	l := newBook(t.Context(), Config{Gossip: new(gossip.Gossip), Catalog: c}, nil, new(Fleet))
 	expect := func(when string, want ...string) {
 		t.Helper()
 		state.Feed()
