@@ -18,7 +18,8 @@ A change of a lock replaces its lives. It therefore takes over what is left of t
 The price is in [the manual](../docs/retention.md#locks).
 
 A clock that is far ahead gives a lock a far date. Once it is put right, the site has the very state of one whose clock is slow, and `TestALockEndsOnlyByBothClockAndRunningTime` demands that such a lock stay.
-For snapshots, running time alone would be enough in true time, unless that count is wrong too. But a lock could then end before the date that `lock` has printed. We left it: a lock that is too long costs space, and one that is too short costs data.
+For snapshots, running time alone would be enough in true time, unless that count is wrong too. But a lock could then end before the date that `lock` has printed. So the date stops counting only once the site has run for the longest lock, which no right date can outlast.
+The longest lock is read when the lock starts to count. Reading it later would let the recovery kit take the date's protection from every lock. It costs one field and one more index row for a lock. With the default of ten years it helps only against clocks that are wrong by more, and locks from before format 6 and those of buckets keep their dates.
 
 ## Locks on snapshots
 
@@ -37,7 +38,7 @@ The price is that a rebuilt site holds back space for a lock's whole length agai
 | By the node that drafts the commit | While the gate checks the snapshot, a new policy is missed |
 | In the entry of the site's log that commits it | None at a site that knows the policy. Chosen |
 
-That leaves a site which is cut off or has just been rebuilt, and takes backups without knowing the policy. So a site also locks each covered snapshot that arrives unlocked. Records arrive in causal order, so no snapshot that is older than the policy arrives after it. A rebuild is the exception, since its summaries bring policies early, and so a site locks nothing while it replays.
+That leaves a site which is cut off or has just been rebuilt, and takes backups without knowing the policy. [A policy covers those too](policy-locks.md).
 
 **A lost snapshot can't be forgotten either.** For a while it could go to the trash, since we feared that one locked backup which died with its site would stop collection everywhere for seven years. That guess was wrong: collection does not wait for a snapshot that was never whole at the site.
 A model that wrote none of the code then unmounted three of six disks, and ran `disk accept-loss` and `forget`. When the disks returned, all 24 locked snapshots stayed hidden. In between, `gc` had freed 28 MiB that it kept for them before the `forget`. They still restored after an `undelete`.

@@ -33,7 +33,7 @@ I had expected gaps to add one or two snapshots to an ordinary policy. They add 
 Freed snapshots leave no trace, yet the promise covers them. Any freed G lies between two that are left, B and C. It was made before C, and replaced no later than C arrived.
 So B may go if a kept ancestor is within the gap *of C*, or C is older than the period. Then that ancestor and C are the two that are left, and the argument repeats.
 
-Measuring to C is too careful for a weekly policy, whose snapshots are often a few minutes over a week apart. If C's record names B as its parent, and [C is not much later](bugs/forgotten-newest-widens-the-floors-gap.md), the week is measured to B.
+Measuring to C is too careful for a weekly policy, whose snapshots are often a few minutes over a week apart. If C's record [names B as its job's previous commit](bugs/forgotten-newest-widens-the-floors-gap.md), the week is measured to B.
 Doing that for twelve weeks too kept snapshots for over fifteen months when a job paused, so it is done only for the week. Twelve weeks fit into any three months, and with a year into any fifteen.
 
 ## Which clock

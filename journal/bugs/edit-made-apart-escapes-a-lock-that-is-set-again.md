@@ -6,8 +6,8 @@
 
 **Cause.** `Change.Knew` compares values, so knowing the earlier one counts for the later.
 
-**Fix.** None yet. Comparing dates too was not tried: a history that is shortened or merged moves its dates, and a mistake there would give locks that nobody can take off.
+**Fix.** [A policy covers whatever was made apart from its start](../policy-locks.md), and no values are compared.
 
-**Test.** `TestKnownBugAnEditMadeApartEscapesALockThatThePolicyOnceHad` passes while the bug shows.
+**Test.** `TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd`, the case "beside an edit that knew only an earlier lock of the same length".
 
-**Cost.** None.
+**Cost.** That of the rule.

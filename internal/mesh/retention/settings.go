@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/snapshots/detect"
 )
@@ -180,6 +181,7 @@ func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc
 	if t.config.Group.Format() >= 5 { // A site with an earlier release ignores the date.
 		a.Date = clock.Now().UnixMilli()
 	}
+	t.config.Group.Look(func(r kv.Reader) { a.Causal = formats.BetweenSites(r) >= 6 })
 	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, a)
 }
 

@@ -9,7 +9,7 @@ import (
 
 // reconsider notes that who is waited for may have changed.
 func (u *update) reconsider() {
-	u.agreed = nil
+	u.agreed, u.coversChanged = nil, true
 	u.Reap = nil
 	if len(table.Take(table.ReleasedIndex.Key().All(u.tx), 1)) > 0 {
 		u.Reap = table.ReleasedIndex.Key()

@@ -16,16 +16,19 @@ import (
 // Untidy reports whether Tidy has work to do.
 func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.History.Writing != nil || lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
+	return s.Reap != nil || s.History.Writing != nil || lg.hasDueCovers(r) ||
+		lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
-// Tidy does one bounded step of the catalog's background work: freeing
-// snapshots, filling or finding holes in the logs, writing a checkpoint, or dropping the records that it replaces.
+// Tidy does one bounded step of the catalog's background work: freeing snapshots,
+// recording policies' locks, filling or finding holes in the logs, writing a checkpoint, or dropping the records that it replaces.
 func (lg *Log) Tidy(tx kv.Tx) {
 	u := lg.begin(tx)
 	switch {
 	case u.Reap != nil:
 		u.reap()
+	case lg.hasDueCovers(tx):
+		u.coversChanged = true
 	case u.History.Writing != nil:
 		u.writePage()
 	case lg.owesAnswer(tx, &u.State):

@@ -62,7 +62,7 @@ func missesChange(r kv.Reader, knew record.Vector) bool {
 func (u *update) noteChange(r *record.Record) {
 	kv.Store(u.tx, table.PolicyChanges.Key().Log(r.At.Log), &r.At)
 	u.doubtUnheard(table.PolicyExpiries.Key(), r.Body.Knew)
-	u.acknowledge = u.acknowledge || kv.Format(u.tx) >= 5 // for lateLock at the other sites
+	u.acknowledge = u.acknowledge || kv.Format(u.tx) >= 5 // It tells the other sites which commits knew of a policy's lock.
 	if u.retired(r.Site) {
 		u.exposeAll()
 	}

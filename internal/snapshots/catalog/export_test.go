@@ -122,3 +122,8 @@ func (c *Catalog) SetBatch(lives int) { c.Log.limits.batch = lives }
 
 // Trimming reports whether the site has yet to drop what its last checkpoint replaces.
 func Trimming(r kv.Reader) bool { return table.LoadState(r).History.Trim != nil }
+
+// LockRows counts the terms of locking policies and their covers.
+func LockRows(r kv.Reader) int {
+	return len(lockTerms(r)) + len(table.Take(table.Covers.Key().All(r), -1))
+}

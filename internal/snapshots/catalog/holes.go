@@ -218,6 +218,7 @@ func (u *update) applyRepeats(signed record.Signed) {
 	case r == nil:
 	case r.Body.Setting != nil:
 		settings.Apply(u.tx, r)
+		u.noteTerms(r) // It comes out of causal order, so the commits that are here may be later than it.
 	case !events.Kept(u.tx, r):
 		events.Apply(u.tx, r, u.limits.events)
 	}

@@ -139,6 +139,7 @@ func (u *update) applyCommit(r *record.Record) {
 		u.applyLock(s, s.snapshot.Lock())
 		if r.At.Log != u.Log {
 			u.noteNewcomer(s)
+			u.coverNewcomer(s, r)
 		}
 		if added := r.Body.Added; added != nil {
 			first := len(s.snapshot.Parents) == 0 && !s.snapshot.Imported
@@ -200,6 +201,7 @@ func (u *update) applyClaims(r *record.Record, ids []record.ID, listed bool) {
 		u.change(id, func(s *stored) { u.noteClaim(s, r, listed) })
 		if r.Site == u.Site && r.At.Log != u.Log {
 			u.oweNoLock(id)
+			u.uncover(id)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -47,26 +46,6 @@ func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
 	return longestOfPolicies(r, func(policy settings.Change, _ []settings.Change) time.Duration { return lockBy(policy.Value, s) })
 }
 
-// lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
-// policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
-// If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
-func (u *update) lateLock(policies kv.Reader, s *record.Snapshot) time.Duration {
-	committed := s.Time
-	if !s.ImportedAt.IsZero() {
-		committed = s.LockFrom() // That date is in whole seconds.
-	}
-	return longestOfPolicies(policies, func(policy settings.Change, apart []settings.Change) time.Duration {
-		valueThen := policy.ValueOn(policies, committed)
-		then, now := lockBy(valueThen, s), lockBy(policy.Value, s)
-		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
-			return lockBy(c.Value, s) < then && c.Knew(policies, valueThen) && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
-		}) {
-			return now
-		}
-		return then
-	})
-}
-
 // longestOfPolicies returns the longest lock that any policy gives, cut to the LongestLock.
 // A policy may ask for more if the two were set apart. lock gets each last change of a policy, and all of them.
 func longestOfPolicies(r kv.Reader, lock func(policy settings.Change, apart []settings.Change) time.Duration) (length time.Duration) {
@@ -82,74 +61,26 @@ func longestOfPolicies(r kv.Reader, lock func(policy settings.Change, apart []se
 }
 
 func lockBy(policy []byte, s *record.Snapshot) time.Duration {
-	var p api.Policy
-	if s.Kind == record.KindSeal || json.Unmarshal(policy, &p) != nil || !p.Covers(s.Host, s.Dataset) {
+	p := decodePolicy(policy)
+	if s.Kind == record.KindSeal || !p.Covers(s.Host, s.Dataset) {
 		return 0
 	}
 	return p.Lock()
 }
 
-// newcomer is a snapshot whose commit has arrived from another log, and its lateLock.
-type newcomer struct {
-	*stored
-	lock time.Duration
+// decodePolicy returns a policy that locks nothing if the value is none.
+func decodePolicy(value []byte) *api.Policy {
+	var p api.Policy
+	if json.Unmarshal(value, &p) != nil {
+		return &api.Policy{}
+	}
+	return &p
 }
 
-// noteNewcomer decides the lock of a snapshot from another log. A rolled-back site may be the only one that
-// has a policy. During its replay it only notes such locks, since later records may free their snapshots.
-func (u *update) noteNewcomer(s *stored) {
-	came := newcomer{stored: s}
-	switch b := table.LoadRebuild(u.tx); {
-	case !b.Replaying():
-		came.lock = u.lateLock(u.tx, &s.snapshot)
-	case b.RolledBack && kv.Format(u.tx) >= 5:
-		// A summary has brought settings early. Each view may lack the change that excuses the commit, and a wrong lock stays.
-		if owed := min(u.lateLock(settings.Recorded(u.tx), &s.snapshot), u.lateLock(u.tx, &s.snapshot)); u.lacksLock(s, owed) {
-			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
-		}
+// committedAt returns the date of a snapshot's commit, which for an import is rounded up to a second.
+func committedAt(s *record.Snapshot) time.Time {
+	if s.ImportedAt.IsZero() {
+		return s.Time
 	}
-	u.newcomers = append(u.newcomers, came)
-}
-
-// oweNoLock is for a snapshot that this site knew before its rollback. It gave any lock then, and knew more.
-func (u *update) oweNoLock(id record.ID) {
-	key := table.OwedLocks.Key().ID(id)
-	if _, owed := u.tx.Get(key); owed {
-		u.tx.Delete(key)
-	}
-}
-
-func (u *update) lacksLock(s *stored, length time.Duration) bool {
-	return length > 0 && lockedUntil(u.tx, s.id).Before(s.snapshot.LockFrom().Add(length))
-}
-
-// giveOwedLocks gives the locks that were noted during the replay, which has just ended.
-func (u *update) giveOwedLocks() {
-	u.newcomers = nil
-	for _, row := range table.Take(table.OwedLocks.Key().All(u.tx), -1) {
-		u.tx.Delete(row.Key)
-		if s := load(u.tx, table.LastID(row.Key)); s != nil {
-			u.newcomers = append(u.newcomers, newcomer{s, kv.Decode[time.Duration](row.Value)})
-		}
-	}
-	u.lockNewcomers()
-}
-
-// lockNewcomers locks the snapshots that have just arrived from a site which had not heard of a locking policy.
-func (u *update) lockNewcomers() {
-	if len(u.newcomers) == 0 || table.LoadRebuild(u.tx).Replaying() || u.Mesh.MaySpeak(u.tx) != nil {
-		return
-	}
-	for _, came := range u.newcomers {
-		from, length := came.snapshot.LockFrom(), came.lock
-		if kv.Format(u.tx) < 5 { // All nodes must apply the log alike.
-			length = policyLock(u.tx, &came.snapshot)
-		}
-		if !u.lacksLock(came.stored, length) {
-			continue
-		}
-		if s := load(u.tx, came.id); s != nil && u.mayRevive(s) {
-			u.giveLock(s, record.NewLock(from, length))
-		}
-	}
+	return s.LockFrom()
 }

@@ -22,24 +22,37 @@ type lock struct {
 	// Ends is the running time that the site has yet to reach, or zero.
 	Ends        time.Duration
 	UntilMillis int64
+	// Latest is the running time at which the lock ends whatever its date, or zero.
+	Latest time.Duration `cbor:",omitzero" format:"6"`
+	// Unrecorded is how much of UntilMillis is only this site's own, since a cover has yet to be settled.
+	Unrecorded int64 `cbor:",omitzero" format:"6"`
 }
 
-// A lock passes through these stages, which are the first number of its key in table.LockIndex.
+// A lock passes through these stages, which are the first number of its keys in table.LockIndex.
+// It is in the last two at once, and ends with the first of them to be due.
 const (
 	unstarted = iota
 	awaitsRunningTime
 	awaitsDate
+	awaitsLatest
 )
 
-func (l *lock) indexKey(id record.ID) table.Key {
-	stage, due := uint64(awaitsDate), uint64(max(l.UntilMillis, 0))
-	if l.Unstarted > 0 {
-		stage, due = unstarted, l.Arrived
-	} else if l.Ends > 0 {
-		stage, due = awaitsRunningTime, nanos(l.Ends)
+func (l *lock) indexKeys(id record.ID) []table.Key {
+	key := func(stage, due uint64) table.Key { return table.LockIndex.Key().Number(stage).Number(due).ID(id) }
+	date := key(awaitsDate, uint64(max(l.UntilMillis, 0)))
+	switch {
+	case l.Unstarted > 0:
+		return []table.Key{key(unstarted, l.Arrived)}
+	case l.Ends > 0:
+		return []table.Key{key(awaitsRunningTime, nanos(l.Ends))}
+	case l.Latest > 0:
+		return []table.Key{date, key(awaitsLatest, nanos(l.Latest))}
 	}
-	return table.LockIndex.Key().Number(stage).Number(due).ID(id)
+	return []table.Key{date}
 }
+
+// recorded returns the date that the lock's records give it, or zero.
+func (l *lock) recorded() int64 { return l.UntilMillis - l.Unrecorded }
 
 func loadLock(r kv.Reader, id record.ID) (l lock, inForce bool) {
 	return kv.Load[lock](r, table.Locks.Key().ID(id))
@@ -50,14 +63,18 @@ func takeLock(tx kv.Tx, id record.ID) lock {
 	l, inForce := loadLock(tx, id)
 	if inForce {
 		tx.Delete(table.Locks.Key().ID(id))
-		tx.Delete(l.indexKey(id))
+		for _, key := range l.indexKeys(id) {
+			tx.Delete(key)
+		}
 	}
 	return l
 }
 
 func (l *lock) store(tx kv.Tx, id record.ID) {
 	kv.Store(tx, table.Locks.Key().ID(id), l)
-	tx.Set(l.indexKey(id), nil)
+	for _, key := range l.indexKeys(id) {
+		tx.Set(key, nil)
+	}
 }
 
 // lockedUntil returns the date of a snapshot's lock, or zero if none is in force here.
@@ -92,14 +109,21 @@ func (u *update) giveLock(s *stored, l *record.Lock) {
 	u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded}, Lock: l})
 }
 
-// applyLock adds a lock, which may be nil, to those of a snapshot.
+// applyLock adds a record's lock, which may be nil, to those of a snapshot.
 func (u *update) applyLock(s *stored, added *record.Lock) {
 	if added != nil {
-		l := takeLock(u.tx, s.id)
-		l.Unstarted, l.Arrived = max(l.Unstarted, added.Length), u.Arrived
-		l.UntilMillis = max(l.UntilMillis, added.UntilMillis)
-		l.store(u.tx, s.id)
+		u.addLock(s.id, added, added.UntilMillis)
 	}
+}
+
+// addLock adds a lock to those of a snapshot. recorded is its date if it comes from a record, and otherwise zero.
+func (u *update) addLock(id record.ID, added *record.Lock, recorded int64) {
+	l := takeLock(u.tx, id)
+	recorded = max(recorded, l.recorded())
+	l.Unstarted, l.Arrived = max(l.Unstarted, added.Length), u.Arrived
+	l.UntilMillis = max(l.UntilMillis, added.UntilMillis)
+	l.Unrecorded = l.UntilMillis - recorded
+	l.store(u.tx, id)
 }
 
 // LockTime is a reading of the leader's clocks.
@@ -111,8 +135,10 @@ type LockTime struct {
 }
 
 // reached returns how far each stage is due.
-func (t LockTime) reached() [3]uint64 {
-	return [...]uint64{unstarted: t.Version, awaitsRunningTime: nanos(t.Running), awaitsDate: uint64(max(t.Clock.UnixMilli(), 0))}
+func (t LockTime) reached() [4]uint64 {
+	return [...]uint64{
+		unstarted: t.Version, awaitsRunningTime: nanos(t.Running), awaitsDate: uint64(max(t.Clock.UnixMilli(), 0)), awaitsLatest: nanos(t.Running),
+	}
 }
 
 // UntilLocksAreDue returns how long it is until AdvanceLocks has work.
@@ -121,20 +147,32 @@ func (lv *Lives) UntilLocksAreDue(r kv.Reader, now LockTime) time.Duration {
 	for stage := range now.reached() {
 		for _, first := range table.Take(table.LockIndex.Key().Number(uint64(stage)).All(r), 1) {
 			l, _ := loadLock(r, table.LastID(first.Key))
-			wait = min(wait, [...]time.Duration{awaitsRunningTime: l.Ends - now.Running, awaitsDate: time.UnixMilli(l.UntilMillis).Sub(now.Clock)}[stage])
+			wait = min(wait, [...]time.Duration{
+				awaitsRunningTime: l.Ends - now.Running, awaitsDate: time.UnixMilli(l.UntilMillis).Sub(now.Clock), awaitsLatest: l.Latest - now.Running,
+			}[stage])
 		}
 	}
 	return max(wait, 0)
 }
 
 // AdvanceLocks moves a batch of the locks that are due to their next stage, or ends them.
+//
+// A clock that is far ahead gives a lock a far date. So a lock also ends once the site has run for the longest
+// lock. It keeps the longest lock of its start, so that the recovery kit can't shorten it by lowering that.
 func (lv *Lives) AdvanceLocks(tx kv.Tx, now LockTime) {
+	var longest time.Duration
+	if kv.Format(tx) >= 6 {
+		longest = max(LongestLock(tx), 1)
+	}
 	for stage, reached := range now.reached() {
 		rows := tx.Scan(table.LockIndex.Key().Number(uint64(stage)), table.LockIndex.Key().Number(uint64(stage)).Number(reached+1))
 		for _, due := range table.Take(rows, lv.limits.batch) {
 			id := table.LastID(due.Key)
 			switch l := takeLock(tx, id); stage {
 			case unstarted:
+				if longest > 0 {
+					l.Latest = max(l.Latest, now.Running+max(l.Unstarted, longest))
+				}
 				l.Unstarted, l.Ends = 0, max(l.Ends, now.Running+l.Unstarted)
 				l.store(tx, id)
 			case awaitsRunningTime:

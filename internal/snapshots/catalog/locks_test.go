@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // locker is a site in the tests of locks, which count time in hours.
@@ -85,6 +87,40 @@ func TestALockEndsOnlyByBothClockAndRunningTime(t *testing.T) {
 			b.reads(0, 100)
 			b.reads(c.clock, 100+c.ran)
 			b.forgets(id, c.ended)
+		})
+	}
+}
+
+func TestALockWithAFarDateEndsOnceTheSiteHasRunForTheLongestLock(t *testing.T) {
+	for name, c := range map[string]struct {
+		format                       version.Format
+		length, longest, later, ends int
+	}{
+		"an ordinary lock":             {6, 10, 50, 50, 50},
+		"a longest lock lowered later": {6, 10, 50, 0, 50},
+		"a longest lock raised later":  {6, 10, 50, 500, 50},
+		"a longest lock set apart":     {6, 10, 2, 2, 10},
+		"format 5":                     {5, 10, 50, 50, 9010},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, _, talk := lockers(t)
+			kv.Store(b.Disk, []byte(kv.FormatKey), c.format)
+			allows := func(hours int) {
+				b.Set(catalog.LongestLockTopic, "", string(kv.Encode(time.Duration(hours)*time.Hour)))
+			}
+			id := a.commit("web")
+			allows(c.longest)
+			a.lock(id, 9000, c.length)
+			talk()
+			b.reads(0, 0)
+			allows(c.later)
+			b.reads(c.ends-1, c.ends-1)
+			b.forgets(id, false)
+			b.reads(c.ends, c.ends)
+			b.forgets(id, true)
+			if wait := b.Lives.UntilLocksAreDue(b.Disk, catalog.LockTime{}); wait != math.MaxInt64 {
+				t.Errorf("something of the lock is left, and due in %s", wait)
+			}
 		})
 	}
 }

@@ -119,6 +119,9 @@ func (u *update) store(a *ledger.Accepted) {
 		// Another site waits to be admitted, or this one has learnt what it said before.
 		u.acknowledge = true
 	}
+	if a.FollowsGap() {
+		u.noteGap(a.Record.At.Log)
+	}
 	u.apply(a.Record)
 }
 
@@ -160,6 +163,9 @@ func (u *update) apply(r *record.Record) {
 	case b.Setting != nil:
 		if settings.Apply(u.tx, r) && len(b.Knew) > 0 {
 			u.noteChange(r)
+		}
+		if started := u.noteTerms(r); started != nil {
+			u.coverUnheard(started, r)
 		}
 	case b.Event != nil:
 		events.Apply(u.tx, r, u.limits.events)

@@ -23,6 +23,8 @@ type update struct {
 	revived []record.ID
 	// newcomers holds the snapshots whose commits have arrived from other logs.
 	newcomers []newcomer
+	// coversChanged is set when a lock's cover may have become due, or a term may have become needless.
+	coversChanged bool
 	// freed holds the snapshots for OnLetGo.
 	freed []*record.Snapshot
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
@@ -36,6 +38,9 @@ func (lg *Log) begin(tx kv.Tx) *update {
 // finish appends the records that the change has made necessary, and stores the counters.
 func (u *update) finish() {
 	u.lockNewcomers()
+	if u.coversChanged {
+		u.settleCovers()
+	}
 	u.restateListings()
 	u.restateVerdicts()
 	if rebuild.NoteReplay(u.tx) {

@@ -32,6 +32,9 @@ type Accepted struct {
 // OpensLog reports whether the site holds nothing else of the record's log.
 func (a *Accepted) OpensLog() bool { return a.after.Seq == 0 }
 
+// FollowsGap reports whether the site lacks the record before this one, which a checkpoint has dropped.
+func (a *Accepted) FollowsGap() bool { return a.Record.At.Seq > a.after.Seq+1 }
+
 // Sign makes the next record of this site's log.
 func Sign(r kv.Reader, s *table.State, site string, key ed25519.PrivateKey, body record.Body) *Accepted {
 	head := HeadOf(r, s.Log)

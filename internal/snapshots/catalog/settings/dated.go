@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
+
+// Up to format 5, a policy remembers the values that it has replaced, with their dates. This stays for the
+// entries of a site's log from that time, and for as long as some site has not turned on format 6.
 
 const (
 	// earlierTopic has the values that dated versions have replaced. One alone may fill a record.
@@ -18,13 +20,6 @@ const (
 	// maxEarlier is how many replaced values a version remembers. The first stays, and those after it go.
 	maxEarlier = 16
 )
-
-// Change is one assignment of a value.
-type Change struct {
-	version
-	// At is the position of its record.
-	At record.Dot
-}
 
 // dated is the key of a value in earlierTopic, or "" for a removal, and the Date from which it counts.
 type dated struct {
@@ -57,14 +52,6 @@ func (c Change) Knew(r kv.Reader, value []byte) bool {
 	})
 }
 
-// LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
-func LastChanges(r kv.Reader, topic string) (all [][]Change) {
-	for _, versions := range everAssigned(r, topic) {
-		all = append(all, slices.Concat(versions.Changes, versions.removals))
-	}
-	return all
-}
-
 // earlierKey returns the key that a value of the assignment's setting has, once it is replaced.
 func (a Assignment) earlierKey(value []byte) string {
 	if len(value) == 0 {
@@ -76,7 +63,7 @@ func (a Assignment) earlierKey(value []byte) string {
 
 // versionOf returns the version that an assignment makes, and the changes to earlierTopic that go with it.
 func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped []string) {
-	v = version{Value: a.Value, Label: a.Label, Date: a.Date}
+	v = version{Value: a.Value, Label: a.Label, Date: a.Date, Causal: a.Causal}
 	if a.Date == 0 {
 		return v, nil, nil
 	}
@@ -90,7 +77,9 @@ func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped [
 		}
 	}
 	slices.SortStableFunc(history, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
-	v.Earlier, v.Date = shortened(append(slices.Clone(history), dated{a.earlierKey(v.Value), v.Date}))
+	if !a.Causal { // A causal version remembers nothing, and so drops the whole history.
+		v.Earlier, v.Date = shortened(append(slices.Clone(history), dated{a.earlierKey(v.Value), v.Date}))
+	}
 	remembers := func(key string) bool {
 		return slices.ContainsFunc(v.Earlier, func(d dated) bool { return d.Key == key })
 	}

@@ -36,16 +36,19 @@ type Assignment struct {
 	Try
 	// Retains says that policies go by the setting, so that the expiries which this change has not heard of are InDoubt.
 	Retains bool `cbor:",omitempty"`
-	// Date, in Unix milliseconds, is for a setting of which Change.ValueOn is asked.
+	// Date, in Unix milliseconds, is when a policy was set.
 	Date int64 `cbor:",omitzero" format:"5"`
+	// Causal says that a policy's lock goes by what its record knew. Otherwise it goes by dates, as in release 0.5.
+	Causal bool `cbor:",omitzero" format:"6"`
 }
 
 type version struct {
 	Value []byte
 	Label string
 	Date  int64 `cbor:",omitzero" format:"5"`
-	// Earlier has the values that it has replaced, the oldest first, if it has a Date.
+	// Earlier has the values that it has replaced, the oldest first, if it has a Date and is not Causal.
 	Earlier []dated `cbor:",omitzero" format:"5"`
+	Causal  bool    `cbor:",omitzero" format:"6"`
 }
 
 // Versions are the changes to a setting of which none has replaced another.

@@ -90,5 +90,7 @@ const (
 	Unanswered     Table = 'A' // dot of a Lacks record -> its holes, until the site is synced and has answered. Format 5
 	StandIns       Table = 'R' // dot -> the life that another site Lacks, and for which this site has begun that one. Format 5
 	OwedLocks      Table = 'D' // ID -> the length of the lock that a policy gives it, until the replay has ended. Format 5
+	LockTerms      Table = 'H' // dot of a locking policy's start -> lockTerm. Format 6
+	Covers         Table = 'C' // stage, dot of a locking policy's start, ID -> the lock that is yet to be recorded. Format 6
 	ShortCuts      Table = 'S' // host dataset ID -> a snapshot further along its chain of successors. Format 5
 )

@@ -14,7 +14,9 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-// locksFor sets a policy that locks for so many hours, at an hour by the site's clock.
+// These tests set policies as sites do until all have format 6 on.
+
+// locksFor sets such a policy that locks for so many hours, at an hour by the site's clock.
 func (l locker) locksFor(hours, clock int) {
 	l.setsPolicy(fmt.Appendf(nil, `{"hosts": ["*"], "lock_s": %d}`, 3600*hours), clock)
 }
@@ -224,22 +226,6 @@ func TestAReplayLocksNothingByALockThatALostRecordHadTakenBack(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnEditMadeApartEscapesALockThatThePolicyOnceHad(t *testing.T) {
-	for earlier, escapes := range map[int]bool{10: true, 9: false} {
-		a, b, _, talk := lockers(t)
-		b.locksFor(earlier, -20)
-		b.locksFor(0, -19)
-		talk()
-		a.setsPolicy([]byte(`{"hosts": ["*"], "keep_last": 200}`), -9)
-		b.locksFor(10, -5)
-		id := a.commit("web")
-		b.locksFor(0, 5)
-		if talk(); a.entry(id).LockedUntil.IsZero() != escapes {
-			t.Errorf("after an earlier lock of %d hours it is locked until %s", earlier, a.entry(id).LockedUntil)
-		}
-	}
-}
-
 func TestAReplayLocksNothingThatTheSiteHadJudgedBeforeItsRollback(t *testing.T) {
 	a, b, third, talk := lockers(t)
 	b.locksFor(10, -9)
@@ -258,19 +244,5 @@ func TestAReplayLocksNothingThatTheSiteHadJudgedBeforeItsRollback(t *testing.T) 
 				t.Errorf("at %s the backup of %s is locked until %s", site.Catalog.Site, e.Snapshot.Host, e.LockedUntil)
 			}
 		}
-	}
-}
-
-func TestKnownBugALockThatIsTakenOffAgainAfterARollbackLocksABackupThatHadNotBeenFetched(t *testing.T) {
-	a, b, _, talk := lockers(t)
-	b.locksFor(10, -9)
-	old := b.Disk.Clone()
-	b.locksFor(0, -5)
-	id := a.commit("web")
-	talk()
-	b.StartOn(old)
-	b.locksFor(0, 5)
-	if talk(); a.entry(id).LockedUntil.IsZero() {
-		t.Error("it has no lock, so the known issue is fixed")
 	}
 }

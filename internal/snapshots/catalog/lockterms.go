@@ -1,0 +1,227 @@
+package catalog
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+)
+
+// A locking policy covers every backup that is not causally before its start or after its end.
+//
+// A site that knows of the start locks its own commits, until it knows of the end. So what is left to cover are
+// the commits that were made apart from the start. Records arrive in causal order, so a site finds each such pair,
+// whichever of the two arrives first:
+//
+//   - The start's record says which commits its author knew.
+//   - Each site acknowledges a start at once, ahead of its next commit.
+//
+// No date decides that. But a lock can't be undone, so it brings back a snapshot that was expired apart only if
+// that is dated after the start. journal/locks.md has the argument.
+
+// lockTerm is the time of one version of a locking policy. It stays until all sites have acknowledged its end.
+type lockTerm struct {
+	// Start and End are the positions of the records that made and replaced the version. End is zero while that stands.
+	Start, End record.Dot
+	Policy     []byte
+	DateMillis int64
+	// Own means that this site wrote the start, and has not forgotten that.
+	Own bool
+	// Gaps are the logs in which this site has passed over records since the start, and so perhaps over an acknowledgement.
+	Gaps []record.Log
+}
+
+func (t *lockTerm) ended() bool { return t.End != record.Dot{} }
+
+func (t *lockTerm) key() table.Key { return table.LockTerms.Key().Dot(t.Start) }
+
+func lockTerms(r kv.Reader) (all []*lockTerm) {
+	for _, value := range table.LockTerms.Key().All(r) {
+		all = append(all, new(kv.Decode[lockTerm](value)))
+	}
+	return all
+}
+
+// A cover is a lock that a term gives a snapshot, and that this site enforces but has yet to put in a record.
+// Its stage is the first number of its key in table.Covers.
+const (
+	// revives is for a snapshot that is dated after the start. The record is due at once.
+	revives = iota
+	// awaitsAcks is for any other. The record would win over expiries that are still on their way,
+	// so it is due when all sites have acknowledged the start, and only if the snapshot is still listed.
+	awaitsAcks
+)
+
+func (t *lockTerm) covers(stage uint64) table.Key {
+	return table.Covers.Key().Number(stage).Dot(t.Start)
+}
+
+// noteGap is for a log of which this site has passed over records that a checkpoint has dropped.
+func (u *update) noteGap(log record.Log) {
+	for _, t := range lockTerms(u.tx) {
+		if !slices.Contains(t.Gaps, log) {
+			t.Gaps = append(t.Gaps, log)
+			kv.Store(u.tx, t.key(), t)
+		}
+	}
+}
+
+// noteTerms ends the terms that a Setting record replaces, and returns the one that it starts, or nil.
+func (u *update) noteTerms(r *record.Record) (started *lockTerm) {
+	if kv.Format(u.tx) < 6 || !settings.Concerns(r, PolicyTopic) {
+		return nil
+	}
+	standing := slices.Concat(settings.LastChanges(settings.Recorded(u.tx), PolicyTopic)...)
+	for _, t := range lockTerms(u.tx) {
+		if !t.ended() && !slices.ContainsFunc(standing, func(c settings.Change) bool { return c.At == t.Start }) {
+			t.End, u.acknowledge = r.At, true
+			kv.Store(u.tx, t.key(), t)
+		}
+	}
+	for _, c := range standing {
+		if c.At == r.At && c.Causal && decodePolicy(c.Value).Lock() > 0 {
+			started = &lockTerm{Start: r.At, Policy: c.Value, DateMillis: c.Date, Own: r.At.Log == u.Log}
+			kv.Store(u.tx, started.key(), started)
+		}
+	}
+	return started
+}
+
+// coverUnheard covers the commits that have arrived ahead of a term's start, and that its author had not heard of.
+// A replay leaves that to the sites which have the history.
+func (u *update) coverUnheard(t *lockTerm, start *record.Record) {
+	if table.LoadRebuild(u.tx).Replaying() {
+		return
+	}
+	for _, log := range ledger.SortedLogs(ledger.Vector(u.tx).Beyond(start.Body.Knew)) {
+		lives := func() table.Key { return table.LifeIndex.Key().Log(log) }
+		for _, life := range table.Take(u.tx.Scan(lives().Number(start.Body.Knew[log]+1), kv.PrefixEnd(lives())), -1) {
+			// What the author's site has once listed came before the start, even if a rollback has made it forget that.
+			if s := load(u.tx, record.ID(life.Value)); s.claim(start.Site).Site == "" && ledger.IsCommit(u.tx, table.LastDot(life.Key)) {
+				u.coverBy(t, s)
+			}
+		}
+	}
+}
+
+// coverNewcomer covers a commit from another log by the terms of which that log had not heard.
+// In a replay, only the terms that this site has started itself may be new to a commit.
+func (u *update) coverNewcomer(s *stored, commit *record.Record) {
+	terms := lockTerms(u.tx)
+	if len(terms) == 0 {
+		return
+	}
+	replaying := table.LoadRebuild(u.tx).Replaying()
+	ack, open := kv.Load[members.Ack](u.tx, table.Acks.Key().Log(commit.At.Log))
+	for _, t := range terms {
+		switch {
+		case t.Start.Log == commit.At.Log || open && ack.Has(t.Start):
+		case replaying && (!t.Own || commit.Site == u.Site):
+		case slices.Contains(t.Gaps, commit.At.Log) || t.ended() && !open: // The commit may be from long after the end.
+		default:
+			u.coverBy(t, s)
+		}
+	}
+}
+
+func (u *update) coverBy(t *lockTerm, s *stored) {
+	length := lockBy(t.Policy, &s.snapshot)
+	if length > 0 {
+		length = min(length, LongestLock(u.tx))
+	}
+	stage := uint64(awaitsAcks)
+	if !committedAt(&s.snapshot).Before(time.UnixMilli(t.DateMillis)) {
+		stage = revives
+	}
+	l := record.NewLock(s.snapshot.LockFrom(), length)
+	if !u.lacksLock(s, length) || s.snapshot.LockedUntil.Unix() >= l.UntilMillis/1000 || stage == awaitsAcks && s.expired() {
+		return
+	}
+	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
+	u.addLock(s.id, l, 0)
+	u.coversChanged = true
+}
+
+// uncover is for a snapshot that this site had listed before its rollback, and so before any term that it has started since.
+func (u *update) uncover(id record.ID) {
+	for _, t := range lockTerms(u.tx) {
+		for _, stage := range []uint64{revives, awaitsAcks} {
+			if _, covered := u.tx.Get(t.covers(stage).ID(id)); covered && t.Own {
+				u.tx.Delete(t.covers(stage).ID(id))
+				u.dropUnrecordedLock(id)
+			}
+		}
+	}
+}
+
+// dropUnrecordedLock takes back what covers have added to a snapshot's lock, unless one of them remains.
+func (u *update) dropUnrecordedLock(id record.ID) {
+	for _, t := range lockTerms(u.tx) {
+		for _, stage := range []uint64{revives, awaitsAcks} {
+			if _, covered := u.tx.Get(t.covers(stage).ID(id)); covered {
+				return
+			}
+		}
+	}
+	if l, inForce := loadLock(u.tx, id); inForce && l.recorded() == 0 {
+		takeLock(u.tx, id)
+	}
+}
+
+// acknowledgedByOthers reports whether every other member has acknowledged a record.
+func (c *rules) acknowledgedByOthers(r kv.Reader, at record.Dot) bool {
+	return !slices.ContainsFunc(c.Mesh.Agreement(r).Lacking(at), func(site string) bool { return site != c.Site })
+}
+
+// dueCovers yields the covers that can be settled. In a replay none can, since later records may free their snapshots.
+func (c *rules) dueCovers(r kv.Reader) iter.Seq2[[]byte, []byte] {
+	return func(yield func(k, v []byte) bool) {
+		if isEmpty(r, table.Covers.Key()) || table.LoadRebuild(r).Replaying() || c.Mesh.MaySpeak(r) != nil {
+			return
+		}
+		due := []table.Key{table.Covers.Key().Number(revives)}
+		for _, t := range lockTerms(r) {
+			if !isEmpty(r, t.covers(awaitsAcks)) && c.acknowledgedByOthers(r, t.Start) {
+				due = append(due, t.covers(awaitsAcks))
+			}
+		}
+		for _, rows := range due {
+			for k, v := range rows.All(r) {
+				if !yield(k, v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *rules) hasDueCovers(r kv.Reader) bool { return len(table.Take(c.dueCovers(r), 1)) > 0 }
+
+func isEmpty(r kv.Reader, rows table.Key) bool { return len(table.Take(rows.All(r), 1)) == 0 }
+
+// settleCovers records a batch of the covers that are due, or drops them, and drops the terms that can cover no more.
+func (u *update) settleCovers() {
+	for _, row := range table.Take(u.dueCovers(u.tx), u.limits.batch) {
+		u.tx.Delete(row.Key)
+		s, l := load(u.tx, table.LastID(row.Key)), kv.Decode[record.Lock](row.Value)
+		switch mayBringBack := bytes.HasPrefix(row.Key, table.Covers.Key().Number(revives)); {
+		case s == nil || !u.lacksLock(s, l.Length):
+		case (mayBringBack || !s.expired()) && u.mayRevive(s):
+			u.giveLock(s, &l)
+		case s.expired():
+			u.dropUnrecordedLock(s.id)
+		}
+	}
+	for _, t := range lockTerms(u.tx) {
+		if t.ended() && isEmpty(u.tx, t.covers(revives)) && isEmpty(u.tx, t.covers(awaitsAcks)) && u.acknowledgedByOthers(u.tx, t.End) {
+			u.tx.Delete(t.key())
+		}
+	}
+}

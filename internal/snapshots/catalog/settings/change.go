@@ -1,0 +1,33 @@
+package settings
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// Change is one assignment of a value.
+type Change struct {
+	version
+	// At is the position of its record.
+	At record.Dot
+}
+
+// LastChanges returns, for each of a topic's settings, the changes that none has replaced, including the removals.
+func LastChanges(r kv.Reader, topic string) (all [][]Change) {
+	for _, versions := range everAssigned(r, topic) {
+		all = append(all, slices.Concat(versions.Changes, versions.removals))
+	}
+	return all
+}
+
+// Concerns reports whether a Setting record makes or replaces a Change to one of a topic's settings.
+func Concerns(r *record.Record, topic string) bool {
+	s := r.Body.Setting
+	if s.Topic != versionsTopic && s.Topic != replacedTopic {
+		return false
+	}
+	concerned, _ := splitVersionKey(s.Key)
+	return concerned == topic
+}

@@ -1,0 +1,56 @@
+# Which backups a locking policy covers
+
+## The problem
+
+A site locks its own commits by the policies that it knows. The question is the backup that was made apart from a policy.
+Release 0.5 asked the two sites' clocks which came first. For that a policy remembered 16 earlier values with their dates, and a rolled-back site judged old commits a second time.
+After a run of fixes, three bugs stayed: [a slow clock escaped](bugs/slow-clock-escapes-a-locking-policy.md), [so did an edit made apart](bugs/edit-made-apart-escapes-a-lock-that-is-set-again.md), and [a rollback locked too much](bugs/lock-taken-off-twice-locks-after-a-rollback.md).
+Without right clocks both orders leave the same records, so a site can only choose which error to make.
+
+## The rule
+
+A policy covers every backup that is not causally before its start or after its end. The error is then always a lock too many.
+
+The end hardly matters. A site that knows of the start locks the commit itself, and one that does not know of the start can't know of the end. So the rule comes down to this: lock each commit that is concurrent with a start.
+The end only says when a site may forget the start, which is once all have acknowledged the end.
+
+| To tell that a commit knew of a start | Result |
+|---|---|
+| A whole vector in each commit | Not built. A vector has an entry for every leader that a site has ever had, and a night has 12,000 commits. |
+| Only the logs that have changed policies | Not built. It is smaller, but still grows, and commits of release 0.5 lack it. |
+| The site's last acknowledgement | Chosen. Sites already acknowledge a change of the policies at once, so no record grows. |
+
+The other direction needs nothing new, since a start's record has its author's vector.
+
+## Bringing a snapshot back
+
+A lock's record begins a life, and so wins over every expiry that was made apart. But a snapshot that was forgotten may come back only if it is dated after the start.
+Testing "is it expired?" as the commit arrives is not enough, because the expiry may be many batches behind. These were weighed, and the last was built:
+
+| For a backup that is dated before the start | Result |
+|---|---|
+| Only its own site locks it | It stays unlocked if that site is lost first, and an expiry at a third site still loses. |
+| Lock it once all sites have acknowledged the start | It can be forgotten for as long as any site is away. |
+| Each site enforces the lock at once, and records it once all have acknowledged | Every expiry that was made apart has arrived by then. If there is one, the site drops the lock. |
+
+## Replays
+
+A replay judges nothing again, except by a policy that the site itself has set and still remembers, since it may be the only one that has it.
+What a site had listed before its rollback counts as before such a policy. Otherwise setting a policy at a rebuilt site that is still cut off would lock the whole store.
+
+## What the model found
+
+`TestLockingPoliciesAgainstAModel` gives three real catalogs random clocks, policies, forgets, leaders and parts of batches, and then a rollback and a rebuild. It judges them by whole vectors, after every step.
+
+A checkpoint drops old acknowledgements. My first guard was a count of all records that the site had passed over, and it applied only to policies that had ended.
+It was wrong twice. It read a stale count in the middle of a batch, so backups escaped in 19 of 48 histories. And in 3 of 400, a replay locked backups from after the end: two sites had ended one policy, and the checkpoint had dropped the first of the two records, so the policy seemed to stand.
+Now a site notes each log in which it has passed over records, and does not judge that log's commits by the policies that it had then. 800 histories pass.
+
+## What it costs
+
+- A policy also locks the backups that had not reached its site: those of one cut, or of the last seconds. A lock that was set by mistake and removed at once still binds all that a cut-off site makes until it hears of that.
+- A site that is rolled back and cut off also locks, by a new policy, the backups that it had heard of but never fetched.
+- The entry that brings a start reads every commit that its author lacked, and writes three rows for each that it covers. The signed records follow in batches of 1,000.
+- Every site may record the same lock, and each record starts the lock's running time again.
+- A site that is rebuilt while a lock awaits its record does not enforce it until the record comes.
+- No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy of format 6 uses neither.
