@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/cli/exit"
+	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/cli/ui"
+	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/version"
 )
@@ -88,6 +90,13 @@ func commands(a *app) map[string][]*cobra.Command {
 // Main runs the program with the process's arguments, streams and signals, and
 // returns its exit code.
 func Main() int {
+	if len(os.Args) > 1 && os.Args[1] == jobs.LeaderName {
+		code, err := script.Lead(os.Args[2:])
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "meshvault:", err)
+		}
+		return code
+	}
 	ending := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as nohup has it
 		ending = append(ending, syscall.SIGHUP)

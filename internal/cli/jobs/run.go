@@ -16,6 +16,9 @@ import (
 	"github.com/meshvault/meshvault/internal/host/script"
 )
 
+// LeaderName is the first argument that makes the program call script.Lead.
+const LeaderName = "lead-after"
+
 // Run is a job with the steps of its backup.
 type Run struct {
 	Job
@@ -123,7 +126,7 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	r.AwaitSettled(ctx)
 	out, done := script.Unbreakable(r.Output)
 	defer done()
-	return script.RunThrough(r.hookCommand(r.After, snapshot, out))
+	return script.RunThrough(r.hookCommand(r.After, snapshot, out), LeaderName)
 }
 
 // hookCommand returns a command that runs in the config file's folder.

@@ -31,11 +31,15 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 	return wait()
 }
 
-// RunThrough runs a command that an interruption of this program does not end, unless that comes
-// from a terminal. There it stays in the shell's job, so that it can ask for a password.
-func RunThrough(cmd *exec.Cmd) error {
-	attached, _ := terminal()
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !attached}
+// RunThrough runs a command in a session of its own, which no interruption of this program reaches.
+// leader are the arguments that make this program call Lead with those that follow.
+func RunThrough(cmd *exec.Cmd, leader ...string) error {
+	if attached, _ := terminal(); attached && cmd.Err == nil {
+		if started, err := runAtTerminal(cmd, leader); started {
+			return err
+		}
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return cmd.Run()
 }
 

@@ -11,7 +11,7 @@ import (
 func RunToEnd(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
 
 // RunThrough runs a command that Ctrl-C does not reach.
-func RunThrough(cmd *exec.Cmd) error {
+func RunThrough(cmd *exec.Cmd, _ ...string) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{CreationFlags: syscall.CREATE_NEW_PROCESS_GROUP}
 	return cmd.Run()
 }

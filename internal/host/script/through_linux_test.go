@@ -3,6 +3,7 @@ package script
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -13,19 +14,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The scripts below type at their own terminal on descriptor 3.
+// The scripts below type at the user's terminal, which is $USERS, on descriptor 3.
 const (
-	ask         = `echo yes >&3; read answer </dev/tty; test "$answer" = yes; `
-	ctrlC       = `printf '\3' >&3; `
-	awaitSignal = `for i in $(seq 3000); do sleep .1; done`
+	ask   = `echo yes >&3; read answer </dev/tty; test "$answer" = yes; `
+	ctrlC = `printf '\3' >&3; `
+	// service answers once the job has made the file "ended".
+	service = `until [ -e "$DIR/ended" ]; do sleep .01 || :; done; touch "$DIR/answer"`
 )
 
-// throughCase is a script that a job runs through. Unless it dies, its input ends once the job is interrupted.
+func await(file string) string { return `until [ -e "$DIR/` + file + `" ]; do sleep .01; done; ` }
+
+// throughCase is a script that a job runs through. Its input ends once the job is interrupted.
 type throughCase struct {
 	script string
 	// shell starts the job as "$@".
-	shell                         string
-	noTerminal, interrupted, dies bool
+	shell                                   string
+	noTerminal, interrupted, fails, service bool
 }
 
 func TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
@@ -35,27 +39,46 @@ func TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *te
 }
 
 func TestACommandThatRunsThroughCanUseTheTerminal(t *testing.T) {
-	const awaitStop = `until grep -q '^State:.T' /proc/$!/status; do sleep .01; done; `
+	const (
+		userModes  = `stty -a <"$USERS" | grep -q -- `
+		awaitQuiet = `until ` + userModes + `' -echo '; do sleep .01; done; `
+	)
 	for name, c := range map[string]throughCase{
-		"the keys stay":              {script: `stty -a </dev/tty | grep -q 'intr = ^C'`},
-		"services hear signals":      {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
-		"a question":                 {script: ask},
-		"stops are ignored":          {script: ask, shell: `trap '' TTIN TTOU; exec "$@"`},
-		"a question waits for fg":    {script: ask, shell: `set -m; "$@" & ` + awaitStop + `fg`},
-		"an asker will not wait":     {script: `trap '' TTIN; ` + ask},
-		"a child of timeout asks":    {script: `exec timeout --foreground -k 1 300 sh -ec '` + ask + `'`},
-		"the job keeps the terminal": {script: ask + `test "$(cut -d' ' -f8 /proc/$$/stat)" = $PPID`},
-		"a trap hides no Ctrl-C":     {script: `trap 'exit 130' INT; ` + ask + ctrlC + awaitSignal, interrupted: true, dies: true},
+		"the keys stay":                       {script: `exec 4</dev/tty; stty -isig -echo <&4; ` + awaitQuiet + userModes + `'intr = ^C'; ` + userModes + `'^isig'`},
+		"services hear signals":               {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
+		"a service outlasts it":               {script: `(trap 'touch "$DIR/hung up"' HUP; touch "$DIR/up"; ` + service + `) >/dev/null 2>&1 & ` + await("up"), service: true},
+		"a question":                          {script: ask},
+		"a prompt":                            {script: `echo Continue >/dev/tty; grep -q Continue <&3; ` + ask},
+		"a password":                          {script: `exec 4</dev/tty; stty -echo <&4; echo Password >/dev/tty; grep -q Password <&3; ` + userModes + `' -echo '; ` + ask},
+		"the end of input":                    {script: `printf '\4' >&3; ! read answer </dev/tty`},
+		"the shell keeps what is typed ahead": {script: `echo ahead >&3; sleep .2; read typed <"$USERS"; test "$typed" = ahead`},
+		"stops are ignored":                   {script: ask, shell: `trap '' TTIN TTOU; exec "$@"`},
+		"a question waits for fg":             {script: `exec 4</dev/tty; touch "$DIR/asks"; ` + ask, shell: `set -m; "$@" & ` + await("asks") + `sleep .2; fg`},
+		"an asker will not wait":              {script: `trap '' TTIN; ` + ask},
+		"a child of timeout asks":             {script: `exec timeout --foreground -k 1 300 sh -ec '` + ask + `'`},
+		"the job keeps the terminal":          {script: ask + `test "$(cut -d' ' -f8 /proc/$JOB/stat)" = $JOB`},
+		"a trap hides no Ctrl-C":              {script: `trap 'exit 130' INT; ` + ask + ctrlC + `cat`, interrupted: true},
+		"a failure is told":                   {script: `exit 3`, fails: true},
+		"so is a death":                       {script: `kill -9 $$`, fails: true},
 	} {
 		t.Run(name, c.run)
 	}
 }
 
-// This shows an open bug of docs/known-issues.md, and passes only while that is there.
-func TestKnownBugAtATerminalCtrlCOrAHangUpEndsACommandThatRunsThrough(t *testing.T) {
-	for name, send := range map[string]string{"Ctrl-C": ctrlC, "a hang-up": `kill -s HUP -- -$PPID; `} {
-		t.Run(name, throughCase{script: send + awaitSignal, interrupted: true, dies: true}.run)
+func TestAtATerminalNeitherCtrlCNorAHangUpEndsACommandThatRunsThrough(t *testing.T) {
+	for name, send := range map[string]string{"Ctrl-C": ctrlC, "a hang-up": `kill -s HUP -- -$JOB; `} {
+		t.Run(name, throughCase{script: send + `cat; ` + ask, interrupted: true}.run)
 	}
+}
+
+const leadInTest = "MESHVAULT_TEST_LEADS"
+
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == leadInTest {
+		code, _ := Lead(os.Args[2:])
+		os.Exit(code)
+	}
+	m.Run()
 }
 
 // run starts the test again, as a job in a session of its own.
@@ -72,7 +95,7 @@ func (c throughCase) run(t *testing.T) {
 	}
 	keyboard, tty := newTerminal(t)
 	job := exec.Command("sh", "-c", c.shell, "sh", os.Args[0], "-test.run", t.Name())
-	job.Env, job.SysProcAttr = append(os.Environ(), inJob+"="+t.Name()), &syscall.SysProcAttr{Setsid: true, Setctty: !c.noTerminal}
+	job.Env, job.SysProcAttr = append(os.Environ(), inJob+"="+t.Name(), "USERS="+tty.Name(), "DIR="+t.TempDir()), &syscall.SysProcAttr{Setsid: true, Setctty: !c.noTerminal}
 	job.Stdin, job.ExtraFiles = tty, []*os.File{keyboard}
 	if out, err := job.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, out)
@@ -84,19 +107,21 @@ func (c throughCase) job(t *testing.T) {
 	defer stop()
 	cmd := exec.Command("sh", "-ec", c.script)
 	cmd.Stderr, cmd.ExtraFiles = os.Stderr, []*os.File{os.NewFile(3, "keyboard")}
+	cmd.Env = append(os.Environ(), fmt.Sprint("JOB=", os.Getpid()))
 	input, err := cmd.StdinPipe()
 	if err != nil {
 		t.Fatal(err)
 	}
 	deadline, cancel := context.WithTimeout(ctx, 5*time.Minute) // Only a failing test waits for it.
 	defer cancel()
-	context.AfterFunc(deadline, func() {
-		if !c.dies {
-			_ = input.Close()
-		}
-	})
-	if err := RunThrough(cmd); (err != nil) != c.dies {
+	context.AfterFunc(deadline, func() { _ = input.Close() })
+	if err := RunThrough(cmd, leadInTest); (err != nil) != c.fails {
 		t.Errorf("the script ends with %v", err)
+	}
+	if c.service {
+		if exec.CommandContext(deadline, "sh", "-ec", `touch "$DIR/ended"; `+await("answer")+`test ! -e "$DIR/hung up"`).Run() != nil {
+			t.Error("the service was hung up")
+		}
 	}
 	if c.interrupted {
 		<-deadline.Done()

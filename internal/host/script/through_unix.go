@@ -1,0 +1,8 @@
+//go:build unix && !linux
+
+package script
+
+import "os/exec"
+
+// runAtTerminal can give a command a terminal of its own only on Linux.
+func runAtTerminal(*exec.Cmd, []string) (started bool, _ error) { return false, nil }
