@@ -35,7 +35,7 @@ type diskFlags struct {
 
 func (f *diskFlags) register(set *pflag.FlagSet) {
 	f.set = set
-	set.StringVar(&f.qcow2, "qcow2", "", "save the disk in this `file` of a stopped machine, reading only what has changed")
+	set.StringVar(&f.qcow2, "qcow2", "", "save the disk in this `file` of a stopped machine")
 	set.StringVar(&f.machine.Monitor, "qemu", "", "save the disks of the running QEMU that has this QMP `socket`, reading only what has changed")
 	set.StringVar(&f.machine.Domain, "libvirt", "", "save the disks and the definition of this libvirt `domain`, reading only what has changed")
 	set.StringSliceVar(&f.machine.Disks, "qemu-disk", nil, "with --qemu or --libvirt, save the disks with these `names` (default: all that can be written)")
@@ -102,7 +102,7 @@ func (f *diskFlags) openDisks(ctx context.Context, job qemu.Job) (*image.View, e
 		if err != nil {
 			return nil, err
 		}
-		return qemu.OpenFile(ctx, job, file, stored)
+		return qemu.OpenFile(ctx, file, stored)
 	}
 	self, err := os.Executable()
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 type dumpRun struct {
 	*chooser
 	archive, target string
+	replace         bool
 }
 
 func dumpCommand(a *app) *cobra.Command {
@@ -40,6 +41,7 @@ func dumpCommand(a *app) *cobra.Command {
 	r.chooser = newChooser(a, cmd)
 	cmd.Flags().StringVarP(&r.archive, "archive", "a", "tar", "the `format` for a folder: tar or zip")
 	cmd.Flags().StringVarP(&r.target, "target", "t", "", "write to this `file` instead")
+	cmd.Flags().BoolVar(&r.replace, "replace", false, replaceHelp)
 	return cmd
 }
 
@@ -65,10 +67,13 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		if displaced != nil {
 			r.messages.Printf("warning: another file had this name earlier in the backup; `meshvault find` shows where the snapshot keeps that one")
 		}
+		if offset := e.DiskNote().SliceOffset; offset > 0 && rawfile.IsDevice(r.target) {
+			return fmt.Errorf("that disk began at byte %d of its device, so nothing was written; image restore puts it there", offset)
+		}
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")
 		}
-		return dumpfile.Write(r.target, r.stdout, e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.Src, path.Join(s.Folder, at), e) })
+		return dumpfile.Write(r.target, r.replace, r.stdout, e.Size, func(w io.Writer) error { return browse.WriteFile(ctx, w, s.Src, path.Join(s.Folder, at), e) })
 	}
 	if e.Omitted != "" && e.IsEmptyDir() {
 		return fmt.Errorf("the backup could not read that folder: %s", e.Omitted)
@@ -85,5 +90,5 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if displaced != nil {
 		r.messages.Printf("the archive has files that lost their names to others during the backup, below %s", path.Join(at, displaced.Entry.Name)[1:])
 	}
-	return dumpfile.Write(r.target, r.stdout, 0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
+	return dumpfile.Write(r.target, r.replace, r.stdout, 0, func(w io.Writer) error { return writeArchive(archive, ctx, w) })
 }

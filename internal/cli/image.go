@@ -18,6 +18,8 @@ import (
 const imageHelp = `SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31
 for the latest by the end of that day. PATH is a file in it.`
 
+const replaceHelp = "write over data on a device or a file server, where nothing can prove that it is idle"
+
 func imageCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "image", Short: "Run a disk from its backup, or restore it in place"}
 	cmd.AddCommand(imageServeCommand(a), imageRestoreCommand(a))
@@ -74,7 +76,7 @@ With --overlay the disk takes writes, which last in that file. The snapshot neve
 }
 
 func imageRestoreCommand(a *app) *cobra.Command {
-	var target, format string
+	var target disk.Target
 	cmd := &cobra.Command{
 		Use:   "restore SNAPSHOT:PATH --target TARGET",
 		Short: "Restore a disk to a file, a device or an NBD export, writing only what differs",
@@ -83,12 +85,12 @@ It reads the target, and fetches and writes only what differs. If it is interrup
 
 ` + imageHelp,
 		Example: `  meshvault image restore latest:/vda.img --dataset web --target /var/lib/libvirt/images/web.qcow2
-  meshvault image restore 4f2a:/vda.img --target /dev/vg0/web`,
+  meshvault image restore 4f2a:/vda.img --target /dev/vg0/web --replace`,
 		Args: cobra.ExactArgs(1),
 	}
 	c := newChooser(a, cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if target == "" {
+		if target.Name == "" {
 			return errors.New("name a file, a device or an NBD URI with --target")
 		}
 		boundMemoryOf(2)
@@ -98,19 +100,28 @@ It reads the target, and fetches and writes only what differs. If it is interrup
 			return err
 		}
 		defer s.Pin(cmd.Context(), image.Entry)()
+		if !cmd.Flags().Changed("offset") {
+			target.Offset = image.OffsetIn(target.Name)
+		}
+		where := target.Name
+		if target.Offset > 0 {
+			where += fmt.Sprint(" from byte ", target.Offset)
+		}
 		var tally disk.Tally
 		stop := a.messages.Progress(func() string {
 			return fmt.Sprintf("restoring: %s of %s, %s written", text.Bytes(tally.Done.Load()), text.Bytes(image.Entry.Size), text.Bytes(tally.Written.Load()))
 		})
-		err = image.Restore(cmd.Context(), s.Src, target, format, &tally)
+		err = image.Restore(cmd.Context(), s.Src, target, &tally)
 		if stop(); err != nil {
 			return err
 		}
 		written, zeroed := tally.Written.Load(), tally.Zeroed.Load()
-		return a.result(map[string]any{"id": s.ID.String(), "bytes": image.Entry.Size, "bytes_written": written, "bytes_zeroed": zeroed},
-			"restored %s of snapshot %s to %s: wrote %s and zeroed %s", text.Bytes(image.Entry.Size), s.ID.Short(), target, text.Bytes(written), text.Bytes(zeroed))
+		return a.result(map[string]any{"id": s.ID.String(), "bytes": image.Entry.Size, "bytes_written": written, "bytes_zeroed": zeroed, "offset": target.Offset},
+			"restored %s of snapshot %s to %s: wrote %s and zeroed %s", text.Bytes(image.Entry.Size), s.ID.Short(), where, text.Bytes(written), text.Bytes(zeroed))
 	}
-	cmd.Flags().StringVarP(&target, "target", "t", "", "the `file`, device or NBD URI to write")
-	cmd.Flags().StringVar(&format, "format", "", "the file's `format`: raw, or qcow2, which is the default for a name that ends in .qcow2")
+	cmd.Flags().StringVarP(&target.Name, "target", "t", "", "the `file`, device or NBD URI to write")
+	cmd.Flags().BoolVar(&target.Replace, "replace", false, replaceHelp)
+	cmd.Flags().Uint64Var(&target.Offset, "offset", 0, "begin at this `byte` of the target (default: where a disk that was a slice began)")
+	cmd.Flags().StringVar(&target.Format, "format", "", "the file's `format`: raw, or qcow2, which is the default for a name that ends in .qcow2")
 	return cmd
 }

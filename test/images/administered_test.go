@@ -10,9 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/meshvault/meshvault/test/harness"
@@ -78,7 +76,7 @@ func (a *administered) check() {
 	var n nightly
 	result := harness.Exits(a.T, 0, a.home, a.env, append([]string{"backup", "--wait-for", "all"}, a.flags...)...)
 	a.must(json.Unmarshal(result.LastLine(), &n))
-	if n.said = string(result.Stderr); n.WrongBitmap || strings.Contains(n.said, "warning") {
+	if n.said = string(result.Stderr); n.WrongBitmap || a.isTorn(n.ID) || strings.Contains(n.said, "warning") {
 		a.Errorf("it said %q", n.said)
 	}
 	if !strings.Contains(n.said, wholeDisk) {
@@ -179,13 +177,7 @@ func (a *administered) restart() {
 }
 
 func (a *administered) crash() {
-	for i := range a.disks {
-		a.guestIO(i, "flush")
-	}
-	pid, err := strconv.Atoi(strings.TrimSpace(string(tool(a.T, "pgrep", "--full", "--", "-uuid "+strings.TrimSpace(a.virsh("domuuid", "web"))))))
-	a.must(err)
-	a.must(syscall.Kill(pid, syscall.SIGKILL))
-	harness.Eventually(a.T, "the domain's end", func() bool { return strings.Contains(a.virsh("domstate", "web"), "shut off") })
+	a.domain.crash()
 	a.virsh("start", "web")
 }
 

@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+
+	"github.com/meshvault/meshvault/internal/sample"
+	"github.com/meshvault/meshvault/test/harness"
 )
 
 // guestReads checks a disk of the running domain by a copy that libvirt makes.
@@ -43,10 +46,10 @@ func chainOfTheDefinition(h *vmHost) {
 	d.virsh("snapshot-create-as", "web", "--disk-only", "--no-metadata", "--reuse-external", "--diskspec", "vda,file="+top.file)
 	d.guestWrite(0, 1<<20, 1<<20, 0)
 	d.virsh("destroy", "web", "--graceful")
-	d.night("no bitmap", 0)
-	d.night("", 0)
+	d.stoppedNight(reads)
+	d.stoppedNight(skips)
 	base.touch()
-	n := d.night("backing file", 0)
+	n := d.stoppedNight(reads)
 
 	// The image is lost, and the definition still has its chain.
 	h.must(os.Remove(top.file))
@@ -85,8 +88,47 @@ func stoppedDomainHasOtherStorage(h *vmHost) {
 	}
 	d.virsh("pool-create-as", "images", "dir", "--target", h.dir)
 	attach(`<disk type="volume"><driver name="qemu" type="qcow2"/><source pool="images" volume="vda.qcow2"/><target dev="vda"/></disk>`)
-	d.night("no bitmap", 0)
+	d.stoppedNight(reads)
 	attach(`<hostdev mode="subsystem" type="scsi"><source><adapter name="scsi_host99"/><address bus="0" target="0" unit="0"/></source></hostdev>`)
 	h.backup("", append(d.flags, "--qemu-disk", "vda")...)
 	h.partial("not saved: /hostdev0.raw", d.flags...)
+}
+
+// The guest's disk is the middle of a device, or of a file.
+func slicedDevice(h *vmHost) {
+	const offset, size = 1 << 20, 4 << 20
+	d, whole := h.newDomain(), sample.Noise(1, 6<<20)
+	h.must(os.WriteFile(h.path("lun"), whole, 0o600))
+	device, want := h.deviceOn(h.path("lun"), "device"), whole[offset:][:size]
+	disk := fmt.Sprintf(`<disk type="block"><driver name="qemu" type="raw"/><source dev=%q><slices><slice type="storage" offset="%d" size="%d"/></slices></source>
+		<target dev="vda"/></disk>`, device, offset, size)
+	h.must(os.WriteFile(h.path("disk.xml"), []byte(disk), 0o600))
+	d.virsh("attach-device", "web", h.path("disk.xml"), "--config")
+	d.virsh("start", "web")
+	n := h.backup("only in qcow2", d.flags...)
+	d.guestIO(0, "write -P 7 0 2M")
+	d.virsh("destroy", "web", "--graceful")
+	h.must(os.WriteFile(h.path("copy"), contentOf(h.T, device), 0o600))
+
+	restore := []string{"image", "restore", n.ID + ":/vda.raw", "--replace", "--target"}
+	h.refuses("began at byte 1048576", "dump", n.ID, "/vda.raw", "--replace", "--target", device)
+	h.refuses("qemu-nbd", append(restore, device, "--format", "qcow2")...)
+	for target, want := range map[string][]byte{device: whole, h.path("copy"): whole, h.path("plain"): want} {
+		for range 2 {
+			if harness.Exits(h.T, 0, h.home, h.env, append(restore, target)...); !bytes.Equal(contentOf(h.T, target), want) {
+				h.Errorf("%s has other bytes", target)
+			}
+		}
+	}
+	h.must(os.WriteFile(h.path("web.xml"), h.saved(n, "/domain.xml"), 0o600))
+	d.virsh("define", h.path("web.xml"))
+	d.virsh("start", "web")
+	d.guestReads("vda", want)
+
+	h.must(os.WriteFile(h.path("exact"), make([]byte, size), 0o600))
+	exact := loopDevice(h.T, h.path("exact"))
+	h.refuses("--offset 0", append(restore, exact)...)
+	if harness.Exits(h.T, 0, h.home, h.env, append(restore, exact, "--offset", "0")...); !bytes.Equal(contentOf(h.T, exact), want) {
+		h.Error("with --offset 0, the device has other bytes")
+	}
 }

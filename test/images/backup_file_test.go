@@ -4,38 +4,45 @@ package images
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/nbd"
 	"github.com/meshvault/meshvault/test/harness"
 )
 
+// A stopped machine's image is like any other file: it is read if it has changed, and never written to.
 func stoppedMachine(h *vmHost) {
 	d := h.newDisk("a", "qcow2")
 	h.img("bitmap", "--add", d.file, "of another program")
 	h.must(os.WriteFile(h.path("jobs.toml"), []byte("[[job]]\nname = 'vm'\nqcow2 = 'a.qcow2'\n"), 0o600))
-	night := func(why string, bitmaps int) {
+	night := func(read bool, more ...string) {
 		h.Helper()
-		h.holds(h.backup(why, "--config", h.path("jobs.toml")), h.path("a.raw"), d.want)
-		if info := h.img("info", d.file); bytes.Count(info, []byte("name: meshvault/")) != bitmaps || !bytes.Contains(info, []byte("another program")) {
-			h.Fatalf("it should leave %d bitmaps:\n%s", bitmaps, info)
+		before := contentOf(h.T, d.file)
+		h.holds(h.stoppedBackup(read, append(more, "--config", h.path("jobs.toml"))...), h.path("a.raw"), d.want)
+		if !bytes.Equal(contentOf(h.T, d.file), before) {
+			h.Fatal("the backup has written to the image")
 		}
 	}
-	night("no bitmap", 1)
+	night(reads)
+	night(skips)
+	night(skips)
+	night(reads, "--force")
 	d.day()
-	night("", 1)
+	night(reads)
 
-	// Neither a backup that fails nor a dry run uses the bitmap up.
+	// Neither a backup that fails nor a dry run makes the image count as saved.
 	d.day()
 	harness.Exits(h.T, 0, h.home, nil, "quota", "set", h.name, "--host", h.name, "--nightly", "1KiB")
 	h.fails("quota", "--config", h.path("jobs.toml"))
 	harness.Exits(h.T, 0, h.home, nil, "quota", "set", h.name, "--host", h.name, "--nightly", "1TiB")
 	harness.Exits(h.T, 0, h.home, h.env, "backup", "--dry-run", "--config", h.path("jobs.toml"))
-	d.day()
-	night("", 1)
+	night(reads)
 
-	// QEMU crashes after a write, and so never stores its bitmap.
+	// QEMU crashes after a write.
 	running := daemon(h.T, h.path("live"), exec.Command("qemu-nbd", "--persistent", "-f", "qcow2", "--socket", h.path("live"), d.file))
 	guest, err := nbd.Dial(h.Context(), nbd.SocketURI(h.path("live"), ""))
 	h.must(err)
@@ -43,18 +50,44 @@ func stoppedMachine(h *vmHost) {
 	h.must(guest.Flush())
 	h.fails(`("qemu-nbd")`, "--config", h.path("jobs.toml"))
 	running.Kill()
-	night("inconsistent", 1)
-	d.day()
-	night("", 1)
+	night(reads)
+	night(skips)
 
-	// No bitmap marks what going back to an internal snapshot changes, so Meshvault relies on QEMU to refuse that.
-	h.img("snapshot", "-c", "before", d.file)
-	d.day()
-	night("", 1)
+	d.touchPastQEMU()
+	night(reads)
+
 	h.img("bitmap", "--remove", d.file, "of another program")
-	if exec.Command("qemu-img", "snapshot", "-a", "before", d.file).Run() == nil {
-		h.Error("QEMU went back to a snapshot behind the bitmap's back")
+	h.img("snapshot", "-c", "before", d.file)
+	before := bytes.Clone(d.want)
+	d.day()
+	night(reads)
+	h.img("snapshot", "-a", "before", d.file)
+	d.want = before
+	night(reads)
+}
+
+// What a backup does with a stopped machine's image.
+const reads, skips = true, false
+
+func (h *vmHost) stoppedBackup(read bool, args ...string) nightly {
+	h.Helper()
+	time.Sleep(2 * scan.Tick) // A file that has only just changed is read again next time.
+	n := h.backup("", append(args, "--trust-times")...)
+	if (n.Read >= vmSize/2) != read || !read && n.Read >= cluster {
+		h.Fatalf("it has read %d bytes", n.Read)
 	}
+	return n
+}
+
+// touchPastQEMU changes a byte of the guest's data in a qcow2 file, and keeps the file's time of modification.
+func (d *vmDisk) touchPastQEMU() {
+	const at = 20 << 20
+	image := contentOf(d.T, d.file)
+	info, err := os.Stat(d.file)
+	d.must(err)
+	image[bytes.Index(image, d.want[at:][:64])]++
+	d.want[at]++
+	d.must(errors.Join(os.WriteFile(d.file, image, 0o600), os.Chtimes(d.file, time.Time{}, info.ModTime())))
 }
 
 // A guest has written a qcow2 header at the start of its raw disk, which names a file of the host.
@@ -68,7 +101,7 @@ func formatsAreNeverGuessed(h *vmHost) {
 	h.must(err)
 	raw, err := os.ReadFile(h.path("guest.raw"))
 	h.must(err)
-	h.holds(h.backup("no bitmap", "--qcow2", top, "--as", "disk"), "/disk", raw)
+	h.holds(h.backup("", "--qcow2", top, "--as", "disk"), "/disk", raw)
 
 	const formatExtension = "\xe2\x79\x2a\xca" // QEMU wrote none before version 6.1, unless it was asked to.
 	h.must(os.WriteFile(top, bytes.Replace(header, []byte(formatExtension), []byte("none"), 1), 0o600))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -111,6 +112,52 @@ func (d *domain) night(why string, checkpoints int) nightly {
 	return n
 }
 
+func (d *domain) stoppedNight(read bool) nightly {
+	d.Helper()
+	n := d.stoppedBackup(read, d.flags...)
+	for i, disk := range d.disks {
+		d.holds(n, "/"+target(i)+".raw", disk.want)
+	}
+	if !d.isClean() || strings.Contains(n.said, "warning") {
+		d.Fatalf("it has not cleaned up, or said %q", n.said)
+	}
+	return n
+}
+
+// libvirt forgets the checkpoints of a transient domain when that stops, and leaves their bitmaps in the image.
+func transientDomain(h *vmHost) {
+	d := h.newDomain("qcow2")
+	file := d.disks[0].file
+	h.img("bitmap", "--add", file, "of another program")
+	h.must(os.WriteFile(h.path("web.xml"), []byte(d.virsh("dumpxml", "web")), 0o600))
+	d.virsh("undefine", "web")
+	for _, crashes := range []bool{false, true, false, false} {
+		d.virsh("create", h.path("web.xml"))
+		d.day()
+		if crashes { // before a backup, so that the last run's bitmap is left inconsistent
+			d.crash()
+			continue
+		}
+		d.night("no bitmap", 1)
+		d.virsh("destroy", "web", "--graceful")
+		if info := h.img("info", file); bytes.Count(info, []byte("name: meshvault")) != 1 || !bytes.Contains(info, []byte("another program")) {
+			h.Fatalf("it should have one bitmap of the job:\n%s", info)
+		}
+	}
+	h.img("bitmap", "--remove", file, "of another program")
+	h.img("resize", file, "+1M")
+}
+
+func (d *domain) crash() {
+	for i := range d.disks {
+		d.guestIO(i, "flush")
+	}
+	pid, err := strconv.Atoi(strings.TrimSpace(string(tool(d.T, "pgrep", "--full", "--", "-uuid "+strings.TrimSpace(d.virsh("domuuid", "web"))))))
+	d.must(err)
+	d.must(syscall.Kill(pid, syscall.SIGKILL))
+	harness.Eventually(d.T, "the domain's end", func() bool { return !strings.Contains(d.virsh("list", "--name"), "web") })
+}
+
 func libvirtNights(h *vmHost) {
 	d := h.newDomain("qcow2", "qcow2")
 	d.virsh("start", "web")
@@ -121,19 +168,25 @@ func libvirtNights(h *vmHost) {
 	h.fails(`no disk called "sda"`, append(d.flags, "--qemu-disk", "sda")...)
 	h.fails(`takes "1" for the domain "web"`, "--libvirt", "1", "--scratch", d.scratch())
 
-	// A stopped domain has bitmaps of its own, and each kind goes on recording.
+	// The checkpoints outlast a stop, and even a saved state, but count only within one run of QEMU.
 	d.day()
 	d.virsh("destroy", "web", "--graceful")
-	d.night("no bitmap", 2)
-	d.disks[0].write(randomWrite(h.rng))
+	d.stoppedNight(reads)
+	d.stoppedNight(skips)
+	d.disks[0].touchPastQEMU()
 	d.virsh("start", "web")
+	d.night("no bitmap from this run", 2)
+	d.day()
 	d.night("", 2)
+	d.virsh("managedsave", "web")
+	d.disks[1].touchPastQEMU()
+	d.virsh("start", "web")
+	d.night("no bitmap from this run", 2)
 	d.day()
 	d.virsh("destroy", "web", "--graceful")
-	d.night("", 2)
 
 	// The manual's steps bring it back from a snapshot. Its checkpoints then have no bitmaps.
-	n = d.night("", 2)
+	n = d.stoppedNight(reads)
 	for i, disk := range d.disks {
 		h.must(os.Remove(disk.file))
 		harness.Exits(h.T, 0, h.home, h.env, "image", "restore", fmt.Sprintf("%s:/vd%c.raw", n.ID, 'a'+i), "--target", disk.file)
@@ -142,7 +195,7 @@ func libvirtNights(h *vmHost) {
 	d.virsh("define", h.path("web.xml"))
 	d.virsh("start", "web")
 	d.day()
-	d.night("inconsistent", 2)
+	d.night("no bitmap", 2)
 	d.day()
 	d.night("", 2)
 }

@@ -100,7 +100,7 @@ func stoppedDomainIsWrittenTo(h *vmHost) {
 	if cmd.Wait() == nil {
 		h.Error("it has saved a disk that changed while it was open")
 	}
-	d.night("raw", 0)
+	d.stoppedNight(reads)
 }
 
 // A device shows no trace of a domain that ran during the read, so it is read only through QEMU.
@@ -121,11 +121,14 @@ func domainsTemplateIsWritten(h *vmHost) {
 	d.virsh("attach-disk", "web", d.disks[0].file, "vda", "--config", "--driver", "qemu", "--subdriver", "qcow2")
 	d.playAgent()
 	d.virsh("start", "web")
-	if d.atBegin(func(*os.Process) { h.must(template.writePastQEMU()) }) == nil {
-		h.Error("it has saved a disk that changed while it was read")
+	h.must(d.atBegin(func(*os.Process) { h.must(template.writePastQEMU()) }))
+	if !h.isTorn(ask[[]nightly](h.T, h.home, h.env, "snapshots")[0].ID) {
+		h.Error("a disk that changed while it was read is not marked as torn")
 	}
 	d.disks[0].want[0] = 1
-	d.night("no bitmap", 1)
+	if h.isTorn(d.night("a backing file has changed", 1).ID) {
+		h.Error("the next snapshot is torn too")
+	}
 }
 
 // The second drive is empty.
@@ -136,7 +139,26 @@ func floppy(h *vmHost) {
 		<disk type="file" device="floppy"><target dev="fdb"/></disk></devices>`, h.path("floppy"))
 	h.must(os.WriteFile(h.path("web.xml"), []byte(strings.Replace(d.virsh("dumpxml", "web"), "</devices>", drives, 1)), 0o600))
 	d.virsh("define", h.path("web.xml"))
-	h.holds(h.backup("bitmap", d.flags...), "/fda.raw", want)
+	h.holds(h.backup("", d.flags...), "/fda.raw", want)
 	d.virsh("start", "web")
 	h.holds(h.backup("bitmap", d.flags...), "/fda.raw", want)
+
+	// An optional floppy in a pool is a disk only if it is there.
+	d.virsh("destroy", "web")
+	d.virsh("pool-create-as", "images", "dir", "--target", h.dir)
+	d.virsh("detach-disk", "web", "fdb", "--config")
+	plain := d.virsh("dumpxml", "web")
+	for _, c := range []struct {
+		pool, volume, policy string
+		exit                 int
+	}{{"images", "floppy", "optional", 0}, {"images", "gone", "optional", 0}, {"gone", "floppy", "optional", 3}, {"images", "gone", "mandatory", 3}} {
+		drive := fmt.Sprintf(`<disk type="volume" device="floppy"><driver name="qemu" type="raw"/><source pool=%q volume=%q startupPolicy=%q/><target dev="fdb"/></disk>`, c.pool, c.volume, c.policy)
+		h.must(os.WriteFile(h.path("web.xml"), []byte(strings.Replace(plain, "</devices>", drive+"</devices>", 1)), 0o600))
+		d.virsh("define", h.path("web.xml"))
+		var n nightly
+		h.must(json.Unmarshal(harness.Exits(h.T, c.exit, h.home, h.env, append([]string{"backup", "--wait-for", "all"}, d.flags...)...).LastLine(), &n))
+		if c.pool == "images" && c.volume == "floppy" {
+			h.holds(n, "/fdb.raw", want)
+		}
+	}
 }

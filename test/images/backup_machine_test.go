@@ -57,7 +57,10 @@ func (v *vm) guestWrites() {
 
 func (v *vm) savesVDA(why string) {
 	v.Helper()
-	v.holds(v.backup(why, v.flags...), "/vda.raw", v.disks[0].want)
+	n := v.backup(why, v.flags...)
+	if v.holds(n, "/vda.raw", v.disks[0].want); v.isTorn(n.ID) {
+		v.Errorf("the disk is marked as torn: %s", n.said)
+	}
 }
 
 // The locks are off, as they in effect are on a device that two hosts share.
@@ -92,7 +95,7 @@ func guestThatMigrates(h *vmHost) {
 		h.Error("the QEMU that the guest has left has written to its disk")
 	}
 	moved.guestWrites()
-	moved.savesVDA("")
+	moved.savesVDA("no bitmap")
 }
 
 func diskKeepsItsName(h *vmHost) {
@@ -136,7 +139,7 @@ func diskThatWentByItsNode(h *vmHost) {
 	}
 }
 
-// A raw disk has no bitmap once QEMU has restarted. Nor has a new file.
+// A disk has no bitmap once QEMU has restarted.
 func renamedDiskWithNoBitmap(h *vmHost) {
 	v := h.startMachine(h.newDisk("a", "qcow2"), "")
 	h.backup("no bitmap", append(v.flags, "--qemu-disk", "data")...)
@@ -176,9 +179,9 @@ func templateOnADevice(h *vmHost) {
 	template := h.newDisk("template", "raw")
 	template.file = loopDevice(h.T, template.file)
 	top := template.overlay("top")
-	top.stoppedNight("would not show")
+	top.stoppedNight(reads)
 	template.touch()
-	top.stoppedNight("would not show")
+	top.stoppedNight(reads)
 }
 
 // Only QEMU's options name the template, and each change keeps its time of modification.
@@ -202,7 +205,7 @@ func templatesUnderARunningGuest(h *vmHost) {
 		h.backup("backing file", v.flags...)
 		v.quit()
 		v = start()
-		v.savesVDA([]string{"no bitmap", "backing file"}[i])
+		v.savesVDA("no bitmap")
 	}
 }
 
@@ -236,11 +239,13 @@ func templateIsWrittenMeanwhile(h *vmHost) {
 		})
 	}
 	meanwhile(template.writePastQEMU)
-	h.fails("a backing file was written to", v.flags...)
+	if !h.isTorn(h.backup("no bitmap", v.flags...).ID) {
+		h.Error("the disk is not marked as torn")
+	}
 	v.disks[0].want[0] = 1
 	h.must(os.WriteFile(h.path("newer"), nil, 0o600))
 	meanwhile(func() error { return os.Rename(h.path("newer"), template.file) })
-	v.savesVDA("no bitmap")
+	v.savesVDA("a backing file has changed")
 }
 
 // QEMU reads the file that had the name when it started.
@@ -256,9 +261,13 @@ func newTemplateIsWrittenMeanwhile(h *vmHost) {
 		}
 	})
 	v.savesVDA("that now have those names")
+	template.file = h.path("aside")
+	if !h.isTorn(h.backup("that now have those names", v.flags...).ID) {
+		h.Error("a write to the file that QEMU reads does not mark the disk as torn")
+	}
 }
 
-// The job is over, and the node read-only again, before the backup reads anything.
+// The job is over, and the node read-only again, before the backup reads anything. Nothing tells its writes from those of another program.
 func streamIntoABackingFile(h *vmHost) {
 	base := &vmDisk{h, h.path("base.qcow2"), "qcow2", make([]byte, vmSize)}
 	h.img("create", "-f", base.format, base.file, fmt.Sprint(vmSize))
@@ -273,5 +282,8 @@ func streamIntoABackingFile(h *vmHost) {
 		}
 		harness.Eventually(h.T, "the stream's end", func() bool { return !strings.Contains(v.monitor("query-jobs", ""), "shorten") })
 	})
-	v.savesVDA("no bitmap")
+	n := h.backup("no bitmap", v.flags...)
+	if h.holds(n, "/vda.raw", base.want); !h.isTorn(n.ID) {
+		h.Error("the disk is not marked as torn")
+	}
 }

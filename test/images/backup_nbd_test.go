@@ -56,7 +56,7 @@ func nightsOverNBD(h *vmHost) {
 		last = d.night("", fmt.Sprint(n+1), last, fmt.Sprint(n))
 		h.holds(last, "/vm/disk", d.want)
 		h.Logf("written %d, dirty %d, read %d, sent %d", written, dirty, last.Read, last.Sent)
-		if last.Read > 3*dirty || last.Sent > written+written/10+48<<10 { // The manifest takes 20 KB.
+		if last.Read > 3*dirty+vmSize/30 || last.Sent > written+written/10+48<<10 { // The manifest takes 20 KB.
 			h.Error("that is too much")
 		}
 	}
@@ -133,6 +133,7 @@ func bitmapThatLies(h *vmHost) {
 		h.Errorf("the report has %+v", report)
 	}
 	shrunkAndGrownAgain(h) // on this host, since no other may have that finding
+	changeThatOnlyAVerificationFinds(h)
 }
 
 func fourTerabytes(h *vmHost) {
@@ -144,10 +145,10 @@ func fourTerabytes(h *vmHost) {
 		second = append(second, guestWrite{at: i<<37 + i<<16, data: sample.Noise(100+i, 4096)})
 	}
 	d.write(first...)
-	h.backup("no bitmap", "--qcow2", d.file, "--as", "disk")
+	last := d.night("not both given", "0", nightly{}, "", "--as", "disk")
 	d.write(second...)
-	last := h.backup("", "--qcow2", d.file, "--as", "disk")
-	if last.Read > 3*32*cluster {
+	last = d.night("", "1", last, "0", "--as", "disk")
+	if last.Read > 3*32*cluster+2<<20 { // The first thirtieth has 2 MiB of data.
 		h.Errorf("it read %d bytes", last.Read)
 	}
 	harness.Exits(h.T, 0, h.away, h.env, "restore", last.ID, "--target", h.path("back"))
@@ -155,21 +156,22 @@ func fourTerabytes(h *vmHost) {
 }
 
 func TestAFailoverToASiteThatLacksTheBaseReadsEverything(t *testing.T) {
-	need(t, "qemu-img", "qemu-nbd")
+	need(t, "qemu-img", "qemu-nbd", "qemu-system-x86_64")
 	t.Parallel()
 	h := newVMHost(t, harness.Start(t, mesh.Config{Sites: 2}), "h")
 	d := h.newDisk("a", "qcow2")
+	v := h.startMachine(d, "")
 	harness.Kill(h.away.Nodes...)
-	harness.Exits(t, 0, h.home, h.env, "backup", "--qcow2", d.file, "--as", "disk")
+	harness.Exits(t, 0, h.home, h.env, append([]string{"backup"}, v.flags...)...)
 	harness.Kill(h.home.Nodes...)
 	harness.Heal(t, h.away)
 	for _, whole := range []bool{true, false} {
-		d.day()
-		result, err := h.away.Place.Succeed(t.Context(), h.away.Command(h.env, "backup", "--json", "--qcow2", d.file, "--as", "disk"))
+		v.guestWrites()
+		result, err := h.away.Place.Succeed(t.Context(), h.away.Command(h.env, append([]string{"backup", "--json"}, v.flags...)...))
 		h.must(err)
 		var n nightly
 		h.must(json.Unmarshal(result.LastLine(), &n))
-		if h.holds(n, "/disk", d.want); bytes.Contains(result.Stderr, []byte(wholeDisk)) != whole {
+		if h.holds(n, "/vda.raw", d.want); bytes.Contains(result.Stderr, []byte(wholeDisk)) != whole {
 			t.Errorf("it said %q", result.Stderr)
 		}
 	}

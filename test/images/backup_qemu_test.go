@@ -235,13 +235,13 @@ func machineWithDrives(h *vmHost) {
 	h.holds(n, "/d0.raw", v.disks[0].want)
 	h.fails(`no disk called "vda"`, append(v.flags, "--qemu-disk", "vda")...)
 
-	// Only qcow2 keeps a bitmap over a restart.
+	// No bitmap counts after a restart.
 	day()
 	v.qemu.Signal(syscall.SIGTERM)
 	<-v.qemu.Done()
 	start()
 	day()
-	if n := h.backup("no bitmap", v.flags...); strings.Contains(n.said, "d0") {
+	if n := h.backup("no bitmap", v.flags...); strings.Count(n.said, wholeDisk) != 2 {
 		h.Errorf("it said %q", n.said)
 	}
 	v.night("")

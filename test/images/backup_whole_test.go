@@ -27,7 +27,7 @@ func cutCompressedImage(h *vmHost) {
 			h.fails("has lost its end", "--qcow2", image)
 		}
 		h.must(os.WriteFile(image, whole[:min(len(whole), end+3)], 0o600)) // It need not fill its last sector.
-		h.holds(h.backup("bitmap", "--qcow2", image, "--as", "disk"), "/disk", text)
+		h.holds(h.backup("", "--qcow2", image, "--as", "disk"), "/disk", text)
 	}
 }
 
@@ -54,7 +54,7 @@ func cutImagesOfOtherFormats(h *vmHost) {
 		base, top := h.path(fmt.Sprint(i)), h.path(fmt.Sprint(i, ".qcow2"))
 		h.img("convert", "-f", "raw", "-O", c.format, "-o", c.options, h.path("raw"), base)
 		h.img("create", "-f", "qcow2", "-F", c.format, "-b", base, top)
-		h.holds(h.backup("would not show", "--qcow2", top, "--as", "disk"), "/disk", want)
+		h.holds(h.backup("", "--qcow2", top, "--as", "disk"), "/disk", want)
 		h.must(os.Truncate(h.path(fmt.Sprintf(c.holder, i)), 3<<20))
 		h.fails("has lost its end", "--qcow2", top)
 	}
@@ -72,6 +72,6 @@ func dataFileOnASharedDevice(h *vmHost) {
 		want := sample.Noise(seed, 4<<20)
 		h.must(os.WriteFile(h.path("written"), want, 0o600))
 		tool(h.T, "dd", "if="+h.path("written"), "of="+h.path("lun"), "bs=1M", "conv=notrunc")
-		h.holds(h.backup("bitmap", "--qcow2", image, "--as", "disk"), "/disk", want)
+		h.holds(h.backup("", "--qcow2", image, "--as", "disk"), "/disk", want)
 	}
 }

@@ -38,6 +38,11 @@ func TestBackups(t *testing.T) {
 		"a stopped machine":                    stoppedMachine,
 		"changes below the image":              changesBelowTheImage,
 		"the template of a running machine":    runningMachinesTemplate,
+		"a bitmap lasts for one run":           bitmapLastsForOneRun,
+		"a transient domain":                   transientDomain,
+		"a sliced device":                      slicedDevice,
+		"a target without proof":               targetWithoutProof,
+		"a guest without locks":                guestWithoutLocks,
 		"disks with different bases":           disksWithDifferentBases,
 		"formats are never guessed":            formatsAreNeverGuessed,
 		"writes during the backup":             writesDuringTheBackup,
@@ -157,6 +162,21 @@ func (h *vmHost) backup(why string, args ...string) (n nightly) {
 		h.Fatalf("the reason for a full read should be %q, but it said %q", why, n.said)
 	}
 	return n
+}
+
+// isTorn asks the site whether a file of a snapshot changed while it was read.
+func (h *vmHost) isTorn(id string) bool {
+	h.Helper()
+	for _, s := range ask[[]struct {
+		ID      string
+		Changed int
+	}](h.T, h.home, h.env, "snapshots") {
+		if s.ID == id {
+			return s.Changed > 0
+		}
+	}
+	h.Fatalf("the site does not list %s", id)
+	return false
 }
 
 // fails runs a backup that must fail with a message.

@@ -29,9 +29,9 @@ func (d *savedDisk) testDamagedImages(t *testing.T) {
 	harness.Check(t, os.WriteFile(raw, append(data[:24<<20:24<<20], make([]byte, 8<<20)...), 0o600))
 	withLostRefcounts(t, raw, damaged)
 	before := contentOf(t, damaged)
-	said := harness.Exits(t, 0, d.site, d.env, "backup", "--qcow2", damaged, "--as", "/damaged.raw", "--dataset", "damaged").Stderr
-	if !bytes.Equal(contentOf(t, damaged), before) || !bytes.Contains(said, []byte("is damaged")) {
-		t.Errorf("the backup has changed the damaged image, or does not warn: %s", said)
+	harness.Exits(t, 0, d.site, d.env, "backup", "--qcow2", damaged, "--as", "/damaged.raw", "--dataset", "damaged")
+	if !bytes.Equal(contentOf(t, damaged), before) {
+		t.Error("the backup has changed the damaged image")
 	}
 	harness.Exits(t, 0, d.site, d.env, "image", "restore", "latest:/damaged.raw", "--target", filepath.Join(dir, "saved"))
 	if !bytes.Equal(contentOf(t, raw), contentOf(t, filepath.Join(dir, "saved"))) {

@@ -26,11 +26,11 @@ func twoDatasetsWithOnePath(h *vmHost) {
 	web, mail, out := h.newDisk("web", "qcow2"), h.newDisk("mail", "qcow2"), h.path("out")
 	restore := []string{"image", "restore", "latest:/vda.raw", "--target", out}
 	for _, dataset := range []string{"web", "web-again"} {
-		h.backup("no bitmap", "--dataset", dataset, "--qcow2", web.file, "--as", "vda.raw")
+		h.backup("", "--dataset", dataset, "--qcow2", web.file, "--as", "vda.raw")
 		harness.Exits(h.T, 0, h.home, h.env, restore...)
 		h.backup("", "--dataset", dataset, "--stdin-from-command", "--", "echo", dataset)
 	}
-	h.backup("no bitmap", "--dataset", "mail", "--qcow2", mail.file, "--as", "vda.raw")
+	h.backup("", "--dataset", "mail", "--qcow2", mail.file, "--as", "vda.raw")
 	h.refuses("of dataset web", restore...)
 	h.refuses("--dataset", "dump", "latest", "/stdin")
 	harness.Exits(h.T, 0, h.home, h.env, append(restore, "--dataset", "web")...)
@@ -85,7 +85,7 @@ func oddTargets(h *vmHost) {
 	}
 
 	d := h.newDisk("a", "qcow2")
-	whole := h.backup("no bitmap", "--qcow2", d.file, "--as", "disk").ID + ":/disk"
+	whole := h.backup("", "--qcow2", d.file, "--as", "disk").ID + ":/disk"
 	d.write(guestWrite{data: bytes.Repeat([]byte{1}, 512)})
 	harness.Exits(h.T, 0, h.home, h.env, "image", "restore", short, "--target", d.file)
 	h.img("convert", "-f", "qcow2", d.file, h.path("sector"))
@@ -97,7 +97,7 @@ func oddTargets(h *vmHost) {
 	for exit, size := range []int{25 << 20, 24 << 20} {
 		file, old := h.path(fmt.Sprint(size)), bytes.Repeat([]byte{1}, size)
 		h.must(os.WriteFile(file, old, 0o600))
-		harness.Exits(h.T, exit, h.home, h.env, "image", "restore", whole, "--format", "qcow2", "--target", loopDevice(h.T, file))
+		harness.Exits(h.T, exit, h.home, h.env, "image", "restore", whole, "--format", "qcow2", "--replace", "--target", loopDevice(h.T, file))
 		if exit != 0 && !bytes.Equal(contentOf(h.T, file), old) {
 			h.Error("it has written to a device that is too small")
 		}

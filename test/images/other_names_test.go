@@ -71,24 +71,24 @@ func mountedDataFile(h *vmHost) {
 	device, image := loopDevice(h.T, h.path("lun")), h.path("a.qcow2")
 	h.img("create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+device, image, "128M")
 	tool(h.T, "mkfs.btrfs", "-q", device)
-	from := h.backup("bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+	from := h.backup("", "--qcow2", image, "--as", "disk").ID + ":/disk"
 	tool(h.T, "mount", "--mkdir", device, h.path("m"))
 	h.Cleanup(func() { _ = exec.Command("umount", "--lazy", h.path("m")).Run() })
 	h.fails("mounted at "+h.path("m"), "--qcow2", image)
-	h.refuses("mounted at "+h.path("m"), "image", "restore", from, "--target", image)
+	h.refuses("mounted at "+h.path("m"), "image", "restore", from, "--target", image, "--replace")
 
 	open, err := os.Open(h.path("m"))
 	h.must(err)
 	defer open.Close()
 	tool(h.T, "umount", "--lazy", h.path("m"))
-	h.refuses("mounted or otherwise in use", "image", "restore", from, "--target", image)
+	h.refuses("mounted or otherwise in use", "image", "restore", from, "--target", image, "--replace")
 }
 
 func imageWithADataFile(h *vmHost) {
 	image, data := h.path("a.qcow2"), h.path("a.data")
 	h.img("create", "-f", "qcow2", "-o", "data_file_raw=on,data_file="+data, image, "16M")
 	tool(h.T, "qemu-io", "-f", "qcow2", "-c", "write 0 16M", image)
-	from := h.backup("bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+	from := h.backup("", "--qcow2", image, "--as", "disk").ID + ":/disk"
 
 	h.must(os.Truncate(data, 4<<20))
 	h.fails("a.data has lost its end", "--qcow2", image)
@@ -104,7 +104,7 @@ func guestThatWritesAHeader(h *vmHost) {
 	h.img("create", "-f", "qcow2", guest, "4M")
 	h.must(os.Truncate(guest, 4<<20))
 	h.img("convert", "-f", "raw", "-O", "qcow2", guest, image)
-	from := h.backup("no bitmap", "--qcow2", image, "--as", "disk").ID + ":/disk"
+	from := h.backup("", "--qcow2", image, "--as", "disk").ID + ":/disk"
 	h.refuses("--format qcow2", "image", "restore", from, "--target", image)
 	h.restore(from, image, contentOf(h.T, guest), "--format", "qcow2")
 
@@ -114,10 +114,11 @@ func guestThatWritesAHeader(h *vmHost) {
 
 func imageThatHasLostItsBitmaps(h *vmHost) {
 	d := h.newDisk("a", "qcow2")
-	from := h.backup("no bitmap", "--qcow2", d.file, "--as", "disk").ID + ":/disk"
+	from := h.backup("", "--qcow2", d.file, "--as", "disk").ID + ":/disk"
+	h.img("bitmap", "--add", d.file, "at the end")
 	h.must(os.Truncate(d.file, 10<<20))
 	h.restore(from, d.file, d.want)
-	h.holds(h.backup("no bitmap", "--qcow2", d.file, "--as", "disk"), "/disk", d.want)
+	h.holds(h.backup("", "--qcow2", d.file, "--as", "disk"), "/disk", d.want)
 }
 
 const otherDomain = `<domain type="qemu"><name>other</name><memory unit="MiB">32</memory><os><type arch="x86_64">hvm</type></os><devices>%s</devices></domain>`
@@ -155,7 +156,7 @@ func diskFromTheCommandLine(h *vmHost) {
 		d.virsh("define", h.path("web.xml"))
 	}
 	define(",readonly=on")
-	h.backup("no bitmap", d.flags...)
+	h.backup("", d.flags...)
 	define("")
 	h.holds(h.partial("<qemu:commandline>", d.flags...), "/vda.raw", d.disks[0].want)
 }
@@ -173,12 +174,12 @@ func imageCutWithinACluster(h *vmHost) {
 	h.img("create", "-f", "qcow2", image, "64M")
 	tool(h.T, "qemu-io", "-f", "qcow2", "-c", "write 60M 4k", image)
 	whole := contentOf(h.T, image) // It ends with a table and a cluster of data.
-	n := h.backup("no bitmap", "--qcow2", image, "--as", "disk")
+	n := h.backup("", "--qcow2", image, "--as", "disk")
 	for _, lost := range []int{32 << 10, 124 << 10} {
 		h.must(os.WriteFile(image, whole[:len(whole)-lost], 0o600))
 		h.fails("has lost its end", "--qcow2", image)
 		h.restore(n.ID+":/disk", image, h.saved(n, "/disk"))
-		h.backup("bitmap", "--qcow2", image)
+		h.backup("", "--qcow2", image)
 	}
 
 	h.must(os.WriteFile(image, whole, 0o600))
@@ -186,10 +187,10 @@ func imageCutWithinACluster(h *vmHost) {
 	h.must(os.Truncate(image, int64(len(whole))))
 	h.fails("has lost its end", "--qcow2", image)
 	h.restore(n.ID+":/disk", image, h.saved(n, "/disk"))
-	h.backup("bitmap", "--qcow2", image)
+	h.backup("", "--qcow2", image)
 
 	h.img("create", "-f", "qcow2", image, "2G") // It ends with its L1 table.
-	h.backup("bitmap", "--qcow2", image)
+	h.backup("", "--qcow2", image)
 }
 
 func deviceThatTwoDomainsShare(h *vmHost) {

@@ -75,7 +75,7 @@ func (d *savedDisk) testRestoreToExport(t *testing.T) {
 	target := sparseDisk(t, 1)
 	uri, stop := exportOf(t, "raw", target)
 	scribble(t, uri)
-	d.restores(t, scribbled, uri)
+	d.restores(t, scribbled, uri, "--replace")
 	stop()
 	sameRawDisks(t, d.path, target)
 	for why, option := range map[string]string{"read-only": "--read-only", "nothing was written": "--offset=512"} {
@@ -92,16 +92,16 @@ func (d *savedDisk) testRestoreToDevice(t *testing.T) {
 		return loopDevice(t, behind), behind
 	}
 	small, _ := device(1 << 20)
-	d.refuses(t, "nothing was written", "image", "restore", d.name(), "--target", small)
+	d.refuses(t, "and the file has", "image", "restore", d.name(), "--target", small, "--replace")
 	large, behind := device(49 << 20)
 	claim, err := os.OpenFile(large, os.O_RDONLY|os.O_EXCL, 0) // as a mount does
 	harness.Check(t, err)
-	d.refuses(t, "in use", "image", "restore", d.name(), "--target", large)
+	d.refuses(t, "in use", "image", "restore", d.name(), "--target", large, "--replace")
 	harness.Check(t, claim.Close())
 	_, stop := exportOf(t, "raw", large)
-	d.refuses(t, "in use", "image", "restore", d.name(), "--target", large)
+	d.refuses(t, "in use", "image", "restore", d.name(), "--target", large, "--replace")
 	stop()
-	d.restores(t, restoredBytes{16 << 20, 32 << 20}, large)
+	d.restores(t, restoredBytes{16 << 20, 32 << 20}, large, "--replace")
 	if !bytes.Equal(contentOf(t, behind), append(contentOf(t, d.path), bytes.Repeat([]byte{1}, 1<<20)...)) {
 		t.Error("the device has other bytes")
 	}

@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/image"
+	"github.com/meshvault/meshvault/internal/host/scan"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -72,14 +75,30 @@ func (t *task) saveDisk(at *target) {
 	if t.old.onlyAlike { // The folder of another machine may well have a disk of this name.
 		old = nil
 	}
-	why, err := t.updateDisk(at, disk, old)
-	if why != "" {
-		t.report(Notice, t.path, at.out.Name, "reading the whole disk, because "+why)
-		c := t.newContent(at)
-		c.expected = uint64(disk.Size())
-		if err = disk.Copy(image.Range{To: c.expected}, wholeDisk{t, c}); err == nil {
-			err = t.finishContent(c, at)
+	note := manifest.DiskNote{SliceOffset: disk.Slice.From, SliceSize: disk.Slice.Size()}
+	stamp := t.stampOfFiles(disk)
+	var why string
+	var err error
+	switch item := t.stretch.item[at.index]; {
+	case stamp != 0 && !t.reread && len(t.lost) == 0 && old != nil && item != nil && item.Stamp == stamp && old.Equal(item.Content):
+		at.out.Content = old.Content
+		t.unchanged++
+	case len(disk.Files) > 0:
+		err = t.readDisk(at, disk)
+	default:
+		if why, err = t.updateDisk(at, disk, old); why == "" {
+			note.Turn = old.DiskNote().Turn + 1
+			break
 		}
+		t.report(Notice, t.path, at.out.Name, "reading the whole disk, because "+why)
+		err = t.readDisk(at, disk)
+	}
+	at.out.SetDiskNote(note)
+	if disk.Torn != nil && disk.Torn() {
+		at.out.Changed = true
+		t.report(Changed, t.path, at.out.Name, "")
+	} else {
+		at.out.stamp = stamp
 	}
 	if disk.Intact != nil && t.ctx.Err() == nil {
 		err = cmp.Or(disk.Intact(), err)
@@ -88,6 +107,31 @@ func (t *task) saveDisk(at *target) {
 		t.fail(fmt.Errorf("nothing was saved: %s: %w", disk.Path, err))
 	}
 	t.finish(at, nil)
+}
+
+// stampOfFiles digests the state of the files that hold a stopped machine's disk. It is zero unless any write to them will change it.
+func (t *task) stampOfFiles(disk *image.Disk) uint64 {
+	if len(disk.Files) == 0 {
+		return 0
+	}
+	state, now := fmt.Sprint(disk.Formats), t.now()
+	for _, path := range disk.Files {
+		at := target{dir: scan.Top(), name: path, follow: true}
+		if at.look() != nil || at.info.Type != manifest.File || !at.info.Settled(now) {
+			return 0
+		}
+		state += fmt.Sprint(" ", t.stamp(&at, &manifest.Entry{}))
+	}
+	return max(looseStamp+1, xxhash.Sum64String(state))
+}
+
+func (t *task) readDisk(at *target, disk *image.Disk) error {
+	c := t.newContent(at)
+	c.expected = uint64(disk.Size())
+	if err := disk.Copy(image.Range{To: c.expected}, wholeDisk{t, c}); err != nil {
+		return err
+	}
+	return t.finishContent(c, at)
 }
 
 // updateDisk reads only around what has changed, or else says why all must be read.
@@ -106,7 +150,7 @@ func (t *task) updateDisk(at *target, disk *image.Disk, old *manifest.Entry) (wh
 	}
 	update := image.Update{
 		Disk: disk, Old: old, Nodes: fetch.NewCache(diskCache).Over(t.ctx, t.past.nodes),
-		Emit: t.emit, Cut: t.cutLong, Sampled: &t.counts.Read,
+		Emit: t.emit, Cut: t.cutLong, Verified: &t.counts.Read,
 	}
 	at.out.Content, err = update.Run(t.ctx)
 	switch {

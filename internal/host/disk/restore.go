@@ -31,19 +31,19 @@ type Tally struct {
 	Done, Written, Zeroed atomic.Uint64
 }
 
-// Restore makes a file, a device or an NBD URI hold the image, in place. It reads the target, fetches only the
-// chunks that it lacks, and writes only the blocks that differ. format may be empty. If it returns nil, the target is durable.
-func (i Image) Restore(ctx context.Context, src chunk.Source, name, format string, tally *Tally) error {
+// Restore makes a target hold the image, in place. It reads the target, fetches only the
+// chunks that it lacks, and writes only the blocks that differ. If it returns nil, the target is durable.
+func (i Image) Restore(ctx context.Context, src chunk.Source, target Target, tally *Tally) error {
 	file, err := i.open(ctx, src, restoreCache)
 	if err != nil {
 		return err
 	}
-	to, err := openTarget(ctx, name, format, file)
+	to, err := target.open(ctx, file, i.isSliceOf(target.Name))
 	if err != nil {
 		return err
 	}
 	if err := cmp.Or((&restorer{file, to, tally}).run(ctx), to.Close()); err != nil {
-		return fmt.Errorf("%s is only partly restored; run the command again to finish it: %w", name, err)
+		return fmt.Errorf("%s is only partly restored; run the command again to finish it: %w", target.Name, err)
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func TestARestoreFailsIfAWriterHasComeMeanwhile(t *testing.T) {
 				return
 			}
 			t.Cleanup(func() { _, _ = guest.Process.Kill(), guest.Wait() })
-		}}, target, c.format, &Tally{})
+		}}, Target{Name: target, Format: c.format}, &Tally{})
 		if err == nil || !strings.Contains(err.Error(), "in use by") {
 			t.Errorf("%v: the error is %v", c, err)
 		}

@@ -45,7 +45,7 @@ func TestARestoreFetchesAndWritesOnlyWhatDiffers(t *testing.T) {
 		want := []byte(mt.File(parts...).Text())
 		restore := func() (chunks int, written uint64) {
 			src, tally := &mt.Counter{Source: store}, &Tally{}
-			must(t, image.Restore(t.Context(), src, target, "raw", tally))
+			must(t, image.Restore(t.Context(), src, Target{Name: target, Format: "raw"}, tally))
 			got, err := os.ReadFile(target)
 			if must(t, err); !bytes.Equal(got, want) || tally.Done.Load() != uint64(len(want)) {
 				t.Fatalf("seed %d: the target differs, with %d of %d bytes done", seed, tally.Done.Load(), len(want))
@@ -66,7 +66,7 @@ func TestARestoreFetchesAndWritesOnlyWhatDiffers(t *testing.T) {
 func TestARestoreThatLacksAChunkSaysSo(t *testing.T) {
 	image, store := imageOf(t, mt.File("first", 1<<40, "last"))
 	delete(store, chunk.Sum([]byte("last")))
-	if err := image.Restore(t.Context(), store, filepath.Join(t.TempDir(), "disk"), "", &Tally{}); err == nil || !strings.Contains(err.Error(), "only partly") {
+	if err := image.Restore(t.Context(), store, Target{Name: filepath.Join(t.TempDir(), "disk")}, &Tally{}); err == nil || !strings.Contains(err.Error(), "only partly") {
 		t.Errorf("the error is %v", err)
 	}
 }
@@ -80,7 +80,7 @@ func TestARestoreFailsUnlessItIsDurable(t *testing.T) {
 	image, store := imageOf(t, mt.File("content"))
 	file, err := image.open(t.Context(), store, restoreCache)
 	must(t, err)
-	to, err := openTarget(t.Context(), filepath.Join(t.TempDir(), "disk"), "", file)
+	to, err := Target{Name: filepath.Join(t.TempDir(), "disk")}.open(t.Context(), file, false)
 	must(t, err)
 	defer to.Close()
 	for run := range 2 { // The second writes nothing.

@@ -7,10 +7,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/host/browse"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/disk/rawfile"
 	"github.com/meshvault/meshvault/internal/host/qemu"
 	"github.com/meshvault/meshvault/internal/nbd"
@@ -28,44 +30,91 @@ type target interface {
 	nextData(from, to int64) (int64, error)
 }
 
-// openTarget opens a file, a device or an NBD URI, with room for file. It makes a file that is missing, and gives a file that size.
-func openTarget(ctx context.Context, name, format string, file *browse.File) (target, error) {
-	size := int64(file.Size())
+// Target names where a restore writes.
+type Target struct {
+	// Name is that of a file or a device, or an NBD URI.
+	Name string
+	// Format is raw or qcow2, or empty to go by the name.
+	Format string
+	// Offset is where the disk begins in a raw file or device.
+	Offset uint64
+	// Replace is as for rawfile.Consent.
+	Replace bool
+}
+
+// isSliceOf reports whether the disk was a slice, and a target can be what it was cut from: a device, or a file that reaches to the slice's end.
+func (i Image) isSliceOf(name string) bool {
+	note := i.Entry.DiskNote()
+	info, err := os.Stat(name)
+	return note.SliceSize > 0 && err == nil && (rawfile.IsDevice(name) || uint64(info.Size()) >= note.SliceOffset+note.SliceSize)
+}
+
+// OffsetIn returns where the disk belongs in a target.
+func (i Image) OffsetIn(name string) uint64 {
+	if i.isSliceOf(name) {
+		return i.Entry.DiskNote().SliceOffset
+	}
+	return 0
+}
+
+// open opens the target with room for file. It makes a file that is missing, and gives a file that size unless the disk is a slice of it.
+func (t Target) open(ctx context.Context, file *browse.File, slice bool) (_ target, err error) {
+	name, size := t.Name, int64(file.Size())
 	isURI := strings.Contains(name, "://")
 	if !isURI && (name == "-" || strings.HasPrefix(name, "nbd:") || strings.HasPrefix(name, "nbd+unix:")) {
 		return nil, fmt.Errorf("--target %s: name an export as in nbd+unix:///?socket=FILE, or a file as ./%[1]s; dump writes to standard output", name)
 	}
-	if format == "" && !isURI {
-		var err error
-		if format, err = formatByName(ctx, name, file); err != nil {
+	if t.Offset > math.MaxInt64-file.Size() {
+		return nil, fmt.Errorf("--offset %d is too large", t.Offset)
+	}
+	if t.Format == "" && !isURI {
+		if t.Format, err = formatByName(ctx, name, int64(t.Offset), file); err != nil {
 			return nil, err
 		}
 	}
 	switch {
-	case format == "qcow2" && isURI:
+	case t.Format != "qcow2" && t.Format != "raw" && t.Format != "":
+		return nil, fmt.Errorf("--format %s: choose raw or qcow2", t.Format)
+	case t.Format == "qcow2" && isURI:
 		return nil, fmt.Errorf("only a file or a device can hold qcow2, and %s is neither", name)
-	case format == "qcow2":
-		return openQcow2(ctx, name, file)
-	case format != "raw" && format != "":
-		return nil, fmt.Errorf("--format %s: choose raw or qcow2", format)
+	case t.Offset > 0 && (t.Format == "qcow2" || isURI):
+		return nil, fmt.Errorf("only a raw file or device can be written from byte %d; serve that part with qemu-nbd and restore to its URI, or give --offset 0", t.Offset)
+	case t.Format == "qcow2":
+		return openQcow2(ctx, name, t.Replace, file)
 	case isURI:
-		return openExport(ctx, name, size)
-	case rawfile.IsDevice(name):
-		f, err := rawfile.OpenDevice(name, file.Size())
-		return raw{f}, err
+		return openExport(ctx, name, t.Replace, size)
 	}
-	f, err := rawfile.Open(name)
+	return t.openRaw(size, slice || t.Offset > 0)
+}
+
+func (t Target) openRaw(size int64, slice bool) (target, error) {
+	offset := int64(t.Offset)
+	if err := rawfile.CheckWritable(t.Name, offset, size, t.Replace); err != nil {
+		return nil, err
+	}
+	if rawfile.IsDevice(t.Name) {
+		f, err := rawfile.OpenDevice(t.Name, uint64(offset+size))
+		if err != nil && offset > 0 {
+			err = fmt.Errorf("%w; the disk would begin at byte %d, unless you give --offset 0", err, offset)
+		}
+		return raw{f, offset}, err
+	}
+	f, err := rawfile.Open(t.Name)
 	if err != nil {
 		return nil, err
 	}
-	if err = cmp.Or(f.Truncate(size), rawfile.SyncName(name)); err != nil {
+	length, err := f.Seek(0, io.SeekEnd)
+	if err == nil && (!slice || length < offset+size) {
+		err = f.Truncate(offset + size)
+	}
+	if err = cmp.Or(err, rawfile.SyncName(t.Name)); err != nil {
 		_ = f.Close()
 	}
-	return raw{f}, err
+	return raw{f, offset}, err
 }
 
 // formatByName never goes by content, which a guest may have written. It fails if content speaks against the name.
-func formatByName(ctx context.Context, name string, file *browse.File) (string, error) {
+func formatByName(ctx context.Context, name string, offset int64, file *browse.File) (string, error) {
 	saved, old := make([]byte, blockSize), make([]byte, blockSize)
 	if _, err := file.ReadAt(ctx, saved, 0); err != nil {
 		return "", err
@@ -82,7 +131,7 @@ func formatByName(ctx context.Context, name string, file *browse.File) (string, 
 			return "", err
 		}
 		defer f.Close()
-		_, _ = f.ReadAt(old, 0) // A shorter file is no qcow2.
+		_, _ = f.ReadAt(old, offset) // A shorter file is no qcow2.
 	}
 	const qcow2SizeAt = 24
 	format := containerOf(old)
@@ -116,12 +165,23 @@ func containerOf(start []byte) string {
 	return ""
 }
 
-type raw struct{ rawfile.File }
+// raw is a file or a device from the offset start on.
+type raw struct {
+	file  rawfile.File
+	start int64
+}
 
-func (r raw) nextData(from, to int64) (int64, error) { return min(r.NextData(from), to), nil }
+func (r raw) ReadAt(p []byte, offset int64) (int, error)  { return r.file.ReadAt(p, r.start+offset) }
+func (r raw) WriteAt(p []byte, offset int64) (int, error) { return r.file.WriteAt(p, r.start+offset) }
+func (r raw) Flush() error                                { return r.file.Sync() }
+func (r raw) Close() error                                { return r.file.Finish() }
+
+func (r raw) nextData(from, to int64) (int64, error) {
+	return min(r.file.NextData(r.start+from)-r.start, to), nil
+}
 
 func (r raw) Zero(offset, length int64) (err error) {
-	if r.Punch(offset, length) != nil {
+	if r.file.Punch(r.start+offset, length) != nil {
 		_, err = r.WriteAt(make([]byte, length), offset)
 	}
 	return err
@@ -146,7 +206,7 @@ func (e export) nextData(from, to int64) (int64, error) {
 	return to, nil
 }
 
-func openExport(ctx context.Context, uri string, size int64) (target, error) {
+func openExport(ctx context.Context, uri string, replace bool, size int64) (target, error) {
 	c, err := nbd.Dial(ctx, uri, nbd.Allocation)
 	switch {
 	case err != nil:
@@ -156,14 +216,17 @@ func openExport(ctx context.Context, uri string, size int64) (target, error) {
 	case c.Size() < size:
 		err = fmt.Errorf("%s holds %d bytes and the file has %d, so nothing was written", uri, c.Size(), size)
 	default:
-		return export{c, c.Close}, nil
+		e, unproven := export{c, c.Close}, fmt.Errorf("%w, since it is an export", inuse.ErrUnproven)
+		if err = rawfile.Consent(uri, unproven, replace, func() (bool, error) { return rawfile.HoldsData(c, 0, size, e.nextData) }); err == nil {
+			return e, nil
+		}
 	}
 	_ = c.Close()
 	return nil, err
 }
 
-func openQcow2(ctx context.Context, path string, file *browse.File) (target, error) {
-	served, err := qemu.ServeTarget(ctx, path, int64(file.Size()), func(cluster uint64) (uint64, error) { return allocated(ctx, file, cluster) })
+func openQcow2(ctx context.Context, path string, replace bool, file *browse.File) (target, error) {
+	served, err := qemu.ServeTarget(ctx, path, replace, int64(file.Size()), func(cluster uint64) (uint64, error) { return allocated(ctx, file, cluster) })
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,8 @@ import (
 
 // Write gives write the target, or stdout if that is empty, for at least size bytes. A plain file, also one behind a
 // symlink, is replaced only once the new one is whole. A device, a pipe or an open descriptor is written in place.
-func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) error) error {
+// replace is as for rawfile.Consent.
+func Write(target string, replace bool, stdout io.Writer, size uint64, write func(io.Writer) error) error {
 	buffered := func(w io.Writer) error {
 		buffer := bufio.NewWriterSize(w, 64<<10)
 		if err := write(buffer); err != nil {
@@ -44,9 +45,9 @@ func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) e
 		if _, linkErr := os.Lstat(target); linkErr == nil {
 			return err
 		}
-		return replaceFile(target, buffered)
+		return replaceFile(target, replace, buffered)
 	case rawfile.IsDevice(target):
-		return writeDevice(target, size, buffered)
+		return writeDevice(target, replace, size, buffered)
 	case isStdout(stdout, old):
 		return buffered(stdout)
 	case old.Mode().IsRegular():
@@ -54,10 +55,10 @@ func Write(target string, stdout io.Writer, size uint64, write func(io.Writer) e
 		if err != nil {
 			return err
 		}
-		if err := checkReplaceable(behind); err != nil {
+		if err := rawfile.CheckReplaceable(behind, replace); err != nil {
 			return err
 		}
-		return replaceFile(behind, buffered)
+		return replaceFile(behind, replace, buffered)
 	}
 	f, err := os.OpenFile(target, os.O_WRONLY, 0)
 	if err != nil {
@@ -85,16 +86,8 @@ func isStdout(stdout io.Writer, file fs.FileInfo) bool {
 	return err == nil && os.SameFile(info, file)
 }
 
-// checkReplaceable fails if a file has a user, who would go on writing to a file that has no name.
-func checkReplaceable(path string) error {
-	if err := inuse.Check(path); err != nil {
-		return fmt.Errorf("%w, so nothing was written", err)
-	}
-	return nil
-}
-
 // replaceFile writes a file under another name, and gives it its own once it is whole. It waits until both are on the disk.
-func replaceFile(path string, write func(io.Writer) error) error {
+func replaceFile(path string, replace bool, write func(io.Writer) error) error {
 	folder := localpath.Beside(path, ".")
 	f, err := os.CreateTemp(folder, ".meshvault-*.part")
 	if err != nil {
@@ -107,21 +100,20 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := checkReplaceable(path); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := inuse.Rename(f.Name(), path, func() error { return rawfile.CheckReplaceable(path, replace) }); err != nil {
 		return err
 	}
 	return rawfile.SyncName(path)
 }
 
 // writeDevice writes onto a block device that is large enough and not in use, and waits until the bytes are on it.
-func writeDevice(path string, size uint64, write func(io.Writer) error) error {
+func writeDevice(path string, replace bool, size uint64, write func(io.Writer) error) error {
+	if err := rawfile.CheckWritable(path, 0, int64(size), replace); err != nil {
+		return err
+	}
 	f, err := rawfile.OpenDevice(path, size)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	return cmp.Or(write(f.File), f.Flush())
+	return cmp.Or(write(f.File), f.Sync(), f.Finish())
 }

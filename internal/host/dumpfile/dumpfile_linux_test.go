@@ -32,7 +32,7 @@ func TestADumpFailsIfAWriterHasComeMeanwhile(t *testing.T) {
 				}
 			}
 			var used os.FileInfo
-			err := Write(target, io.Discard, 0, func(w io.Writer) error {
+			err := Write(target, false, io.Discard, 0, func(w io.Writer) error {
 				f, err := os.OpenFile(target, os.O_RDWR|os.O_CREATE, 0o600)
 				check(t, err)
 				guest := exec.Command("sleep", "600")

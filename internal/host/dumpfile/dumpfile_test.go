@@ -30,7 +30,7 @@ func TestTheFileBehindALinkIsReplacedOnlyByAWholeOne(t *testing.T) {
 	for failure, size := range map[error]int64{nil: 1 << 20, errors.New("the site is gone"): 3} {
 		dir := t.TempDir()
 		check(t, errors.Join(os.WriteFile(dir+"/file", []byte("old"), 0o600), os.Chmod(dir+"/file", 0o640), os.Symlink("file", dir+"/link")))
-		if err := Write(dir+"/link", io.Discard, 0, writing(failure)); !errors.Is(err, failure) {
+		if err := Write(dir+"/link", false, io.Discard, 0, writing(failure)); !errors.Is(err, failure) {
 			t.Errorf("it ends with %v, want %v", err, failure)
 		}
 		info, err := os.Stat(dir + "/file")
@@ -50,7 +50,7 @@ func TestNothingIsWrittenThroughABrokenLinkOrADescriptorThatWasNotInherited(t *t
 	defer own.Close()
 	for _, target := range []string{dir + "/link", fmt.Sprint("/dev/fd/", own.Fd())} {
 		written := false
-		if err := Write(target, io.Discard, 0, func(io.Writer) error { written = true; return nil }); err == nil || written {
+		if err := Write(target, false, io.Discard, 0, func(io.Writer) error { written = true; return nil }); err == nil || written {
 			t.Errorf("%s gives %v, and was written: %v", target, err, written)
 		}
 	}
@@ -61,7 +61,7 @@ func TestATargetThatIsStandardOutputKeepsWhatItHas(t *testing.T) {
 	check(t, err)
 	defer stdout.Close()
 	for _, target := range []string{"", stdout.Name()} {
-		check(t, Write(target, stdout, 0, writing(nil)))
+		check(t, Write(target, false, stdout, 0, writing(nil)))
 	}
 	if got, err := os.ReadFile(stdout.Name()); len(got) != 2<<20 {
 		t.Errorf("it has %d bytes: %v", len(got), err)

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -78,12 +77,11 @@ func removeUnchanged(target string, gone []manifest.Change) error {
 		return err
 	}
 	defer root.Close()
-	var attached inuse.Disks
 	for _, c := range slices.Backward(gone) {
 		name := filepath.FromSlash(c.Path.String()[1:])
 		if info, failure := root.Lstat(name); failure == nil && isAsRestored(info, c.Old) {
 			if info.Mode().IsRegular() {
-				failure = checkDetached(&attached, filepath.Join(target, name))
+				failure = checkDetached(filepath.Join(target, name))
 			}
 			if failure == nil {
 				failure = remove(root, name)
@@ -95,7 +93,7 @@ func removeUnchanged(target string, gone []manifest.Change) error {
 }
 
 // checkDetached fails if a file is a disk in use.
-func checkDetached(attached *inuse.Disks, path string) error {
+func checkDetached(path string) error {
 	dir, err := dirfs.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -105,7 +103,7 @@ func checkDetached(attached *inuse.Disks, path string) error {
 	if err != nil {
 		return err
 	}
-	return attached.Check(info.ID.Device, info.ID.Inode, info.Size, func() (*os.File, error) { return dir.OpenFile(filepath.Base(path), os.O_RDONLY) })
+	return restore.CheckDetached(dir, filepath.Base(path), info)
 }
 
 // remove removes a file or an empty folder, also from a folder that is read-only.

@@ -1,7 +1,7 @@
 // Package image brings a saved disk up to date from a list of changed blocks.
 //
 // Such a list is true against one earlier state only, and a wrong one would corrupt every
-// later snapshot in silence. So Disk.Mismatch ties it to one snapshot, and Update tries it on a sample.
+// later snapshot in silence. So Disk.Mismatch ties it to one snapshot, and Update verifies a part of the disk each time.
 package image
 
 import (
@@ -32,6 +32,12 @@ type Disk struct {
 	Changes Changes
 	// Intact, unless nil, is called after the last read. It fails if the export may have changed after all.
 	Intact func() error
+	// Torn, unless nil, is called then too. It reports whether a file beneath the disk has changed meanwhile.
+	Torn func() bool
+	// Files are all that hold a stopped machine's disk, which has no Changes. Formats are those of its images.
+	Files, Formats []string
+	// Slice is the part of its file or device that the disk has, or is empty.
+	Slice Range
 	// Unreadable, unless nil, says why the disk has no Export.
 	Unreadable error
 }
@@ -60,6 +66,8 @@ func (d *Disk) Mismatch(base *api.SnapshotInfo, old *manifest.Entry) string {
 		return fmt.Sprintf("snapshot %s did not record the checkpoint %q", c.Base[:minBase], c.Checkpoint)
 	case old == nil || old.Type != manifest.File:
 		return fmt.Sprintf("snapshot %s is not of this disk", c.Base[:minBase])
+	case old.Changed:
+		return "it changed while it was last read"
 	case old.Size != uint64(d.Size()):
 		return fmt.Sprintf("its size has changed from %d to %d bytes", old.Size, d.Size())
 	case !d.Has(nbd.DirtyBitmap(c.Bitmap)):

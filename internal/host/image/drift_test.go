@@ -52,7 +52,7 @@ func TestSixtyNightsLeaveTheChunksOfAFullRead(t *testing.T) {
 		}
 	}
 	t.Logf("a full read has %d chunks, of which %d are not among the %d saved; read %d bytes for %d marked", len(full), unshared, len(saved), m.read.Load(), marked)
-	if unshared > len(full)/10 || len(saved) > len(full)*105/100 || m.read.Load() > 3*marked {
+	if unshared > len(full)/10 || len(saved) > len(full)*105/100 || m.read.Load() > 3*marked+60*m.Size()/turns {
 		t.Error("that is too many")
 	}
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// maxRewrite is about the longest range that one worker reads. It holds the extents of all of it.
 	maxRewrite = 64 << 20
-	// readBudget is how many times the dirty bytes a backup plans to read. The promise is three.
+	// readBudget is how many times the dirty bytes a backup plans to read, besides the part that it verifies. The promise is three.
 	readBudget = 2.8
 	// usualChunk is the size of the chunk at a random offset.
 	usualChunk = 3 * chunk.MinCut / 2
@@ -69,9 +69,9 @@ func (all ranges) padded(margin uint64) (wider ranges) {
 // withMargins returns the dirty ranges with as much of chunk.MinCut around them as readBudget allows.
 // A write can displace a cut that near, and a cut that stays in place makes chunks that a full read would not.
 func withMargins(dirty ranges) ranges {
-	sampled := (probeCount(dirty.size()) + 1) * usualChunk
+	const beside = 3 * usualChunk // the chunks at both ends of the part that is verified, and the disk's last
 	for margin := uint64(chunk.MinCut); margin > 0; margin -= chunk.MinCut / 6 {
-		if float64(dirty.padded(margin+usualChunk/2).size()+sampled) <= readBudget*float64(dirty.size()) {
+		if float64(dirty.padded(margin+usualChunk/2).size()+beside) <= readBudget*float64(dirty.size()) {
 			return dirty.padded(margin)
 		}
 	}

@@ -28,8 +28,8 @@ type Update struct {
 	Emit manifest.Emit
 	// Cut cuts data into chunks, passes them to pick in order, and uploads what that returns. It is called concurrently.
 	Cut func(data io.Reader, pick func(chunks []chunk.Chunk, last bool) []upload.Piece) error
-	// Sampled counts the bytes that are read besides.
-	Sampled *atomic.Uint64
+	// Verified counts the bytes that are read besides.
+	Verified *atomic.Uint64
 }
 
 // Run returns the new content. If it fails with an UnlistedError, it has uploaded nothing.
@@ -42,7 +42,7 @@ func (u *Update) Run(ctx context.Context) (content manifest.Content, err error) 
 	if err != nil {
 		return content, err
 	}
-	if err := u.sample(ctx, dirty.size(), wide); err != nil {
+	if err := u.verify(ctx, wide); err != nil {
 		return content, err
 	}
 

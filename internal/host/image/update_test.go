@@ -80,6 +80,7 @@ type store struct {
 	mu          sync.Mutex
 	chunks      chunk.Map
 	asked, made int
+	turn        uint64
 }
 
 func (s *store) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
@@ -98,7 +99,10 @@ func (s *store) emit(n manifest.Node) error {
 }
 
 func (s *store) update(ctx context.Context, export Export, old manifest.Content) (manifest.Content, error) {
-	u := Update{Disk: &Disk{Export: export}, Old: &manifest.Entry{Type: manifest.File, Content: old}, Nodes: s, Emit: s.emit, Sampled: new(atomic.Uint64)}
+	entry := &manifest.Entry{Type: manifest.File, Content: old}
+	entry.SetDiskNote(manifest.DiskNote{Turn: s.turn})
+	s.turn++
+	u := Update{Disk: &Disk{Export: export}, Old: entry, Nodes: s, Emit: s.emit, Verified: new(atomic.Uint64)}
 	u.Cut = func(r io.Reader, pick func([]chunk.Chunk, bool) []upload.Piece) error {
 		data, err := io.ReadAll(r)
 		parts, _ := chunk.Split(data, true)
@@ -171,24 +175,47 @@ func TestAFailedReadFailsTheUpdate(t *testing.T) {
 	}
 }
 
-func TestTheSampleFindsUnlistedChangesOfAThinDisk(t *testing.T) {
-	for name, change := range map[string]func(*memory){
-		"data changed":   func(m *memory) { m.write(0, 8, 2, false) },
-		"data discarded": func(m *memory) { m.write(0, 8, 2, true) },
-		"hole written":   func(m *memory) { m.write(9000, 1, 2, false) },
-	} {
-		m, s := newMemory(64<<20), &store{chunks: chunk.Map{}}
-		m.write(0, 8, 1, false)
-		old := s.save(t, m, manifest.Content{})
-		change(m)
+// The disk has holes, and a guest that writes each night. The change may come in any turn.
+func TestThirtyNightsFindAnyUnlistedChange(t *testing.T) {
+	for seed := range uint64(60) {
+		rng, m, s := rand.New(rand.NewPCG(seed, 1)), newMemory(1500*block+int(seed)), &store{chunks: chunk.Map{}}
+		m.write(0, 100, 1, false)
+		m.write(400, 500, 2, false)
+		m.write(1200, 100, 3, false)
+		content := s.save(t, m, manifest.Content{})
+		s.turn = rng.Uint64N(100)
+		at := []int{0, len(m.data) - 1, 600 * block, 100 * block, rng.IntN(len(m.data))}[min(seed, 4)]
+		if m.data[at]++; seed%2 == 0 && !m.zero[at/block] {
+			m.write(at/block, 1, 0, true)
+		} else {
+			m.zero[at/block] = false
+		}
 		clear(m.dirty)
-		if _, err := s.update(t.Context(), m, old); !errors.As(err, new(UnlistedError)) {
-			t.Errorf("%s: %v", name, err)
+		var err error
+		for night := 0; night < turns && err == nil; night++ {
+			m.write((at/block+500+rng.IntN(500))%len(m.zero), 1, rng.Uint64(), false)
+			content, err = s.update(t.Context(), m, content)
+			clear(m.dirty)
+		}
+		if found, ok := errors.AsType[UnlistedError](err); !ok || int(found.From)/block > at/block || int(found.To) < at/block*block {
+			t.Errorf("seed %d: a change at %d gives %v", seed, at, err)
 		}
 	}
 }
 
-func TestTheSampleFindsThatTheEndWasCutOff(t *testing.T) {
+func TestANightVerifiesNoMoreThanAThirtieth(t *testing.T) {
+	m, s := newMemory(30<<20), &store{chunks: chunk.Map{}}
+	m.write(0, len(m.zero), 1, false)
+	content := s.save(t, m, manifest.Content{})
+	for range turns + 1 {
+		m.read.Store(0)
+		if _, err := s.update(t.Context(), m, content); err != nil || m.read.Load() < 1<<20 || m.read.Load() > 1<<20+3*4*chunk.MinCut {
+			t.Errorf("turn %d read %d bytes: %v", s.turn, m.read.Load(), err)
+		}
+	}
+}
+
+func TestAnyNightFindsThatTheEndWasCutOff(t *testing.T) {
 	for name, after := range map[string]func(*memory){
 		"a hole": func(*memory) {},
 		"zeros":  func(m *memory) { m.write(6000, 2000, 0, true); clear(m.zero[6000:]) },
@@ -271,7 +298,7 @@ func TestWorkFollowsTheChangeAndNotTheDisk(t *testing.T) {
 	if _, err := s.update(t.Context(), disk, old); err != nil {
 		t.Fatal(err)
 	}
-	if made := s.made - nodes; s.asked > 15*changes || made > 8*changes || disk.read.Load() > 3*changes*64<<10 {
+	if made := s.made - nodes; s.asked > 15*changes+nodes/turns+8 || made > 8*changes || disk.read.Load() > 3*changes*64<<10+disk.size/turns {
 		t.Errorf("of %d nodes it asked for %d, made %d nodes and chunks, and read %d bytes", nodes, s.asked, made, disk.read.Load())
 	}
 }

@@ -21,7 +21,8 @@ const noBitmap = "%s: no bitmap could be added: %v"
 //	meshvault/JOB/DISK/CHECKPOINT           is being saved, or its backup has failed
 //	meshvault/JOB/DISK/CHECKPOINT/SNAPSHOT  marks all that was written since that snapshot
 //
-// DISK is a hash of the disk's path, and then one of its backing files if it has any.
+// DISK is a hash of the disk's path, one of the run of QEMU, and then one of its backing files if it has any.
+// So a bitmap counts only within the run of QEMU that made it: any program may write to an image that is not running.
 // The second kind records until a later snapshot is confirmed, so a failed backup costs nothing.
 type Job struct {
 	Host, Dataset string
@@ -36,10 +37,8 @@ type Job struct {
 // bitmap is one that a disk has.
 type bitmap struct {
 	name string
-	// sound says that it is recording, and was stored whole.
+	// sound says that it is recording.
 	sound bool
-	// stored says that it lies in the image, and so may be older than this run of QEMU.
-	stored bool
 }
 
 // tracked is a disk, with all that decides whether a bitmap marks each change to it.
@@ -47,9 +46,11 @@ type tracked struct {
 	// top is the image that the guest writes to.
 	top     *imageInfo
 	beneath backing
+	// run is that of the QEMU which has the disk.
+	run string
 	// shared says that the guest lets others write to the disk.
 	shared bool
-	// inMemory says that it can have a bitmap which ends with this run of QEMU.
+	// inMemory says that its bitmaps end with this run of QEMU. Those of libvirt lie in the image.
 	inMemory bool
 }
 
@@ -59,7 +60,9 @@ func (d tracked) whyNoBitmap() string {
 	case d.shared:
 		return "it is shared, and no bitmap marks what other machines write"
 	case !d.inMemory && !d.top.storesBitmaps():
-		return "no bitmap lasts in it: they last only in qcow2 that is not empty, and has neither compat=0.10 nor a raw data file"
+		return "libvirt keeps a bitmap only in qcow2 that is not empty, and has neither compat=0.10 nor a raw data file"
+	case !d.inMemory && d.run == "":
+		return "its QEMU can't be seen from here, and so a bitmap may be older than that"
 	}
 	return d.beneath.unknown
 }
@@ -97,9 +100,9 @@ func (j Job) prefixOf(path string) string { return j.prefix() + shortHash(path) 
 // track plans for a disk that is saved at path.
 func (j Job) track(path string, d tracked, checkpoint string, bitmaps []bitmap) tracking {
 	ofJob := j.prefix()
-	ofPath := j.prefixOf(path)
-	ofDisk := ofPath + d.beneath.hash + "/"
-	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from an earlier backup"}}
+	ofRun := j.prefixOf(path) + shortHash(d.run)
+	ofDisk := ofRun + d.beneath.hash + "/"
+	t := tracking{next: ofDisk + checkpoint, changes: image.Changes{Unknown: "it has no bitmap from this run of QEMU"}}
 	for _, b := range bitmaps {
 		var base record.ID
 		switch parts := strings.Split(b.name, "/"); {
@@ -108,14 +111,13 @@ func (j Job) track(path string, d tracked, checkpoint string, bitmaps []bitmap) 
 		case len(parts) != 5 || base.UnmarshalText([]byte(parts[4])) != nil:
 			t.failed = append(t.failed, b.name)
 			continue
-		case b.stored && !d.top.storesBitmaps():
 		case b.sound && strings.HasPrefix(b.name, ofDisk) && b.name > t.changes.Bitmap:
 			t.changes = image.Changes{Base: base.String(), Checkpoint: parts[3], Bitmap: b.name}
-		case t.changes.Bitmap != "" || !strings.HasPrefix(b.name, ofPath):
+		case t.changes.Bitmap != "" || !strings.HasPrefix(b.name, ofRun):
 		case b.sound:
 			t.changes.Unknown = "a backing file has changed"
 		default:
-			t.changes.Unknown = "its bitmap is inconsistent or disabled, as after a crash of QEMU"
+			t.changes.Unknown = "its bitmap is inconsistent or disabled"
 		}
 		t.superseded = append(t.superseded, b.name)
 	}

@@ -2,9 +2,10 @@ package qemu
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,69 +47,90 @@ func (i *imageInfo) file() string {
 	return name
 }
 
-// backingOfStopped is for an image that is about to be opened.
-func (i *imageInfo) backingOfStopped() backing { return i.backingAsReadBy(nil, from(".")) }
-
-// backingOfRunning is for an image that a QEMU has open.
-func (i *imageInfo) backingOfRunning(locate finder) backing {
-	var paths []string
-	for _, layer := range i.layers() {
-		paths = append(paths, locate(layer.file()))
-	}
-	if state := i.backingAsReadBy(nil, locate); state.hash == "" {
-		return state
-	}
-	reader, found := inuse.WhoHasOpen(paths...)
-	if !found {
-		return backing{unknown: "QEMU can't be seen to read the backing files that now have those names"}
-	}
-	return i.backingAsReadBy(&reader, locate)
+// process is a running QEMU.
+type process struct {
+	// pid is zero if it can't be seen.
+	pid    int
+	locate finder
+	// known are its names for all the files that it is known to use.
+	known []string
 }
 
-func (i *imageInfo) backingAsReadBy(reader *inuse.Process, locate finder) backing {
+func (p process) folder() string { return fmt.Sprint("/proc/", p.pid) }
+
+// watchBacking returns the state of an image's backing files, and a check for a write to any of them since this call.
+// It looks at the files that QEMU has open, since QEMU goes on reading a file that is renamed or replaced.
+func (p process) watchBacking(i *imageInfo) (_ backing, written func() bool) {
+	names := i.backingFiles()
+	if len(names) == 0 {
+		return backing{}, nil
+	}
+	open := p.openFiles()
+	if len(open) == 0 { // Only the names are left to go by.
+		for n, name := range names {
+			names[n] = p.locate(name)
+		}
+		return backing{unknown: "QEMU's backing files can't be seen from here"}, watchFiles(names)
+	}
+	state, watched := i.backingIn(open, p.locate), map[inuse.ID]string{}
+	for _, name := range names {
+		ids := []inuse.ID{inuse.IDOf(p.locate(name))}
+		if open[ids[0]] == "" && !isRemote.MatchString(name) {
+			ids = p.nameless(open)
+		}
+		for _, id := range ids {
+			watched[id] = writesTo(open[id])
+		}
+	}
+	return state, func() bool {
+		open := p.openFiles()
+		for id, before := range watched {
+			if writesTo(open[id]) != before {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// isRemote matches QEMU's name for an export, or for a volume of a storage cluster.
+var isRemote = regexp.MustCompile(`^[^/]*:`)
+
+// openFiles returns a path to each file that QEMU may read as an image.
+func (p process) openFiles() map[inuse.ID]string {
+	paths := map[inuse.ID]string{}
+	for _, f := range inuse.OpenBy(p.pid) {
+		if name, _ := os.Readlink(f.Path); f.Readable && !strings.HasPrefix(name, "/memfd:") {
+			paths[f.ID] = f.Path
+		}
+	}
+	return paths
+}
+
+// nameless returns the open files to which none of QEMU's names leads. A backing file that has lost its name is among them.
+func (p process) nameless(open map[inuse.ID]string) []inuse.ID {
+	rest := maps.Clone(open)
+	for _, name := range p.known {
+		delete(rest, inuse.IDOf(p.locate(name)))
+	}
+	return slices.Collect(maps.Keys(rest))
+}
+
+func (i *imageInfo) backingIn(open map[inuse.ID]string, locate finder) backing {
 	var state strings.Builder
 	for _, layer := range i.layers()[1:] {
-		path := locate(layer.file())
-		version, changed, err := inuse.Version(path)
+		path := open[inuse.IDOf(locate(layer.file()))]
+		version, err := inuse.Version(path)
 		inOneFile := layer.Format == "raw" || layer.Format == "file" || layer.Format == "qcow2" && layer.Specific.Data.DataFile == ""
-		if err != nil || !inOneFile || !isPlainFile(path) {
+		switch {
+		case path == "" && !isRemote.MatchString(layer.file()):
+			return backing{unknown: "QEMU does not read the backing files that now have those names"}
+		case err != nil || !inOneFile || !isPlainFile(path):
 			return backing{unknown: fmt.Sprintf("a change to its backing file %.200q would not show", layer.Filename)}
 		}
 		fmt.Fprintf(&state, "%q %s %s\n", layer.Filename, layer.Format, version)
-		if reader != nil && changed.After(reader.Started) { // This QEMU may have cached the file's old tables, and the next will not.
-			fmt.Fprintln(&state, reader.Run)
-		}
-	}
-	if state.Len() == 0 {
-		return backing{}
 	}
 	return backing{hash: shortHash(state.String())}
-}
-
-// watchBackingOfStopped returns a check that no backing file has been written to or replaced since this call.
-func (i *imageInfo) watchBackingOfStopped() (unwritten func() error) {
-	return watchBacking(i.backingFiles(), func(string, bool) bool { return true })
-}
-
-// watchBackingOfRunning is for an image that a QEMU has open, and so goes on reading if a file is moved or replaced.
-// It passes over the files that QEMU itself may write to, as a commit does, since that leaves the disk's bytes as they are.
-func (i *imageInfo) watchBackingOfRunning(locate finder, written []string) (unwritten func() error) {
-	var paths []string
-	for _, name := range i.backingFiles() {
-		if !slices.Contains(written, name) {
-			paths = append(paths, locate(name))
-		}
-	}
-	return watchBacking(paths, func(path string, sameFile bool) bool {
-		return sameFile && mayBeReadWith(locate(i.layers()[0].file()), path)
-	})
-}
-
-// mayBeReadWith is false if the reader of an image can be seen, and does not have the file open that now has that path.
-func mayBeReadWith(image, path string) bool {
-	_, seen := inuse.WhoHasOpen(image)
-	_, hasBoth := inuse.WhoHasOpen(image, path)
-	return hasBoth || !seen
 }
 
 func (i *imageInfo) backingFiles() (names []string) {
@@ -118,28 +140,25 @@ func (i *imageInfo) backingFiles() (names []string) {
 	return names
 }
 
-// watchBacking goes only by writes, since libvirt relabels a template whenever a clone starts.
-func watchBacking(paths []string, matters func(path string, sameFile bool) bool) (unwritten func() error) {
-	look := func(path string) (os.FileInfo, string) {
-		file, err := os.Stat(path)
-		if err == nil && file.Mode().IsRegular() {
-			return file, fmt.Sprint(file.Size(), file.ModTime().UnixNano())
+// watchFiles returns a check for whether a file has been written to, or replaced, since this call.
+func watchFiles(paths []string) (written func() bool) {
+	look := func() (states []string) {
+		for _, path := range paths {
+			states = append(states, fmt.Sprint(inuse.IDOf(path), writesTo(path)))
 		}
-		version, _, _ := inuse.Version(path) // An export has none.
-		return file, version
+		return states
 	}
-	files, versions := make([]os.FileInfo, len(paths)), make([]string, len(paths))
-	for i, path := range paths {
-		files[i], versions[i] = look(path)
+	before := look()
+	return func() bool { return !slices.Equal(look(), before) }
+}
+
+// writesTo returns a text that differs after a write. It leaves out the change time, since libvirt relabels a template whenever a clone starts.
+func writesTo(path string) string {
+	if file, err := os.Stat(path); err == nil && file.Mode().IsRegular() {
+		return fmt.Sprint(file.Size(), file.ModTime().UnixNano())
 	}
-	return func() error {
-		for i, path := range paths {
-			if file, version := look(path); version != versions[i] && matters(path, os.SameFile(file, files[i])) {
-				return errors.New("a backing file was written to while the disk was read")
-			}
-		}
-		return nil
-	}
+	version, _ := inuse.Version(path) // An export has none.
+	return version
 }
 
 func isPlainFile(path string) bool {

@@ -1,80 +1,90 @@
 package qemu
 
 import (
-	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"runtime"
 	"testing"
+
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
-func TestKnownBugAWriteToABackingFileThatQEMUHasOpenedAsWritableIsMissed(t *testing.T) {
-	for _, readOnly := range []bool{true, false} {
-		base := imageInfo{Filename: filepath.Join(t.TempDir(), "base"), Format: "raw"}
-		succeeds(t, os.WriteFile(base.Filename, []byte("old"), 0o600))
-		disks := guestDisks{nodes: map[string]*node{"base": {ReadOnly: readOnly, Image: base}}}
-		unwritten := (&imageInfo{Format: "qcow2", Backing: &base}).watchBackingOfRunning(from("/"), disks.writableImages())
-		succeeds(t, os.WriteFile(base.Filename, []byte("newer"), 0o600))
-		if err := unwritten(); (err != nil) != readOnly {
-			t.Errorf("with read-only=%t, the error is %v", readOnly, err)
-		}
+// withOpen returns a process that has some files open, as a QEMU has its images.
+func withOpen(t *testing.T, flag int, paths ...string) process {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc")
+	}
+	cmd := exec.Command("sleep", "600")
+	for _, path := range paths {
+		f, err := os.OpenFile(path, flag, 0)
+		succeeds(t, err)
+		defer f.Close()
+		cmd.ExtraFiles = append(cmd.ExtraFiles, f)
+	}
+	succeeds(t, cmd.Start())
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	return process{pid: cmd.Process.Pid, locate: from("/"), known: paths}
+}
+
+func TestAWriteToTheBackingFileThatQEMUHasOpenTearsTheDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		flag            int
+		renamed, unseen bool
+		written         string
+		torn            bool
+	}{
+		"nothing is written":                   {},
+		"the guest writes":                     {flag: os.O_RDWR, written: "top"},
+		"the file is written":                  {written: "base", torn: true},
+		"QEMU has opened it as writable":       {flag: os.O_RDWR, written: "base", torn: true},
+		"it was renamed":                       {renamed: true, written: "aside", torn: true},
+		"it is writable, and was renamed":      {flag: os.O_RDWR, renamed: true, written: "aside", torn: true},
+		"it was renamed, and the guest writes": {flag: os.O_RDWR, renamed: true, written: "top"},
+		"a new file under its name is written": {renamed: true, written: "base"},
+		"QEMU can't be seen":                   {unseen: true, written: "base", torn: true},
+		"that new file, beside an unseen QEMU": {unseen: true, renamed: true, written: "base", torn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			write := func(name string, size int) {
+				succeeds(t, os.WriteFile(filepath.Join(dir, name), sample.Noise(1, size), 0o600))
+			}
+			write("top", 1)
+			write("base", 1)
+			qemu := withOpen(t, c.flag, dir+"/top", dir+"/base")
+			if c.renamed {
+				succeeds(t, os.Rename(dir+"/base", dir+"/aside"))
+				write("base", 1)
+			}
+			if c.unseen {
+				qemu.pid = 0
+			}
+			state, torn := qemu.watchBacking(&imageInfo{Filename: dir + "/top", Format: "qcow2", Backing: &imageInfo{Filename: dir + "/base", Format: "raw"}})
+			if c.written != "" {
+				write(c.written, 2)
+			}
+			if torn() != c.torn || (state.unknown != "") != (c.renamed || c.unseen) {
+				t.Errorf("torn: %t, with the state %+v", torn(), state)
+			}
+		})
 	}
 }
 
 func TestTheExtentsOfADomainsBackingFileAreWatched(t *testing.T) {
-	if _, err := exec.LookPath("qemu-img"); err != nil {
-		t.Skip(err)
-	}
+	needQemu(t)
 	dir := t.TempDir()
 	succeeds(t, exec.CommandContext(t.Context(), "qemu-img", "create", "-f", "vmdk", "-o", "subformat=monolithicFlat", dir+"/base.vmdk", "1M").Run())
 	var d diskXML
 	d.Driver.Format, d.Source.File, d.Backing = "qcow2", dir+"/top", &layerXML{}
 	d.Backing.Format.Name, d.Backing.Source.File = "vmdk", dir+"/base.vmdk"
-	unwritten := examine(t.Context(), d).top.watchBackingOfRunning(from("/"), nil)
-	succeeds(t, unwritten())
+	top, _ := examine(t.Context(), d)
+	_, torn := withOpen(t, os.O_RDONLY, dir+"/base.vmdk", dir+"/base-flat.vmdk").watchBacking(top)
+	if torn() {
+		t.Error("it is torn without a write")
+	}
 	succeeds(t, os.WriteFile(dir+"/base-flat.vmdk", []byte("newer"), 0o600))
-	if unwritten() == nil {
+	if !torn() {
 		t.Error("it has missed the write")
-	}
-}
-
-func TestKnownBugAWriteToARenamedBackingFileIsMissed(t *testing.T) {
-	for _, name := range []string{"base", "aside"} {
-		dir := t.TempDir()
-		base := imageInfo{Filename: filepath.Join(dir, "base"), Format: "raw"}
-		succeeds(t, os.WriteFile(base.Filename, []byte("old"), 0o600))
-		succeeds(t, os.Rename(base.Filename, filepath.Join(dir, name)))
-		unwritten := (&imageInfo{Format: "qcow2", Backing: &base}).watchBackingOfRunning(from("/"), nil)
-		succeeds(t, os.WriteFile(filepath.Join(dir, name), []byte("newer"), 0o600))
-		if err := unwritten(); (err != nil) != (name == "base") {
-			t.Errorf("under the name %s, the error is %v", name, err)
-		}
-	}
-}
-
-func TestKnownBugAWriteToABackingFileBesideAnotherJobIsMissed(t *testing.T) {
-	for _, id := range []string{ours + "0", "mirror"} {
-		base := imageInfo{Filename: filepath.Join(t.TempDir(), "base"), Format: "raw"}
-		succeeds(t, os.WriteFile(base.Filename, []byte("old"), 0o600))
-		unwritten := (&imageInfo{Format: "qcow2", Backing: &base}).watchBackingOfRunning(from("/"), nil)
-		succeeds(t, os.WriteFile(base.Filename, []byte("newer"), 0o600))
-		q := &qmp{in: bufio.NewScanner(strings.NewReader(`{"event": "JOB_STATUS_CHANGE", "data": {"id": "` + id + `"}}` + "\n" + `{"id": 1}`))}
-		succeeds(t, q.await(1, nil))
-		if err := q.unlessByAJob(unwritten()); (err != nil) != (id != "mirror") {
-			t.Errorf("beside the job %s, the error is %v", id, err)
-		}
-	}
-}
-
-func TestKnownBugAWriteToANewTemplateCountsIfQEMUCannotBeSeen(t *testing.T) {
-	base := imageInfo{Filename: filepath.Join(t.TempDir(), "base"), Format: "raw"}
-	succeeds(t, os.WriteFile(base.Filename, []byte("read by the guest"), 0o600))
-	succeeds(t, os.Rename(base.Filename, base.Filename+".old"))
-	succeeds(t, os.WriteFile(base.Filename, []byte("new"), 0o600))
-	unwritten := (&imageInfo{Format: "qcow2", Backing: &base}).watchBackingOfRunning(from("/"), nil)
-	succeeds(t, os.WriteFile(base.Filename, []byte("newer"), 0o600))
-	if unwritten() == nil {
-		t.Error("the write does not count, so the known issue is fixed")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 )
@@ -38,9 +39,28 @@ func (v virsh) bitmaps(job Job) (all []bitmap, _ error) {
 			return nil, err
 		}
 		_, err = v.feed(text, "checkpoint-create", fromInput, "--redefine", "--redefine-validate")
-		all = append(all, bitmap{path.Join(strings.ReplaceAll(name, "_", "/"), checkpoint.Snapshot), err == nil, true})
+		all = append(all, bitmap{path.Join(strings.ReplaceAll(name, "_", "/"), checkpoint.Snapshot), err == nil})
 	}
 	return all, nil
+}
+
+// adoptBitmaps gives a checkpoint to each of the job's bitmaps in a disk's image that has none, so that it is removed as
+// that of a failed backup. libvirt forgets the checkpoints of a transient domain when that stops.
+func (v virsh) adoptBitmaps(job Job, disk string, top *imageInfo) (failed error) {
+	for _, b := range top.Specific.Data.Bitmaps {
+		name := checkpointName(b.Name)
+		if !strings.HasPrefix(name, checkpointName(job.prefix())) {
+			continue
+		}
+		if _, err := v.run("checkpoint-dumpxml", name, "--no-domain"); err == nil {
+			continue
+		}
+		text := fmt.Appendf(nil, `<domaincheckpoint><name>%s</name><creationTime>%d</creationTime>`+
+			`<disks><disk name=%s checkpoint="bitmap" bitmap=%s/></disks></domaincheckpoint>`, escaped(name), time.Now().Unix(), attribute(disk), attribute(b.Name))
+		_, err := v.feed(text, "checkpoint-create", fromInput, "--redefine")
+		failed = errors.Join(failed, err)
+	}
+	return failed
 }
 
 func (v virsh) addBitmap(name, disk string) error {

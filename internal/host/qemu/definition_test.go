@@ -20,11 +20,3 @@ func TestADefinitionLosesOnlyTheWrappingsOfSavedDisks(t *testing.T) {
 		t.Errorf("got %s, %v", got, err)
 	}
 }
-
-// A restore onto the device writes from its first byte, and leaves it long enough for the slice.
-func TestKnownBugADefinitionKeepsTheOffsetOfASlicedDevice(t *testing.T) {
-	const text = `<domain><devices><disk type='block'><source dev='a'><slices><slice offset='512'/></slices></source></disk></devices></domain>`
-	if got, err := flatten([]byte(text), func(int) bool { return true }); err != nil || !strings.Contains(string(got), "offset='512'") {
-		t.Errorf("the definition is %s (%v)", got, err)
-	}
-}

@@ -111,23 +111,21 @@ func (b *domainBackup) chooseDisks(names []string) error {
 	return nil
 }
 
-// examine takes a disk of a running domain, whose description has the whole chain.
-func examine(ctx context.Context, d diskXML) tracked {
+// examine takes a disk of a running domain, whose description has the whole chain. unknown says why the result may lack a file.
+func examine(ctx context.Context, d diskXML) (top *imageInfo, unknown string) {
 	file, _ := chainOf(d)
-	disk := tracked{top: &imageInfo{}, shared: d.Shareable != nil}
-	for info := disk.top; ; info = info.Backing {
+	top = &imageInfo{}
+	for info := top; ; info = info.Backing {
 		*info = imageInfo{Filename: file.Path, Format: file.Format, Size: unknownSize}
 		// Only its header tells whether it has a data file, or extents.
-		mayHaveParts := file.Format == "qcow2" || file.Format == "vmdk" && info != disk.top
+		mayHaveParts := file.Format == "qcow2" || file.Format == "vmdk" && info != top
 		if mayHaveParts && (isPlainFile(file.Path) || rawfile.IsDevice(file.Path)) {
 			if err := info.read(ctx, *file, "--force-share"); err != nil {
-				disk.beneath.unknown = fmt.Sprintf("its image or a backing file can't be examined: %v", err)
-				return disk
+				unknown = fmt.Sprintf("its image or a backing file can't be examined: %v", err)
 			}
 		}
 		if file = file.Backing; file == nil || file.Path == "" {
-			disk.beneath = disk.top.backingOfRunning(from("/"))
-			return disk
+			return top, unknown
 		}
 		info.Backing = &imageInfo{}
 	}
@@ -210,16 +208,26 @@ func (b *domainBackup) intact() error {
 
 // startBitmaps adds the disks to the view. Their bitmaps start before its moment, and so may mark too much, which is harmless.
 func (b *domainBackup) startBitmaps(ctx context.Context) error {
+	qemu := process{pid: processOfDomain(b.state.UUID), locate: from("/"), known: b.state.files()}
+	disks := make([]tracked, len(b.disks))
+	for i, d := range b.disks {
+		top, unknown := examine(ctx, d)
+		disks[i] = tracked{top: top, beneath: backing{unknown: unknown}, run: runOf(qemu.pid), shared: d.Shareable != nil}
+		qemu.known = append(qemu.known, top.files()...)
+		if err := b.adoptBitmaps(b.job, d.Target.Name, top); err != nil {
+			b.job.Notify("warning: %s keeps a bitmap from an earlier run of QEMU: %v", b.pathOf(d), err)
+		}
+	}
 	bitmaps, err := b.bitmaps(b.job)
 	if err != nil {
 		return err
 	}
 	var t tracking // Its lists of bitmaps to remove are the same for each disk.
 	var started []string
-	for _, d := range b.disks {
-		disk := examine(ctx, d)
-		unchangedBeneath := disk.top.watchBackingOfRunning(from("/"), nil) // libvirt runs no other job beside a backup.
-		t = b.job.track(b.pathOf(d), disk, b.view.Checkpoint, bitmaps)
+	for i, d := range b.disks {
+		beneath, torn := qemu.watchBacking(disks[i].top)
+		disks[i].beneath = cmp.Or(disks[i].beneath, beneath)
+		t = b.job.track(b.pathOf(d), disks[i], b.view.Checkpoint, bitmaps)
 		if t.next != "" {
 			if err := b.addBitmap(t.next, d.Target.Name); err != nil {
 				b.job.Notify(noBitmap, b.pathOf(d), err)
@@ -227,8 +235,11 @@ func (b *domainBackup) startBitmaps(ctx context.Context) error {
 				started = append(started, t.next)
 			}
 		}
-		intact := func() error { return cmp.Or(b.intact(), unchangedBeneath()) }
-		b.view.Disks = append(b.view.Disks, &image.Disk{Path: b.pathOf(d), Changes: t.changes, Intact: intact})
+		disk := &image.Disk{Path: b.pathOf(d), Changes: t.changes, Intact: b.intact, Torn: torn}
+		if slice := d.Source.Slice; slice != nil {
+			disk.Slice = image.Range{From: slice.Offset, To: slice.Offset + slice.Size}
+		}
+		b.view.Disks = append(b.view.Disks, disk)
 	}
 	b.closers = append(b.closers, func(saved record.ID) error {
 		if saved.IsZero() {

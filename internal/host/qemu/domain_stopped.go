@@ -15,7 +15,7 @@ import (
 func (b *domainBackup) openStopped(ctx context.Context) error {
 	for _, d := range b.disks {
 		file, _ := chainOf(d)
-		one, err := openFile(ctx, b.job, *file, b.pathOf(d), b.view.Checkpoint)
+		one, err := openFile(ctx, *file, b.pathOf(d))
 		if err != nil && ctx.Err() != nil {
 			return err
 		} else if err != nil {
@@ -54,7 +54,7 @@ func chainOf(d diskXML) (top *File, plain bool) {
 	top, plain = &File{Format: d.Driver.Format}, d.Encryption == nil
 	for file, layer := top, &d.layerXML; ; file, layer = file.Backing, layer.Backing {
 		file.Path = layer.path()
-		plain = plain && filepath.IsAbs(file.Path) && cmp.Or(layer.Source.Encryption, layer.Source.Slices) == nil
+		plain = plain && filepath.IsAbs(file.Path) && layer.Source.Encryption == nil && layer.Source.Slice == nil
 		if layer.Backing == nil {
 			return top, plain
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,12 +16,13 @@ import (
 // domainXML is what a backup needs of a domain's description.
 type domainXML struct {
 	// ID is empty unless the domain runs.
-	ID       string    `xml:"id,attr"`
-	Name     string    `xml:"name"`
-	UUID     string    `xml:"uuid"`
-	Threads  int       `xml:"iothreads"`
-	Disks    []diskXML `xml:"devices>disk"`
-	Channels []struct {
+	ID        string    `xml:"id,attr"`
+	Name      string    `xml:"name"`
+	UUID      string    `xml:"uuid"`
+	Threads   int       `xml:"iothreads"`
+	Disks     []diskXML `xml:"devices>disk"`
+	Variables string    `xml:"os>nvram"`
+	Channels  []struct {
 		Name  string `xml:"name,attr"`
 		State string `xml:"state,attr"`
 	} `xml:"devices>channel>target"`
@@ -172,7 +174,11 @@ type layerXML struct {
 		Remote     string    `xml:"name,attr"`
 		Policy     string    `xml:"startupPolicy,attr"`
 		Encryption *struct{} `xml:"encryption"`
-		Slices     *struct{} `xml:"slices"`
+		// Slice is the part of the file or device that holds the image.
+		Slice *struct {
+			Offset uint64 `xml:"offset,attr"`
+			Size   uint64 `xml:"size,attr"`
+		} `xml:"slices>slice"`
 	} `xml:"source"`
 	Backing *layerXML `xml:"backingStore"`
 }
@@ -221,12 +227,28 @@ func (d *domainXML) isEmptyDrive(disk diskXML) bool {
 		return false
 	}
 	source := disk.Source
-	if path := cmp.Or(source.File, source.Device); path != "" && d.ID == "" && source.Policy == "optional" {
+	if source.File+source.Device+source.Volume != "" && d.ID == "" && source.Policy == "optional" {
+		path := disk.path()
+		if source.Volume != "" && !filepath.IsAbs(path) { // A pool that is only inactive may still have the volume.
+			_, err := runVirsh(nil, nil, "vol-info", "--pool", source.Pool, "--vol", source.Volume)
+			return err != nil && strings.Contains(err.Error(), "Storage volume not found")
+		}
 		_, err := os.Stat(path)
 		return errors.Is(err, os.ErrNotExist)
 	}
 	source.Policy = "" // It outlasts the medium.
 	return source == layerXML{}.Source
+}
+
+// files returns those of all its disks, and of its UEFI variables.
+func (d *domainXML) files() []string {
+	paths := []string{d.Variables}
+	for _, disk := range d.Disks {
+		for file, _ := chainOf(disk); file != nil; file = file.Backing {
+			paths = append(paths, file.Path)
+		}
+	}
+	return paths
 }
 
 func (d *domainXML) hasAgent() bool {

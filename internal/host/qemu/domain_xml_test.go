@@ -89,13 +89,3 @@ func TestABarePathGivesAGuestADisk(t *testing.T) {
 		}
 	}
 }
-
-// A backup omits a disk of a stopped domain that is in a pool, and so exits 3.
-func TestKnownBugAnOptionalFloppyInAPoolCountsAsADiskEvenIfItIsMissing(t *testing.T) {
-	var d domainXML
-	const text = `<domain><devices><disk/><disk type="volume" device="floppy"><source pool="p" volume="gone" startupPolicy="optional"/></disk></devices></domain>`
-	succeeds(t, xml.Unmarshal([]byte(text), &d))
-	if disks, err := d.disks(nil); err != nil || len(disks) != 2 {
-		t.Errorf("it has %d disks (%v), so the known issue is fixed", len(disks), err)
-	}
-}

@@ -16,14 +16,14 @@ type node struct {
 	File     string
 	Image    imageInfo
 	Bitmaps  []struct {
-		Name                                string
-		Recording, Inconsistent, Persistent bool
+		Name                    string
+		Recording, Inconsistent bool
 	} `json:"dirty-bitmaps"`
 }
 
 func (n *node) bitmaps() (all []bitmap) {
 	for _, b := range n.Bitmaps {
-		all = append(all, bitmap{b.Name, b.Recording && !b.Inconsistent, b.Persistent})
+		all = append(all, bitmap{b.Name, b.Recording && !b.Inconsistent})
 	}
 	return all
 }
@@ -183,14 +183,12 @@ func (g guestDisks) imageIn(n *node) *node {
 	return n
 }
 
-// writableImages returns the files of those that QEMU may write to. The node of a file alone may be writable under an image that is not.
-func (g guestDisks) writableImages() (files []string) {
+// files returns the names of all that QEMU's nodes have open.
+func (g guestDisks) files() (names []string) {
 	for _, n := range g.nodes {
-		if !n.ReadOnly && (n.Image.Format == "raw" || isContainer(n.Image.Format)) {
-			files = slices.Concat(files, []string{n.Image.file()}, n.Image.files())
-		}
+		names = slices.Concat(names, []string{n.File, n.Image.file()}, n.Image.files())
 	}
-	return files
+	return names
 }
 
 func isContainer(format string) bool {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -17,11 +16,12 @@ import (
 func RawName(file string) string { return strings.TrimSuffix(file, ".qcow2") + ".raw" }
 
 // OpenFile opens the disk in a qcow2 file or device, whose path is absolute, to be saved at stored. It fails if that is being written to.
-func OpenFile(ctx context.Context, job Job, path, stored string) (*image.View, error) {
-	return openFile(ctx, job, File{Path: path, Format: "qcow2"}, stored, newCheckpoint())
+func OpenFile(ctx context.Context, path, stored string) (*image.View, error) {
+	return openFile(ctx, File{Path: path, Format: "qcow2"}, stored)
 }
 
-func openFile(ctx context.Context, job Job, file File, stored, checkpoint string) (*image.View, error) {
+// openFile writes nothing to the image, and uses none of its bitmaps: any program may have written to it since QEMU stored them.
+func openFile(ctx context.Context, file File, stored string) (*image.View, error) {
 	if err := inuse.CheckWriters(file.Path); err != nil {
 		return nil, err
 	}
@@ -29,62 +29,26 @@ func openFile(ctx context.Context, job Job, file File, stored, checkpoint string
 	if err != nil {
 		return nil, err
 	}
-	if info.holder() != file.Path {
-		err = inuse.CheckWriters(info.holder())
-	}
-	if err := cmp.Or(err, info.checkWhole(ctx)); err != nil {
+	own := slices.Compact([]string{file.Path, info.holder()})
+	if err := cmp.Or(checkWriters(own[1:]), info.checkWhole(ctx)); err != nil {
 		return nil, err
 	}
-	var bitmaps []bitmap
-	for _, b := range info.Specific.Data.Bitmaps {
-		bitmaps = append(bitmaps, bitmap{b.Name, len(b.Flags) == 1 && b.Flags[0] == "auto", true})
+	disk := &image.Disk{Path: stored, Torn: watchFiles(info.backingFiles())}
+	for _, layer := range info.layers() {
+		disk.Files, disk.Formats = append(disk.Files, layer.files()...), append(disk.Formats, layer.Format)
 	}
-	t := job.track(stored, tracked{top: info, beneath: info.backingOfStopped()}, checkpoint, bitmaps)
-	if doubt := inuse.Doubt(file.Path); doubt != "" {
-		t = tracking{changes: image.Changes{Unknown: doubt + ", so no bitmap is written to it"}}
+	if disk.Intact, err = watchWrites(own); err != nil {
+		return nil, err
 	}
-	remove := func(names []string) (err error) {
-		for _, name := range names {
-			err = errors.Join(err, file.editBitmap(name, "--remove"))
-		}
-		return err
-	}
-	// It starts before the export. Should a machine run in between, it marks too much, which is harmless.
-	size := "--granularity=" + strconv.Itoa(granularity)
-	if t.next != "" {
-		if err := file.editBitmap(t.next, "--add", size); err != nil {
-			job.Notify(noBitmap, stored, err)
-			if t = (tracking{changes: t.changes}); errors.Is(err, errDamaged) {
-				t.changes = image.Changes{Unknown: "the bitmaps of a damaged image are not trusted"}
-			}
-		} else {
-			t.failed = append(t.failed, t.next)
-		}
-	}
-	file.Bitmap = t.changes.Bitmap
-	unwritten, err := watchWrites(slices.Compact([]string{file.Path, info.holder()}))
-	if err != nil {
-		return nil, errors.Join(err, remove(t.failed))
-	}
-	unchangedBeneath := info.watchBackingOfStopped()
 	served, err := serve(ctx, file)
 	if err != nil {
-		return nil, errors.Join(err, remove(t.failed))
+		return nil, err
 	}
-	view := &image.View{Disks: []*image.Disk{{Export: served, Path: stored, Changes: t.changes}}, Checkpoint: checkpoint}
-	view.Disks[0].Intact = func() error { return cmp.Or(unwritten(), unchangedBeneath()) }
-	view.Close = func(saved record.ID) (err error) {
+	disk.Export = served
+	return &image.View{Disks: []*image.Disk{disk}, Close: func(record.ID) error {
 		_ = served.Close() // It has written nothing.
-		if !saved.IsZero() && t.next != "" {
-			// qemu-img can't rename. If it stops halfway, the copy is not enabled, and so is never used.
-			err = file.editBitmap(t.confirmed(saved), "--add", size, "--disable", "--merge", t.next, "--enable")
-		}
-		if !saved.IsZero() && err == nil {
-			err = remove(t.superseded)
-		}
-		return errors.Join(err, remove(t.failed))
-	}
-	return view, nil
+		return nil
+	}}, nil
 }
 
 func checkWriters(paths []string) (err error) {
@@ -98,7 +62,7 @@ func checkWriters(paths []string) (err error) {
 func watchWrites(paths []string) (unwritten func() error, err error) {
 	versions := make([]string, len(paths))
 	for i, path := range paths {
-		if versions[i], _, err = inuse.Version(path); err != nil {
+		if versions[i], err = inuse.Version(path); err != nil {
 			return nil, err
 		}
 	}
@@ -115,7 +79,7 @@ func checkUnwritten(path, version string) error {
 	if err := inuse.CheckWriters(path); err != nil {
 		return err
 	}
-	now, _, err := inuse.Version(path)
+	now, err := inuse.Version(path)
 	if err == nil && now != version {
 		err = errors.New("the disk was written to while it was read")
 	}

@@ -28,7 +28,7 @@ func needQemu(t *testing.T) {
 }
 
 // libvirt changes a template's owner and attributes whenever a machine that shares it starts.
-func TestOnlyAWriteToABackingFileSpoilsAView(t *testing.T) {
+func TestOnlyAWriteToABackingFileTearsADisk(t *testing.T) {
 	needQemu(t)
 	for _, kind := range []string{"file", "extent", "device"} {
 		t.Run(kind, func(t *testing.T) {
@@ -52,14 +52,16 @@ func TestOnlyAWriteToABackingFileSpoilsAView(t *testing.T) {
 				t.Cleanup(func() { succeeds(t, exec.Command("losetup", "--detach", base).Run()) })
 			}
 			succeeds(t, exec.Command("qemu-img", "create", "-f", "qcow2", "-F", format, "-b", base, top).Run())
-			view, err := OpenFile(t.Context(), Job{DryRun: true}, top, "/disk")
+			view, err := OpenFile(t.Context(), top, "/disk")
 			succeeds(t, err)
 			defer func() { succeeds(t, view.Close(record.ID{})) }()
 			succeeds(t, os.Chmod(holder, 0o644))
-			succeeds(t, view.Disks[0].Intact())
+			if view.Disks[0].Torn() {
+				t.Error("it is torn without a write")
+			}
 			succeeds(t, os.WriteFile(written, make([]byte, 1<<20), 0o600))
-			if view.Disks[0].Intact() == nil {
-				t.Error("the view is intact after a write")
+			if succeeds(t, view.Disks[0].Intact()); !view.Disks[0].Torn() {
+				t.Error("it is not torn after a write")
 			}
 		})
 	}

@@ -35,10 +35,7 @@ type imageInfo struct {
 			Subclusters bool   `json:"extended-l2"`
 			// Extents are the files of a VMDK image.
 			Extents []part
-			Bitmaps []struct {
-				Name  string
-				Flags []string
-			}
+			Bitmaps []struct{ Name string }
 		}
 	} `json:"format-specific"`
 }
@@ -49,7 +46,7 @@ type part struct {
 	Size     int64 `json:"virtual-size"`
 }
 
-// storesBitmaps reports whether a bitmap can outlive QEMU and stay true. A raw data file is there for other programs to use.
+// storesBitmaps reports whether a bitmap can be stored in the image. A raw data file is there for other programs to use.
 func (i *imageInfo) storesBitmaps() bool {
 	return i.Format == "qcow2" && i.Specific.Data.Compat != "0.10" && !i.Specific.Data.RawData && i.Size != 0
 }

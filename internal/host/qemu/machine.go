@@ -62,8 +62,8 @@ type drive struct {
 	shared bool
 	// view names its overlay, the job that fills that, and its export.
 	view string
-	// unchangedBeneath fails once a backing file has been written to.
-	unchangedBeneath func() error
+	// torn reports whether a backing file has been written to.
+	torn func() bool
 }
 
 // OpenMachine freezes a view of a machine's disks, to be saved in the folder stored. The guest runs on.
@@ -175,15 +175,16 @@ func (s *session) chooseDrives(view *image.View, stored string) error {
 	if err != nil {
 		return err
 	}
+	qemu := process{pid: peerProcess(s.conn)}
+	qemu.locate, qemu.known = locator(qemu.folder(), all.nodes), all.files()
 	for i, name := range slices.Sorted(maps.Keys(chosen)) {
 		d := &drive{node: chosen[name].top, path: diskPath(stored, name), shared: chosen[name].shared, view: s.prefix + strconv.Itoa(i)}
 		if chosen[name].kind != "" {
 			view.Omit(d.path, bypassError(chosen[name].kind))
 			continue
 		}
-		locate := locator(peerFolder(s.conn), all.nodes)
-		d.unchangedBeneath = d.Image.watchBackingOfRunning(locate, all.writableImages())
-		disk := tracked{top: &d.Image, beneath: d.Image.backingOfRunning(locate), shared: d.shared, inMemory: true}
+		disk := tracked{top: &d.Image, run: runOf(qemu.pid), shared: d.shared, inMemory: true}
+		disk.beneath, d.torn = qemu.watchBacking(&d.Image)
 		d.tracking = s.job.track(d.path, disk, view.Checkpoint, d.bitmaps())
 		s.drives = append(s.drives, d)
 		if _, taken := chosen[d.Name]; !taken {
@@ -203,7 +204,7 @@ func diskPath(stored, name string) string { return path.Join(stored, name+".raw"
 // linkFormerPath saves a symlink at the path that is named after the disk's node, if the job's last backup
 // saved the disk there. The latest version of that path would otherwise be an old state of the disk for good.
 func (s *session) linkFormerPath(view *image.View, former string, d *drive) error {
-	// A raw disk's bitmap ends with QEMU, and a site may not answer.
+	// A bitmap ends with QEMU, and a site may not answer.
 	hasBitmap := slices.ContainsFunc(d.superseded, func(name string) bool { return strings.HasPrefix(name, s.job.prefixOf(former)) })
 	if !hasBitmap && !s.job.LastSavedWithout(former, d.path) {
 		return nil
@@ -216,14 +217,13 @@ func (s *session) linkFormerPath(view *image.View, former string, d *drive) erro
 // copyOfChanges names the bitmap that has the changes up to the view's moment. The original goes on recording.
 func (d *drive) copyOfChanges() string { return d.view }
 
-func (d *drive) addBitmap(name string, lasting bool) object {
-	return action("block-dirty-bitmap-add", object{
-		"node": d.Name, "name": name, "granularity": granularity, "persistent": lasting && d.Image.storesBitmaps() && !d.ReadOnly, "disabled": !lasting,
-	})
+// addBitmap adds one that is only in QEMU's memory.
+func (d *drive) addBitmap(name string, recording bool) object {
+	return action("block-dirty-bitmap-add", object{"node": d.Name, "name": name, "granularity": granularity, "disabled": !recording})
 }
 
-func (d *drive) copyBitmap(from, to string, lasting bool) []object {
-	return []object{d.addBitmap(to, lasting), action("block-dirty-bitmap-merge", object{"node": d.Name, "target": to, "bitmaps": []string{from}})}
+func (d *drive) copyBitmap(from, to string, recording bool) []object {
+	return []object{d.addBitmap(to, recording), action("block-dirty-bitmap-merge", object{"node": d.Name, "target": to, "bitmaps": []string{from}})}
 }
 
 // fixMomentOfOwn leaves out the shared disks if QEMU refuses a view, as it does while another machine can write to one.
@@ -262,7 +262,7 @@ func (s *session) fixMoment() error {
 }
 
 func (s *session) export(ctx context.Context, server string, d *drive) (*image.Disk, error) {
-	disk := &image.Disk{Path: d.path, Changes: d.changes}
+	disk := &image.Disk{Path: d.path, Changes: d.changes, Torn: d.torn}
 	options, contexts := object{"type": "nbd", "id": d.view, "node-name": d.view}, []string{nbd.Allocation}
 	if d.changes.Bitmap != "" {
 		disk.Changes.Bitmap = d.copyOfChanges()
@@ -278,7 +278,6 @@ func (s *session) export(ctx context.Context, server string, d *drive) (*image.D
 
 // intact fails unless the old bytes of all that the guest has written so far have been kept.
 func (s *session) intact(d *drive) error {
-	written := d.unchangedBeneath() // First, so that QEMU has told of the job behind a write by its next answer.
 	var jobs []job
 	if err := cmp.Or(s.checkOwner(), s.call("query-jobs", nil, &jobs)); err != nil {
 		return err
@@ -289,7 +288,7 @@ func (s *session) intact(d *drive) error {
 	if !slices.ContainsFunc(jobs, func(j job) bool { return j.ID == d.view && (j.Status == "running" || j.Status == "paused") }) {
 		return errCancelled
 	}
-	return s.unlessByAJob(written)
+	return nil
 }
 
 // confirm ties the new bitmaps to their snapshot, if there is one, and only with that drops the old.

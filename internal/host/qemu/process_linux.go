@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
 func endingWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} }
@@ -27,16 +30,50 @@ func isOwnFolder(info os.FileInfo) bool {
 	return info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Getuid()
 }
 
-// peerFolder returns the folder in /proc of the process that listens at the other end of a Unix socket.
-func peerFolder(conn net.Conn) (dir string) {
-	if raw, err := conn.(*net.UnixConn).SyscallConn(); err == nil {
+// peerProcess returns the ID of the process that listens at the other end of a Unix socket, or zero if that can't be seen.
+func peerProcess(conn net.Conn) (pid int) {
+	socket, ok := conn.(*net.UnixConn)
+	if !ok {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if peer, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
-				dir = fmt.Sprintf("/proc/%d", peer.Pid)
+				pid = int(peer.Pid)
 			}
 		})
 	}
-	return dir
+	return pid
+}
+
+// runOf returns a text that no other run of a program on this host has, or nothing if the process can't be seen.
+func runOf(pid int) string {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	state, err := p.Stat()
+	boot, bootErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || bootErr != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s %d %d", boot, pid, state.Starttime)
+}
+
+// processOfDomain returns the ID of the one QEMU that has a libvirt domain's UUID, or else zero.
+func processOfDomain(uuid string) (pid int) {
+	all, _ := procfs.AllProcs()
+	for _, p := range all {
+		args, _ := p.CmdLine()
+		if at := slices.Index(args, "-uuid"); at < 0 || at+1 == len(args) || args[at+1] != uuid {
+			continue
+		}
+		if pid != 0 {
+			return 0
+		}
+		pid = p.PID
+	}
+	return pid
 }
 
 // share calls send with a writer to one Unix socket that passes a copy of another along.

@@ -12,7 +12,9 @@ import (
 
 func endingWithParent() *syscall.SysProcAttr { return nil }
 func detached() *syscall.SysProcAttr         { return nil }
-func peerFolder(net.Conn) string             { return "" }
+func peerProcess(net.Conn) int               { return 0 }
+func processOfDomain(string) int             { return 0 }
+func runOf(int) string                       { return "" }
 func isOwnFolder(os.FileInfo) bool           { return false }
 func giveTo(_, _ string) error               { return nil }
 

@@ -34,8 +34,6 @@ type qmp struct {
 	// prefix begins the names of this backup's nodes. scratchFailed is set once QEMU has told of a failed write to one.
 	prefix        string
 	scratchFailed error
-	// sawOtherJob is set once QEMU has told of a job that is not Meshvault's.
-	sawOtherJob bool
 }
 
 // refusedError is an answer, where any other error leaves open whether the command took effect.
@@ -113,16 +111,14 @@ func (q *qmp) await(id uint32, into any) error {
 			Error  *refusedError
 			Event  string
 			Data   struct {
-				Node      string `json:"node-name"`
-				ID, Error string
+				Node  string `json:"node-name"`
+				Error string
 			}
 		}
 		switch err := json.Unmarshal(q.in.Bytes(), &message); {
 		case err != nil:
 		case message.Event == "QUORUM_REPORT_BAD" && strings.HasPrefix(message.Data.Node, q.prefix):
 			q.scratchFailed = errors.New(message.Data.Error)
-		case message.Event == "JOB_STATUS_CHANGE" && !strings.HasPrefix(message.Data.ID, ours):
-			q.sawOtherJob = true
 		case message.ID != id:
 		case message.Error != nil:
 			return message.Error
@@ -142,16 +138,6 @@ func (q *qmp) scratchError() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.scratchFailed
-}
-
-// unlessByAJob drops the error for a write to a backing file if a job may have made it, as a stream or a commit does.
-func (q *qmp) unlessByAJob(written error) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.sawOtherJob {
-		return nil
-	}
-	return written
 }
 
 // action is one step of a transaction.

@@ -31,8 +31,6 @@ type File struct {
 	// Format is as QEMU calls it, such as qcow2.
 	Format   string
 	Writable bool
-	// Bitmap, unless empty, is exported too.
-	Bitmap string
 	// Backing, unless nil, outranks the backing file that the header names. One with no Path says that there is none.
 	Backing *File
 }
@@ -98,9 +96,6 @@ func serve(ctx context.Context, file File) (*Served, error) {
 	} else if rawfile.IsDevice(file.Path) {
 		args = append(args, "--nocache") // Another host may have written to it.
 	}
-	if file.Bitmap != "" {
-		args, contexts = append(args, "--bitmap", file.Bitmap), append(contexts, nbd.DirtyBitmap(file.Bitmap))
-	}
 	cmd := exec.CommandContext(ctx, "qemu-nbd", append(args, file.name())...)
 	cmd.SysProcAttr, cmd.Cancel = endingWithParent(), func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	s := &Served{ended: make(chan struct{})}
@@ -130,11 +125,6 @@ func (s *Served) Close() error {
 	err := s.Client.Close()
 	<-s.ended
 	return errors.Join(err, s.err, checkWriters(s.restored))
-}
-
-// editBitmap takes the steps as qemu-img bitmap does.
-func (f File) editBitmap(name string, steps ...string) error {
-	return f.change(append([]string{"bitmap"}, steps...), name)
 }
 
 // errDamaged stops a write, which could land on the guest's data if the image counts that as free.

@@ -25,14 +25,18 @@ const Qcow2Magic = "QFI\xfb"
 const allocationDepth = "qemu:allocation-depth"
 
 // ServeTarget serves the qcow2 image in a file or a device for a restore, with that size in whole sectors.
-// It makes the image if the file is missing or empty, or if the device has none. It fails if either is in use.
+// It makes the image if the file is missing or empty, or if the device has none. replace is as for rawfile.Consent.
 // data returns how many bytes the disk's data takes in clusters of some size.
-func ServeTarget(ctx context.Context, path string, exact int64, data func(cluster uint64) (uint64, error)) (*Served, error) {
+func ServeTarget(ctx context.Context, path string, replace bool, exact int64, data func(cluster uint64) (uint64, error)) (*Served, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
 	f, size := File{Path: path, Format: "qcow2", Writable: true}, (exact+511)/512*512
+	const tables = 16 << 20 // With a 64th of the size, this is more than an image takes besides its data.
+	if err := rawfile.CheckWritable(path, 0, size+size/64+tables, replace); err != nil {
+		return nil, err
+	}
 	blank, err := f.isBlank()
 	if err == nil && blank {
 		if err = f.checkRoom(ctx, size, data); err == nil {
@@ -48,8 +52,11 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 			info, err = inspect(ctx, f)
 		}
 	}
+	if err == nil && info.holder() != path {
+		err = rawfile.CheckWritable(info.holder(), 0, size, replace)
+	}
 	if err == nil {
-		err = checkUnused(info.holder())
+		err = checkUnclaimed(info.holder())
 	}
 	if err == nil && info.Size < size && info.Backing == nil {
 		err = f.checkRoom(ctx, size, data)
@@ -81,10 +88,10 @@ func ServeTarget(ctx context.Context, path string, exact int64, data func(cluste
 	return served, nil
 }
 
-// checkUnused also has the kernel say whether a device is claimed, as by a mount in another namespace.
-func checkUnused(path string) error {
+// checkUnclaimed has the kernel say whether a device is claimed, as by a mount in another namespace.
+func checkUnclaimed(path string) error {
 	if !rawfile.IsDevice(path) {
-		return inuse.Check(path)
+		return nil
 	}
 	device, err := rawfile.OpenDevice(path, 0)
 	if err != nil {
@@ -176,7 +183,7 @@ func (f File) repair(info *imageInfo) error {
 func (f File) resize(info *imageInfo, size int64) error {
 	for _, b := range info.Specific.Data.Bitmaps {
 		if isOurBitmap(b.Name) {
-			if err := f.editBitmap(b.Name, "--remove"); err != nil {
+			if err := f.change([]string{"bitmap", "--remove"}, b.Name); err != nil {
 				return err
 			}
 		}

@@ -43,8 +43,10 @@ func runVirsh(input []byte, files []*os.File, command string, args ...string) ([
 }
 
 // attribute quotes text for XML.
-func attribute(text string) string {
-	var escaped bytes.Buffer
-	_ = xml.EscapeText(&escaped, []byte(text))
-	return `"` + escaped.String() + `"`
+func attribute(text string) string { return `"` + escaped(text) + `"` }
+
+func escaped(text string) string {
+	var b bytes.Buffer
+	_ = xml.EscapeText(&b, []byte(text))
+	return b.String()
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/host/disk/inuse"
 	"github.com/meshvault/meshvault/internal/host/links"
 	"github.com/meshvault/meshvault/internal/host/restore/dirfs"
 )
@@ -184,7 +185,7 @@ func (r *restorer) clearPlace(it *item) error {
 	if !it.exists {
 		return nil
 	} else if it.old.Type != manifest.Dir {
-		return r.checkDetached(it.in.dir, it.Name, it.old)
+		return CheckDetached(it.in.dir, it.Name, it.old)
 	}
 	if err := it.in.dir.RemoveDir(it.Name); err != nil {
 		if r.Delete {
@@ -195,18 +196,25 @@ func (r *restorer) clearPlace(it *item) error {
 	return nil
 }
 
-// checkDetached fails for a file that is a disk in use. Its guest would go on writing to a file that has no name.
-func (r *restorer) checkDetached(dir *dirfs.Dir, name string, old dirfs.Info) error {
-	if old.Type != manifest.File {
+// CheckDetached fails for a file that is a disk in use. Its guest would go on writing to a file that has no name.
+func CheckDetached(dir *dirfs.Dir, name string, old dirfs.Info) error {
+	if old.Type != manifest.File || runtime.GOOS != "linux" {
 		return nil
 	}
-	return r.attached.Check(old.ID.Device, old.ID.Inode, old.Size, func() (*os.File, error) { return dir.OpenFile(name, os.O_RDONLY) })
+	f, err := dir.OpenFile(name, os.O_RDONLY)
+	if err == nil {
+		defer f.Close()
+		if now, err := dir.Opened(f).Stat(); err == nil { // The file may have changed since the restore looked at it.
+			old = now
+		}
+	}
+	return inuse.CheckDetached(f, old.ID.Device, old.ID.Inode, old.Size)
 }
 
 // unlink removes what is no folder, unless it is a disk in use.
 func (r *restorer) unlink(dir *dirfs.Dir, name string) error {
 	old, err := dir.Lstat(name)
-	if err = cmp.Or(err, r.checkDetached(dir, name, old)); err != nil {
+	if err = cmp.Or(err, CheckDetached(dir, name, old)); err != nil {
 		return err
 	}
 	return dir.Remove(name)

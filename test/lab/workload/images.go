@@ -20,7 +20,7 @@ const (
 // images is eight virtual machines that were cloned from one template.
 func images(l *layout) { imageFleet(l, false) }
 
-// machines has the same disks also as qcow2 files, which QEMU writes to, so that it can list their changed blocks.
+// machines has the same disks also as qcow2 files, which QEMU writes to.
 func machines(l *layout) { imageFleet(l, true) }
 
 // DiskName is that of the raw disk in a virtual machine's folder.

@@ -4,35 +4,45 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
+	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// newFile returns one that is open only for reading.
 func newFile(t *testing.T, size int64) *os.File {
 	t.Helper()
-	f, err := os.Create(filepath.Join(t.TempDir(), "disk"))
+	path := filepath.Join(t.TempDir(), "disk")
+	syscall.ForkLock.RLock() // No child may inherit the writer.
+	err := os.WriteFile(path, make([]byte, size), 0o600)
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return open(t, path, os.O_RDONLY)
+}
+
+func open(t *testing.T, path string, flag int) *os.File {
+	t.Helper()
+	f, err := os.OpenFile(path, flag, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = f.Close() })
-	if err := f.Truncate(size); err != nil {
-		t.Fatal(err)
-	}
 	return f
 }
 
-// checkAfterASurvey goes by a survey that has found these users, and that does not grow old.
-func checkAfterASurvey(f *os.File, size uint64, users map[[2]uint64]string) error {
+func checkDetached(f *os.File) error {
 	o, _ := objectAt(f.Name())
-	disks := Disks{taken: time.Now().Add(time.Hour), users: users}
-	return disks.Check(o.device, o.inode, size, func() (*os.File, error) { return os.Open(f.Name()) })
+	return CheckDetached(f, o.device, o.inode, 1)
 }
 
-func TestAGuestThatHasComeSinceTheSurveyIsFound(t *testing.T) {
+func TestQEMUsLocksAreToldFromThoseOfDatabases(t *testing.T) {
 	for name, c := range map[string]struct {
 		command       int
 		start, length int64
@@ -45,30 +55,100 @@ func TestAGuestThatHasComeSinceTheSurveyIsFound(t *testing.T) {
 		"the rest of the file": {unix.F_OFD_SETLK, 100, 0, false},
 		"the whole file":       {unix.F_OFD_SETLK, 0, 0, false},
 	} {
-		f := newFile(t, smallDisk)
-		if err := unix.FcntlFlock(f.Fd(), c.command, &unix.Flock_t{Type: unix.F_RDLCK, Start: c.start, Len: c.length}); err != nil {
+		f := newFile(t, 1)
+		locked := open(t, f.Name(), os.O_RDONLY)
+		if err := unix.FcntlFlock(locked.Fd(), c.command, &unix.Flock_t{Type: unix.F_RDLCK, Start: c.start, Len: c.length}); err != nil {
 			t.Fatal(err)
 		}
-		if err := checkAfterASurvey(f, smallDisk, nil); (err != nil) != c.guest {
+		if err := checkDetached(f); (err != nil) != c.guest {
 			t.Errorf("with the lock of %s, the error is %v", name, err)
 		}
 	}
 }
 
-// A loop device takes no lock, and shows only in a survey.
-func TestALargeDiskGetsASurveyOfItsOwn(t *testing.T) {
-	f := newFile(t, 1)
-	o, _ := objectAt(f.Name())
-	outdated := map[[2]uint64]string{{o.device, o.inode}: "a user who has left"}
-	if checkAfterASurvey(f, largeDisk-1, outdated) == nil {
-		t.Error("a smaller file has cost a survey")
+// Each user comes just after a check that found none, to a file of one byte.
+func TestEachCallerMindsItsUsers(t *testing.T) {
+	process := func(t *testing.T, f *os.File) {
+		cmd := exec.Command("sleep", "600")
+		if cmd.ExtraFiles = []*os.File{f}; cmd.Start() != nil {
+			t.Fatal("it has not started")
+		}
+		t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 	}
-	if err := checkAfterASurvey(f, largeDisk, outdated); err != nil {
-		t.Error(err)
+	// A descriptor that lies in a socket is in no process, like that of one in another container.
+	unseen := func(t *testing.T, f *os.File) {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err != nil || unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(int(f.Fd())), nil, 0) != nil {
+			t.Fatal("it was not sent")
+		}
+		t.Cleanup(func() { _, _ = unix.Close(pair[0]), unix.Close(pair[1]) })
+	}
+	overlay := func(t *testing.T, f *os.File) {
+		if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+			t.Fatal(err)
+		}
+		held, _ := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		t.Cleanup(func() { _ = unix.Close(held) })
+		process(t, f)
+	}
+	detached := func(path string) error {
+		f := open(t, path, os.O_RDONLY)
+		defer f.Close()
+		return checkDetached(f)
+	}
+	callers := []func(string) error{CheckWriters, Check, ProveReplaceable, ProveWritable, detached}
+	for name, c := range map[string]struct {
+		use            func(*testing.T, *os.File)
+		flag           int
+		refused, named string
+	}{
+		"a reader":         {process, os.O_RDONLY, "...x.", `("sleep")`},
+		"an unseen reader": {unseen, os.O_RDONLY, "...x.", unseenProgram},
+		"a writer":         {process, os.O_WRONLY, "xxxx.", `("sleep")`},
+		"an unseen writer": {unseen, os.O_RDWR, "xxxxx", unseenProgram},
+		"an overlay":       {overlay, os.O_RDWR, "xxxxx", "process"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFile(t, 1)
+			if !isLocal(f) {
+				t.Skip("it needs a local file system")
+			}
+			_ = f.Close()
+			for i, caller := range callers {
+				if err := caller(f.Name()); err != nil {
+					t.Errorf("caller %d refuses an idle file: %v", i, err)
+				}
+			}
+			f = open(t, f.Name(), c.flag)
+			c.use(t, f)
+			_ = f.Close()
+			for i, caller := range callers {
+				if err := caller(f.Name()); (err != nil) != (c.refused[i] == 'x') || err != nil && !strings.Contains(err.Error(), c.named) {
+					t.Errorf("caller %d gets %v", i, err)
+				}
+			}
+		})
 	}
 }
 
-func TestWithoutProcOnlyLocksShow(t *testing.T) {
+func BenchmarkCheckDetached(b *testing.B) {
+	for name, flag := range map[string]int{"idle": os.O_RDONLY, "written": os.O_RDWR} {
+		b.Run(name, func(b *testing.B) {
+			f, err := os.OpenFile(b.TempDir()+"/file", flag|os.O_CREATE, 0o600)
+			if err != nil || os.Truncate(f.Name(), 1) != nil {
+				b.Fatal(err)
+			}
+			defer f.Close()
+			for o, _ := objectAt(f.Name()); b.Loop(); {
+				if err := CheckDetached(f, o.device, o.inode, 1); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestWithoutProcLocksStillShow(t *testing.T) {
 	f, done := newFile(t, 1), make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread has a root of its own, and so must end with this goroutine.
@@ -91,19 +171,5 @@ func TestWithoutProcOnlyLocksShow(t *testing.T) {
 		t.Skip("it needs root")
 	} else if err != nil {
 		t.Fatal(err)
-	}
-}
-
-// Meshvault locks the whole of an overlay. That shows only in a survey, as a loop device does.
-func TestKnownBugASmallDisksNewUserIsMissedUnlessItLocksAsQEMUDoes(t *testing.T) {
-	f := newFile(t, smallDisk)
-	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
-		t.Fatal(err)
-	}
-	if checkAfterASurvey(f, largeDisk, nil) == nil {
-		t.Error("a large disk's user is missed too")
-	}
-	if err := checkAfterASurvey(f, largeDisk-1, nil); err != nil {
-		t.Errorf("the bug is gone, so delete this test and the known issue: %v", err)
 	}
 }

@@ -5,31 +5,44 @@ package inuse
 import (
 	"fmt"
 	"os"
-	"time"
 )
 
-func findUser(string, bool) (string, error) { return "", nil }
-
-// Doubt says why a disk may have a user that neither Check nor a lock would find, or else returns nothing.
-func Doubt(string) string { return "only Linux tells who else uses it" }
-
-// WhoHasOpen finds no process but on Linux.
-func WhoHasOpen(...string) (Process, bool) { return Process{}, false }
-
-// Version returns a text that differs after a write to a file, and when that last changed.
-func Version(path string) (string, time.Time, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return "", time.Time{}, err
+// findUser sees no user outside Linux.
+func findUser(path string, _ concern) (string, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil || info.Mode().IsRegular() && info.Size() == 0:
+		return "", nil
+	case info.Mode().IsRegular():
+		return userOfFile(path)
 	}
-	return fmt.Sprint(info.Size(), info.ModTime().UnixNano()), info.ModTime(), nil
+	return "", unproven("it is a device")
 }
 
-func usersOfDisks() map[[2]uint64]string { return nil }
+// CheckDetached sees no user outside Linux.
+func CheckDetached(_ *os.File, _, _, _ uint64) error { return nil }
 
-func lockedInodes() map[uint64][]uint64 { return nil }
+// Rename gives a file the name path, if mayReplace allows that for the file which has the name.
+func Rename(from, path string, mayReplace func() error) error {
+	if err := mayReplace(); err != nil {
+		return err
+	}
+	return os.Rename(from, path)
+}
 
-func hasEmulatorsLock(func() (*os.File, error)) bool { return false }
+// Version returns a text that differs after a write to a file.
+func Version(path string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprint(info.Size(), info.ModTime().UnixNano()), nil
+}
 
 // Writers finds none outside Linux.
 func Writers(string) int { return 0 }
+
+// IDOf returns the zero ID outside Linux.
+func IDOf(string) ID { return ID{} }
+
+// OpenBy finds no file outside Linux.
+func OpenBy(int) []OpenFile { return nil }

@@ -30,44 +30,31 @@ func lockedInodes() map[uint64][]uint64 {
 	return devices
 }
 
-// isLocked reports whether a QEMU has locked a file for writing or, with readers, at all.
-func isLocked(f *os.File, readers bool) bool {
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: writeLock, Len: 1}
-	if readers {
-		lock.Start, lock.Len = firstLock, lastLock+1-firstLock
+// isLocked reports whether a QEMU has locked a file for writing or, with readers, at all. f is nil for a file that can't be read.
+func isLocked(f *os.File, o object, readers bool) bool {
+	if f == nil {
+		return readers && slices.Contains(lockedInodes()[o.inode], o.device)
 	}
-	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK && lock.Start >= firstLock
+	return hasDiskLock(f, readers)
 }
 
-// hasEmulatorsLock asks a file of any kind for a lock that emulatorsLock would match. Databases lock bytes nearby.
-func hasEmulatorsLock(open func() (*os.File, error)) bool {
-	const span, noProcess = 10, -1
-	f, err := open()
-	if err != nil {
+// hasDiskLock asks a file for a lock that emulatorsLock would match. Databases lock bytes nearby.
+func hasDiskLock(f *os.File, readers bool) bool {
+	const span = 10
+	ask := func(start, length int64) (lock unix.Flock_t, held bool) {
+		lock = unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}
+		err := unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock)
+		return lock, err == nil && lock.Type != unix.F_UNLCK
+	}
+	if !readers {
+		lock, held := ask(writeLock, 1)
+		return held && lock.Start >= firstLock
+	}
+	if _, held := ask(firstLock, lastLock+1-firstLock); !held {
 		return false
 	}
-	defer f.Close()
 	return slices.ContainsFunc([]int64{firstLock, lastLock + 1 - span}, func(start int64) bool {
-		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: span}
-		return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK &&
-			lock.Pid == noProcess && lock.Start >= start && lock.Len > 0 && lock.Start+lock.Len <= start+span
+		lock, held := ask(start, span) // The lock of an open file, or of another host, has no process.
+		return held && lock.Pid <= 0 && lock.Start >= start && lock.Len > 0 && lock.Start+lock.Len <= start+span
 	})
-}
-
-// lockHolder finds a QEMU whose process can't be seen.
-func lockHolder(path string, o object, readers bool) string {
-	if o.isDevice() {
-		return ""
-	}
-	var locked bool
-	if f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-		defer f.Close()
-		locked = isLocked(f, readers)
-	} else {
-		locked = readers && slices.Contains(lockedInodes()[o.inode], o.device)
-	}
-	if locked {
-		return lockingEmulator
-	}
-	return ""
 }

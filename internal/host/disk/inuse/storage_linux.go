@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -138,15 +137,15 @@ func (a storage) liesOn(b storage) bool {
 	return a.root == b.root && a.from < b.to && b.from < a.to
 }
 
-// Version returns a text that differs after a write to a file, and when that last changed.
-// A device has no such time, and its text shows only this host's writes since it was attached.
-func Version(path string) (string, time.Time, error) {
+// Version returns a text that differs after a write to a file.
+// That of a device shows only this host's writes since it was attached.
+func Version(path string) (string, error) {
 	var s unix.Stat_t
 	if err := unix.Stat(path, &s); err != nil {
-		return "", time.Time{}, &os.PathError{Op: "stat", Path: path, Err: err}
+		return "", &os.PathError{Op: "stat", Path: path, Err: err}
 	}
 	if s.Mode&unix.S_IFMT != unix.S_IFBLK {
-		return fmt.Sprint(s.Ino, s.Size, s.Mtim.Nano(), s.Ctim.Nano()), time.Unix(s.Ctim.Unix()), nil
+		return fmt.Sprint(s.Ino, s.Size, s.Mtim.Nano(), s.Ctim.Nano()), nil
 	}
 	if f, err := os.Open(path); err == nil { // Readers see a write that is only in the cache, and the counts don't.
 		_, _ = f.Sync(), f.Close()
@@ -156,5 +155,5 @@ func Version(path string) (string, time.Time, error) {
 	var counts [sectorsDiscarded + 1]string
 	text, err := os.ReadFile(hostSysfs.folder(device) + "/stat")
 	copy(counts[:], strings.Fields(string(text)))
-	return counts[sectorsWritten] + " " + counts[sectorsDiscarded], time.Time{}, err
+	return counts[sectorsWritten] + " " + counts[sectorsDiscarded], err
 }

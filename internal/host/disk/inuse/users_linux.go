@@ -10,33 +10,28 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
-// search looks for the users of some storage.
+// search looks for the users of some storage among what this process can see.
 type search struct {
-	target storage
-	// readers says that a process which relies on the bytes is a user, even if it can't write them.
-	readers bool
+	target  storage
+	concern concern
 	// shares remembers the answers of touches.
 	shares map[object]bool
 }
 
-func findUser(path string, readers bool) (string, error) {
-	target, ok := objectAt(path)
-	if !ok {
-		return "", nil
-	}
-	processes, err := procfs.AllProcs()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A rescue system may have no /proc. Locks and devices still show.
-		return "", err
-	}
-	processes = slices.DeleteFunc(processes, func(p procfs.Proc) bool { return p.PID == os.Getpid() })
-	s := search{hostSysfs.locate(target), readers, map[object]bool{target: true}}
-	return cmp.Or(s.process(processes), s.mount(), s.device(), lockHolder(path, target, readers)), nil
+func searchFor(target object, c concern) search {
+	return search{hostSysfs.locate(target), c, map[object]bool{target: true}}
+}
+
+func (s search) user() string { return cmp.Or(s.process(), s.mount(), s.device()) }
+
+// processes returns none in a rescue system that has no /proc. Leases, locks and devices still show there.
+func processes() procfs.Procs {
+	all, _ := procfs.AllProcs()
+	return all
 }
 
 func (s search) touches(o object) bool {
@@ -68,9 +63,10 @@ func infoOf(p procfs.Proc, descriptor string) []byte {
 }
 
 var (
-	// writable and locking match the fdinfo of a descriptor.
-	writable = regexp.MustCompile(`(?m)^flags:\s+\d*[12]$`)
-	locking  = regexp.MustCompile(`(?m)^lock:.* (OFDLCK|POSIX) `)
+	// writable, writeOnly and locking match the fdinfo of a descriptor.
+	writable  = regexp.MustCompile(`(?m)^flags:\s+\d*[12]$`)
+	writeOnly = regexp.MustCompile(`(?m)^flags:\s+\d*1$`)
+	locking   = regexp.MustCompile(`(?m)^lock:.* (OFDLCK|POSIX) `)
 	// emulator matches the names of QEMU's programs that open disks.
 	emulator = regexp.MustCompile(`^(qemu-(system|kvm|storage|nbd|img|io)|qemu$|kvm$)`)
 )
@@ -89,24 +85,64 @@ func isMeshvault(p procfs.Proc) bool {
 	return strings.HasPrefix(filepath.Base(program), "meshvault") || program != "" && program == own
 }
 
-func (s search) process(all procfs.Procs) string {
-	for _, p := range all {
-		name, _ := p.Comm() // It may have ended.
-		open, err := openObjects(p)
-		if errors.Is(err, fs.ErrPermission) && len(s.target.path) > 0 && isEmulator(p) { // On a file, its locks would show.
-			return fmt.Sprintf("process %d (%q), for all that can be told without root", p.PID, name)
+// process passes over the calling process.
+func (s search) process() string {
+	for _, p := range processes() {
+		if user := s.use(p); user != "" && p.PID != os.Getpid() {
+			return user
 		}
-		for descriptor, o := range open {
-			if !s.touches(o) {
-				continue
-			}
-			info := infoOf(p, descriptor)
-			if writable.Match(info) || s.readers && (locking.Match(info) || isEmulator(p)) { // Other readers, such as udev, come to no harm.
-				return fmt.Sprintf("process %d (%q)", p.PID, name)
+	}
+	return ""
+}
+
+func nameOf(p procfs.Proc) string {
+	name, _ := p.Comm() // It may have ended.
+	return fmt.Sprintf("process %d (%q)", p.PID, name)
+}
+
+// use names a process if it is a user.
+func (s search) use(p procfs.Proc) string {
+	infos, err := s.descriptors(p)
+	if errors.Is(err, fs.ErrPermission) && len(s.target.path) > 0 && isEmulator(p) { // On a file, its locks would show.
+		return nameOf(p) + ", for all that can be told without root"
+	}
+	for _, info := range infos {
+		if s.concern == anybody || writable.Match(info) || s.concern == disks && (locking.Match(info) || isEmulator(p)) {
+			return nameOf(p)
+		}
+	}
+	return ""
+}
+
+// descriptors returns the fdinfo of each by which a process has the target open.
+func (s search) descriptors(p procfs.Proc) (infos [][]byte, _ error) {
+	open, err := openObjects(p)
+	for descriptor, o := range open {
+		if s.touches(o) {
+			infos = append(infos, infoOf(p, descriptor))
+		}
+	}
+	return infos, err
+}
+
+// diskProgram finds a QEMU, or a Meshvault that has locked an overlay or a disk that it restores.
+func (s search) diskProgram() string {
+	for _, p := range processes() {
+		if emulates := isEmulator(p); emulates || isMeshvault(p) {
+			if infos, _ := s.descriptors(p); emulates && len(infos) > 0 || slices.ContainsFunc(infos, locking.Match) {
+				return nameOf(p)
 			}
 		}
 	}
 	return ""
+}
+
+// hasVisibleWriter counts the calling process too, whose output may go to the target.
+func (s search) hasVisibleWriter() bool {
+	return slices.ContainsFunc(processes(), func(p procfs.Proc) bool {
+		infos, _ := s.descriptors(p)
+		return slices.ContainsFunc(infos, writable.Match)
+	})
 }
 
 // mount only names a user. A mount in another namespace shows as a device, or makes Linux refuse O_EXCL.
@@ -141,76 +177,35 @@ func (a storage) isBuiltOn(o object) bool {
 	return slices.Contains(a.path, o) || slices.ContainsFunc(a.within, func(lower storage) bool { return lower.isBuiltOn(o) })
 }
 
-func usersOfDisks() map[[2]uint64]string {
-	users := map[[2]uint64]string{}
-	folders, _ := filepath.Glob(string(hostSysfs) + "/block/loop*")
-	for _, folder := range folders {
-		if o, ok := behindLoop(folder); ok {
-			users[[2]uint64{o.device, o.inode}] = "the device " + nodeOf(folder)
-		}
-	}
-	processes, _ := procfs.AllProcs() // A rescue system may have no /proc, and then has no guests.
-	for _, p := range processes {
-		name, _ := p.Comm()
-		emulates := isEmulator(p)
-		if !emulates && !isMeshvault(p) {
-			continue
-		}
-		open, _ := openObjects(p)
-		for descriptor, o := range open {
-			if emulates || locking.Match(infoOf(p, descriptor)) { // Meshvault locks an overlay, and a disk that it restores.
-				users[[2]uint64{o.device, o.inode}] = fmt.Sprintf("process %d (%q)", p.PID, name)
-			}
-		}
-	}
-	return users
-}
-
 // Writers counts the processes that have a file open for writing.
 func Writers(path string) (count int) {
 	target, ok := objectAt(path)
 	if !ok {
 		return 0
 	}
-	s := search{hostSysfs.locate(target), false, map[object]bool{target: true}}
-	processes, _ := procfs.AllProcs()
-	for _, p := range processes {
-		if s.process(procfs.Procs{p}) != "" {
+	s := searchFor(target, writers)
+	for _, p := range processes() {
+		if s.use(p) != "" {
 			count++
 		}
 	}
 	return count
 }
 
-// WhoHasOpen returns the oldest process that has all the files open that now have these names.
-func WhoHasOpen(paths ...string) (oldest Process, found bool) {
-	var wanted []object
-	for _, path := range paths {
-		o, _ := objectAt(path) // No process has the zero object.
-		wanted = append(wanted, o)
+// IDOf returns the zero ID for all but a block device, and a plain file that is not empty.
+func IDOf(path string) ID {
+	if o, ok := objectAt(path); ok {
+		return ID(o)
 	}
-	processes, _ := procfs.AllProcs()
-	for _, p := range processes {
-		open, _ := openObjects(p)
-		lacking := slices.Clone(wanted)
-		for _, has := range open {
-			lacking = slices.DeleteFunc(lacking, func(o object) bool { return o == has })
-		}
-		if len(lacking) > 0 {
-			continue
-		}
-		if next, err := describe(p); err == nil && (!found || next.Started.Before(oldest.Started)) {
-			oldest, found = next, true
-		}
-	}
-	return oldest, found
+	return ID{}
 }
 
-func describe(p procfs.Proc) (Process, error) {
-	const tick = 10 * time.Millisecond
-	var uptime unix.Timespec
-	stat, err := p.Stat()
-	err = cmp.Or(err, unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime))
-	age := time.Duration(uptime.Nano()) - time.Duration(stat.Starttime+1)*tick
-	return Process{Run: fmt.Sprint(p.PID, stat.Starttime), Started: time.Now().Add(-age)}, err
+// OpenBy returns the files that a process has open, or none if they can't be seen.
+func OpenBy(pid int) (files []OpenFile) {
+	p := procfs.Proc{PID: pid}
+	open, _ := openObjects(p)
+	for descriptor, o := range open {
+		files = append(files, OpenFile{fmt.Sprintf("/proc/%d/fd/%s", pid, descriptor), ID(o), !writeOnly.Match(infoOf(p, descriptor))})
+	}
+	return files
 }

@@ -80,9 +80,13 @@ func open(path string, flag int) (File, error) {
 	return File{f}, err
 }
 
-// Flush syncs, and fails if a writer has come meanwhile, since no lock keeps out a QEMU that has a /dev of its own.
-// Once a device is closed, the system may start the volumes that it now holds.
-func (f File) Flush() error { return cmp.Or(f.Sync(), inuse.CheckWriters(f.Name())) }
+// Finish closes a file that has been written and synced. It fails if a writer has come meanwhile, since not every guest heeds the lock.
+func (f File) Finish() error {
+	if IsDevice(f.Name()) { // Once it is closed, the system may start the volumes that it now holds.
+		return cmp.Or(inuse.CheckWriters(f.Name()), f.Close())
+	}
+	return cmp.Or(f.Close(), inuse.CheckWriters(f.Name()))
+}
 
 // NextData returns the first offset from offset on that is not in a hole.
 func (f File) NextData(offset int64) int64 { return dirfs.NextData(f.File, offset) }

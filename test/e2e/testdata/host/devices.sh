@@ -17,7 +17,7 @@ dump latest "$here/dev/disk" | grep -qa "the second text"
 exits 1 "a device is in the way" restore "latest:$here/dev" --target dev --verify
 [ -b dev/disk ]
 [ -L dev/alias ]
-exits 1 "in use" dump latest "$here/dev/disk" --target dev/alias
+exits 1 "in use" dump latest "$here/dev/disk" --target dev/alias --replace
 truncate -s 1M small
 spare=$(losetup -f --show small)
 trap 'losetup -d "$spare"' EXIT
@@ -25,6 +25,8 @@ exits 1 "nothing was written" dump latest "$here/dev/disk" --target "$spare"
 truncate -s 320M small
 losetup -c "$spare"
 dump latest "$here/dev/disk" --target "$spare"
+exits 1 "give --replace" dump latest "$here/dev/disk" --target "$spare"
+dump latest "$here/dev/disk" --target "$spare" --replace
 exits 1 "nothing was written" dump latest --target "$spare"
 dump latest "$here/dev/disk" | cmp - "$spare"
 dump latest "$here/dev/disk" | cmp - small

@@ -4,47 +4,50 @@ package dumpfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// This shows an open bug of docs/known-issues.md, and passes only while that is there.
-func TestKnownBugAGuestThatStartsJustBeforeTheRenameLosesItsDisk(t *testing.T) {
-	for name, c := range map[string]struct {
-		at    uint32
-		loses bool
-	}{
-		"it starts after the last check":  {unix.SYS_RENAMEAT, true},
-		"it starts before the last check": {unix.SYS_FSYNC, false},
-	} {
+// The guest's open has found the old file just before each step of the replacement.
+func TestAGuestThatStartsJustBeforeTheRenameKeepsItsDisk(t *testing.T) {
+	for name, call := range map[string]uint32{"after the last check": unix.SYS_RENAMEAT2, "before the last check": unix.SYS_FSYNC} {
 		t.Run(name, func(t *testing.T) {
-			target := t.TempDir() + "/disk"
-			check(t, os.WriteFile(target, make([]byte, 1<<20), 0o600))
-			var used os.FileInfo
-			err := interrupt(t, c.at, func() error { return Write(target, io.Discard, 0, writing(nil)) }, func() {
-				f, err := os.OpenFile(target, os.O_RDWR, 0)
-				check(t, err)
-				guest := exec.Command("sleep", "600")
-				guest.ExtraFiles = []*os.File{f}
+			dir := t.TempDir()
+			target := dir + "/disk"
+			check(t, os.WriteFile(target, []byte("the guest's"), 0o600))
+			used, err := os.Stat(target)
+			check(t, err)
+			guest := exec.Command("sh", "-c", `exec sleep 600 3<>"$0"`, target)
+			err = interrupt(t, call, func() error { return Write(target, true, io.Discard, 0, writing(nil)) }, func() {
 				check(t, guest.Start())
 				t.Cleanup(func() { _, _ = guest.Process.Kill(), guest.Wait() })
-				used, err = f.Stat()
-				check(t, errors.Join(err, f.Close()))
+				// It has the file open, or waits for the lease.
+				waits := regexp.MustCompile(fmt.Sprintf(`-> LEASE +BREAKER +WRITE +%d `, guest.Process.Pid))
+				for {
+					locks, _ := os.ReadFile("/proc/locks")
+					if open, err := os.Stat(fmt.Sprintf("/proc/%d/fd/3", guest.Process.Pid)); err == nil && os.SameFile(open, used) || waits.Match(locks) {
+						return
+					}
+					time.Sleep(time.Millisecond)
+				}
 			})
-			if (err == nil) != c.loses || err != nil && !strings.Contains(err.Error(), "in use by") {
+			if err == nil || !strings.Contains(err.Error(), "in use by") {
 				t.Errorf("the dump ends with %v", err)
 			}
 			now, err := os.Stat(target)
 			check(t, err)
-			if lost := !os.SameFile(now, used); lost != c.loses {
-				t.Errorf("the guest has lost its disk: %v", lost)
+			if names, _ := os.ReadDir(dir); !os.SameFile(now, used) || len(names) != 1 {
+				t.Errorf("the guest has lost its disk, or the dump has left a file: %v", names)
 			}
 		})
 	}
