@@ -70,6 +70,8 @@ type BeginRequest struct {
 
 // BeginResponse tells a host what to build on and where to send.
 type BeginResponse struct {
+	// Seen is the site's position among its changes, for the commit.
+	Seen uint64 `cbor:",omitzero"`
 	// Base is listed at this site and pinned under the key. It is nil if the
 	// site lists no snapshot of the dataset, or offers none for OnePass.
 	Base *SnapshotInfo
@@ -210,6 +212,8 @@ type CommitRequest struct {
 	Began uint64
 	// Started is that of Begin, or zero.
 	Started time.Time `cbor:"Started?,omitzero"`
+	// Seen is that of Begin. Without it the node has to ask whether the host still waits, which takes a round trip.
+	Seen uint64 `cbor:"Seen?,omitzero"`
 	// Private becomes the snapshot's.
 	Private bool `cbor:",omitempty"`
 	// Config and Patterns, unless empty, become its record.NoteConfig and record.NotePatterns.
@@ -243,6 +247,9 @@ type AwaitRequest struct {
 	ID record.ID
 	// Sites is how many, or 0 for all. More than there are is Invalid.
 	Sites int
+	// Doubted are the sites that were on record as listing the snapshot when its commit was confirmed. The commit may have
+	// been a repeat of one at a site that has since been destroyed. So each counts only once it has answered afresh.
+	Doubted []string `cbor:"Doubted?,omitzero"`
 }
 
 // AwaitPoll is the longest that a site holds an Await before it answers.

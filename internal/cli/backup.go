@@ -178,7 +178,7 @@ func (a *app) awaitSites(ctx context.Context, sites []*client.Site, info *api.Sn
 		defer cancel()
 	}
 	defer a.messages.Progress(func() string { return "saved as " + info.ID.Short() + "; waiting for other sites" })()
-	listed, err := sites[0].Await(ctx, info.ID, flags.waitFor.sites, sites[1:]...)
+	listed, err := sites[0].Await(ctx, info, flags.waitFor.sites, sites[1:]...)
 	if errors.Is(err, client.ErrSnapshotGone) || errors.Is(err, client.ErrSnapshotForgotten) {
 		return exit.With(exit.Failed, fmt.Errorf("%w; run the backup again", err))
 	}

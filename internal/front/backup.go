@@ -2,18 +2,15 @@ package front
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -37,9 +34,11 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
+	var seen uint64
+	f.Group.Look(func(r kv.Reader) { seen = changes.Position(r) })
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
-		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherSources: begun.OtherSources,
+		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherSources: begun.OtherSources, Seen: seen,
 	}, nil
 }
 
@@ -91,47 +90,4 @@ func (f *front) sites() (sites []api.SiteNodes) {
 
 func (f *front) end(ctx context.Context, req *api.EndRequest) (*rpc.Empty, error) {
 	return pin.End.Propose(ctx, f.Group, &[]pin.Pin{{Key: req.Key}})
-}
-
-// await answers when enough sites list the snapshot, or after api.AwaitPoll.
-func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitResponse, error) {
-	if _, err := f.listed(ctx, req.ID); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, api.AwaitPoll)
-	defer cancel()
-	resp := &api.AwaitResponse{}
-	var members []string
-	var expired bool
-	for version, replaying := uint64(0), true; ; {
-		changed := f.Group.Changed()
-		f.Group.View(func(r kv.Reader, _ consensus.Position) {
-			if v := ledger.Version(r); v != version || replaying {
-				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
-				version, resp.Sites, expired, members = v, e.Sites, e.Expired, f.Catalog.Mesh.MemberNames(r)
-				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
-					members = append(members, f.Catalog.Site)
-				}
-				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
-			}
-		})
-		if req.Sites < 0 || req.Sites > len(members) && !replaying {
-			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(members))
-		}
-		resp.Done = len(resp.Sites) >= req.Sites
-		if req.Sites == 0 {
-			resp.Done = !replaying && !slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(resp.Sites, site) })
-		}
-		if resp.Done {
-			return resp, nil
-		}
-		if expired {
-			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s has been moved to the trash", req.ID.Short())
-		}
-		select {
-		case <-ctx.Done():
-			return resp, nil
-		case <-changed:
-		}
-	}
 }

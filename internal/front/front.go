@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -32,6 +33,8 @@ type Config struct {
 	Credentials *trust.Credentials
 	// ClaimName is access.Service.ClaimName.
 	ClaimName func(ctx context.Context, host string) error
+	// Confirm is gossip.Gossip.Confirm.
+	Confirm func(ctx context.Context, sites []string, patience time.Duration) catalog.Counted
 	// Outage is repair.Repair.Outage.
 	Outage func() (why string, total bool)
 	// Scratch is a folder on the node's disk, for files that have no name.

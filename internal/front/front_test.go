@@ -54,8 +54,8 @@ func serve(s *meshtest.Site, n *meshtest.Node, meter ingest.Meter, claimName fun
 		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog.Snapshots, Gate: n.Gate, Replicator: n.Replicator, Meter: meter, Credentials: n.Creds, Trees: trees,
 	})
 	front.Serve(front.Config{
-		ClaimName: claimName,
-		Ingest:    intake, Trees: trees, Outage: func() (string, bool) { return "", false },
+		ClaimName: claimName, Confirm: n.Gossip.Confirm,
+		Ingest: intake, Trees: trees, Outage: func() (string, bool) { return "", false },
 		Group: n.Group, Store: n.Store.Chunks, Catalog: s.Catalog, Detector: n.Detector, Mux: n.Mux, Credentials: n.Creds,
 	})
 }
@@ -88,7 +88,7 @@ func (h host) prepareTree(tree manifesttest.Tree, files uint64) *api.CommitReque
 	begun := call(h, api.Begin, &api.BeginRequest{Host: "web", Dataset: "d", Key: key})
 	upload := &api.UploadRequest{Host: "web", Key: key, Names: block.Names(snap.Blocks()), Bulk: rpc.Bulk{Parts: block.Encodings(snap.Blocks())}}
 	return &api.CommitRequest{
-		Host: "web", Dataset: "d", Key: key, Parents: begun.Parents, Root: snap.Root, Files: files, Bytes: files,
+		Host: "web", Dataset: "d", Key: key, Parents: begun.Parents, Seen: begun.Seen, Root: snap.Root, Files: files, Bytes: files,
 		Receipts: []api.Receipt{{Names: upload.Names, MAC: call(h, api.Upload, upload).MAC}},
 	}
 }

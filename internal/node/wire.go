@@ -121,7 +121,7 @@ func (n *node) wire() error {
 	})
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,
-		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName,
+		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName, Confirm: links.Confirm,
 	})
 	s3Requests := metrics.NewS3Requests()
 	if err := door.Serve(door.Config{

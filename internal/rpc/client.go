@@ -130,7 +130,7 @@ func (s *localStream) writeReply(_ context.Context, m message, _ bool) error {
 
 func (c *Client) exchangeLocally(ctx context.Context, path string, request message, room room) ([]byte, error) {
 	s := &localStream{request: request, room: room}
-	if err := c.options.Local.dispatch(ctx, call{caller: c.creds.Identity(), path: path, size: request.size(), stream: s}); err != nil {
+	if err := c.options.Local.dispatch(forNodeItself(ctx), call{caller: c.creds.Identity(), path: path, size: request.size(), stream: s}); err != nil {
 		return nil, &Error{Code: wireCode(err), Message: err.Error(), cause: ctx.Err()}
 	}
 	return s.reply, nil

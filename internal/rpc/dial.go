@@ -89,14 +89,19 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	if err := client.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	switch {
-	case client.ConnectionState().NegotiatedProtocol != config.NextProtos[0]:
+	if client.ConnectionState().NegotiatedProtocol != config.NextProtos[0] {
 		err := versionError(addr)
 		if local := c.options.Local; local != nil {
 			local.warnOfVersion(err)
 		}
 		return nil, err
-	case c.options.Purpose != Purpose{}:
+	}
+	if c.options.Local == nil && !c.options.WAN {
+		if err := secure.writeFrame(purposeFrame, confirmsLabel, nil); err != nil {
+			return nil, err
+		}
+	}
+	if c.options.Purpose != (Purpose{}) {
 		return secure, secure.writeFrame(purposeFrame, c.options.Purpose.label(), nil)
 	}
 	return secure, nil

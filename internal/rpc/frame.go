@@ -34,6 +34,10 @@ const (
 	messageFrame     frameKind = 'm'
 	lastMessageFrame frameKind = 'M'
 
+	// A node asks whether the caller of a Change still waits, and a client that does says so.
+	askFrame   frameKind = '?'
+	stillFrame frameKind = '!'
+
 	frameHeaderBytes = 6
 )
 

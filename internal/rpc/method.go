@@ -66,9 +66,11 @@ func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) 
 				carrier.bulk().skipPadding(len(body))
 			}
 		}
+		ctx, end := m.withChange(ctx, req)
+		defer end()
 		var resp *Resp
 		err := mux.intercepted(ctx, Request{m.Path, m.Allow, req, func() any { return resp }}, func() (err error) {
-			// A call that has waited at a paused node must not undo what its caller has done since giving it up.
+			// A call may have waited at a paused node. This is the only check for a caller that confirms no changes.
 			if Caller(ctx).Role != trust.Node && HasLeft(ctx) {
 				return Errorf(Unavailable, "the caller has given up")
 			}

@@ -40,7 +40,7 @@ func (c *pooled) call(ctx context.Context, path string, request message, room ro
 	})
 	trace := traceOf(ctx)
 	sent := c.send(path, request, trace)
-	answer, reports, err := c.awaitAnswer(trace)
+	answer, reports, err := c.awaitAnswer(trace, ctx.Err)
 	switch {
 	case err == nil:
 		reply, state, err = c.readAnswer(answer, room)
@@ -80,7 +80,8 @@ func (c *pooled) send(path string, request message, trace *Trace) (wait func() e
 }
 
 // awaitAnswer returns the first frame that is no report of progress, and counts those that were.
-func (c *pooled) awaitAnswer(trace *Trace) (answer frame, reports int, err error) {
+// It confirms the call whenever the node asks, unless givenUp returns an error.
+func (c *pooled) awaitAnswer(trace *Trace, givenUp func() error) (answer frame, reports int, err error) {
 	var admitted time.Time
 	for ; ; reports++ {
 		f, err := c.frames.read(c)
@@ -97,6 +98,12 @@ func (c *pooled) awaitAnswer(trace *Trace) (answer frame, reports int, err error
 		case readyFrame, unreadyFrame:
 			if trace != nil {
 				trace.Heartbeat(f.kind == readyFrame)
+			}
+		case askFrame:
+			if err := givenUp(); err != nil {
+				return f, reports, errors.Join(err, c.Close())
+			} else if err := c.writeFrame(stillFrame, "", nil); err != nil {
+				return f, reports, err
 			}
 		default:
 			return f, reports, nil
@@ -126,7 +133,7 @@ func (c *pooled) readAnswer(f frame, room room) ([]byte, callState, error) {
 // A frame's header lies within one TLS record, so the interruption has not split it.
 func (c *pooled) drain() bool {
 	_ = c.SetDeadline(time.Now().Add(drainTime)) // Reading reports a closed connection.
-	f, _, err := c.awaitAnswer(nil)
+	f, _, err := c.awaitAnswer(nil, func() error { return context.Canceled })
 	if err != nil || f.size > drainBytes {
 		return false
 	}

@@ -37,6 +37,8 @@ type session struct {
 	conn   *acceptedConn
 	frames frameReader
 	slow   bool
+	// confirms says that the client answers each askFrame.
+	confirms bool
 	// unread is what is left of the present request's body, and broken says that no other can follow.
 	unread int64
 	broken bool
@@ -77,6 +79,8 @@ func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
 		switch f, err := s.frames.read(c); {
 		case err == nil && f.kind == requestFrame:
 			s.serve(calls, f)
+		case err == nil && f == frame{kind: purposeFrame, label: confirmsLabel}:
+			s.confirms = true
 		case err == nil && f.kind == purposeFrame && f.size == 0:
 			calls = WithPurpose(ctx, parsePurpose(f.label))
 		default:

@@ -273,7 +273,7 @@ func TestAWaitDoesNotCountOnASiteThatHasLostTheSnapshot(t *testing.T) {
 	site := awaitingSites(t)
 	lacks := func() (*api.AwaitResponse, error) { return nil, rpc.Errorf(rpc.NotFound, "it is not listed") }
 	wiped := site("a", lacks)
-	if listed, err := wiped.Await(t.Context(), [32]byte{1}, 2, site("c", lacks)); !errors.Is(err, client.ErrSnapshotGone) {
+	if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, site("c", lacks)); !errors.Is(err, client.ErrSnapshotGone) {
 		t.Errorf("with no copy left, the wait ends with %v, %v", listed, err)
 	}
 
@@ -281,7 +281,7 @@ func TestAWaitDoesNotCountOnASiteThatHasLostTheSnapshot(t *testing.T) {
 	other := site("b", func() (*api.AwaitResponse, error) {
 		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b", "c"}[:min(1+asked.Add(1), 3)]}, nil
 	})
-	if listed, err := wiped.Await(t.Context(), [32]byte{1}, 2, other); err != nil || strings.Join(listed, " ") != "b c" {
+	if listed, err := wiped.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || strings.Join(listed, " ") != "b c" {
 		t.Errorf("with a copy elsewhere, the wait ends with %v, %v", listed, err)
 	}
 }
@@ -297,7 +297,7 @@ func TestAWaitForOtherSitesOutlastsItsOwn(t *testing.T) {
 		return &api.AwaitResponse{Done: true, Sites: []string{"a", "b"}}, nil
 	})
 	away.Timing.Patience, other.Timing.Patience = 0, 0
-	if listed, err := away.Await(t.Context(), [32]byte{1}, 2, other); err != nil || len(listed) != 2 {
+	if listed, err := away.Await(t.Context(), &api.SnapshotInfo{ID: [32]byte{1}}, 2, other); err != nil || len(listed) != 2 {
 		t.Errorf("the wait ends with %v, %v", listed, err)
 	}
 }

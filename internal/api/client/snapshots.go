@@ -77,9 +77,12 @@ func (s *Site) AwaitVerdict(ctx context.Context, info *api.SnapshotInfo) {
 // Await returns once the given number of sites (0 for all) list a snapshot that s has saved, or when ctx ends.
 // Either way it names those known to list it. While s is away or has lost the snapshot, it asks the others too.
 // It fails with ErrSnapshotGone if s has lost it, and no other site is known to have it.
-func (s *Site) Await(ctx context.Context, id record.ID, sites int, others ...*Site) (listed []string, err error) {
+func (s *Site) Await(ctx context.Context, saved *api.SnapshotInfo, sites int, others ...*Site) (listed []string, err error) {
 	const rest = time.Second
-	req := &api.AwaitRequest{ID: id, Sites: sites}
+	req := &api.AwaitRequest{ID: saved.ID, Sites: sites}
+	if saved.Snapshot.Origin != s.Name { // s has answered with an earlier try, and has only old word of the other copies.
+		req.Doubted = slices.DeleteFunc(slices.Clone(saved.Sites), func(name string) bool { return name == s.Name })
+	}
 	// A site's own word that it lacks the snapshot outweighs what others last heard of it.
 	lacks := map[string]bool{}
 	ask := func(site *Site) (done bool, err error) {

@@ -7,9 +7,12 @@ import (
 	"errors"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
+// This file serves clients of release 0.5, and sites that have yet to turn on format 6. late.go has the rule for all others.
+//
 // A client repeats a call at another node when the first is silent. That one may only be
 // paused, and may read the request long after the client has gone on to undo the change.
 // No mandate helps, since the node decides afresh. So each entry names the run of the
@@ -22,9 +25,9 @@ const endedRuns = 1 << 16
 var ErrCallerGone = rpc.Errorf(rpc.Conflict, "the command that asked for this has ended")
 
 // callerOf returns what stands for the run of a client's command that ctx serves, or zero.
-func callerOf(ctx context.Context) uint64 {
+func (g *Group) callerOf(ctx context.Context) uint64 {
 	run := rpc.PurposeOf(ctx).Run
-	if run == "" {
+	if run == "" || rpc.Confirms(ctx) && g.Format() >= changes.Format {
 		return 0
 	}
 	sum := sha256.Sum256([]byte(rpc.Caller(ctx).Name + "\x00" + run))
@@ -52,9 +55,9 @@ var endRun = Change("consensus.end-run", func(tx kv.Tx, caller *uint64) error {
 })
 
 func (g *Group) serveEndRun(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
-	caller := callerOf(ctx)
+	caller := g.callerOf(ctx)
 	if caller == 0 {
-		return nil, rpc.Errorf(rpc.Invalid, "the caller has named no run")
+		return nil, nil
 	}
 	if _, err := endRun.Propose(ctx, g, &caller); err != nil && !errors.Is(err, ErrCallerGone) {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/version"
 )
@@ -59,6 +60,7 @@ func (c Command[Req, Resp]) run(tx kv.Tx, at Position, body []byte) (any, error)
 // node has applied it. It waits out elections. If ctx ends first, the error is
 // Unavailable, and the request may still be applied. Under WhileLeader or Decide
 // it applies only while their mandate lasts, and otherwise fails with ErrStale.
+// For an rpc.Change it undoes nothing that was done after the caller had left: see late.go.
 func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*Resp, error) {
 	if g.state.commands[c.Kind] == nil {
 		return nil, rpc.Errorf(rpc.Internal, "command %q is not registered", c.Kind)
@@ -78,7 +80,7 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 	if len(body) > MaxCommandBytes {
 		return nil, rpc.Errorf(rpc.Invalid, "a %s command of %d bytes exceeds the limit of %d", c.Kind, len(body), MaxCommandBytes)
 	}
-	result, err := withReplica(ctx, g, func(r *replica) (any, error) { return r.propose(ctx, c.Kind, body) })
+	result, err := g.propose(ctx, c.Kind, body)
 	resp, _ := result.(*Resp)
 	return resp, err
 }
@@ -90,7 +92,8 @@ func (c Command[Req, Resp]) Propose(ctx context.Context, g *Group, req *Req) (*R
 //	|    1    |  8  |  8  |  8   |   8   |   8    |      1      |      |              |
 //	+---------+-----+-----+------+-------+--------+-------------+------+--------------+
 //
-// Term, since and caller are the mandate, which version 1 lacks.
+// Term, since and caller are the mandate, which version 1 lacks. Version 3 is for an entry that has a sighting,
+// which needs format 6. That comes before the request: seen (8), a count (4), and so many slots (4 each).
 //
 // A change of the membership has the empty kind, and travels as the context of a Raft
 // configuration change, so that Raft allows only one at a time.
@@ -100,10 +103,13 @@ type envelope struct {
 	kind string
 	body []byte
 	mandate
+	sighting
 }
 
 const (
 	envelopeVersion = 2
+	sightedVersion  = 3
+	sightingHeader  = 12
 	envelopeHeader  = 42
 	// firstHeader is the length of the header in version 1.
 	firstHeader    = 18
@@ -112,7 +118,7 @@ const (
 )
 
 func (e envelope) entry() *pb.Entry {
-	data := make([]byte, 0, envelopeHeader+len(e.kind)+len(e.body))
+	data := make([]byte, 0, envelopeHeader+len(e.kind)+sightingHeader+4*len(e.slots)+len(e.body))
 	data = append(data, envelopeVersion)
 	data = binary.BigEndian.AppendUint64(data, e.run)
 	data = binary.BigEndian.AppendUint64(data, e.seq)
@@ -120,7 +126,15 @@ func (e envelope) entry() *pb.Entry {
 	data = binary.BigEndian.AppendUint64(data, e.since)
 	data = binary.BigEndian.AppendUint64(data, e.caller)
 	data = append(data, byte(len(e.kind)))
-	data = append(append(data, e.kind...), e.body...)
+	data = append(data, e.kind...)
+	if len(e.slots) > 0 {
+		data[0] = sightedVersion
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, e.seen), uint32(len(e.slots)))
+		for _, slot := range e.slots {
+			data = binary.BigEndian.AppendUint32(data, uint32(slot))
+		}
+	}
+	data = append(data, e.body...)
 	if e.kind != membershipKind {
 		return &pb.Entry{Type: pb.EntryNormal.Enum(), Data: data}
 	}
@@ -140,14 +154,14 @@ func openEnvelope(entry *pb.Entry) (envelope, error) {
 	}
 	header := envelopeHeader
 	switch {
-	case len(data) == 0 || data[0] == envelopeVersion:
+	case len(data) == 0 || data[0] == envelopeVersion || data[0] == sightedVersion:
 	case data[0] == 1:
 		header = firstHeader
 	default:
 		return envelope{}, fmt.Errorf("the entry has version %d; upgrade this node", data[0])
 	}
 	if len(data) < header || len(data) < header+int(data[header-1]) {
-		return envelope{}, errors.New("the entry is cut short")
+		return envelope{}, errCutShort
 	}
 	end := header + int(data[header-1])
 	e := envelope{
@@ -159,8 +173,19 @@ func openEnvelope(entry *pb.Entry) (envelope, error) {
 			term: binary.BigEndian.Uint64(data[17:]), since: binary.BigEndian.Uint64(data[25:]), caller: binary.BigEndian.Uint64(data[33:]),
 		}
 	}
+	if data[0] == sightedVersion {
+		if len(e.body) < sightingHeader || (len(e.body)-sightingHeader)/4 < int(binary.BigEndian.Uint32(e.body[8:])) {
+			return envelope{}, errCutShort
+		}
+		e.seen, e.slots, e.body = binary.BigEndian.Uint64(e.body), make([]changes.Slot, binary.BigEndian.Uint32(e.body[8:])), e.body[sightingHeader:]
+		for i := range e.slots {
+			e.slots[i], e.body = changes.Slot(binary.BigEndian.Uint32(e.body)), e.body[4:]
+		}
+	}
 	return e, nil
 }
+
+var errCutShort = errors.New("the entry is cut short")
 
 // marshal encodes one of Raft's messages, which cannot fail.
 func marshal(m proto.Message) []byte {

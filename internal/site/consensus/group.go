@@ -133,7 +133,7 @@ func Open(cfg Config) (*Group, error) {
 		cfg.Stalled = func() error { return nil }
 	}
 	commands := map[string]AnyCommand{}
-	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum, endRun, raiseFormat}) {
+	for _, c := range slices.Concat(cfg.Commands, []AnyCommand{noteAbsence, requestChecksum, endRun, announce, raiseFormat}) {
 		if kind := c.kind(); commands[kind] != nil || kind == "" || len(kind) > maxKindBytes {
 			return nil, fmt.Errorf("command kind %q is taken, empty or too long", kind)
 		}

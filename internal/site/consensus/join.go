@@ -130,6 +130,6 @@ func (g *Group) change(ctx context.Context, c change) error {
 	case <-ctx.Done():
 		return gaveUp(ctx.Err())
 	}
-	_, err := withReplica(ctx, g, func(r *replica) (any, error) { return r.propose(ctx, membershipKind, kv.Encode(c)) })
+	_, err := g.propose(ctx, membershipKind, kv.Encode(c))
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/version"
@@ -30,6 +31,7 @@ const (
 	endedPrefix     = "me" // + caller: its run has ended
 	endedSlotPrefix = "mq" // + slot: a caller in that ring, which bounds them
 	endedCountKey   = "mc" // how many have been put in the ring
+	// Package changes has "mo" and "mp".
 )
 
 // machine applies committed entries to the state.
@@ -105,9 +107,11 @@ func (m *machine) load() {
 type outcome struct {
 	index    Position
 	run, seq uint64 // zero if the entry was empty or a repeat
-	result   any
-	err      error
-	steps    []*pb.ConfChange
+	// seen is the position to which an entry with a sighting has led, unless that was refused.
+	seen   uint64
+	result any
+	err    error
+	steps  []*pb.ConfChange
 }
 
 // apply applies those of the entries that are new, until ctx ends.
@@ -144,14 +148,20 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	e, fresh := freshEnvelope(t, before.membership, entry)
 	if fresh {
 		o.run, o.seq = e.run, e.seq
-		if err := e.check(t, entry.GetTerm()); err != nil {
-			o.err = err
-		} else if e.kind == membershipKind {
-			after.membership, o.err = m.changeMembership(t, before.membership, kv.Decode[change](e.body), o.index)
-			o.steps = before.membership.confChanges(after.membership)
-		} else if o.result, o.err = m.runCommand(t, e, o.index); o.err != nil {
-			must(t.batch.Close())
-			t = m.disk.begin(before.applied.Index)
+		if o.err = e.check(t, entry.GetTerm()); o.err == nil && e.isLate(t) {
+			o.err = errLate
+		} else if o.err == nil {
+			if e.kind == membershipKind {
+				after.membership, o.err = m.changeMembership(t, before.membership, kv.Decode[change](e.body), o.index)
+				o.steps = before.membership.confChanges(after.membership)
+			} else if o.result, o.err = m.runCommand(t, e, o.index); o.err != nil {
+				must(t.batch.Close())
+				t = m.disk.begin(before.applied.Index)
+			}
+			if len(e.slots) > 0 { // A command that has failed counts too, since its operator takes the object to stay as it is.
+				changes.Note(t, e.slots)
+				o.seen = changes.Position(t)
+			}
 		}
 		if _, member := after.membership.byRun(e.run); member {
 			kv.Store(t, numberKey(seqPrefix, e.run), e.seq)

@@ -43,7 +43,6 @@ func mandateOf(ctx context.Context, run uint64) (mandate, error) {
 	if ok && h.run != run {
 		return mandate{}, ErrStale
 	}
-	h.caller = callerOf(ctx)
 	return h.mandate, nil
 }
 

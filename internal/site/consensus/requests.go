@@ -34,22 +34,23 @@ type proposal struct {
 	done  chan outcome
 }
 
-func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, error) {
+func (r *replica) propose(ctx context.Context, kind string, body []byte, s sighting) (outcome, error) {
 	right, err := mandateOf(ctx, r.id)
 	if err != nil {
-		return nil, err
+		return outcome{}, err
 	}
+	right.caller = r.g.callerOf(ctx)
 	select {
 	case r.slots <- struct{}{}:
 		defer func() { <-r.slots }()
 	case <-ctx.Done():
-		return nil, gaveUp(ctx.Err())
+		return outcome{}, gaveUp(ctx.Err())
 	}
 	r.g.activity.stir()
 	p := &proposal{done: make(chan outcome, 1)}
 	r.do(func() {
 		r.seq++
-		p.seq, p.entry = r.seq, envelope{r.id, r.seq, kind, body, right}.entry()
+		p.seq, p.entry = r.seq, envelope{r.id, r.seq, kind, body, right, s}.entry()
 		r.pending = append(r.pending, p)
 		if len(r.pending) == 1 {
 			r.since, r.repeats = time.Now(), 0
@@ -58,12 +59,12 @@ func (r *replica) propose(ctx context.Context, kind string, body []byte) (any, e
 	})
 	select {
 	case o := <-p.done:
-		return o.result, o.err
+		return o, o.err
 	case <-r.ctx.Done():
-		return nil, errAgain
+		return outcome{}, errAgain
 	case <-ctx.Done():
 		r.do(func() { r.pending = slices.DeleteFunc(r.pending, func(q *proposal) bool { return q == p }) })
-		return nil, gaveUp(ctx.Err())
+		return outcome{}, gaveUp(ctx.Err())
 	}
 }
 

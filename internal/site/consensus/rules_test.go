@@ -13,6 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
+
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/changes"
 )
 
 // site returns a membership of n members named a, b, c and so on, and each one's
@@ -276,6 +279,8 @@ func FuzzOpenEnvelope(f *testing.F) {
 	for _, kind := range []string{membershipKind, "test.put"} {
 		entry := envelope{run: 1, seq: 2, kind: kind, body: []byte("body"), mandate: mandate{3, 4, 5}}.entry()
 		f.Add(entry.GetData(), entry.GetType() == pb.EntryConfChange)
+		entry = envelope{kind: kind, body: []byte("body"), sighting: sighting{changes.SlotsOf(rpc.Object{Name: "a"}, rpc.Object{Name: "b"}), 6}}.entry()
+		f.Add(entry.GetData(), entry.GetType() == pb.EntryConfChange)
 	}
 	f.Fuzz(func(t *testing.T, data []byte, wrapped bool) {
 		entry := &pb.Entry{Data: data}
@@ -287,7 +292,7 @@ func FuzzOpenEnvelope(f *testing.F) {
 			return
 		}
 		again, err := openEnvelope(e.entry())
-		if err != nil || fmt.Sprint(again.run, again.seq, again.kind, again.mandate) != fmt.Sprint(e.run, e.seq, e.kind, e.mandate) || !bytes.Equal(again.body, e.body) {
+		if err != nil || fmt.Sprint(again.run, again.seq, again.kind, again.mandate, again.slots) != fmt.Sprint(e.run, e.seq, e.kind, e.mandate, e.slots) || !bytes.Equal(again.body, e.body) {
 			t.Errorf("%+v came back as %+v: %v", e, again, err)
 		}
 	})

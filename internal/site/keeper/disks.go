@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -20,9 +21,11 @@ var ChangeDisk = rpc.Method[DiskChange, rpc.Empty]{Path: "/store/disk", Allow: r
 type DiskChange struct {
 	Path   string
 	Remove bool
+	// Seen is from consensus.Group.Announce.
+	Seen uint64 `cbor:",omitzero"`
 }
 
-func (k *Keeper) changeDisk(_ context.Context, req *DiskChange) (*rpc.Empty, error) {
+func (k *Keeper) changeDisk(ctx context.Context, req *DiskChange) (*rpc.Empty, error) {
 	if !filepath.IsAbs(req.Path) {
 		return nil, rpc.Errorf(rpc.Invalid, "%q is not an absolute path on the node", req.Path)
 	}
@@ -31,6 +34,11 @@ func (k *Keeper) changeDisk(_ context.Context, req *DiskChange) (*rpc.Empty, err
 		change = k.Shards.Registry.RemoveDisk
 	} else if old := k.oldNodes(); old != "" && k.Shards.Registry.WouldBeFirstDisk(path) {
 		return nil, rpc.Errorf(rpc.Conflict, "upgrade %s before you give a node its first disk: release 0.4 goes on storing backups in the data folder, so they would not come back from the disks", old)
+	}
+	k.changingDisk.Lock()
+	defer k.changingDisk.Unlock()
+	if err := k.Group.CheckAnnounced(ctx, api.DiskObject(k.Group.Self().Name, path), req.Seen); err != nil {
+		return nil, err
 	}
 	if err := change(path); errors.Is(err, shard.ErrStarting) {
 		return nil, rpc.Errorf(rpc.Unavailable, "%w", err)

@@ -119,6 +119,8 @@ type Keeper struct {
 	suspects chan shard.Name
 	reviews  reviews
 	looks    looks
+	// changingDisk keeps a late request from passing the one that has overtaken it.
+	changingDisk sync.Mutex
 	// wake has Run look at once.
 	wake chan struct{}
 

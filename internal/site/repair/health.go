@@ -104,7 +104,11 @@ func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remov
 	if n == nil || !n.Up {
 		return rpc.Errorf(rpc.Conflict, "the node is down; start it with or without that --disk")
 	}
-	_, err := keeper.ChangeDisk.Call(ctx, r.store.Client, n.Addr, &keeper.DiskChange{Path: path, Remove: remove})
+	seen, err := r.store.Group.Announce(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = keeper.ChangeDisk.Call(ctx, r.store.Client, n.Addr, &keeper.DiskChange{Path: path, Remove: remove, Seen: seen})
 	return err
 }
 

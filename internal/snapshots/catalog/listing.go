@@ -6,8 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
@@ -135,6 +137,9 @@ func (u *update) beginLife(r *record.Record, encoded []byte, held bool) *stored 
 
 func (u *update) applyCommit(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Commit, false); s != nil {
+		if !s.snapshot.Imported { // A host that has moved on to another site must not be passed by its try at this one.
+			changes.Note(u.tx, changes.SlotsOf(api.DatasetObject(s.snapshot.Host, s.snapshot.Dataset)))
+		}
 		u.noteClaim(s, r, true)
 		u.applyLock(s, s.snapshot.Lock())
 		if r.At.Log != u.Log {

@@ -1,0 +1,82 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// await answers when enough sites list the snapshot, or after api.AwaitPoll.
+func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitResponse, error) {
+	listed, err := f.listed(ctx, req.ID)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.AwaitPoll)
+	defer cancel()
+	doubted := slices.DeleteFunc(slices.Clone(listed.Sites), func(site string) bool {
+		return site == f.Catalog.Site || !slices.Contains(req.Doubted, site)
+	})
+	answered := f.askAfresh(ctx, doubted)
+	resp := &api.AwaitResponse{}
+	var members []string
+	var expired bool
+	for version, replaying := uint64(0), true; ; {
+		changed := f.Group.Changed()
+		f.Group.View(func(r kv.Reader, _ consensus.Position) {
+			if v := ledger.Version(r); v != version || replaying {
+				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
+				version, expired, members = v, e.Expired, f.Catalog.Mesh.MemberNames(r)
+				resp.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return slices.Contains(doubted, site) })
+				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
+					members = append(members, f.Catalog.Site)
+				}
+				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
+			}
+		})
+		if req.Sites < 0 || req.Sites > len(members) && !replaying {
+			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(members))
+		}
+		resp.Done = len(resp.Sites) >= req.Sites
+		if req.Sites == 0 {
+			resp.Done = !replaying && !slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(resp.Sites, site) })
+		}
+		if resp.Done {
+			return resp, nil
+		}
+		if expired {
+			return nil, rpc.Errorf(rpc.Conflict, "snapshot %s has been moved to the trash", req.ID.Short())
+		}
+		select {
+		case <-ctx.Done():
+			return resp, nil
+		case <-changed:
+		case site := <-answered:
+			version, doubted = 0, slices.DeleteFunc(doubted, func(other string) bool { return other == site })
+		}
+	}
+}
+
+// askAfresh calls some other sites until ctx ends. It yields each once it has answered, and all its records are here.
+func (f *front) askAfresh(ctx context.Context, sites []string) <-chan string {
+	answered := make(chan string, len(sites))
+	for _, site := range sites {
+		go func() {
+			for !f.Confirm(ctx, []string{site}, api.AwaitPoll)[site] {
+				if !wait.Sleep(ctx, time.Second) {
+					return
+				}
+			}
+			answered <- site
+		}()
+	}
+	return answered
+}
