@@ -182,6 +182,8 @@ func (d *drillOptions) chooseFaults(lab mesh.Config) (names []string, err error)
 			lacks = "shaped links, and so root"
 		case f.Mount && !drill.CanMount(lab.Dir):
 			lacks = "the right to mount a tmpfs"
+		case f.Power && !drill.CanCutPower(lab.Dir):
+			lacks = "root, loop devices and mkfs.ext4"
 		default:
 			names = append(names, f.Name)
 			continue

@@ -39,6 +39,7 @@ func profiles() []profile {
 		{"latecomers", 0, latecomers},
 		{"reliance", 0, reliance},
 		{"flash", 0, flash},
+		{"power", 0, power},
 		{"locks", 0, locks},
 		{"failures", 0, failures},
 		{"images", 0, images},

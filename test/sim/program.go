@@ -138,10 +138,19 @@ func (v *service) crash() (start func()) {
 	if v.site.world.running[v.run.Process] == nil {
 		return func() {}
 	}
-	v.crashed = true
 	v.run.host.Vanish()
-	v.run.Kill()
+	start = v.kill()
 	_ = v.site.world.loseUnsynced(v.folders) // A broken disk loses them when it is mended.
+	return start
+}
+
+// kill is crash for a machine that keeps its power, and so its unsynced writes.
+func (v *service) kill() (start func()) {
+	if v.site.world.running[v.run.Process] == nil {
+		return func() {}
+	}
+	v.crashed = true
+	v.run.Kill()
 	return func() {
 		if v.crashed {
 			v.launch()

@@ -22,6 +22,7 @@ type Fault struct {
 	Links bool // It strikes the links, which must be shaped ones.
 	Peers bool // It makes sense only with a second site.
 	Mount bool // It mounts a file system: see CanMount.
+	Power bool // Outside a simulation, it shuts file systems down: see CanCutPower.
 	Disks bool // It needs nodes with several disks.
 	Racks bool // It needs a site whose nodes are in racks.
 	Nodes int  // It needs a site of at least so many nodes.
@@ -73,8 +74,8 @@ func Faults() []Fault {
 		{Name: "lose-flash", run: (*lane).loseFlash, Disks: true, OptIn: true},
 		{Name: "kill-rack", run: (*lane).killRack, Racks: true},
 		{Name: "lose-rack", run: (*lane).loseRack, Racks: true},
-		{Name: "power-cut", run: (*lane).powerCut, Simulated: true},
-		{Name: "power-cut-site", run: (*lane).powerCutSite, Simulated: true},
+		{Name: "power-cut", run: (*lane).powerCut, Power: true, OptIn: true},
+		{Name: "power-cut-site", run: (*lane).powerCutSite, Power: true, OptIn: true},
 		{Name: "bad-sectors", run: (*lane).badSectors, Simulated: true},
 		{Name: "bad-sectors-site", run: (*lane).badSectorsSite, Simulated: true, Peers: true, alone: true},
 		{Name: "rot-and-empty-disk", run: (*lane).rotAndEmptyDisk, Peers: true, OptIn: true, alone: true},

@@ -185,12 +185,18 @@ func (l *lane) blackout(e checker.Event, nodes ...*mesh.Node) step {
 
 func (l *lane) powerCut(ctx context.Context) error {
 	node := l.victim(ctx)
+	if l.Simulator == nil {
+		return l.cutRealPower(ctx, on(node, checker.NodeDown), node)
+	}
 	s := l.blackout(on(node, checker.NodeDown), node)
 	s.audited = true
 	return l.take(ctx, s)
 }
 
 func (l *lane) powerCutSite(ctx context.Context) error {
+	if l.Simulator == nil {
+		return l.cutRealPower(ctx, wholeSite(checker.SiteDown), l.site.Nodes...)
+	}
 	l.aim(ctx)
 	return l.take(ctx, l.blackout(wholeSite(checker.SiteDown), l.site.Nodes...))
 }
