@@ -4,7 +4,7 @@ import "github.com/meshvault/meshvault/internal/rpc"
 
 // The calls with which administrators look after a site's disks.
 var (
-	// ChangeDisk adds a disk to a running node, or removes one.
+	// ChangeDisk adds a disk to a running node, or removes one. Adding ends once the node's shards have left its data folder.
 	ChangeDisk = rpc.Method[DiskRequest, rpc.Empty]{Path: "/v1/disks/change", Allow: rpc.Admins, MaxBytes: smallMessage}
 	// AcceptLoss says that the disks that are away won't return, so that repair gives up the packs that need them.
 	AcceptLoss = rpc.Method[rpc.Empty, AcceptedLoss]{Path: "/v1/disks/accept-loss", Allow: rpc.Admins, MaxBytes: smallMessage}
@@ -14,6 +14,8 @@ var (
 type DiskRequest struct {
 	Node, Path string
 	Remove     bool
+	// Next has the folders that the same command adds after this one. They count as room for the node's shards, and only the last call waits for the move.
+	Next []string `cbor:",omitzero"`
 }
 
 // AcceptedLoss counts the packs that will be given up.

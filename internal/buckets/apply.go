@@ -128,20 +128,30 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]buc
 	return results, nil
 }
 
+func (o *order) aim() gate.Aim {
+	switch {
+	case o.Show != nil:
+		return gate.Shows
+	case o.Delete != nil || o.AbortUpload != nil || o.RemoveBucket != nil:
+		return gate.Frees
+	}
+	return gate.Adds
+}
+
 // send makes one request of some calls, and fills in what came of each.
 func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
 	var files []gate.File
-	rescues := true
+	aim := gate.Shows
 	for _, c := range calls {
 		for _, o := range c.orders {
 			req.Orders, files = append(req.Orders, o), append(files, o.file)
-			rescues = rescues && (o.Delete != nil || o.AbortUpload != nil || o.RemoveBucket != nil || o.Show != nil)
+			aim = min(aim, o.aim())
 		}
 	}
 	var answers []answer
 	asked := false
-	err := s.content.Commit(ctx, id.Owner, files, rescues, func(claim gate.Claim) (err error) {
+	err := s.content.Commit(ctx, id.Owner, files, aim, func(claim gate.Claim) (err error) {
 		if !asked { // A ticket from before the check for rot could be too old by now.
 			s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
 		}

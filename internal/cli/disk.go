@@ -13,33 +13,57 @@ import (
 )
 
 func diskCommand(a *app) *cobra.Command {
-	change := func(remove bool, done string) func(*cobra.Command, []string) error {
-		return func(cmd *cobra.Command, args []string) error {
-			if err := a.chooseSiteOf(args[0]); err != nil {
-				return err
-			}
-			if _, err := call(cmd.Context(), a, api.ChangeDisk, &api.DiskRequest{Node: args[0], Path: args[1], Remove: remove}); err != nil {
-				return err
-			}
-			return a.result(map[string]string{"node": args[0], "path": args[1]}, done, args[0], args[1])
-		}
-	}
-	add := &cobra.Command{
-		Use:   "add NODE FOLDER",
-		Short: "Give a running node another disk",
-		Long: `Give a running node another disk, or call off the removal of one. FOLDER is an absolute
+	return groupCommand("disk", "Add and remove a node's disks, or give up those that are lost", addDiskCommand(a), removeDiskCommand(a), acceptLossCommand(a))
+}
+
+func addDiskCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "add NODE FOLDER...",
+		Short: "Give a running node more disks",
+		Long: `Give a running node more disks, or call off the removal of some. Each FOLDER is an absolute
 path on the node. The node remembers it. Add it to the node's --disk flags too, so
-that it is found if the data folder is lost.`,
-		Args: cobra.ExactArgs(2),
-		RunE: change(false, "%s now uses %s. Add it to the node's --disk flags too."),
+that it is found if the data folder is lost.
+
+A node that had no disk moves all its shards from its data folder to the new ones. The
+command refuses disks on which they do not fit, and returns once they have moved. That can
+take hours, and status shows how much is left. If you interrupt the command, the move goes
+on. Repeat the command to wait for it again.`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			node, paths := args[0], args[1:]
+			if err := a.chooseSiteOf(node); err != nil {
+				return err
+			}
+			for i, path := range paths {
+				if _, err := call(cmd.Context(), a, api.ChangeDisk, &api.DiskRequest{Node: node, Path: path, Next: paths[i+1:]}); err != nil {
+					return err
+				}
+				if err := a.result(map[string]string{"node": node, "path": path}, "%s now uses %s. Add it to the node's --disk flags too.", node, path); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
 	}
-	remove := &cobra.Command{
+}
+
+func removeDiskCommand(a *app) *cobra.Command {
+	return &cobra.Command{
 		Use:   "remove NODE FOLDER",
 		Short: "Move a disk's shards to the node's other disks",
 		Args:  cobra.ExactArgs(2),
-		RunE:  change(true, "%s is emptying %s. Once status shows it drained, or no longer shows it, take it out of the node's --disk flags."),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			node, path := args[0], args[1]
+			if err := a.chooseSiteOf(node); err != nil {
+				return err
+			}
+			if _, err := call(cmd.Context(), a, api.ChangeDisk, &api.DiskRequest{Node: node, Path: path, Remove: true}); err != nil {
+				return err
+			}
+			return a.result(map[string]string{"node": node, "path": path},
+				"%s is emptying %s. Once status shows it drained, or no longer shows it, take it out of the node's --disk flags.", node, path)
+		},
 	}
-	return groupCommand("disk", "Add and remove a node's disks, or give up those that are lost", add, remove, acceptLossCommand(a))
 }
 
 func acceptLossCommand(a *app) *cobra.Command {

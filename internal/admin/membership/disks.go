@@ -5,14 +5,21 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
 func (s *Service) changeDisk(ctx context.Context, req *api.DiskRequest) (*rpc.Empty, error) {
-	m, err := s.member(req.Node)
-	if err != nil {
+	m, err := current(s, func(ctx context.Context, req *api.DiskRequest) (*consensus.Member, error) {
+		m, err := s.member(req.Node)
+		if err != nil {
+			return nil, err
+		}
+		return &m, s.Repair.ChangeDisk(ctx, m.ID, req.Path, req.Remove, req.Next...)
+	})(ctx, req)
+	if err != nil || req.Remove || len(req.Next) > 0 || m.Reads() < 6 { // Release 0.5 can't say when its shards have moved.
 		return nil, err
 	}
-	return nil, s.Repair.ChangeDisk(ctx, m.ID, req.Path, req.Remove)
+	return nil, s.Repair.AwaitDisks(ctx, m.ID) // The move may take hours, so it has no part in current's time limit.
 }
 
 func (s *Service) acceptLoss(ctx context.Context, _ *rpc.Empty) (*api.AcceptedLoss, error) {

@@ -40,7 +40,7 @@ func (s *Service) Serve(mux *rpc.Mux) {
 	api.RemoveNode.Handle(mux, current(s, func(ctx context.Context, req *api.RemoveRequest) (*rpc.Empty, error) {
 		return nil, s.Group.Decide(ctx, func(ctx context.Context) error { return s.remove(ctx, req) })
 	}))
-	api.ChangeDisk.Handle(mux, current(s, s.changeDisk))
+	api.ChangeDisk.Handle(mux, s.changeDisk)
 	api.AcceptLoss.Handle(mux, current(s, s.acceptLoss))
 	api.RecoverSite.Handle(mux, s.recoverSite)
 }

@@ -10,10 +10,9 @@ import (
 
 const disk, diskSize = "/disk", 100 << 30
 
-// What AddDisks can leave free. A TightDisk takes new shards, but is too full for those of the data folder to move by themselves.
+// What AddDisks can leave free. A FullDisk has only collection's reserve left.
 const (
 	FullDisk  uint64 = 1 << 30
-	TightDisk uint64 = 5 << 30
 	RoomyDisk uint64 = 50 << 30
 )
 

@@ -23,17 +23,21 @@ type DiskChange struct {
 	Remove bool
 	// Seen is from consensus.Group.Announce.
 	Seen uint64 `cbor:",omitzero"`
+	// Next is as in api.DiskRequest.
+	Next []string `cbor:",omitzero"`
 }
 
 func (k *Keeper) changeDisk(ctx context.Context, req *DiskChange) (*rpc.Empty, error) {
-	if !filepath.IsAbs(req.Path) {
-		return nil, rpc.Errorf(rpc.Invalid, "%q is not an absolute path on the node", req.Path)
+	for _, path := range append([]string{req.Path}, req.Next...) {
+		if !filepath.IsAbs(path) {
+			return nil, rpc.Errorf(rpc.Invalid, "%q is not an absolute path on the node", path)
+		}
 	}
 	path, change := filepath.Clean(req.Path), k.Shards.Registry.AddDisk
 	if req.Remove {
 		change = k.Shards.Registry.RemoveDisk
-	} else if old := k.oldNodes(); old != "" && k.Shards.Registry.WouldBeFirstDisk(path) {
-		return nil, rpc.Errorf(rpc.Conflict, "upgrade %s before you give a node its first disk: release 0.4 goes on storing backups in the data folder, so they would not come back from the disks", old)
+	} else if err := k.checkFirstDisks(path, req.Next); err != nil {
+		return nil, err
 	}
 	k.changingDisk.Lock()
 	defer k.changingDisk.Unlock()
@@ -48,40 +52,30 @@ func (k *Keeper) changeDisk(ctx context.Context, req *DiskChange) (*rpc.Empty, e
 	return nil, nil
 }
 
-// oldNodes lists the members that run release 0.4, or last did.
+// checkFirstDisks refuses a node's first disk unless its shards can move to that one and the next.
+func (k *Keeper) checkFirstDisks(path string, next []string) error {
+	if !k.Shards.Registry.WouldBeFirstDisk(path) {
+		return nil
+	}
+	if old := k.oldNodes(); old != "" {
+		return rpc.Errorf(rpc.Conflict, "upgrade %s before you give a node its first disk: release 0.5 does not wait for the node's shards to move there", old)
+	}
+	if err := k.Shards.Registry.CheckFirstDisks(append([]string{path}, next...)); err != nil {
+		return rpc.Errorf(rpc.Conflict, "%w", err)
+	}
+	return nil
+}
+
+// oldNodes lists the members that run release 0.5, or last did.
 func (k *Keeper) oldNodes() string {
 	var names []string
 	k.Group.Look(func(r kv.Reader) {
 		for _, m := range consensus.MembersOf(r) {
-			if m.Reads() < 5 {
+			if m.Reads() < 6 {
 				names = append(names, m.Name)
 			}
 		}
 	})
 	slices.Sort(names)
 	return strings.Join(names, ", ")
-}
-
-// LeftBehind says of each shard whether it has yet to move from the node's data folder to its disks.
-var LeftBehind = rpc.Method[LeftRequest, []bool]{Path: "/store/left-behind", Allow: rpc.SiteNodes, MaxBytes: 64 << 20}
-
-// LeftRequest names shards of one member.
-type LeftRequest struct {
-	Node   uint64
-	Shards []shard.Held
-	// Move has them moved first, if the disks have room for them all.
-	Move bool
-}
-
-func (k *Keeper) leftBehind(ctx context.Context, req *LeftRequest) (*[]bool, error) {
-	if err := k.isMeant(&ReadRequest{Node: req.Node}); err != nil {
-		return nil, err
-	}
-	if req.Move {
-		if err := k.Shards.BringToDisks(ctx, req.Shards); err != nil && !errors.Is(err, shard.ErrFull) {
-			return nil, err
-		}
-	}
-	left, err := k.Shards.AreLeftBehind(ctx, req.Shards)
-	return &left, err
 }

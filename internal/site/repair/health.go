@@ -99,7 +99,7 @@ func (r *Repair) RecentHealth() Health {
 }
 
 // ChangeDisk has a node add a disk, or remove one.
-func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remove bool) error {
+func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remove bool, next ...string) error {
 	n := r.store.Roster.Refresh(ctx).Node(node)
 	if n == nil || !n.Up {
 		return rpc.Errorf(rpc.Conflict, "the node is down; start it with or without that --disk")
@@ -108,7 +108,7 @@ func (r *Repair) ChangeDisk(ctx context.Context, node uint64, path string, remov
 	if err != nil {
 		return err
 	}
-	_, err = keeper.ChangeDisk.Call(ctx, r.store.Client, n.Addr, &keeper.DiskChange{Path: path, Remove: remove, Seen: seen})
+	_, err = keeper.ChangeDisk.Call(ctx, r.store.Client, n.Addr, &keeper.DiskChange{Path: path, Remove: remove, Seen: seen, Next: next})
 	return err
 }
 

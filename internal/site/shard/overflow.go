@@ -2,25 +2,41 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/text"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A site comes back from its disks only with the shards that are outside the data folders. So once a node
 // has been given a disk, the one in its data folder takes no more, and its shards move to the others.
 
-// givesWay reports whether the disk is the one in the data folder, and its shards are to move now. They
-// wait while they would leave the other disks less than a tenth of their size, which new backups need.
-func (d *disk) givesWay(rooms map[*disk]room) bool {
-	if _, takesShards := rooms[d]; takesShards || d.outlastsData() {
-		return false
-	}
-	var spare int64
+// AwaitMove looks every lookAtMove. It gives up once nothing has moved for stalledMove, or for crampedMove if room is lacking.
+const lookAtMove, crampedMove, stalledMove = 100 * time.Millisecond, 2 * failingFor, 10 * time.Minute
+
+// roomToMove returns how many bytes of the data folder's shards fit on some disks. They must leave new backups
+// a tenth of those disks, or else as much again as they take.
+func roomToMove(rooms ...room) int64 {
+	var free, total int64
 	for _, r := range rooms {
-		spare += r.free - r.total/10
+		free, total = free+r.free, total+r.total
 	}
-	return spare >= d.used()
+	return max(free-total/10, free/2)
+}
+
+func listOf(rooms map[*disk]room) []room { return slices.Collect(maps.Values(rooms)) }
+
+// givesWay reports whether the disk is the one in the data folder, and its shards are to move now.
+func (d *disk) givesWay(rooms map[*disk]room) bool {
+	_, takesShards := rooms[d]
+	return !takesShards && !d.outlastsData() && roomToMove(listOf(rooms)...) >= d.used()
 }
 
 // WasGivenDisk reports whether the node has a disk that would outlast its data folder, even if that does not work now.
@@ -30,6 +46,37 @@ func (reg *Registry) WasGivenDisk() bool { return reg.disks.givenBesides(nil) }
 // WouldBeFirstDisk reports whether AddDisk would give the node its first new disk. Shards that were set aside are no such disk.
 func (reg *Registry) WouldBeFirstDisk(path string) bool {
 	return !reg.WasGivenDisk() && reg.disks.at(path) == nil && !strings.HasPrefix(path, reg.fs.PathJoin(reg.cfg.Dir, AsidePrefix))
+}
+
+// CheckFirstDisks refuses folders as a node's first disks if the shards in its data folder do not fit on them. It changes nothing.
+func (reg *Registry) CheckFirstDisks(paths []string) error {
+	d := reg.disks.at(reg.defaultDisk())
+	if d == nil {
+		return nil
+	}
+	var rooms []room
+	var devices []vfs.DeviceID
+	for _, path := range paths {
+		info, err := reg.fs.Stat(path)
+		for ; err != nil && path != reg.fs.PathDir(path); info, err = reg.fs.Stat(path) {
+			path = reg.fs.PathDir(path) // AddDisk makes the folder.
+		}
+		if err != nil {
+			return err
+		}
+		if device := info.DeviceID(); device == (vfs.DeviceID{}) || !slices.Contains(devices, device) {
+			r := endless
+			if usage, err := reg.fs.GetDiskUsage(path); err == nil {
+				r = shareOf(usage, 0, 1)
+			}
+			rooms, devices = append(rooms, r), append(devices, device)
+		}
+	}
+	if room := roomToMove(rooms...); room < d.used() {
+		return fmt.Errorf("the node's data folder has %s of shards, which must move to its first disks, and %s can take only %s of them; name more or larger disks in one command",
+			text.Bytes(d.used()), strings.Join(paths, " and "), text.Bytes(room))
+	}
+	return nil
 }
 
 func (ds *diskSet) givenBesides(leaving *disk) bool {
@@ -44,84 +91,34 @@ func (ds *diskSet) dataFolder() *disk {
 	return nil
 }
 
-// LeftBehind returns the bytes of the shards that have yet to move from the data folder to the node's disks.
-func (s *Store) LeftBehind() int64 {
-	if d := s.disks.dataFolder(); d != nil {
-		return d.used()
+// Unmoved returns the bytes of the shards that have yet to move from the data folder to the node's disks.
+func (s *Store) Unmoved() int64 {
+	switch d := s.disks.dataFolder(); {
+	case d == nil:
+		return 0
+	case d.legacy.unclaimed.Load(): // The site does not know those files, and they stay.
+		return d.live.Load() + d.writing.Load()
+	default:
+		return d.used() + d.writing.Load()
 	}
-	return 0
 }
 
-// AreLeftBehind says of each shard whether it is one of those.
-func (s *Store) AreLeftBehind(ctx context.Context, shards []Held) (left []bool, err error) {
-	left = make([]bool, len(shards))
-	return left, s.eachLeftBehind(ctx, shards, func(i int, _ load) { left[i] = true })
-}
-
-func (s *Store) eachLeftBehind(ctx context.Context, shards []Held, each func(int, load)) error {
-	if err := s.awaitLoad(ctx); err != nil {
-		return err
-	}
-	from := s.disks.dataFolder()
-	for i := 0; i < len(shards) && from != nil; i++ {
-		h := shards[i]
-		found, err := s.volumes.locations.find(h.Name)
+// AwaitMove returns once no shard is Unmoved. It fails if the disks have no room for them, or the move has stalled.
+func (s *Store) AwaitMove(ctx context.Context) error {
+	wait.Wake(s.wake)
+	least, moved := s.Unmoved(), time.Now()
+	for left := least; left > 0; left = s.Unmoved() {
+		if left < least {
+			least, moved = left, time.Now()
+		}
 		switch {
-		case err != nil:
-			return err
-		case found != nil && s.volumes.diskOf(found.Home) == from:
-			each(i, load{resident: resident{h.Name, found.Size, found.Home}})
-		case found == nil && from.legacy.exist.Load() && s.legacy.hasFileOn(from, h.Name):
-			each(i, load{resident{name: h.Name, size: h.Size}, from})
+		case time.Since(moved) > crampedMove && roomToMove(listOf(s.disks.rooms())...) < left:
+			return fmt.Errorf("its working disks have no room for the %s of shards that are still in its data folder; add another disk", text.Bytes(left))
+		case time.Since(moved) > stalledMove:
+			return errors.New("the shards in its data folder have stopped moving to its disks; see meshvault status and the node's log, and repeat the command")
+		case !wait.Sleep(ctx, lookAtMove):
+			return ctx.Err()
 		}
 	}
 	return nil
-}
-
-// BringToDisks moves those of some shards that are left behind, but for damaged ones. If the disks
-// have no room for them all, it fails with ErrFull, and leaves what room there is to other backups.
-func (s *Store) BringToDisks(ctx context.Context, shards []Held) error {
-	var loads []load
-	if err := s.eachLeftBehind(ctx, shards, func(_ int, l load) { loads = append(loads, l) }); err != nil || len(loads) == 0 {
-		return err
-	}
-	var free int64
-	for _, r := range s.disks.rooms() {
-		free += r.free
-	}
-	if sizeOfRun(loads) > free-s.flash.disk.live.Load() {
-		return ErrFull
-	}
-	for len(loads) > 0 {
-		var run []Held
-		for size := int64(0); len(loads) > 0 && (size == 0 || size+FileSize(loads[0].size) <= runSize); loads = loads[1:] {
-			run, size = append(run, Held{loads[0].name, loads[0].size}), size+FileSize(loads[0].size)
-		}
-		if err := s.bringRun(ctx, run); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// bringRun takes turns with other callers, who often want the same shards.
-func (s *Store) bringRun(ctx context.Context, shards []Held) error {
-	select {
-	case s.bringing <- struct{}{}:
-		defer func() { <-s.bringing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	var run []load
-	if err := s.eachLeftBehind(ctx, shards, func(_ int, l load) { run = append(run, l) }); err != nil || len(run) == 0 {
-		return err
-	}
-	rooms, size := s.disks.rooms(), sizeOfRun(run)
-	maps.DeleteFunc(rooms, func(_ *disk, r room) bool { return r.free == 0 }) // Their reserve is for collection.
-	to := choose(rooms, size)
-	if to == nil {
-		return ErrFull
-	}
-	defer s.wakeTidier()
-	return (&mover{s: s}).move(ctx, run, to, true)
 }

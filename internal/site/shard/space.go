@@ -64,13 +64,11 @@ func (ds *diskSet) roomsWithout(leaving *disk) map[*disk]room {
 			sharing = 1 // The file system doesn't say.
 		}
 		for _, d := range disks {
-			r := room{total: unlimited, free: unlimited, reserve: unlimited, wholeReserve: unlimited}
+			r := endless
 			if usage, err := d.fs.GetDiskUsage(d.path); errors.Is(err, errHung) {
 				continue
 			} else if err == nil {
-				total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*d.writing.Load()
-				reserve := reserveOf(total)
-				r = room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing, wholeReserve: reserve / 2 / sharing}
+				r = shareOf(usage, d.writing.Load(), sharing)
 				d.noteOverrun(usage, r.free)
 				if ds.isLoaded() {
 					r.squeezed = d.spell.squeezed(r, d.used())
@@ -80,6 +78,16 @@ func (ds *diskSet) roomsWithout(leaving *disk) map[*disk]room {
 		}
 	}
 	return rooms
+}
+
+// endless is the room of a file system that does not say how much it has.
+var endless = room{total: unlimited, free: unlimited, reserve: unlimited, wholeReserve: unlimited}
+
+// shareOf returns the room of one of several disks on a file system. writing is the bytes on their way to that disk.
+func shareOf(usage vfs.DiskUsage, writing, sharing int64) room {
+	total, left := int64(usage.TotalBytes), int64(usage.AvailBytes)-sharing*writing
+	reserve := reserveOf(total)
+	return room{total: total / sharing, free: max(left-reserve, 0) / sharing, reserve: max(left-reserve/2, 0) / sharing, wholeReserve: reserve / 2 / sharing}
 }
 
 func reserveOf(total int64) int64 {

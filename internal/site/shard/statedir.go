@@ -101,15 +101,50 @@ type stateWrite struct {
 // WriteState does some writing in one of the StateHomes, in its disk's turn. It gives up,
 // but can't call that off, if the disk's writes hang. The disk's status shows a failure.
 func (reg *Registry) WriteState(ctx context.Context, dir string, background bool, work func() error) error {
-	for _, d := range reg.disks.all() {
-		if d.present() && strings.HasPrefix(dir, d.label()) {
-			err := d.change(ctx, background, work)
-			reg.lastStateWrite.Store(&stateWrite{d, err})
-			return err
-		}
+	d := reg.diskOf(dir)
+	if d == nil {
+		return fmt.Errorf("the disk of %s is out of use", dir)
+	}
+	err := d.change(ctx, background, work)
+	reg.lastStateWrite.Store(&stateWrite{d, err})
+	return err
+}
+
+// InTurn is WriteState for work whose failure is no fault of the disk.
+func (reg *Registry) InTurn(ctx context.Context, dir string, work func() error) error {
+	if d := reg.diskOf(dir); d != nil {
+		return d.change(ctx, false, work)
 	}
 	return fmt.Errorf("the disk of %s is out of use", dir)
 }
+
+// diskOf returns the disk that has one of the StateHomes, or nil if that is out of use.
+func (reg *Registry) diskOf(dir string) *disk {
+	for _, d := range reg.disks.all() {
+		if d.present() && strings.HasPrefix(dir, d.label()) {
+			return d
+		}
+	}
+	return nil
+}
+
+// StateReserve returns how much room to set aside for the copy in one of the StateHomes. That is a hundredth of
+// the node's shards, since more data takes more deletes, and never more than a hundredth of the disk.
+func (reg *Registry) StateReserve(dir string) int64 {
+	const least, most = 4 << 20, 1 << 30
+	home := reg.diskOf(dir)
+	if home == nil {
+		return 0
+	}
+	var used int64
+	for _, d := range reg.disks.all() {
+		used += d.used()
+	}
+	return min(max(used/100, least), most, home.largest.Load()/100)
+}
+
+// FreeAt returns the room for new data on the disk of one of the StateHomes.
+func (reg *Registry) FreeAt(dir string) int64 { return reg.disks.rooms()[reg.diskOf(dir)].free }
 
 // PruneState deletes this lineage's files of the site's state, on all disks, but for those to keep.
 func (reg *Registry) PruneState(keep func(path string) bool) (err error) {

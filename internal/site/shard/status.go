@@ -46,9 +46,6 @@ func (reg *Registry) describe() (status []DiskStatus) {
 		if problem == "" && refuses {
 			problem = fmt.Sprintf("the copy of the site's catalog cannot be written: %v", last.err)
 		}
-		if problem == "" && !d.outlastsData() && d.used() > 0 && reg.WasGivenDisk() {
-			problem = "its shards would be lost with the data folder, until they have moved to the node's other disks; add a disk if those have too little room"
-		}
 		earlier := *d.earlier.Load()
 		if others := firstFolder(earlier); problem == "" && others != "" {
 			problem = fmt.Sprintf("%s holds shards from an earlier life of the site, which are kept but not used; "+

@@ -95,8 +95,6 @@ type Store struct {
 	// destageMu guards destaging, which is the wait that the mover has yet to take up.
 	destageMu sync.Mutex
 	destaging *destaging
-	// bringing holds a token while BringToDisks moves a run.
-	bringing  chan struct{}
 	mapDamage chan error
 }
 
@@ -109,7 +107,7 @@ func Open(cfg Config) (*Store, error) {
 	diskAt := func(path string) *disk { return newDisk(e, volumes, path) }
 	s := &Store{
 		env: e, volumes: volumes, disks: &diskSet{env: e}, staging: staging{held: map[Name]staged{}},
-		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1), bringing: make(chan struct{}, 1), mapDamage: make(chan error, 1),
+		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1), mapDamage: make(chan error, 1),
 	}
 	s.legacy = &legacyShards{env: e, disks: s.disks, volumes: volumes}
 	s.flash = &flashTier{

@@ -163,6 +163,10 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 	err := f.Append(rows, stamp)
 
 	o.mu.Lock()
+	var freed int64
+	if first && o.present != nil && o.present.dir == f.dir {
+		freed = o.present.Reserved()
+	}
 	if err != nil {
 		o.giveUp(f)
 	} else if f.at, f.saved, f.worn, o.present = stamp, true, f.Worn(), f; first {
@@ -176,6 +180,11 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 		o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool {
 			return path == f.Path() || statefile.IsDraft(path) || !o.old.mayGo(o.life, path)
 		}))
+	}
+	if err == nil {
+		if err := o.topUp(f, freed); err != nil { // Some file systems can't allocate ahead. A full disk then refuses deletes too.
+			o.Log.Debug("can't reserve room for the copy of the site's state", "error", err)
+		}
 	}
 	o.complain("can't add to the copy of the site's state on a disk", err)
 	return err
@@ -232,6 +241,9 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 		}
 		tried = homes[(slices.Index(homes, tried)+1)%len(homes)] // the best, or the one after a failure
 		o.beginning.Store(true)
+		if f == nil {
+			o.releaseReserves(tried)
+		}
 		last = o.begin(tried)
 		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
 		o.mu.Lock()

@@ -1,25 +1,29 @@
 package statecopy
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // Problems says what the nodes' reports show to be amiss with the copies, and what to do.
 func Problems(v *roster.View) (problems []string) {
 	up := v.Where(func(n *roster.Node) bool { return n.Up })
-	keeping := v.Where(func(n *roster.Node) bool { return n.Up && !n.Report.NoDisk && hasDisk(n) })
-	taking := slices.DeleteFunc(slices.Clone(keeping), func(n *roster.Node) bool {
+	if tooFewTake(v, func(n *roster.Node) bool {
 		return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.RefusesCopy })
-	})
-	if len(taking) < len(keeping) && len(taking) < leastCopies(len(keeping)) && RestsOnDisks(v) {
+	}) {
 		problems = append(problems, "too few disks take the copy of the site's catalog, so no backup or change is confirmed; free some space on the disks, or replace them")
 	}
 	var files []string
 	for _, n := range up {
+		if n.Report.Unmoved > 0 {
+			problems = append(problems, fmt.Sprintf("%s has yet to move %s of shards from its data folder to its disks, and counts as a node without disks until then; add a disk if they have too little room",
+				n.Name, text.Bytes(n.Report.Unmoved)))
+		}
 		for _, path := range n.Report.CopiesAhead {
 			files = append(files, path+" on "+n.Name)
 		}
@@ -29,4 +33,12 @@ func Problems(v *roster.View) (problems []string) {
 			"; to get the backups, stop the nodes and read all their disks with `meshvault snapshots --from`; repeat the other changes, and then run: meshvault disk accept-loss")
 	}
 	return problems
+}
+
+// tooFewTake reports whether no change could be settled without the copies of the nodes that refuse.
+func tooFewTake(v *roster.View, refuses func(*roster.Node) bool) bool {
+	keeping := v.Where(func(n *roster.Node) bool { return n.Up && !n.Report.NoDisk && hasDisk(n) })
+	taking := slices.DeleteFunc(slices.Clone(keeping), refuses)
+	return len(taking) < len(keeping) && len(taking) < leastCopies(len(keeping)) &&
+		restsOnDisks(v, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk })
 }

@@ -74,6 +74,7 @@ func New(cfg Config) *Copies {
 		return &rpc.Empty{}, c.own.save(ctx, *at)
 	})
 	discardMethod.Handle(cfg.Mux, c.discard)
+	AwaitDisks.Handle(cfg.Mux, c.awaitDisks)
 	return c
 }
 

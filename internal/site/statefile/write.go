@@ -34,6 +34,8 @@ type Writer struct {
 	// pending is the frames that go at end. From there to size, the file has zeros.
 	pending   []byte
 	end, size int64
+	// allocated is where the file's reserve ends.
+	allocated int64
 	// base is the length of the base, and changes the memory that the rest takes.
 	base, changes int64
 	published     bool

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -23,9 +22,21 @@ type Write struct {
 	Charge func() error
 	// Propose puts the claim into an entry of the site's log. It is called again only after ErrOvertaken.
 	Propose func(Claim) error
-	// Rescues says that the write makes room or serves a restore. It need not be settled if the disks are too full for that.
-	Rescues bool
+	Aim     Aim
 }
+
+// Aim says what a write is for. That matters only at a site whose disks are full to the brim.
+type Aim uint8
+
+// Writes that go together have the least of their aims.
+const (
+	// Adds is the aim of any write that has no other.
+	Adds Aim = iota
+	// Frees says that the write only deletes. It may use the reserve of the copies on the disks.
+	Frees
+	// Shows says that it only serves a restore. Nothing is lost with it, so it goes on if the disks can't record it.
+	Shows
+)
 
 // Prepaid is the Charge for data that has been counted: a listed snapshot, or an object, whose bytes are counted as they are stored.
 func Prepaid() error { return nil }
@@ -36,9 +47,8 @@ func (g *Gate) Confirm(ctx context.Context, w Write) error {
 	if err := g.mayTakeBackups(); err != nil {
 		return err
 	}
-	// Settling would fail only after the write has taken effect, and a client would try again for ever.
-	if !w.Rescues && g.crowded() && rpc.CodeOf(g.store.Capacity.Room(ctx)) == rpc.Full && g.store.Copies.Refused(ctx) {
-		return rpc.Errorf(rpc.Full, "the disks of site %s are too full to record a write", g.rules.Catalog.Site)
+	if err := g.roomToRecord(ctx, w.Aim); err != nil {
+		return err
 	}
 	propose := w.Propose
 	w.Propose = func(c Claim) error {
@@ -48,6 +58,20 @@ func (g *Gate) Confirm(ctx context.Context, w Write) error {
 		return propose(c)
 	}
 	return g.confirm(ctx, w)
+}
+
+// roomToRecord refuses a write that the disks are too full to record. Settling would fail only after it had taken effect.
+func (g *Gate) roomToRecord(ctx context.Context, aim Aim) error {
+	if aim == Shows || !g.crowded() || rpc.CodeOf(g.store.Capacity.Room(ctx)) != rpc.Full {
+		return nil
+	}
+	switch copies, site := g.store.Copies, g.rules.Catalog.Site; {
+	case aim == Adds && (copies.OnReserve() || copies.Refused(ctx)):
+		return rpc.Errorf(rpc.Full, "the disks of site %s are too full to record a write", site)
+	case aim == Frees && copies.Refused(ctx):
+		return rpc.Errorf(rpc.NodesDown, "the disks of site %s are too full to record a delete; free some space on them, or add a disk", site)
+	}
+	return nil
 }
 
 // Reconfirm is Confirm for a snapshot that the site lists already. That must be the Base of u's proof.
@@ -76,37 +100,16 @@ func (g *Gate) confirm(ctx context.Context, w Write) error {
 	if err := g.CheckReuse(ctx, w.Reuse); err != nil {
 		return err
 	}
-	if err := g.leaveDataFolders(ctx, proof); err != nil {
-		return err
-	}
 	if err := w.Charge(); err != nil {
 		return err
 	}
 	if err := g.PresentConfirmed(ctx, w.Host, proof, w.Propose); err != nil {
 		return err
 	}
-	if w.Rescues && g.crowded() {
+	if w.Aim == Shows && g.crowded() {
 		return g.store.Copies.SettleForRead(ctx, g.group.Applied())
 	}
 	return g.store.Copies.Settle(ctx)
-}
-
-// leaveDataFolders moves to the disks what a write reuses from before the nodes had any.
-func (g *Gate) leaveDataFolders(ctx context.Context, proof *Proof) error {
-	if len(proof.Packs) == 0 && proof.Trusted == "" || !g.store.DataFolders.Matter(ctx) {
-		return nil
-	}
-	if proof.Trusted != "" { // Its packs lack those of the base.
-		if err := g.wholeChecks.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		whole, err := g.Check(ctx, Check{Root: proof.Root, After: proof.At, FromHost: true, Found: func(manifest.Item, bool) error { return nil }})
-		if g.wholeChecks.Release(1); whole == nil {
-			return cmp.Or(err, ErrOvertaken)
-		}
-		proof = whole
-	}
-	return g.store.DataFolders.Leave(ctx, proof.Packs)
 }
 
 func (g *Gate) crowded() bool { return slices.ContainsFunc(g.store.Health.View().Nodes, store.Crowded) }
