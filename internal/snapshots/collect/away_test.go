@@ -159,6 +159,8 @@ func TestTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 
 func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 	s := startSite(t, options{})
+	s.awaitHealth()
+	s.AddDisks(meshtest.RoomyDisk)
 	here, away := s.backup(fresh(40)), fresh(2)
 	s.awaitHealth()
 	s.addDisks()
@@ -166,9 +168,6 @@ func testTheIndexGoesOnPastAPackThatIsAway(t *testing.T) {
 	other.Host = "other"
 	s.Save(other)
 	s.unmountSecondDisks()
-	for _, n := range s.Nodes { // Their data folders take no shards.
-		meshtest.Must(t, s.node(n).Store.Keeper.Shards.Registry.AddDisk("/third"))
-	}
 	s.Restore(here, s.backup(fresh(1)))
 
 	n := s.leader()
