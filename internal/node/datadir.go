@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/inherit"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
@@ -77,7 +78,10 @@ func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("another meshvault process is using it (%w)", err)
 	}
-	if err := errors.Join(inheritDir(vfs.Default, dir), checkOwner(dir, ownerOf(cfg))); err != nil {
+	if err := inheritDir(vfs.Default, dir); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	if err := checkOwner(dir, ownerOf(cfg)); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
@@ -86,7 +90,7 @@ func claimDir(dir string, cfg *config.Node) (unlock io.Closer, err error) {
 // inheritDir makes durable what earlier runs have left in the data folder. The store of shards does the
 // same for its own folders, which may be on disks that hang.
 func inheritDir(files vfs.FS, dir string) error {
-	return vfsutil.Inherit(files, dir, func(path string) bool {
+	return inherit.Tree(files, dir, func(path string) bool {
 		name := filepath.Base(path)
 		if filepath.Dir(path) != filepath.Clean(dir) {
 			return name == shardsDir

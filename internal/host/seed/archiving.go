@@ -5,14 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/scratch"
@@ -44,7 +42,7 @@ type Archiving struct {
 
 // Run returns how many snapshots the archive then holds. Unless it fails, they are all synced.
 func (a *Archiving) Run(ctx context.Context) (held int, err error) {
-	if err := makeDurably(a.Dir); err != nil {
+	if err := os.MkdirAll(a.Dir, 0o700); err != nil {
 		return 0, err
 	}
 	lock, err := os.Create(filepath.Join(a.Dir, lockFile))
@@ -80,21 +78,6 @@ func (a *Archiving) Run(ctx context.Context) (held int, err error) {
 		return 0, err
 	}
 	return a.list(ctx, archive, w)
-}
-
-// makeDurably makes a folder, and syncs each above it in which it made one.
-func makeDurably(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(dir))
-	if parent != filepath.Clean(dir) {
-		if err := makeDurably(parent); err != nil {
-			return err
-		}
-	}
-	defer config.SyncDir(parent)
-	return os.MkdirAll(dir, 0o700)
 }
 
 // open labels a folder that is no archive yet.

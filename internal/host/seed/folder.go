@@ -9,6 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/inherit"
 )
 
 var numberedFile = regexp.MustCompile(`^(\d{6,9})\.(packs|trailers|manifests|snapshots|snapshots-copy)$`)
@@ -26,6 +30,10 @@ func LooksWritten(dir string) bool {
 // newWriter returns the writer of a folder, whose label is zero if the folder is new. It overwrites what the label does not
 // count. So it refuses a folder with more of that than a stopped export leaves, which is the next volume or the next list.
 func newWriter(dir string) (*writer, error) {
+	// A killed export may have left its folder or its last label unsynced. It syncs each file before a label counts that.
+	if err := inherit.Tree(vfs.Default, dir, func(string) bool { return true }); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
 	l, err := readLabel(dir)
 	unlabelled := errors.Is(err, fs.ErrNotExist)
 	if err != nil && !unlabelled {

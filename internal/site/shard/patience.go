@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/buffer"
-	"github.com/meshvault/meshvault/internal/site/vfsutil"
+	"github.com/meshvault/meshvault/internal/inherit"
 )
 
 // unlessHung returns what f does, or errHung once something that dog watches hangs. f may then still be running.
@@ -65,9 +65,9 @@ func (f folders) Remove(path string) error {
 	return f.change(func() error { return f.FS.Remove(path) })
 }
 
-// inherit is vfsutil.Inherit. Within a folder it leaves the volumes to scan, since the map knows only of records that are synced.
+// inherit is inherit.Tree. Within a folder it leaves the volumes to scan, since the map knows only of records that are synced.
 func (f folders) inherit(path string) error {
-	return f.change(func() error { return vfsutil.Inherit(f.FS, path, isVolume) })
+	return f.change(func() error { return inherit.Tree(f.FS, path, isVolume) })
 }
 
 func (f folders) change(operation func() error) error {
