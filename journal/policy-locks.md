@@ -46,6 +46,11 @@ A checkpoint drops old acknowledgements. My first guard was a count of all recor
 It was wrong twice. It read a stale count in the middle of a batch, so backups escaped in 19 of 48 histories. And in 3 of 400, a replay locked backups from after the end: two sites had ended one policy, and the checkpoint had dropped the first of the two records, so the policy seemed to stand.
 Now a site notes each log in which it has passed over records, and does not judge that log's commits by the policies that it had then. 800 histories pass.
 
+## While sites are upgraded
+
+At first a policy got the new rule only once all sites had format 6 on. But a new mesh has that only after all its sites have met, so a policy that was set before then went by dates for good.
+Now a site uses the rule as soon as it has format 6 on itself. Until all have, the policy also keeps its dates for the other sites, and locks what either rule covers.
+
 ## What it costs
 
 - A policy also locks the backups that had not reached its site: those of one cut, or of the last seconds. A lock that was set by mistake and removed at once still binds all that a cut-off site makes until it hears of that.
@@ -53,4 +58,4 @@ Now a site notes each log in which it has passed over records, and does not judg
 - The entry that brings a start reads every commit that its author lacked, and writes three rows for each that it covers. The signed records follow in batches of 1,000.
 - Every site may record the same lock, and each record starts the lock's running time again.
 - A site that is rebuilt while a lock awaits its record does not enforce it until the record comes.
-- No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy of format 6 uses neither.
+- No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy that is set after that uses neither.

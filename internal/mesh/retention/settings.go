@@ -181,7 +181,7 @@ func (t *Retention) assign(ctx context.Context, name string, value []byte) (*rpc
 	if t.config.Group.Format() >= 5 { // A site with an earlier release ignores the date.
 		a.Date = clock.Now().UnixMilli()
 	}
-	t.config.Group.Look(func(r kv.Reader) { a.Causal = formats.BetweenSites(r) >= 6 })
+	t.config.Group.Look(func(r kv.Reader) { a.Causal, a.CausalOnly = kv.Format(r) >= 6, formats.BetweenSites(r) >= 6 })
 	return &rpc.Empty{}, t.config.Gossip.Assign(ctx, a)
 }
 

@@ -10,15 +10,15 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-// A policy that was set before all sites had format 6 on keeps the meaning that it had then: the dates decide
-// whether it locks a backup that was made apart. Later ones are in lockterms.go.
+// A policy that was set before all sites had format 6 on keeps the meaning that it had then: it locks a backup
+// that was made apart if the dates say that it held. The rule from format 6 on is in lockterms.go.
 
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
 // If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
 func (u *update) lateLock(policies kv.Reader, s *record.Snapshot) time.Duration {
 	return longestOfPolicies(policies, func(policy settings.Change, apart []settings.Change) time.Duration {
-		if policy.Causal {
+		if policy.CausalOnly {
 			return 0
 		}
 		valueThen := policy.ValueOn(policies, committedAt(s))

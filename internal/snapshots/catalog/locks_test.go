@@ -18,11 +18,13 @@ import (
 type locker struct {
 	*catalogtest.Site
 	t *testing.T
+	// upgrading means that the site takes some other site to lack format 6.
+	upgrading bool
 }
 
 func lockers(t *testing.T) (a, b, c locker, talk func()) {
 	x, y, z := catalogtest.Found(t)
-	return locker{x, t}, locker{y, t}, locker{z, t}, func() { catalogtest.Talk(x, y, z) }
+	return locker{Site: x, t: t}, locker{Site: y, t: t}, locker{Site: z, t: t}, func() { catalogtest.Talk(x, y, z) }
 }
 
 func atHour(n int) time.Time { return time.Date(2030, 1, 1, n, 0, 0, 0, time.UTC) }

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // removal is a length of lock that stands for the removal of the policy.
@@ -19,7 +20,7 @@ const removal = -1
 // assigns sets a policy that locks for so many hours, at an hour by the site's clock, as sites do from format 6 on.
 func (l locker) assigns(name string, hours, clock int) {
 	a := settings.Assignment{
-		Topic: catalog.PolicyTopic, Name: name, Retains: true, Causal: true,
+		Topic: catalog.PolicyTopic, Name: name, Retains: true, Causal: true, CausalOnly: !l.upgrading,
 		Try: settings.Try{Key: record.NewKey()}, Date: atHour(clock).UnixMilli(),
 	}
 	if hours != removal {
@@ -90,9 +91,11 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 		"too long":                             {before: func(_, b locker) { b.Set(catalog.LongestLockTopic, "", longest); b.sets(10, -5) }, hours: 2, forgotten: 2},
 		"set in release 0.5, and replaced":     {before: func(a, b locker) { b.locksFor(10, -5); converge(a, b); b.sets(0, -4); converge(a, b) }},
 	} {
-		for _, forget := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", forgotten: ", forget), func(t *testing.T) {
+		for variant := range 4 {
+			forget, upgrading := variant&1 != 0, variant&2 != 0
+			t.Run(fmt.Sprintf("%s, forgotten: %t, upgrading: %t", name, forget, upgrading), func(t *testing.T) {
 				a, b, third, _ := lockers(t)
+				a.upgrading, b.upgrading = upgrading, upgrading
 				if c.before != nil {
 					c.before(a, b)
 				}
@@ -208,6 +211,24 @@ func TestAReplayLocksNoBackupThatCameAfterThePolicyOrHadItsLockCut(t *testing.T)
 	expectLock(later, 0, a, b, c)
 }
 
+func TestAPolicyCoversTheBackupsOfASiteThatHasYetToBeUpgraded(t *testing.T) {
+	for _, clock := range []int{-5, 5} {
+		a, b, c, _ := lockers(t)
+		kv.Store(a.Disk, []byte(kv.FormatKey), version.Format(5))
+		b.upgrading = true
+		apart := a.commit("web")
+		b.sets(10, clock)
+		b.sets(removal, 6)
+		a.Hear(a.Disk, b.Site)
+		later := a.commit("web")
+		converge(a, b, c)
+		expectLock(apart, 10, a, b, c)
+		if expectLock(later, 0, a, b, c); catalog.LockRows(a.Disk) > 0 {
+			t.Error("a site in format 5 has rows of format 6")
+		}
+	}
+}
+
 func TestAPolicyOfFormat6DropsTheValuesThatAnEarlierOneRemembered(t *testing.T) {
 	a, _, _, _ := lockers(t)
 	for hour := range 5 {
@@ -216,5 +237,22 @@ func TestAPolicyOfFormat6DropsTheValuesThatAnEarlierOneRemembered(t *testing.T) 
 	a.sets(10, 5)
 	if kept := slices.Collect(settings.All(a.Disk, "catalog/1/earlier")); len(kept) != 0 {
 		t.Errorf("it keeps %d", len(kept))
+	}
+}
+
+// BenchmarkAPolicyAfterACut times the entry that brings a locking policy to a site with a night of backups that its author lacked.
+func BenchmarkAPolicyAfterACut(b *testing.B) {
+	x, y, _ := catalogtest.Found(b)
+	for host := range 12_000 {
+		if _, err := x.Listings.Commit(x.Disk, record.Snapshot{Host: fmt.Sprint("web", host), Dataset: "d", Key: record.NewKey(), Time: atHour(0)}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	locker{Site: y}.sets(10, -5)
+	for b.Loop() {
+		b.StopTimer()
+		disk := x.Disk.Clone()
+		b.StartTimer()
+		x.Hear(disk, y)
 	}
 }

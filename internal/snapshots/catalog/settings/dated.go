@@ -63,7 +63,7 @@ func (a Assignment) earlierKey(value []byte) string {
 
 // versionOf returns the version that an assignment makes, and the changes to earlierTopic that go with it.
 func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped []string) {
-	v = version{Value: a.Value, Label: a.Label, Date: a.Date, Causal: a.Causal}
+	v = version{Value: a.Value, Label: a.Label, Date: a.Date, Causal: a.Causal, CausalOnly: a.CausalOnly}
 	if a.Date == 0 {
 		return v, nil, nil
 	}
@@ -77,7 +77,7 @@ func versionOf(r kv.Reader, a Assignment) (v version, added []Setting, dropped [
 		}
 	}
 	slices.SortStableFunc(history, func(a, b dated) int { return cmp.Compare(a.Date, b.Date) })
-	if !a.Causal { // A causal version remembers nothing, and so drops the whole history.
+	if !a.CausalOnly { // Such a version remembers nothing, and so drops the whole history.
 		v.Earlier, v.Date = shortened(append(slices.Clone(history), dated{a.earlierKey(v.Value), v.Date}))
 	}
 	remembers := func(key string) bool {

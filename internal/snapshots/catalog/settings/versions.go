@@ -38,17 +38,18 @@ type Assignment struct {
 	Retains bool `cbor:",omitempty"`
 	// Date, in Unix milliseconds, is when a policy was set.
 	Date int64 `cbor:",omitzero" format:"5"`
-	// Causal says that a policy's lock goes by what its record knew. Otherwise it goes by dates, as in release 0.5.
-	Causal bool `cbor:",omitzero" format:"6"`
+	// Causal says that a policy's lock goes by what its record knew. Unless it is CausalOnly
+	// it also goes by dates, which is all that a site without format 6 understands.
+	Causal, CausalOnly bool `cbor:",omitzero" format:"6"`
 }
 
 type version struct {
 	Value []byte
 	Label string
 	Date  int64 `cbor:",omitzero" format:"5"`
-	// Earlier has the values that it has replaced, the oldest first, if it has a Date and is not Causal.
-	Earlier []dated `cbor:",omitzero" format:"5"`
-	Causal  bool    `cbor:",omitzero" format:"6"`
+	// Earlier has the values that it has replaced, the oldest first, if it has a Date and is not CausalOnly.
+	Earlier            []dated `cbor:",omitzero" format:"5"`
+	Causal, CausalOnly bool    `cbor:",omitzero" format:"6"`
 }
 
 // Versions are the changes to a setting of which none has replaced another.
