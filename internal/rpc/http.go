@@ -15,9 +15,6 @@ func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if m.Stopping() {
 		w.Header().Set("Connection", "close")
 	}
-	if m.refuseFirstRelease(w, r) {
-		return
-	}
 	if m.isForGuest(r) {
 		m.Guest.ServeHTTP(w, r)
 	} else {

@@ -126,26 +126,9 @@ func TestServerRefusesStrangersAndNonsense(t *testing.T) {
 	}
 }
 
-func TestVersionOneIsRefusedAndRefuses(t *testing.T) {
+func TestANodeOfAnotherProtocolVersionIsRefused(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	server := mesh.Serve("a", "a-1")
-	transport := &http.Transport{TLSClientConfig: mesh.Node("b", "b-1").ClientTLS("a", nil), DisableKeepAlives: true}
-	resp, err := (&http.Client{Transport: transport}).Post("https://"+server.Addr+rpc.Ping.Path, "application/vnd.meshvault.1", strings.NewReader("\xa0"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if said, _ := io.ReadAll(resp.Body); resp.Header.Get("Meshvault-Error") != string(rpc.Unavailable) || !strings.Contains(string(said), "upgrade") {
-		t.Errorf("an old caller got %v: %s", resp.Header, said)
-	}
-	_ = resp.Body.Close()
-
-	// Its sites offered only HTTP/2, and take a failed handshake for a node that is down.
-	oldSite := mesh.Node("b", "b-2").ClientTLS("a", nil)
-	oldSite.NextProtos = []string{"h2"}
-	if _, err := tls.Dial("tcp", server.Addr, oldSite); err == nil || !strings.Contains(err.Error(), "no application protocol") {
-		t.Errorf("an old site's handshake gave %v", err)
-	}
-
 	oldNode := httptest.NewUnstartedServer(http.NotFoundHandler())
 	oldNode.TLS = server.Creds.ServerTLS()
 	certificate, err := oldNode.TLS.GetCertificate(nil)

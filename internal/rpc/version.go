@@ -1,11 +1,6 @@
 package rpc
 
-import (
-	"context"
-	"errors"
-	"sync"
-	"sync/atomic"
-)
+import "errors"
 
 // protocolVersion is the same for all programs that can talk to each other. Others refuse each other's calls
 // before decoding any of them, which is an outage for every host. So leave it alone, and let messages grow (growth.go).
@@ -22,25 +17,4 @@ func versionError(addr string) error {
 
 func (m *Mux) warnOfVersion(err error) {
 	m.versionWarnings.Do(func() { m.log.Warn("another version of meshvault is in the mesh", "error", err) })
-}
-
-// OtherVersion reports whether a node at one of the addresses proves, before ctx ends, that
-// it runs another version. It is for whoever is about to take a failed call for a node that is gone.
-func (c *Client) OtherVersion(ctx context.Context, addrs ...string) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var found atomic.Bool
-	var dials sync.WaitGroup
-	for _, addr := range addrs {
-		dials.Go(func() {
-			if conn, err := c.dial(ctx, addr); err == nil {
-				_ = conn.Close()
-			} else if errors.Is(err, ErrVersion) {
-				found.Store(true)
-				cancel()
-			}
-		})
-	}
-	dials.Wait()
-	return found.Load()
 }

@@ -9,10 +9,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -93,62 +95,15 @@ func TestAStoppedMeshIsUpgraded(t *testing.T) {
 	}
 }
 
-// upgrade restarts nodes as the program that is installed.
+// upgrade stops all the nodes, and then starts them as the program that is installed.
 func (w *world) upgrade(nodes ...*mesh.Node) {
 	w.t.Helper()
 	for _, n := range nodes {
 		n.Stop()
+	}
+	for _, n := range nodes {
 		w.check(n.Start())
 	}
-}
-
-// refusesVersion demands that a backup fails as one to an unreachable site does, and says why.
-func (w *world) refusesVersion(site *mesh.Site) {
-	w.t.Helper()
-	said := harness.Exits(w.t, 10, site, nil, "backup", w.source, "--host", "web").Stderr
-	if !strings.Contains(string(said), "upgrade the older") {
-		w.t.Fatalf("the backup said %q", said)
-	}
-}
-
-func (w *world) awaitVersionWarning(nodes ...*mesh.Node) {
-	w.t.Helper()
-	w.eventually("a log to name the other version", func() bool {
-		return slices.ContainsFunc(nodes, func(n *mesh.Node) bool {
-			log, err := os.ReadFile(n.LogFile)
-			return err == nil && strings.Contains(string(log), "upgrade the older")
-		})
-	})
-}
-
-func TestAMeshIsUpgradedOneSiteAtATimeAmidBackups(t *testing.T) {
-	w, install := startPrevious(t, 2, 3, "0s")
-	early, late := w.Sites[0], w.Sites[1]
-	first := w.night(early)
-	w.awaitAll(w.Sites...)
-
-	install("")
-	w.upgrade(early.Nodes[0])
-	w.awaitVersionWarning(early.Nodes[0])
-	install(os.Getenv(previous))
-	w.night(early) // The two old nodes carry on as if the third were down.
-	w.awaitAll(w.Sites...)
-
-	install("")
-	w.upgrade(early.Nodes[1:]...)
-	w.heal(early)
-	w.night(early)
-	w.refusesVersion(late)
-	w.awaitVersionWarning(early.Nodes[1:]...)
-	install(os.Getenv(previous))
-	w.refusesVersion(early)
-	w.night(late)
-
-	install("")
-	w.upgrade(late.Nodes...)
-	w.heal(late)
-	w.awaitAll(w.Sites...)
-	w.age(first)
 }
 
 func TestAnEarlierReleaseRefusesAFolderAfterAnUpgrade(t *testing.T) {
@@ -158,10 +113,15 @@ func TestAnEarlierReleaseRefusesAFolderAfterAnUpgrade(t *testing.T) {
 	install("")
 	w.upgrade(site.Nodes...)
 	w.heal(site)
+	w.eventually("the latest format", func() bool {
+		var s api.SiteStatus
+		return site.Ask(w.ctx, &s, "status") == nil && s.Formats.BetweenSites == version.Latest
+	})
+	w.night(site)
 	n := site.Nodes[0]
 	n.Stop()
 	said, err := exec.CommandContext(w.ctx, os.Getenv(previous), "serve", "--config", filepath.Join(w.Kit, "nodes", n.Name, "node.toml"), "--data", n.DataDir).CombinedOutput()
-	if err == nil || !strings.Contains(string(said), "it has format") {
+	if err == nil || !regexp.MustCompile("it has format|install the later release").Match(said) {
 		t.Errorf("the earlier release ended with %v, and said %q", err, said)
 	}
 	w.heal(site)

@@ -147,7 +147,7 @@ func heldByAny(entry *catalog.Entry, holders []string) bool {
 // survey fetches the other sites' records, notes in resp what that has left open, and returns the sites that count.
 func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Counted, error) {
 	c, others := e.config.Catalog, e.others()
-	heard, otherVersion, err := e.level(ctx, others)
+	heard, err := e.level(ctx, others)
 	if err != nil {
 		return nil, err
 	}
@@ -172,8 +172,6 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 			heard[i] = gossip.Partly
 		}
 		switch {
-		case slices.Contains(otherVersion, site):
-			unheard = append(unheard, site)
 		case retired[site] && heard[i] == gossip.Partly:
 			return nil, rpc.Errorf(rpc.Rebuilding, "site %s has yet to read all the records and bucket writes of %s, which is retired; keep that running if it is, and ask again", c.Site, site)
 		case retired[site] && heard[i] > gossip.Partly:
@@ -185,15 +183,12 @@ func (e *Expiry) survey(ctx context.Context, resp *api.LostResponse) (catalog.Co
 	if len(unheard) > 0 {
 		resp.Incomplete = fmt.Sprintf("site %s could not get the newest records of %s", c.Site, strings.Join(unheard, ", "))
 	}
-	if len(otherVersion) > 0 {
-		resp.Incomplete += fmt.Sprintf("; %s is running another version of meshvault, and can't pass on its backups until the upgrade is finished", strings.Join(otherVersion, ", "))
-	}
 	return gossip.Confirmed(others, heard), nil
 }
 
 // level fetches the sites' records. One that answers over its link is never Silent,
 // although that may be too slow and busy for a new connection to open at once.
-func (e *Expiry) level(ctx context.Context, sites []string) (heard []gossip.Hearing, otherVersion []string, err error) {
+func (e *Expiry) level(ctx context.Context, sites []string) (heard []gossip.Hearing, err error) {
 	fetch := func(sites []string, patience time.Duration) []gossip.Hearing {
 		ctx, cancel := context.WithTimeout(ctx, levelTime)
 		defer cancel()
@@ -202,10 +197,8 @@ func (e *Expiry) level(ctx context.Context, sites []string) (heard []gossip.Hear
 	heard = fetch(sites, catchUpTime)
 	silent := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return heard[slices.Index(sites, site)] != gossip.Silent })
 	slow, err := e.config.Gossip.StillHeard(ctx, silent)
-	otherVersion = e.config.Gossip.OtherVersion(ctx, slow)
-	slow = slices.DeleteFunc(slow, func(site string) bool { return slices.Contains(otherVersion, site) })
 	for i, again := range fetch(slow, levelTime) {
 		heard[slices.Index(sites, slow[i])] = max(again, gossip.Partly)
 	}
-	return heard, otherVersion, err
+	return heard, err
 }

@@ -1,7 +1,6 @@
 package expiry
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -156,22 +155,13 @@ func (e *Expiry) requireStopped(ctx context.Context, sites []string, force bool)
 	case err != nil:
 		return err
 	case len(survey.Running) > 0 && !force:
-		return cmp.Or(e.requireSameVersion(ctx, survey.Running), errStillAnswers(survey.Running))
+		return errStillAnswers(survey.Running)
 	case len(survey.Running) > 0:
-		return cmp.Or(e.requireSameVersion(ctx, survey.Running), rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
-			"stop its nodes, or use --site with a site that reaches it", strings.Join(survey.Running, ", "), e.config.Catalog.Site))
+		return rpc.Errorf(rpc.Conflict, "%s is running, but has not told %s whether it keeps its trash the longest; "+
+			"stop its nodes, or use --site with a site that reaches it", strings.Join(survey.Running, ", "), e.config.Catalog.Site)
 	case len(survey.Unasked) > 0:
 		return rpc.Errorf(rpc.Conflict, "%s is running, but can't be asked whether it still hears %s: "+
-			"finish any upgrade, use --site with a site that reaches it, or stop its nodes for the moment", strings.Join(survey.Unasked, ", "), strings.Join(sites, ", "))
-	}
-	return nil
-}
-
-// requireSameVersion refuses to retire running sites from which nothing can be fetched.
-func (e *Expiry) requireSameVersion(ctx context.Context, sites []string) error {
-	if others := e.config.Gossip.OtherVersion(ctx, sites); len(others) > 0 {
-		return rpc.Errorf(rpc.Conflict, "%s is running another version of meshvault, and may have backups that no other site has heard of: "+
-			"finish the upgrade, and let the other sites copy its snapshots", strings.Join(others, ", "))
+			"use --site with a site that reaches it, or stop its nodes for the moment", strings.Join(survey.Unasked, ", "), strings.Join(sites, ", "))
 	}
 	return nil
 }

@@ -16,9 +16,9 @@ import (
 const hearsTime = 30 * time.Second
 
 // StillHeard returns those of the given sites that go on answering or calling this site. It goes by the links that
-// are in use, on which a new connection may take too long. A refusal for the protocol version is an answer too.
+// are in use, on which a new connection may take too long.
 func (g *Gossip) StillHeard(ctx context.Context, sites []string) ([]string, error) {
-	return g.addLinked(ctx, g.OtherVersion(ctx, sites), sites)
+	return g.addLinked(ctx, nil, sites)
 }
 
 // hears also counts a site that answers a new connection, since a new leader has no links yet.
@@ -57,13 +57,6 @@ func (g *Gossip) answers(ctx context.Context, site string, call func(context.Con
 		}
 		return answered
 	})) > 0
-}
-
-// OtherVersion returns those of the given sites that have a node running another version, and so can be asked nothing.
-func (g *Gossip) OtherVersion(ctx context.Context, sites []string) []string {
-	return those(ctx, sites, func(ctx context.Context, site string) bool {
-		return g.clientOf(site).OtherVersion(ctx, g.config.Catalog.Mesh.WithConfigured(g.site(site))...)
-	})
 }
 
 func (g *Gossip) clientOf(site string) *rpc.Client {

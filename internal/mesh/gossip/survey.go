@@ -84,9 +84,6 @@ func (g *Gossip) testify(ctx context.Context, q *question) (*[]string, error) {
 		}
 		return &heard, err
 	}
-	if len(g.OtherVersion(ctx, q.Via[:1])) > 0 {
-		return nil, rpc.Errorf(rpc.Unavailable, "site %s runs another version of meshvault", q.Via[0])
-	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(len(q.Via)+1)*hearsTime+2*dialTimeout)
 	defer cancel()
 	return askWithin(ctx, g, q.Via[0], hearsTime, hearsMethod, &question{Sites: q.Sites, Via: q.Via[1:], Sought: q.Sought})

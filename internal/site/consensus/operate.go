@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -12,9 +11,6 @@ import (
 // exemptionLife is how long an operator's word holds. A recovery that hasn't
 // happened by then must be asked for again, so that it never fires by surprise.
 const exemptionLife = time.Minute
-
-// versionTime is how long a node of the site is given to show that it runs another version.
-const versionTime = 2 * time.Second
 
 // exemption names the nodes that a cold start may go without.
 type exemption struct {
@@ -79,9 +75,6 @@ func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error 
 		// It may have to start again empty, and would then forget the operator's word.
 		return rpc.Errorf(rpc.Unavailable, "the disk of node %s is to be given up, so the site cannot be recovered from it", g.cfg.Self.Name)
 	}
-	if name, found := g.otherVersion(ctx, members.Members); found {
-		return rpc.Errorf(rpc.Conflict, "node %s is not gone, but runs another version of meshvault; finish the upgrade", name)
-	}
 	site := coldStartState{self: g.cfg.Self.Name, memberships: []membership{members}, heard: heard, successors: g.peers.successors()}
 	if kitless && site.needsKit() {
 		why := "the site stopped just after a revocation"
@@ -98,22 +91,6 @@ func (g *Group) excuse(ctx context.Context, names []string, kitless bool) error 
 		return rpc.Errorf(rpc.Conflict, "the site has not restarted: %s", g.Blocked())
 	}
 	return nil
-}
-
-// otherVersion looks for a member that is running, and is not heard only because of its version. It may be part of a majority.
-func (g *Group) otherVersion(ctx context.Context, members []Member) (name string, found bool) {
-	ctx, cancel := context.WithTimeout(ctx, versionTime)
-	defer cancel()
-	refuses := make([]bool, len(members))
-	var dials sync.WaitGroup
-	for i, m := range members {
-		dials.Go(func() { refuses[i] = g.cfg.Client.OtherVersion(ctx, m.Addr) })
-	}
-	dials.Wait()
-	if i := slices.Index(refuses, true); i >= 0 {
-		return members[i].Name, true
-	}
-	return "", false
 }
 
 // Drain marks a member as leaving, or no longer so. It then votes only if no
