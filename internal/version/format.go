@@ -10,11 +10,17 @@ import (
 type Format uint32
 
 const (
-	// Base is the format of release 0.4. It is always on.
+	// Base is the format of a new state, and of one that release 0.4 or an earlier one has stored.
 	Base Format = 4
 	// Latest is the highest format that this program reads.
 	Latest Format = 6
 )
+
+// Previous returns the oldest format with whose programs a program of format f works together.
+func (f Format) Previous() Format { return max(f-1, Base) }
+
+// Release names the first release that has format f.
+func (f Format) Release() string { return "0." + strconv.Itoa(int(f)) }
 
 // Needs returns the highest format among the fields that are set in a value. A field names its format in a tag, as in `format:"5"`.
 func Needs(value any) Format { return needs(reflect.ValueOf(value)) }

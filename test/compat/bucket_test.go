@@ -98,16 +98,12 @@ func (b *bucket) do(ctx context.Context, request func(context.Context) error) er
 		}
 		crossed := reused.Load() && !prompt.Load() && !answered.Load() && time.Since(before) >= idleLinger
 		early := strings.Contains(err.Error(), "has not caught up") && startIsLate()
-		lost := strings.Contains(err.Error(), "the answer to this write was lost") && answersGetLost.Load()
-		if !crossed && !early && !lost {
+		if !crossed && !early {
 			return err
 		}
 		b.t.Logf("repeating a request: %v", err)
 	}
 }
-
-// answersGetLost is set while a site may have nodes of release 0.4, which keep no answer over a change of leader.
-var answersGetLost atomic.Bool
 
 // lastStart is when the test started the node that it is waiting for, or nil.
 var lastStart atomic.Pointer[time.Time]

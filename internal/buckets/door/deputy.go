@@ -77,8 +77,8 @@ func (c Config) dialDeputy(ctx context.Context) net.Conn {
 	return nil
 }
 
-// deputies leaves out the nodes of release 0.4, which would read a request by their own domains.
+// deputies returns the other nodes that may be given work.
 func (c Config) deputies() []consensus.Member {
 	self := c.Group.Self()
-	return slices.DeleteFunc(c.Group.Current(), func(m consensus.Member) bool { return m.Addr == self.Addr || m.Reads() < 5 })
+	return slices.DeleteFunc(c.Group.Current(), func(m consensus.Member) bool { return m.Addr == self.Addr })
 }

@@ -3,6 +3,9 @@
 //  1. Once all nodes of a site read it, it is on in that site: see kv.Format. The site tells the others.
 //  2. Once all sites have told of that, each uses it between sites too: see formats.BetweenSites.
 //
+// A site that is more than one format behind holds nothing back. The others use the previous format without it,
+// so it takes none of their records until it is upgraded.
+//
 // Neither step is ever undone. Packages consensus and formats keep older programs from misreading anything afterwards.
 package upgrade
 
@@ -20,7 +23,11 @@ import (
 	"github.com/meshvault/meshvault/internal/version"
 )
 
-const lookEvery = 500 * time.Millisecond
+const (
+	lookEvery = 500 * time.Millisecond
+	// wordPatience is how long a leader waits for a site to tell of the previous format. The sites of a new mesh need a moment for that.
+	wordPatience = 10 * time.Second
+)
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
@@ -74,22 +81,27 @@ type Service struct {
 // Run returns when ctx ends.
 func (s Service) Run(ctx context.Context) {
 	s.Group.WhileLeader(ctx, func(ctx context.Context) {
-		for s.Group.Rest(ctx, lookEvery) {
-			if err := s.step(ctx); err != nil && ctx.Err() == nil {
+		for began := time.Now(); s.Group.Rest(ctx, lookEvery); {
+			if err := s.step(ctx, time.Since(began) > wordPatience); err != nil && ctx.Err() == nil {
 				s.Log.Warn("cannot turn a format on yet", "error", err)
 			}
 		}
 	})
 }
 
-func (s Service) step(ctx context.Context) (err error) {
+func (s Service) step(ctx context.Context, waited bool) (err error) {
 	var p Progress
 	var announced version.Format
 	var speaks bool
 	s.Group.Look(func(r kv.Reader) {
 		p, announced, speaks = ProgressOf(s.Catalog, r), formats.Of(r, s.Catalog.Site), !ledger.Superseded(r)
 	})
-	switch inSite, between := lowest(s.Group.Self().Reads(), p.Nodes), lowest(p.InSite, p.Sites); {
+	reads := s.Group.Self().Reads()
+	inSite, between := lowest(reads, p.Nodes), lowest(p.InSite, p.Sites)
+	if waited {
+		between = max(between, min(p.InSite, reads.Previous()))
+	}
+	switch {
 	case inSite > p.InSite:
 		s.Log.Info("all nodes read a new format, so the site turns it on", "format", inSite)
 		err = s.Group.RaiseFormat(ctx, inSite)
@@ -97,7 +109,7 @@ func (s Service) step(ctx context.Context) (err error) {
 	case announced != p.InSite: // It is higher if the site has been rebuilt with an older program.
 		_, err = announce(s.Catalog).Propose(ctx, s.Group, &rpc.Empty{})
 	case between > p.BetweenSites:
-		s.Log.Info("all sites have a new format on, so the site uses it between them", "format", between)
+		s.Log.Info("the site uses a new format between sites", "format", between)
 		_, err = use(s.Catalog).Propose(ctx, s.Group, &between)
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-const old, next = version.Base, version.Base + 1
+const old, next = version.Latest - 1, version.Latest
 
 // world is three sites, of which each node may read the next format.
 type world struct {
@@ -26,12 +26,14 @@ type world struct {
 	reads   map[string]version.Format
 }
 
-func start(t *testing.T) world {
+func start(t *testing.T) world { return startAt(t, old) }
+
+func startAt(t *testing.T, first version.Format) world {
 	reads := map[string]version.Format{}
 	m := gossiptest.Start(t, gossiptest.Options{
 		Sites:     []string{"a", "b", "c"},
 		Commands:  upgrade.Commands,
-		Configure: func(_ int, cfg *consensus.Config) { cfg.Latest = max(old, reads[cfg.Self.Name]) },
+		Configure: func(_ int, cfg *consensus.Config) { cfg.Latest = max(first, reads[cfg.Self.Name]) },
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
 			n.Go(upgrade.Service{Group: n.Group, Catalog: s.Catalog, Log: slog.New(slog.DiscardHandler)}.Run)
 		},
@@ -45,6 +47,17 @@ func (w world) upgrade(sites ...*gossiptest.Site) {
 			w.reads[n.Name] = next
 			s.Restart(i)
 		}
+	}
+}
+
+// upgradeStopped is upgrade for sites that skip a release.
+func (w world) upgradeStopped(sites ...*gossiptest.Site) {
+	for _, s := range sites {
+		for _, n := range s.Nodes {
+			w.reads[n.Name] = next
+		}
+		s.Kill(0, 1, 2)
+		s.Restart(0, 1, 2)
 	}
 }
 
@@ -121,6 +134,23 @@ func TestAnOldSiteTakesNoRecordFromAfterAFormatByAnyPath(t *testing.T) {
 			t.Fatal("the old site should give its records, and still take none")
 		}
 		w.upgrade(w.c)
+		w.demand(next, next, w.Sites...)
+		if !knows(w.c, after) {
+			t.Fatal("the upgraded site has not caught up")
+		}
+	})
+}
+
+func TestASiteThatIsTwoReleasesBehindTakesNoRecordUntilItsUpgrade(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		w := startAt(t, old-1)
+		w.upgradeStopped(w.a, w.b)
+		w.demand(next, old, w.a, w.b)
+		after, own := w.a.Commit("after", time.Now()), w.c.Commit("own", time.Now())
+		if !knows(w.b, after) || !knows(w.a, own) || knows(w.c, after) {
+			t.Fatal("the old site should give its records, and take none")
+		}
+		w.upgradeStopped(w.c)
 		w.demand(next, next, w.Sites...)
 		if !knows(w.c, after) {
 			t.Fatal("the upgraded site has not caught up")

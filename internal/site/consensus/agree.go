@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -68,8 +67,7 @@ func (g *Group) pollVoters(ctx context.Context, own digest) (agreed bool, err er
 }
 
 func (g *Group) askVoter(ctx context.Context, m Member, own digest) opinion {
-	// A node of release 0.4 keeps no digest, and its site must free space during an upgrade too.
-	if m.Name == g.cfg.Self.Name || m.Reads() == version.Base {
+	if m.Name == g.cfg.Self.Name {
 		return agrees
 	}
 	theirs, err := call(ctx, g.cfg.Client, digestMethod, m.Addr, &digestRequest{own.At})

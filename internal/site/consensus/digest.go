@@ -65,7 +65,7 @@ func digestOf(state reader) digest {
 }
 
 // storedDigest returns the digest that was written with a state. A state that has just been
-// received has none, nor has one whose last entry release 0.4 applied.
+// received has none, nor has one that release 0.4 stored.
 func storedDigest(state reader) (digest, bool) {
 	d, stored := kv.Load[digest](state, []byte(digestKey))
 	return d, stored && d.At == appliedOf(state).Index

@@ -59,6 +59,9 @@ type pledge struct {
 var pledgeMethod = rpc.Method[pledge, rpc.Empty]{Path: "/consensus/pledge", Allow: rpc.SiteNodes, MaxBytes: 16 << 10}
 
 func (g *Group) servePledge(_ context.Context, p *pledge) (*rpc.Empty, error) {
+	if err := g.refuseOlderEpoch(g.peers.heard()); err != nil {
+		return nil, err
+	}
 	if p.Diverged {
 		if run := g.current.Load(); run.id == p.To.Run && run.replica.Load() == nil {
 			g.stop(ErrDiverged)

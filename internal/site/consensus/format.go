@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -17,6 +19,8 @@ import (
 //   - No command that needs a format is proposed before that entry.
 //   - A program that finds a later format than its own, on its disk or at another node, stops.
 //   - Each member truncates its log up to that entry, so no node is sent the entries of an earlier format.
+//
+// A program also shares no epoch with one that is more than one format behind it. It waits, and says why.
 
 // ErrTooOld means that the site has turned on a format that this program can't read.
 var ErrTooOld = errors.New("install the later release of meshvault on this node")
@@ -114,4 +118,26 @@ func (g *Group) stopIfTooOld(heard map[string]hello) bool {
 		}
 	}
 	return false
+}
+
+// refuseOlder fails if a node's program is too old to work together with this one.
+func (g *Group) refuseOlder(h hello) error {
+	if needed := g.cfg.Latest.Previous(); h.member().Reads() < needed {
+		return rpc.Errorf(rpc.Conflict, "node %s runs release %s of meshvault, which can't run beside that of node %s; "+
+			"upgrade every node to release %s first, or stop all nodes of the site and start them with the later release",
+			h.Name, h.member().Reads().Release(), g.cfg.Self.Name, needed.Release())
+	}
+	return nil
+}
+
+// refuseOlderEpoch fails if the epoch that a waiting run would enter has a node that refuseOlder refuses.
+// A leader's epoch has the nodes that are running, and a new one may have any node.
+func (g *Group) refuseOlderEpoch(heard map[string]hello) error {
+	_, led := leaderAmong(heard)
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		if err := g.refuseOlder(heard[name]); err != nil && (!led || heard[name].Stage.Running) {
+			return err
+		}
+	}
+	return nil
 }

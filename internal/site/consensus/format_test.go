@@ -2,7 +2,10 @@ package consensus_test
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -12,11 +15,11 @@ import (
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-const nextFormat = version.Base + 1
+const oldFormat, nextFormat = version.Latest - 1, version.Latest
 
 type grownPair struct {
 	Key, Value string
-	Suffix     string `cbor:",omitzero" format:"5"`
+	Suffix     string `cbor:",omitzero" format:"6"`
 }
 
 // The next release has one command more, and a field more in another.
@@ -38,7 +41,7 @@ type mixedSite struct {
 func startMixed(t *testing.T, nodes int) mixedSite {
 	o, upgraded := options(t, nodes), map[int]bool{}
 	o.Configure = func(i int, cfg *consensus.Config) {
-		if cfg.Latest = version.Base; upgraded[i] {
+		if cfg.Latest = oldFormat; upgraded[i] {
 			cfg.Latest, cfg.Commands = nextFormat, []consensus.AnyCommand{grownPut, newPut}
 		}
 	}
@@ -132,7 +135,7 @@ func TestARefusedFormatKeepsNoOldProgramFromStarting(t *testing.T) {
 		o := options(t, 4)
 		o.Configure = func(i int, cfg *consensus.Config) {
 			if cfg.Latest, cfg.Commands = nextFormat, []consensus.AnyCommand{put, stall(i == old)}; i == old {
-				cfg.Latest = version.Base
+				cfg.Latest = oldFormat
 			}
 		}
 		s := consensustest.Start(t, o)
@@ -160,7 +163,7 @@ func TestAnOldProgramIsRefusedOnceAFormatIsOn(t *testing.T) {
 		s.install(true, 0, 1, 2, 3)
 		s.turnOn()
 
-		_, err := consensus.Open(consensus.Config{FS: s.CopyDisk(3), Dir: "consensus", Latest: version.Base})
+		_, err := consensus.Open(consensus.Config{FS: s.CopyDisk(3), Dir: "consensus", Latest: oldFormat})
 		if !errors.Is(err, consensus.ErrTooOld) {
 			t.Fatalf("the old program opened what a power cut had left: %v", err)
 		}
@@ -182,5 +185,73 @@ func TestAnOldProgramIsRefusedOnceAFormatIsOn(t *testing.T) {
 		s.demandTooOld(3)
 		s.install(true, 3)
 		s.demandEverywhere("new", "on!")
+	})
+}
+
+// startTooOld starts a site whose program is two formats behind. install restarts nodes with one that reads a format.
+func startTooOld(t *testing.T, nodes int) (s *consensustest.Site, install func(version.Format, ...int)) {
+	o, reads := options(t, nodes), map[int]version.Format{}
+	o.Configure = func(i int, cfg *consensus.Config) { cfg.Latest = max(reads[i], oldFormat-1) }
+	s = consensustest.Start(t, o)
+	return s, func(format version.Format, nodes ...int) {
+		s.Kill(nodes...)
+		for _, i := range nodes {
+			reads[i] = format
+			s.Boot(i)
+		}
+		time.Sleep(time.Minute) // On virtual time, that is far longer than a node takes to join.
+	}
+}
+
+func demandUpgradeStep(t *testing.T, n *consensustest.Node, old *consensustest.Node) {
+	t.Helper()
+	if why := n.Group.Blocked(); !strings.Contains(why, "node "+old.Name+" runs release 0.4") || !strings.Contains(why, "to release 0.5 first") {
+		t.Errorf("%s says %q", n.Name, why)
+	}
+}
+
+func TestANodeThatSkipsAReleaseWaitsForTheOthers(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, install := startTooOld(t, 3)
+		install(nextFormat, 2)
+		demandUpgradeStep(t, s.Nodes[2], s.Nodes[0])
+		write(t, s.Nodes[0], "k", "without it")
+
+		install(oldFormat, 2) // It can go back, and take the release between.
+		write(t, s.Nodes[2], "k", "with it")
+
+		for _, later := range [][]int{{0}, {2}, {0, 2}} { // The node that is first by name founds the epoch.
+			s.Kill(0, 1, 2)
+			install(oldFormat-1, 0, 1, 2)
+			s.Kill(0, 1, 2)
+			install(nextFormat, later...)
+			for i := range s.Nodes {
+				if !slices.Contains(later, i) {
+					install(oldFormat-1, i)
+				}
+			}
+			for _, n := range s.Nodes {
+				if n.Group.Ready() {
+					t.Errorf("%s serves after a cold start in which nodes %v are two releases ahead", n.Name, later)
+				}
+			}
+		}
+		demandUpgradeStep(t, s.Nodes[0], s.Nodes[1])
+		install(nextFormat, 1)
+		expectEverywhere(t, s, "k", "with it")
+	})
+}
+
+func TestANodeThatIsTwoReleasesBehindIsToldTheUpgradeStep(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, install := startTooOld(t, 5)
+		s.Kill(4)
+		install(nextFormat, 0, 1, 2, 3)
+		install(oldFormat-1, 4)
+		demandUpgradeStep(t, s.Nodes[4], s.Nodes[4])
+		install(nextFormat, 3) // The old node keeps no other from joining.
+		write(t, s.Nodes[3], "k", "v")
+		install(nextFormat, 4)
+		expectEverywhere(t, s, "k", "v")
 	})
 }

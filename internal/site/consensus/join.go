@@ -37,6 +37,9 @@ func (g *Group) serveJoin(ctx context.Context, h *hello) (*joinReply, error) {
 	if caller := rpc.Caller(ctx).Name; caller != h.Name {
 		return nil, rpc.Errorf(rpc.Denied, "node %q holds the certificate of %q", h.Name, caller)
 	}
+	if err := g.refuseOlder(*h); err != nil {
+		return nil, err
+	}
 	r := g.replica()
 	led := g.leadership()
 	if r == nil || led.term == 0 || led.run != r.id {

@@ -314,6 +314,10 @@ func (g *Group) seekEpoch(r *run) {
 	if g.stopIfTooOld(heard) {
 		return
 	}
+	if err := g.refuseOlderEpoch(heard); err != nil {
+		g.blocked.Store(new(err.Error()))
+		return
+	}
 	if leader, ok := leaderAmong(heard); ok {
 		reply, err := g.askToJoin(leader)
 		if err != nil {

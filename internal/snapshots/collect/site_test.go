@@ -82,8 +82,10 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 		},
 		Configure: func(i int, cfg *consensus.Config) {
 			cfg.Commands = append(slices.Clone(cfg.Commands), delayCommand(tb.Context(), i))
-			if i < o.old {
+			if i < o.old { // The site stays at format 4.
 				cfg.Latest = version.Base
+			} else if o.old > 0 {
+				cfg.Latest = version.Base + 1
 			}
 		},
 		Setup: func(ms *meshtest.Site, n *meshtest.Node) {
