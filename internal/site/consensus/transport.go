@@ -54,8 +54,16 @@ type link struct {
 	isDue     bool
 	// acked is the last append that this run acknowledged on the link.
 	acked entryID
-	// heard is when a message last came from that run.
-	heard time.Time
+	// made is when the link was first needed, and heard when a message last came from that run.
+	made, heard time.Time
+}
+
+// answers reports whether the run has answered lately, or has only just been called for the first time.
+func (l *link) answers() bool {
+	if l.heard.IsZero() {
+		return time.Since(l.made) < callTimeout
+	}
+	return l.sender != nil && time.Since(l.heard) < callTimeout
 }
 
 // repeats reports whether m acknowledges only what an earlier message did, as the
@@ -74,7 +82,7 @@ func (r *replica) link(run uint64) *link {
 	l := r.links[run]
 	if l == nil {
 		m, _ := r.g.membership().byRun(run)
-		l = &link{to: run, addr: m.Addr}
+		l = &link{to: run, addr: m.Addr, made: time.Now()}
 		r.links[run] = l
 	}
 	return l

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -29,8 +27,7 @@ func (r *replica) followerNeeds(index Position) (needs bool) {
 				has = max(p.Next-1, p.PendingSnapshot)
 			}
 			l := r.links[run]
-			answers := l != nil && l.sender != nil && time.Since(l.heard) < callTimeout
-			needs = needs || answers && truncated <= has && has < index
+			needs = needs || l != nil && l.answers() && truncated <= has && has < index
 		})
 	})
 	return needs

@@ -162,3 +162,26 @@ func TestNoNodeIsSentTheEntriesOfAnEarlierFormat(t *testing.T) {
 		})
 	}
 }
+
+// In an upgrade it is the last node's return that lets the format come on.
+func TestTheLastNodeToBeUpgradedIsNotSentTheState(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, disks := startWithLaggingDisks(t, 0)
+		a, _, last := roles(s)
+		s.Kill(last)
+		write(t, s.Nodes[a], "k", "missed")
+		g := s.Nodes[a].Group
+		joined := func() consensus.Position { return g.Members()[last].Joined }
+		before := joined()
+		s.Boot(last)
+		for joined() == before {
+			time.Sleep(10 * time.Microsecond)
+		}
+		check(t, g.RaiseFormat(patiently(t), version.Latest))
+		s.Settle()
+		expectEverywhere(t, s, "k", "missed")
+		if got := disks[last].states.Load(); got > 0 {
+			t.Errorf("it was sent the state %d times", got)
+		}
+	})
+}
