@@ -26,12 +26,17 @@ func TestTheLastReleaseIsUpgradedNodeByNode(t *testing.T) {
 	l.addClients(old, self, first, second)
 
 	l.install(self, first.Nodes[:2]...)
+	harness.SameState(t, m, first)
 	l.install(old, first.Nodes[0]) // Until the last node has the new program, any other can go back.
 	l.stopSafely(first.Nodes[1])
 	harness.Check(t, first.Nodes[1].Wipe(t.Context())) // It applies the last release's whole log, and must come to the same state.
-	l.install(self, first.Nodes[1], first.Nodes[2], first.Nodes[0])
+	l.install(self, first.Nodes[1], first.Nodes[2])
+	harness.SameState(t, m, first)
+	l.install(self, first.Nodes[0])
 	l.awaitFormats(first, version.Latest, version.Latest.Previous(), second.Name)
-	l.install(self, second.Nodes...)
+	l.install(self, second.Nodes[0])
+	harness.SameState(t, m, second) // It has also applied the records of a site that has the new format on.
+	l.install(self, second.Nodes[1:]...)
 	for _, site := range m.Sites {
 		l.awaitFormats(site, version.Latest, version.Latest)
 	}

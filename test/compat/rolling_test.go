@@ -126,6 +126,7 @@ func (l *load) awaitSnapshots(sites []*mesh.Site) {
 func (l *load) verifyMesh(program string, m *mesh.Mesh) {
 	for _, site := range m.Sites {
 		harness.Exits(l.t, 0, site, nil, "check", "--read-data")
+		harness.SameState(l.t, m, site)
 	}
 	l.verify(program, m.Sites)
 	for _, n := range m.Nodes() {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"flag"
 	"io/fs"
@@ -11,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/mesh"
@@ -113,6 +116,18 @@ func startSample(t *testing.T, sample string) (w *world, note sampleNote) {
 	return w, note
 }
 
+// unapply leaves a stopped node its whole log and no state, as if a crash had undone the applying of every entry.
+func (w *world) unapply(n *mesh.Node) {
+	db, err := pebble.Open(filepath.Join(n.DataDir, "consensus"), &pebble.Options{ErrorIfNotExists: true, Logger: quiet{pebble.DefaultLogger}})
+	w.check(err)
+	w.check(db.DeleteRange([]byte("\x00w"), []byte("\xff"), pebble.Sync)) // the state, and its digest
+	w.check(db.Close())
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
 func TestWhatEarlierReleasesStoredStillOpens(t *testing.T) {
 	samples, _ := filepath.Glob("testdata/site-*.zip") // The pattern is valid.
 	if len(samples) == 0 {
@@ -122,7 +137,12 @@ func TestWhatEarlierReleasesStoredStillOpens(t *testing.T) {
 		t.Run(filepath.Base(sample), func(t *testing.T) {
 			w, note := startSample(t, sample)
 			for _, site := range w.Sites {
+				w.unapply(site.Nodes[sampleNodes-1])
 				w.heal(site)
+				harness.SameState(t, w.Mesh, site)
+				if log, err := os.ReadFile(site.Nodes[sampleNodes-1].LogFile); err != nil || bytes.Contains(log, []byte("received the site's state")) {
+					t.Errorf("the last node of %s did not apply its own log (%v)", site.Name, err)
+				}
 			}
 			w.eventually("the sites to meet, and allow an undelete", func() bool {
 				return w.Sites[0].Ask(w.ctx, nil, "undelete", note.Trashed) == nil
