@@ -16,6 +16,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/inherit"
+	"github.com/meshvault/meshvault/internal/migrate"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
@@ -125,7 +126,10 @@ func checkOwner(dir string, self owner) error {
 	case found.Site != self.Site || found.Node != self.Node:
 		return fmt.Errorf("it belongs to node %q of site %q, not to %s; check --config and --data, or give kit rebuild-site each node as NAME=ADDRESS", found.Node, found.Site, self.Node)
 	case found != self:
-		return migrateDir(dir, self)
+		if err := migrate.DataFolder(dir); err != nil {
+			return err
+		}
+		return writeOwner(path, self)
 	}
 	return nil
 }

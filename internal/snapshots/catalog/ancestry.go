@@ -83,7 +83,7 @@ func (u *update) bypass(freed *stored) {
 // adopt links a snapshot that has just arrived to the children that came before it.
 // A site that was rebuilt, or has freed the snapshot, hears of it only from its undelete.
 func (u *update) adopt(s *stored) {
-	if len(s.Lives) > 1 || s.snapshot.Imported || u.old.skipEarlierChildren {
+	if len(s.Lives) > 1 || s.snapshot.Imported || u.old.SkipEarlierChildren {
 		return
 	}
 	dataset := table.DatasetIndex.Key().Name(s.snapshot.Host).Name(s.snapshot.Dataset)

@@ -57,7 +57,7 @@ type rules struct {
 
 	limits limits
 	// old is zero, except while an entry that an earlier release left in the log is applied.
-	old oldEffects
+	old OldEffects
 	// without is empty, except in the tests that prove each rule necessary.
 	without rule
 }

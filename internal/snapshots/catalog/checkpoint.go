@@ -142,7 +142,7 @@ func (u *update) abandon(view *viewer, s *stored, l *life) {
 		l.Successors = []record.ID{{}}
 		u.noteDroppedExpiry(s, l)
 	}
-	if !u.old.freeUnreplaced && s.Listed && s.expired() && !view.succeeded(s, l.Successors) && !view.coveredFor(s, s) {
+	if !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.succeeded(s, l.Successors) && !view.coveredFor(s, s) {
 		l.Releases = slices.DeleteFunc(l.Releases, func(r release) bool { return r.Site == u.Site })
 	}
 	if !s.Listed || l.releasedBy(u.Site) {

@@ -32,10 +32,11 @@ func ErrHeld(id record.ID) error {
 // Forget puts snapshots in the trash, at every site. It refuses them all if one
 // is held or locked, and passes over any that has been freed.
 func (lv *Lives) Forget(tx kv.Tx, ids ...record.ID) error {
-	return lv.forget(tx, ledger.Vector(tx), ids)
+	return lv.ForgetKnowing(tx, ledger.Vector(tx), ids)
 }
 
-func (lv *Lives) forget(tx kv.Tx, knew record.Vector, ids []record.ID) error {
+// ForgetKnowing is Forget by a site that held the records in knew.
+func (lv *Lives) ForgetKnowing(tx kv.Tx, knew record.Vector, ids []record.ID) error {
 	var expiries []record.Expiry
 	for _, id := range with(ids) {
 		s := load(tx, id)
@@ -116,12 +117,12 @@ func (u *update) applyExpire(r *record.Record) {
 // Undelete takes snapshots out of the trash, at every site. It wins over every
 // expiry that was made without knowing of it.
 func (lv *Lives) Undelete(tx kv.Tx, ids ...record.ID) error {
-	return lv.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, false) })
+	return lv.revive(tx, ids, !lv.old.ReviveOnlySynced, func(u *update, s *stored) { u.giveLife(s, false) })
 }
 
 // Hold keeps snapshots from expiring until Unhold, and undeletes them if need be.
 func (lv *Lives) Hold(tx kv.Tx, ids ...record.ID) error {
-	return lv.revive(tx, ids, true, func(u *update, s *stored) { u.giveLife(s, true) })
+	return lv.revive(tx, ids, !lv.old.ReviveOnlySynced, func(u *update, s *stored) { u.giveLife(s, true) })
 }
 
 // revive gives each snapshot a new life. That is safe only on the strength of a

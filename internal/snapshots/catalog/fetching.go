@@ -95,7 +95,7 @@ func (lg *Log) EndRebuild(tx kv.Tx) { lg.begin(tx).endRebuild() }
 func (u *update) endRebuild() {
 	for u.log.snapshots.Fetched(u.tx) {
 		b := table.LoadRebuild(u.tx)
-		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.old.endRebuildEarly || u.lacksLittle(b)) {
+		if b.Through == u.PendingSeq || b.Extensions >= leastExtensions && (u.old.EndRebuildEarly || u.lacksLittle(b)) {
 			u.tx.Delete(table.RebuildRow.Key())
 			if b.Returned && kv.Format(u.tx) >= 5 {
 				kv.Store(u.tx, rebuiltKey(), u.Clock)

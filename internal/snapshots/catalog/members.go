@@ -31,7 +31,7 @@ func (u *update) applyJoin(r *record.Record) {
 			u.changeLife(table.LastDot(expired.Key), func(s *stored, l *life) {
 				switch {
 				case !slices.ContainsFunc(l.Releases, inherited):
-				case join.Site.Name == u.Site && s.Listed && !l.releasedBy(u.Site) && !u.old.sponsorEndsTrash:
+				case join.Site.Name == u.Site && s.Listed && !l.releasedBy(u.Site) && !u.old.SponsorEndsTrash:
 					l.Barred = true
 				default:
 					l.Releases = append(l.Releases, release{Site: join.Site.Name, At: r.At})

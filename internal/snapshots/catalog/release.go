@@ -54,7 +54,7 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 		}
 		seen[born] = true
 		for old := range displacedBy(r, id) {
-			if tr.old.unordered || len(lives) == tr.limits.batch {
+			if tr.old.Unordered || len(lives) == tr.limits.batch {
 				break
 			}
 			for _, l := range old.Lives {
@@ -328,7 +328,7 @@ func (u *update) reap() {
 	}
 	// A snapshot's releases may date from before a rollback that took its successors. It is then Stranded.
 	stranded := func(view *viewer, s *stored) bool {
-		return !u.old.freeUnreplaced && s.Listed && s.expired() && !view.replaced(s)
+		return !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.replaced(s)
 	}
 	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
 	view := u.viewer(u.tx)

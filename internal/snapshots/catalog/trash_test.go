@@ -151,7 +151,7 @@ func TestASiteThatHasNotHeardFromAllKeepsWhatItHasWhole(t *testing.T) {
 			s := newStory(0, manualHost)
 			if err := s.try(func() {
 				before(s)
-				if s.a.Lives.ReviveAsSecondRelease(s.a.disk, []record.ID{s.id}, hold) == nil {
+				if old := s.a.Lives.With(catalog.OldEffects{ReviveOnlySynced: true}); hold && old.Hold(s.a.disk, s.id) == nil || !hold && old.Undelete(s.a.disk, s.id) == nil {
 					s.violate("an entry of the second release has a new effect")
 				}
 				if err := s.revive(s.a, s.id, hold); err != nil {

@@ -18,7 +18,7 @@ const (
 
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
-	return []consensus.AnyCommand{dropCommand(c), recordRun, recordSeeding, recordDating, recordInterruptions} // The last is in the logs of earlier releases.
+	return []consensus.AnyCommand{dropCommand(c), recordRun, recordSeeding, recordDating, recordInterruptions}
 }
 
 var recordRun = consensus.Change("collect.ran", func(tx kv.Tx, report *api.Collection) error {
@@ -30,11 +30,6 @@ func lastRun(r kv.Reader) *api.Collection {
 	report, _ := kv.Load[*api.Collection](r, []byte(lastRunKey))
 	return report
 }
-
-var recordInterruptions = consensus.Change("collect.interruptions", func(tx kv.Tx, all *[]interruption) error {
-	kv.Store(tx, []byte(interruptionsKey), all)
-	return nil
-})
 
 // dating replaces the interruptions with those that account for the traces up to a position.
 type dating struct {

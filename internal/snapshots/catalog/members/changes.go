@@ -63,10 +63,11 @@ func (mesh Mesh) Join(w ledger.Appender, tx kv.Tx, site record.Site) error {
 // Retire says that sites are gone for good. They stop holding back expiry once
 // every remaining site has acknowledged it.
 func (mesh Mesh) Retire(w Writer, tx kv.Tx, names ...string) error {
-	return mesh.retire(w, tx, ledger.Vector(tx), names)
+	return mesh.RetireKnowing(w, tx, ledger.Vector(tx), names)
 }
 
-func (mesh Mesh) retire(w Writer, tx kv.Tx, knew record.Vector, names []string) error {
+// RetireKnowing is Retire by a site that held the records in knew.
+func (mesh Mesh) RetireKnowing(w Writer, tx kv.Tx, knew record.Vector, names []string) error {
 	var retiring, unrecorded []string
 	replaying := table.LoadRebuild(tx).Replaying() || !Introduced(tx)
 	for _, name := range names {
