@@ -125,9 +125,6 @@ type Keeper struct {
 	wake chan struct{}
 
 	scrubState scrubState
-	// firstInHand is how many of the record's First hosts the present pass is for. scrubState's lock guards it.
-	firstInHand int
-	wakeFirst   chan struct{}
 
 	mu sync.Mutex
 	// fresh is the files that may not have been recorded, oldest first. It holds
@@ -162,7 +159,6 @@ func New(cfg Config) *Keeper {
 	Read.Handle(cfg.Mux, k.read)
 	Inspect.Handle(cfg.Mux, k.inspect)
 	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
-	k.wakeFirst = make(chan struct{}, 1)
 	k.loadScrub()
 	k.serveScrub()
 	k.serveReview()

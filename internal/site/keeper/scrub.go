@@ -35,7 +35,6 @@ type Scrubbed struct {
 }
 
 func (k *Keeper) serveScrub() {
-	ScrubFirst.Handle(k.Mux, k.scrubFirst)
 	Scrub.Handle(k.Mux, func(ctx context.Context, req *ScrubRequest) (*Scrubbed, error) {
 		if req.Part < 0 || req.Part >= shard.Buckets {
 			return nil, rpc.Errorf(rpc.Invalid, "the shards have no part %d", req.Part)
@@ -77,7 +76,6 @@ func (k *Keeper) ScrubForever(ctx context.Context, period time.Duration, pace fu
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { k.saveScrubForever(ctx) })
-	beside.Go(func() { k.scrubFirstForever(ctx, pace) })
 
 	// A pass ends once every part has been read to its end.
 	var read [shard.Buckets]bool

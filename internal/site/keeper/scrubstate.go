@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -32,8 +31,6 @@ type scrubRecord struct {
 	// Next is the part whose turn it is, and Rested is when the last turn ended.
 	Next   uint          `json:"next_part"`
 	Rested time.Duration `json:"rested_ns"`
-	// First are the hosts whose data is to be read out of turn.
-	First []packtable.Host `json:"first_hosts"`
 }
 
 // scrubState is the record of a running node.

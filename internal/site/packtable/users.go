@@ -112,21 +112,6 @@ func FirstUser(r kv.Reader, n Number) Host {
 	return 0
 }
 
-// NeededBy reports whether one of the hosts is a user of pack n, or of a pack whose patches have bases in it. It leaves UsesAny to the caller.
-func NeededBy(r kv.Reader, hosts map[Host]bool, n Number) bool {
-	for k := range kv.Prefix(r, key(kindUser, n)) {
-		if hosts[lastNumber(k)] {
-			return true
-		}
-	}
-	for dependent := range Dependents(r, n) {
-		if NeededBy(r, hosts, dependent) {
-			return true
-		}
-	}
-	return usedByAll(r, n)
-}
-
 func usedByAll(r kv.Reader, n Number) bool {
 	untracked, tracking := kv.Load[Number](r, key(kindUntracked))
 	return !tracking || n <= untracked || has(r, key(kindUser, n, everyHost))

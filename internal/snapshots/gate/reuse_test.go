@@ -15,8 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/keeper"
-	"github.com/meshvault/meshvault/internal/site/packtable"
-	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -143,29 +141,6 @@ func TestALongBackupTrustsOnlyFreshPacksOfItsOwn(t *testing.T) {
 			tree := adding(nil, uint64(i))
 			if _, got := commitReads(t, s, tree, record.ID{}, func() { c.meanwhile(tree) }); got != c.want {
 				t.Errorf("%s before the commit, which checks %d MiB and must check %d", c.what, got, c.want)
-			}
-		}
-	})
-}
-
-func TestTheScrubReadsAHostsDataOutOfTurnWhenAsked(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		_, sites := meshtest.Start(t, meshtest.Options{})
-		s, other := sites[0], meshtest.Build(adding(adding(adding(nil, 7), 8), 9))
-		other.Host = "other"
-		s.Save(other)
-		host := packtable.HostOf(s.Save(meshtest.Build(adding(adding(nil, 1), 2))).Host)
-		for _, n := range s.Nodes { // The ordinary scrub begins after 22 minutes, and the other host's pack comes first.
-			// A commit waits for neither the last node's shards nor its copy of the log.
-			s.Eventually("every shard", func() bool { return s.Parts(n).Repair.Health(t.Context()).Healthy })
-			meshtest.Must(t, n.Group.CatchUp(t.Context()))
-			time.Sleep(time.Second) // On virtual time, that lets every write end.
-			_, err := keeper.ScrubFirst.Call(t.Context(), n.Client, n.Addr, &host)
-			meshtest.Must(t, err)
-			var report roster.Report
-			s.Eventually("the scrub to read the host's data", func() bool { s.Parts(n).Store.Keeper.Report(&report); return report.Scrub.Bytes >= 2*mib })
-			if report.Scrub.Bytes >= 3*mib {
-				t.Errorf("%s has scrubbed %d bytes, and the host has 2 MiB", n.Name, report.Scrub.Bytes)
 			}
 		}
 	})
