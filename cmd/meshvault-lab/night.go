@@ -28,6 +28,7 @@ type nightCommand struct {
 	delayFactor  float64
 	congestion   string
 	hostWork     string
+	length       time.Duration
 }
 
 func newNight(o *options) *cobra.Command {
@@ -39,6 +40,7 @@ func newNight(o *options) *cobra.Command {
   meshvault-lab night --workload estate --nights 60 --keep-last 7 --spindles shards --verify sample
   meshvault-lab night --workload databases --tool restic,borg,rsync,meshvault
   meshvault-lab night --workload mixed --scale 2 --rate 0.0125 --spread 5m --timeout 20m
+  meshvault-lab night --real 10m --cubic 8 --verify one --work /dev/shm
   meshvault-lab night --workload mixed --backlog 12 --scale 0.5`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -52,6 +54,7 @@ func newNight(o *options) *cobra.Command {
 	f, n := cmd.Flags(), &c.night
 	f.SortFlags = false
 	f.StringVar(&n.Workload.Kind, "workload", "mixed", "one of "+strings.Join(workload.Kinds(), ", "))
+	f.DurationVar(&c.length, "real", 0, "play the real night, sped up to this length; that sets the workload, history, links, spindles, spread and timeout")
 	f.Float64Var(&n.Workload.Scale, "scale", 1, "size of the workload")
 	f.StringSliceVar(&n.Workload.Corpus, "corpus", nil, "take real files from these `folders` (default: the Go toolchain and /usr)")
 	f.StringSliceVar(&c.tools, "tool", []string{"meshvault"}, "run the same nights through each of these: "+strings.Join(tools.Names(), ", "))
@@ -86,6 +89,7 @@ func newNight(o *options) *cobra.Command {
 	f.StringVar(&n.Disks.Spindles, "spindles", "", "give each node a cold spinning disk, for its shards or for all that it keeps: shards, all")
 	f.Int64Var(&n.Disks.SizeMiB, "spindle-size", 4096, "each spindle's size in `MiB`")
 	f.Int64Var(&n.Disks.FlashMiB, "flash-size", 0, "leave each node about this many `MiB` of flash for shards (default: a twentieth of its spindle)")
+	f.IntVar(&n.Disks.Slowdown, "spindle-slowdown", 1, "make every spindle take this many `times` as long")
 	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
 	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "push all file data out of the nodes' flash before each measurement")
 	f.StringVar(&n.Profiles, "profiles", "", "write each node's profiles of the last night into this `folder`, for go tool pprof")
@@ -102,6 +106,11 @@ func (c *nightCommand) run(ctx context.Context) error {
 		s.Mbit, s.Loss = s.Mbit*c.rateFactor, c.lossPercent/100
 		s.RoundTrip = time.Duration(float64(s.RoundTrip) * c.delayFactor)
 	})
+	if c.length != 0 {
+		if err := c.night.MakeReal(c.length, c.nodes); err != nil {
+			return err
+		}
+	}
 	for _, c.night.Tool = range c.tools {
 		if err := cmp.Or(c.night.Check(!c.loopback), c.preflight()); err != nil {
 			return err

@@ -1,66 +1,80 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/test/sim"
-	"github.com/meshvault/meshvault/test/sim/batch"
+	"github.com/meshvault/meshvault/test/lab/night"
+	"github.com/meshvault/meshvault/test/lab/proc"
+	"github.com/meshvault/meshvault/test/sim/overlay"
+	"github.com/meshvault/meshvault/test/sim/realnight"
 )
 
 func nightCommand() *cobra.Command {
-	var n sim.Nights
-	var seed uint64
-	var profile bool
-	cfg := batch.Config{Parallel: 1, Progress: os.Stderr}
+	cfg := realnight.NewConfig(os.Stderr)
+	var length time.Duration
+	var product string
+	var stretch int
+	var alone, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "night",
-		Short: "Play whole nights of a fleet on four sites, with data and links scaled down alike",
-		Example: `  meshvault-sim night --hosts 125 --window 5m --scale 1000
-  meshvault-sim night --hosts 250 --window 10m --scale 1000 --nights 7 --away 5`,
+		Short: "Measure the real night on virtual time, and compare its restores",
+		Example: `  meshvault-sim night
+  meshvault-sim night --product ../released --seed 2
+  meshvault-sim night --length 10m --scale 0.25 --alone`,
 		Args: cobra.NoArgs,
 	}
 	cmd.RunE = interruptible(func(ctx context.Context, _ []string) error {
-		description, err := json.Marshal(n)
-		if err = errors.Join(err, n.Check()); err != nil {
+		if !alone {
+			cfg.Competitors = 8
+		}
+		if err := cmp.Or(cfg.MakeReal(length, cfg.Nodes), cfg.Check(true), proc.Require("zstd")); err != nil {
 			return err
 		}
-		cfg.Args = []string{"--nights", string(description), "--profile=" + strconv.FormatBool(profile)}
-		var failure error
-		err = withProgram(ctx, false, func(program string) error {
-			cfg.Program = program
-			return batch.Run(ctx, cfg, func(yield func(uint64) bool) { yield(seed) }, func(o *batch.Outcome) bool {
-				fmt.Printf("%s%v of virtual time in %v of CPU %s\n", o.Text, o.Virtual.Round(time.Second), o.CPU.Round(time.Second), o.Evidence)
-				if o.Failed() {
-					failure = errors.New(o.Error)
-				}
-				return true
-			})
+		if stretch < 0 || cfg.Profile && cfg.Logs == "" {
+			return errors.New("--stretch can't be negative, and --profile needs --logs")
+		}
+		dir, err := os.MkdirTemp("", "meshvault-sim-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		program := filepath.Join(dir, "play")
+		if err := overlay.BuildNight(ctx, program, product, cmp.Or(stretch, realnight.Stretch(length))); err != nil {
+			return err
+		}
+		return realnight.Run(ctx, program, cfg, func(r *night.Report) error {
+			if asJSON {
+				return json.NewEncoder(os.Stdout).Encode(r)
+			}
+			_, err := fmt.Print(r)
+			return err
 		})
-		return errors.Join(err, failure)
 	})
 	f := cmd.Flags()
-	f.Uint64Var(&seed, "seed", 1, "decides everything")
-	f.IntVar(&n.Hosts, "hosts", 12000, "number of hosts")
-	f.IntVar(&n.Nodes, "nodes", 3, "number of nodes at each site")
-	f.IntVar(&n.Nights, "nights", 1, "number of nights")
-	f.IntVar(&n.Away, "away", 0, "for how many nights, from the second, the most remote site is cut off")
-	f.DurationVar(&n.Window, "window", 8*time.Hour, "the time in which a night's backups start")
-	f.DurationVar(&n.Day, "day", 24*time.Hour, "the time from one night to the next")
-	f.Float64Var(&n.Scale, "scale", 2000, "what the rate of each link is divided by")
-	f.Float64Var(&n.Load, "load", 0.6, "a night's new bytes, as a share of what the most remote site's links carry in the window")
-	f.StringArrayVar(&n.Env, "env", nil, "KEY=value for every node and command")
-	f.StringVar(&cfg.Evidence, "evidence", filepath.Join(os.TempDir(), "meshvault-sim"), "the `folder` for the logs, if the run fails")
-	f.BoolVar(&cfg.KeepAll, "keep", false, "keep the logs in any case")
-	f.BoolVar(&profile, "profile", false, "add a CPU profile to what is kept")
-	f.DurationVar(&cfg.Timeout, "timeout", 6*time.Hour, "the real time after which the run counts as stuck")
+	f.SortFlags = false
+	f.Uint64Var(&cfg.Workload.Seed, "seed", 1, "decides everything")
+	f.StringVar(&product, "product", "", "run the product's code of the checkout in this `folder`")
+	f.BoolVar(&alone, "alone", false, "leave out the other traffic on the links into the last site")
+	f.DurationVar(&length, "length", night.RealLength, "speed up the links and the hosts, for a night of this length")
+	f.Float64Var(&cfg.Workload.Scale, "scale", 1, "multiply the data and the links' rates by this `factor`")
+	f.IntVar(&cfg.Nodes, "nodes", 6, "nodes at each site")
+	f.IntVar(&cfg.Nights, "nights", 1, "successive nights to measure")
+	f.IntVar(&cfg.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
+	f.IntVar(&cfg.Disks.Slowdown, "spindle-slowdown", 1, "make every spindle take this many `times` as long")
+	f.StringVar(&cfg.Verify, "verify", "one", "restore each host at all sites or at one other site, or only a sample of the snapshots, or none: all, one, sample, none")
+	f.IntVar(&stretch, "stretch", 0, "slow the nodes' housekeeping by this `factor` (default: 30 in nine hours)")
+	f.BoolVar(&asJSON, "json", false, "print each night as one line of JSON")
+	f.StringArrayVar(&cfg.Env, "env", nil, "add `KEY=value` to the environment of nodes and hosts")
+	f.StringVar(&cfg.Logs, "logs", "", "keep the nodes' logs in this new `folder`")
+	f.BoolVar(&cfg.Profile, "profile", false, "add a CPU profile to the logs")
 	return cmd
 }

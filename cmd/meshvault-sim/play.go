@@ -21,32 +21,25 @@ import (
 // playCommand is one run, in a process and a folder that batch has made for it.
 func playCommand() *cobra.Command {
 	var seed uint64
-	var drill, nights string
+	var drill string
 	var profile bool
 	cmd := &cobra.Command{Use: "play", Hidden: true, Args: cobra.NoArgs}
 	cmd.RunE = func(*cobra.Command, []string) error {
 		var options sim.Options
-		var fleet sim.Nights
-		if err := errors.Join(json.Unmarshal([]byte(drill), &options), json.Unmarshal([]byte(nights), &fleet)); err != nil || !process.Available {
+		if err := json.Unmarshal([]byte(drill), &options); err != nil || !process.Available {
 			return errors.Join(errors.New("play is for this program's own use"), err)
 		}
-		syscall.Umask(0o022)
-		if err := syscall.Chroot("."); err != nil {
-			return fmt.Errorf("change the root folder: %w", err)
+		if err := process.EnterRoot(); err != nil {
+			return err
 		}
 		if err := startProfile(profile); err != nil {
 			return err
 		}
-		os.Args = os.Args[:1] // Package testing reads them.
 		process.Simulate(seed, func() {
 			began := time.Now()
 			report := batch.Report{Points: point.All()}
 			var err error
-			if fleet.Hosts > 0 {
-				report.Text, err = fleet.Play(seed, os.Stderr)
-			} else {
-				report.Plan, report.Result, err = sim.Drill(seed, options, os.Stderr)
-			}
+			report.Plan, report.Result, err = sim.Drill(seed, options, os.Stderr)
 			report.Virtual = time.Since(began)
 			if err != nil {
 				report.Error = err.Error()
@@ -60,7 +53,6 @@ func playCommand() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&seed, "seed", 1, "")
 	cmd.Flags().StringVar(&drill, "drill", "{}", "")
-	cmd.Flags().StringVar(&nights, "nights", "{}", "")
 	cmd.Flags().BoolVar(&profile, "profile", false, "")
 	return cmd
 }

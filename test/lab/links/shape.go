@@ -66,9 +66,11 @@ type Counters struct {
 	Packets    int64 `json:"packets"`    // delivered
 	Lost       int64 `json:"lost"`       // packets lost at random or to a cut
 	Overflowed int64 `json:"overflowed"` // packets that found the queue full
+	// Other is the delivered bytes of the flows that Compete starts. Bytes and Packets leave them out.
+	Other int64 `json:"other_bytes,omitempty"`
 }
 
 // Since returns what has been counted since an earlier reading.
 func (c Counters) Since(earlier Counters) Counters {
-	return Counters{c.Bytes - earlier.Bytes, c.Packets - earlier.Packets, c.Lost - earlier.Lost, c.Overflowed - earlier.Overflowed}
+	return Counters{c.Bytes - earlier.Bytes, c.Packets - earlier.Packets, c.Lost - earlier.Lost, c.Overflowed - earlier.Overflowed, c.Other - earlier.Other}
 }

@@ -24,6 +24,9 @@ func (t train) ip() []byte { return t[virtioHeader:] }
 
 func (t train) ipHeader() int { return int(t.ip()[0]&0x0f) * 4 }
 
+// serviceType returns the IP header's field of that name, without the bits that signal congestion.
+func (t train) serviceType() byte { return t.ip()[1] &^ 3 }
+
 // layout returns the header bytes that every packet repeats, and the payload of a full packet.
 func (t train) layout() (header, payload int) {
 	if t[1] == 0 {

@@ -69,8 +69,12 @@ func (w *wire) receive(now time.Duration) (flight, bool) {
 			w.counters.Lost += int64(n)
 			continue
 		}
-		w.counters.Packets += int64(n)
-		w.counters.Bytes += int64(f.train.wireBytes(n))
+		if f.train.serviceType() == competitorMark {
+			w.counters.Other += int64(f.train.wireBytes(n))
+		} else {
+			w.counters.Packets += int64(n)
+			w.counters.Bytes += int64(f.train.wireBytes(n))
+		}
 		return f, true
 	}
 	return flight{}, false

@@ -88,3 +88,17 @@ func TestCutLosesWhatIsOnItsWay(t *testing.T) {
 		t.Errorf("delivered: %v, with %+v", ok, w.counters)
 	}
 }
+
+func TestCompetitorsAreCountedApart(t *testing.T) {
+	w := newWire(Shape{Mbit: 10, RoundTrip: time.Second})
+	other := newTrain(0, make([]byte, 60))
+	other.ip()[1] = competitorMark | 2 // It may carry a signal of congestion.
+	w.send(0, other, nil)
+	w.send(0, newTrain(0, make([]byte, 10)), nil)
+	for more := true; more; {
+		_, more = w.receive(time.Hour)
+	}
+	if w.counters != (Counters{Bytes: 50, Packets: 1, Other: 100}) {
+		t.Errorf("the link counted %+v", w.counters)
+	}
+}

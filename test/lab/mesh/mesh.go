@@ -33,6 +33,9 @@ type Config struct {
 	Racks   int            // over how many racks each site's nodes are dealt; none are named if zero
 	Lossy   bool           // allows Node.Lose, given a Network
 
+	// StartTimeout is how long the mesh may take to become healthy; a minute if zero.
+	StartTimeout time.Duration
+
 	// TrashAt, if it is set, gives each site a trash period of its own.
 	TrashAt func(site int) string
 
@@ -47,9 +50,6 @@ type Mesh struct {
 	Profile string  // the administrator's profile
 	cfg     Config
 }
-
-// startTimeout is how long a new mesh may take to become healthy.
-const startTimeout = time.Minute
 
 // Start runs init, starts every node, and returns once every site is healthy.
 func Start(ctx context.Context, cfg Config) (*Mesh, error) {
@@ -71,7 +71,7 @@ func Start(ctx context.Context, cfg Config) (*Mesh, error) {
 		}
 	}
 	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, startTimeout)
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(cfg.StartTimeout, time.Minute))
 		defer cancel()
 		err = m.WaitHealthy(ctx)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/test/lab/demand"
 	"github.com/meshvault/meshvault/test/lab/links"
 )
 
@@ -66,30 +67,47 @@ func (c Conditions) shapeEarlier(s *links.Shape) {
 	s.RoundTrip = time.Duration(float64(s.RoundTrip) * cmp.Or(c.EarlierDelay, 1))
 }
 
-// compete starts the competitors, and returns a function that stops them and reports
-// the share of their links that they have had since.
-func (r *run) compete(ctx context.Context) (stop func() float64, err error) {
+// compete starts the competitors, if there are any.
+func (r *run) compete(ctx context.Context) (stop func(), err error) {
+	if r.Competitors == 0 {
+		return func() {}, nil
+	}
 	last := len(r.Links) - 1
-	flows, errs, began := make([]*links.Competitors, last), make([]error, last), time.Now()
+	stops, errs := make([]func(), last), make([]error, last)
 	var starting sync.WaitGroup
 	for from := range last {
-		starting.Go(func() { flows[from], errs[from] = r.network.Compete(ctx, from, last, r.Competitors) })
+		starting.Go(func() { stops[from], errs[from] = r.network.Compete(ctx, from, last, r.Competitors) })
 	}
 	starting.Wait()
-	stop = func() float64 {
-		var received, capacity float64
-		for from, f := range flows {
-			if f != nil {
-				received += float64(f.Received())
-				capacity += r.Links[from][last].BytesPerSecond() * time.Since(began).Seconds()
-				f.Stop()
+	stop = sync.OnceFunc(func() {
+		for _, stop := range stops {
+			if stop != nil {
+				stop()
 			}
 		}
-		return round(received / max(capacity, 1))
-	}
+	})
 	if err := errors.Join(errs...); err != nil {
 		stop()
 		return nil, err
 	}
 	return stop, nil
+}
+
+// ownShare returns the links with the rates that a night may claim: half of those that have competitors.
+func (r *run) ownShare() links.Topology {
+	return r.Links.With(func(_, to int, s *links.Shape) {
+		if r.Competitors > 0 && to == len(r.Links)-1 {
+			s.Mbit /= 2
+		}
+	})
+}
+
+// competitorShare returns the part of their links' rate that the competitors have had in some time.
+func (r *run) competitorShare(traffic [][]links.Counters, took time.Duration) float64 {
+	if r.Competitors == 0 {
+		return 0
+	}
+	last := demand.Sites(1) << (len(r.Links) - 1)
+	received := demand.SumInto(last, traffic, func(c links.Counters) int64 { return c.Other })
+	return round(float64(received) / demand.SumInto(last, r.Links, links.Shape.BytesPerSecond) / took.Seconds())
 }

@@ -31,6 +31,7 @@ type Disks struct {
 	SizeMiB   int64
 	FlashMiB  int64         // if not zero, about how much flash each node has for shards
 	ColdFlash bool          // whether other data pushes the hosts' out of flash before each measurement
+	Slowdown  int           // if not zero, multiplies the time that all their work takes
 	Settle    time.Duration // how long after the night its work is still counted
 	Restores  int           // how many of the largest hosts have their restores timed
 }
@@ -62,7 +63,7 @@ type TimedRestore struct {
 
 // A diskMeter holds the readings from which a period is measured.
 type diskMeter struct {
-	spindles []*spindle.Spindle
+	spindles []Disk
 	work     []spindle.Work
 	used     []int64
 	cpu      time.Duration
@@ -73,7 +74,7 @@ func (r *run) limitFlash() (err error) {
 		return nil
 	}
 	for _, node := range r.product.Nodes() {
-		err = errors.Join(err, LimitFlash(node, r.Disks.FlashMiB))
+		err = errors.Join(err, r.diskOf(node).LimitFlash(r.Disks.FlashMiB))
 	}
 	return err
 }
@@ -86,13 +87,22 @@ func LimitFlash(node *mesh.Node, mib int64) error {
 	if err != nil {
 		return err
 	}
-	allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
 	metadata := folderSize(node.DataDir) - folderSize(ballastOf(node)) - folderSize(filepath.Join(node.DataDir, "flash"))
 	ballast, err := os.OpenFile(ballastOf(node), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(ballast.Truncate(max(0, allowed-metadata-mib<<20)), ballast.Close())
+	return errors.Join(ballast.Truncate(Ballast(capacity, metadata, mib)), ballast.Close())
+}
+
+// Ballast returns the size of the file that leaves a node mib of flash, given the bytes of its disks and
+// of the rest of its data folder. With a mib of zero, the node has all its flash.
+func Ballast(capacity, metadata, mib int64) int64 {
+	if mib == 0 {
+		return 0
+	}
+	allowed := capacity / flashShare * 15 / 16 // A node leaves a sixteenth unused.
+	return max(0, allowed-metadata-mib<<20)
 }
 
 func ballastOf(node *mesh.Node) string { return filepath.Join(node.DataDir, "ballast") }
@@ -103,7 +113,7 @@ func (r *run) flushFlash(ctx context.Context) error {
 		return nil
 	}
 	for _, node := range r.product.Nodes() {
-		node.Spindle.Pace(false)
+		r.diskOf(node).Pace(false)
 	}
 	site := r.product.Sites[0]
 	size := fmt.Sprint(cmp.Or(r.Disks.FlashMiB<<20, r.Disks.SizeMiB<<20/flashShare) * int64(len(site.Nodes)))
@@ -119,12 +129,15 @@ func (r *run) startDisks(sites ...int) (*diskMeter, error) {
 		return cold, nil
 	}
 	for _, node := range r.product.Nodes() {
-		if node.Spindle != nil && (sites == nil || slices.Contains(sites, node.Site.Index)) {
-			cold.spindles = append(cold.spindles, node.Spindle)
+		if r.Disks.Spindles != "" && (sites == nil || slices.Contains(sites, node.Site.Index)) {
+			cold.spindles = append(cold.spindles, r.diskOf(node))
 		}
 	}
 	if err := cold.chill(); err != nil {
 		return nil, err
+	}
+	for _, s := range cold.spindles {
+		s.Crawl(r.Disks.Slowdown)
 	}
 	cold.pace(true)
 	m := meterOf(cold.spindles)
@@ -134,7 +147,7 @@ func (r *run) startDisks(sites ...int) (*diskMeter, error) {
 }
 
 // meterOf counts the work of some spindles from now on.
-func meterOf(spindles []*spindle.Spindle) *diskMeter {
+func meterOf(spindles []Disk) *diskMeter {
 	m := &diskMeter{spindles: spindles}
 	for _, s := range spindles {
 		m.work = append(m.work, s.Work())
@@ -159,16 +172,23 @@ func (m *diskMeter) chill() error {
 	return group.Wait()
 }
 
+// each returns every spindle's work since the start.
+func (m *diskMeter) each() (all []spindle.Work) {
+	for i, s := range m.spindles {
+		all = append(all, s.Work().Plus(-1, m.work[i]))
+	}
+	return all
+}
+
 // read returns the work since the start, or nil if there are no spindles.
 func (m *diskMeter) read() *SpindleWork {
 	if len(m.spindles) == 0 {
 		return nil
 	}
 	all := &SpindleWork{}
-	for i, s := range m.spindles {
-		work := s.Work().Plus(-1, m.work[i])
+	for i, work := range m.each() {
 		all.Work = all.Plus(1, work)
-		all.Kept += s.Used() - m.used[i]
+		all.Kept += m.spindles[i].Used() - m.used[i]
 		all.Busiest = max(all.Busiest, seconds(work.Time()))
 	}
 	return all

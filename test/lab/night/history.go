@@ -44,7 +44,7 @@ func (r *run) remember(ctx context.Context, snapshots []tools.Snapshot) error {
 		}
 		e := &r.kept[host][len(r.kept[host])-1]
 		group.Go(func() (err error) {
-			if e.files, err = inventory.Take(ctx, s.Host.Dir, earlier); err != nil {
+			if e.files, err = inventory.Take(ctx, s.Host.Dir, earlier); err != nil || !r.takesCensus() {
 				return err
 			}
 			return r.census.Add(s.Host.Dir, e.files)
@@ -52,6 +52,9 @@ func (r *run) remember(ctx context.Context, snapshots []tools.Snapshot) error {
 	}
 	return group.Wait()
 }
+
+// takesCensus is false for a real night, whose few nights say little of what history costs.
+func (r *run) takesCensus() bool { return r.Verify != "none" && r.Length == 0 }
 
 // newest returns each host's latest snapshot.
 func (r *run) newest() (all []expectation) {
@@ -93,13 +96,13 @@ func (r *run) dropExpired(ctx context.Context) error {
 	return nil
 }
 
-// rememberAndCount adds a night to the history, and returns the holdings after it. There are none with --verify none.
+// rememberAndCount adds a night to the history, and returns the holdings after it. There are none without a census.
 func (r *run) rememberAndCount(ctx context.Context, snapshots []tools.Snapshot) (h Holdings, err error) {
 	before := r.census.Distinct()
 	if err = r.remember(ctx, snapshots); err == nil && r.KeepLast > 0 {
 		err = r.dropExpired(ctx)
 	}
-	if err != nil || r.Verify == "none" {
+	if err != nil || !r.takesCensus() {
 		return h, err
 	}
 	for _, e := range r.newest() {

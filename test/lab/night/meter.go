@@ -13,17 +13,19 @@ import (
 	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
-const (
-	sampleInterval = 100 * time.Millisecond
-	// afterglow is how long bytes are still counted after the night: the last acknowledgements are part of its cost.
-	afterglow = time.Second
-)
+// afterglow is how long bytes are still counted after the night: the last acknowledgements are part of its cost.
+const afterglow = time.Second
+
+func (r *run) sampleInterval() time.Duration {
+	return max(100*time.Millisecond, r.Length/samplesPerNight)
+}
 
 // A meter measures what a night consumes, from the moment that it is started.
 type meter struct {
 	*run
 	servers          proc.Usage
 	watching, shaper time.Duration
+	began            time.Time
 	stored           int64
 	counters         [][]links.Counters
 
@@ -32,7 +34,7 @@ type meter struct {
 }
 
 func (r *run) startMeter() *meter {
-	m := &meter{run: r, stored: folderSize(r.tool.StoreDir()), stop: func() {}}
+	m := &meter{run: r, began: time.Now(), stored: folderSize(r.tool.StoreDir()), stop: func() {}}
 	if r.product != nil {
 		for _, node := range r.product.Nodes() {
 			node.ResetPeakMemory()
@@ -47,7 +49,7 @@ func (r *run) startMeter() *meter {
 	stopped := make(chan struct{})
 	var sampling sync.WaitGroup
 	sampling.Go(func() {
-		for tick := time.Tick(sampleInterval); ; {
+		for tick := time.Tick(r.sampleInterval()); ; {
 			select {
 			case <-tick:
 				m.timeline = append(m.timeline, m.traffic())
@@ -117,7 +119,7 @@ func (m *meter) readTraffic(report *Report) {
 	}
 	report.WANBytes = totalBytes(traffic)
 	report.WANPerCopy = report.WANBytes / int64(len(report.Hosts)*(len(traffic)-1))
-	report.SentBound = round(demand.SlowestCut(m.Links, func(set demand.Sites) int64 {
+	report.SentBound = round(demand.SlowestCut(m.ownShare(), func(set demand.Sites) int64 {
 		return demand.SumInto(set, traffic, func(c links.Counters) int64 { return c.Bytes })
 	}))
 	m.Links.With(func(from, to int, s *links.Shape) {
@@ -125,7 +127,7 @@ func (m *meter) readTraffic(report *Report) {
 		link.Utilisation = round(float64(link.Bytes) / s.BytesPerSecond() / max(report.Last, report.Drained))
 		var before int64
 		for _, sample := range m.timeline {
-			link.Timeline = append(link.Timeline, int(100*float64(sample[from][to].Bytes-before)/s.BytesPerSecond()/sampleInterval.Seconds()+0.5))
+			link.Timeline = append(link.Timeline, int(100*float64(sample[from][to].Bytes-before)/s.BytesPerSecond()/m.sampleInterval().Seconds()+0.5))
 			before = sample[from][to].Bytes
 		}
 		report.Links = append(report.Links, link)

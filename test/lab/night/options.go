@@ -49,10 +49,14 @@ type Options struct {
 	FaultSite int // where a node is killed or rebuilt
 
 	Disks Disks
+	// Length is that of a real night, and zero for any other. See MakeReal.
+	Length time.Duration
+	// Simulation, if set, has the machines in place of this one.
+	Simulation Simulation `json:"-"`
 	// Profiles, if set, is a folder for the nodes' profiles of the last night.
 	Profiles string
 
-	Progress io.Writer
+	Progress io.Writer `json:"-"`
 }
 
 // Check reports options that are unknown or don't fit together.
@@ -75,6 +79,10 @@ func (o Options) Check(shaped bool) error {
 		return errors.New("--cold-flash needs meshvault and --spindles shards")
 	case o.Disks.FlashMiB < 0 || o.Disks.FlashMiB > 0 && o.Disks.Spindles != "shards":
 		return errors.New("--flash-size takes a positive size, and needs --spindles shards")
+	case o.Disks.Slowdown < 0 || o.Disks.Slowdown > 1 && (o.Disks.Spindles == "" || o.Crawl > 0):
+		return errors.New("--spindle-slowdown takes a positive factor, needs --spindles, and doesn't go with --crawl")
+	case o.Length > 0 && (o.Tool != "meshvault" || !shaped || len(o.Links) != 4):
+		return errors.New("a real night needs meshvault, and four sites on shaped links")
 	case o.During == "gc" && o.KeepLast == 0 && o.Earlier < 2:
 		return errors.New("--during gc collects the oldest night, so it needs --earlier 2 or more")
 	}
@@ -100,7 +108,9 @@ func oneOf(flag, value string, allowed ...string) error {
 
 // meshConfig adds what the options need of the sites.
 func (o Options) meshConfig(cfg mesh.Config) mesh.Config {
-	cfg.Spindles, cfg.SpindleSize = o.Disks.Spindles, o.Disks.SizeMiB<<20
+	if o.Simulation == nil {
+		cfg.Spindles, cfg.SpindleSize = o.Disks.Spindles, o.Disks.SizeMiB<<20
+	}
 	if o.Profiles != "" {
 		cfg.Env = append(slices.Clip(cfg.Env), "MESHVAULT_PPROF="+o.Profiles)
 	}

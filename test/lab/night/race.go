@@ -17,12 +17,13 @@ import (
 
 // A race is every host's backup, from a common start until the sites have them.
 type race struct {
-	tool    tools.Tool
-	fleet   *workload.Workload
-	start   time.Time
-	results []result // by host
-	saved   atomic.Int64
-	ended   chan struct{}
+	tool     tools.Tool
+	hosts    []workload.Host
+	parallel int
+	start    time.Time
+	results  []result // by host
+	saved    atomic.Int64
+	ended    chan struct{}
 }
 
 type result struct {
@@ -33,11 +34,11 @@ type result struct {
 
 // newRace starts the clock.
 func (r *run) newRace() *race {
-	results := make([]result, len(r.fleet.Hosts))
+	results := make([]result, len(r.hosts))
 	for i := range results {
 		results[i].listed = make([]time.Duration, len(r.Links))
 	}
-	return &race{tool: r.tool, fleet: r.fleet, start: time.Now(), results: results, ended: make(chan struct{})}
+	return &race{tool: r.tool, hosts: r.hosts, parallel: r.parallel, start: time.Now(), results: results, ended: make(chan struct{})}
 }
 
 // spread has the hosts start at even steps over a span of time, in an order that the seed decides.
@@ -53,8 +54,8 @@ func (r *race) since() time.Duration { return time.Since(r.start) }
 func (r *race) run(ctx context.Context, reaches func(origin, site int) bool) error {
 	defer close(r.ended)
 	group, groupCtx := errgroup.WithContext(ctx)
-	slots := make(chan struct{}, r.fleet.Parallel)
-	for i, host := range r.fleet.Hosts {
+	slots := make(chan struct{}, r.parallel)
+	for i, host := range r.hosts {
 		res := &r.results[i]
 		if res.delay == 0 {
 			slots <- struct{}{}
@@ -98,7 +99,7 @@ func (r *race) missing(reaches func(origin, site int) bool) string {
 	var b strings.Builder
 	for site := range r.results[0].listed {
 		var hosts []string
-		for i, host := range r.fleet.Hosts {
+		for i, host := range r.hosts {
 			if r.results[i].listed[site] == 0 && reaches(host.Site, site) {
 				hosts = append(hosts, host.Name)
 			}

@@ -55,6 +55,10 @@ type Report struct {
 	// CompetitorShare is the part of their links' rate that the CUBIC flows got.
 	CompetitorShare float64 `json:"cubic_share,omitempty"`
 
+	// SpindleBound and Breakdown are those of a real night.
+	SpindleBound float64    `json:"spindle_bound_s,omitempty"`
+	Breakdown    *Breakdown `json:"breakdown,omitempty"`
+
 	DiskReport
 	Holdings
 	Day *Day `json:"day,omitempty"`
@@ -75,7 +79,7 @@ type Link struct {
 	Mbit float64 `json:"mbit"`
 	links.Counters
 	Utilisation float64 `json:"utilisation"`
-	Timeline    []int   `json:"timeline"` // percent of the rate, in each tenth of a second
+	Timeline    []int   `json:"timeline"` // percent of the rate, in each tenth of a second, or 500th of a real night
 }
 
 // Host is the course of one host's snapshot.
@@ -176,6 +180,9 @@ func (r *Report) String() string {
 	}
 	for _, l := range r.Links {
 		fmt.Fprintf(&b, "  %9s > %-9s %7.1f MB %3.0f%% %6d dropped |%s|\n", l.From, l.To, mb(l.Bytes), 100*l.Utilisation, l.Overflowed, sparkline(l.Timeline))
+	}
+	if r.Breakdown != nil {
+		r.printBreakdown(&b)
 	}
 	if r.Trend != nil {
 		b.WriteString(r.Trend.table(r.figures()))

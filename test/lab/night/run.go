@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,15 +20,17 @@ import (
 // A run is one tool with one fleet.
 type run struct {
 	Options
-	dir     string
-	network *links.Network // nil on loopback
-	fleet   *workload.Workload
-	tool    tools.Tool
-	product *tools.Meshvault // the tool, if it is Meshvault
-	kept    [][]expectation  // by host: its snapshots that have not expired, the oldest first
-	census  demand.Census
-	number  int // of the coming night
-	began   time.Time
+	dir      string
+	network  Network // nil on loopback
+	fleet    Fleet
+	hosts    []workload.Host // tonight's
+	parallel int             // how many of them back up at once
+	tool     tools.Tool
+	product  *tools.Meshvault // the tool, if it is Meshvault
+	kept     [][]expectation  // by host: its snapshots that have not expired, the oldest first
+	census   demand.Census
+	number   int // of the coming night
+	began    time.Time
 
 	cpuAtDawn       time.Duration // the servers', as the latest measured night ended
 	victim, rebuilt *mesh.Node    // chosen by prepareStress
@@ -38,16 +38,15 @@ type run struct {
 
 // Run runs the nights in cfg.Dir, and calls report for each measured one whose restores were right.
 func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) error) (err error) {
-	if err := o.Check(cfg.Network != nil); err != nil {
+	if err := o.Check(cfg.Network != nil || o.Simulation != nil); err != nil {
 		return err
 	}
-	r := &run{Options: o, dir: cfg.Dir, network: cfg.Network, began: time.Now()}
+	r := &run{Options: o, dir: cfg.Dir, began: time.Now()}
 	r.HostDir = cmp.Or(o.HostDir, cfg.Dir)
-	r.Workload.Dir, r.Workload.Sites = filepath.Join(r.HostDir, "fleet"), len(o.Links)
-	if r.fleet, err = workload.New(ctx, r.Workload); err != nil {
+	if err := r.connect(ctx, cfg); err != nil {
 		return err
 	}
-	if r.tool, err = tools.Start(ctx, o.Tool, o.meshConfig(cfg), r.fleet.Hosts); err != nil {
+	if r.tool, err = tools.Start(ctx, o.Tool, o.meshConfig(cfg), r.hosts); err != nil {
 		return err
 	}
 	defer r.tool.Close()
@@ -55,16 +54,17 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 		var stop func()
 		ctx, stop = watchForCrashes(ctx, r.product.Mesh)
 		defer stop()
+		r.product.Poll = r.Length / pollsPerNight
 	} else {
 		r.KeepLast = 0 // The peers keep everything, which saves them the work of pruning.
 	}
 
-	r.kept = make([][]expectation, len(r.fleet.Hosts))
+	r.kept = make([][]expectation, len(r.hosts))
 	if err := cmp.Or(r.reshape(r.earlierLinks()), r.setPolicy(ctx)); err != nil {
 		return err
 	}
 	for range o.Earlier {
-		if _, err := r.generate(ctx); err != nil {
+		if _, err := r.generate(ctx, false); err != nil {
 			return err
 		}
 		if err := r.unmeasured(ctx, -1); err != nil {
@@ -74,7 +74,7 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 			return err
 		}
 	}
-	if err := r.shapeMeasured(); err != nil {
+	if err := r.beginMeasuring(ctx); err != nil {
 		return err
 	}
 	var nights []*Report
@@ -116,23 +116,16 @@ func (r *run) say(format string, args ...any) {
 	fmt.Fprintf(r.Progress, "%6.1f s  %s: %s\n", time.Since(r.began).Seconds(), r.Tool, fmt.Sprintf(format, args...))
 }
 
-func (r *run) generate(ctx context.Context) ([]workload.Change, error) {
+// generate makes the next night's data. With weigh, it also works out what that needs on the WAN.
+func (r *run) generate(ctx context.Context, weigh bool) (demand.Demand, error) {
 	r.say("making the data of night %d", r.number)
 	r.number++
 	if err := r.limitFlash(); err != nil {
-		return nil, err
-	}
-	return r.fleet.Next(ctx)
-}
-
-// generateAndWeigh also works out what the night's changes need on the WAN.
-func (r *run) generateAndWeigh(ctx context.Context) (demand.Demand, error) {
-	changes, err := r.generate(ctx)
-	if err != nil {
 		return demand.Demand{}, err
 	}
-	r.say("weighing %d changed files with zstd", len(changes))
-	return demand.Weigh(ctx, changes)
+	needed, err := r.fleet.Next(ctx, weigh)
+	r.hosts, r.parallel = r.fleet.Hosts()
+	return needed, err
 }
 
 // rest writes the generated data out, so that the tool's fsyncs don't have to, and lets the sites fall idle.
@@ -172,11 +165,11 @@ func (r *run) measured(ctx context.Context, lastNight bool) (*Report, error) {
 		return nil, err
 	}
 	for range r.Skip {
-		if _, err := r.generate(ctx); err != nil {
+		if _, err := r.generate(ctx, false); err != nil {
 			return nil, err
 		}
 	}
-	needed, err := r.generateAndWeigh(ctx)
+	needed, err := r.generate(ctx, true)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +191,7 @@ func (r *run) measured(ctx context.Context, lastNight bool) (*Report, error) {
 	if err := r.measureDisks(ctx, disks, &report.DiskReport); err != nil {
 		return nil, err
 	}
+	r.priceSpindles(disks, report)
 	if r.KeepLast > 0 {
 		if report.Day, err = r.measureDay(ctx, sinceDawn); err != nil {
 			return nil, err
@@ -232,19 +226,17 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 			return nil, err
 		}
 	}
-	stopCompetitors := func() {}
-	if r.Competitors > 0 {
-		stop, err := r.compete(ctx)
-		if err != nil {
-			return nil, err
-		}
-		stopCompetitors = sync.OnceFunc(func() { report.CompetitorShare = stop() })
-		defer stopCompetitors()
+	stopCompetitors, err := r.compete(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer stopCompetitors()
 	race := r.newRace()
 	race.spread(r.Spread, r.Workload.Seed)
 	waitForStress := r.startStress(ctx, race, needed, missed, m, report)
-	err := race.run(ctx, func(_, _ int) bool { return true })
+	stopSampling := r.sample(race, m)
+	err = race.run(ctx, func(_, _ int) bool { return true })
+	samples := stopSampling()
 	m.readUsage(report)
 	if err != nil {
 		cancel()
@@ -252,11 +244,13 @@ func (r *run) measure(ctx context.Context, report *Report, needed demand.Demand,
 	if err := cmp.Or(err, waitForStress()); err != nil {
 		return nil, err
 	}
+	report.CompetitorShare = r.competitorShare(m.traffic(), time.Since(m.began))
 	stopCompetitors()
 	report.fillTimes(race)
 	report.NewBytes, report.PatchBytes = needed.Plain, needed.OnWAN(len(r.Links))
-	report.Bound = round(needed.Bound(r.Links))
+	report.Bound = round(needed.Bound(r.ownShare()))
 	m.readTraffic(report)
+	report.Breakdown = r.breakDown(race, samples)
 	return race, nil
 }
 

@@ -30,7 +30,7 @@ func (r *run) buildBacklog(ctx context.Context) (b backlog, err error) {
 	r.say("cutting %s off", mesh.SiteName(away))
 	r.network.Partition(away)
 	for night := range r.Backlog {
-		needed, err := r.generateAndWeigh(ctx)
+		needed, err := r.generate(ctx, true)
 		if err != nil {
 			return b, err
 		}
@@ -85,7 +85,7 @@ func (r *run) startStress(ctx context.Context, race *race, needed demand.Demand,
 	if r.Backlog > 0 {
 		group.Go(func() error {
 			err := r.drain(ctx, missed)
-			report.Drained, report.BacklogBound = seconds(r.HealLead+race.since()), round(missed.needed.Plus(needed).Bound(r.Links))
+			report.Drained, report.BacklogBound = seconds(r.HealLead+race.since()), round(missed.needed.Plus(needed).Bound(r.ownShare()))
 			return err
 		})
 	}
@@ -136,7 +136,7 @@ func (r *run) killAtPeak(race *race, needed demand.Demand, m *meter, report *Rep
 	report.Killed, report.KilledAt, report.RunningAtKill = r.victim.Name, seconds(race.since()), hosts-int(race.saved.Load())
 	switch {
 	case r.Crawl > 0:
-		r.victim.Spindle.Crawl(r.Crawl)
+		r.diskOf(r.victim).Crawl(r.Crawl)
 	case r.Pause:
 		r.victim.Pause()
 	default:
@@ -180,7 +180,7 @@ func (r *run) recoverFromStress(ctx context.Context) error {
 	ctx, cancel := r.withTimeout(ctx)
 	defer cancel()
 	if r.Crawl > 0 {
-		r.victim.Spindle.Crawl(1)
+		r.diskOf(r.victim).Crawl(1)
 	} else if r.Pause {
 		r.victim.Resume()
 	} else if err := r.victim.Start(); err != nil {

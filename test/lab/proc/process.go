@@ -152,6 +152,9 @@ func (p *Process) Usage() Usage {
 
 // ResetPeakMemory makes the peak start again from the present size.
 func (p *Process) ResetPeakMemory() {
+	if p.simulated != nil {
+		return
+	}
 	_ = os.WriteFile(p.procFile("clear_refs"), []byte("5"), 0) // if refused, the peak covers more time
 }
 

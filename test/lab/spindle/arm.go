@@ -36,8 +36,13 @@ func (w Work) Time() time.Duration {
 	return time.Duration(w.Reads+w.Writes+w.Flushes)*Seek + time.Duration(moving*float64(time.Second))
 }
 
-// An arm does one thing at a time, and counts it.
-type arm struct {
+// Streaming is how long that many bytes take in operations of the largest size.
+func Streaming(bytes int64) time.Duration {
+	return Work{Written: bytes}.Time() + time.Duration(float64(bytes)/largestOperation*float64(Seek))
+}
+
+// An Arm does one thing at a time, and counts it. It is the model alone, and does no I/O.
+type Arm struct {
 	mu   sync.Mutex
 	done Work
 	// slowdown, if not zero, multiplies the time that all work takes.
@@ -49,8 +54,8 @@ type arm struct {
 	end, size int64
 }
 
-// transfer returns the time at which a read or write has ended.
-func (a *arm) transfer(writing bool, offset, size int64) time.Time {
+// Transfer returns the time at which a read or write has ended.
+func (a *Arm) Transfer(writing bool, offset, size int64) time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	wasCut := a.size%loopRequest == 0 || a.size%loopRequest == piece
@@ -66,15 +71,15 @@ func (a *arm) transfer(writing bool, offset, size int64) time.Time {
 	return a.spend(Work{Reads: operations, Read: size})
 }
 
-// flush returns the time at which the disk's cache has been emptied.
-func (a *arm) flush() time.Time {
+// Flush returns the time at which the disk's cache has been emptied.
+func (a *Arm) Flush() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.size = 0
 	return a.spend(Work{Flushes: 1})
 }
 
-func (a *arm) spend(w Work) time.Time {
+func (a *Arm) spend(w Work) time.Time {
 	// A request that follows at once starts where the last one ended, so that the lab's own delays don't add up.
 	if now := time.Now(); now.Sub(a.free) > time.Millisecond {
 		a.free = now
@@ -83,7 +88,22 @@ func (a *arm) spend(w Work) time.Time {
 	return a.free
 }
 
-func (a *arm) work() Work {
+// Crawl makes all work take that many times as long, as on a dying disk. With 1 it is well again.
+func (a *Arm) Crawl(factor int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.slowdown = factor
+}
+
+// Forget drops the work that has yet to end, which nobody has waited for.
+func (a *Arm) Forget() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.free = time.Time{}
+}
+
+// Work returns all that the arm has been given.
+func (a *Arm) Work() Work {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.done

@@ -99,14 +99,10 @@ func run(ctx context.Context, program string, args ...string) (string, error) {
 func (s *Spindle) Pace(on bool) { s.image.paced.Store(on) }
 
 // Crawl makes a paced disk take that many times as long, as a dying one does. With 1 it is well again.
-func (s *Spindle) Crawl(factor int) {
-	s.image.arm.mu.Lock()
-	defer s.image.arm.mu.Unlock()
-	s.image.arm.slowdown = factor
-}
+func (s *Spindle) Crawl(factor int) { s.image.arm.Crawl(factor) }
 
 // Work returns all that the disk has done.
-func (s *Spindle) Work() Work { return s.image.arm.work() }
+func (s *Spindle) Work() Work { return s.image.arm.Work() }
 
 // Used returns the bytes that the file system has given to files.
 func (s *Spindle) Used() int64 {
@@ -162,7 +158,7 @@ type image struct {
 	fusefs.Inode
 	file  *os.File
 	size  int64
-	arm   arm
+	arm   Arm
 	paced atomic.Bool
 }
 
@@ -171,9 +167,7 @@ func (i *image) wait(until time.Time) {
 		time.Sleep(time.Until(until))
 		return
 	}
-	i.arm.mu.Lock()
-	defer i.arm.mu.Unlock()
-	i.arm.free = time.Time{}
+	i.arm.Forget()
 }
 
 func (i *image) Getattr(_ context.Context, _ fusefs.FileHandle, out *fuse.AttrOut) syscall.Errno {
@@ -187,13 +181,13 @@ func (i *image) Open(context.Context, uint32) (fusefs.FileHandle, uint32, syscal
 }
 
 func (i *image) Read(_ context.Context, _ fusefs.FileHandle, dest []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	defer i.wait(i.arm.transfer(false, offset, int64(len(dest))))
+	defer i.wait(i.arm.Transfer(false, offset, int64(len(dest))))
 	n, err := unix.Pread(int(i.file.Fd()), dest, offset)
 	return fuse.ReadResultData(dest[:max(n, 0)]), fusefs.ToErrno(err)
 }
 
 func (i *image) Write(_ context.Context, _ fusefs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	defer i.wait(i.arm.transfer(true, offset, int64(len(data))))
+	defer i.wait(i.arm.Transfer(true, offset, int64(len(data))))
 	n, err := unix.Pwrite(int(i.file.Fd()), data, offset)
 	return uint32(max(n, 0)), fusefs.ToErrno(err)
 }
@@ -204,6 +198,6 @@ func (i *image) Allocate(_ context.Context, _ fusefs.FileHandle, offset, size ui
 }
 
 func (i *image) Fsync(context.Context, fusefs.FileHandle, uint32) syscall.Errno {
-	i.wait(i.arm.flush())
+	i.wait(i.arm.Flush())
 	return 0
 }

@@ -12,17 +12,17 @@ import (
 )
 
 func TestPiecesOfOneRequestCostOneSeek(t *testing.T) {
-	var a arm
+	var a Arm
 	const end = 5 * loopRequest // one full operation, and part of the next
 	for offset := int64(0); offset < end; offset += loopRequest {
-		a.transfer(false, offset, piece)
-		a.transfer(false, offset+piece, loopRequest-piece)
+		a.Transfer(false, offset, piece)
+		a.Transfer(false, offset+piece, loopRequest-piece)
 	}
-	a.transfer(true, end, 4096)
-	a.transfer(true, end+4096, 4096)
-	a.flush()
-	if want := (Work{Reads: 2, Writes: 2, Flushes: 1, Read: end, Written: 8192}); a.work() != want {
-		t.Errorf("counted %+v, want %+v", a.work(), want)
+	a.Transfer(true, end, 4096)
+	a.Transfer(true, end+4096, 4096)
+	a.Flush()
+	if want := (Work{Reads: 2, Writes: 2, Flushes: 1, Read: end, Written: 8192}); a.Work() != want {
+		t.Errorf("counted %+v, want %+v", a.Work(), want)
 	}
 }
 

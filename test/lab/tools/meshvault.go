@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -18,6 +19,12 @@ import (
 // Meshvault is the product as a Tool.
 type Meshvault struct {
 	*mesh.Mesh
+	// UploadLimit, if not zero, is each host's KiB a second. It may change between nights.
+	UploadLimit int
+	// Poll, if not zero, spares a site in a long night. It is then listed once in that time for
+	// each snapshot that is awaited there, up to mostPolls. It may change only before the first night.
+	Poll time.Duration
+
 	dir      string
 	watchers []*watcher
 	stop     context.CancelFunc
@@ -34,7 +41,7 @@ func startMeshvault(ctx context.Context, cfg mesh.Config) (Tool, error) {
 	m := &Meshvault{Mesh: started, dir: cfg.Dir}
 	ctx, m.stop = context.WithCancel(ctx)
 	for _, site := range m.Sites {
-		w := &watcher{site: site, wake: make(chan struct{}, 1), awaited: map[string]*event{}}
+		w := &watcher{site: site, interval: &m.Poll, wake: make(chan struct{}, 1), awaited: map[string]awaited{}}
 		m.watchers = append(m.watchers, w)
 		m.watching.Go(func() { w.run(ctx) })
 	}
@@ -48,6 +55,9 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 	if host.Image != "" {
 		source = []string{"--qcow2", host.Image, "--as", filepath.Join(host.Dir, workload.DiskName)}
 	}
+	if m.UploadLimit > 0 {
+		source = append(source, "--limit-upload", strconv.Itoa(m.UploadLimit))
+	}
 	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, append([]string{"backup", "--host", host.Name}, source...)...)
 	if err != nil {
 		return Snapshot{}, err
@@ -55,7 +65,10 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 	if err := r.Err(); err != nil {
 		return Snapshot{}, err
 	}
-	var saved struct{ ID string }
+	var saved struct {
+		ID   string
+		Sent int64 `json:"bytes_sent"`
+	}
 	if err := json.Unmarshal(r.LastLine(), &saved); err != nil || saved.ID == "" {
 		return Snapshot{}, fmt.Errorf("the backup of %s printed no id: %q", host.Name, r.LastLine())
 	}
@@ -66,12 +79,12 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 		}
 		m.disks.Store(saved.ID, info)
 	}
-	return Snapshot{host, saved.ID, r.Usage}, nil
+	return Snapshot{host, saved.ID, r.Usage, saved.Sent}, nil
 }
 
 // Await implements Tool. It asks the site itself, since the origin hears half a round trip later.
 func (m *Meshvault) Await(ctx context.Context, s Snapshot, site int) error {
-	return m.watchers[site].await(ctx, s.ID)
+	return m.watchers[site].await(ctx, s)
 }
 
 // Restore implements Tool.
@@ -121,13 +134,19 @@ func (m *Meshvault) Close() {
 
 // A watcher runs `snapshots` at a site, over and over while anything is awaited there.
 type watcher struct {
-	site *mesh.Site
-	wake chan struct{}
+	site     *mesh.Site
+	interval *time.Duration
+	wake     chan struct{}
 
 	mu      sync.Mutex
-	awaited map[string]*event
+	awaited map[string]awaited // by ID
 	cpu     time.Duration
 	failure error // of the latest attempt
+}
+
+type awaited struct {
+	*event
+	host string
 }
 
 const (
@@ -135,12 +154,13 @@ const (
 	// grows to 0.1% of the time spent waiting, which keeps the error relative.
 	pollInterval = 40 * time.Millisecond
 	pollTimeout  = 10 * time.Second
+	mostPolls    = 8
 )
 
-func (w *watcher) await(ctx context.Context, id string) error {
+func (w *watcher) await(ctx context.Context, s Snapshot) error {
 	listed := newEvent()
 	w.mu.Lock()
-	w.awaited[id] = listed
+	w.awaited[s.ID] = awaited{listed, s.Host.Name}
 	w.mu.Unlock()
 	select {
 	case w.wake <- struct{}{}:
@@ -149,7 +169,7 @@ func (w *watcher) await(ctx context.Context, id string) error {
 	err := listed.wait(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	delete(w.awaited, id)
+	delete(w.awaited, s.ID)
 	if err != nil && w.failure != nil {
 		return fmt.Errorf("%w (asking the site: %w)", err, w.failure)
 	}
@@ -164,19 +184,23 @@ func (w *watcher) run(ctx context.Context) {
 			return
 		}
 		for since, more := time.Now(), true; more && ctx.Err() == nil; {
-			next := time.After(max(pollInterval, time.Since(since)/1000))
-			more = w.poll(ctx)
-			<-next
+			began := time.Now()
+			left := w.poll(ctx)
+			more = left > 0
+			select {
+			case <-time.After(max(pollInterval, began.Sub(since)/1000, *w.interval*time.Duration(min(left, mostPolls))) - time.Since(began)):
+			case <-ctx.Done():
+			}
 		}
 	}
 }
 
-// poll lists the site's snapshots once, and reports whether any is still awaited.
-func (w *watcher) poll(ctx context.Context) bool {
+// poll lists the site's snapshots once, and returns how many are still awaited.
+func (w *watcher) poll(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var listed []struct{ ID string }
-	r, err := w.site.Run(ctx, []string{"GOMAXPROCS=2"}, "snapshots") // fewer threads cost less
+	r, err := w.site.Run(ctx, []string{"GOMAXPROCS=2"}, w.listing()...) // fewer threads cost less
 	if err == nil {
 		err = r.Err()
 	}
@@ -187,10 +211,22 @@ func (w *watcher) poll(ctx context.Context) bool {
 	defer w.mu.Unlock()
 	w.cpu, w.failure = w.cpu+r.Usage.CPU, err
 	for _, s := range listed {
-		if e := w.awaited[s.ID]; e != nil {
+		if e, ok := w.awaited[s.ID]; ok {
 			e.fire(nil)
 			delete(w.awaited, s.ID)
 		}
 	}
-	return len(w.awaited) > 0
+	return len(w.awaited)
+}
+
+// listing returns the cheapest command that shows all that is awaited.
+func (w *watcher) listing() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.awaited) == 1 {
+		for _, only := range w.awaited {
+			return []string{"snapshots", "--host", only.host}
+		}
+	}
+	return []string{"snapshots"}
 }

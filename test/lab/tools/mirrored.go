@@ -136,7 +136,7 @@ func (m *mirrored) Backup(ctx context.Context, host workload.Host) (Snapshot, er
 			id, err := m.archiver.id(r)
 			needs, scanErr := m.ship(repo, host.Site, true)
 			m.needs.Store(id, needs)
-			return Snapshot{host, id, r.Usage}, errors.Join(err, scanErr)
+			return Snapshot{Host: host, ID: id, Usage: r.Usage}, errors.Join(err, scanErr)
 		}
 	}
 }

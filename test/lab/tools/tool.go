@@ -18,6 +18,7 @@ type Snapshot struct {
 	Host  workload.Host
 	ID    string
 	Usage proc.Usage // of the backup on the host
+	Sent  int64      // the bytes that the host uploaded, if the tool tells
 }
 
 // Tool is a backup system that runs at every site. Its methods are safe for concurrent use.

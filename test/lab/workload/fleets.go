@@ -29,6 +29,7 @@ func fleets() map[string]fleet {
 		"machines":       {64 * kb, machines},
 		"scattered":      {64 * kb, scattered},
 		"halvard":        {256 * kb, halvard},
+		"real-night":     {64 * kb, realNight},
 		"archives":       {64 * kb, archives},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},

@@ -9,8 +9,7 @@ import (
 func scattered(l *layout) {
 	const hosts, bytesPerEdit = 4, 3_333_333
 	for _, h := range l.hosts("disk", hosts, 0) {
-		blocks := max(4, l.size(1000*mb/hosts)/(extentBlocks*blockSize)) * extentBlocks
-		l.add(h, &scatteredDisk{image{path: h.path(DiskName), blocks: blocks, corpus: l.corpus}, 1 + blocks*blockSize/bytesPerEdit})
+		l.add(h, l.scatteredDisk(h, 1000*mb/hosts, bytesPerEdit))
 	}
 }
 
@@ -18,6 +17,13 @@ func scattered(l *layout) {
 type scatteredDisk struct {
 	image
 	edits int
+	// hot are the blocks that every night writes, as the first of its edits.
+	hot []int
+}
+
+func (l *layout) scatteredDisk(h host, bytes float64, bytesPerEdit int) *scatteredDisk {
+	blocks := max(4, l.size(bytes)/(extentBlocks*blockSize)) * extentBlocks
+	return &scatteredDisk{image: image{path: h.path(DiskName), blocks: blocks, corpus: l.corpus}, edits: 1 + blocks*blockSize/bytesPerEdit}
 }
 
 func (d *scatteredDisk) plan(n night) []task {
@@ -37,7 +43,11 @@ func (d *scatteredDisk) plan(n night) []task {
 			err = d.writeBlocks(f, block, extentBlocks, e.rng)
 		}
 		for i := 0; n > 0 && i < d.edits && err == nil; i++ {
-			err = d.writeBlocks(f, e.rng.IntN(d.blocks), 1, e.rng)
+			block := e.rng.IntN(d.blocks)
+			if i < len(d.hot) {
+				block = d.hot[i]
+			}
+			err = d.writeBlocks(f, block, 1, e.rng)
 		}
 		return errors.Join(err, f.Close())
 	}}

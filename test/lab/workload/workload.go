@@ -34,8 +34,10 @@ type Config struct {
 	Corpus []string // folders to take real files from; the Go toolchain and /usr if empty
 	// Without is the share of the halvard workload's archives that is left out, to fit smaller disks.
 	Without float64
+	// History is how many nights only fill the store. The real-night workload writes less noise in them.
+	History int
 	// Only, if set, says which hosts get their files. The others' are on other machines.
-	Only func(hosts []Host, index int) bool
+	Only func(hosts []Host, index int) bool `json:"-"`
 }
 
 // Check reports what is wrong with the kind or the scale.

@@ -10,24 +10,21 @@ import (
 	"io"
 	"iter"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/meshvault/meshvault/test/lab/drill"
 	"github.com/meshvault/meshvault/test/sim"
 	"github.com/meshvault/meshvault/test/sim/point"
+	"github.com/meshvault/meshvault/test/sim/process"
 )
 
 // Report is what the process of one seed writes to its standard output.
 type Report struct {
 	Plan   sim.Plan
 	Result drill.Result
-	// Text describes a run of nights, which has neither of those.
-	Text string
 	// Error says why the run could not be carried out.
 	Error   string
 	Virtual time.Duration
@@ -99,12 +96,15 @@ func Run(ctx context.Context, cfg Config, seeds iter.Seq[uint64], done func(*Out
 }
 
 func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
-	root, err := newRoot()
+	root, err := process.NewRoot()
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(root)
 	evidence := filepath.Join(root, sim.Evidence)
+	if err := os.Mkdir(evidence, 0o700); err != nil {
+		return nil, err
+	}
 	log, err := os.Create(filepath.Join(evidence, "faults.log"))
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 
 	limited, cancel := context.WithTimeout(ctx, cfg.Timeout)
 	defer cancel()
-	cmd := command(limited, cfg.Program, root, append([]string{"--seed", strconv.FormatUint(seed, 10)}, cfg.Args...)...)
+	cmd := process.Command(limited, cfg.Program, root, append([]string{"play", "--seed", strconv.FormatUint(seed, 10)}, cfg.Args...)...)
 	cmd.Stderr = log
 	if cfg.Progress != nil {
 		cmd.Stderr = io.MultiWriter(log, cfg.Progress)
@@ -134,34 +134,4 @@ func (cfg Config) run(ctx context.Context, seed uint64) (*Outcome, error) {
 	_, _ = io.WriteString(log, o.Result.String()+o.Error) // The caller gets it too.
 	o.Evidence = filepath.Join(cfg.Evidence, fmt.Sprint("seed-", seed))
 	return o, errors.Join(os.RemoveAll(o.Evidence), os.CopyFS(o.Evidence, os.DirFS(evidence)))
-}
-
-// newRoot makes the folder that one run sees as the root of its file system, in memory if it can.
-func newRoot() (string, error) {
-	const memory, enough = "/dev/shm", 2 << 30
-	parent, room := os.TempDir(), syscall.Statfs_t{}
-	if syscall.Statfs(memory, &room) == nil && room.Bavail*uint64(room.Bsize) > enough {
-		parent = memory
-	}
-	root, err := os.MkdirTemp(parent, "meshvault-sim-")
-	if err != nil {
-		return "", err
-	}
-	return root, os.Mkdir(filepath.Join(root, sim.Evidence), 0o700)
-}
-
-// command returns the command for one run. That changes its root, so that no path or file of
-// this machine gets into a snapshot. Without privileges it needs a user namespace for that.
-func command(ctx context.Context, program, root string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, program, append([]string{"play"}, args...)...)
-	cmd.Dir, cmd.Env = root, []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GODEBUG=tlsmlkem=0"}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if os.Geteuid() != 0 {
-		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER
-		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-		cmd.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
-	}
-	// SIGQUIT leaves the stacks in the log.
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }, 10*time.Second
-	return cmd
 }

@@ -54,8 +54,16 @@ type Volume struct {
 	Capacity           int64
 	// Broken makes every operation fail with EIO.
 	Broken bool
+	// Mechanism, if it is set, takes the time of every read, write and sync of a file.
+	Mechanism Mechanism
 
 	used int64
+}
+
+// Mechanism is a model of a disk's speed. Its methods return once the operation has ended.
+type Mechanism interface {
+	Transfer(writing bool, at, size int64)
+	Flush()
 }
 
 // Used returns the bytes in use.

@@ -107,7 +107,7 @@ func (p *pipe) send() {
 	n := p.from.network
 	switch {
 	case len(p.unsent) == 0 || p.onLink || n.isCut(p.from, p.to):
-	case p.from.Site == p.to.Site:
+	case p.from.Site == p.to.Site || n.Chatter > 0 && p.unsentBytes <= n.Chatter:
 		p.depart(p.unsentBytes)
 	default:
 		n.links[p.from.Site][p.to.Site].join(p)

@@ -12,14 +12,18 @@ const turn, leastBytes = 5 * time.Millisecond, 1024
 // link is one direction between two sites. Connections share it equally and lose
 // nothing, as under a perfect congestion control.
 type link struct {
+	network *Network
 	shape   links.Shape
 	waiting []*pipe
 	news    *time.Timer
-	carried int64
+	carried float64
+	// sharedSince is when other traffic began, or zero. That had taken others until then, and carriedThen is what carried was.
+	sharedSince         time.Time
+	others, carriedThen float64
 }
 
-func newLink(shape links.Shape) *link {
-	l := &link{shape: shape, news: time.NewTimer(0)}
+func newLink(n *Network, shape links.Shape) *link {
+	l := &link{network: n, shape: shape, news: time.NewTimer(0)}
 	if shape.Mbit > 0 {
 		go l.run()
 	}
@@ -35,13 +39,14 @@ func (l *link) join(p *pipe) {
 func (l *link) run() {
 	for range l.news.C {
 		for len(l.waiting) > 0 {
-			p, rate := l.waiting[0], l.shape.BytesPerSecond()
+			p, rate := l.waiting[0], l.ownRate()
 			l.waiting = l.waiting[1:]
 			size := min(p.unsentBytes, max(leastBytes, int(rate*turn.Seconds())))
-			time.Sleep(time.Duration(float64(size) / rate * float64(time.Second)))
+			onWire := float64(size) * (1 + l.network.Headers)
+			time.Sleep(time.Duration(onWire / rate * float64(time.Second)))
 			p.onLink = false
 			if !p.from.network.isCut(p.from, p.to) {
-				l.carried += int64(size)
+				l.carried += onWire
 				p.depart(size)
 				p.send()
 			}

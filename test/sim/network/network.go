@@ -23,6 +23,12 @@ const (
 
 // Network joins the processes of several sites.
 type Network struct {
+	// Chatter is the size up to which a write passes a link without using it, if nothing of its connection waits.
+	// Probes and heartbeats don't shrink with the data, and would fill links that have been scaled down with that.
+	Chatter int
+	// Headers is the share that packets' headers add to the bytes on a link.
+	Headers float64
+
 	links     [][]*link // by the sites at their ends
 	listeners map[string]*listener
 	// dark holds the addresses of machines without power, which answer nothing.
@@ -43,7 +49,7 @@ func New(topology links.Topology) *Network {
 	for _, shapes := range topology {
 		var row []*link
 		for _, shape := range shapes {
-			row = append(row, newLink(shape))
+			row = append(row, newLink(n, shape))
 		}
 		n.links = append(n.links, row)
 	}
@@ -60,9 +66,6 @@ func (n *Network) Reshape(from, to int, shape links.Shape) { n.links[from][to].s
 
 // Shape returns the shape of one direction of a link.
 func (n *Network) Shape(from, to int) links.Shape { return n.links[from][to].shape }
-
-// Carried returns the bytes that one direction of a link has carried.
-func (n *Network) Carried(from, to int) int64 { return n.links[from][to].carried }
 
 // Cut loses every packet that matches, until heal is called. Connections that
 // last until then deliver late what they were given.
@@ -120,7 +123,7 @@ func (n *Network) delay(from, to *Host) time.Duration {
 	if from.Site == to.Site {
 		return lanDelay + rand.N(lanDelay)
 	}
-	return n.links[from.Site][to.Site].shape.RoundTrip / 2
+	return n.links[from.Site][to.Site].delay()
 }
 
 // Host is one process's access to the network.

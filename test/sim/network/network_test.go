@@ -69,3 +69,22 @@ func TestAPeerLearnsOfAKillAtOnceAndOfAPowerCutLate(t *testing.T) {
 		}
 	})
 }
+
+func TestOtherTrafficTakesHalfOfALinkAndWhatIsLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := New(links.Topology{{{}}})
+		l := n.links[0][0]
+		l.shape = links.Shape{Mbit: 8, RoundTrip: 100 * time.Millisecond}
+		stop := n.Compete(0, 0)
+		if rate, delay := l.ownRate(), l.delay(); rate != 500e3 || delay < 120*time.Millisecond || delay > 150*time.Millisecond {
+			t.Errorf("a shared link gives %v bytes a second after %v", rate, delay)
+		}
+		l.carried += 300e3
+		time.Sleep(2 * time.Second)
+		stop()
+		time.Sleep(time.Second)
+		if got := n.Counters(0, 0); got != (links.Counters{Bytes: 300e3, Other: 1700e3}) || l.ownRate() != 1e6 || l.delay() != 50*time.Millisecond {
+			t.Errorf("afterwards it has counted %+v, and gives %v bytes a second after %v", got, l.ownRate(), l.delay())
+		}
+	})
+}

@@ -36,9 +36,11 @@ var (
 type Edit struct {
 	File, Old, New string
 	All            bool
+	// Optional edits are left out where the text, or the file, is missing.
+	Optional bool
 }
 
-// files holds the changed contents by absolute path.
+// files holds the changed contents by absolute path. A file whose contents are nil is left out of the build.
 type files map[string][]byte
 
 func (f files) read(path string) ([]byte, error) {
@@ -52,6 +54,9 @@ func (f files) apply(root string, edits []Edit) error {
 	for _, e := range edits {
 		path := filepath.Join(root, e.File)
 		text, err := f.read(path)
+		if e.Optional && !bytes.Contains(text, []byte(e.Old)) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -107,16 +112,10 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 	if err != nil {
 		return err
 	}
-	var standard, hooks struct{ Edit []Edit }
-	if err := errors.Join(toml.Unmarshal(runtimeEdits, &standard), toml.Unmarshal(hookEdits, &hooks)); err != nil {
+	var hooks struct{ Edit []Edit }
+	changed, err := simulatedLibrary(library)
+	if err := errors.Join(err, toml.Unmarshal(hookEdits, &hooks)); err != nil {
 		return err
-	}
-	changed := files{
-		filepath.Join(library, "runtime/simulation.go"):               runtimeFile,
-		filepath.Join(library, "internal/runtime/maps/simulation.go"): mapsFile,
-	}
-	if err := changed.apply(library, standard.Edit); err != nil {
-		return fmt.Errorf("test/sim/overlay/runtime.toml does not fit this version of Go: %w", err)
 	}
 	if err := changed.apply(module, hooks.Edit); err != nil {
 		return fmt.Errorf("test/sim/overlay/hooks.toml needs updating: %w", err)
@@ -128,8 +127,28 @@ func Build(ctx context.Context, program string, edits []Edit) error {
 		return err
 	}
 	changed.importPoints()
+	return changed.buildSimulation(ctx, module, program, "./cmd/meshvault-sim")
+}
+
+// simulatedLibrary returns the changes to the standard library.
+func simulatedLibrary(library string) (files, error) {
+	var standard struct{ Edit []Edit }
+	if err := toml.Unmarshal(runtimeEdits, &standard); err != nil {
+		return nil, err
+	}
+	changed := files{
+		filepath.Join(library, "runtime/simulation.go"):               runtimeFile,
+		filepath.Join(library, "internal/runtime/maps/simulation.go"): mapsFile,
+	}
+	if err := changed.apply(library, standard.Edit); err != nil {
+		return nil, fmt.Errorf("test/sim/overlay/runtime.toml does not fit this version of Go: %w", err)
+	}
+	return changed, nil
+}
+
+func (f files) buildSimulation(ctx context.Context, module, program, main string) error {
 	// Only a test binary may seed crypto/rand.
-	return changed.build(ctx, module, program, "-tags", "simulation", "-ldflags", "-w -X testing.testBinary=1", "./cmd/meshvault-sim")
+	return f.build(ctx, module, program, "-tags", "simulation", "-ldflags", "-w -X testing.testBinary=1", main)
 }
 
 // BuildMeshvault writes the real program, with edits made to the module's files.
@@ -170,6 +189,10 @@ func (f files) build(ctx context.Context, module, program string, args ...string
 func (f files) write(dir string) (string, error) {
 	replace := map[string]string{}
 	for path, text := range f {
+		if text == nil {
+			replace[path] = ""
+			continue
+		}
 		replace[path] = filepath.Join(dir, strconv.Itoa(len(replace))+"-"+filepath.Base(path))
 		if err := os.WriteFile(replace[path], text, 0o600); err != nil {
 			return "", err

@@ -15,8 +15,5 @@ var (
 	Uploading = func([16]byte) func(any) { return func(any) {} }
 )
 
-// AlwaysIdle keeps the nodes' heartbeats, probes and polling at their idle rates. What waits for a change still wakes at once.
-var AlwaysIdle bool
-
 // LongRepairs has a site take any repair for a long one, as a store of real size would.
 var LongRepairs bool
