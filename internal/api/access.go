@@ -156,7 +156,7 @@ type AuditEntry struct {
 	Key    trust.Fingerprint `json:"key"`
 	Action string            `json:"action"`
 	Detail string            `json:"detail"`
-	// SealedPath is the file that was downloaded, as the log stores it. A reader who may see it gets it in Detail.
+	// SealedPath is the file that was downloaded, or the terms of a search, as the log stores it. A reader who may see it gets it in Detail.
 	SealedPath []byte `json:"-" cbor:"SealedPath,omitempty"`
 	// Command is what the caller says that a read was for, such as restore or find.
 	Command string `json:"command,omitempty"`

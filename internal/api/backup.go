@@ -57,6 +57,8 @@ type BeginRequest struct {
 	Unconfirmed bool
 	// Job is as in the commit. Without Prefer, the base is its newest snapshot.
 	Job record.Job
+	// Machine is as in the commit. A snapshot of its clone is a base only if it has none of its own.
+	Machine record.Machine `cbor:"Machine?,omitzero"`
 	// OnePass says that the host can't read its source again, so it would rather
 	// send everything than build on a base that may be damaged.
 	OnePass bool

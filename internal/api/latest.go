@@ -18,8 +18,14 @@ var (
 	// FindLatest asks one site for the newest snapshot. Another site may know of a newer one.
 	FindLatest = rpc.Method[LatestRequest, LatestResponse]{Path: "/v1/snapshots/latest", Allow: listers, MaxBytes: smallMessage}
 	// Completeness asks whether a site's lists can be taken as complete.
-	Completeness = rpc.Method[rpc.Empty, Caveat]{Path: "/v1/completeness", Allow: listers, MaxBytes: smallMessage}
+	Completeness = rpc.Method[CompletenessRequest, Caveat]{Path: "/v1/completeness", Allow: listers, MaxBytes: smallMessage}
 )
+
+// CompletenessRequest comes before a command reads the site's lists.
+type CompletenessRequest struct {
+	// Search, unless empty, says what a search that now begins looks for, and where. It goes into the audit log.
+	Search string `cbor:"Search?,omitzero"`
+}
 
 // Caveat is what to bear in mind about a site's answers.
 type Caveat struct {
@@ -42,6 +48,8 @@ type LatestRequest struct {
 	Sharing [][]byte
 	// Job, unless zero, keeps to the snapshots of that job.
 	Job record.Job
+	// Machine, unless zero, keeps to the snapshots of that machine.
+	Machine record.Machine `cbor:",omitzero"`
 	// ExceptDatasets are hosts and datasets to pass over.
 	ExceptDatasets [][2]string
 	// Before leaves out those made later.
@@ -104,6 +112,9 @@ func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	if r.Job != (record.Job{}) && r.Job != s.Job() || len(r.Sharing) > 0 && !SharesSources(&record.Snapshot{Paths: r.Sharing}, s) {
 		return false
 	}
+	if r.Machine != 0 && r.Machine != s.Machine {
+		return false
+	}
 	hasAll := func(list string) bool {
 		return list == "" && len(s.Tags) == 0 ||
 			!slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool { return !slices.Contains(s.Tags, strings.TrimSpace(tag)) })
@@ -114,12 +125,45 @@ func (r *LatestRequest) Labels(s *record.Snapshot) bool {
 	return (len(r.Tags) == 0 || slices.ContainsFunc(r.Tags, hasAll)) && !slices.ContainsFunc(r.Paths, lacks)
 }
 
+// History is a series of snapshots of which one is the latest: those of a dataset, or of one machine if the dataset is cloned.
+type History struct {
+	Host, Dataset string
+	// Machine is zero unless the dataset is cloned.
+	Machine record.Machine `cbor:",omitzero"`
+}
+
+// MaxRivals bounds LatestResponse.Rivals.
+const MaxRivals = 16
+
+// Ambiguous reports whether the request leaves open which of two histories is meant, if both have a snapshot that matches.
+// A path decides between the datasets of a host, but not between hosts or machines.
+func (r *LatestRequest) Ambiguous(a, b History) bool {
+	switch {
+	case a.Host != b.Host:
+		return true
+	case a.Dataset != b.Dataset:
+		return r.Holding == ""
+	}
+	return a.Machine != b.Machine && a.Machine != 0 && b.Machine != 0
+}
+
+// History returns the history that the snapshot belongs to.
+func (s *SnapshotInfo) History() History {
+	h := History{Host: s.Snapshot.Host, Dataset: s.Snapshot.Dataset}
+	if s.Cloned {
+		h.Machine = s.Snapshot.Machine
+	}
+	return h
+}
+
 // LatestResponse is what one site knows of the newest snapshot.
 type LatestResponse struct {
 	// Listed is the newest that the site can restore, or nil.
 	Listed *SnapshotInfo
 	// Siblings are the other heads of its dataset.
 	Siblings []record.ID
+	// Rivals are up to MaxRivals histories that the request could mean as well as that of Listed or Pending.
+	Rivals []History `cbor:",omitzero"`
 	// Pending is the newest that the site knows of, if it can't restore that.
 	Pending *SnapshotInfo
 	// Astray means that the site knows no snapshot for Holding, and has answered as if that were empty.

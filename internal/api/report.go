@@ -37,6 +37,10 @@ const (
 	// Rewritten means that one has suddenly lost nearly all of the last good one's content.
 	Rewritten Finding = "rewritten"
 	Shrunken  Finding = "shrunken"
+	// Suspect means that one has suddenly lost less than that, but enough for the last good one to be kept.
+	Suspect Finding = "suspect"
+	// TwoMachines means that machines take turns to back up under the host's name, as clones do.
+	TwoMachines Finding = "two_machines"
 	// WrongBitmap means that a disk's list of changed blocks missed a change, so that earlier snapshots may lack others.
 	WrongBitmap Finding = "wrong_bitmap"
 	// Failed means that the host has reported a failed backup, and that no later one has succeeded.
@@ -66,7 +70,8 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, WrongBitmap, Failed, Late, NeverSeen, InTrash, Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
+		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, Suspect, WrongBitmap, Failed, Late, TwoMachines, NeverSeen, InTrash,
+		Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
 
@@ -117,7 +122,9 @@ type DatasetReport struct {
 	Time     time.Time `json:"time,omitzero"`
 	// LastBackup is the time of the newest snapshot, which need not be that one.
 	LastBackup time.Time `json:"last_backup,omitzero"`
-	// Revoked means that each of the host's credentials has been, so that no backup is expected.
+	// LastGood is that of the snapshot's verdict.
+	LastGood []record.ID `cbor:",omitzero" json:"last_good,omitempty"`
+	// Revoked means that each of the host's credentials has been. It still becomes late, unless it is expected never.
 	Revoked bool `json:"revoked,omitempty"`
 	// Sites list the snapshot and are in contact. Away listed it when they last were.
 	Sites       []string   `json:"sites,omitempty"`

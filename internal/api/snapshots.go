@@ -28,6 +28,8 @@ type SnapshotInfo struct {
 	// was made apart from another head.
 	Head, Sibling bool
 	Held          bool
+	// Cloned is record.Cloned of its dataset. Only FindLatest and ListJobs tell it.
+	Cloned bool `cbor:",omitzero"`
 	// LockedUntil is the date of its lock, while that is in force at the site.
 	LockedUntil time.Time `cbor:",omitzero"`
 }

@@ -282,6 +282,9 @@ func (a *app) printBackup(s *backupSummary, info *api.SnapshotInfo, quiet bool) 
 	if info != nil && info.Verdict.Rewritten() {
 		a.messages.Printf("warning: nearly all of the last good snapshot's content has been rewritten, as by ransomware; policies keep that snapshot")
 	}
+	if info != nil && info.Verdict.Suspect() {
+		a.messages.Printf("warning: much of the last good snapshot's content has suddenly been replaced; policies keep that snapshot")
+	}
 	if a.json {
 		return a.printJSON(s)
 	}

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/seed"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -32,11 +34,13 @@ what the archive lacks. If it is stopped, or the disk fills up, the archive keep
 
 To read an archive with no site, give --from and --kit to snapshots, restore, ls, check and the like.
 
-SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31.`,
+SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31. Those two mean
+the newest snapshot of every job that matches the options. With --last-good, SNAPSHOT may be left out.`,
 		Example: `  meshvault export 4f2a 91c0 --to /mnt/archive
+  meshvault export latest --host 'web-*' --to /mnt/archive
   meshvault check --from /mnt/archive --kit kit
   meshvault restore 4f2a --from /mnt/archive --kit kit --target /srv/restored`,
-		Args: cobra.MinimumNArgs(1),
+		Args: cobra.ArbitraryArgs,
 	}
 	c := newChooser(a, cmd)
 	c.AsStored = true
@@ -44,6 +48,15 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 		if job.Dir == "" {
 			return errors.New("--to is empty; name a folder")
 		}
+		switch {
+		case c.lastGood && (c.hostName == "" || slices.ContainsFunc(args, choose.ByID)):
+			return errors.New(`--last-good takes --host, such as --host '*', and no ID`)
+		case c.lastGood && len(args) == 0:
+			args = []string{api.Latest}
+		case len(args) == 0:
+			return errors.New(`name the snapshots: IDs, "latest" or a date`)
+		}
+		var taken []*api.SnapshotInfo
 		if a.shared, err = a.sites(); err != nil { // There may be thousands of choices.
 			return err
 		}
@@ -51,11 +64,13 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 			if strings.Contains(arg, ":") {
 				return fmt.Errorf("%q has a path, and an archive holds only whole snapshots", arg)
 			}
-			s, _, err := c.ChooseEntry(cmd.Context(), arg, "", manifest.DepthEntry)
+			all, err := c.ChooseAll(cmd.Context(), arg)
 			if err != nil {
 				return err
 			}
-			job.Snapshots = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.Site})
+			for _, s := range all {
+				job.Snapshots, taken = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.Site}), append(taken, &s.SnapshotInfo)
+			}
 		}
 		boundMemory()
 		job.Scratch = os.TempDir()
@@ -69,8 +84,13 @@ SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01
 			out.IDs = append(out.IDs, s.ID)
 		}
 		out.Chunks, out.Bytes = job.Tally.Chunks.Load(), job.Tally.Bytes.Load()
-		return a.result(out, "exported %s to %s, which now holds %d; this run wrote %s", text.Count(len(out.IDs), "snapshot"), job.Dir, out.Snapshots, text.Bytes(out.Bytes))
+		err = a.result(out, "exported %s to %s, which now holds %d; this run wrote %s", text.Count(len(out.IDs), "snapshot"), job.Dir, out.Snapshots, text.Bytes(out.Bytes))
+		if err == nil && c.lastGood {
+			return checkGood(taken)
+		}
+		return err
 	}
+	cmd.Flags().BoolVar(&c.lastGood, "last-good", false, lastGoodHelp)
 	cmd.Flags().StringVar(&job.Dir, "to", "", "the archive's `folder`, made if need be")
 	cmd.Flags().BoolVar(&job.Repair, "repair", false, "first read all of the archive, and write again what these snapshots have lost in it")
 	require(cmd, "to")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -22,6 +25,8 @@ import (
 	"github.com/meshvault/meshvault/internal/host/browse"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/host/latest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
@@ -38,7 +43,8 @@ func findCommand(a *app) *cobra.Command {
 		Use:   "find PATTERN...",
 		Short: "Search snapshots for files by name",
 		Long: `Search snapshots for files by name. A pattern may match anywhere in a path unless it
-begins with "/", "**" stands for any number of folders, and a folder's match covers all in it.`,
+begins with "/", "**" stands for any number of folders, and a folder's match covers all in it.
+"-s latest" searches the newest snapshot of every job that matches the options.`,
 		Example: `  meshvault find --host web1 'invoice-*.pdf'
   meshvault find -l -s latest -H web1 '/etc/**/*.conf'`,
 		Args: cobra.MinimumNArgs(1),
@@ -70,6 +76,9 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	}
 	anywhere := slices.ContainsFunc(patterns, func(pattern string) bool { return !strings.HasPrefix(pattern, "/") })
 	r.Much = anywhere
+	if r.shared, err = r.sites(); err != nil { // There may be thousands of choices.
+		return err
+	}
 	snapshots, err := r.candidates(ctx, patterns)
 	if err != nil {
 		return err
@@ -77,11 +86,6 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	hits := 0
 	for i, s := range snapshots {
 		src := s.Src
-		if i > 0 && s.Snapshot.Root == snapshots[i-1].Snapshot.Root {
-			if err := fetch.Announce(ctx, src, s.Snapshot.Root); err != nil {
-				return fmt.Errorf("snapshot %s: %w", s.ID.Short(), err)
-			}
-		}
 		// Unless the patterns say where to look, a dataset's first snapshot is read
 		// whole, and so is one that turns out to differ much from the one before.
 		if anywhere {
@@ -125,6 +129,18 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	return err
 }
 
+// terms describes the search for the audit log.
+func (r *findRun) terms(patterns []string) *api.CompletenessRequest {
+	terms := fmt.Sprintf("%q", patterns)
+	r.set.Visit(func(f *pflag.Flag) {
+		if slices.Contains([]string{"host", "dataset", "machine", "tag", "path", "before", "snapshot"}, f.Name) {
+			terms += fmt.Sprintf(" --%s %s", f.Name, f.Value)
+		}
+	})
+	const mostSent = 4 << 10
+	return &api.CompletenessRequest{Search: fmt.Sprintf("%.*s", mostSent, strings.ToValidUTF8(terms, "?"))}
+}
+
 // unrelated reports whether two snapshots are of different things, by their records.
 func unrelated(a, b *record.Snapshot) bool {
 	return a.Host != b.Host || a.Dataset != b.Dataset || a.Job() != b.Job()
@@ -144,8 +160,13 @@ func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 	}, err
 }
 
-// appendMeant adds the snapshots that arg means for the folders with which the patterns begin.
+// appendMeant adds the snapshots that arg means. For "latest" those are the newest of each current job,
+// and of any job that has stopped, if a folder with which a pattern begins leads to that.
 func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg string, patterns []string) ([]*choose.Chosen, error) {
+	meant, err := r.ChooseAll(ctx, arg)
+	if err != nil {
+		return nil, err
+	}
 	folders := map[string]bool{}
 	for _, pattern := range patterns {
 		choices, err := glob.Expand(pattern)
@@ -153,41 +174,44 @@ func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg st
 			return nil, err
 		}
 		for _, choice := range choices {
-			folder := "/"
-			if strings.HasPrefix(choice, "/") && !choose.ByID(arg) {
-				for folder = path.Clean(choice); glob.HasMeta(folder); {
-					folder = path.Dir(folder)
-				}
+			folder := path.Clean(choice)
+			for glob.HasMeta(folder) {
+				folder = path.Dir(folder)
 			}
-			folders[folder] = true
+			if path.IsAbs(folder) && !choose.ByID(arg) {
+				folders[folder] = true
+			}
 		}
 	}
-	for todo := slices.Sorted(maps.Keys(folders)); len(todo) > 0; todo = todo[1:] {
-		s, _, err := r.ChooseEntry(ctx, arg, todo[0], manifest.DepthEntry)
-		if errors.As(err, new(choose.NoSuchPathError)) && todo[0] != "/" {
-			instead := []string{"/"}
-			if r.ignoreCase { // The name may only be spelt differently.
-				instead = append(instead, path.Dir(todo[0]))
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		for ; folder != "/"; folder = path.Dir(folder) {
+			s, _, err := r.ChooseEntry(ctx, arg, folder, manifest.DepthEntry)
+			absent := errors.As(err, new(choose.NoSuchPathError))
+			if err == nil {
+				meant = append(meant, s)
+			} else if !absent && !errors.Is(err, latest.ErrAmbiguous) {
+				return nil, err
 			}
-			for _, folder := range instead {
-				if !folders[folder] {
-					folders[folder], todo = true, append(todo, folder)
-				}
+			if !absent || !r.ignoreCase { // Otherwise the name may only be spelt differently.
+				break
 			}
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(list, func(other *choose.Chosen) bool { return other.ID == s.ID }) {
-			list = append(list, s)
 		}
 	}
-	return list, nil
+	listed := map[record.ID]bool{}
+	return slices.DeleteFunc(append(list, meant...), func(s *choose.Chosen) (repeated bool) {
+		repeated, listed[s.ID] = listed[s.ID], true
+		return repeated
+	}), nil
 }
 
 // candidates returns the snapshots to search, each dataset's together and oldest first.
 func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*choose.Chosen, err error) {
+	terms := r.terms(patterns)
+	if len(r.snapshots) > 0 {
+		if _, err := call(ctx, r.app, api.Completeness, terms); err != nil {
+			return nil, err
+		}
+	}
 	for _, arg := range r.snapshots {
 		if _, folder, _ := strings.Cut(arg, ":"); path.Join("/", folder) != "/" {
 			return nil, fmt.Errorf("--snapshot takes no path; begin the pattern with %s/**/ instead", path.Join("/", folder))
@@ -203,7 +227,10 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 	if err != nil {
 		return nil, err
 	}
-	err = r.listAt(ctx, func(site *client.Site) error {
+	err = r.preferComplete(func(site *client.Site, complete bool) error {
+		if err := checkComplete(ctx, site, terms); err != nil && (complete || rpc.CodeOf(err) != rpc.Rebuilding) {
+			return err
+		}
 		list = nil
 		r.Widen(ctx, site)
 		for info, err := range r.list(ctx, site, req, false) {
@@ -226,7 +253,10 @@ func (r *findRun) candidates(ctx context.Context, patterns []string) (list []*ch
 func (r *findRun) print(s *choose.Chosen, m browse.Match, firstSnapshot, firstMatch bool) (err error) {
 	switch {
 	case r.json && firstMatch:
-		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","matches":[`, map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID)
+		host, _ := json.Marshal(s.Snapshot.Host) // A string always encodes.
+		dataset, _ := json.Marshal(s.Snapshot.Dataset)
+		_, err = fmt.Fprintf(r.stdout, `%s{"snapshot":"%s","host":%s,"dataset":%s,"matches":[`,
+			map[bool]string{true: "[", false: ","}[firstSnapshot], s.ID, host, dataset)
 	case r.json:
 		_, err = io.WriteString(r.stdout, ",")
 	case firstMatch:

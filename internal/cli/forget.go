@@ -112,7 +112,11 @@ func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*c
 		if p.host == "" {
 			return errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
 		}
-		latest, _, err := a.findLatest(ctx, api.LatestRequest{Host: p.host, Dataset: p.dataset}, a.messages.Printf)
+		req, err := amongDatasets(p.host, p.dataset)
+		if err != nil {
+			return err
+		}
+		latest, _, err := a.findLatest(ctx, req, a.messages.Printf)
 		if err != nil {
 			return err
 		}

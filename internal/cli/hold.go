@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -9,25 +11,54 @@ import (
 )
 
 func holdCommand(a *app) *cobra.Command {
-	var remove bool
+	var remove, lastGood bool
 	cmd := &cobra.Command{
 		Use:   "hold [--remove] ID...",
 		Short: "Keep snapshots from expiring",
 		Long: `Keep snapshots from being forgotten or expired by a policy, at every site, until
 the hold is removed. A snapshot in the trash is undeleted too.
 
+With --last-good and --host PATTERN, and no ID, it holds the last good snapshot of each job of those hosts.
+
 ` + aloneHelp,
-		Args: cobra.MinimumNArgs(1),
+		Example: `  meshvault hold 4f2a
+  meshvault hold --host 'web-*' --last-good`,
+		Args: cobra.ArbitraryArgs,
 	}
 	pick := addPickFlags(cmd)
 	cmd.Flags().BoolVar(&remove, "remove", false, "remove the holds instead")
+	cmd.Flags().BoolVar(&lastGood, "last-good", false, lastGoodHelp)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if remove {
+		switch {
+		case lastGood && (remove || pick.host == "" || len(args) > 1 || len(args) == 1 && args[0] != api.Latest):
+			return errors.New(`--last-good takes --host, such as --host '*', and neither an ID nor --remove`)
+		case lastGood:
+			return holdLastGood(cmd.Context(), a, pick)
+		case len(args) == 0:
+			return errors.New("name the snapshots by their IDs, or give --last-good and --host")
+		case remove:
 			return unhold(cmd.Context(), a, pick, args)
 		}
 		return keep(cmd.Context(), a, pick, args, api.Hold, "Holding %s.")
 	}
 	return cmd
+}
+
+func holdLastGood(ctx context.Context, a *app, pick *picker) error {
+	req, err := amongDatasets(pick.host, pick.dataset)
+	if err != nil {
+		return err
+	}
+	each, err := a.findEachLatest(ctx, req, true)
+	if err != nil {
+		return err
+	}
+	var ids []string
+	var taken []*api.SnapshotInfo
+	for _, found := range each {
+		ids, taken = append(ids, found.ID.String()), append(taken, found.SnapshotInfo)
+	}
+	return cmp.Or(keep(ctx, a, pick, ids, api.Hold, "Holding %s."), checkGood(taken))
 }
 
 func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {

@@ -13,7 +13,7 @@ import (
 func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 	return a.preferComplete(func(site *client.Site, complete bool) error {
 		if complete {
-			if err := checkComplete(ctx, site); err != nil {
+			if err := checkComplete(ctx, site, nil); err != nil {
 				return err
 			}
 		}
@@ -22,8 +22,8 @@ func (a *app) listAt(ctx context.Context, do func(*client.Site) error) error {
 }
 
 // checkComplete fails as Rebuilding if the site is.
-func checkComplete(ctx context.Context, site *client.Site) error {
-	caveat, err := client.Call(ctx, site, api.Completeness, nil)
+func checkComplete(ctx context.Context, site *client.Site, req *api.CompletenessRequest) error {
+	caveat, err := client.Call(ctx, site, api.Completeness, req)
 	if err == nil && caveat.Rebuilding != "" {
 		return rpc.Errorf(rpc.Rebuilding, "%s", caveat.Rebuilding)
 	}

@@ -27,8 +27,8 @@ func reportCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report",
 		Short: "The morning check: hosts that need a look, and every site and link",
-		Long: `Show the hosts whose newest backup failed or is late, partial, torn, shrunken, rewritten or short of copies,
-those never seen, and the state of every site and link.
+		Long: `Show the hosts whose newest backup failed or is late, partial, torn, shrunken, rewritten, suspect or
+short of copies, those never seen or cloned, and the state of every site and link.
 
 A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit
 code is 0 whatever the report says: scripts should read "counts" and "sites_with_findings" from --json.

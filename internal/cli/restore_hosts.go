@@ -23,8 +23,8 @@ import (
 // restoreHostsRun is one use of the restore-hosts command.
 type restoreHostsRun struct {
 	*snapshotFilter
-	all    fleetrestore.Restore
-	verify bool
+	all              fleetrestore.Restore
+	verify, lastGood bool
 }
 
 func restoreHostsCommand(a *app) *cobra.Command {
@@ -37,10 +37,11 @@ from the nearest site that has it. A HOST may be a pattern such as 'web-*'.
 
 If the newest can't be had, the newest that can is restored, and counts as stale. The summary
 names every host that is stale, doubtful or failed. Run it again to resume, or to catch up.
-Without --before, it never replaces what it has restored by something older.
+Without --before or --last-good, it never replaces what it has restored by something older.
 The exit code is 1 if a host failed or a newer snapshot is unreachable, and 3 if
-a snapshot is only old, or doubtful: partial, shrunken, rewritten or not yet compared.`,
+a snapshot is only old, or doubtful: partial, shrunken, rewritten, suspect or not yet compared.`,
 		Example: `  meshvault restore-hosts '*' --target /srv/recovered --dry-run
+  meshvault restore-hosts 'web-*' --target /srv/recovered --last-good
   meshvault restore-hosts 'web-*' db-1 --target /srv/recovered --before "2027-01-30 12:00"`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, hosts []string) error { return r.run(cmd.Context(), hosts) },
@@ -49,6 +50,7 @@ a snapshot is only old, or doubtful: partial, shrunken, rewritten or not yet com
 	flags := cmd.Flags()
 	flags.StringVarP(&r.all.Target, "target", "t", "", "the `folder` to restore into, made if need be")
 	flags.IntVar(&r.all.Parallel, "parallel", 4, "restore this `many` at once, each in up to 256 MB of memory")
+	flags.BoolVar(&r.lastGood, "last-good", false, lastGoodHelp)
 	flags.BoolVar(&r.verify, "verify", false, "read each host's files back and check them")
 	flags.BoolVar(&r.all.Delete, "delete", false, "delete what a host's snapshot doesn't have, as restore does")
 	flags.BoolVar(&r.all.TrustMounts, "trust-mounts", false, trustMountsHelp)
@@ -76,6 +78,7 @@ func (r *restoreHostsRun) run(ctx context.Context, hosts []string) error {
 	if err != nil {
 		return err
 	}
+	fleet.LastGood = r.lastGood
 	r.all.Fleet, r.all.Among, r.all.Hosts, r.all.Notify, r.all.Write = fleet, among, hosts, r.messages.Printf, r.write
 	stop := r.messages.Progress(func() string { return fmt.Sprintf("restoring: %d of %d done", r.all.Done(), len(fleet.Jobs)) })
 	outcomes, err := r.all.Run(ctx)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"path"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/localpath"
@@ -22,9 +24,9 @@ type snapshotFilter struct {
 	buckets bool
 
 	*app
-	hostName, dataset, before string
-	tags, paths               []string
-	set                       *pflag.FlagSet
+	hostName, dataset, machine, before string
+	tags, paths                        []string
+	set                                *pflag.FlagSet
 }
 
 func newSnapshotFilter(a *app, cmd *cobra.Command) *snapshotFilter {
@@ -32,6 +34,7 @@ func newSnapshotFilter(a *app, cmd *cobra.Command) *snapshotFilter {
 	n := &snapshotFilter{app: a, set: flags}
 	flags.StringVarP(&n.hostName, "host", "H", "", "only snapshots of the hosts that match this `pattern`")
 	flags.StringVar(&n.dataset, "dataset", "", "only snapshots of the datasets that match this `pattern`")
+	flags.StringVar(&n.machine, "machine", "", "only snapshots that the machine with this `ID` made, for a host that was cloned")
 	flags.StringArrayVar(&n.tags, "tag", nil, "only snapshots with all of these `tags`, separated by commas; repeat it for alternatives")
 	flags.StringArrayVar(&n.paths, "path", nil, "only snapshots for which this `path` was a source; may be repeated")
 	flags.StringVar(&n.before, "before", "", "only snapshots made by this local `time`"+`, as in "2027-01-31 18:00"`)
@@ -55,8 +58,13 @@ func (n *snapshotFilter) latestRequest() (req api.LatestRequest, err error) {
 	if req, err = amongDatasets(n.hostName, n.dataset); err != nil {
 		return req, err
 	}
-	if err = refuseEmpty(n.set, "before"); err != nil {
+	if err = refuseEmpty(n.set, "before", "machine"); err != nil {
 		return req, err
+	}
+	if n.machine != "" {
+		if req.Machine, err = record.ParseMachine(n.machine); err != nil {
+			return req, fmt.Errorf("--machine: %w", err)
+		}
 	}
 	req.Tags = n.tags
 	for _, given := range n.paths {

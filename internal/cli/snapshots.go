@@ -15,12 +15,13 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/ui"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/text"
 )
 
 func snapshotsCommand(a *app) *cobra.Command {
 	var among *snapshotFilter
-	var latest uint
+	var last uint
 	cmd := &cobra.Command{
 		Use:   "snapshots [ID...]",
 		Short: "List the snapshots that a site can restore",
@@ -29,7 +30,8 @@ func snapshotsCommand(a *app) *cobra.Command {
 The notes are: sibling (one of several newest snapshots, made at sites that were apart), partial
 (something could not be read), torn (a file changed while it was read), busy (a moving file may
 be missing), shrunken (far smaller than the one before), rewritten (nearly all suddenly replaced),
-verdict_pending (not yet compared with the one before), held and locked.`,
+suspect (much suddenly replaced), verdict_pending (not yet compared with the one before), held and locked.
+A host that has had several machines also shows which one made the snapshot.`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, ids []string) error {
 			req, err := among.latestRequest()
@@ -51,16 +53,16 @@ verdict_pending (not yet compared with the one before), held and locked.`,
 			if err != nil {
 				return err
 			}
-			if list, err = named(list, ids); err != nil {
+			if list, err = named(list, ids, &req); err != nil {
 				return err
 			}
-			kept := newest(list, latest)
+			kept := newest(list, last)
 			a.warnOfJobsLeftOut(list, kept)
 			return a.printSnapshots(kept)
 		},
 	}
 	among = newSnapshotFilter(a, cmd)
-	cmd.Flags().UintVar(&latest, "latest", 0, "only the newest `n` of each dataset")
+	cmd.Flags().UintVar(&last, "latest", 0, "only the newest `n` of each dataset")
 	return cmd
 }
 
@@ -76,6 +78,8 @@ type snapshotJSON struct {
 	Parents  []record.ID `json:"parents"`
 	Sites    []string    `json:"sites"`
 	Paths    []string    `json:"paths"`
+	// Machine is left out if it is not known.
+	Machine string `json:"machine,omitempty"`
 	// PathsBase64 has the exact bytes, if JSON can't hold some path as text.
 	PathsBase64 [][]byte `json:"paths_base64,omitempty"`
 	Tags        []string `json:"tags"`
@@ -86,9 +90,10 @@ type snapshotJSON struct {
 	Busy        bool     `json:"busy"`
 	Shrunken    bool     `json:"shrunken"`
 	Rewritten   bool     `json:"rewritten"`
+	Suspect     bool     `json:"suspect"`
 	// LastGood are the snapshots beside which it is one of those.
 	LastGood []record.ID `json:"last_good,omitempty"`
-	// Pending means that Shrunken and Rewritten are not yet known.
+	// Pending means that Shrunken, Rewritten and Suspect are not yet known.
 	Pending bool `json:"verdict_pending"`
 	Head    bool `json:"head"`
 	Sibling bool `json:"sibling"`
@@ -99,19 +104,22 @@ type snapshotJSON struct {
 	Checkpoint  string `json:"checkpoint,omitempty"`
 	WrongBitmap bool   `json:"wrong_bitmap,omitempty"`
 
-	job record.Job
+	info *api.SnapshotInfo
 }
 
 func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 	s := &info.Snapshot
 	out := &snapshotJSON{
-		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported, job: s.Job(),
+		ID: info.ID, Host: s.Host, Dataset: s.Dataset, Origin: s.Origin, Time: s.Time, Order: s.Order, Imported: s.Imported, info: info,
 		Parents: append([]record.ID{}, s.Parents...), Sites: append([]string{}, info.Sites...),
 		Paths: []string{}, Tags: append([]string{}, s.Tags...),
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed, Busy: s.Busy,
 		Shrunken: info.Verdict.Shrunken(), Rewritten: info.Verdict.Rewritten(), LastGood: info.Verdict.LastGood(), Pending: info.Verdict.Pending(),
-		Head: info.Head, Sibling: info.Sibling, Held: info.Held, LockedUntil: info.LockedUntil,
+		Suspect: info.Verdict.Suspect(), Head: info.Head, Sibling: info.Sibling, Held: info.Held, LockedUntil: info.LockedUntil,
 		Checkpoint: s.Annotations[record.NoteCheckpoint], WrongBitmap: s.Annotations[record.NoteUnlisted] != "",
+	}
+	if s.Machine != 0 {
+		out.Machine = s.Machine.String()
 	}
 	for _, path := range s.Paths {
 		out.Paths = append(out.Paths, string(path))
@@ -123,7 +131,7 @@ func describeSnapshot(info *api.SnapshotInfo) *snapshotJSON {
 }
 
 // named returns the snapshots that the prefixes or "latest" name, or all if there are none.
-func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
+func named(list []*snapshotJSON, specs []string, req *api.LatestRequest) ([]*snapshotJSON, error) {
 	if len(specs) == 0 {
 		return list, nil
 	}
@@ -137,7 +145,11 @@ func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
 			return nil, fmt.Errorf("the site lists no snapshot %.80q", spec)
 		}
 		if spec == api.Latest {
-			matches = []*snapshotJSON{slices.MaxFunc(matches, byOrder)}
+			slices.SortFunc(matches, func(a, b *snapshotJSON) int { return byOrder(b, a) })
+			if err := checkOneHistory(matches, req); err != nil {
+				return nil, err
+			}
+			matches = matches[:1]
 		}
 		for _, s := range matches {
 			found[s] = true
@@ -146,12 +158,24 @@ func named(list []*snapshotJSON, specs []string) ([]*snapshotJSON, error) {
 	return slices.Collect(maps.Keys(found)), nil
 }
 
-func byOrder(a, b *snapshotJSON) int {
-	age := func(s *snapshotJSON) *record.Snapshot {
-		return &record.Snapshot{Order: s.Order, Time: s.Time, Imported: s.Imported}
+// checkOneHistory refuses "latest" among snapshots, given newest first, as every command does.
+func checkOneHistory(list []*snapshotJSON, req *api.LatestRequest) error {
+	cloned := record.Cloned(func(yield func(*record.Snapshot) bool) {
+		for _, s := range list {
+			if s.Host == list[0].Host && s.Dataset == list[0].Dataset && !yield(&s.info.Snapshot) {
+				return
+			}
+		}
+	})
+	histories := make([]api.History, len(list))
+	for i, s := range list {
+		s.info.Cloned = cloned && s.Host == list[0].Host && s.Dataset == list[0].Dataset
+		histories[i] = s.info.History()
 	}
-	return cmp.Or(age(a).Compare(age(b)), a.ID.Compare(b.ID))
+	return latest.CheckOne(req, histories[0], histories)
 }
+
+func byOrder(a, b *snapshotJSON) int { return a.info.Compare(b.info) }
 
 // warnOfJobsLeftOut names the jobs that have snapshots in all, and none in kept. A script that archives kept would miss those.
 func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
@@ -163,7 +187,7 @@ func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
 	seen := map[job]bool{}
 	var missed []string
 	for i, s := range slices.Concat(kept, all) {
-		if j := (job{s.Host, s.Dataset, s.job}); !seen[j] {
+		if j := (job{s.Host, s.Dataset, s.info.Snapshot.Job()}); !seen[j] {
 			if seen[j] = true; i >= len(kept) {
 				missed = append(missed, fmt.Sprintf("%s of %s/%s", strings.Join(s.Paths, " "), s.Host, s.Dataset))
 			}
@@ -174,7 +198,7 @@ func (a *app) warnOfJobsLeftOut(all, kept []*snapshotJSON) {
 		missed = append(missed[:mostNamed], "and others")
 	}
 	if len(missed) > 0 {
-		a.messages.Printf("warning: --latest counts by dataset, and so leaves out %s altogether: %s; docs/archives.md shows how to choose each job's newest", count, strings.Join(missed, ", "))
+		a.messages.Printf("warning: --latest counts by dataset, and so leaves out %s altogether: %s; `export latest` takes each job's newest", count, strings.Join(missed, ", "))
 	}
 }
 
@@ -200,13 +224,22 @@ func (a *app) printSnapshots(list []*snapshotJSON) error {
 	if len(list) == 0 {
 		return a.printf("no snapshots")
 	}
+	shared := map[[2]string]bool{}
+	for _, s := range list {
+		if s.info.Snapshot.Followed != "" {
+			shared[[2]string{s.Host, s.Dataset}] = true
+		}
+	}
 	table := ui.NewTable(a.stdout, "ID", "TIME", "HOST", "DATASET", "SIZE", "SITES", "TAGS", "NOTES", "PATHS")
 	for _, s := range list {
 		var notes []string
-		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Changed > 0, s.Busy, s.Shrunken, s.Rewritten, s.Pending, s.Held} {
+		for i, applies := range []bool{s.Sibling, s.Omitted > 0, s.Changed > 0, s.Busy, s.Shrunken, s.Rewritten, s.Suspect, s.Pending, s.Held} {
 			if applies {
-				notes = append(notes, []string{"sibling", "partial", "torn", "busy", "shrunken", "rewritten", "verdict_pending", "held"}[i])
+				notes = append(notes, []string{"sibling", "partial", "torn", "busy", "shrunken", "rewritten", "suspect", "verdict_pending", "held"}[i])
 			}
+		}
+		if shared[[2]string{s.Host, s.Dataset}] && s.Machine != "" {
+			notes = append(notes, "machine "+s.Machine)
 		}
 		if !s.LockedUntil.IsZero() {
 			notes = append(notes, "locked until "+text.Time(s.LockedUntil))

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/latest"
 )
 
 // jobsPage is how many datasets one reply covers, or fewer once it has ten times as many jobs.
@@ -55,8 +56,7 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 			if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !req.Among.Covers(name.Host, name.Dataset) {
 				continue
 			}
-			jobs := f.Catalog.Snapshots.JobsAt(r, name, req.Now, req.Among.Before, lists.Matches)
-			resp.Jobs, resp.Replaced, resp.Idle = appendJobs(resp.Jobs, jobs.Current), appendJobs(resp.Replaced, jobs.Replaced), appendJobs(resp.Idle, jobs.Idle)
+			latest.AddJobs(resp, req, slices.Collect(f.Catalog.Snapshots.Dataset(r, name.Host, name.Dataset)), lists.Matches)
 			datasets++
 			if datasets == jobsPage || len(resp.Jobs)+len(resp.Replaced)+len(resp.Idle) >= 10*jobsPage {
 				resp.Next = [2]string{name.Host, name.Dataset}
@@ -65,11 +65,4 @@ func (f *front) listJobsOf(ctx context.Context, req *api.JobsRequest, lists *api
 		}
 		return nil
 	})
-}
-
-func appendJobs(list []api.SnapshotInfo, jobs []catalog.Entry) []api.SnapshotInfo {
-	for _, e := range jobs {
-		list = append(list, api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites})
-	}
-	return list
 }

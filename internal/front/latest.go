@@ -2,17 +2,17 @@ package front
 
 import (
 	"context"
+	"iter"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/latest"
 )
 
-func (f *front) completeness(ctx context.Context, _ *rpc.Empty) (*api.Caveat, error) {
+func (f *front) completeness(ctx context.Context, _ *api.CompletenessRequest) (*api.Caveat, error) {
 	caveat := &api.Caveat{}
 	return caveat, f.Group.Read(ctx, func(r kv.Reader) error {
 		*caveat = f.caveat(r)
@@ -30,31 +30,32 @@ func (f *front) findLatest(ctx context.Context, req *api.LatestRequest) (*api.La
 		return nil, err
 	}
 	req.Host = host
-	for lists := (api.Lists{LatestRequest: req}); ; {
-		resp, err := f.findLatestOf(ctx, lists)
-		if err != nil || resp.Listed == nil {
-			return resp, err
+	for lists := new(api.Lists); ; {
+		lists.LatestRequest = new(*req)
+		found := &latest.Choice{Among: lists}
+		resp, err := f.findLatestOf(ctx, found)
+		if err != nil {
+			return nil, err
 		}
-		if named, err := lists.Check(ctx, f.Store.Lenient.Nodes(), &resp.Listed.Snapshot); named || err != nil {
+		if stands, err := found.Stands(ctx, f.Store.Lenient.Nodes()); stands || err != nil {
 			return resp, err
 		}
 	}
 }
 
-func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestResponse, error) {
-	req := *lists.LatestRequest
-	lists.LatestRequest = &req
-	resp := &api.LatestResponse{}
+func (f *front) findLatestOf(ctx context.Context, found *latest.Choice) (*api.LatestResponse, error) {
+	req, resp := found.Among.LatestRequest, &api.LatestResponse{}
 	return resp, f.Group.Read(ctx, func(r kv.Reader) error {
-		progress, found := rebuild.StatusOf(f.Catalog.Mesh, r), latest.Choice{Among: &lists}
+		progress := rebuild.StatusOf(f.Catalog.Mesh, r)
 		found.StandsIn = func(id record.ID) bool { return f.Catalog.Snapshots.StandsIn(r, id) }
 		resp.Caveat, resp.Sites = f.caveat(r), f.Catalog.Mesh.Addresses(r)
 		resp.Stale = progress.Stage == rebuild.Replaying && (progress.RolledBack || progress.Records > 0)
-		searchLatest(&found, f.Catalog, r)
+		searchLatest(found, f.Catalog, r)
 		if found.Listed == nil && found.Pending == nil && req.Holding != "" && !req.SecondLook() {
 			req.Holding, resp.Astray = "", true
-			searchLatest(&found, f.Catalog, r)
+			searchLatest(found, f.Catalog, r)
 		}
+		resp.Rivals = found.Rivals()
 		addLives := func(e *catalog.Entry) {
 			for born, expired := range f.Catalog.Snapshots.Lives(r, e.ID) {
 				resp.Lives = append(resp.Lives, api.Life{Of: e.ID, Born: born, Expired: expired})
@@ -62,6 +63,7 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 		}
 		if e := found.Listed; e != nil {
 			resp.Listed = new(f.describe(r, *e))
+			resp.Listed.Cloned = found.Cloned(e)
 			addLives(e)
 			if e.Expired { // Standing in is a life that no other site's trash ends.
 				resp.Lives = append(resp.Lives, api.Life{Of: e.ID})
@@ -70,6 +72,7 @@ func (f *front) findLatestOf(ctx context.Context, lists api.Lists) (*api.LatestR
 		}
 		if e := found.Pending; e != nil && latest.Later(e, found.Listed) && !resp.Stale {
 			resp.Pending = new(f.describe(r, *e))
+			resp.Pending.Cloned = found.Cloned(e)
 			addLives(e)
 		}
 		for _, e := range found.Trashed {
@@ -89,15 +92,12 @@ func searchLatest(l *latest.Choice, c *catalog.Catalog, r kv.Reader) {
 		if _, ofBucket := record.BucketOf(name.Dataset); ofBucket || !l.Among.Covers(name.Host, name.Dataset) {
 			continue
 		}
-		for e := range c.Snapshots.Dataset(r, name.Host, name.Dataset) { // newest first, and then the imported history
-			if l.Consider(&e) {
-				break
-			}
-		}
-		for e := range c.Snapshots.Imports(r, name) {
-			if l.Consider(&e) {
-				break
-			}
-		}
+		l.Search(byPointer(c.Snapshots.Dataset(r, name.Host, name.Dataset)), byPointer(c.Snapshots.Imports(r, name)))
+	}
+}
+
+func byPointer(entries iter.Seq[catalog.Entry]) iter.Seq[*catalog.Entry] {
+	return func(yield func(*catalog.Entry) bool) {
+		entries(func(e catalog.Entry) bool { return yield(&e) })
 	}
 }

@@ -16,7 +16,7 @@ func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID)
 		return preferred
 	}
 	for e := range in.Catalog.Dataset(r, s.Host, s.Dataset) {
-		if e.Visible() && e.Snapshot.Job() == s.Job() {
+		if e.Visible() && e.Snapshot.Job() == s.Job() && !e.Snapshot.Followed.Has(s.Machine) {
 			return e.ID
 		}
 	}

@@ -45,7 +45,7 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 	}
 	opening := gate.Opening{Host: req.Host, Dataset: req.Dataset, Key: req.Key, Afresh: req.Afresh}
 	in.Group.Look(func(r kv.Reader) {
-		opening.Prefer = cmp.Or(in.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, MadeBy: req.Job}, req.Prefer), req.Prefer)
+		opening.Prefer = cmp.Or(in.sameJob(r, &record.Snapshot{Host: req.Host, Dataset: req.Dataset, MadeBy: req.Job, Machine: req.Machine}, req.Prefer), req.Prefer)
 		if _, known := in.Catalog.Lookup(r, req.Prefer); req.Unconfirmed || !known && !req.Prefer.IsZero() {
 			opening.Overtake = clock.Now()
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
 )
@@ -209,7 +208,7 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 			s.Parents, parents = append(s.Parents, id), append(parents, &e.Snapshot)
 		}
 	}
-	if formats.BetweenSites(r) >= 6 {
+	if kv.Format(r) >= 6 { // A site that does not know these keys skips them, and is no worse off than without them.
 		s.Follow(req.Machine, parents)
 		s.Gone = req.Gone
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/snapshots/latest"
 )
 
 // pageSize snapshots go into one reply.
@@ -25,6 +24,7 @@ func (s *Site) handle(mux *rpc.Mux) {
 	api.Trash.Handle(mux, s.trash)
 	api.Resolve.Handle(mux, s.resolve)
 	api.FindLatest.Handle(mux, s.findLatest)
+	api.ListJobs.Handle(mux, s.listJobs)
 	api.Read.Handle(mux, s.read)
 	api.SeedKey.Handle(mux, func(_ context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
 		return &api.SeedKeyResponse{Key: s.secrets.Secret(req.Purpose())}, nil
@@ -147,48 +147,4 @@ func (s *Site) resolve(_ context.Context, req *api.ResolveRequest) (*api.Resolve
 		return &api.ResolveResponse{Snapshot: s.list.describe(matches[0])}, nil
 	}
 	return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-}
-
-func (s *Site) findLatest(ctx context.Context, req *api.LatestRequest) (*api.LatestResponse, error) {
-	for lists := (&api.Lists{LatestRequest: req}); ; {
-		found, err := s.searchLatest(ctx, lists)
-		if err != nil {
-			return nil, err
-		}
-		if found.Listed == nil && found.Pending == nil && req.Holding != "" && !req.SecondLook() {
-			req.Holding = ""
-			continue
-		}
-		resp := &api.LatestResponse{}
-		if e := found.Pending; e != nil {
-			resp.Pending = new(s.list.describe(e))
-			resp.Pending.Sites = e.Sites
-		}
-		e := found.Listed
-		if e == nil {
-			return resp, nil
-		}
-		if named, err := lists.Check(ctx, s.chunks, &e.Snapshot); named || err != nil {
-			resp.Listed, resp.Siblings = new(s.list.describe(e)), s.list.siblings(e)
-			return resp, err
-		}
-	}
-}
-
-func (s *Site) standsIn(id record.ID) bool { return s.disks != nil && s.disks.standIns[id] }
-
-func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Choice, err error) {
-	found := &latest.Choice{Among: among, StandsIn: s.standsIn}
-	matches := slices.DeleteFunc(slices.Clone(s.list.all), func(e *catalog.Entry) bool { return e.Snapshot.OfBucket() || !among.Matches(&e.Snapshot) })
-	slices.SortFunc(matches, byAge)
-	for _, recorded := range slices.Backward(matches) {
-		e := *recorded
-		if !e.Expired {
-			e.Listed, err = s.arrived(ctx, &e)
-		}
-		if err != nil || found.Consider(&e) {
-			break
-		}
-	}
-	return found, err
 }

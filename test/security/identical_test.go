@@ -20,14 +20,17 @@ func TestEachOfIdenticalSnapshotsIsAudited(t *testing.T) {
 		t.Fatal("the snapshots differ")
 	}
 	restorer := admin.grant("operator", "add", "rita", "--role", "restorer")
-	restorer.exits(0, "find", "/salaries")
+	restorer.exits(0, "find", "/salaries", "--host", "hr-*")
+	if log := ask[[]api.AuditEntry](admin, "audit", "hr-*"); len(log) != 1 || log[0].Command != "find" {
+		t.Errorf("the search has the entries %+v", log)
+	}
 	restorer.exits(0, "diff", ids[0], ids[1])
 	for _, id := range ids {
 		commands := map[string]int{}
 		for _, e := range ask[[]api.AuditEntry](admin, "audit", id) {
 			commands[e.Command]++
 		}
-		if commands["find"] != 1 || commands["diff"] != 1 {
+		if commands["diff"] != 1 {
 			t.Errorf("the entries of %s are for %v", id, commands)
 		}
 	}

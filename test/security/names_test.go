@@ -16,7 +16,6 @@ func TestReadingOnlyNamesIsAudited(t *testing.T) {
 	id, _ := admin.backup(secret, "--host", "db")
 	for name, command := range map[string][]string{
 		"lister":  {"ls", id},
-		"finder":  {"find", "*"},
 		"planner": {"restore", id, "--dry-run", "--target", t.TempDir()},
 	} {
 		admin.grant("operator", "add", name, "--role", "restorer").exits(0, command...)

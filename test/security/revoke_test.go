@@ -65,11 +65,15 @@ func TestRevokingAnAdministratorEndsWhatTheyIssued(t *testing.T) {
 	host.backup("still backing up")
 	admin.exits(0, "credential", "revoke", "admin", "rogue", "--enrolled")
 	harness.Eventually(t, "the host is refused", host.denied)
-	// The host is expected to back up until it is revoked by name.
+	// The host is expected to back up until an operator says otherwise, even if it is revoked by name.
 	admin.exits(0, "expect", "web", "--within", "1s")
 	late := func() bool { return ask[api.ReportResponse](admin, "report").Counts[api.Late] == 1 }
 	harness.Eventually(t, "the host is late", late)
 	admin.exits(0, "credential", "revoke", "host", "web")
+	if row := ask[api.ReportResponse](admin, "report", "--all").Datasets[0]; !row.Revoked || !late() {
+		t.Errorf("the revoked host is reported as %+v", row)
+	}
+	admin.exits(0, "expect", "web", "--never")
 	harness.Eventually(t, "the host is no longer expected", func() bool { return !late() })
 
 	leaver := meshAdmin(m, admin, "leaver")
@@ -136,7 +140,7 @@ func TestTheAuditLogHasOneEntryForEachRunOfACommand(t *testing.T) {
 		count[e.Who+": "+e.Action+" "+e.Command]++
 	}
 	for what, want := range map[string]int{
-		"restorer remo: snapshots/read restore": 4, "restorer remo: snapshots/read find": 3,
+		"restorer remo: snapshots/read restore": 4, "restorer remo: snapshots/search find": 1,
 		"restorer remo: replication/hurry ": 1, "admin admin: check/result ": 1,
 	} {
 		if count[what] != want {

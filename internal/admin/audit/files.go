@@ -61,8 +61,14 @@ func (l *Log) recordNames(ctx context.Context, call rpc.Request, handle func() e
 	return nil
 }
 
-// shownTo returns an entry that names its file only if the reader may see that.
+// shownTo returns an entry that names files only if the reader may see that.
 func (l *Log) shownTo(reader trust.Identity, entry api.AuditEntry) api.AuditEntry {
+	if entry.Action == searchAction {
+		if terms, err := l.sealer.Open(entry.SealedPath); err == nil && reader.MayReadFiles() {
+			entry.Detail += " " + string(terms)
+		}
+		entry.SealedPath = nil
+	}
 	if entry.Action != downloadAction {
 		return entry
 	}

@@ -50,6 +50,9 @@ type Kept struct {
 	// Excused is not zero after a grave loss that has no flag, such as one that a rotation could have made.
 	// It counts the backups for which this one is still kept, the judged one included.
 	Excused uint8 `cbor:"4,keyasint,omitempty"`
+	// Suspect is set after a lesser loss that may be an attack. It is not if this one is kept
+	// only for a few backups as a precaution, or only because the judged one is partial.
+	Suspect bool `cbor:"5,keyasint,omitzero" format:"6"`
 }
 
 // Judgement is a verdict and the snapshot that it is about.
@@ -81,10 +84,13 @@ func (v Verdict) Shrunken() bool { return v.Flaws&Shrunken != 0 }
 // Rewritten reports whether the verdict has that flaw.
 func (v Verdict) Rewritten() bool { return v.Flaws&Rewritten != 0 }
 
-// LastGood returns the kept snapshots beside which this one has a flaw.
+// Suspect reports whether the verdict has no flaw, and yet keeps an earlier snapshot for a loss that may be an attack.
+func (v Verdict) Suspect() bool { return v.Flaws == 0 && len(v.LastGood()) > 0 }
+
+// LastGood returns the kept snapshots beside which this one has a flaw or, if it has none, is suspect.
 func (v Verdict) LastGood() (ids []ID) {
 	for _, k := range v.Keeps {
-		if k.Flaws != 0 {
+		if k.Flaws != 0 || v.Flaws == 0 && (k.Suspect || k.Excused > 0) {
 			ids = append(ids, k.ID)
 		}
 	}
@@ -109,7 +115,8 @@ func (v Verdict) Merge(other Verdict) Verdict {
 	v.Keeps = nil
 	for _, k := range both {
 		if last := len(v.Keeps) - 1; last >= 0 && v.Keeps[last].ID == k.ID {
-			v.Keeps[last] = Kept{k.ID, k.Flaws | v.Keeps[last].Flaws, k.Unread || v.Keeps[last].Unread, max(k.Excused, v.Keeps[last].Excused)}
+			twin := v.Keeps[last]
+			v.Keeps[last] = Kept{k.ID, k.Flaws | twin.Flaws, k.Unread || twin.Unread, max(k.Excused, twin.Excused), k.Suspect || twin.Suspect}
 		} else {
 			v.Keeps = append(v.Keeps, k)
 		}

@@ -13,7 +13,7 @@ func TestVerdictsMergeInAnyOrderAndLoseNothing(t *testing.T) {
 		some := func() byte { return byte(random.IntN(4)) }
 		v := Verdict{Judged: true, Flaws: Flaws(some()), Follows: int64(some()), Backups: uint32(some()), Renewed: [2][]byte{{some()}, {some()}}}
 		for range some() {
-			v.Compared, v.Keeps = append(v.Compared, ID{some()}), append(v.Keeps, Kept{ID{some()}, Flaws(some()), some() == 0, some()})
+			v.Compared, v.Keeps = append(v.Compared, ID{some()}), append(v.Keeps, Kept{ID{some()}, Flaws(some()), some() == 0, some(), some() == 1})
 		}
 		return v
 	}

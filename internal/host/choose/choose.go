@@ -13,8 +13,10 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/failover"
 	"github.com/meshvault/meshvault/internal/host/fetch"
+	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -24,6 +26,8 @@ type Chooser struct {
 	Among func() (api.LatestRequest, error)
 	// Latest returns the newest snapshot at any site, and the sites with one that has it first.
 	Latest func(ctx context.Context, req api.LatestRequest, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error)
+	// EachLatest returns the newest snapshot of every job that matches.
+	EachLatest func(ctx context.Context, req api.LatestRequest) ([]latest.Found, error)
 	// Sites are asked in turn for an ID.
 	Sites func() ([]*client.Site, error)
 	// Notify gets the lines for the user.
@@ -33,8 +37,8 @@ type Chooser struct {
 	// AsStored leaves a bucket's snapshot its own tree, for a caller that copies it.
 	AsStored bool
 
-	// widened is the site to which connections were last opened for that.
-	widened string
+	// widened are the sites to which connections have been opened for that.
+	widened []string
 	// said has the remarks on its choices so far, since several paths may lead to one snapshot.
 	said []string
 }
@@ -45,25 +49,53 @@ func ByID(arg string) bool {
 	return strings.Trim(strings.ToLower(spec), "0123456789abcdef") == ""
 }
 
-// chooseAmong finds the snapshot that arg means, and a site that has it. narrow has a say in the request for the latest, and notify gets the remarks on it.
-func (c *Chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
-	spec, folder, _ := strings.Cut(arg, ":")
-	spec, folder = strings.ToLower(spec), path.Join("/", folder)
-	req, err := c.Among()
-	switch {
+// parse returns the part of an argument before any path, and the request that its snapshot must match.
+func (c *Chooser) parse(arg string) (spec string, req api.LatestRequest, err error) {
+	spec, _, _ = strings.Cut(arg, ":")
+	spec = strings.ToLower(spec)
+	switch req, err = c.Among(); {
 	case err != nil:
-		return nil, err
 	case spec == "":
-		return nil, errors.New(`name a snapshot: its ID, "latest" or a date`)
+		err = errors.New(`name a snapshot: its ID, "latest" or a date`)
 	case strings.Contains(spec, "-"):
 		end, err := ParseTime(spec, true)
 		if err != nil || len(spec) != len(time.DateOnly) {
-			return nil, fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
+			return "", req, fmt.Errorf(`%q is no ID or date; for a time of day, use latest with --before`, arg)
 		}
-		if req.Before.IsZero() || end.Before(req.Before) {
+		if spec = api.Latest; req.Before.IsZero() || end.Before(req.Before) {
 			req.Before = end
 		}
-	case spec != api.Latest:
+	}
+	return spec, req, err
+}
+
+// ChooseAll returns every snapshot that an argument without a path can mean: for "latest" or a date, that of each job.
+func (c *Chooser) ChooseAll(ctx context.Context, arg string) (all []*Chosen, err error) {
+	spec, req, err := c.parse(arg)
+	if err != nil {
+		return nil, err
+	}
+	if spec != api.Latest {
+		s, _, err := c.ChooseEntry(ctx, arg, "", manifest.DepthEntry)
+		return []*Chosen{s}, err
+	}
+	each, err := c.EachLatest(ctx, req)
+	for _, found := range each {
+		c.Widen(ctx, found.Sites[0])
+		all = append(all, Open(*found.SnapshotInfo, "/", found.Sites, c.warn))
+	}
+	return all, err
+}
+
+// chooseAmong finds the snapshot that arg means, and a site that has it. narrow has a say in the request for the latest, and notify gets the remarks on it.
+func (c *Chooser) chooseAmong(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
+	_, folder, _ := strings.Cut(arg, ":")
+	folder = path.Join("/", folder)
+	spec, req, err := c.parse(arg)
+	if err != nil {
+		return nil, err
+	}
+	if spec != api.Latest {
 		return c.chooseByID(ctx, spec, folder, req)
 	}
 	if folder != "/" {
@@ -108,8 +140,8 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 
 // Widen opens the connections for reading much from a distant site, once.
 func (c *Chooser) Widen(ctx context.Context, site *client.Site) {
-	if c.Much && c.widened != site.Name {
-		c.widened = site.Name
+	if c.Much && !slices.Contains(c.widened, site.Name) {
+		c.widened = append(c.widened, site.Name)
 		site.Widen(ctx, fetch.Width+2) // The pin takes one too.
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/trust"
@@ -23,9 +24,11 @@ import (
 // locatedJob is the newest snapshot of a job that can be had, and any newer one that can't.
 type locatedJob struct {
 	info, missed *api.SnapshotInfo
-	sites        []*client.Site
-	layer        *restore.Layer
-	out          *Outcome
+	// passed is the job's newest snapshot, if info is the last good one before that.
+	passed *api.SnapshotInfo
+	sites  []*client.Site
+	layer  *restore.Layer
+	out    *Outcome
 	// caveat says why the target may not be as the snapshot is, although nothing failed.
 	caveat string
 	// apart says that a newer snapshot of the same wildcards does not take its place.
@@ -47,7 +50,12 @@ type datasetRestore struct {
 func (r *Restore) restoreDataset(ctx context.Context, jobs []api.SnapshotInfo) []Outcome {
 	host, dataset := jobs[0].Snapshot.Host, jobs[0].Snapshot.Dataset
 	d := datasetRestore{Restore: r}
-	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset)) // Such a name could lead out of the target.
+	var histories []api.History
+	for i := range jobs {
+		histories = append(histories, jobs[i].History())
+	}
+	// A bad name could lead out of the target, and the files of two machines must not mix.
+	failure := cmp.Or(trust.CheckName(host), trust.CheckName(dataset), latest.CheckOne(&r.Among, histories[0], histories))
 	if failure == nil {
 		d.note, failure = readNote(r.Target, host, dataset, r.goesBack)
 	}
@@ -76,6 +84,13 @@ func (d *datasetRestore) planJob(ctx context.Context, newest *api.SnapshotInfo) 
 	if job.info, job.sites, job.missed, err = d.Fleet.Locate(ctx, newest); err != nil {
 		job.out.Reason = err.Error()
 		return
+	}
+	if d.Fleet.LastGood && slices.ContainsFunc(d.plan, func(other *locatedJob) bool { return other.info.ID == job.info.ID }) {
+		d.outcomes = d.outcomes[:len(d.outcomes)-1] // An attack that renames the sources makes a second job with the same past.
+		return
+	}
+	if d.Fleet.LastGood && job.missed == nil && job.info.Compare(newest) < 0 {
+		job.passed = newest
 	}
 	job.layer = d.layerOf(ctx, job.info, job.sites)
 	d.plan = append(d.plan, job)
@@ -137,20 +152,20 @@ func (d *datasetRestore) judge(job *locatedJob, newer []*heldSnapshot, err error
 	case out.State == Stale:
 		out.Reason += "; besides, " + caveat
 	}
+	if out.Reason == "" && job.passed != nil {
+		out.Reason = fmt.Sprintf("it is the last good one before %s of %s", job.passed.ID.Short(), text.Time(job.passed.Snapshot.Time))
+	}
 }
 
 func flawOf(info *api.SnapshotInfo) string {
-	switch s := &info.Snapshot; {
-	case info.Verdict.Rewritten():
-		return "nearly all of it was suddenly rewritten; --before chooses an earlier one"
-	case info.Verdict.Pending():
-		return "it has not yet been compared with the one before"
-	case info.Verdict.Shrunken():
-		return "it is empty, or far smaller than the one before; --before chooses an earlier one"
-	case s.Omitted > 0:
-		return "the backup could not read " + text.Count(s.Omitted, "item")
+	switch doubt, good := latest.Doubt(info), info.Verdict.LastGood(); {
+	case doubt != "" && len(good) > 0:
+		return doubt + "; --last-good or --before chooses an earlier one"
+	case doubt == "" && info.Snapshot.Omitted > 0:
+		return "the backup could not read " + text.Count(info.Snapshot.Omitted, "item")
+	default:
+		return doubt
 	}
-	return ""
 }
 
 func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {

@@ -25,7 +25,7 @@ import (
 const (
 	Failed = "failed"
 	Stale  = "stale"
-	// Doubtful is a snapshot that is partial, shrunken, rewritten or not yet compared.
+	// Doubtful is a snapshot that is partial, shrunken, rewritten, suspect or not yet compared.
 	Doubtful = "doubtful"
 	Restored = "restored"
 )
@@ -69,7 +69,7 @@ type Outcome struct {
 
 // Run returns an outcome for every job, and for what was asked for and has no snapshot. It fails only if ctx ends.
 func (r *Restore) Run(ctx context.Context) ([]Outcome, error) {
-	r.asOf, r.goesBack = cmp.Or(r.Among.Before, time.Now()), !r.Among.Before.IsZero()
+	r.asOf, r.goesBack = cmp.Or(r.Among.Before, time.Now()), !r.Among.Before.IsZero() || r.Fleet.LastGood
 	outcomes := make([][]Outcome, len(r.Fleet.Jobs))
 	var group errgroup.Group
 	group.SetLimit(r.Parallel)
@@ -102,9 +102,7 @@ func (r *Restore) warn(err error) { r.Notify("warning: %v", err) }
 // unrestorable names what was asked for and has no snapshot. Of a pattern's hosts, those are the ones that the morning check misses.
 func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) {
 	for _, job := range r.Fleet.Idle {
-		s := &job.Snapshot
-		r.warn(fmt.Errorf("host %s, dataset %s: the job that saves %q seems to have stopped, and is not restored; its newest snapshot is %s of %s",
-			s.Host, s.Dataset, s.Paths, job.ID.Short(), text.Time(s.Time)))
+		r.warn(latest.Stopped(&job, "not restored"))
 	}
 	named := map[string]bool{}
 	for i, job := range r.Fleet.Later {
@@ -123,7 +121,7 @@ func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) 
 		out := Outcome{Host: row.Host, Dataset: row.Dataset, State: Failed}
 		matches := slices.ContainsFunc(r.Hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) })
 		switch {
-		case !matches || len(r.Among.Tags)+len(r.Among.Paths) > 0 || !r.Among.Covers(row.Host, row.Dataset):
+		case !matches || len(r.Among.Tags)+len(r.Among.Paths) > 0 || r.Among.Machine != 0 || !r.Among.Covers(row.Host, row.Dataset):
 			continue
 		case row.Bucket:
 			r.warn(fmt.Errorf("host %s has the bucket %s, which is not restored here; restore it with the program that wrote it", row.Host, row.Dataset))

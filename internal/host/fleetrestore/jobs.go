@@ -106,18 +106,25 @@ func (d *datasetRestore) leftOutOf(ctx context.Context, job *api.SnapshotInfo, s
 	return gap, false, nil
 }
 
-// dropUnmatched takes out of the sorted plan each job that differs from a newer one only in names that
-// the same wildcards matched, and that have been deleted since.
+// dropUnmatched takes out of the sorted plan each job that differs from a newer one only in names that have been deleted since:
+// those that the same wildcards matched, or that the newer backup found gone.
 func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 	newest := map[string]*locatedJob{}
 	for _, job := range slices.Backward(slices.Clone(d.plan)) {
 		patterns := job.info.Snapshot.Annotations[record.NotePatterns]
 		successor := newest[patterns]
-		if patterns == "" || successor == nil {
+		sameWildcards := patterns != "" && successor != nil
+		if !sameWildcards {
 			newest[patterns] = job
-			continue
+			at := slices.IndexFunc(d.plan, func(other *locatedJob) bool {
+				return other.info.Compare(job.info) > 0 && other.info.Snapshot.Outlives(&job.info.Snapshot)
+			})
+			if at < 0 {
+				continue
+			}
+			successor = d.plan[at]
 		}
-		if lack, err := successor.layer.Lacks(ctx, job.layer); !lack.Unseen && err == nil {
+		if lack, err := successor.layer.Lacks(ctx, job.layer); !lack.Unseen && err == nil && (sameWildcards || d.leavesNothingOut(ctx, successor, job)) {
 			if job.missed != nil && job.missed.Compare(cmp.Or(successor.missed, successor.info)) > 0 {
 				successor.missed = job.missed
 			}
@@ -128,4 +135,16 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 			d.note.setApart(job, successor)
 		}
 	}
+}
+
+// leavesNothingOut reports whether a job has all that an older one of another command has in the sources that both name, or has seen it deleted.
+func (d *datasetRestore) leavesNothingOut(ctx context.Context, newer, older *locatedJob) bool {
+	was, now := choose.Open(*older.info, "/", older.sites, d.warn), choose.Open(*newer.info, "/", newer.sites, d.warn)
+	return !slices.ContainsFunc(choose.SourcePaths(&was.Snapshot), func(source string) bool {
+		if !newer.layer.Names(source) {
+			return false
+		}
+		_, sure, err := choose.LeftOut(ctx, was, now, source)
+		return sure || err != nil
+	})
 }

@@ -35,6 +35,8 @@ type heldSnapshot struct {
 	Time     time.Time `json:"time"`
 	// Patterns is its record.NotePatterns, unless a newer snapshot of those has not seen all of its files.
 	Patterns string `json:"patterns,omitempty"`
+	// Apart says that it has files which a newer snapshot has not seen, although that has found its other sources gone.
+	Apart bool `json:"apart,omitempty"`
 	// Paths are its sources, even those that its record is too short to list.
 	Paths [][]byte `json:"paths"`
 	// Whole says that its restore has succeeded, and that no older job has been let at its files since.
@@ -55,7 +57,8 @@ func (h *heldSnapshot) info() *api.SnapshotInfo {
 
 // isOf reports whether it comes from the same job, whatever that one's wildcards matched.
 func (h *heldSnapshot) isOf(job *locatedJob) bool {
-	return h.Job == jobOf(job.info) || h.Patterns != "" && h.Patterns == job.info.Snapshot.Annotations[record.NotePatterns]
+	s := &job.info.Snapshot
+	return h.Job == jobOf(job.info) || h.Patterns != "" && h.Patterns == s.Annotations[record.NotePatterns] || !h.Apart && s.Outlives(&h.info().Snapshot)
 }
 
 // precedes reports whether it is the job's snapshot, or an earlier one.
@@ -118,7 +121,7 @@ func (n *targetNote) onlyHere(job *locatedJob, plan []*locatedJob) (older, newer
 func (n *targetNote) setApart(job, newest *locatedJob) {
 	for _, h := range n.held {
 		if h.precedes(newest) && h.Job != jobOf(newest.info) && h.info().Compare(job.info) >= 0 {
-			h.Patterns = ""
+			h.Patterns, h.Apart = "", true
 		}
 	}
 }
@@ -137,7 +140,7 @@ func (n *targetNote) begin(job *locatedJob, plan []*locatedJob) error {
 		h.Whole = h.Whole && (!h.hides(job) || !h.givesWayTo(plan...))
 	}
 	h := &heldSnapshot{ID: info.ID, Job: jobOf(info), Order: s.Order, Imported: s.Imported, Busy: s.Busy, Time: s.Time, layer: job.layer}
-	if h.Over = job.over; !job.apart {
+	if h.Over, h.Apart = job.over, job.apart; !job.apart {
 		h.Patterns = s.Annotations[record.NotePatterns]
 	}
 	for _, source := range job.layer.Sources() {

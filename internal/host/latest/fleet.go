@@ -22,6 +22,8 @@ import (
 // Fleet is the backup jobs of many hosts, and the sites that can restore them.
 type Fleet struct {
 	among api.LatestRequest
+	// LastGood has Locate and Each take a job's last good snapshot, and not its newest.
+	LastGood bool
 	// Jobs has the newest snapshot that any site knows of each, by host and dataset.
 	Jobs []api.SnapshotInfo
 	// Unmatched are the hosts and patterns that have none.
@@ -165,10 +167,16 @@ func merge(known api.JobsResponse, hosts []string) (jobs record.Jobs[api.Snapsho
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(byDataset), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		slices.SortFunc(byDataset[name], func(a, b api.SnapshotInfo) int { return b.Compare(&a) })
-		seen := map[record.Job]bool{}
+		type jobOfMachine struct {
+			record.Job
+			record.Machine
+		}
+		seen, cloned := map[jobOfMachine]bool{}, slices.ContainsFunc(byDataset[name], func(job api.SnapshotInfo) bool { return job.Cloned })
 		for i, job := range byDataset[name] {
+			job.Cloned = cloned
+			own := jobOfMachine{job.Snapshot.Job(), job.History().Machine}
 			switch {
-			case seen[job.Snapshot.Job()]:
+			case seen[own]:
 			case i > 0 && isReplaced[job.ID]:
 				jobs.Replaced = append(jobs.Replaced, job)
 			case i > 0 && !isCurrent[job.ID]:
@@ -176,7 +184,7 @@ func merge(known api.JobsResponse, hosts []string) (jobs record.Jobs[api.Snapsho
 			default:
 				jobs.Current = append(jobs.Current, job)
 			}
-			seen[job.Snapshot.Job()] = true
+			seen[own] = true
 		}
 	}
 	return jobs, slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return used[host] })
@@ -237,8 +245,25 @@ func (f *Fleet) Datasets() iter.Seq2[int, int] {
 // Locate returns the newest snapshot of a job that can be had, with the sites in the
 // order in which to ask them, and any newer one that can't be had.
 func (f *Fleet) Locate(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
-	req := f.among
-	req.Host, req.Dataset, req.Job = job.Snapshot.Host, job.Snapshot.Dataset, job.Snapshot.Job()
+	if found = job; !f.passesOver(job) {
+		found, sites, missed, err = f.locateNewest(ctx, job)
+	}
+	if err != nil || !f.passesOver(found) {
+		return found, sites, missed, err
+	}
+	good, err := f.lastGood(ctx, found)
+	return good.SnapshotInfo, good.Sites, missed, err
+}
+
+// requestFor narrows the fleet's request to one job.
+func (f *Fleet) requestFor(job *api.SnapshotInfo) api.LatestRequest {
+	req, h := f.among, job.History()
+	req.Host, req.Dataset, req.Machine, req.Job = h.Host, h.Dataset, cmp.Or(h.Machine, req.Machine), job.Snapshot.Job()
+	return req
+}
+
+func (f *Fleet) locateNewest(ctx context.Context, job *api.SnapshotInfo) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
+	req := f.requestFor(job)
 	found, sites, missed, err = f.locate(ctx, job, req)
 	if err != nil && ctx.Err() == nil { // Its paths may be new, and an earlier job have had some of them.
 		req.Job, req.Sharing = record.Job{}, job.Snapshot.Paths
@@ -279,9 +304,7 @@ func (f *Fleet) StandIns(ctx context.Context, job *api.SnapshotInfo, atHand []*a
 }
 
 func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.LatestRequest) (found *api.SnapshotInfo, sites []*client.Site, missed *api.SnapshotInfo, err error) {
-	f.mu.Lock()
-	sites = slices.Clone(f.sites)
-	f.mu.Unlock()
+	sites = f.reachable()
 	all := askUntilAgreed(ctx, req, func(req *api.LatestRequest) replies {
 		return pollFor(ctx, sites, req, job)
 	})

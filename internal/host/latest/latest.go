@@ -43,7 +43,7 @@ type Others func(asked []*client.Site) []*client.Site
 // NoOthers keeps to the sites that were given.
 func NoOthers([]*client.Site) []*client.Site { return nil }
 
-// Find returns the newest snapshot, and the sites with one that has it first. It tells
+// Find returns the newest snapshot, and the sites with one that has it first. It refuses if the request could mean several histories. It tells
 // notify what it chose and any warnings. With chosenSite, the user has named the only site.
 func Find(ctx context.Context, sites []*client.Site, others Others, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
 	all := pollUntilAgreed(ctx, sites, req)
@@ -53,6 +53,9 @@ func Find(ctx context.Context, sites []*client.Site, others Others, req api.Late
 	}
 	if ctx.Err() != nil {
 		return nil, nil, context.Cause(ctx)
+	}
+	if err := all.checkRivals(&req); err != nil {
+		return nil, nil, err
 	}
 	best, err := all.decide(chosenSite)
 	if err != nil {
@@ -145,14 +148,16 @@ func (all replies) answered() replies {
 	return slices.DeleteFunc(slices.Clone(all), func(r *reply) bool { return r.LatestResponse == nil })
 }
 
+// relevant returns the answers, without those that are astray unless all are.
+func (all replies) relevant() replies {
+	onTrack := slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Astray && (r.Listed != nil || r.Pending != nil) })
+	return slices.DeleteFunc(all.answered(), func(r *reply) bool { return r.Astray && onTrack })
+}
+
 // newest returns the first site that lists the newest snapshot that can be had,
 // and any newer one that a site knows of. Either may be nil.
 func (all replies) newest() (best *reply, pending *api.SnapshotInfo) {
-	onTrack := slices.ContainsFunc(all.answered(), func(r *reply) bool { return !r.Astray && (r.Listed != nil || r.Pending != nil) })
-	for _, r := range all.answered() {
-		if r.Astray && onTrack {
-			continue
-		}
+	for _, r := range all.relevant() {
 		if r.Listed != nil && (best == nil || r.Listed.Compare(best.Listed) > 0) {
 			best = r
 		}
@@ -264,16 +269,10 @@ func (all replies) explain(best *reply, notify func(string, ...any)) {
 			notify("warning: the answer may be incomplete, since %s", r.Rebuilding)
 		}
 	}
-	if best.Listed.Verdict.Pending() {
-		notify("warning: it has not yet been compared with the snapshot before it")
-	}
-	if best.Listed.Verdict.Shrunken() {
-		notify("warning: it is far smaller than the snapshot before it")
-	}
-	if best.Listed.Verdict.Rewritten() {
-		notify("warning: nearly all of its content was suddenly rewritten, as by ransomware; an earlier snapshot may be the one that you want")
-	}
-	for _, id := range best.Listed.Verdict.LastGood() {
-		notify("%s is the last snapshot from before that change", id.Short())
+	if doubt := Doubt(best.Listed); doubt != "" {
+		notify("warning: %s", doubt)
+		for _, id := range best.Listed.Verdict.LastGood() {
+			notify("%s is the last snapshot from before that change, and may be the one that you want", id.Short())
+		}
 	}
 }

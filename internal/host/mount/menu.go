@@ -28,10 +28,12 @@ type snapshot struct {
 	time    time.Time
 	order   uint64
 	private bool
+	// dataset has the names of its host and its dataset.
+	dataset [2]string
 }
 
 func newSnapshot(r *record.Snapshot) *snapshot {
-	return &snapshot{r.ID(), r.Root, r.Time, r.Order, mayBePrivate(r)}
+	return &snapshot{r.ID(), r.Root, r.Time, r.Order, mayBePrivate(r), [2]string{r.Host, r.Dataset}}
 }
 
 func (s *snapshot) date() string { return s.time.Local().Format(time.RFC3339) }
@@ -98,6 +100,19 @@ func (x index) addDated(given givenNames, dir string, scope Scope, s *snapshot) 
 	}
 }
 
+// dropAmbiguous takes "latest" out of each folder that has snapshots of several datasets, since the sites would refuse to choose.
+func (x index) dropAmbiguous() {
+	for _, entries := range x {
+		latest := entries["latest"]
+		for _, c := range entries {
+			if latest.link != "" && c.dataset != latest.dataset {
+				delete(entries, "latest")
+				break
+			}
+		}
+	}
+}
+
 // component makes any label into one name of a path.
 func component(label string) string {
 	if label == "" || label == "." || label == ".." {
@@ -135,6 +150,7 @@ func (fsys *filesystem) snapshots(ctx context.Context) (index, error) {
 			x.addDated(fsys.given, "/tags"+component(tag), Scope{Tag: tag}, s)
 		}
 	}
+	x.dropAmbiguous()
 	fsys.index, fsys.listed = x, time.Now()
 	return x, nil
 }

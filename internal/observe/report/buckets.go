@@ -36,7 +36,7 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		api.Nowhere:       slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) == 0 }),
 		api.OutOfReach:    slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) > 0 && !slices.ContainsFunc(sites, inReach) }),
 		api.Clash:         b.Clashes > 0,
-		api.Late:          !expected.Never && !row.Revoked && j.now.Sub(b.Changed).Abs() > expected.Within,
+		api.Late:          !expected.Never && j.now.Sub(b.Changed).Abs() > expected.Within,
 		api.OneSite:       keepingUp == 1 && len(j.members) > 1,
 		api.MissingCopies: keepingUp > 1 && stuck,
 	}

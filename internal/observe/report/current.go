@@ -20,6 +20,8 @@ type current struct {
 	heads int
 	// due are those whose age makes the dataset late: of each job that still runs, the one with the last date.
 	due []*catalog.Entry
+	// cloned means that each machine has a history of its own. snapshots then has the newest of each.
+	cloned bool
 	// trashed is the newest snapshot, if all have expired.
 	trashed *catalog.Entry
 }

@@ -61,6 +61,7 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 		}
 	}
 	d.current = currentOf(watched, lateAfter(expected), now)
+	d.addClones(history)
 	d.outlines = slices.Clone(d.outlines)
 	jobs := map[record.Job]bool{}
 	for _, o := range d.outlines {

@@ -111,12 +111,9 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 
 func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport {
 	expected := now.expected
-	if j.revoked(name.Host) {
-		expected.Never = true
-	}
 	if len(now.snapshots) == 0 {
 		row := j.describe(j.withSites(*now.trashed, now.claims[0]))
-		if !expected.Never {
+		if !expected.Never && !row.Revoked {
 			row.Findings = []api.Finding{api.InTrash}
 		}
 		return row
@@ -143,6 +140,9 @@ func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport
 	if now.awaitsUpgrade {
 		all = append(all, api.Unjudged)
 	}
+	if now.cloned {
+		all = append(all, api.TwoMachines)
+	}
 	if now.heads > 1 {
 		all = append(all, api.Siblings)
 	}
@@ -165,6 +165,7 @@ func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
 	row := api.DatasetReport{
 		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Time: s.Time, Findings: []api.Finding{},
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired, LastBackup: s.Time, Revoked: j.revoked(s.Host),
+		LastGood: e.Verdict.LastGood(),
 	}
 	for _, site := range e.Sites {
 		if slices.Contains(j.Away, site) {
@@ -186,6 +187,7 @@ func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding
 		api.OutOfReach:    !e.Lost() && len(row.Sites) == 0,
 		api.Rewritten:     e.Verdict.Rewritten(),
 		api.Shrunken:      e.Verdict.Shrunken(),
+		api.Suspect:       e.Verdict.Suspect(),
 		api.Unjudged:      e.Verdict.Pending() && !e.Lost(),
 		api.WrongBitmap:   e.Snapshot.Annotations[record.NoteUnlisted] != "",
 		api.Torn:          e.Snapshot.Changed > 0,

@@ -1,9 +1,6 @@
 package catalog
 
-import (
-	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/site/kv"
-)
+import "github.com/meshvault/meshvault/internal/format/record"
 
 // Cloned is record.Cloned of a dataset's snapshots, which are given in any state, newest first.
 func Cloned(entries []Entry) bool {
@@ -14,9 +11,4 @@ func Cloned(entries []Entry) bool {
 			}
 		}
 	})
-}
-
-// Cloned reports whether each machine of a dataset has a history of its own. It reads the whole dataset.
-func (sn *Snapshots) Cloned(r kv.Reader, name DatasetName) bool {
-	return Cloned(sn.newestFirst(r, name, nil))
 }

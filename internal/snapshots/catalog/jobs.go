@@ -12,28 +12,14 @@ import (
 // Jobs returns the newest unexpired snapshot of each of a dataset's jobs, newest first, whether or not
 // the job still runs and this site has the snapshot. It reads the whole dataset.
 func (sn *Snapshots) Jobs(r kv.Reader, name DatasetName) (jobs []Entry) {
-	seen := map[record.Job]bool{}
-	for _, e := range sn.newestFirst(r, name, nil) {
-		if job := e.Snapshot.Job(); !seen[job] {
+	seen, all := map[record.Job]bool{}, slices.Collect(sn.Dataset(r, name.Host, name.Dataset))
+	slices.SortFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
+	for _, e := range all {
+		if job := e.Snapshot.Job(); !e.Expired && !seen[job] {
 			seen[job], jobs = true, append(jobs, e)
 		}
 	}
 	return jobs
-}
-
-// JobsAt is record.JobsAt of a dataset's unexpired snapshots. Only those count that match, unless that is nil.
-func (sn *Snapshots) JobsAt(r kv.Reader, name DatasetName, now, before time.Time, match func(*record.Snapshot) bool) record.Jobs[Entry] {
-	return record.JobsAt(sn.newestFirst(r, name, match), func(e *Entry) *record.Snapshot { return &e.Snapshot }, now, before)
-}
-
-func (sn *Snapshots) newestFirst(r kv.Reader, name DatasetName, match func(*record.Snapshot) bool) (all []Entry) {
-	for e := range sn.Dataset(r, name.Host, name.Dataset) {
-		if !e.Expired && (match == nil || match(&e.Snapshot)) {
-			all = append(all, e)
-		}
-	}
-	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
-	return all
 }
 
 // FirstOrder returns the lowest Order of the backups that a host made between two times, or the NextOrder if it made none.

@@ -33,7 +33,13 @@ func needOfEntry(e *Entry) need {
 	return n
 }
 
-func needOf(r kv.Reader, s *stored) need { return needOfEntry(judged(r, s)) }
+func needOf(r kv.Reader, s *stored) need {
+	n := needOfEntry(judged(r, s))
+	if kv.Format(r) < 6 { // A node that knows nothing of machines may apply the log.
+		n.machine, n.followed = 0, ""
+	}
+	return n
+}
 
 func (n need) objection(later *Entry) string {
 	switch s := &later.Snapshot; {

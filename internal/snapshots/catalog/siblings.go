@@ -45,7 +45,7 @@ func (sn *Snapshots) Previous(r kv.Reader, s *record.Snapshot) time.Time {
 		if looked++; looked > previousSearch || e.Snapshot.Imported {
 			break
 		}
-		if e.Snapshot.Job() == s.Job() {
+		if e.Snapshot.Job() == s.Job() && !s.Alternates(&e.Snapshot) {
 			return e.Snapshot.Time
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 )
 
 // maxJobs is how many other jobs of a dataset are asked whether a new job continues them.
@@ -33,6 +34,8 @@ type comparison struct {
 	// basis has the digests of the previous verdicts. It is recorded if the mesh revises verdicts.
 	basis   []uint64
 	revises bool
+	// marksSuspects says that all sites understand record.Kept.Suspect.
+	marksSuspects bool
 }
 
 // earlier is a snapshot that is compared with a new one.
@@ -58,7 +61,7 @@ type finder struct {
 // prepare finds what a snapshot is to be compared with. It reads the catalog back to the job's previous snapshot.
 func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
 	e, known := cat.Snapshots.Lookup(r, id)
-	f := finder{&comparison{now: &e.Snapshot, subject: &e, revises: MayReopen(r)}, cat, r}
+	f := finder{&comparison{now: &e.Snapshot, subject: &e, revises: MayReopen(r), marksSuspects: formats.BetweenSites(r) >= 6}, cat, r}
 	if !known {
 		return f.comparison
 	}
@@ -168,7 +171,7 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 		}
 		if job := other.Snapshot.Job(); other.Listed && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
 			seen[job] = true
-			g := finder{&comparison{now: f.now, subject: f.subject, revises: f.revises}, f.cat, f.r}
+			g := finder{&comparison{now: f.now, subject: f.subject, revises: f.revises, marksSuspects: f.marksSuspects}, f.cat, f.r}
 			g.add(other, 0)
 			f.otherJobs = append(f.otherJobs, g.comparison)
 		}

@@ -72,11 +72,12 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 		if restored != nil && !attacked && (diffs[restored].share() < much || e.Snapshot.Bytes < c.now.Bytes/2) {
 			continue // It holds what an attack or an unmounted disk left, which is no loss.
 		}
-		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws, Excused: e.stillExcused()}, true
+		kept, keep := record.Kept{ID: e.ID, Flaws: e.was.Flaws, Excused: e.stillExcused(), Suspect: e.was.Suspect}, true
 		switch {
 		case c.shrunken(e):
 			kept.Flaws = record.Shrunken | e.was.Flaws
-		case stands:
+		case stands: // Before format 6 no verdict said Suspect. Nothing else keeps one so long without a flaw, except a partial backup.
+			kept.Suspect = kept.Suspect || kept.Flaws == 0 && c.now.Omitted == 0
 		case !known:
 			kept.Unread = true
 		default:
@@ -84,6 +85,7 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 			for unit := range units {
 				found, needed := c.weigh(e, d, unit, v)
 				kept.Flaws, kept.Excused, keep = kept.Flaws|found.Flaws, max(kept.Excused, found.Excused), keep || needed
+				kept.Suspect = kept.Suspect || found.Suspect
 			}
 		}
 		if !keep && e.was.Flaws != 0 {
@@ -94,6 +96,7 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 			v.Backups = longest.Verdict.Backups + 1 // Otherwise the loss would seem sudden again.
 		}
 		if keep {
+			kept.Suspect = kept.Suspect && c.marksSuspects
 			e.was, keeps = kept, append(keeps, e)
 		}
 	}
@@ -208,7 +211,8 @@ func (e *earlier) rotated(d difference, v record.Verdict) bool {
 func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict) (plain record.Kept, keep bool) {
 	was, l, past := &e.Snapshot, d.losses[unit], e.past(unit, v)
 	if d.small && unit == inFiles {
-		return plain, l.encrypted && e.backups < many
+		plain.Suspect = l.encrypted && e.backups < many
+		return plain, plain.Suspect
 	}
 	flagged := e.was.Flaws&record.Rewritten != 0
 	if !e.late && e.Verdict.Backups == 0 {
@@ -224,21 +228,23 @@ func (c *comparison) weigh(e *earlier, d difference, unit int, v record.Verdict)
 	suspect := unusual || l.encrypted && e.recent()
 	rewrite := l.share >= nearlyAll && e.recent() && unusual && past.backups > 0
 	grave := rewrite || e.recent() && (suspect && l.noisier || l.packed)
+	lasting := false
 	switch {
 	case flagged && l.share >= half, rewrite && !e.rotated(d, v),
 		l.share >= nearlyAll && (suspect && l.encrypted || e.recent() && l.hollow):
 		return record.Kept{Flaws: record.Rewritten}, true
 	case l.share >= half && (grave || e.stillExcused() > 0):
 		return e.afterGraveLoss(), true
-	case was.Omitted == 0 && c.now.Omitted > 0:
-		return plain, true
 	case l.archived >= much && l.share+l.archived >= nearlyAll: // Either logs were rotated, or an attack looks like that.
-		return plain, e.backups < many
+		lasting = e.backups < many
 	case l.share >= much && (l.replaced || c.now.Files >= was.Files), l.encrypted: // It is no mere deletion of files.
-		return plain, suspect && e.backups < many
+		lasting = suspect && e.backups < many
 	default:
-		return plain, suspect && e.backups < few && l.share >= notable
+		keep = suspect && e.backups < few && l.share >= notable
 	}
+	// A job's second backup shows nothing of what is usual, as with nightly dumps. Only noise is a sign then.
+	plain.Suspect = lasting && suspect && (past.backups > 0 || l.noisier)
+	return plain, keep || lasting || was.Omitted == 0 && c.now.Omitted > 0
 }
 
 // history has the percentages that so many of a job's backups changed, the newest first. Zeros at the end are left out.

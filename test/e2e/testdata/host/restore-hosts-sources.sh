@@ -3,8 +3,7 @@ mkdir -p home/{ann/outbox,bob}
 echo text | tee home/ann/outbox/order-1 >home/bob/ledger
 backup --dataset home home/*
 mv home/ann/outbox/order-{1,2}
-rm -r home/bob
-backup --dataset home home/*
+backup --dataset home home/ann
 meshvault restore-hosts "$HOST" --dataset home --target out --verify
 diff -r home/ann "out/$HOST/home$here/home/ann"
 same "$(cat "out/$HOST/home$here/home/bob/ledger")" text

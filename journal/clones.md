@@ -1,0 +1,38 @@
+# Telling a host from its clones
+
+## The problem
+
+A virtual machine was copied with its profile, and both copies backed up the same paths each night. Every backup exited 0, `report` had no finding, and `--keep-daily 14` put the original's snapshots in the trash in favour of the clone's. A snapshot did not say which machine had made it. A model that wrote none of the code found this, playing an administrator.
+
+A reinstalled host also has a new machine ID, and must continue its history. So the question is when two machines are two histories.
+
+## Options
+
+Only the last was built. The others fell to the counter-examples below.
+
+| Option | Why not |
+|---|---|
+| Refuse the second machine, or make the machine part of the job | Each reinstallation would need an operator, or leave a job whose snapshots never expire. |
+| Look for A, B, A in the catalog's order | A host that is reinstalled at a cut-off site makes that order too, since its first backup can have a lower Lamport clock than the old machine's last. And the evidence expires: with `--keep-last 1` and no trash, each backup frees the one before, so that no catalog ever shows three. |
+| Have the site begin a new job when a machine returns | The snapshots from before that moment would stay in one mixed job, so the original's floor would start afresh, and the mixed job's snapshots would never expire. |
+| Wait for A, B, A, B, as jobs that take turns do | A clone that runs once would lose its only snapshot to the original's next. |
+| **Each record lists the machines that its ancestors had** | Chosen |
+
+Two machines have alternated if each is in the other's list. That goes by cause and effect, needs only their two newest records, and gives every site the same answer. The split is a view, not a stored fact. So it reaches back over each machine's whole past, and ends when an operator forgets the clone's snapshots.
+
+## What went wrong on the way
+
+- The first plan kept the latest 16 machines in the list. With 50 clones that run in the same order each night, no two are ever in each other's lists. The list now keeps its earliest 32 and latest 32, so the original is in all of them. One pair then splits the whole dataset.
+- Only root can read the firmware's UUID. A job that root and a user ran in turn would have been two machines. The two values are therefore separate halves, and a backup without the UUID is given the last machine with its machine ID.
+- The keys were first written only once all sites had format 6 on. A new site reached that a second after it was ready, and backups in that second had no machine. An older site that skips the keys is no worse off than without them, so a site now writes them once its own nodes are upgraded.
+- Policies were not the only rule that took one job for one history. The detector compared each clone with the other, and an unreadable file was carried forward from the other machine's snapshot.
+
+## Gains and costs
+
+With six alternating nights and `--keep-last 2`, each machine keeps two snapshots, where before each kept one. With `--keep-last 1` over 30 nights, each has the floor's one a week, where before each had one in two weeks.
+
+- A record grows by 11 bytes, and by 8 for each earlier machine, up to 64.
+- For a dataset that has had a second machine, `report` and `latest` read all of its records, and not only the newest.
+- A clone's first backup looks like a reinstallation. A policy may let the original's last snapshot give way to it, as far as the trash, before the original backs up again.
+- A host that moves to a standby with another UUID, and back, counts as two machines. So do containers that read their nodes' UUIDs. `backup --machine-name` says that they are one.
+- While a dataset is split, a machine from before a reinstallation has a history of its own too.

@@ -1,0 +1,38 @@
+# A shell expands db/*, so each set of names is a job of its own. A name that was deleted stays deleted.
+mkdir db other
+echo rows >db/shop
+echo log >db/shop-wal
+echo text >other/file
+restored() {
+	meshvault restore-hosts "$HOST" --target "$1"
+	same "$(cd "$1/$HOST/default$here" && find . -type f | sort | xargs)" "$2"
+}
+backup "$here"/db/*
+restored again "./db/shop ./db/shop-wal"
+backup other
+rm db/shop-wal
+backup "$here"/db/*
+restored first "./db/shop ./other/file"
+restored again "./db/shop ./other/file"
+
+# The name comes and goes, and the backup that first missed it is forgotten.
+echo log >db/shop-wal
+backup "$here"/db/*
+restored second "./db/shop ./db/shop-wal ./other/file"
+rm db/shop-wal
+id=$(backup "$here"/db/* --json | grep -oE '"id":"[0-9a-f]+"' | cut -d'"' -f4)
+backup "$here"/db/*
+meshvault forget "$id"
+restored third "./db/shop ./other/file"
+
+# A job that names less, while the rest is still there, replaces nothing. Nor does one that shares no source.
+echo rows >db/stock
+backup "$here"/db/*
+backup db/shop
+restored fourth "./db/shop ./db/stock ./other/file"
+rm other/file
+echo text >other/dump
+backup other/dump
+mv other/dump other/next
+backup other/next
+restored fifth "./db/shop ./db/stock ./other/dump ./other/file ./other/next"
