@@ -2,12 +2,26 @@ package manifest_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	mt "github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 )
+
+func TestTheRootIsDescribedAlthoughItsDisplacedEntriesComeFirst(t *testing.T) {
+	want := &manifest.Entry{Mode: 0o1751, UID: 7, User: "seven", ModTime: manifest.Time{Sec: 9}, Xattrs: []manifest.Xattr{{Name: "user.a", Value: strings.Repeat("b", 60_000)}}}
+	top, err := manifest.EncodeTop(want)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := chunk.Map{}
+	root := mt.Tree{"/var": mt.Dir().With(func(e *manifest.Entry) { e.Top = top })}.WithDisplaced(mt.Tree{"/var": mt.File("old")}).Build(store)
+	if got, err := manifest.DescribeRoot(t.Context(), store, manifest.Root(root)); err != nil || !got.SameMetadata(want) || got.Tree != root {
+		t.Errorf("the root is %.200v: %v", got, err)
+	}
+}
 
 func TestDisplacedEntriesAreNoChangeAndNoSource(t *testing.T) {
 	store, tree := chunk.Map{}, mt.Tree{"/var/log": mt.File("new")}

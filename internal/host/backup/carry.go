@@ -125,6 +125,9 @@ func (at *target) canBeCarriedFrom(e *manifest.Entry) bool {
 // there is none. The cache has no metadata, so that is tonight's.
 func (t *task) renamedVersion(at *target, item *cache.Item) *manifest.Entry {
 	e := t.owners.Describe(at.out.Name, &at.info)
+	if e.Link != 0 {
+		e.Link = t.disks.linkOf(&at.info)
+	}
 	e.Content, e.Mount, e.Subtree, e.MountID = item.Content, at.out.Mount, at.out.Subtree, at.out.MountID
 	e.Carried = &manifest.Carry{LastRead: cmp.Or(noteOf(item).carriedSince, t.baseTime)}
 	if e.ModTime.Time().After(e.Carried.LastRead.Time()) { // The content must not pass for that of a later edit.

@@ -3,7 +3,9 @@
 package backup_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -116,11 +118,9 @@ func TestTheNextBackupHasNoDisplacedFilesAndReadsNothingAgain(t *testing.T) {
 
 func TestTheFolderOfDisplacedFilesLeavesAHostsOwnOfThatNameAlone(t *testing.T) {
 	h := newHost(t)
-	h.options.Sources = []backup.Source{{Path: h.dir, As: "/"}}
 	h.sh("put a/f first; put meshvault-displaced/own mine; seq -f n%.0f 2000 | xargs touch")
 	h.midway("put a/tmp second; mv a/tmp a/f")
-	record := h.options.Notify
-	h.options.Notify = func(e backup.Event) { e.Path = h.dir + e.Path; record(e) }
+	h.backUpAsRoot()
 	h.saveWith(0, 0)
 	for path, want := range map[string]string{"/a/f": "second", "/meshvault-displaced/own": "mine", "/meshvault-displaced+/1/a/f": "first"} {
 		if got := string(h.content(h.lookup(path))); got != want {
@@ -147,4 +147,27 @@ func TestASnapshotThatIsTooDeepToKeepBothFilesIsPartial(t *testing.T) {
 		t.Errorf("the events are %.500v", h.events)
 	}
 	h.expectContent("a/f", []byte("first"))
+}
+
+func TestAFolderInASourceIsSavedAgainAlthoughItLeadsToAnotherSource(t *testing.T) {
+	for name, inner := range map[string]func(*host) backup.Source{
+		"a source":        func(h *host) backup.Source { return backup.Source{Path: h.path("a/d/inner")} },
+		"a mapped source": func(h *host) backup.Source { return backup.Source{Path: h.path("../other"), As: h.path("a/d/inner")} },
+		"a stream": func(h *host) backup.Source {
+			once := io.NopCloser(strings.NewReader("inner"))
+			return backup.Source{As: h.path("a/d/inner/f"), Stream: func(context.Context) (io.ReadCloser, error) { return once, nil }}
+		},
+	} {
+		withHost(t, name, func(h *host) {
+			h.sh("put a/d/f first; put z/d/f second; put z/d/g missed; for d in a/d/inner z/d/inner ../other; do put $d/f inner; done")
+			source := inner(h)
+			if h.options.Sources = append(h.options.Sources, source); source.Stream != nil {
+				h.sh("rm a/d/inner/f z/d/inner/f")
+			}
+			h.midway("mv a/d ../gone; mv z/d a/d")
+			h.saveWith(0, 0)
+			h.expectFiles("a/d/f=second a/d/g=missed a/d/inner/f=inner")
+			h.expectSomewhere([]byte("first"))
+		})
+	}
 }

@@ -51,6 +51,24 @@ func (t *task) savePlace(at *target) {
 	}
 }
 
+// leadsToImage reports whether a stream, a disk or a device may be stored below p, which may be nil. A sweep must not read those again.
+func (p *place) leadsToImage() bool {
+	if p == nil {
+		return false
+	}
+	for _, child := range p.children {
+		if s := child.source; s != nil && (s.Stream != nil || s.Disk != nil || s.ReadDevice && isBlockDevice(s.Path)) || child.leadsToImage() {
+			return true
+		}
+	}
+	return false
+}
+
+func isBlockDevice(path string) bool {
+	info, err := scan.Top().Look(path, true)
+	return err == nil && info.Type == manifest.BlockDevice
+}
+
 // isInsideSource looks at a place, and reports whether it is no source itself, but is saved as part of one.
 func (at *target) isInsideSource() bool {
 	return at.source() == nil && at.dir != nil && at.look() == nil && !at.excluded()
@@ -121,6 +139,7 @@ func (at *target) isEmpty() bool {
 
 // saveWhole is saveEntry for a place. If that is no folder, the sources below it are missing.
 func (t *task) saveWhole(at *target) {
+	t.meetDisk(at) // Sources come here in order, but are then saved side by side.
 	if at.info.Type != manifest.Dir {
 		for _, below := range at.place.childNames() {
 			t.report(Omitted, t.path.Child(t.stretch.names[at.index]), below, "the path goes through something that is not a folder")
