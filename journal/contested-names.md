@@ -1,5 +1,7 @@
 # One rule for two files that need one name
 
+The backup no longer works this way: see [Never drop what was read](displaced-files.md).
+
 ## The problem
 
 [The second look](second-look.md) may find another file under a saved name. Its rules had grown case by case, and five cases still lost or mixed files with exit 0.

@@ -1,5 +1,7 @@
 # A deleted file is gone only if nobody has read it
 
+The backup no longer works this way: see [Never drop what was read](displaced-files.md).
+
 ## The problem
 
 [The rule for contested names](contested-names.md) still lost saved files with exit 0, and each patch had moved the loss.
