@@ -186,10 +186,7 @@ func (r *run) breakDown(race *race, readings []reading) *Breakdown {
 	}
 	b.Phases = append(b.Phases, everywhere)
 	b.Requests = []Spread{
-		over("backup", func(res result) time.Duration { return res.commit() - res.delay }),
-		over("backup, less its bytes at the host's rate", func(res result) time.Duration {
-			return max(0, res.commit()-res.delay-time.Duration(float64(res.snapshot.Sent)/1024/float64(r.product.UploadLimit)*float64(time.Second)))
-		}),
+		backups("backup of a slow host", results, true), backups("backup of any other", results, false),
 		over("from commit to off site", func(res result) time.Duration { return offSite(res) - res.commit() }),
 		over("from commit to everywhere", func(res result) time.Duration { return res.everywhere() - res.commit() }),
 	}
@@ -199,6 +196,16 @@ func (r *run) breakDown(race *race, readings []reading) *Breakdown {
 		b.Last = append(b.Last, LastHost{res.snapshot.Host.Name, res.snapshot.Sent, seconds(res.delay), seconds(res.commit()), seconds(res.everywhere()), waited})
 	}
 	return b
+}
+
+func backups(name string, results []result, slow bool) Spread {
+	var took []float64
+	for _, res := range results {
+		if res.snapshot.Host.Slow == slow {
+			took = append(took, seconds(res.commit()-res.delay))
+		}
+	}
+	return spreadOf(name, took)
 }
 
 func hostTime(results []result, until time.Duration) HostTime {

@@ -21,7 +21,7 @@ const (
 	shrinkage = 1000
 	// A site has halvardSpindles, and halvardEdits of a night's new chunks are edits of old ones.
 	halvardSpindles, halvardEdits = 24, 25e6
-	// hostKiB is what a host uploads in a second at a scale of 1. The largest then needs two hours.
+	// hostKiB is what a slow host uploads in a second at a scale of 1. The largest then needs two hours.
 	hostKiB = 32
 	// At leastSpeed the slowest link carries 20 kbit/s.
 	leastSpeed = 0.1

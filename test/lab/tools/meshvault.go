@@ -19,7 +19,7 @@ import (
 // Meshvault is the product as a Tool.
 type Meshvault struct {
 	*mesh.Mesh
-	// UploadLimit, if not zero, is each host's KiB a second. It may change between nights.
+	// UploadLimit, if not zero, is each slow host's KiB a second. It may change between nights.
 	UploadLimit int
 	// Poll, if not zero, spares a site in a long night. It is then listed once in that time for
 	// each snapshot that is awaited there, up to mostPolls. It may change only before the first night.
@@ -55,7 +55,7 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 	if host.Image != "" {
 		source = []string{"--qcow2", host.Image, "--as", filepath.Join(host.Dir, workload.DiskName)}
 	}
-	if m.UploadLimit > 0 {
+	if m.UploadLimit > 0 && host.Slow {
 		source = append(source, "--limit-upload", strconv.Itoa(m.UploadLimit))
 	}
 	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, append([]string{"backup", "--host", host.Name}, source...)...)

@@ -13,6 +13,9 @@ func realNight(l *layout) {
 		m := media{h.path("scans"), 0, l.size(1650 * mb * h.share), l.size(20 * mb * h.share), l.fork()}
 		l.add(h, &lightHistory{m, night(l.cfg.History)})
 	}
+	for i := range l.Hosts {
+		l.Hosts[i].Slow = true
+	}
 	for _, h := range l.hosts("disk", count(8), 0.5) {
 		d := l.scatteredDisk(h, diskBytes*h.share, diskBytes/RealNightEdits)
 		for range d.edits * 3 / 4 {

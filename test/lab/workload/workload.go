@@ -63,6 +63,7 @@ type Host struct {
 	Site       int // where it backs up tonight
 	Dir        string
 	Image      string // of a virtual machine: a qcow2 file outside Dir, with the bytes of its only file, DiskName
+	Slow       bool   // it is among those that upload slowly in a real night
 	HugeFolder bool   // it has a folder with a very great number of files
 }
 

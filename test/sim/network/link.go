@@ -20,6 +20,9 @@ type link struct {
 	// sharedSince is when other traffic began, or zero. That had taken others until then, and carriedThen is what carried was.
 	sharedSince         time.Time
 	others, carriedThen float64
+	// queueFull is when that traffic will next have filled the queue, which last lost queueDrop of its length.
+	queueFull time.Time
+	queueDrop float64
 }
 
 func newLink(n *Network, shape links.Shape) *link {

@@ -76,7 +76,7 @@ func TestOtherTrafficTakesHalfOfALinkAndWhatIsLeft(t *testing.T) {
 		l := n.links[0][0]
 		l.shape = links.Shape{Mbit: 8, RoundTrip: 100 * time.Millisecond}
 		stop := n.Compete(0, 0)
-		if rate, delay := l.ownRate(), l.delay(); rate != 500e3 || delay < 120*time.Millisecond || delay > 150*time.Millisecond {
+		if rate, delay := l.ownRate(), l.delay(); rate != 500e3 || delay < 70*time.Millisecond || delay > 150*time.Millisecond {
 			t.Errorf("a shared link gives %v bytes a second after %v", rate, delay)
 		}
 		l.carried += 300e3

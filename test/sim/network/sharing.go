@@ -1,20 +1,22 @@
 package network
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/meshvault/meshvault/test/lab/links"
 )
 
-// Other traffic is modelled on several CUBIC flows beside BBR, on a link whose queue holds one round trip. Whoever does not
-// make way gets half of the link, and the flows take all the rest. They keep the queue between leastQueue and full.
-const ownShare, leastQueue = 0.5, 0.7
+// Other traffic is modelled on eight CUBIC flows beside BBR, as measured on a link whose queue holds one round trip.
+// Whoever does not make way gets ownShare of the link, and the flows take all the rest. The queue fills in toothTrips
+// round trips, and then loses from leastDrop to mostDrop of its length, seldom much more than the least.
+const ownShare, toothTrips, leastDrop, mostDrop = 0.5, 10, 0.2, 0.8
 
 // Compete has other traffic share one direction of a link until stop is called. The link's rate must not change meanwhile.
 func (n *Network) Compete(from, to int) (stop func()) {
 	l := n.links[from][to]
-	l.sharedSince, l.carriedThen = time.Now(), l.carried
+	l.sharedSince, l.queueFull, l.carriedThen = time.Now(), time.Now(), l.carried
 	return func() { l.others, l.sharedSince = l.otherBytes(), time.Time{} }
 }
 
@@ -43,8 +45,13 @@ func (l *link) ownRate() float64 {
 
 // delay returns how long a packet takes, in the queue of other traffic too.
 func (l *link) delay() time.Duration {
-	if !l.shared() {
+	if !l.shared() || l.shape.RoundTrip == 0 {
 		return l.shape.RoundTrip / 2
 	}
-	return l.shape.RoundTrip/2 + time.Duration((leastQueue+(1-leastQueue)*rand.Float64())*float64(l.shape.RoundTrip))
+	tooth := toothTrips * l.shape.RoundTrip
+	if time.Now().After(l.queueFull) {
+		l.queueFull, l.queueDrop = time.Now().Add(tooth-time.Since(l.queueFull)%tooth), leastDrop+(mostDrop-leastDrop)*math.Pow(rand.Float64(), 4)
+	}
+	queue := 1 - l.queueDrop*float64(time.Until(l.queueFull))/float64(tooth)
+	return l.shape.RoundTrip/2 + time.Duration(queue*float64(l.shape.RoundTrip))
 }

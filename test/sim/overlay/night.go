@@ -22,6 +22,8 @@ import (
 //go:embed night.toml
 var nightChanges []byte
 
+var stretchedUnits = []string{"Millisecond", "Second", "Minute"}
+
 // BuildNight writes the program that plays the real night, with the nodes' housekeeping slowed by stretch.
 // Unless product is empty, it is another checkout, whose internal folder takes the place of the module's.
 func BuildNight(ctx context.Context, program, product string, stretch int) error {
@@ -85,7 +87,7 @@ func (f files) replace(dir, with string) error {
 	)
 }
 
-// stretchConstants multiplies the seconds and milliseconds in the named constants of some Go source, or without names in all of it. No line moves.
+// stretchConstants multiplies the times of stretchedUnits in the named constants of some Go source, or without names in all of it. No line moves.
 func stretchConstants(text []byte, names []string, factor int) ([]byte, error) {
 	set := token.NewFileSet()
 	file, err := parser.ParseFile(set, "", text, parser.SkipObjectResolution)
@@ -96,7 +98,7 @@ func stretchConstants(text []byte, names []string, factor int) ([]byte, error) {
 	done := 0
 	for _, value := range constants(file, names) {
 		for n := range ast.Preorder(value) {
-			if unit, ok := n.(*ast.SelectorExpr); ok && isIdent(unit.X, "time") && (unit.Sel.Name == "Second" || unit.Sel.Name == "Millisecond") {
+			if unit, ok := n.(*ast.SelectorExpr); ok && isIdent(unit.X, "time") && slices.Contains(stretchedUnits, unit.Sel.Name) {
 				fmt.Fprintf(&out, "%s(%d * time.%s)", text[done:set.Position(n.Pos()).Offset], factor, unit.Sel.Name)
 				done = set.Position(n.End()).Offset
 			}
