@@ -40,6 +40,8 @@ type host struct {
 	site               *mesh.Site
 	name, program, dir string
 	streams            bool
+	// administers has each backup followed by an operator's commands, which leave the snapshot listed.
+	administers bool
 }
 
 func (h host) run(ctx context.Context, reply any, args ...string) ([]byte, error) {
@@ -66,7 +68,27 @@ func (h host) save(ctx context.Context, _ string, data []byte) (string, error) {
 	}
 	var snapshot struct{ ID string }
 	_, err := h.run(ctx, &snapshot, append([]string{"backup", "--json", "--host", h.name}, args...)...)
+	if err == nil && h.administers {
+		err = h.administer(ctx, snapshot.ID)
+	}
 	return snapshot.ID + ":" + path, err
+}
+
+func (h host) administer(ctx context.Context, id string) error {
+	for _, args := range [][]string{
+		{"hold", id},
+		{"hold", "--remove", id},
+		{"forget", id},
+		{"undelete", id},
+		{"lock", id, "--for", "1h"},
+		{"policy", "set", h.name, "--host", h.name, "--keep-last", "10000", "--lock", "1h"},
+		{"policy", "remove", h.name},
+	} {
+		if _, err := h.run(ctx, nil, args...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h host) read(ctx context.Context, file string) ([]byte, error) {

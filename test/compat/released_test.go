@@ -23,6 +23,8 @@ func TestTheLastReleaseIsUpgradedNodeByNode(t *testing.T) {
 	first, second := m.Sites[0], m.Sites[1]
 	l := newLoad(operator{t, self})
 	defer l.stop()
+	l.add("old-operator", first.Name, host{site: first, name: "old-operator", program: old, dir: t.TempDir(), administers: true})
+	l.add("new-operator", first.Name, host{site: first, name: "new-operator", program: self, dir: t.TempDir(), administers: true})
 	l.addClients(old, self, first, second)
 
 	l.install(self, first.Nodes[:2]...)
@@ -50,6 +52,8 @@ func TestTheLastReleaseIsUpgradedNodeByNode(t *testing.T) {
 	l.stop()
 	l.awaitSnapshots(m.Sites)
 	l.verifyMesh(old, m)
+	snapshots, objects := l.totals()
+	t.Logf("%d backups and %d objects; the slowest rounds took %v", snapshots, objects, l.slowest)
 }
 
 func TestAnOlderReleaseIsToldTheUpgradeStep(t *testing.T) {
