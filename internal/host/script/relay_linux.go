@@ -26,21 +26,29 @@ type relay struct {
 	saved *unix.Termios
 }
 
+const terminalFlags = unix.O_RDWR | unix.O_NOCTTY | unix.O_CLOEXEC | unix.O_NONBLOCK
+
+// newTerminalPair returns the master of a new pseudo-terminal, and the name of its other end.
+func newTerminalPair() (master int, name string, err error) {
+	if master, err = unix.Open("/dev/ptmx", terminalFlags, 0); err != nil {
+		return master, "", err
+	}
+	number, err := unix.IoctlGetUint32(master, unix.TIOCGPTN)
+	return master, fmt.Sprint("/dev/pts/", number), errors.Join(err, unix.IoctlSetPointerInt(master, unix.TIOCSPTLCK, 0))
+}
+
 // openRelay also returns the command's terminal.
-func openRelay() (_ *relay, inner *os.File, err error) {
-	const flags = unix.O_RDWR | unix.O_NOCTTY | unix.O_CLOEXEC | unix.O_NONBLOCK
-	r := &relay{}
-	var masterErr error
-	r.user, err = unix.Open("/dev/tty", flags, 0)
-	r.master, masterErr = unix.Open("/dev/ptmx", flags, 0)
-	number, numberErr := unix.IoctlGetUint32(r.master, unix.TIOCGPTN)
-	modes, modesErr := unix.IoctlGetTermios(r.master, unix.TCGETS)
-	if err = errors.Join(err, masterErr, numberErr, modesErr, unix.IoctlSetPointerInt(r.master, unix.TIOCSPTLCK, 0)); err == nil {
+func openRelay() (_ *relay, inner *os.File, _ error) {
+	user, userErr := unix.Open("/dev/tty", terminalFlags, 0)
+	master, name, masterErr := newTerminalPair()
+	r := &relay{user: user, master: master}
+	modes, err := unix.IoctlGetTermios(master, unix.TCGETS)
+	if err = errors.Join(userErr, masterErr, err); err == nil {
 		modes.Lflag |= unix.EXTPROC // The kernel then passes input on as it is.
-		err = unix.IoctlSetTermios(r.master, unix.TCSETS, modes)
+		err = unix.IoctlSetTermios(master, unix.TCSETS, modes)
 	}
 	if err == nil {
-		inner, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+		inner, err = os.OpenFile(name, os.O_RDWR|unix.O_NOCTTY, 0)
 	}
 	if err != nil {
 		r.close()

@@ -73,12 +73,22 @@ func Lead(args []string) (int, error) {
 	if err := cmd.Wait(); cmd.ProcessState == nil {
 		return notStarted, err
 	}
-	signal.Ignore(syscall.SIGTTOU)
-	if tty, err := os.Open("/dev/tty"); err == nil {
-		_, _ = unix.IoctlSetPointerInt(int(tty.Fd()), unix.TIOCSPGRP, unix.Getpgrp()), tty.Close()
-	}
+	takeForeground()
 	if status := cmd.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
 		return signalled + int(status.Signal()), nil
 	}
 	return cmd.ProcessState.ExitCode(), nil
+}
+
+// takeForeground makes the leader's group the one that is hung up. If the job was killed, the
+// terminal has gone with it, and the kernel remembers the last foreground group until the leader has another.
+func takeForeground() {
+	signal.Ignore(syscall.SIGTTOU)
+	tty, err := unix.Open("/dev/tty", unix.O_RDWR, 0)
+	if err != nil {
+		if _, name, err := newTerminalPair(); err == nil {
+			tty, _ = unix.Open(name, unix.O_RDWR, 0)
+		}
+	}
+	_ = unix.IoctlSetPointerInt(tty, unix.TIOCSPGRP, unix.Getpgrp()) // The process ends now, which closes both.
 }

@@ -18,8 +18,9 @@ import (
 const (
 	ask   = `echo yes >&3; read answer </dev/tty; test "$answer" = yes; `
 	ctrlC = `printf '\3' >&3; `
-	// service answers once the job has made the file "ended".
-	service = `until [ -e "$DIR/ended" ]; do sleep .01 || :; done; touch "$DIR/answer"`
+	// service answers askService, which fails if it has been hung up.
+	service    = `(trap 'touch "$DIR/hung up"' HUP; touch "$DIR/up"; until [ -e "$DIR/ended" ]; do sleep .01 || :; done; touch "$DIR/answer") >/dev/null 2>&1 & `
+	askService = `touch "$DIR/ended"; until [ -e "$DIR/answer" ]; do sleep .01; done; test ! -e "$DIR/hung up"`
 )
 
 func await(file string) string { return `until [ -e "$DIR/` + file + `" ]; do sleep .01; done; ` }
@@ -28,8 +29,8 @@ func await(file string) string { return `until [ -e "$DIR/` + file + `" ]; do sl
 type throughCase struct {
 	script string
 	// shell starts the job as "$@".
-	shell                                   string
-	noTerminal, interrupted, fails, service bool
+	shell                          string
+	noTerminal, interrupted, fails bool
 }
 
 func TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough(t *testing.T) {
@@ -44,9 +45,13 @@ func TestACommandThatRunsThroughCanUseTheTerminal(t *testing.T) {
 		awaitQuiet = `until ` + userModes + `' -echo '; do sleep .01; done; `
 	)
 	for name, c := range map[string]throughCase{
-		"the keys stay":                       {script: `exec 4</dev/tty; stty -isig -echo <&4; ` + awaitQuiet + userModes + `'intr = ^C'; ` + userModes + `'^isig'`},
-		"services hear signals":               {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
-		"a service outlasts it":               {script: `(trap 'touch "$DIR/hung up"' HUP; touch "$DIR/up"; ` + service + `) >/dev/null 2>&1 & ` + await("up"), service: true},
+		"the keys stay":         {script: `exec 4</dev/tty; stty -isig -echo <&4; ` + awaitQuiet + userModes + `'intr = ^C'; ` + userModes + `'^isig'`},
+		"services hear signals": {script: `grep -q '^SigIgn:.*[048c]$' /proc/self/status`},
+		"a service outlasts it": {script: service + await("up"), shell: `"$@" || exit; ` + askService},
+		"both outlast a killed job": {
+			script: service + await("up") + `echo $PPID >"$DIR/leader"; kill -9 $JOB; ` + await("killed") + `touch "$DIR/done"`,
+			shell:  `"$@"; touch "$DIR/killed"; while grep -qs '^State:.[^Z]' "/proc/$(cat "$DIR/leader")/status"; do sleep .01; done; test -e "$DIR/done" || exit; ` + askService,
+		},
 		"a question":                          {script: ask},
 		"a prompt":                            {script: `echo Continue >/dev/tty; grep -q Continue <&3; ` + ask},
 		"a password":                          {script: `exec 4</dev/tty; stty -echo <&4; echo Password >/dev/tty; grep -q Password <&3; ` + userModes + `' -echo '; ` + ask},
@@ -117,11 +122,6 @@ func (c throughCase) job(t *testing.T) {
 	context.AfterFunc(deadline, func() { _ = input.Close() })
 	if err := RunThrough(cmd, leadInTest); (err != nil) != c.fails {
 		t.Errorf("the script ends with %v", err)
-	}
-	if c.service {
-		if exec.CommandContext(deadline, "sh", "-ec", `touch "$DIR/ended"; `+await("answer")+`test ! -e "$DIR/hung up"`).Run() != nil {
-			t.Error("the service was hung up")
-		}
 	}
 	if c.interrupted {
 		<-deadline.Done()
