@@ -18,8 +18,8 @@ A caveat may stay only if no fix is possible, or after an attempt has failed. Th
 | Between siblings, `latest` may be the earlier one. A missed confirmation can make a second snapshot. | With no cache and wrong clocks, nothing orders them. A host can't tell a lost reply from a lost request, and the next site may be cut off from the first. |
 | Of writes to one key that were made apart, one wins | S3 can show only one. The other stays in a restore point, and the clash is reported. |
 | A full site falls behind, and its last copy of a job may be an old one | It has no room. To drop the old copy first would leave it with none if the other sites were then lost. |
-| The check for a disk in use sees no user on another host that takes no lock | Nothing that this host can read differs from an idle disk's. [A lease](disks-in-use.md#is-the-disk-in-use) could find a writer in another container. |
-| A write that bypasses QEMU can be missed, unless the whole disk is read | [Any block that is not read may be the one](changed-blocks.md#can-a-bitmap-be-proved-right). |
+| The check for a disk in use sees no user on another host that takes no lock | Nothing that this host can read differs from an idle disk's. So such a target [needs `--replace`](proof-of-idleness.md). |
+| A write that bypasses a running QEMU can be missed for up to 29 backups | [Any block that is not read may be the one](changed-blocks.md#can-a-bitmap-be-proved-right). |
 | A quota can be used once on each side of a cut | Neither side knows what the other took. |
 | A rebuilding site that is cut off knows no quotas, and no revocations if it has lost every `revoked.txt` | Its empty disks are those of a mesh that never had any. It could only refuse every backup, and a cut-off site must take them. |
 | A policy does not lock a backup that a cut-off site dates before it | No record orders the two. A site that was down, and whose clock stood still meanwhile, has the disks of one that made the backup earlier. Locking all such backups [locked old ones for years](bugs/locking-policy-brings-back-older-forgotten.md). |

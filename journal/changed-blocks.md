@@ -50,9 +50,7 @@ No. Let another program change one sector of an image's data, and then let the g
 |---|---|
 | Read every disk whole | It is always right, and `--force` does it. For 2 GiB in memory with 64 KiB changed, it read 2,147 MB in 9.7 and 10.0 s, where the bitmap read 0.6 and 0.8 MB in 1.2 and 1.5 s. As the default it would end the promise to read only what was written. |
 | Distrust an image whose time has changed while its bitmap is empty | One write of the guest's defeats it. Not built. |
-| Read another thirtieth of the disk each night | A miss would last a month at most, but those snapshots would still be wrong. Not built. |
-
-`clients/write-past-the-bitmap-is-missed` shows the miss.
+| Read another thirtieth of the disk each night | A miss would last a month at most, but those snapshots would still be wrong. [Built later](bitmaps-for-one-run.md), with bitmaps that last for one run of QEMU. |
 
 ## Doing the guest no harm
 

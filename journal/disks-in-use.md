@@ -11,7 +11,7 @@ A tester administered the guests that earlier tests had left alone, and found 18
 | Any process that has it open | Nothing on this host, but it refuses for udev and multipathd |
 | **Writers, lock holders, QEMU, mounts and stacked devices, by where their bytes lie** | Other hosts, and processes outside the caller's container |
 
-A lease as a last resort would find a writer in another container that takes no lock. It was not built: only the file's owner or root may take one, NFS refuses it for idle files too, and the caller's own descriptors count.
+[A lease has since replaced this search](proof-of-idleness.md). A lease as a last resort would find a writer in another container that takes no lock. It was not built then: only the file's owner or root may take one, NFS refuses it for idle files too, and the caller's own descriptors count.
 
 The locks stay, since they also keep a later user out. Where another host may be the user, a backup writes nothing and reads all.
 

@@ -10,7 +10,7 @@
 
 **Fix:** A write does not count if the image's reader can be seen, and does not have the written file open. If no reader can be seen, the backup still fails.
 
-**Left:** The renamed file is not watched (`TestKnownBugAWriteToARenamedBackingFileIsMissed`). QEMU tells only its old name, and nothing says which of its descriptors belongs to which node.
+**Later:** That fix missed some writes, and has given way to [one rule](../bitmaps-for-one-run.md): any write to a backing file that QEMU has open marks the disk `torn` (`TestAWriteToTheBackingFileThatQEMUHasOpenTearsTheDisk`).
 
 **Test:** `TestBackups`: `a new template is written meanwhile`.
 

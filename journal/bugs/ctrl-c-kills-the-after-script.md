@@ -6,8 +6,8 @@
 
 **Cause.** The script was in the backup's process group, so each signal to that group reached it.
 
-**Fix.** With no terminal the script has a process group of its own. At a terminal the bug is open: [three fixes caused bugs of their own](../after-at-a-terminal.md).
+**Fix.** The script has a session of its own, and at a terminal a terminal of its own. [Three earlier fixes caused bugs](../after-at-a-terminal.md).
 
-**Test.** `TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough`, and `TestKnownBugAtATerminalCtrlCOrAHangUpEndsACommandThatRunsThrough`.
+**Test.** `TestWithoutATerminalAnInterruptedJobDoesNotEndACommandThatRunsThrough`, and `TestAtATerminalNeitherCtrlCNorAHangUpEndsACommandThatRunsThrough`.
 
-**Cost.** With no terminal, a signal to the backup's group does not end an `after` script that hangs.
+**Cost.** A signal to the backup's group does not end an `after` script that hangs.

@@ -9,6 +9,6 @@
 **Fix:** A bitmap's name has a hash of the backing files' names, sizes and times. An image with a raw data file keeps no bitmap once QEMU stops, like a raw file.
 The sample always has the last chunk of data, which is lost whenever any is cut off. Comparing all holes with the old manifest would prove the same, but its time follows the disk.
 
-**Test:** `TestBackups` in `test/images`, and `TestTheSampleFindsThatTheEndWasCutOff`.
+**Test:** `TestBackups` in `test/images`, and `TestAnyNightFindsThatTheEndWasCutOff`.
 
 **Cost:** One more chunk is read. Whatever writes to a template, even a backup that stores its bitmap there, costs each linked clone a full read. Backing devices and exports have no time to go by.

@@ -6,8 +6,8 @@
 
 **Cause.** The file's users were looked for only before the dump.
 
-**Fix.** The dump looks again just before the rename, also if the file was missing at first. A guest that starts between that look and the rename is still missed, as `TestKnownBugAGuestThatStartsJustBeforeTheRenameLosesItsDisk` shows.
+**Fix.** The dump looks again just before the rename, also if the file was missing at first. A guest that starts between that look and the rename breaks [a lease](../proof-of-idleness.md), and gets its name back.
 
-**Test.** `TestADumpFailsIfAWriterHasComeMeanwhile`.
+**Test.** `TestADumpFailsIfAWriterHasComeMeanwhile`, `TestAGuestThatStartsJustBeforeTheRenameKeepsItsDisk`.
 
 **Cost.** One more look at the host's processes.

@@ -10,8 +10,8 @@
 
 **Fix:** Each file of 64 KiB or more is asked for QEMU's locks just before it is replaced or deleted. One of 256 MiB or more also gets a new survey, which finds loop devices and a QEMU that takes no locks. The question is as narrow as the survey's, since SQLite and tdb lock bytes nearby.
 
-**Left:** The survey can still be 5 s old for a smaller disk whose user takes none of those locks (`TestKnownBugASmallDisksNewUserIsMissedUnlessItLocksAsQEMUDoes`). A survey reads all of `/proc`, so one for each file would stall a restore of many.
+**Later:** The survey could still be 5 s old for a smaller disk. It has given way to [a lease](../proof-of-idleness.md) on each file.
 
-**Test:** `TestAGuestThatHasComeSinceTheSurveyIsFound`, `TestALargeDiskGetsASurveyOfItsOwn`.
+**Test:** `TestEachCallerMindsItsUsers`, and `TestBackups`: `a guest without locks`.
 
 **Cost:** An open and two `fcntl` calls for each replaced file of 64 KiB, and a survey for each of 256 MiB.

@@ -10,6 +10,6 @@
 
 **Fix:** A missing `/proc` counts as an empty one, as it did for `restore`. Locks and loop devices still show.
 
-**Test:** `TestWithoutProcOnlyLocksShow`.
+**Test:** `TestWithoutProcLocksStillShow`.
 
 **Cost:** None.

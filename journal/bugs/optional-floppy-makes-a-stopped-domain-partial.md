@@ -8,8 +8,8 @@
 
 **Cause:** The fix that saves floppies called a drive empty only if it had no source.
 
-**Fix:** A stopped domain's drive is also empty if its optional file or device does not exist. A pool's volume that can't be found still makes the backup partial, since the pool may only be inactive.
+**Fix:** A stopped domain's drive is also empty if its optional file or device does not exist. So it is if a pool says that it has no such volume. A pool that is missing or inactive still makes the backup partial, since the volume may be there.
 
-**Test:** `TestWhichFloppiesAreSaved`.
+**Test:** `TestWhichFloppiesAreSaved`, and `TestBackups`: `a floppy`.
 
 **Cost:** None.

@@ -10,7 +10,7 @@
 
 **Fix:** Those of running machines do too, also under libvirt, and fail after such a write. A file that is only moved or replaced does no harm, since QEMU has the old one open.
 
-**Left:** A backing file that QEMU itself has opened as a writable image is not watched (`TestKnownBugAWriteToABackingFileThatQEMUHasOpenedAsWritableIsMissed`). A commit writes there, and so does the guest beneath another program's frozen view, and neither changes what is read.
+**Later:** That fix missed some writes, and has given way to [one rule](../bitmaps-for-one-run.md): any write to a backing file that QEMU has open marks the disk `torn` (`TestAWriteToTheBackingFileThatQEMUHasOpenTearsTheDisk`).
 
 **Test:** `TestBackups`: `a template is written meanwhile`, `a domain has its template written`.
 

@@ -10,7 +10,7 @@
 
 **Fix:** A write to a backing file does not count once QEMU has sent an event about a job that is not Meshvault's.
 
-**Left:** The event does not tell the job's kind or nodes, so another program's write beside any such job is missed (`TestKnownBugAWriteToABackingFileBesideAnotherJobIsMissed`). Undoing the watch would have missed all such writes.
+**Later:** That fix missed some writes, and has given way to [one rule](../bitmaps-for-one-run.md): any write to a backing file that QEMU has open marks the disk `torn` (`TestAWriteToTheBackingFileThatQEMUHasOpenTearsTheDisk`).
 
 **Test:** `TestBackups`: `a stream into a backing file`.
 

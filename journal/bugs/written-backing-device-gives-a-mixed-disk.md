@@ -8,6 +8,6 @@
 
 **Fix.** The device is synced before each reading of its count.
 
-**Test.** `TestOnlyAWriteToABackingFileSpoilsAView`.
+**Test.** `TestOnlyAWriteToABackingFileTearsADisk`.
 
 **Cost.** Two syncs of each device.

@@ -8,6 +8,6 @@
 
 **Fix.** The backup fails if a backing file's size or time of modification has changed meanwhile, or a device's count of writes. Its time of change does not count, since libvirt relabels a template whenever a clone starts.
 
-**Test.** `TestOnlyAWriteToABackingFileSpoilsAView`.
+**Test.** `TestOnlyAWriteToABackingFileTearsADisk`.
 
 **Cost.** None.

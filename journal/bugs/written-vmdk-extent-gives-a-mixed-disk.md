@@ -8,6 +8,6 @@
 
 **Fix.** All the files of each backing image are watched.
 
-**Test.** `TestOnlyAWriteToABackingFileSpoilsAView`.
+**Test.** `TestOnlyAWriteToABackingFileTearsADisk`.
 
 **Cost.** None.
