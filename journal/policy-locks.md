@@ -36,7 +36,9 @@ Testing "is it expired?" as the commit arrives is not enough, because the expiry
 ## Replays
 
 A replay judges nothing again, except by a policy that the site itself has set and still remembers, since it may be the only one that has it.
-What a site had listed before its rollback counts as before such a policy. Otherwise setting a policy at a rebuilt site that is still cut off would lock the whole store.
+What a site had listed before its rollback counts as before such a policy. Otherwise a policy that is set after an unnoticed rollback would lock all backups since the copy was taken.
+
+A policy at a site that started empty would lock the whole store. I built a fallback to dates for that, and took it out again, since such a site refuses `policy set` until it has read the catalog. A test now guards that refusal.
 
 ## What the model found
 
@@ -45,6 +47,8 @@ What a site had listed before its rollback counts as before such a policy. Other
 A checkpoint drops old acknowledgements. My first guard was a count of all records that the site had passed over, and it applied only to policies that had ended.
 It was wrong twice. It read a stale count in the middle of a batch, so backups escaped in 19 of 48 histories. And in 3 of 400, a replay locked backups from after the end: two sites had ended one policy, and the checkpoint had dropped the first of the two records, so the policy seemed to stand.
 Now a site notes each log in which it has passed over records, and does not judge that log's commits by the policies that it had then. 800 histories pass.
+
+The model missed one fault, which I found by reading. A lock that awaited its record was at first merged into the snapshot's other locks, and could not be taken out again. So a policy that was set at a rolled-back site lengthened every old lock there. It is now a date beside them, which is not timed.
 
 ## While sites are upgraded
 
@@ -55,7 +59,8 @@ Now a site uses the rule as soon as it has format 6 on itself. Until all have, t
 
 - A policy also locks the backups that had not reached its site: those of one cut, or of the last seconds. A lock that was set by mistake and removed at once still binds all that a cut-off site makes until it hears of that.
 - A site that is rolled back and cut off also locks, by a new policy, the backups that it had heard of but never fetched.
-- The entry that brings a start reads every commit that its author lacked, and writes three rows for each that it covers. The signed records follow in batches of 1,000.
+- The entry that brings a start reads every commit that its author lacked, and writes two rows for each that it covers. The signed records follow in batches of 1,000. With 12,000 commits it takes 0.8 s, on tables in memory and a busy machine (`BenchmarkAPolicyAfterACut`).
 - Every site may record the same lock, and each record starts the lock's running time again.
+- A lock that awaits its record binds until every site has answered, however short it is.
 - A site that is rebuilt while a lock awaits its record does not enforce it until the record comes.
 - No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy that is set after that uses neither.

@@ -3,6 +3,7 @@
 package locks_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -50,4 +51,22 @@ func TestASlowClockEscapesNoLockingPolicy(t *testing.T) {
 			t.Errorf("at %s, a backup from before the policy is locked until %v", site.Name, until)
 		}
 	}
+}
+
+// Such a site knows of no backup, so its policy would cover them all.
+func TestASiteThatHasYetToReadTheCatalogSetsNoPolicy(t *testing.T) {
+	w, a, b := start(t)
+	w.spread(a)
+	harness.Kill(a.Nodes...)
+	w.wipe(b)
+	for _, n := range b.Nodes {
+		harness.Check(t, n.Start())
+	}
+	harness.Eventually(t, "the refusal", func() bool {
+		result := harness.Run(t, b, nil, "policy", "set", "vault", "--host", "web", "--lock", "30d", "--force")
+		if result.Exit == 0 {
+			t.Fatal("it has set the policy")
+		}
+		return strings.Contains(string(result.Stderr), "is rebuilding")
+	})
 }

@@ -62,11 +62,6 @@ func (u *update) oweNoLock(id record.ID) {
 	}
 }
 
-func (u *update) lacksLock(s *stored, length time.Duration) bool {
-	l, inForce := loadLock(u.tx, s.id)
-	return length > 0 && (!inForce || time.UnixMilli(l.recorded()).Before(s.snapshot.LockFrom().Add(length)))
-}
-
 // giveOwedLocks gives the locks that were noted during the replay, which has just ended.
 func (u *update) giveOwedLocks() {
 	u.newcomers = nil

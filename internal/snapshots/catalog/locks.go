@@ -24,8 +24,8 @@ type lock struct {
 	UntilMillis int64
 	// Latest is the running time at which the lock ends whatever its date, or zero.
 	Latest time.Duration `cbor:",omitzero" format:"6"`
-	// Unrecorded is how much of UntilMillis is only this site's own, since a cover has yet to be settled.
-	Unrecorded int64 `cbor:",omitzero" format:"6"`
+	// CoveredMillis is the latest date of the snapshot's covers, or zero. They are not timed, and bind until they are settled.
+	CoveredMillis int64 `cbor:",omitzero" format:"6"`
 }
 
 // A lock passes through these stages, which are the first number of its keys in table.LockIndex.
@@ -41,6 +41,8 @@ func (l *lock) indexKeys(id record.ID) []table.Key {
 	key := func(stage, due uint64) table.Key { return table.LockIndex.Key().Number(stage).Number(due).ID(id) }
 	date := key(awaitsDate, uint64(max(l.UntilMillis, 0)))
 	switch {
+	case !l.recorded():
+		return nil
 	case l.Unstarted > 0:
 		return []table.Key{key(unstarted, l.Arrived)}
 	case l.Ends > 0:
@@ -51,8 +53,8 @@ func (l *lock) indexKeys(id record.ID) []table.Key {
 	return []table.Key{date}
 }
 
-// recorded returns the date that the lock's records give it, or zero.
-func (l *lock) recorded() int64 { return l.UntilMillis - l.Unrecorded }
+// recorded reports whether any of the lock comes from a record, and not from a cover.
+func (l *lock) recorded() bool { return l.Arrived != 0 }
 
 func loadLock(r kv.Reader, id record.ID) (l lock, inForce bool) {
 	return kv.Load[lock](r, table.Locks.Key().ID(id))
@@ -80,7 +82,7 @@ func (l *lock) store(tx kv.Tx, id record.ID) {
 // lockedUntil returns the date of a snapshot's lock, or zero if none is in force here.
 func lockedUntil(r kv.Reader, id record.ID) time.Time {
 	if l, inForce := loadLock(r, id); inForce {
-		return time.UnixMilli(l.UntilMillis).UTC()
+		return time.UnixMilli(max(l.UntilMillis, l.CoveredMillis)).UTC()
 	}
 	return time.Time{}
 }
@@ -109,21 +111,20 @@ func (u *update) giveLock(s *stored, l *record.Lock) {
 	u.append(record.Body{Revive: &record.Revive{Snapshot: s.Encoded}, Lock: l})
 }
 
-// applyLock adds a record's lock, which may be nil, to those of a snapshot.
+// applyLock adds a lock, which may be nil, to those of a snapshot.
 func (u *update) applyLock(s *stored, added *record.Lock) {
 	if added != nil {
-		u.addLock(s.id, added, added.UntilMillis)
+		l := takeLock(u.tx, s.id)
+		l.Unstarted, l.Arrived = max(l.Unstarted, added.Length), u.Arrived
+		l.UntilMillis = max(l.UntilMillis, added.UntilMillis)
+		l.store(u.tx, s.id)
 	}
 }
 
-// addLock adds a lock to those of a snapshot. recorded is its date if it comes from a record, and otherwise zero.
-func (u *update) addLock(id record.ID, added *record.Lock, recorded int64) {
-	l := takeLock(u.tx, id)
-	recorded = max(recorded, l.recorded())
-	l.Unstarted, l.Arrived = max(l.Unstarted, added.Length), u.Arrived
-	l.UntilMillis = max(l.UntilMillis, added.UntilMillis)
-	l.Unrecorded = l.UntilMillis - recorded
-	l.store(u.tx, id)
+// lacksLock reports whether no record that is in force here locks a snapshot for so long from its commit.
+func (u *update) lacksLock(s *stored, length time.Duration) bool {
+	l, _ := loadLock(u.tx, s.id)
+	return length > 0 && (!l.recorded() || time.UnixMilli(l.UntilMillis).Before(s.snapshot.LockFrom().Add(length)))
 }
 
 // LockTime is a reading of the leader's clocks.
@@ -178,6 +179,10 @@ func (lv *Lives) AdvanceLocks(tx kv.Tx, now LockTime) {
 			case awaitsRunningTime:
 				l.Ends = 0
 				l.store(tx, id)
+			default:
+				if l.CoveredMillis != 0 {
+					(&lock{CoveredMillis: l.CoveredMillis}).store(tx, id)
+				}
 			}
 		}
 	}

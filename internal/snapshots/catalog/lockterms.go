@@ -145,7 +145,7 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 		return
 	}
 	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
-	u.addLock(s.id, l, 0)
+	u.enforceCovers(s.id)
 	u.coversChanged = true
 }
 
@@ -155,23 +155,26 @@ func (u *update) uncover(id record.ID) {
 		for _, stage := range []uint64{revives, awaitsAcks} {
 			if _, covered := u.tx.Get(t.covers(stage).ID(id)); covered && t.Own {
 				u.tx.Delete(t.covers(stage).ID(id))
-				u.dropUnrecordedLock(id)
+				if load(u.tx, id) != nil {
+					u.enforceCovers(id)
+				}
 			}
 		}
 	}
 }
 
-// dropUnrecordedLock takes back what covers have added to a snapshot's lock, unless one of them remains.
-func (u *update) dropUnrecordedLock(id record.ID) {
+// enforceCovers makes a known snapshot's lock reflect the covers that it has now.
+func (u *update) enforceCovers(id record.ID) {
+	l := takeLock(u.tx, id)
+	l.CoveredMillis = 0
 	for _, t := range lockTerms(u.tx) {
 		for _, stage := range []uint64{revives, awaitsAcks} {
-			if _, covered := u.tx.Get(t.covers(stage).ID(id)); covered {
-				return
-			}
+			cover, _ := kv.Load[record.Lock](u.tx, t.covers(stage).ID(id))
+			l.CoveredMillis = max(l.CoveredMillis, cover.UntilMillis)
 		}
 	}
-	if l, inForce := loadLock(u.tx, id); inForce && l.recorded() == 0 {
-		takeLock(u.tx, id)
+	if l.recorded() || l.CoveredMillis != 0 {
+		l.store(u.tx, id)
 	}
 }
 
@@ -211,13 +214,14 @@ func (u *update) settleCovers() {
 	for _, row := range table.Take(u.dueCovers(u.tx), u.limits.batch) {
 		u.tx.Delete(row.Key)
 		s, l := load(u.tx, table.LastID(row.Key)), kv.Decode[record.Lock](row.Value)
-		switch mayBringBack := bytes.HasPrefix(row.Key, table.Covers.Key().Number(revives)); {
-		case s == nil || !u.lacksLock(s, l.Length):
-		case (mayBringBack || !s.expired()) && u.mayRevive(s):
-			u.giveLock(s, &l)
-		case s.expired():
-			u.dropUnrecordedLock(s.id)
+		if s == nil {
+			continue
 		}
+		mayBringBack := bytes.HasPrefix(row.Key, table.Covers.Key().Number(revives))
+		if u.lacksLock(s, l.Length) && (mayBringBack || !s.expired()) && u.mayRevive(s) {
+			u.giveLock(s, &l)
+		}
+		u.enforceCovers(s.id)
 	}
 	for _, t := range lockTerms(u.tx) {
 		if t.ended() && isEmpty(u.tx, t.covers(revives)) && isEmpty(u.tx, t.covers(awaitsAcks)) && u.acknowledgedByOthers(u.tx, t.End) {

@@ -167,6 +167,41 @@ func TestAPolicyThatIsSetAfterARollbackCoversOnlyWhatTheSiteHadNotListed(t *test
 	}
 }
 
+func TestAPolicyThatIsSetAfterARollbackLengthensNoOldLock(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	old := b.Disk.Clone()
+	a.sets(2, -9)
+	id := a.commit("web")
+	converge(a, b, c)
+	b.Listings.List(b.Disk, id)
+	converge(a, b, c)
+	b.StartOn(old)
+	b.sets(99, 5)
+	converge(a, b, c)
+	expectLock(id, 2, a, b, c)
+	b.reads(0, 0)
+	b.reads(2, 2)
+	b.forgets(id, true)
+}
+
+func TestALockThatAwaitsItsRecordOutlastsAShorterOne(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	b.sets(10, 5)
+	id := a.commit("web")
+	a.lock(id, 0, 2)
+	converge(a, b)
+	for _, l := range []locker{a, b} {
+		l.reads(0, 0)
+		l.reads(3, 3)
+		l.forgets(id, false)
+	}
+	converge(a, b, c)
+	expectLock(id, 10, a, b, c)
+	a.reads(3, 3)
+	a.reads(13, 13)
+	a.forgets(id, true)
+}
+
 func TestARolledBackSiteCoversWhatArrivesInItsReplay(t *testing.T) {
 	a, b, c, _ := lockers(t)
 	old := b.Disk.Clone()
