@@ -50,6 +50,7 @@ A site waits 10 s for the others' word first, or the sites of a new mesh would r
 
 The rolling upgrade demanded that no node's log spoke of differing states. Nodes compare checksums only after a minute with one leader, and the test from 0.5 took 47 s in all.
 It now asks the nodes for their digests while the releases are mixed.
+Operators of both releases also hold, forget, undelete, lock and set policies throughout. A run on eight busy cores made 549 backups and 340 objects with no failure; the slowest backup and restore took 0.7 s.
 
 The stored samples had a tail of a few entries at most. One node of each sample now loses its state and applies its whole log, and must come to the digest of the others.
 All six samples pass, the first release's too. With one `kv.Format(tx) >= 5` taken out of package `pin`, the sample of 0.4 fails at both sites.

@@ -169,9 +169,6 @@ func reportFailures(out *bytes.Buffer, r *api.HostReport) {
 		out.WriteString("\n")
 		statusLine(out, "Failed (%s): %s", group.Cause.Words(), text.Count(group.Hosts, "host"))
 		for _, row := range r.Datasets {
-			if row.Failures == nil && row.Failure != nil { // A site of release 0.4 sends only the last.
-				row.Failures = []api.Failure{*row.Failure}
-			}
 			for _, f := range row.FailuresBy(group.Cause) {
 				statusLine(out, "  %s  %s: %s", text.Time(f.Time), path.Join(row.Host, row.Dataset), f.Message)
 			}
