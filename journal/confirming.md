@@ -19,7 +19,7 @@
 
 - **Objects pay as their bytes are stored,** and the leader counts their records. So they pass `Prepaid` as their charge, and the table test shows that a quota refuses each path.
 - **Bytes that a client sent in the last hour get no second look,** since the site stored or inspected each chunk as it came. A backup's new packs count as long. All other bytes of an object are inspected.
-- **While disks are full, deletes and the opening of a restore point are settled only if that succeeds.** Otherwise nobody could make room, or restore.
+- **While disks are full, the opening of a restore point is settled only if that succeeds.** Otherwise nobody could restore. Deletes had the same excuse until they got [a reserve](confirm-what-is-recorded.md).
 
 ## Options
 

@@ -2,16 +2,9 @@
 
 These faults were looked at again and left. The options were judged on paper, unless it says otherwise.
 
-## A delete on brimful disks can be undone
+## A delete on brimful disks could be undone
 
-Each copy of the catalog has 128 KiB to 1 MiB set aside. Once another program has filled every disk and that room is used up, no disk can record a delete. In one run, 52 of 60 such deletes were undone when the site lost all its data folders.
-
-The manual promises both that deletes work then, and that confirmed writes come back from the disks. No finite reserve keeps both. To refuse the deletes would bring back [an earlier bug](bugs/full-site-refuses-deletes-after-a-while.md), which takes only one fault, while this takes two and loses no object. The 300,000 deletes that may wait would need 128 MiB set aside in every copy, and more if they come singly.
-
-The refusal was then built, in 30 lines: such a delete took effect, and was answered with 503 after 10 s. The earlier bug's script then had none of its 100,000 deletes confirmed, so the change was undone.
-A reserve that is set aside on each disk would only move the point at which one of the two promises breaks. It would also have to hold a new base beside the old copy.
-
-`storage/delete-on-brimful-disks-is-undone` shows it.
+It is now [recorded in a reserve, or refused](confirm-what-is-recorded.md#deletes).
 
 ## A backup can be listed twice
 

@@ -14,7 +14,7 @@
 
 ## What is still open
 
-A site that had its `disk add` under 0.4, and never removed `shards/` as that release's runbook describes, is no safer than under 0.4 until its last node is upgraded. `test/known/storage/half-upgraded-site-needs-its-data-folders.py` shows it. With that `disk remove` before the upgrade, the same script's backup came back.
+A site that had its `disk add` under 0.4, and never removed `shards/` as that release's runbook describes, is no safer than under 0.4 until its last node is upgraded. A script showed it. With that `disk remove` before the upgrade, the same script's backup came back.
 
 No fix can cover that case. With one node of six upgraded, and a backup through one of the others, the backup was lost too. Those five confirm without the sixth, and one node's disks can't bring back a pack.
 

@@ -100,7 +100,7 @@ func TestEachDeleteThatBrimfulDisksConfirmOutlastsTheDataFolders(t *testing.T) {
 	for _, n := range site.Nodes {
 		harness.Check(t, errors.Join(os.RemoveAll(n.DataDir), os.Remove(fillerOf(n)), n.Start()))
 	}
-	// A write to a copy that was cut short looks like rot, so the site may not call itself healthy.
+	harness.Heal(t, site)
 	harness.Eventually(t, "the bucket to be back", func() bool {
 		_, err := c.HeadBucket(t.Context(), &sdk.HeadBucketInput{Bucket: new("bucket")}, once)
 		return err == nil

@@ -21,12 +21,20 @@ func (w *Writer) Reserve(bytes int64, turn Turn) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(f.Preallocate(now.size, bytes), f.Close())
+		return errors.Join(allocate(f, max(now.size, now.allocated), now.size+bytes), f.Close())
 	})
 	if err == nil {
 		w.allocated = w.size + bytes
 	}
 	return err
+}
+
+// allocate must be given only space that the file lacks. On a full disk, XFS refuses even what the file has.
+func allocate(f vfs.File, from, to int64) error {
+	if to <= from {
+		return nil
+	}
+	return f.Preallocate(from, to-from)
 }
 
 // ReleaseReserve frees the reserve of a file that no Writer adds to any more. Its contents stay as they are.

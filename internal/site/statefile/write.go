@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -114,7 +115,12 @@ func (w *Writer) flush(ahead int64) error {
 	}
 	data, at := w.pending, w.end
 	if w.pending, w.end = nil, w.end+int64(len(data)); w.end > w.size {
+		had := max(w.size, w.allocated)
 		data, w.size = append(data, make([]byte, ahead)...), w.end+ahead
+		// A full disk must refuse all of the write, since a part of one looks like rot. Other errors only say that it can't allocate ahead.
+		if err := allocate(f, had, w.size); errors.Is(err, syscall.ENOSPC) {
+			return errors.Join(err, f.Close())
+		}
 	}
 	_, err = f.WriteAt(data, at)
 	return errors.Join(err, f.SyncData(), f.Close())
