@@ -1,0 +1,13 @@
+# A backup was confirmed although a first disk had no room for it
+
+**Found by** A model, while it mended an earlier bug of first disks.
+
+**Showed as** A node's first disk was too small for the old shards that a backup reused. They stayed in its data folder, so the backup would have been lost with the data folders and two other nodes' disks.
+
+**Cause** `disk add` took any disk, and the gate went on without a node that had no room.
+
+**Fix** [`disk add` refuses such a disk](../confirm-what-is-recorded.md#first-disks), and waits for the move.
+
+**Test** `TestAFirstDiskIsRefusedIfTheShardsDoNotFit` and `TestOldBackupsComeBackFromFirstDisksAsSoonAsTheyAreAdded`.
+
+**Cost** The command can take hours.
