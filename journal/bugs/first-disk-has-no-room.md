@@ -1,6 +1,6 @@
 # A backup was confirmed although a first disk had no room for it
 
-**Found by** A model, while it mended an earlier bug of first disks.
+**Found by** A model that wrote none of the code, and at first [left open](one-small-disk-counts-as-a-third-loss.md).
 
 **Showed as** A node's first disk was too small for the old shards that a backup reused. They stayed in its data folder, so the backup would have been lost with the data folders and two other nodes' disks.
 
