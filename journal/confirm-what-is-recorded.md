@@ -40,11 +40,12 @@ A site that had its first disks under 0.4 was a third known loss, until its last
 | A file of ballast, which is deleted when needed | Whatever filled the disk may take the freed space. If root filled ext4's reserved blocks, freeing some gives the node none. Judged on paper. |
 | **Space allocated beyond the end of the copy itself** | Nobody else can take it. A restarted node must begin a new file, so it frees the old one's reserve first. |
 | A hundredth of each disk | Only one disk of a node has the copy. An empty node on a large shared disk would take 1 GiB, and so would each node of a test. |
-| **A hundredth of the node's shards,** from 4 MiB to 1 GiB, and at most a hundredth of the disk | More data takes more deletes. |
+| A hundredth of the node's shards, and at least 4 MiB | It was built. An emptied toy store then kept more than a twentieth of its space, which 1 of 6 seeds of the world `storage` showed. |
+| **A hundredth of the node's shards,** up to 1 GiB and a hundredth of the disk | More data takes more deletes. A nearly empty store has only the 128 KiB of zeros at the end of its copy. |
 
-On disks of 400 MB, the reserve held 6,000 deletes in batches of 1,000, on ext4 and on XFS alike. That is about 0.6 kB each, so a node with 20 GB of shards has room for all 300,000 that may wait for a seal. Single deletes take a page each: 124 fitted into 640 KiB.
+A reserve of 4 MB held 6,000 deletes in batches of 1,000, on ext4 and on XFS alike. That is about 0.6 kB each, so a node with 20 GB of shards has room for all 300,000 that may wait for a seal. Single deletes take a page each: 124 fitted into 640 KiB.
 
-**What it costs.** Each node gives up at most 1 GiB, and makes one `fallocate` for each new copy or eighth of the reserve. It takes only free room, so collection keeps its own reserve. A site that is already full when it is upgraded gets the reserve when it next has room. The same toy site used to confirm 100,000 deletes, without recording them.
+**What it costs.** Each node gives up at most 1 GiB, and makes one `fallocate` for each new copy or eighth of the reserve. It takes only free room, so collection keeps its own reserve. A site that is already full when it is upgraded gets the reserve when it next has room. A nearly empty site on brimful disks used to confirm 100,000 deletes without recording them, and now refuses even the first batch of 1,000.
 
 A node that restarts on a brimful disk needs room for a new base. If that is larger than the reserve, as for 12 million packs, the node keeps no copy until some space is freed.
 

@@ -19,14 +19,14 @@ import (
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
-// startOnSmallDisks returns a site in which each node has one disk of 64 MiB.
+// startOnSmallDisks returns a site in which each node has one disk of 128 MiB.
 func startOnSmallDisks(t *testing.T) *mesh.Site {
 	site := start(t, mesh.Config{Sites: 1, Disks: 1}).Sites[0]
 	harness.Kill(site.Nodes...)
 	for _, n := range site.Nodes {
 		disk := n.Disks[0]
 		harness.Check(t, errors.Join(os.Rename(disk, disk+".old"), os.Mkdir(disk, 0o700)))
-		if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=64m"); err != nil {
+		if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=128m"); err != nil {
 			t.Skipf("can't mount: %v", err)
 		}
 		t.Cleanup(func() { harness.Check(t, syscall.Unmount(disk, syscall.MNT_DETACH)) })
@@ -38,17 +38,18 @@ func startOnSmallDisks(t *testing.T) *mesh.Site {
 
 func fillerOf(n *mesh.Node) string { return filepath.Join(n.Disks[0], "other") }
 
-// fillDisks has another program fill the disks to the brim, once each node's copy of the catalog has its reserve.
-func fillDisks(t *testing.T, site *mesh.Site) {
+// fillDisks has another program fill the disks to the brim. It first stores enough to give each node's copy of the catalog a reserve of about 480 KiB.
+func fillDisks(t *testing.T, site *mesh.Site, c client) {
+	c.put("bucket", "large", noise("large", 48<<20))
 	for _, n := range site.Nodes {
 		harness.Eventually(t, "a reserve", func() bool {
 			copies, _ := filepath.Glob(n.Disks[0] + "/*/*/state/*.state")
 			var info syscall.Stat_t
-			return len(copies) == 1 && syscall.Stat(copies[0], &info) == nil && info.Blocks*512 > info.Size
+			return len(copies) == 1 && syscall.Stat(copies[0], &info) == nil && info.Blocks*512 > info.Size+400<<10
 		})
 	}
 	for _, n := range site.Nodes {
-		if err := os.WriteFile(fillerOf(n), make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		if err := os.WriteFile(fillerOf(n), make([]byte, 128<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("the disk is not full: %v", err)
 		}
 	}
@@ -60,7 +61,7 @@ func TestASiteWhoseDisksOthersHaveFilledTakesDeletesAndNoOtherWrites(t *testing.
 	c, data := newKey(t, site, newHost()).at(t, site.Nodes[0]), noise("object", 5000)
 	c.create("bucket")
 	c.put("bucket", "object", data)
-	fillDisks(t, site)
+	fillDisks(t, site, c)
 	harness.Kill(site.Nodes...)
 	for _, n := range site.Nodes {
 		harness.Check(t, n.Start())
@@ -73,7 +74,7 @@ func TestASiteWhoseDisksOthersHaveFilledTakesDeletesAndNoOtherWrites(t *testing.
 
 func TestEachDeleteThatBrimfulDisksConfirmOutlastsTheDataFolders(t *testing.T) {
 	t.Parallel()
-	// A delete takes at least a page of 4 KiB. So the zeros at a copy's end hold at most 32, and the reserve at most 160 more.
+	// A delete takes at least a page of 4 KiB. So the zeros at a copy's end hold at most 32, and the reserve about 120 more.
 	const objects, beyondTheZeros = 250, 40
 	key := func(i int) string { return fmt.Sprint(i, strings.Repeat("x", 1000)) }
 	site := startOnSmallDisks(t)
@@ -82,7 +83,7 @@ func TestEachDeleteThatBrimfulDisksConfirmOutlastsTheDataFolders(t *testing.T) {
 	for i := range objects {
 		c.put("bucket", key(i), nil)
 	}
-	fillDisks(t, site)
+	fillDisks(t, site, c)
 	deleted := 0
 	for ; deleted < objects; deleted++ {
 		_, err := c.DeleteObject(t.Context(), &sdk.DeleteObjectInput{Bucket: new("bucket"), Key: new(key(deleted))}, once)

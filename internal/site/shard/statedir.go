@@ -131,7 +131,7 @@ func (reg *Registry) diskOf(dir string) *disk {
 // StateReserve returns how much room to set aside for the copy in one of the StateHomes. That is a hundredth of
 // the node's shards, since more data takes more deletes, and never more than a hundredth of the disk.
 func (reg *Registry) StateReserve(dir string) int64 {
-	const least, most = 4 << 20, 1 << 30
+	const most = 1 << 30
 	home := reg.diskOf(dir)
 	if home == nil {
 		return 0
@@ -140,7 +140,7 @@ func (reg *Registry) StateReserve(dir string) int64 {
 	for _, d := range reg.disks.all() {
 		used += d.used()
 	}
-	return min(max(used/100, least), most, home.largest.Load()/100)
+	return min(used/100, most, home.largest.Load()/100)
 }
 
 // FreeAt returns the room for new data on the disk of one of the StateHomes.
