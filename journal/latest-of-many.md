@@ -26,7 +26,7 @@ Only the chosen ones were built.
 
 A running site and the reader of archives and disks each had their own loop over a dataset, and only the site could list jobs. Both now call `snapshots/latest` for either. `snapshots latest` and the mount still sort a site's list themselves, since they show that site's view, but the first asks the same rule, and the second has no `latest` in a folder of several datasets.
 
-My wrong guess: I expected many tests to rely on the old choice. None of the scripts that drive a host's commands did.
+My wrong guess: I expected many tests to rely on the old choice. Two tests of the end-to-end suite did, and no example or lab tool.
 
 ## Costs
 

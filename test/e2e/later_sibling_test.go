@@ -27,7 +27,7 @@ func latestIsTheLaterOf(t *testing.T, extra string) {
 	later := w.backup(there)
 	w.heal(here)
 	w.awaitAll(here, there)
-	if _, said := w.say(0, "ls", "latest"); !strings.Contains(said, " is "+later[:8]) {
+	if _, said := w.say(0, "ls", "latest", w.source); !strings.Contains(said, " is "+later[:8]) {
 		t.Errorf("the later backup is %s, and it said %q", later, said)
 	}
 }

@@ -144,7 +144,7 @@ func TestTagsAndPathsChooseSnapshots(t *testing.T) {
 		{[]string{"--path", file}, []string{a}},
 		{[]string{"--path", w.source + "/", "--dataset", "default"}, []string{ab, c}},
 		{[]string{"--latest", "2"}, []string{a, c, other}},
-		{[]string{"latest", ab[:8]}, []string{ab, other}},
+		{[]string{"latest", ab[:8], "--dataset", "default"}, []string{ab, c}},
 	} {
 		out, _ := w.say(0, append([]string{"snapshots", "--json"}, o.args...)...)
 		var listed []struct{ ID string }
@@ -170,6 +170,7 @@ func TestTagsAndPathsChooseSnapshots(t *testing.T) {
 	if out, _ := w.say(0, "find", "a.txt", "--tag", "c"); strings.Count(out, file) != 1 || !strings.Contains(out, c[:8]) {
 		t.Errorf("find gave %s", out)
 	}
+	w.say(1, "snapshots", "latest")
 	w.say(1, "snapshots", "nothing")
 	w.say(1, "snapshots", "")
 	w.say(1, "ls", "latest", "--tag", "none")
