@@ -22,6 +22,8 @@ Only the chosen ones were built.
 | Does a path choose between hosts? | Yes, the newest, as before | `restore latest:/etc` would still take whichever host finished last. |
 | | **Only if one host saves it** | |
 
+At first one job that could not be had failed the whole command. A hold of 100 attacked hosts then held nothing because of one. Now the rest is done, and the command exits 1.
+
 ## What was merged
 
 A running site and the reader of archives and disks each had their own loop over a dataset, and only the site could list jobs. Both now call `snapshots/latest` for either. `snapshots latest` and the mount still sort a site's list themselves, since they show that site's view, but the first asks the same rule, and the second has no `latest` in a folder of several datasets.
@@ -32,4 +34,4 @@ My wrong guess: I expected many tests to rely on the old choice. Two tests of th
 
 - A script that ran `restore latest`, `ls latest` or `forget latest` on a host with several datasets now exits 1, and needs `--dataset`.
 - A dataset that stopped years ago still counts as a choice.
-- `export latest` and `find -s latest` make one more round trip to list the jobs, and then ask the sites about each job, 32 at a time. They wait for a silent site until its call fails, and not for three seconds.
+- `export latest` and `find -s latest` make one more round trip to list the jobs, and then ask the sites about each job, 32 at a time. With 600 datasets at one site of three nodes, on eight busy cores, `find -s latest` took 0.5 to 0.7 s in three runs, and a refusal 0.04 s. Both commands wait for a silent site until its call fails, and not for three seconds.

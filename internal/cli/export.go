@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -35,7 +36,8 @@ what the archive lacks. If it is stopped, or the disk fills up, the archive keep
 To read an archive with no site, give --from and --kit to snapshots, restore, ls, check and the like.
 
 SNAPSHOT is an ID or a unique prefix of one, "latest", or a date such as 2027-01-31. Those two mean
-the newest snapshot of every job that matches the options. With --last-good, SNAPSHOT may be left out.`,
+the newest snapshot of every job that matches the options. With --last-good, SNAPSHOT may be left out.
+If the snapshots of some jobs can't be had, the others are written, and the exit code is 1.`,
 		Example: `  meshvault export 4f2a 91c0 --to /mnt/archive
   meshvault export latest --host 'web-*' --to /mnt/archive
   meshvault check --from /mnt/archive --kit kit
@@ -57,6 +59,7 @@ the newest snapshot of every job that matches the options. With --last-good, SNA
 			return errors.New(`name the snapshots: IDs, "latest" or a date`)
 		}
 		var taken []*api.SnapshotInfo
+		var missed error
 		if a.shared, err = a.sites(); err != nil { // There may be thousands of choices.
 			return err
 		}
@@ -65,9 +68,10 @@ the newest snapshot of every job that matches the options. With --last-good, SNA
 				return fmt.Errorf("%q has a path, and an archive holds only whole snapshots", arg)
 			}
 			all, err := c.ChooseAll(cmd.Context(), arg)
-			if err != nil {
+			if len(all) == 0 {
 				return err
 			}
+			missed = errors.Join(missed, err)
 			for _, s := range all {
 				job.Snapshots, taken = append(job.Snapshots, seed.Wanted{SnapshotInfo: s.SnapshotInfo, Site: s.Site}), append(taken, &s.SnapshotInfo)
 			}
@@ -85,7 +89,7 @@ the newest snapshot of every job that matches the options. With --last-good, SNA
 		}
 		out.Chunks, out.Bytes = job.Tally.Chunks.Load(), job.Tally.Bytes.Load()
 		err = a.result(out, "exported %s to %s, which now holds %d; this run wrote %s", text.Count(len(out.IDs), "snapshot"), job.Dir, out.Snapshots, text.Bytes(out.Bytes))
-		if err == nil && c.lastGood {
+		if err = cmp.Or(err, missed); err == nil && c.lastGood {
 			return checkGood(taken)
 		}
 		return err

@@ -35,6 +35,8 @@ type findRun struct {
 	snapshots        []string
 	long, ignoreCase bool
 	oldest, newest   string
+	// missed names the jobs whose latest snapshots can't be had. The others are searched all the same.
+	missed error
 }
 
 func findCommand(a *app) *cobra.Command {
@@ -126,7 +128,7 @@ func (r *findRun) run(ctx context.Context, patterns []string) error {
 	case hits == 0:
 		r.messages.Printf("no match in %s", text.Count(len(snapshots), "snapshot"))
 	}
-	return err
+	return cmp.Or(err, r.missed)
 }
 
 // terms describes the search for the audit log.
@@ -164,9 +166,10 @@ func (r *findRun) period() (outside func(browse.Match) bool, err error) {
 // and of any job that has stopped, if a folder with which a pattern begins leads to that.
 func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg string, patterns []string) ([]*choose.Chosen, error) {
 	meant, err := r.ChooseAll(ctx, arg)
-	if err != nil {
+	if len(meant) == 0 {
 		return nil, err
 	}
+	r.missed = errors.Join(r.missed, err)
 	folders := map[string]bool{}
 	for _, pattern := range patterns {
 		choices, err := glob.Expand(pattern)
@@ -187,9 +190,9 @@ func (r *findRun) appendMeant(ctx context.Context, list []*choose.Chosen, arg st
 		for ; folder != "/"; folder = path.Dir(folder) {
 			s, _, err := r.ChooseEntry(ctx, arg, folder, manifest.DepthEntry)
 			absent := errors.As(err, new(choose.NoSuchPathError))
-			if err == nil {
+			if s != nil {
 				meant = append(meant, s)
-			} else if !absent && !errors.Is(err, latest.ErrAmbiguous) {
+			} else if !absent && !errors.Is(err, latest.ErrAmbiguous) && r.missed == nil {
 				return nil, err
 			}
 			if !absent || !r.ignoreCase { // Otherwise the name may only be spelt differently.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/exit"
 )
 
 func holdCommand(a *app) *cobra.Command {
@@ -19,6 +20,7 @@ func holdCommand(a *app) *cobra.Command {
 the hold is removed. A snapshot in the trash is undeleted too.
 
 With --last-good and --host PATTERN, and no ID, it holds the last good snapshot of each job of those hosts.
+If some can't be had, the others are held, and the exit code is 1.
 
 ` + aloneHelp,
 		Example: `  meshvault hold 4f2a
@@ -49,16 +51,20 @@ func holdLastGood(ctx context.Context, a *app, pick *picker) error {
 	if err != nil {
 		return err
 	}
-	each, err := a.findEachLatest(ctx, req, true)
-	if err != nil {
-		return err
+	each, missed := a.findEachLatest(ctx, req, true)
+	if len(each) == 0 {
+		return missed
 	}
 	var ids []string
 	var taken []*api.SnapshotInfo
 	for _, found := range each {
 		ids, taken = append(ids, found.ID.String()), append(taken, found.SnapshotInfo)
 	}
-	return cmp.Or(keep(ctx, a, pick, ids, api.Hold, "Holding %s."), checkGood(taken))
+	err = keep(ctx, a, pick, ids, api.Hold, "Holding %s.")
+	if missed != nil {
+		return exit.With(exit.Failed, errors.Join(missed, err))
+	}
+	return cmp.Or(err, checkGood(taken))
 }
 
 func unhold(ctx context.Context, a *app, pick *picker, specs []string) error {

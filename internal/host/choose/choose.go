@@ -70,6 +70,7 @@ func (c *Chooser) parse(arg string) (spec string, req api.LatestRequest, err err
 }
 
 // ChooseAll returns every snapshot that an argument without a path can mean: for "latest" or a date, that of each job.
+// If some can't be had, it returns the others together with the error.
 func (c *Chooser) ChooseAll(ctx context.Context, arg string) (all []*Chosen, err error) {
 	spec, req, err := c.parse(arg)
 	if err != nil {
@@ -77,7 +78,10 @@ func (c *Chooser) ChooseAll(ctx context.Context, arg string) (all []*Chosen, err
 	}
 	if spec != api.Latest {
 		s, _, err := c.ChooseEntry(ctx, arg, "", manifest.DepthEntry)
-		return []*Chosen{s}, err
+		if err != nil {
+			return nil, err
+		}
+		return []*Chosen{s}, nil
 	}
 	each, err := c.EachLatest(ctx, req)
 	for _, found := range each {

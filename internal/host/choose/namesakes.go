@@ -37,8 +37,8 @@ func (p *pathSearch) checkNamesakes(ctx context.Context) error {
 		case err != nil:
 			return fmt.Errorf("dataset %s has %s, and another may have one of its own; name one with --dataset: %w", best.Snapshot.Dataset, p.full, err)
 		case other.mayBeMadeUp() && !other.entry.Content.Equal(best.entry.Content):
-			return fmt.Errorf("snapshot %s of dataset %s and %s of dataset %s each have a %s of their own; name one by its ID, or with --dataset",
-				best.ID.Short(), best.Snapshot.Dataset, other.ID.Short(), other.Snapshot.Dataset, p.full)
+			return fmt.Errorf("%w several datasets: snapshot %s of dataset %s and %s of dataset %s each have a %s of their own; name one by its ID, or with --dataset",
+				latest.ErrAmbiguous, best.ID.Short(), best.Snapshot.Dataset, other.ID.Short(), other.Snapshot.Dataset, p.full)
 		}
 		passed = append(passed, [2]string{other.Snapshot.Host, other.Snapshot.Dataset})
 	}

@@ -23,6 +23,7 @@ const (
 
 // ChooseEntry returns the entry at a path below what arg means. Where "latest" could be of several
 // jobs, it is that of the newest which has the most of the path. It is never an older snapshot of the same job.
+// If a newer job leaves that choice in doubt, it is returned together with an error.
 func (c *Chooser) ChooseEntry(ctx context.Context, arg, below string, depth manifest.Depth) (*Chosen, *manifest.Entry, error) {
 	return c.chooseWith(ctx, func(ctx context.Context, arg string, narrow func(*api.LatestRequest), notify func(string, ...any)) (*Chosen, error) {
 		s, err := c.chooseAmong(ctx, arg, narrow, notify)

@@ -23,8 +23,8 @@ type Found struct {
 	Sites []*client.Site
 }
 
-// Each returns the latest snapshot of every current job, by host and dataset. It is Find for a command that takes them all,
-// and fails as that does if one can't be had.
+// Each returns the latest snapshot of every current job, by host and dataset. It is Find for a command that takes them all.
+// If some can't be had, it returns the others together with an error that names those.
 func (f *Fleet) Each(ctx context.Context, chosenSite bool, notify func(string, ...any)) (all []Found, err error) {
 	var jobs []*api.SnapshotInfo
 	for first, end := range f.Datasets() {
@@ -38,37 +38,40 @@ func (f *Fleet) Each(ctx context.Context, chosenSite bool, notify func(string, .
 			}
 		}
 	}
-	found, remarks := make([]Found, len(jobs)), make([][]string, len(jobs))
-	group, finding := errgroup.WithContext(ctx)
+	found, remarks, failures := make([]Found, len(jobs)), make([][]string, len(jobs)), make([]error, len(jobs))
+	var group errgroup.Group
 	group.SetLimit(findsAtOnce)
 	for i, job := range jobs {
-		group.Go(func() (err error) {
-			found[i], err = f.findJob(finding, job, chosenSite, func(format string, args ...any) {
+		group.Go(func() error {
+			found[i], failures[i] = f.findJob(ctx, job, chosenSite, func(format string, args ...any) {
 				remarks[i] = append(remarks[i], fmt.Sprintf(format, args...))
 			})
-			if err != nil && !errors.Is(err, ErrNone) { // Otherwise it has been forgotten, and one site had yet to hear.
-				return fmt.Errorf("host %s, dataset %s: %w", job.Snapshot.Host, job.Snapshot.Dataset, err)
-			}
-			return nil
+			return context.Cause(ctx)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	taken := map[record.ID]bool{}
+	taken, missed := map[record.ID]bool{}, []error{}
 	for i, one := range found {
-		if one.SnapshotInfo != nil && !taken[one.ID] {
+		switch s := &jobs[i].Snapshot; {
+		case errors.Is(failures[i], ErrNone): // It has been forgotten, and one site had yet to hear.
+		case failures[i] != nil:
+			missed = append(missed, fmt.Errorf("host %s, dataset %s: %w", s.Host, s.Dataset, failures[i]))
+		case !taken[one.ID]:
 			all, taken[one.ID] = append(all, one), true
-			for _, remark := range remarks[i] {
-				notify("%s", remark)
+			if unremarkable := len(jobs) > 1 && len(remarks[i]) == 1 && one.ID == jobs[i].ID; !unremarkable {
+				for _, remark := range remarks[i] {
+					notify("%s", remark)
+				}
 			}
 		}
 	}
 	for _, job := range f.Idle {
 		f.warn(Stopped(&job, "left out"))
 	}
-	if len(all) > 0 {
-		return all, nil
+	if len(all)+len(missed) > 0 {
+		return all, errors.Join(missed...)
 	}
 	info, sites, err := Find(ctx, f.reachable(), NoOthers, f.among, chosenSite, notify) // It says best why there is none.
 	if err != nil {

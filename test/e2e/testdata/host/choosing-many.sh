@@ -30,3 +30,9 @@ same "$(grep -c /in-etc .out)" 2
 meshvault export latest --host "$HOST*" --to archive --json >exported
 same "$(field snapshots <exported)" 4
 exits 1 "no such snapshot" meshvault export latest --host "$HOST-none*" --to archive
+
+# Two datasets each have a dump of one name.
+for name in shop stock; do echo $name | backup --dataset $name --stdin; done
+exits 1 "several datasets" dump latest /stdin
+exits 0 "" meshvault find -s latest --host "$HOST" /stdin
+same "$(grep -cx /stdin .out)" 2

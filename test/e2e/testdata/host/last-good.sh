@@ -53,3 +53,7 @@ meshvault forget "$(cat fast.good.id)"
 exits 1 "" meshvault restore-hosts "$HOST-fast" --target again --last-good
 grep "in its trash" .out
 absent "again/$HOST-fast/default"
+exits 1 "host $HOST-fast, dataset default: the last good" meshvault hold --host "$HOST-*" --last-good
+grep "Holding 2 snapshots" .out
+exits 1 "host $HOST-fast, dataset default: the last good" meshvault export --host "$HOST-*" --last-good --to rest
+grep "exported 2 snapshots" .out
