@@ -82,7 +82,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 
 	rows, seen, covered := make([]api.DatasetReport, 0, len(f.datasets.Values)), map[catalog.DatasetName]bool{}, retention.Covered(r)
 	for name, d := range f.datasets.Values {
-		row := j.dataset(name, d)
+		row := j.dataset(d)
 		row.TestRestore = f.tests.Values[name]
 		if row.TestRestore.Failed != nil && !row.Trashed {
 			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
@@ -109,7 +109,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	return hosts
 }
 
-func (j *judge) dataset(name catalog.DatasetName, now *digest) api.DatasetReport {
+func (j *judge) dataset(now *digest) api.DatasetReport {
 	expected := now.expected
 	if len(now.snapshots) == 0 {
 		row := j.describe(j.withSites(*now.trashed, now.claims[0]))
