@@ -82,3 +82,24 @@ func TestTheConsoleExplainsItself(t *testing.T) {
 		return strings.Contains(browser.ask(http.StatusOK, http.MethodGet, at(site.Nodes[0], "/hosts")), "another job")
 	})
 }
+
+func TestTheConsoleShowsASuspectSnapshotAndClones(t *testing.T) {
+	t.Parallel()
+	w := startWith(t, mesh.Config{Sites: 1, Nodes: 3})
+	site := w.Sites[0]
+	w.shell("for i in $(seq 20); do seq ${i}0000 ${i}6000 >doc-$i; done")
+	w.backup(site, "--machine-name", "original")
+	w.backup(site, "--machine-name", "clone")
+	good := w.backup(site, "--machine-name", "original")
+	w.shell("for i in $(seq 12); do head -c $(stat -c %s doc-$i) /dev/urandom >doc-$i.locked; rm doc-$i; done")
+	w.backup(site, "--machine-name", "original")
+	admin := w.signIn(w.Profile)
+	for page, all := range map[string][]string{
+		"/hosts":                         {">suspect<", ">two machines<"},
+		"/dataset?host=web&name=default": {">suspect<", "last good: <code>" + good[:8], ">machine "},
+	} {
+		for _, want := range all {
+			w.contains(admin.ask(http.StatusOK, http.MethodGet, at(site.Nodes[0], page)), want)
+		}
+	}
+}
