@@ -1,7 +1,9 @@
 package buckets
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
@@ -27,10 +29,11 @@ const (
 type call struct {
 	client context.Context //nolint:containedctx // Another caller may send the call.
 	// queued is zero unless it shares a request.
-	queued  time.Time
-	orders  []order
-	answers []answer
-	err     error
+	queued   time.Time
+	position position
+	orders   []order
+	answers  []answer
+	err      error
 }
 
 // Create implements bucket.Store.
@@ -46,7 +49,11 @@ func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 	if o.Show != nil && !bucket.IsDate(o.Show.Before) {
 		return s3err.InvalidArgument.Withf("The time must be before the year 10000.")
 	}
-	results, err := s.submit(ctx, id, []order{o})
+	at, err := s.positionOf(ctx, id)
+	if err != nil {
+		return content.Explain(err)
+	}
+	results, err := s.submit(ctx, id, at, []order{o})
 	if err != nil {
 		return err
 	}
@@ -55,6 +62,10 @@ func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 
 // Apply implements bucket.Store.
 func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
+	at, err := s.positionOf(ctx, id)
+	if err != nil {
+		return nil, content.Explain(err)
+	}
 	orders := make([]order, len(changes))
 	for i, change := range changes {
 		o, data := orderFor(change)
@@ -68,7 +79,7 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		o.Content = o.file.Content
 		orders[i] = o
 	}
-	return s.submit(ctx, id, orders)
+	return s.submit(ctx, id, at, orders)
 }
 
 // attach gives an order its bytes. If it has to put them together, it returns the hold on them.
@@ -95,8 +106,8 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	return made, nil
 }
 
-func (s *Store) submit(ctx context.Context, id bucket.ID, orders []order) ([]bucket.Result, error) {
-	c := &call{client: ctx, orders: orders}
+func (s *Store) submit(ctx context.Context, id bucket.ID, at position, orders []order) ([]bucket.Result, error) {
+	c := &call{client: ctx, position: at, orders: orders}
 	size, old := uint64(0), false
 	for i := range orders {
 		size += orders[i].Content.Size
@@ -143,7 +154,9 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
 	var files []gate.File
 	aim := gate.Shows
+	slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(a.position.Number, b.position.Number) }) // So none overtakes another.
 	for _, c := range calls {
+		req.Calls = append(req.Calls, arrived{len(c.orders), c.position})
 		for _, o := range c.orders {
 			req.Orders, files = append(req.Orders, o), append(files, o.file)
 			aim = min(aim, o.aim())

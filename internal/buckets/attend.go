@@ -2,6 +2,7 @@ package buckets
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -9,15 +10,14 @@ import (
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
-// A client that has given a write up repeats it at another node, and goes on. Its first try must not be made after that,
-// as it would when a paused or cut-off node returns. So a node reads its leader's clock, sees which of its clients
-// are still there, and only then sends their request. The leader sends back one whose reading has grown old.
+// A node withdraws the writes whose clients have left. A write without a position, at a site that still has nodes of release 0.5, needs
+// that look to be recent. So the node reads its leader's clock first, and the leader sends back a request whose reading has grown old.
 
 const (
 	// A node uses a reading for readingLife, and the leader takes a request for leeway after that reading.
 	// The leeway doubles each time that a request is sent back, so that a slow one gets through.
 	readingLife, leeway = 250 * time.Millisecond, time.Second
-	// longestWait is how long a small write waits for a client whose hanging up may have been lost. Most wait for a minute.
+	// longestWait is how long a small write without a position waits for a client whose hanging up may have been lost. Most wait for a minute.
 	longestWait = 50 * time.Second
 )
 
@@ -55,13 +55,13 @@ func (s *Store) isLate(req *request) bool {
 
 // hasLeft reports whether a call's client no longer waits for it.
 func (c *call) hasLeft() bool {
-	return rpc.HasLeft(c.client) || !c.queued.IsZero() && time.Since(c.queued) > longestWait
+	return rpc.HasLeft(c.client) || c.position.Number == 0 && !c.queued.IsZero() && time.Since(c.queued) > longestWait
 }
 
 // askAttended has the leader decide the request of some calls, without the orders of those whose clients have left.
 func (s *Store) askAttended(ctx context.Context, req request, calls []*call) (*reply, error) {
 	for tries := 0; ; tries++ {
-		if s.Group.Format() >= 5 {
+		if slices.ContainsFunc(calls, func(c *call) bool { return c.position.Number == 0 }) && s.Group.Format() >= 5 {
 			seen := s.reading.Load()
 			if seen == nil || tries > 0 || time.Since(seen.asked) > readingLife {
 				asked := time.Now()

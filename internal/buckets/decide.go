@@ -32,6 +32,8 @@ type decision struct {
 	err   error
 	// charged says that its records have been counted, so that a new draft needn't.
 	charged bool
+	// marks are those of its last draft.
+	marks map[object]mark
 }
 
 func (s *Store) serve(ctx context.Context, req *request) (*reply, error) {
@@ -53,7 +55,7 @@ func (s *Store) decideAll(waiting []*decision) {
 		defer cancel()
 		for err = nil; len(waiting) > 0 && (err == nil || errors.Is(err, journal.ErrMoved)); {
 			var settled int
-			settled, err = s.confirm(ctx, waiting)
+			settled, err = s.confirm(ctx, t, waiting)
 			waiting = waiting[settled:]
 		}
 		wait.Wake(t.written)
@@ -64,7 +66,7 @@ func (s *Store) decideAll(waiting []*decision) {
 }
 
 // confirm proposes one entry for the requests, and returns how many of them that has settled.
-func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, err error) {
+func (s *Store) confirm(ctx context.Context, t *term, waiting []*decision) (settled int, err error) {
 	id, creates := waiting[0].Bucket, false
 	for o := range ordersOf(waiting) {
 		change, _ := o.change()
@@ -82,11 +84,16 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 	if err != nil {
 		return 0, err
 	}
-	draft, err := s.chargedDraft(ctx, now, noRoom, waiting)
+	draft, err := s.chargedDraft(ctx, t, now, noRoom, waiting)
 	if err != nil {
 		return 0, err
 	}
 	progress, err := draft.Propose(ctx)
+	for i, d := range waiting {
+		if err == nil && i < progress.Applied || err != nil && !errors.Is(err, journal.ErrMoved) {
+			t.marks.add(d.marks, err == nil, s.rememberedObjects)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -107,9 +114,9 @@ func (s *Store) confirm(ctx context.Context, waiting []*decision) (settled int, 
 
 // chargedDraft decides some requests, and counts their records. If those don't fit the quota, it refuses the changes that would add any,
 // and at first tries to spare restic's locks.
-func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, noRoom error, waiting []*decision) (*journal.Draft, error) {
+func (s *Store) chargedDraft(ctx context.Context, t *term, now lockclock.Reading, noRoom error, waiting []*decision) (*journal.Draft, error) {
 	for b, kind := new(bill), ""; ; kind = "lock" {
-		draft := s.draft(ctx, now, noRoom, waiting, b)
+		draft := s.draft(ctx, t, now, noRoom, waiting, b)
 		if b.optional+b.needed == 0 {
 			return draft, nil
 		}
@@ -124,7 +131,7 @@ func (s *Store) chargedDraft(ctx context.Context, now lockclock.Reading, noRoom 
 	}
 }
 
-func (s *Store) draft(ctx context.Context, now lockclock.Reading, noRoom error, waiting []*decision, b *bill) (draft *journal.Draft) {
+func (s *Store) draft(ctx context.Context, t *term, now lockclock.Reading, noRoom error, waiting []*decision, b *bill) (draft *journal.Draft) {
 	id, places := waiting[0].Bucket, map[bucket.Position]bool{}
 	for o := range ordersOf(waiting) {
 		if _, at := o.change(); at.Key != "" {
@@ -137,19 +144,22 @@ func (s *Store) draft(ctx context.Context, now lockclock.Reading, noRoom error, 
 		draft.NoRoom = noRoom
 		draft.Prefetch(places)
 		longestLock := catalog.LongestLock(r)
+		ref := &referee{term: t, draft: draft, id: id, drafted: map[object]mark{}}
 		for _, d := range waiting {
+			d.marks = map[object]mark{}
+			ref.made = d.marks
 			owed := b
 			if d.charged {
 				owed = new(bill)
 			}
 			d.reply.Answers = make([]answer, len(d.Orders))
-			for i := range d.Orders {
+			for i, at := range d.positions() {
 				if refusal := refusals[d.Orders[i].By]; refusal != nil {
 					d.reply.Answers[i] = answerOf(bucket.Edit{}, refusal)
 				} else if _, withdrawn := slices.BinarySearch(d.Withdrawn, i); withdrawn {
 					d.reply.Answers[i] = answerOf(bucket.Edit{}, errWithdrawn)
 				} else {
-					d.reply.Answers[i] = answerOf(s.decide(r, id, draft, now, longestLock, &d.Orders[i], owed))
+					d.reply.Answers[i] = answerOf(s.decide(r, ref, now, longestLock, &d.Orders[i], at, owed))
 				}
 			}
 			draft.EndRequest(d.Ticket, d.Claim, kv.Encode(d.reply.Answers))
@@ -201,10 +211,11 @@ func (s *Store) awaitRoom(ctx context.Context, id bucket.ID) (noRoom error) {
 }
 
 // decide adds the edit of one order to a draft.
-func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lockclock.Reading, longestLock time.Duration, o *order, b *bill) (bucket.Edit, error) {
+func (s *Store) decide(r kv.Reader, ref *referee, now lockclock.Reading, longestLock time.Duration, o *order, at position, b *bill) (bucket.Edit, error) {
+	id, draft := ref.id, ref.draft
 	change, _ := o.change()
 	if _, exists := draft.Describe(); change == nil && !exists {
-		return bucket.Edit{}, s.create(r, id, draft, o, b)
+		return ref.admit(o, at, bucket.Info{}, func(bool) (bucket.Edit, error) { return bucket.Edit{}, s.create(r, id, draft, o, b) })
 	}
 	v, err := s.open(r, id, draft.View)
 	switch {
@@ -215,8 +226,10 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	case change == nil:
 		return bucket.Edit{}, s3err.BucketAlreadyOwnedByYou
 	case v.info.ReadOnly && o.RemoveBucket != nil:
-		draft.Show(nil)
-		return bucket.Edit{RemoveBucket: true}, nil
+		return ref.admit(o, at, v.info, func(bool) (bucket.Edit, error) {
+			draft.Show(nil)
+			return bucket.Edit{RemoveBucket: true}, nil
+		})
 	}
 	v.stamp = bucket.Stamp{Time: now.Clock, Write: draft.NextWrite()}
 	v.running, v.info.LongestLock = now.Running, min(v.info.LongestLock, longestLock)
@@ -227,7 +240,34 @@ func (s *Store) decide(r kv.Reader, id bucket.ID, draft *journal.Draft, now lock
 	if len(edit.Join) > 0 && sumOf(spansOf(draft.View, edit.Join)) != o.Joined {
 		return bucket.Edit{}, errPartsChanged
 	}
-	return b.addEdit(v, edit, o.Content, func() error { return draft.Make(edit, o.Content) })
+	if edit.Repeated != nil {
+		return edit, nil
+	}
+	return ref.admit(o, at, v.info, func(earlier bool) (bucket.Edit, error) {
+		if earlier {
+			return makeEarlier(v, draft, edit, o.Content, b)
+		}
+		return b.addEdit(v, edit, o.Content, func() error { return draft.Make(edit, o.Content) })
+	})
+}
+
+// makeEarlier makes an edit as if it had come just before the write that has replaced its key. An object goes straight to the trash.
+func makeEarlier(v *view, draft *journal.Draft, edit bucket.Edit, data content.Ref, b *bill) (_ bucket.Edit, err error) {
+	if edit.Add == nil {
+		return bucket.Edit{}, nil
+	}
+	if edit.Remove != nil {
+		if edit.Add.ID, err = bucket.IDBefore(edit.Remove, v.stamp); err != nil {
+			return bucket.Edit{}, err
+		}
+		edit.Remove = nil
+	}
+	return b.addEdit(v, edit, data, func() error {
+		if err := draft.Make(edit, data); err != nil {
+			return err
+		}
+		return draft.Make(bucket.Edit{Remove: edit.Add}, content.Ref{})
+	})
 }
 
 // create decides an order that makes a bucket whose name is free.

@@ -15,6 +15,9 @@ func (s *Store) LowerLimits() {
 	s.manySeals, s.sealSlowly, s.stepBytes = ManySeals, SealSlowly, StepBytes
 }
 
+// RememberLittle has a leader forget its marks after a few writes. It must be called while none is under way.
+func (s *Store) RememberLittle() { s.rememberedObjects = 2 }
+
 // HoldSeals keeps this node from sealing a bucket until release is called.
 func (s *Store) HoldSeals(ctx context.Context, id bucket.ID) (release func(), err error) {
 	return s.sealing.hold(ctx, id)

@@ -2,7 +2,6 @@ package buckets_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -14,110 +13,13 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/observe/status"
-	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
-	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
 // These show open bugs of docs/known-issues.md, and pass only while those are there. Each also has a case without the trigger.
-
-// putAtLeader does not wait behind the follower's requests.
-func (s site) putAtLeader(key string, data []byte) {
-	s.t.Helper()
-	n, size := s.Lead(), int64(len(data))
-	staged, err := n.Buckets.Stage(s.t.Context(), id, bucket.Place{}, size, bytes.NewReader(data))
-	s.must(err)
-	defer staged.Release()
-	_, err = s.try(n, bucket.Put{Key: key, Object: bucket.Object{Size: size}, Data: bucket.Span{Content: staged, Size: size}})
-	s.must(err)
-}
-
-func TestKnownBugAWriteThatWasGivenUpWithinASecondUndoesALaterOne(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		held time.Duration
-		want error
-	}{
-		"it is under way for half a second": {500 * time.Millisecond, s3err.NoSuchKey},
-		"it is under way for two seconds":   {2 * time.Second, nil},
-	} {
-		virtual.Run(t, name, func(t *testing.T) {
-			s, _ := start(t, 1, bucket.Settings{})
-			s.Eventually("the latest format", func() bool { return s.Follower().Group.Format() == version.Latest })
-			s.put("k", []byte("first"))
-			s.awaitSeal()
-
-			sent := make(chan struct{})
-			overtaken, overtake := context.WithCancel(t.Context())
-			defer overtake()
-			s.aroundNextRequest(func(decide func() error) error {
-				close(sent)
-				time.Sleep(c.held)
-				<-overtaken.Done()
-				return decide()
-			})
-			client, hangUp := context.WithCancel(t.Context())
-			var requests sync.WaitGroup
-			requests.Go(func() { _, _ = s.Follower().Buckets.Apply(client, id, bucket.Delete{Key: "k"}) }) // The key shows what came of it.
-			<-sent
-			hangUp()
-			s.putAtLeader("k", []byte("later"))
-			overtake()
-			requests.Wait()
-			time.Sleep(5 * time.Second)
-			if got, err := s.get(s.Lead(), "k"); !errors.Is(err, c.want) || err == nil && string(got) != "later" {
-				t.Errorf("the key has %q: %v", got, err)
-			}
-		})
-	}
-}
-
-func TestKnownBugACopyWhoseClientLeftUnheardUndoesALaterWrite(t *testing.T) {
-	t.Parallel()
-	for name, heard := range map[string]bool{"the hanging up is lost": false, "the node hears it": true} {
-		virtual.Run(t, name, func(t *testing.T) {
-			s, _ := start(t, 1, bucket.Settings{})
-			s.Eventually("the latest format", func() bool { return s.Follower().Group.Format() == version.Latest })
-			data, later, n := noise(1, 100_000), []byte("later"), s.Follower()
-			source := s.put("source", data)
-			s.awaitSeal()
-			duplicate := bucket.Put{Key: "k", Object: source.Object, Data: bucket.Span{Size: source.Size}}
-			s.must(n.Buckets.Read(t.Context(), id, func(v bucket.View) (err error) {
-				duplicate.Data.Content, err = v.Open(*source)
-				return err
-			}))
-			defer duplicate.Data.Content.Release()
-
-			wake := time.Now().Add(70 * time.Second)
-			s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-				if call.Path == keeper.Inspect.Path { // The disks stall the copy's check for rot.
-					time.Sleep(time.Until(wake))
-				}
-				return handle()
-			})
-			client, hangUp := context.WithCancel(t.Context())
-			defer hangUp()
-			var requests sync.WaitGroup
-			requests.Go(func() { _, _ = n.Buckets.Apply(client, id, duplicate) }) // The key shows what came of it.
-			// After a minute most clients have given up, and a small write has been withdrawn.
-			time.Sleep(time.Minute)
-			want := data
-			if heard {
-				hangUp()
-				want = later
-			}
-			s.putAtLeader("k", later)
-			s.has("k", later)
-			requests.Wait()
-			time.Sleep(15 * time.Second)
-			s.has("k", want)
-		})
-	}
-}
 
 // keeps reports whether the bucket, or else a restore point of a clash, has an object.
 func (s site) keeps(key string, data []byte) bool {

@@ -3,6 +3,7 @@ package buckets
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
@@ -24,10 +25,28 @@ type request struct {
 	// Claim covers the bytes of all the orders.
 	Claim  gate.Claim
 	Orders []order
-	// The node saw its clients waiting after Seen, but for those of the Withdrawn orders. Leeway is zero if it took no reading.
+	// Calls divide the orders. A node of release 0.5 names none.
+	Calls []arrived `cbor:",omitzero"`
+	// The node saw its clients waiting after their positions and after Seen, but for those of the Withdrawn orders.
+	// Leeway is zero if it took no reading.
 	Seen      reading       `cbor:",omitzero"`
 	Leeway    time.Duration `cbor:",omitzero"`
 	Withdrawn []int         `cbor:",omitzero"`
+}
+
+// arrived stands for one call in a request.
+type arrived struct {
+	Orders   int
+	Position position
+}
+
+// positions returns that of each order.
+func (r *request) positions() []position {
+	all := make([]position, 0, len(r.Orders))
+	for _, c := range r.Calls {
+		all = append(all, slices.Repeat([]position{c.Position}, c.Orders)...)
+	}
+	return append(all, make([]position, len(r.Orders)-len(all))...)
 }
 
 // reply has an answer to each order, unless the claim was overtaken or the request came late.

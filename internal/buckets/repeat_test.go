@@ -1,12 +1,8 @@
 package buckets_test
 
 import (
-	"bytes"
-	"context"
 	"errors"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -49,45 +45,4 @@ func TestARepeatedRequestGetsItsFirstAnswer(t *testing.T) {
 		s.loseNextAnswer()
 		s.must(s.Follower().Buckets.Create(t.Context(), id, bucket.Settings{}))
 	})
-}
-
-func TestAWriteThatItsClientGaveUpUndoesNoLaterOne(t *testing.T) {
-	for name, c := range map[string]struct {
-		held    time.Duration
-		hangsUp bool
-		want    string
-	}{
-		"its client hangs up":   {5 * time.Second, true, "later"},
-		"its client stays":      {5 * time.Second, false, ""},
-		"no hang-up gets there": {time.Minute, false, "later"},
-	} {
-		virtual.Run(t, name, func(t *testing.T) {
-			s, _ := start(t, 1, bucket.Settings{})
-			s.Eventually("the latest format", func() bool { return s.Follower().Group.Format() == version.Latest })
-			s.put("k", []byte("first"))
-			s.aroundNextRequest(func(decide func() error) error {
-				time.Sleep(c.held)
-				return decide()
-			})
-			client, hangUp := context.WithCancel(t.Context())
-			defer hangUp()
-			var requests sync.WaitGroup
-			requests.Go(func() { _, _ = s.Follower().Buckets.Apply(client, id, bucket.Delete{Key: "k"}) }) // The key shows what came of it.
-			time.Sleep(2 * time.Second)
-			if c.hangsUp {
-				hangUp()
-			}
-			later := []byte("later")
-			staged, err := s.Lead().Buckets.Stage(t.Context(), id, bucket.Place{}, int64(len(later)), bytes.NewReader(later))
-			s.must(err)
-			defer staged.Release()
-			_, err = s.try(s.Lead(), bucket.Put{Key: "k", Object: bucket.Object{Size: int64(len(later))}, Data: bucket.Span{Content: staged, Size: int64(len(later))}})
-			s.must(err)
-			requests.Wait()
-			time.Sleep(c.held)
-			if got, err := s.get(s.Lead(), "k"); string(got) != c.want {
-				t.Errorf("the key has %q: %v", got, err)
-			}
-		})
-	}
 }

@@ -3,7 +3,7 @@
 // A read waits until its node has caught up with the site's log, and then looks at one tree and the journal.
 // A write takes these steps:
 //
-//  1. The client's node stores its bytes (package content).
+//  1. The client's node stores its bytes (package content), and gets its position from the leader (arrival.go).
 //  2. That node gathers the bucket's waiting writes into one request, has the gate prove their bytes, and sends it to the leader (apply.go).
 //  3. The leader decides the bucket's waiting requests in turn, and confirms them all with one entry of the log (decide.go).
 //  4. The leader seals the journal: it edits the bucket's tree, and commits that through the gate as a snapshot (seal.go).
@@ -60,6 +60,8 @@ type Store struct {
 	// sending gathers this node's calls, and deciding the requests that it gets as the leader.
 	sending  lanes[*call]
 	deciding lanes[*decision]
+	// arriving gathers the calls that need a position.
+	arriving lanes[*question]
 	// sealing lets one seal of a bucket be made at a time, and creating one bucket of an owner.
 	sealing, creating lanes[struct{}]
 	// regained has the last finding of that type for each bucket.
@@ -69,9 +71,9 @@ type Store struct {
 	// reading is the last of the leader's clock, or nil.
 	reading atomic.Pointer[ownReading]
 	// These are the constants of their names, except in tests.
-	manySeals             int
-	stepBytes             int64
-	sealSlowly, firstHold time.Duration
+	manySeals, rememberedObjects int
+	stepBytes                    int64
+	sealSlowly, firstHold        time.Duration
 	// life ends when Run does.
 	life context.Context
 	end  context.CancelFunc
@@ -86,17 +88,21 @@ type term struct {
 	began time.Time
 	// written wakes the sealer.
 	written chan struct{}
+	// numbered is the last number that a position has been given.
+	numbered atomic.Uint64
+	marks    marks
 }
 
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
 func New(cfg Config) *Store {
 	s := &Store{
 		Config: cfg, Journal: journal.New(cfg.Group, cfg.Catalog, cfg.Chunks.Lenient.Nodes(), cfg.Sealer),
-		manySeals: manySeals, stepBytes: stepBytes, sealSlowly: sealSlowly, firstHold: firstHold,
+		manySeals: manySeals, stepBytes: stepBytes, sealSlowly: sealSlowly, firstHold: firstHold, rememberedObjects: rememberedObjects,
 		content: content.New(content.Config{Group: cfg.Group, Store: cfg.Chunks, Gate: cfg.Gate, Replicator: cfg.Replicator}),
 	}
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.
 	askLeader.Handle(cfg.Mux, s.serve)
+	askPosition.Handle(cfg.Mux, s.servePosition)
 	readClock.Handle(cfg.Mux, s.serveClock)
 	return s
 }

@@ -26,7 +26,7 @@ import (
 // host speaks the API by hand, as "web".
 type host struct {
 	*client.Site
-	t *testing.T
+	t testing.TB
 }
 
 func start(t *testing.T) (*meshtest.Site, host) { return startOneOf(t, 1) }
@@ -60,7 +60,7 @@ func serve(s *meshtest.Site, n *meshtest.Node, meter ingest.Meter, claimName fun
 	})
 }
 
-func hostAt(t *testing.T, m *gossiptest.Mesh, site *meshtest.Site) host {
+func hostAt(t testing.TB, m *gossiptest.Mesh, site *meshtest.Site) host {
 	var addrs []string
 	for _, n := range site.Nodes {
 		addrs = append(addrs, n.Addr)

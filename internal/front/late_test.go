@@ -98,3 +98,21 @@ func TestSimultaneousCommitsOfOneDatasetAreAllSaved(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkCommitsOfOneDataset times backups of one small file, of which several run at once.
+func BenchmarkCommitsOfOneDataset(b *testing.B) {
+	for _, atOnce := range []int{1, 8, 64} {
+		b.Run(fmt.Sprint(atOnce), func(b *testing.B) {
+			m, sites := meshtest.Start(b, meshtest.Options{Sites: 1, Setup: func(s *meshtest.Site, n *meshtest.Node) { serve(s, n, unmetered{}, anyName) }})
+			sites[0].Eventually("the latest format", func() bool { return sites[0].Follower().Group.Format() == version.Latest })
+			h := hostAt(b, m, sites[0])
+			for round := 0; b.Loop(); round++ {
+				var backups sync.WaitGroup
+				for i := range atOnce {
+					backups.Go(func() { h.backup(fmt.Sprint(round, " ", i), 1) })
+				}
+				backups.Wait()
+			}
+		})
+	}
+}

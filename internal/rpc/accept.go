@@ -91,6 +91,7 @@ func (a *acceptor) run(ctx context.Context, listener net.Listener, group *sync.W
 		switch {
 		case err == nil:
 			s, leave := &socket{Conn: direct(tcp)}, a.enter(unknown, tcp, a.maxUnknown)
+			s.arrival.expect(0)
 			a.mux.drain.watch(s, http.StateNew)
 			group.Go(func() { a.admit(ctx, s, leave) })
 		case ctx.Err() != nil:

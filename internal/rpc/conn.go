@@ -34,6 +34,9 @@ type socket struct {
 	// patient says that nobody takes the arrival of bytes for a sign of life.
 	patient bool
 
+	// arrival notes when the next bytes come, if it has been told to expect some.
+	arrival arrival
+
 	// TLS serialises reads.
 	expected  int    // bytes that are sure to follow what TLS has decrypted
 	streaming bool   // the last read filled the space that it was given
@@ -75,6 +78,7 @@ type batchReader interface {
 }
 
 func (s *socket) receive(p []byte) (n int, err error) {
+	s.arrival.await(s.Conn)
 	if r, ok := s.Conn.(batchReader); ok && s.patient {
 		n, err = r.readBatch(p, min(s.expected-recordBytes, wakeBytes)) // TLS may hold most of a record.
 	} else {

@@ -76,6 +76,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 			c.socket.onWrite = govern(c.socket.Conn, true)
 			m.serveMultiplexed(ctx, c)
 		default:
+			c.socket.arrival.expect(c.socket.arrival.waited()) // The first request has waited for the handshake too.
 			pages.queue.add(c)
 		}
 	}).run(ctx, listener, &serving)
@@ -107,9 +108,15 @@ func (m *Mux) httpServer(ctx context.Context, addr net.Addr, handler http.Handle
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return WithCaller(context.WithValue(ctx, connKey{}, c), c.(*acceptedConn).peer)
 		},
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
-		ConnState:         func(c net.Conn, state http.ConnState) { m.drain.watch(c.(*acceptedConn).socket, state) },
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+		ConnState: func(c net.Conn, state http.ConnState) {
+			s := c.(*acceptedConn).socket
+			if state == http.StateIdle {
+				s.arrival.expect(0)
+			}
+			m.drain.watch(s, state)
+		},
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
 	}

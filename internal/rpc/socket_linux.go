@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -72,6 +73,19 @@ func lastReceived(c net.Conn) (last time.Time) {
 		}
 	})
 	return last
+}
+
+// awaitBytes waits until a connection has something to read, and is then lastReceived.
+// It reads nothing, since that would let the peer send more.
+func awaitBytes(c net.Conn) time.Time {
+	if direct, ok := c.(*directConn); ok {
+		_ = direct.raw.Read(func(fd uintptr) bool { // The read that follows meets the same error.
+			var one [1]byte
+			_, _, err := unix.Recvfrom(int(fd), one[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			return !errors.Is(err, unix.EAGAIN)
+		})
+	}
+	return lastReceived(c)
 }
 
 // hungUp reports whether the peer has closed a connection, even if not all that it sent has been read.

@@ -13,6 +13,7 @@ func dropAfter(uintptr, time.Duration)                  {}
 func roundTrips(net.Conn) (least, lately time.Duration) { return 0, 0 }
 func sendingOf(net.Conn) Sending                        { return Sending{} }
 func lastReceived(net.Conn) time.Time                   { return time.Time{} }
+func awaitBytes(net.Conn) time.Time                     { return time.Time{} }
 func hungUp(net.Conn) bool                              { return false }
 func descriptorLimit() int                              { return math.MaxInt32 }
 func socketDelivery(uintptr) Delivery                   { return Delivery{} }

@@ -34,6 +34,8 @@ type conn struct {
 	onSuccess http.Header // headers that an error response must not have
 	started   bool
 
+	onEnd func() // is called when the whole body has been read, and may be nil
+
 	recheck func() error // may be nil
 	checked time.Time    // when it last passed
 }
@@ -78,7 +80,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	case err == nil || err == io.EOF:
 		// The time that the store takes does not count against the client.
 		_ = c.control.SetReadDeadline(time.Time{})
-		c.readErr = err
+		if c.readErr = err; err != nil && c.onEnd != nil {
+			c.onEnd()
+		}
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.readErr = s3err.RequestTimeout
 	default:

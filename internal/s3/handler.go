@@ -42,6 +42,8 @@ type Config struct {
 	Authorize func(ctx context.Context, accessKey, owner string) (context.Context, error)
 	// Recheck can end an authorized request. It is called every second or so while a body is sent or received.
 	Recheck func(ctx context.Context) error
+	// Waited, if set, says how long a request had been at this machine, or been held up by it, before the handler was called.
+	Waited func(ctx context.Context) time.Duration
 	// Domains are the lowercase names under which BUCKET.DOMAIN is served in host style. All other hosts are served in path style.
 	Domains []string
 	// Relayed, if set, reports whether the caller is another server with a Relay. The request is then read by that server's Domains.
@@ -132,6 +134,12 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 }
 
 func (h *handler) serve(r *request, raw *http.Request) (err error) {
+	// An object must be dated before its client read the file, and after all that the client did earlier. So the time
+	// that its request has waited here counts, but not back beyond its signature. No wrong clock can date it any earlier.
+	var waited time.Duration
+	if h.Waited != nil {
+		waited = h.Waited(r.ctx)
+	}
 	if r.query, err = url.ParseQuery(raw.URL.RawQuery); err != nil {
 		return s3err.InvalidURI
 	}
@@ -146,6 +154,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	if r.signature, err = claim.Verify(key.Secret, time.Now()); err != nil {
 		return err
 	}
+	r.arrived = r.arrived.Add(-min(waited, max(r.arrived.Sub(claim.Signed()), 0)))
 	if h.Authorize != nil {
 		authorized, err := h.Authorize(r.ctx, claim.AccessKey, key.Owner)
 		if other, ok := errors.AsType[*Relay](err); ok {
@@ -171,6 +180,11 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		return s3err.Overloaded
 	}
 	defer h.admission.leave(key.Owner, op.memory)
+	if store, ok := h.Store.(bucket.Expecter); ok && r.method != http.MethodGet && r.method != http.MethodHead {
+		if r.ctx, r.conn.onEnd = store.Expect(r.ctx, r.bucket); raw.ContentLength == 0 {
+			r.conn.onEnd()
+		}
+	}
 	return op.serve(r)
 }
 

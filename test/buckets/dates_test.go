@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/test/harness"
+	"github.com/meshvault/meshvault/test/lab/mesh"
 )
 
 // `aws s3 sync` skips a file that is no newer than its object, so an edit during the upload must be newer.
@@ -67,6 +69,48 @@ func TestAnObjectIsDatedByTheStartOfItsUpload(t *testing.T) {
 	points := pointsAt(t, site, host, *name, "--make")
 	harness.Exits(t, 0, site, nil, "bucket", "open", points[len(points)-1].ID.Short(), "--as", "good", "--before", file.edited.Add(time.Second).Format(time.RFC3339))
 	c.awaitNames("good", "early")
+}
+
+// The file may be edited while its PUT waits at a paused node, in a socket or for the handshake.
+func TestAnObjectIsDatedBeforeItsPutWaitedAtAPausedNode(t *testing.T) {
+	t.Parallel()
+	site := harness.Start(t, mesh.Config{Sites: 1}).Sites[0]
+	k, node := newKey(t, site, "db"), site.Nodes[0]
+	k.at(t, node).create("files")
+	harness.Eventually(t, "the latest format", func() bool { return siteStatus(t, site).Formats.BetweenSites == version.Latest })
+	if node == harness.Leader(t, site) {
+		node = site.Nodes[1]
+	}
+	clients := map[string]client{"small-new": k.at(t, node), "large-new": k.at(t, node), "small-open": k.at(t, node), "large-open": k.at(t, node)}
+	clients["small-open"].names("files")
+	clients["large-open"].names("files")
+	time.Sleep(2 * time.Second) // An idle connection does not count as a wait.
+
+	node.Pause()
+	sent := time.Now()
+	var puts sync.WaitGroup
+	for name, c := range clients {
+		data := noise(name, map[bool]int{false: 100, true: 1 << 20}[strings.HasPrefix(name, "large")])
+		puts.Go(func() {
+			if err := c.tryPut("files", name, data); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	time.Sleep(4 * time.Second)
+	edited := time.Now()
+	time.Sleep(time.Second) // Dates have whole seconds.
+	node.Resume()
+	puts.Wait()
+	listed, err := k.at(t, node).ListObjectsV2(t.Context(), &sdk.ListObjectsV2Input{Bucket: new("files")})
+	if harness.Check(t, err); len(listed.Contents) != len(clients) {
+		t.Errorf("%d objects are listed", len(listed.Contents))
+	}
+	for _, object := range listed.Contents {
+		if date := *object.LastModified; !date.Before(edited) || date.Before(sent.Truncate(time.Second)) {
+			t.Errorf("%s was sent at %v and edited at %v, and is dated %v", *object.Key, sent, edited, date)
+		}
+	}
 }
 
 // editedFile is edited as it is first read, and then takes two seconds, since dates have whole seconds.

@@ -49,7 +49,7 @@ func Serve(c Config) error {
 	}
 	c.Mux.Guest = door{s3.NewHandler(s3.Config{
 		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
-		Observe: c.Observe, Log: c.Log,
+		Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
 	}), own}
 	return nil
 }

@@ -33,6 +33,9 @@ type Draft struct {
 	full    bool
 	entry   entry
 	encrypt encryption
+	// These are nil until ChangedSince needs them.
+	lastPages map[string]uint64
+	pointed   record.Vector
 	// These belong to the request that is being decided.
 	outcome outcome
 	writes  []tree.Write

@@ -51,6 +51,13 @@ type Store interface {
 	Apply(ctx context.Context, id ID, changes ...Change) ([]Result, error)
 }
 
+// Expecter is a Store that orders changes by the arrival of their requests.
+type Expecter interface {
+	// Expect returns the context for a request that may change a bucket. Call arrived once the client has sent all of it.
+	// Otherwise the request counts as arriving with its change.
+	Expect(ctx context.Context, id ID) (_ context.Context, arrived func())
+}
+
 // State is a bucket at one moment. Each list is in ascending order of the method's arguments, comparing strings by their bytes,
 // and starts at the first item that is not before them. The arguments need not be valid keys or IDs.
 type State interface {

@@ -92,6 +92,15 @@ func newVersionID(stamp Stamp, newest *Version) (string, error) {
 	return fmt.Sprintf("%016x%s", inverted, stamp.Write), nil
 }
 
+// IDBefore returns the ID of a new version that counts as just older than another.
+func IDBefore(newer *Version, stamp Stamp) (string, error) {
+	inverted, err := strconv.ParseUint(newer.ID[:min(16, len(newer.ID))], 16, 64)
+	if err != nil {
+		return "", fmt.Errorf("version ID of %q: %w", newer.Key, err)
+	}
+	return fmt.Sprintf("%016x%s", inverted+1, stamp.Write), nil
+}
+
 // PlanID chooses the public ID of the version that a Put or a CompleteUpload will make. It returns none for a null version.
 func PlanID(s State, change Change) (string, error) {
 	edit, err := Decide(s, change)

@@ -45,6 +45,9 @@ type Claim struct {
 	lifetime  time.Duration
 }
 
+// Signed returns when the request was signed, by its client's clock.
+func (c *Claim) Signed() time.Time { return c.time }
+
 // IsSigned reports whether a request has an AWS signature of any version, valid or not.
 func IsSigned(r *http.Request) bool {
 	if strings.HasPrefix(r.Header.Get("Authorization"), "AWS") {

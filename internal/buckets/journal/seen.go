@@ -1,0 +1,79 @@
+package journal
+
+import (
+	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+// Seen says which writes a bucket had at some moment.
+type Seen struct {
+	// Writes has the recent logs of its tree, and the log of the site's own writes.
+	Writes   record.Vector
+	LastPage uint64
+}
+
+// SeenOf returns what a bucket has in a state.
+func SeenOf(r kv.Reader, id bucket.ID) Seen {
+	h := Load(r, id)
+	seen := Seen{h.State.Writes.Vector(), h.LastPage}
+	seen.Writes[ledger.Now(r).Log] = h.Numbered
+	return seen
+}
+
+// ChangedSince reports whether the bucket may have a write for a place that it had not seen. A place without a key stands for any.
+// It leaves out the draft's own writes, and those of the site's present log unless here is set.
+// It reads nothing if no other site's write has arrived, and here is not set.
+func (d *Draft) ChangedSince(seen Seen, at bucket.Position, here bool) (bool, error) {
+	if here && d.lastPageOf(at.Key) > seen.LastPage {
+		return true, nil
+	}
+	since := record.Vector{}
+	for _, last := range d.State.Writes.Recent {
+		if !seen.Writes.Has(last) && (here || last.Log != d.entry.Log) {
+			since[last.Log] = seen.Writes[last.Log]
+		}
+	}
+	if len(since) == 0 || at.Key == "" {
+		return len(since) > 0, nil
+	}
+	for log, seq := range since { // The tree no longer shows a delete that a restore point includes.
+		if d.inPoints()[log] > seq {
+			return true, nil
+		}
+	}
+	return d.State.ChangedSince(d.ctx, d.journal.nodes, at, since)
+}
+
+// inPoints returns the recent writes of the bucket that a restore point has too.
+func (d *Draft) inPoints() record.Vector {
+	if d.pointed == nil {
+		d.pointed = record.Vector{}
+		for e := range d.journal.catalog.Snapshots.Dataset(d.reader, d.id.Owner, record.PointsDataset(d.id.Name)) {
+			if point, err := tree.StateOf(&e.Snapshot); err == nil && d.State.Covers(point) { // No tree is emptied for one that can't be read.
+				d.pointed.Merge(point.Writes.Vector())
+			}
+		}
+	}
+	return d.pointed
+}
+
+// lastPageOf returns the number of the last page that has a write for a key, or for any if that is empty. It is zero if none has.
+func (d *Draft) lastPageOf(key string) uint64 {
+	if d.lastPages == nil {
+		d.lastPages = map[string]uint64{}
+		for n := d.SealedPage + 1; n <= d.LastPage; n++ {
+			d.lastPages[""] = n
+			for w := range d.journal.Writes(d.reader, d.id, n-1, n) {
+				for _, v := range []*bucket.Version{w.Remove, w.Add, w.Relock} {
+					if v != nil {
+						d.lastPages[v.Key] = n
+					}
+				}
+			}
+		}
+	}
+	return d.lastPages[key]
+}

@@ -1,0 +1,54 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// arrival learns from the kernel when some bytes reached the machine, which is long before they are read if the process was paused.
+type arrival struct {
+	expected atomic.Bool
+
+	mu sync.Mutex
+	// at is when they came, or zero if that is unknown. Their sender had been held up for held before that.
+	at   time.Time
+	held time.Duration
+}
+
+// expect says that the next bytes to be read are the first of something.
+func (a *arrival) expect(held time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.at, a.held = time.Time{}, held
+	a.expected.Store(true)
+}
+
+// await must be called before each read.
+func (a *arrival) await(c net.Conn) {
+	if a.expected.Load() && a.expected.Swap(false) {
+		at := awaitBytes(c)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.at = at
+	}
+}
+
+func (a *arrival) waited() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.at.IsZero() {
+		return a.held
+	}
+	return a.held + time.Since(a.at)
+}
+
+// Waited returns how long the Guest's request has been at this machine. The first on a connection counts the handshake too.
+func Waited(ctx context.Context) time.Duration {
+	if c, ok := ctx.Value(connKey{}).(*acceptedConn); ok {
+		return c.socket.arrival.waited()
+	}
+	return 0
+}
