@@ -35,7 +35,7 @@ type Draft struct {
 	encrypt encryption
 	// These are nil until ChangedSince needs them.
 	lastPages map[string]uint64
-	pointed   record.Vector
+	points    []tree.State
 	// These belong to the request that is being decided.
 	outcome outcome
 	writes  []tree.Write

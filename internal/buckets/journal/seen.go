@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -39,25 +41,27 @@ func (d *Draft) ChangedSince(seen Seen, at bucket.Position, here bool) (bool, er
 	if len(since) == 0 || at.Key == "" {
 		return len(since) > 0, nil
 	}
-	for log, seq := range since { // The tree no longer shows a delete that a restore point includes.
-		if d.inPoints()[log] > seq {
-			return true, nil
+	for _, point := range d.coveredPoints() { // The tree no longer shows a delete that a restore point has.
+		if slices.ContainsFunc(point.Writes.Recent, func(last record.Dot) bool { _, counts := since[last.Log]; return counts && !since.Has(last) }) {
+			if changed, err := point.ChangedSince(d.ctx, d.journal.nodes, at, since); changed || err != nil {
+				return true, nil //nolint:nilerr // A point that has yet to arrive may have such a write.
+			}
 		}
 	}
 	return d.State.ChangedSince(d.ctx, d.journal.nodes, at, since)
 }
 
-// inPoints returns the recent writes of the bucket that a restore point has too.
-func (d *Draft) inPoints() record.Vector {
-	if d.pointed == nil {
-		d.pointed = record.Vector{}
+// coveredPoints returns the states of the restore points whose writes the bucket has.
+func (d *Draft) coveredPoints() []tree.State {
+	if d.points == nil {
+		d.points = []tree.State{}
 		for e := range d.journal.catalog.Snapshots.Dataset(d.reader, d.id.Owner, record.PointsDataset(d.id.Name)) {
-			if point, err := tree.StateOf(&e.Snapshot); err == nil && d.State.Covers(point) { // No tree is emptied for one that can't be read.
-				d.pointed.Merge(point.Writes.Vector())
+			if point, err := tree.StateOf(&e.Snapshot); err == nil && d.State.Covers(point) { // No tree is emptied for one that can't be decoded.
+				d.points = append(d.points, point)
 			}
 		}
 	}
-	return d.pointed
+	return d.points
 }
 
 // lastPageOf returns the number of the last page that has a write for a key, or for any if that is empty. It is zero if none has.
