@@ -1,4 +1,4 @@
-// Package known holds a script for each open bug. The program run, beside this file, runs them.
+// Package known holds a script for each open bug, and for each limit of the promises that one can show. The program run, beside this file, runs them.
 package known
 
 import (
@@ -11,9 +11,13 @@ import (
 )
 
 func TestTheKnownIssuesListEachOpenBug(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
+	var page []byte
+	for _, name := range []string{"known-issues.md", "promises.md"} {
+		text, err := os.ReadFile("../../docs/" + name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		page = append(page, text...)
 	}
 	var listed []string
 	for _, row := range regexp.MustCompile("(?m)`([a-z]+/[a-z0-9-]+)` \\|$").FindAllSubmatch(page, -1) {

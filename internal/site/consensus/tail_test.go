@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/version"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -84,7 +85,7 @@ func TestALaggardThatOutlivesTheOthersDoesNotHoldUpTheirRestart(t *testing.T) {
 	})
 }
 
-// This shows an open bug of docs/known-issues.md, and passes only while that is there. Once it fails, make it a case of the first test.
+// This shows an open bug of docs/known-issues.md. Once it is fixed, make it a case of the first test.
 func TestKnownBugAColdStartWaitsForALaggardThatAloneHasTheLastEpoch(t *testing.T) {
 	for name, alone := range map[string]bool{"alone": true, "control": false} {
 		virtual.Run(t, name, func(t *testing.T) {
@@ -118,9 +119,8 @@ func TestKnownBugAColdStartWaitsForALaggardThatAloneHasTheLastEpoch(t *testing.T
 			}
 			restart(func() { s.SetDisk(0, first); s.SetDisk(1, second); s.SetDisk(2, third) })
 			time.Sleep(5 * time.Second)
-			if waits := !serves(); waits != alone {
-				t.Errorf("the site waits: %v", waits)
-			}
+			waits := !serves()
+			openbug.Report(t, alone, waits, "the site waits: %v", waits)
 			costs[0].Store(0)
 			expectEverywhere(t, s, "k", "late")
 		})

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// This shows an open bug of docs/known-issues.md. Once it fails, demand the minute in both cases, and delete the entry.
+// This shows an open bug of docs/known-issues.md. Once it is fixed, demand the minute in both cases, and delete the entry.
 // Each new leader waits again for the sites that are cut off, and so gets no further than the last. A minute of that is too slow for the race detector.
 func TestKnownIssueGCTakesOverAMinuteWhileTheLeadKeepsPassing(t *testing.T) {
 	for name, changes := range map[string]int{"once": 1, "every second": 61} {
@@ -30,9 +31,8 @@ func TestKnownIssueGCTakesOverAMinuteWhileTheLeadKeepsPassing(t *testing.T) {
 				time.Sleep(time.Second)
 				a.Leader().Group.Resign(t.Context())
 			}
-			if took := <-ended; took > time.Minute != (changes > 1) {
-				t.Errorf("it took %v", took)
-			}
+			took := <-ended
+			openbug.Report(t, changes > 1, took > time.Minute, "it took %v", took)
 		})
 	}
 }

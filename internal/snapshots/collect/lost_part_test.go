@@ -10,10 +10,11 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/gate"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// These show open bugs of docs/known-issues.md, and pass only while those are there. Each also has a case without the trigger.
+// These show open bugs of docs/known-issues.md. Each also has a case without the trigger.
 
 // startUpload returns a site at which host db has an unfinished upload, and the list and a chunk of that upload's one part.
 func startUpload(t *testing.T) (s *site, h *holding, list, data chunk.Name) {
@@ -49,9 +50,8 @@ func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
 			}
 			for range 2 {
 				s.awaitHealth()
-				if got := s.gc(); (s.stored(garbage) > 0) != lost || strings.Contains(got.Problem, h.Name) != lost {
-					t.Errorf("%d chunks of garbage are left: %+v", s.stored(garbage), got)
-				}
+				got := s.gc()
+				openbug.Report(t, lost, s.stored(garbage) > 0 || strings.Contains(got.Problem, h.Name), "%d chunks of garbage are left: %+v", s.stored(garbage), got)
 			}
 			h.Store(nil)
 			if got := s.gc(); s.stored(garbage) > 0 {
@@ -80,9 +80,8 @@ func TestKnownBugAnUploadThatHasLostAPartHoldsUpADrain(t *testing.T) {
 				}
 				return packs
 			}
-			if packs := waits(); (packs > 0) != needed {
-				t.Errorf("the nodes must keep the remains of %d packs", packs)
-			}
+			packs := waits()
+			openbug.Report(t, needed, packs > 0, "the nodes must keep the remains of %d packs", packs)
 			h.Store(nil)
 			if packs := waits(); packs > 0 {
 				t.Errorf("the remains of %d packs outlast the upload", packs)
@@ -113,9 +112,8 @@ func TestKnownBugNothingIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
 			garbage := fresh(20)
 			s.forget(s.backupOf("web", garbage))
 			s.awaitHealth()
-			if got := s.gc(); (s.stored(garbage) > 0) != returns || strings.Contains(got.Problem, "nothing can be freed") != returns {
-				t.Errorf("%d chunks of another host's later garbage are left: %+v", s.stored(garbage), got)
-			}
+			got := s.gc()
+			openbug.Report(t, returns, s.stored(garbage) > 0 || strings.Contains(got.Problem, "nothing can be freed"), "%d chunks of another host's later garbage are left: %+v", s.stored(garbage), got)
 		})
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// This shows an open bug of docs/known-issues.md, and passes only while that is there.
+// This shows an open bug of docs/known-issues.md.
 func TestKnownBugEachCommitAtALoneSiteReadsAllThatItReuses(t *testing.T) {
 	t.Parallel()
 	const stored = 2
@@ -35,9 +36,8 @@ func TestKnownBugEachCommitAtALoneSiteReadsAllThatItReuses(t *testing.T) {
 				}
 			}
 			for night := range 2 {
-				if _, got := commitReads(t, a, tree, base.ID, nil); got != c.reads {
-					t.Errorf("unchanged backup %d reads %d of its %d MiB", night, got, stored)
-				}
+				_, got := commitReads(t, a, tree, base.ID, nil)
+				openbug.Report(t, c.reads > 0, got > 0, "unchanged backup %d reads %d of its %d MiB", night, got, stored)
 			}
 		})
 	}
