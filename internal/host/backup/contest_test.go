@@ -144,8 +144,28 @@ func TestBothFilesAreKeptOnEachKindOfDisk(t *testing.T) {
 	}
 }
 
+// The first write below a folder of an image makes an overlay copy that folder, which gives it a new birth time.
+func TestOnAnOverlayOnlyAFolderThatWasReplacedIsDisplaced(t *testing.T) {
+	for name, c := range map[string]struct{ before, script, files, displaced string }{
+		"written to":             {":", "put a/d/new second", "a/d/f=first a/d/new=second a/g=other", ""},
+		"made anew":              {":", "rm -r a/d; put a/d/new second", "a/d/new=second a/g=other", "1/a/d/f=first"},
+		"made anew in its inode": {"rm -r a/d; put a/d/f first", "rm -r a/d; put a/d/new second", "a/d/new=second a/g=other", "1/a/d/f=first"},
+	} {
+		withHost(t, name, func(h *host) {
+			h.sh("put a/d/f first; put a/g other")
+			h.mountOverlay()
+			h.sh(c.before)
+			h.midway(c.script)
+			h.saveWith(0, 0)
+			h.expectFiles(c.files)
+			h.expectDisplaced(c.displaced)
+		})
+	}
+}
+
+// mountOverlay makes what the host has so far the lower layer.
 func (h *host) mountOverlay() {
-	if err := unix.Mount("overlay", h.dir, "overlay", 0, fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", h.TempDir(), h.TempDir(), h.TempDir())); err != nil {
+	if err := unix.Mount("overlay", h.dir, "overlay", 0, fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", h.dir, h.TempDir(), h.TempDir())); err != nil {
 		h.Skip("an overlay needs privileges:", err)
 	}
 	h.Cleanup(func() { h.must(unix.Unmount(h.dir, unix.MNT_DETACH)) })
