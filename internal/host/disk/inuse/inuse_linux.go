@@ -99,7 +99,7 @@ func diskUser(f *os.File, target object, size uint64) string {
 		return user
 	case locked:
 		return lockingEmulator
-	case written && !s.hasVisibleWriter() && tryLease(f, unix.F_RDLCK) != nil:
+	case written && !s.hasVisibleWriter() && !hasMappedWriter(target) && tryLease(f, unix.F_RDLCK) != nil:
 		return unseenProgram
 	}
 	return ""

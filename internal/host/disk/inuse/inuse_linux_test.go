@@ -83,6 +83,22 @@ func TestEachCallerMindsItsUsers(t *testing.T) {
 		}
 		t.Cleanup(func() { _, _ = unix.Close(pair[0]), unix.Close(pair[1]) })
 	}
+	// A program may close a file once it has mapped it.
+	mapping := func(protection int) func(*testing.T, *os.File) {
+		return func(t *testing.T, f *os.File) {
+			memory, err := unix.Mmap(int(f.Fd()), 0, 1, protection, unix.MAP_SHARED)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = unix.Munmap(memory) })
+		}
+	}
+	unseenBesideReader := func(t *testing.T, f *os.File) {
+		unseen(t, f)
+		reader := open(t, f.Name(), os.O_RDONLY)
+		defer reader.Close()
+		mapping(unix.PROT_READ)(t, reader)
+	}
 	overlay := func(t *testing.T, f *os.File) {
 		if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 			t.Fatal(err)
@@ -107,6 +123,9 @@ func TestEachCallerMindsItsUsers(t *testing.T) {
 		"a writer":         {process, os.O_WRONLY, "xxxx.", `("sleep")`},
 		"an unseen writer": {unseen, os.O_RDWR, "xxxxx", unseenProgram},
 		"an overlay":       {overlay, os.O_RDWR, "xxxxx", "process"},
+
+		"a writer's mapping":                         {mapping(unix.PROT_READ | unix.PROT_WRITE), os.O_RDWR, "xxxx.", "in use"},
+		"an unseen writer beside a reader's mapping": {unseenBesideReader, os.O_RDWR, "xxxxx", unseenProgram},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFile(t, 1)

@@ -145,6 +145,21 @@ func (s search) hasVisibleWriter() bool {
 	})
 }
 
+// hasMappedWriter reports whether a program other than QEMU can write to a file through a mapping. It may have closed the file since.
+func hasMappedWriter(file object) bool {
+	return slices.ContainsFunc(processes(), func(p procfs.Proc) bool {
+		mappings, _ := p.ProcMaps()
+		return slices.ContainsFunc(mappings, func(m *procfs.ProcMap) bool {
+			if m.Inode != file.inode || !m.Perms.Write || !m.Perms.Shared {
+				return false
+			}
+			// On btrfs and overlays, a mapping shows another device than its file does.
+			named, _ := objectAt(fmt.Sprintf("/proc/%d/root%s", p.PID, m.Pathname))
+			return (m.Dev == file.device || named == file) && !isEmulator(p)
+		})
+	})
+}
+
 // mount only names a user. A mount in another namespace shows as a device, or makes Linux refuse O_EXCL.
 func (s search) mount() string {
 	mounts, _ := procfs.GetMounts()
