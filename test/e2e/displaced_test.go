@@ -43,6 +43,21 @@ func (w *world) saveWhile(gate, script string) (id string) {
 	return reply.ID
 }
 
+func TestAPathInAReplacedFolderIsNotSaidToBeMissing(t *testing.T) {
+	w := start(t, 1, 3)
+	w.shell("mkdir -p conf.d/app; echo first >conf.d/app/old; touch conf.d/gate")
+	id := w.saveWhile("conf.d/gate", "rm -r conf.d/app; echo second >conf.d/app")
+	old := w.source + "/conf.d/app/old"
+	for _, args := range [][]string{{"restore", id + ":" + old, "--target", t.TempDir()}, {"dump", "latest", old}, {"ls", id, old}} {
+		if _, said := w.say(1, args...); !strings.Contains(said, "/meshvault-displaced/1"+old) {
+			t.Errorf("%q says %q", args, said)
+		}
+	}
+	if _, said := w.say(1, "dump", id, old+"er"); !strings.Contains(said, "has no "+old+"er; it holds") {
+		t.Errorf("dump says %q", said)
+	}
+}
+
 func TestEveryCommandReachesADisplacedFile(t *testing.T) {
 	w := start(t, 1, 3)
 	w.shell("mkdir conf.d; echo first >conf.d/app; touch conf.d/gate")

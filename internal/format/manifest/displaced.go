@@ -31,6 +31,23 @@ func FindDisplaced(ctx context.Context, src chunk.Source, root chunk.Name) (*Ent
 	}
 }
 
+// DisplacedPaths returns where the tree at root keeps the displaced entries that had a path, the earliest first, as far as it can be read.
+func DisplacedPaths(ctx context.Context, src chunk.Source, root chunk.Name, path string) (paths []string) {
+	folder, _ := FindDisplaced(ctx, src, root)
+	if folder == nil {
+		return nil
+	}
+	for generation, err := range Entries(ctx, src, folder.Tree) {
+		if err != nil {
+			break
+		}
+		if _, err := Lookup(ctx, src, generation.Tree, path); err == nil {
+			paths = append(paths, "/"+folder.Name+"/"+generation.Name+path)
+		}
+	}
+	return paths
+}
+
 // AddDisplaced returns the top node of the tree at root once that has folder, which it marks and names, as its folder of displaced entries.
 func AddDisplaced(ctx context.Context, src chunk.Source, root chunk.Name, folder Entry, emit Emit) (chunk.Name, error) {
 	folder.Displaced = true

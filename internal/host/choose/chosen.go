@@ -53,6 +53,10 @@ func (s *Chosen) Lookup(ctx context.Context, below string, depth manifest.Depth)
 	}
 	e, err := manifest.Lookup(ctx, s.Src, s.Snapshot.Root, full)
 	if errors.Is(err, manifest.ErrNotFound) {
+		if kept := manifest.DisplacedPaths(ctx, s.Src, s.Snapshot.Root, full); len(kept) > 0 {
+			return nil, NoSuchPathError{fmt.Errorf("snapshot %s has %s only as displaced, since a folder above it was replaced during the backup; name %s",
+				s.ID.Short(), full, strings.Join(kept, " or "))}
+		}
 		return nil, NoSuchPathError{fmt.Errorf("snapshot %s has no %s; it holds %s", s.ID.Short(), full, strings.Join(SourcePaths(&s.Snapshot), ", "))}
 	}
 	return e, err
