@@ -13,9 +13,11 @@ The narrower gaps showed a second fault. The trash gave up a branch's last snaps
 **Test.** `TestForgettingTheNewestSnapshotsWidensNoGap`, `TestBackupsThatAreEachForgottenLeaveOneAWeek` and `TestAForgottenJobDoesNotUnravelFromItsEnd`.
 
 **The 27 hours** stayed as a bug of their own. Dropping them closed the gap, but the floor then added up to 13 snapshots to `--keep-last 1` in place of 11, and at least two to the policy for which the manual promises none.
-So from format 6 on, a commit records the date of its job's previous commit, even a forgotten one. A step is empty only if that is the date of the snapshot to which it leads. The allowance has gone, and so has the search for freed ancestors.
-`TestForgettingTheNewestOfAFrequentJobWidensNoGap` shows it. The floor adds what it did to nightly jobs, and at most 9 snapshots to a weekly one in place of 10.
+So from format 6 on, a commit records the date of its job's previous commit, even a forgotten one. A step is empty only if that is the date of the snapshot to which it leads. The search for freed ancestors has gone.
+`TestForgettingTheNewestOfAFrequentJobWidensNoGap` shows it.
 
 **Cost.** A job that is wholly forgotten keeps one more snapshot in the trash. A record has seven more bytes, and a commit reads up to 100 snapshots of its dataset, usually one.
 Records of earlier releases don't tell, so for five weeks the floor keeps about two more of a nightly job. So it does for clones that alternate.
-If a job's newest snapshots are freed before its next backup, nothing is left to tell of them, and the gap is wider by their span. That takes the recovery kit, or a trash period under a day.
+If a job's newest snapshots are freed before its next backup, nothing is left to tell of them. That takes the recovery kit, or a trash period under a day.
+That change first dropped the limit of 27 hours, which saved a weekly job one snapshot. But such a gap was then wider by the whole span of the freed ones, and so worse than before.
+Now a step must meet both tests (`TestFreeingTheNewestSnapshotsBeforeTheNextBackupWidensAGapByTheOverrunAtMost`).

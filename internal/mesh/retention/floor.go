@@ -34,9 +34,13 @@ var tiers = []tier{
 	{gap: 12 * week, period: year, reason: "floor: one in twelve weeks for a year"},
 }
 
+// overrun is how much wider an exact gap may be up to the next snapshot. No record tells of
+// snapshots that were freed before the next backup, so a step that looks empty may have had some.
+const overrun = day + 3*time.Hour
+
 // covers reports whether a kept snapshot can stand in for all up to next, from which the step leads back.
 func (t tier) covers(rung *candidate, s step, next *candidate) bool {
-	return near(rung, next, t.gap) || t.exact && s.direct && near(rung, s.to, t.gap)
+	return near(rung, next, t.gap) || t.exact && s.direct && near(rung, s.to, t.gap) && near(rung, next, t.gap+overrun)
 }
 
 // maxRungs is how many kept ancestors are tried in a snapshot's place. Trying too few can only keep more.

@@ -162,7 +162,7 @@ func TestWhatTheFloorAdds(t *testing.T) {
 		"nightly, last 3":                      {counts{api.Last: 3}, day, 11, 12},
 		"nightly, last 1":                      {counts{api.Last: 1}, day, 11, 12},
 		"four a day, last 3":                   {counts{api.Last: 3}, day / 4, 12, 13},
-		"weekly, last 3":                       {counts{api.Last: 3}, week, 9, 10},
+		"weekly, last 3":                       {counts{api.Last: 3}, week, 10, 10},
 		"monthly, last 3":                      {counts{api.Last: 3}, 30 * day, 7, 8},
 		"nightly, daily 14 monthly 12":         {counts{api.Daily: 14, api.Monthly: 12}, day, 6, 7},
 		"nightly, daily 7 weekly 4 monthly 12": {counts{api.Daily: 7, api.Weekly: 4, api.Monthly: 12}, day, 5, 6},
@@ -349,5 +349,28 @@ func TestForgettingTheNewestOfAFrequentJobWidensNoGap(t *testing.T) {
 	}
 	if !slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired }) {
 		t.Error("nothing is left of the week up to the last forgotten snapshot")
+	}
+}
+
+// No record tells of snapshots that were freed before the next backup, so the step to that backup looks empty.
+func TestFreeingTheNewestSnapshotsBeforeTheNextBackupWidensAGapByTheOverrunAtMost(t *testing.T) {
+	for last := 7; last < 21; last++ {
+		for freed := 1; freed < 7; freed++ {
+			w := newWorld(1, api.Policy{Keep: counts{api.Last: 10}})
+			w.trash = 0
+			for night := range last + 30 {
+				w.now = time.Duration(night) * (day - time.Minute)
+				w.backup(0, 0)
+				if night == last {
+					for _, s := range w.all[last+1-freed:] {
+						s.Expired, s.expired = true, w.now
+					}
+				}
+				w.apply(0)
+			}
+			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired }) {
+				t.Errorf("with %d freed, nothing is left of the week up to night %d", freed, last)
+			}
+		}
 	}
 }
