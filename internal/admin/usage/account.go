@@ -160,7 +160,7 @@ func (all account) spent(l *book, r kv.Reader, host string, own *attempt, match 
 	for _, cost := range slices.AppendSeq(told, catalog.FreedCostsOf(r, host, now.Add(-api.Night), now.Add(api.Night))) {
 		byBackup[cost.Key] = max(byBackup[cost.Key], cost.Bytes)
 	}
-	total := clocks.addedTonight(l.Catalog.Snapshots, r, host)
+	total := clocks.addedTonight(l.Catalog, r, host)
 	for key, bytes := range byBackup {
 		if _, listed := l.Catalog.Snapshots.ByKey(r, key); !listed && key != own.ID.Key {
 			total += bytes

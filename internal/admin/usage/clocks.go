@@ -33,7 +33,7 @@ func (c clocks) isOver(a *attempt) bool { return isOver(c.here(a.ID.Site, a.Last
 func isOver(t time.Time) bool { return clock.Now().Sub(t).Abs() > api.Night }
 
 // addedTonight returns what a host's saved backups have added in the last night, at any site.
-func (c clocks) addedTonight(snapshots *catalog.Snapshots, r kv.Reader, host string) (bytes uint64) {
+func (c clocks) addedTonight(known *catalog.Catalog, r kv.Reader, host string) (bytes uint64) {
 	now := clock.Now()
 	slowest := now
 	for _, ahead := range c {
@@ -45,13 +45,25 @@ func (c clocks) addedTonight(snapshots *catalog.Snapshots, r kv.Reader, host str
 		if slowest.Sub(cost.Time) > api.Night {
 			break
 		}
+		tonights := !isOver(cost.Time)
 		if len(c) > 0 {
-			e, _ := snapshots.Lookup(r, cost.Snapshot)
-			cost.Time = c.here(e.Snapshot.Origin, cost.Time)
+			e, _ := known.Snapshots.Lookup(r, cost.Snapshot)
+			tonights = c.isTonights(e.Snapshot.Origin, cost.Time, known.Trash.Elapsed(r)-e.Arrived)
 		}
-		if !isOver(cost.Time) {
+		if tonights {
 			bytes += cost.Bytes
 		}
 	}
 	return bytes
+}
+
+// isTonights reports whether a site's backup, which this site has known for so long, was saved in the last night.
+//
+// That site's clock may have been set back since, which makes all its earlier backups look younger. But no backup is
+// younger than its arrival. And a date that is far ahead of its own site's clock says nothing by that clock, so it goes by this site's.
+func (c clocks) isTonights(site string, date time.Time, knownFor time.Duration) bool {
+	if here := c.here(site, date); here.Sub(clock.Now()) <= api.Night {
+		date = here
+	}
+	return knownFor <= api.Night && !isOver(date)
 }
