@@ -72,7 +72,8 @@ func TestPresignedURLs(t *testing.T) {
 
 	for query, code := range map[string]string{
 		"86400": "OK", "60": "AccessDenied", "604801": "AuthorizationQueryParametersError",
-		"86400&x-amz-checksum-mode=ENABLED": "OK", "86400&x-amz-server-side-encryption-customer-algorithm=AES256": "NotImplemented",
+		"86400&x-amz-checksum-mode=ENABLED": "OK", "86400&x-amz-request-payer=requester": "OK",
+		"86400&x-amz-server-side-encryption-customer-algorithm=AES256": "NotImplemented",
 	} {
 		r := s.request("GET", "/backups/a%20b?X-Amz-Expires="+query, "")
 		url, _, err := signer.PresignHTTP(t.Context(), s.credentials(), r, "UNSIGNED-PAYLOAD", "s3", "any-region", time.Now().Add(-time.Hour))

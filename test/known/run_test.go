@@ -26,10 +26,12 @@ func TestRunNamesEachScriptThatLacksTheExpectedVerdict(t *testing.T) {
 	}{
 		{"every bug shows", "--report", wrong, wrong, true, false},
 		{"a bug does not show", "--report", wrong, right, true, true},
+		{"a bug's set-up fails", "--report", wrong, "echo SETUP FAILED: no disk; exit 2", true, true},
 		{"every script is right", "--jobs=1", right, right, true, false},
 		{"a bug is back", "--jobs=1", right, wrong, false, true},
 		{"a set-up fails", "--jobs=1", right, "echo SETUP FAILED: no disk; exit 2", false, true},
 		{"a script ends without a verdict", "--jobs=1", right, "exit 0", false, true},
+		{"every control is right", "--control", right, right, true, false},
 		{"a control is wrong", "--control", right, wrong, false, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
