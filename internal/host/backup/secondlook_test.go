@@ -5,6 +5,7 @@ package backup_test
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,7 +54,7 @@ func (h *host) mountDisk(name, kind string) {
 }
 
 func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
-	// The snapshot must have want, all that the walk had read before the change, and all that the sources have after it.
+	// The snapshot must have want, all that the walk had read before the change, and under its name all that the sources have after it.
 	// Each change also touches a folder ahead of the walk, as on any live server.
 	for name, c := range map[string]struct {
 		before, change string
@@ -164,24 +165,28 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			h.options.Exclude.Markers = []backup.Marker{{Name: ".nobackup"}}
 			h.must(h.options.Exclude.Patterns.Add("*.old", false))
 			h.sh("mkdir z; " + c.before)
-			owed := h.textsBefore("m")
+			read := h.textsBefore("m")
 			h.midway("put z/lock; rm z/lock; " + c.change)
 			h.saveWith(0, 0)
-			for _, text := range slices.Concat(owed, c.want, h.textsBefore("~")) {
+			for _, text := range slices.AppendSeq(c.want, maps.Values(read)) {
 				h.expectSomewhere([]byte(text))
+			}
+			for name := range h.textsBefore("~") {
+				h.expectNewest(name)
 			}
 		})
 	}
 }
 
-// textsBefore returns those of the files whose paths come before a name, and that no pattern *.old excludes.
-func (h *host) textsBefore(name string) (texts []string) {
+// textsBefore returns, by name, those of the files whose paths come before a name, and that no pattern *.old excludes.
+func (h *host) textsBefore(name string) map[string]string {
+	texts := map[string]string{}
 	h.must(filepath.WalkDir(h.dir, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || !d.Type().IsRegular() || path >= h.path(name) || strings.HasSuffix(path, ".old") {
 			return err
 		}
 		data, err := os.ReadFile(path)
-		texts = append(texts, string(data))
+		texts[strings.TrimPrefix(path, h.dir+"/")] = string(data)
 		return err
 	}))
 	return texts
