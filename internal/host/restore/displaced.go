@@ -37,9 +37,11 @@ func (r *restorer) onlyLeadsToDisplaced(path *manifest.Path, e *manifest.Entry) 
 	return (e.Displaced || e.IsMadeUp()) && r.isDisplaced(path)
 }
 
-// sparesDisplaced reports whether a path is a folder of displaced entries that Delete must leave: this restore's, or another layer's.
+// sparesDisplaced reports whether a path is a folder of displaced entries that Delete must leave without a word:
+// this restore's, another layer's, or any in a target from whose top nothing is deleted.
 func (r *restorer) sparesDisplaced(path *manifest.Path) bool {
-	return path.Depth() == r.base.Depth()+1 && (r.isDisplaced(path) || r.layered && strings.HasPrefix(path.Name(), browse.DisplacedPrefix))
+	sparesAll := r.layered || r.Entry.Partial
+	return path.Depth() == r.base.Depth()+1 && (r.isDisplaced(path) || sparesAll && strings.HasPrefix(path.Name(), browse.DisplacedPrefix))
 }
 
 // countDisplaced counts an outcome if it says that the target has a displaced entry, and reports whether it did. r.tally.mu is held.

@@ -4,6 +4,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"path"
@@ -126,6 +127,27 @@ func TestDeleteRemovesAnotherSnapshotsDisplacedFilesUnlessThatMayBeALayer(t *tes
 		}
 		f.run()
 		f.holdsTexts("/log=third D/1/log=first D/2/log=second" + left)
+	}
+}
+
+// --delete removes nothing from the top of a whole system. An earlier night's folder there is no sign that the backup missed anything.
+func TestAnotherSnapshotsDisplacedFilesAreNoReasonToWarn(t *testing.T) {
+	for name, warnings := range map[string]int{"meshvault-displaced-0000": 0, "other": 1} {
+		f := newFixture(t)
+		f.opts.Path, f.opts.Delete, f.opts.Sources = "/", true, []string{"/"}
+		f.must(os.MkdirAll(f.path(name), 0o700))
+		f.must(os.WriteFile(f.path(name+"/log"), []byte("earlier"), 0o600))
+		f.loadDisplaced()
+		var got []Outcome
+		f.opts.Report = func(o Outcome) {
+			if errors.Is(o.Err, errPartialFolder) {
+				got = append(got, o)
+			}
+		}
+		f.must(Run(t.Context(), f.src, f.opts, new(Tally)))
+		if f.holdsTexts(allDisplaced + " /" + name + "/log=earlier"); len(got) != warnings {
+			t.Errorf("%s gives %d warnings", name, len(got))
+		}
 	}
 }
 
