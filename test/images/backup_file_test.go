@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/host/scan"
@@ -64,6 +65,45 @@ func stoppedMachine(h *vmHost) {
 	h.img("snapshot", "-a", "before", d.file)
 	d.want = before
 	night(reads)
+}
+
+// Without --trust-times, an image is skipped only on a file system that is known to keep times.
+func timesOfAStoppedImage(h *vmHost) {
+	d := h.newDisk("a", "qcow2")
+	h.img("create", "-f", "raw", h.path("lun"), "128M")
+	device := loopDevice(h.T, h.path("lun"))
+	tool(h.T, "mkfs.ext4", "-q", "-I", "256", device)
+	for kind, read := range map[string]bool{"ext4": skips, "tmpfs": reads} {
+		tool(h.T, "mount", "--mkdir", "-t", kind, device, h.path(kind))
+		h.Cleanup(func() { _ = exec.Command("umount", "--lazy", h.path(kind)).Run() })
+		tool(h.T, "cp", d.file, h.path(kind))
+		time.Sleep(2 * scan.Tick)
+		flags := []string{"--qcow2", h.path(kind + "/a.qcow2"), "--as", "disk"}
+		h.backup("", flags...)
+		n := h.backup("", flags...)
+		if h.holds(n, "/disk", d.want); (n.Read >= cluster) != read {
+			h.Errorf("on %s it has read %d bytes again", kind, n.Read)
+		}
+	}
+}
+
+// QEMU still reads an image that it has marked as corrupt, but no guest can start from it.
+func corruptImage(h *vmHost) {
+	const featuresAt, corruptBit = 79, 2
+	d := h.newDisk("a", "qcow2")
+	top := d.overlay("top")
+	if n := h.backup("", "--qcow2", top.file, "--as", "disk"); strings.Contains(n.said, "as corrupt") {
+		h.Errorf("it said %q", n.said)
+	}
+	image := contentOf(h.T, d.file)
+	image[featuresAt] |= corruptBit
+	h.must(os.WriteFile(d.file, image, 0o600))
+	for _, file := range []string{d.file, top.file} {
+		n := h.backup("", "--qcow2", file, "--as", "disk")
+		if h.holds(n, "/disk", d.want); !strings.Contains(n.said, d.file+" as corrupt") {
+			h.Errorf("it said %q", n.said)
+		}
+	}
 }
 
 // What a backup does with a stopped machine's image.

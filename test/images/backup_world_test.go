@@ -35,6 +35,8 @@ func TestBackups(t *testing.T) {
 		"a list that does not count":           listThatDoesNotCount,
 		"a bitmap that lies":                   bitmapThatLies,
 		"four terabytes":                       fourTerabytes,
+		"the times of an image":                timesOfAStoppedImage,
+		"a corrupt image":                      corruptImage,
 		"a stopped machine":                    stoppedMachine,
 		"changes below the image":              changesBelowTheImage,
 		"the template of a running machine":    runningMachinesTemplate,

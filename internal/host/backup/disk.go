@@ -72,6 +72,9 @@ func (t *task) saveDisk(at *target) {
 		t.finish(at, disk.Unreadable)
 		return
 	}
+	if disk.Warning != "" {
+		t.report(Notice, t.path, at.out.Name, disk.Warning)
+	}
 	if t.old.onlyAlike { // The folder of another machine may well have a disk of this name.
 		old = nil
 	}

@@ -38,6 +38,8 @@ type Disk struct {
 	Files, Formats []string
 	// Slice is the part of its file or device that the disk has, or is empty.
 	Slice Range
+	// Warning, unless empty, is told to the user. The disk is saved all the same.
+	Warning string
 	// Unreadable, unless nil, says why the disk has no Export.
 	Unreadable error
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -36,6 +37,9 @@ func openFile(ctx context.Context, file File, stored string) (*image.View, error
 	disk := &image.Disk{Path: stored, Torn: watchFiles(info.backingFiles())}
 	for _, layer := range info.layers() {
 		disk.Files, disk.Formats = append(disk.Files, layer.files()...), append(disk.Formats, layer.Format)
+		if layer.Specific.Data.Corrupt {
+			disk.Warning = fmt.Sprintf("QEMU has marked %s as corrupt, so the guest's data may be damaged; see qemu-img check", layer.Filename)
+		}
 	}
 	if disk.Intact, err = watchWrites(own); err != nil {
 		return nil, err

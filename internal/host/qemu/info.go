@@ -29,6 +29,7 @@ type imageInfo struct {
 	Specific         struct {
 		Data struct {
 			Compat      string
+			Corrupt     bool
 			DataFile    string `json:"data-file"`
 			RawData     bool   `json:"data-file-raw"`
 			Compression string `json:"compression-type"`
