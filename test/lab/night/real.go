@@ -13,7 +13,7 @@ import (
 	"github.com/meshvault/meshvault/test/lab/workload"
 )
 
-// Halvard Freight's night, of which the real night is a model. docs/dev/lab.md explains the recipe.
+// Halvard Freight's night, of which the real night is a model. docs/dev/real-night.md explains the recipe.
 const (
 	// RealLength is how long the links need for it, beside other traffic.
 	RealLength = 9 * time.Hour
@@ -54,6 +54,19 @@ func (o *Options) MakeReal(length time.Duration, nodes int) error {
 // speed returns how many times as fast the links and hosts are as in nine hours at a scale of 1.
 func (o *Options) speed() float64 {
 	return o.Workload.Scale * RealLength.Seconds() / o.Length.Seconds()
+}
+
+// prepareReal comes before the first night.
+func (r *run) prepareReal(ctx context.Context) error {
+	if r.Length == 0 {
+		return nil
+	}
+	r.product.Poll = r.Length / pollsPerNight
+	if r.Simulation == nil {
+		return nil // Its history is too young for what follows, which older releases lack.
+	}
+	// Test restores would read all of so small a history back into the caches.
+	return r.product.Sites[0].Ask(ctx, nil, "test-restore", "--every", "0s")
 }
 
 // beginMeasuring ends the nights that fill the store. Before a real night the nodes are restarted,

@@ -54,13 +54,12 @@ func Run(ctx context.Context, o Options, cfg mesh.Config, report func(*Report) e
 		var stop func()
 		ctx, stop = watchForCrashes(ctx, r.product.Mesh)
 		defer stop()
-		r.product.Poll = r.Length / pollsPerNight
 	} else {
 		r.KeepLast = 0 // The peers keep everything, which saves them the work of pruning.
 	}
 
 	r.kept = make([][]expectation, len(r.hosts))
-	if err := cmp.Or(r.reshape(r.earlierLinks()), r.setPolicy(ctx)); err != nil {
+	if err := cmp.Or(r.reshape(r.earlierLinks()), r.prepareReal(ctx), r.setPolicy(ctx)); err != nil {
 		return err
 	}
 	for range o.Earlier {

@@ -1,4 +1,4 @@
-// Package realnight plays the lab's real night on virtual time. See docs/dev/lab.md.
+// Package realnight plays the lab's real night on virtual time. See docs/dev/real-night.md.
 //
 // The sites run in a second program, which package overlay builds. The first one makes the hosts' files
 // for it, since that takes the machine's own files and programs, and all of its cores.
