@@ -62,7 +62,7 @@ type Volume struct {
 
 // Mechanism is a model of a disk's speed. Its methods return once the operation has ended.
 type Mechanism interface {
-	Transfer(writing bool, at, size int64)
+	Transfer(name string, writing bool, at, size int64)
 	Flush()
 }
 

@@ -52,7 +52,7 @@ func (f *file) Read(p []byte) (int, error) {
 func (f *file) ReadAt(p []byte, at int64) (int, error) {
 	f.volume.wait(f.volume.ReadTime)
 	if m := f.volume.Mechanism; m != nil {
-		m.Transfer(false, at, int64(len(p)))
+		m.Transfer(f.path, false, at, int64(len(p)))
 	}
 	if err := f.check("read", false); err != nil {
 		return 0, err
@@ -75,7 +75,7 @@ func (f *file) Write(p []byte) (int, error) {
 
 func (f *file) WriteAt(p []byte, at int64) (int, error) {
 	if m := f.volume.Mechanism; m != nil {
-		m.Transfer(true, at, int64(len(p)))
+		m.Transfer(f.path, true, at, int64(len(p)))
 	}
 	if err := f.change("write", at+int64(len(p)), func() { f.inode.write(p, at) }); err != nil {
 		return 0, err

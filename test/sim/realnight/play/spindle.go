@@ -28,8 +28,11 @@ func newSpindleDisk(files *disk.FS, dataDir, diskDir string, size int64) *spindl
 	return d
 }
 
-func (d *spindleDisk) Transfer(writing bool, at, size int64) {
-	d.wait(d.Arm.Transfer(writing, at, size))
+// Transfer takes the copy of the site's state, which is small and newly written, to be in the page cache. Shards never are.
+func (d *spindleDisk) Transfer(name string, writing bool, at, size int64) {
+	if writing || !strings.Contains(name, "/state/") {
+		d.wait(d.Arm.Transfer(writing, at, size))
+	}
 }
 
 func (d *spindleDisk) Flush() { d.wait(d.Arm.Flush()) }
@@ -44,7 +47,7 @@ func (d *spindleDisk) wait(until time.Time) {
 
 func (d *spindleDisk) Pace(on bool) { d.paced = on }
 
-// Chill has nothing to do, since there is no page cache.
+// Chill has nothing to do, since no shard is cached.
 func (*spindleDisk) Chill() error { return nil }
 
 func (d *spindleDisk) LimitFlash(mib int64) error {
