@@ -142,7 +142,12 @@ func (s server) tell(needed demand.Demand) error {
 
 // backdate gives a date to all that has changed since, so that the real clock gets into no snapshot.
 func backdate(dir string, date time.Time) error {
-	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Type()&^fs.ModeDir != 0 {
 			return err
 		}
@@ -150,6 +155,6 @@ func backdate(dir string, date time.Time) error {
 		if err != nil || !info.ModTime().After(date) {
 			return err
 		}
-		return os.Chtimes(path, date, date)
+		return root.Chtimes(path, date, date)
 	})
 }
