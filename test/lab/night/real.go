@@ -101,6 +101,10 @@ func (r *run) priceSpindles(m *diskMeter, report *Report) {
 	if r.Length == 0 {
 		return
 	}
+	if r.Simulation == nil { // A real spindle can't tell those reads from a node's checks that it still works, which are far more.
+		report.SpindleBound = report.DiskReport.Night.Busiest * float64(max(r.Disks.Slowdown, 1))
+		return
+	}
 	for work := range slices.Chunk(m.each(), len(r.product.Sites[0].Nodes)) {
 		var site spindle.Work
 		for _, w := range work {
