@@ -67,8 +67,8 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 		if displaced != nil {
 			r.messages.Printf("warning: another file had this name earlier in the backup; `meshvault find` shows where the snapshot keeps that one")
 		}
-		if offset := e.DiskNote().SliceOffset; offset > 0 && rawfile.IsDevice(r.target) {
-			return fmt.Errorf("that disk began at byte %d of its device, so nothing was written; image restore puts it there", offset)
+		if note := e.DiskNote(); (note.SliceOffset > 0 || note.SliceSize > 0 && e.Size > note.SliceSize) && rawfile.IsDevice(r.target) {
+			return fmt.Errorf("that disk was in a slice that began at byte %d of its device, so nothing was written; use image restore", note.SliceOffset)
 		}
 		if e.Changed {
 			r.messages.Printf("warning: it changed while it was backed up")

@@ -101,7 +101,9 @@ It reads the target, and fetches and writes only what differs. If it is interrup
 		}
 		defer s.Pin(cmd.Context(), image.Entry)()
 		if !cmd.Flags().Changed("offset") {
-			target.Offset = image.OffsetIn(target.Name)
+			if target.Offset, err = image.OffsetIn(target.Name); err != nil {
+				return err
+			}
 		}
 		where := target.Name
 		if target.Offset > 0 {

@@ -94,6 +94,45 @@ func stoppedDomainHasOtherStorage(h *vmHost) {
 	h.partial("not saved: /hostdev0.raw", d.flags...)
 }
 
+// The slice holds a qcow2 image, whose disk is larger than the slice. Then the image's header is wiped.
+func thinImageInASlice(h *vmHost) {
+	const size = 1 << 20
+	d := h.newDomain()
+	h.img("create", "-f", "qcow2", h.path("thin"), "4M")
+	var disks []string
+	for i := range 2 {
+		whole := sample.Noise(1, 8<<20)
+		clear(whole[i*size:][:size])
+		copy(whole[i*size:], contentOf(h.T, h.path("thin")))
+		disks = append(disks, h.path(target(i)))
+		h.must(os.WriteFile(disks[i], whole, 0o600))
+		h.must(os.WriteFile(h.path("disk.xml"), fmt.Appendf(nil, `<disk type="file"><driver name="qemu" type="qcow2"/><source file=%q>
+			<slices><slice type="storage" offset="%d" size="%d"/></slices></source><backingStore/><target dev=%q/></disk>`, disks[i], i*size, size, target(i)), 0o600))
+		d.virsh("attach-device", "web", h.path("disk.xml"), "--config")
+	}
+	d.virsh("start", "web")
+	n := h.backup("reading", d.flags...)
+	d.virsh("destroy", "web", "--graceful")
+	for i, file := range disks {
+		from, wiped := n.ID+":/"+target(i)+".raw", contentOf(h.T, file)
+		clear(wiped[i*size:][:size])
+		h.must(os.WriteFile(file, wiped, 0o600))
+		device := loopDevice(h.T, file)
+		h.refuses("nothing was written", "dump", from, "--replace", "--target", device)
+		h.refuses("larger than its slice", "image", "restore", from, "--replace", "--target", device)
+		h.must(os.WriteFile(file+"2", wiped, 0o600))
+		h.refuses("larger than its slice", "image", "restore", from, "--target", file+"2")
+		if !bytes.Equal(contentOf(h.T, device), wiped) || !bytes.Equal(contentOf(h.T, file+"2"), wiped) {
+			h.Error("the bytes beside the slice have changed")
+		}
+		h.restore(from, file+".qcow2", make([]byte, 4<<20))
+		harness.Exits(h.T, 0, h.home, h.env, "image", "restore", from, "--target", file+"2", "--offset", "0")
+		if !bytes.HasPrefix(contentOf(h.T, file+"2"), make([]byte, 4<<20)) {
+			h.Error("with --offset 0, the file has other bytes")
+		}
+	}
+}
+
 // The guest's disk is the middle of a device, or of a file.
 func slicedDevice(h *vmHost) {
 	const offset, size = 1 << 20, 4 << 20

@@ -42,6 +42,7 @@ func TestBackups(t *testing.T) {
 		"the template of a running machine":    runningMachinesTemplate,
 		"a bitmap lasts for one run":           bitmapLastsForOneRun,
 		"a transient domain":                   transientDomain,
+		"a thin image in a slice":              thinImageInASlice,
 		"a sliced device":                      slicedDevice,
 		"a target without proof":               targetWithoutProof,
 		"a guest without locks":                guestWithoutLocks,

@@ -49,12 +49,17 @@ func (i Image) isSliceOf(name string) bool {
 	return note.SliceSize > 0 && err == nil && (rawfile.IsDevice(name) || uint64(info.Size()) >= note.SliceOffset+note.SliceSize)
 }
 
-// OffsetIn returns where the disk belongs in a target.
-func (i Image) OffsetIn(name string) uint64 {
-	if i.isSliceOf(name) {
-		return i.Entry.DiskNote().SliceOffset
+// OffsetIn returns where the disk belongs in a target. It fails if the disk would reach past its slice, as that of a thin image may.
+func (i Image) OffsetIn(name string) (uint64, error) {
+	switch note := i.Entry.DiskNote(); {
+	case !i.isSliceOf(name):
+		return 0, nil
+	case i.Entry.Size > note.SliceSize:
+		return 0, fmt.Errorf("that disk is larger than its slice, which held an image in %d bytes from byte %d on, so nothing was written; "+
+			"serve that image with qemu-nbd and restore to its URI, or give --offset if all of %s is for this disk", note.SliceSize, note.SliceOffset, name)
+	default:
+		return note.SliceOffset, nil
 	}
-	return 0
 }
 
 // open opens the target with room for file. It makes a file that is missing, and gives a file that size unless the disk is a slice of it.
