@@ -55,6 +55,14 @@ The model missed one fault, which I found by reading. A lock that awaited its re
 At first a policy got the new rule only once all sites had format 6 on. But a new mesh has that only after all its sites have met, so a policy that was set before then went by dates for good.
 Now a site uses the rule as soon as it has format 6 on itself. Until all have, the policy also keeps its dates for the other sites, and locks what either rule covers.
 
+A policy of release 0.5 at first went by dates until an operator set it again. Once all sites have heard of it, that matters only at a site that loses it. A model that wrote none of the code wiped a site, cut it off and set its clock before the policy's date, and its backup escaped.
+Setting the policy again by program was not built, since that would undo a removal that was made apart. Instead each site gives the standing policy a term of its own, once all sites have format 6 on. The term judges only the commits that arrive later, so no old backup is locked.
+
+## A rebuilt site
+
+A site that is rebuilt while a lock awaits its record does not know of that lock, since a replay judges nothing. It let an administrator forget the snapshot, and the other sites then dropped their locks, as if the expiry had been made apart.
+But its acknowledgements show that it had heard of the policy. So such an expiry now makes the lock's record due at once, which brings the snapshot back.
+
 ## What it costs
 
 - A policy also locks the backups that had not reached its site: those of one cut, or of the last seconds. A lock that was set by mistake and removed at once still binds all that a cut-off site makes until it hears of that.
@@ -62,5 +70,5 @@ Now a site uses the rule as soon as it has format 6 on itself. Until all have, t
 - The entry that brings a start reads every commit that its author lacked, and writes two rows for each that it covers. The signed records follow in batches of 1,000. With 12,000 commits it takes 0.8 s, on tables in memory and a busy machine (`BenchmarkAPolicyAfterACut`).
 - Every site may record the same lock, and each record starts the lock's running time again.
 - A lock that awaits its record binds until every site has answered, however short it is.
-- A site that is rebuilt while a lock awaits its record does not enforce it until the record comes.
+- A site that is rebuilt while a lock awaits its record does not show it until the record comes.
 - No code could go. A site's log has entries of format 5, and sites go by dates until all have format 6 on, so `lockdates.go` and `settings/dated.go` stay for those. A policy that is set after that uses neither.

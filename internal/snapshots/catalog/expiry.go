@@ -99,6 +99,9 @@ func (u *update) applyExpire(r *record.Record) {
 			if l.Held {
 				return
 			}
+			if !s.expired() {
+				u.defendCovers(s, r)
+			}
 			l.Successors = with(l.Successors, e.Successor)
 			if e.Successor.IsZero() {
 				u.dropPolicyExpiry(s, e.Life)

@@ -12,6 +12,7 @@ import (
 
 // A policy that was set before all sites had format 6 on keeps the meaning that it had then: it locks a backup
 // that was made apart if the dates say that it held. The rule from format 6 on is in lockterms.go.
+// That also covers the backups that arrive once all sites have format 6 on.
 
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -78,7 +79,7 @@ func (u *update) noteTerms(r *record.Record) (started *lockTerm) {
 	if kv.Format(u.tx) < 6 || !settings.Concerns(r, PolicyTopic) {
 		return nil
 	}
-	standing := slices.Concat(settings.LastChanges(settings.Recorded(u.tx), PolicyTopic)...)
+	standing := standingPolicies(u.tx)
 	for _, t := range lockTerms(u.tx) {
 		if !t.ended() && !slices.ContainsFunc(standing, func(c settings.Change) bool { return c.At == t.Start }) {
 			t.End, u.acknowledge = r.At, true
@@ -92,6 +93,24 @@ func (u *update) noteTerms(r *record.Record) (started *lockTerm) {
 		}
 	}
 	return started
+}
+
+// startDatedTerms gives a term to each standing policy that went by dates, once all sites have format 6 on. That judges no
+// earlier commit again. It covers those of a site that loses the policy later, by a rollback or with its disks.
+func (u *update) startDatedTerms() {
+	if formats.BetweenSites(u.tx) < 6 || table.LoadRebuild(u.tx).Replaying() {
+		return
+	}
+	for _, c := range standingPolicies(u.tx) {
+		t := &lockTerm{Start: c.At, Policy: c.Value, DateMillis: c.Date}
+		if _, has := u.tx.Get(t.key()); !has && !c.Causal && decodePolicy(c.Value).Lock() > 0 {
+			kv.Store(u.tx, t.key(), t)
+		}
+	}
+}
+
+func standingPolicies(r kv.Reader) []settings.Change {
+	return slices.Concat(settings.LastChanges(settings.Recorded(r), PolicyTopic)...)
 }
 
 // coverUnheard covers the commits that have arrived ahead of a term's start, and that its author had not heard of.
@@ -147,6 +166,22 @@ func (u *update) coverBy(t *lockTerm, s *stored) {
 	kv.Store(u.tx, t.covers(stage).ID(s.id), l)
 	u.enforceCovers(s.id)
 	u.coversChanged = true
+}
+
+// defendCovers is for an unexpired snapshot, of which an expiry has arrived. An author that had heard of a term's start did
+// not make that apart from it, but lacks the cover, as after a rebuild. So the lock wins, and its record is due at once.
+func (u *update) defendCovers(s *stored, expiry *record.Record) {
+	if l, _ := loadLock(u.tx, s.id); l.CoveredMillis == 0 {
+		return
+	}
+	ack, open := kv.Load[members.Ack](u.tx, table.Acks.Key().Log(expiry.At.Log))
+	for _, t := range lockTerms(u.tx) {
+		if cover, covered := kv.Load[record.Lock](u.tx, t.covers(awaitsAcks).ID(s.id)); covered && open && ack.Has(t.Start) {
+			u.tx.Delete(t.covers(awaitsAcks).ID(s.id))
+			kv.Store(u.tx, t.covers(revives).ID(s.id), &cover)
+			u.coversChanged = true
+		}
+	}
 }
 
 // uncover is for a snapshot that this site had listed before its rollback, and so before any term that it has started since.

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/version"
 )
@@ -262,6 +263,59 @@ func TestAPolicyCoversTheBackupsOfASiteThatHasYetToBeUpgraded(t *testing.T) {
 			t.Error("a site in format 5 has rows of format 6")
 		}
 	}
+}
+
+// upgraded turns on format 6 between the sites.
+func upgraded(sites ...locker) {
+	for _, l := range sites {
+		if err := formats.Use(l.Log, l.Disk, version.Latest); err != nil {
+			l.t.Fatal(err)
+		}
+	}
+	converge(sites...)
+}
+
+func TestAPolicyOfRelease5GoesByNoDatesOnceAllSitesAreUpgraded(t *testing.T) {
+	for removed, hours := range map[bool]int{false: 10, true: 0} {
+		a, b, c, _ := lockers(t)
+		old := a.Disk.Clone()
+		before := a.commit("web") // The dates put it before the policy, as they do every backup here.
+		b.locksFor(10, 5)
+		converge(a, b, c)
+		upgraded(a, b, c)
+		c.StartOn(kv.NewMemory())
+		converge(a, b, c)
+		if upgraded(c); removed {
+			c.Log.Continue(c.Disk, 1)
+			converge(a, b, c)
+			b.sets(removal, 6)
+		}
+		for _, disk := range []*kv.Memory{old, kv.NewMemory()} {
+			converge(a, b, c)
+			a.StartOn(disk)
+			id := a.commit("web")
+			converge(a, c) // A site that was rebuilt since the upgrade can do it alone.
+			converge(a, b, c)
+			expectLock(id, hours, a, b, c)
+		}
+		if expectLock(before, 0, a, b, c); removed && catalog.LockRows(b.Disk)+catalog.LockRows(c.Disk) > 0 {
+			t.Error("rows of the policy are left")
+		}
+	}
+}
+
+func TestALockThatAwaitsItsRecordWinsOverAForgetAtARebuiltSite(t *testing.T) {
+	a, b, c, _ := lockers(t)
+	b.sets(10, 5)
+	id := a.commit("web")
+	converge(a, b)
+	b.StartOn(kv.NewMemory())
+	converge(a, b)
+	_ = b.Lives.Forget(b.Disk, id) // It may as well refuse.
+	converge(a, b)
+	expectLock(id, 10, a, b)
+	converge(a, b, c)
+	expectLock(id, 10, a, b, c)
 }
 
 func TestAPolicyOfFormat6DropsTheValuesThatAnEarlierOneRemembered(t *testing.T) {

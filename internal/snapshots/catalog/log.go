@@ -148,6 +148,7 @@ func (u *update) apply(r *record.Record) {
 		u.applyRelease(r)
 	case b.Seen != nil:
 		members.ApplySeen(u.tx, r)
+		u.startDatedTerms() // Every log begins with such a record.
 		u.reconsider()
 	case b.Introduce != nil:
 		if members.ApplyIntroduce(u.tx, r) {
