@@ -47,7 +47,7 @@ it decided *afresh*, with a valid mandate, to forget it.
 | A deadline in the request | A wrong clock would then cost data |
 | **A client that left an attempt unanswered ends its run in the log** | One more call and one row, only after a fault. Entries grow by 8 bytes. |
 
-What remains: a command that is interrupted, or gives up on a site, cannot end its run there. Its outcome was unknown to the operator anyway.
+What remains: a command that is interrupted, or gives up on a site, cannot end its run there. Its outcome was unknown to the operator anyway. [A later rule](late-requests.md) covers that too.
 
 ## Replicas that differ
 

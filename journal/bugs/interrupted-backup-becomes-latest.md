@@ -6,7 +6,7 @@
 
 **Cause.** A node began every call that it found in a socket, and learned only from its next heartbeat that the caller had gone. A snapshot's order is given when its commit is applied.
 
-**Fix.** Before the handler of a host's or an operator's call begins, the node asks the kernel whether the caller has hung up. A node that is paused in the middle of a commit, or that never hears the caller hang up, can still commit late. That is a known issue: the order would have to go by when the backups began, which changes how all sites compare snapshots.
+**Fix.** Before the handler of a host's or an operator's call begins, the node asks the kernel whether the caller has hung up. A node that is paused in the middle of a commit, or that never hears the caller hang up, can still commit late. That was left to [the rule for late requests](../late-requests.md).
 
 **Test.** `TestACallThatItsCallerHasGivenUpIsNotBegun`.
 

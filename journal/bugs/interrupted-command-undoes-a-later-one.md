@@ -6,7 +6,7 @@
 
 **Cause.** These requests don't say what their command had seen, and the node [began them although their callers had gone](interrupted-backup-becomes-latest.md).
 
-**Fix.** The same check, which every call passes. It leaves the same gap.
+**Fix.** The same check, which every call passes. It left the same gap, until [the rule for late requests](../late-requests.md).
 
 **Test.** `TestACallThatItsCallerHasGivenUpIsNotBegun`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The same check, with the same gap: the site must have heard the host hang up.
 
-**Test.** `TestACallThatItsCallerHasGivenUpIsNotBegun`. `TestKnownBugACommitThatIsAppliedLateBecomesLatest` shows the gap.
+**Test.** `TestACallThatItsCallerHasGivenUpIsNotBegun`. The gap was closed by [the rule for late requests](../late-requests.md).
 
 **Cost.** None of its own.

@@ -6,8 +6,10 @@
 
 **Cause.** The kernel sends a reset once, where it repeats an orderly close. The node then takes the caller to be there for up to 10 s.
 
-**Fix.** None. This takes two faults and the bug before took one, so that fix stays. A node would have to hear from the caller again after a pause, which was not tried.
+**Fix.** None at first. This takes two faults and the bug before took one, so that fix stays. A node would have to hear from the caller again after a pause, which was not tried.
 
-**Test.** `TestKnownBugACommitThatIsAppliedLateBecomesLatest` passes while such a commit becomes `latest`.
+**Later** [the rule for late requests](../late-requests.md) did that.
+
+**Test.** `TestALateCommitBecomesLatestOnlyIfItsHostStillWaits`.
 
 **Cost.** None.

@@ -10,8 +10,8 @@
 
 Refusing a write whose key has changed since it arrived would be exact, but several writers of one key would starve each other.
 
-**Test.** `TestAWriteThatItsClientGaveUpUndoesNoLaterOne`.
+**Test.** `TestBesideRelease05AWriteThatItsClientGaveUpUndoesNoLaterOne`.
 
 **Cost.** A node that writes makes up to four more small calls to the leader a second.
 
-**What stays.** A write can still be made up to a second after its client has left. A large write or a copy has no limit of 50 s, so it can be made late if the node never hears the client hang up. `internal/buckets/known_test.go` shows both.
+**What stayed,** until [the rule for late requests](../late-requests.md). A write can still be made up to a second after its client has left. A large write or a copy has no limit of 50 s, so it can be made late if the node never hears the client hang up.

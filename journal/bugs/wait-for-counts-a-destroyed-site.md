@@ -6,8 +6,10 @@
 
 **Cause.** The second site answers the repeated commit with the first site's snapshot, which that site is on record as listing.
 
-**Fix.** None yet. Two were rejected on paper. If a site did not count an origin that is out of contact, a wait could no longer outlast the site that confirmed the backup. If the host did not count an origin that it can't reach, a host that has only lost its route there would wait an hour and exit 4. The host would have to tell the site which origin it doubts, in a new field.
+**Fix.** None at first. Two were rejected on paper. If a site did not count an origin that is out of contact, a wait could no longer outlast the site that confirmed the backup. If the host did not count an origin that it can't reach, a host that has only lost its route there would wait an hour and exit 4. The host would have to tell the site which origin it doubts, in a new field.
 
-**Test.** `TestKnownBugAWaitCountsASiteThatWasLostBeforeAnotherHadTheSnapshot` passes while the bug shows.
+**Later** [the rule for late requests](../late-requests.md) added that field.
 
-**Cost.** None.
+**Test.** `TestAWaitCountsAnotherTrysSiteOnlyOnceThatHasAnswered`.
+
+**Cost.** Such a wait calls the first site.
