@@ -1,9 +1,13 @@
 // Package miniature lets test/scale give a store of tiny chunks the counts of a
-// real one: a block for each chunk, as many packs and shards, and short days.
+// real one: a block for each chunk, as many packs, shards and segments, and short days.
 // Nothing else turns it on, and the meshvault program cannot.
 package miniature
 
-import "time"
+import (
+	"context"
+	"os"
+	"time"
+)
 
 const (
 	// ChunkSize is the size of the chunks that stand for real ones.
@@ -12,6 +16,8 @@ const (
 	FrameSize, trailerEntrySize = 35, 35
 	// PackChunks is how many real chunks fill a pack.
 	PackChunks = 225
+	// SegmentChunks is how many real chunks fill a segment between sites. It is 16 to 64, by how well they compress.
+	SegmentChunks = 32
 	// RealChunkSize is what a real chunk takes in a pack.
 	RealChunkSize = 16 << 20 / PackChunks
 )
@@ -38,6 +44,26 @@ func StandsForLarge(size int) bool { return size == ChunkSize && Enabled() }
 
 // Overfull reports whether so many chunks would be too many for a pack, were they real.
 func Overfull(chunks int) bool { return Enabled() && chunks > PackChunks }
+
+// FillsSegment reports whether so many chunks would fill a segment, were they real.
+func FillsSegment(chunks int) bool { return Enabled() && chunks >= SegmentChunks }
+
+// Resignations takes the signals that ask a miniature's leader to resign. So a site has years of elections in a minute.
+var Resignations = make(chan os.Signal, 1)
+
+// ResignOnRequest calls resign for each of the Resignations, until ctx ends.
+func ResignOnRequest(ctx context.Context, resign func(context.Context)) {
+	for {
+		select {
+		case <-Resignations:
+			briefly, cancel := context.WithTimeout(ctx, 2*time.Second) // The leadership may never pass, or be back already.
+			resign(briefly)
+			cancel()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // PacksInFlight returns how many packs a node may write at once in place of a real node's limit, which bounds its memory.
 // Tiny packs spend their time in round trips.

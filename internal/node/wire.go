@@ -19,6 +19,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/front"
 	"github.com/meshvault/meshvault/internal/ingest"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
 	"github.com/meshvault/meshvault/internal/observe/failures"
@@ -73,6 +74,9 @@ func (n *node) wire() error {
 	n.group = group
 	n.onClose(group.Close)
 	n.run(n.reserve.Run)
+	if miniature.Enabled() {
+		n.run(func(ctx context.Context) { miniature.ResignOnRequest(ctx, group.Resign) })
+	}
 	n.run(func(ctx context.Context) { n.noteRuns(ctx, cat.Mesh) })
 
 	// The site's chunks, and the other sites.

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -40,10 +41,24 @@ func persist(ctx context.Context, try func() error) error {
 
 // connect returns a connection to a site, and the function that closes it.
 func (p *plan) connect(credentials *trust.Credentials, site int) (*client.Site, func()) {
-	connection := rpc.NewClient(credentials, rpc.Options{Site: siteNames[site]})
+	connection := rpc.NewClient(credentials, rpc.Options{Site: siteNames[site], Dial: p.dialer(site)})
 	s := client.New(siteNames[site], connection, p.sites()[site])
 	s.Timing = s.Timing.LastResort()
 	return s, func() { connection.Close() }
+}
+
+// dialer returns a dialer that calls from inside a site, or nil if the usual one will do.
+func (p *plan) dialer(site int) rpc.Dialer {
+	if p.network == nil {
+		return nil
+	}
+	return func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		err = p.network.At(site, func() (err error) {
+			conn, err = new(net.Dialer).DialContext(ctx, network, address)
+			return err
+		})
+		return conn, err
+	}
 }
 
 func issue(authority *trust.Credentials, host string) (*trust.Credentials, error) {
@@ -70,8 +85,9 @@ type backup struct {
 	// base is nil in a first backup.
 	base *api.SnapshotInfo
 	// end must be called last.
-	end   func()
-	saved bool
+	end func()
+	// saved is nil until the commit is confirmed.
+	saved *api.SnapshotInfo
 }
 
 // beginBackup counts in uploaded the chunks that the site confirms.
@@ -94,7 +110,7 @@ func beginBackup(ctx context.Context, site *client.Site, host, dataset string, u
 	})}
 	b.end = func() {
 		fail(nil)
-		if stopRenewing(); !b.saved {
+		if stopRenewing(); b.saved == nil {
 			site.Unpin(ctx, request.Key)
 		}
 	}
@@ -119,9 +135,11 @@ func (b *backup) finish(entries ...*manifest.Entry) (err error) {
 func (b *backup) commit(ctx context.Context, tag string) error {
 	b.request.Tags = []string{tag}
 	reply, err := client.Call(ctx, b.Site, api.Commit, b.request)
-	if err == nil && reply.Snapshot == nil {
+	if err != nil {
+		return err
+	}
+	if b.saved = reply.Snapshot; b.saved == nil {
 		return errSendAgain
 	}
-	b.saved = err == nil
-	return err
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -30,6 +31,8 @@ type host struct {
 	folders     [2]*folder
 	// saved is how many steps the site has confirmed.
 	saved int
+	// newest is the last snapshot that the host has committed since the program started.
+	newest record.ID
 	// uploaded counts the chunks that the site has confirmed since the last tally.
 	uploaded atomic.Int64
 }
@@ -70,6 +73,7 @@ func (h *host) backUp(ctx context.Context, site *client.Site, step int, linger f
 	defer b.end()
 	switch last := numberOf(b.base); {
 	case last == step:
+		h.newest = b.base.ID
 		return 0, h.replay(step + 1)
 	case last != step-1:
 		return 0, fmt.Errorf("%w: step %d for step %d", errWrongBase, last, step)
@@ -91,7 +95,9 @@ func (h *host) backUp(ctx context.Context, site *client.Site, step int, linger f
 	}
 	linger()
 	began := time.Now()
-	err = b.commit(ctx, strconv.Itoa(step))
+	if err = b.commit(ctx, strconv.Itoa(step)); err == nil {
+		h.newest = b.saved.ID
+	}
 	return time.Since(began), err
 }
 
@@ -146,23 +152,27 @@ func (h *host) countExpired(ctx context.Context, site *client.Site) (int, error)
 	return expired, nil
 }
 
-// check fails unless a site lists every snapshot that the policy keeps, and restores the oldest and the newest. It returns the chunks that it read.
-func (h *host) check(ctx context.Context, siteIndex int) (chunks int, err error) {
+// check restores the oldest and the newest that a site lists of the snapshots that the policy keeps.
+// Unless the site may be behind, it must list them all. It returns the chunks that it read.
+func (h *host) check(ctx context.Context, siteIndex int, behind bool) (chunks int, err error) {
 	site, disconnect := h.plan.connect(h.credentials, siteIndex)
 	defer disconnect()
 	listed, err := list(ctx, site, hostName(h.number), dataset)
 	if err != nil {
 		return 0, err
 	}
-	first := max(h.saved-h.plan.Keep, 0)
-	for step := first; step < h.saved; step++ {
-		info, ok := listed[step]
-		if !ok {
+	var steps []int
+	for step := max(h.saved-h.plan.Keep, 0); step < h.saved; step++ {
+		if _, ok := listed[step]; ok {
+			steps = append(steps, step)
+		} else if !behind {
 			return 0, fmt.Errorf("%s does not list step %d of %s", site.Name, step, hostName(h.number))
 		}
-		if step == first || step == h.saved-1 {
+	}
+	for i, step := range steps {
+		if i == 0 || i == len(steps)-1 {
 			want := h.contentAt(step)
-			if err := compare(ctx, site, info, want); err != nil {
+			if err := compare(ctx, site, listed[step], want); err != nil {
 				return 0, fmt.Errorf("restoring step %d of %s from %s: %w", step, hostName(h.number), site.Name, err)
 			}
 			chunks += len(want) / miniature.ChunkSize

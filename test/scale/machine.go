@@ -8,33 +8,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log"
-	"os"
-	"path/filepath"
 	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/meshvault/meshvault/internal/api/client"
-	"github.com/meshvault/meshvault/internal/config"
-	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // machine runs one node and, at the first site, a share of the hosts. The first machine is also the operator.
 type machine struct {
-	*plan
-	*options
+	*administrator
 	index, site int
 	node        *node
-	admin       *config.Profile
-	// sites are the administrator's connections.
-	sites []*client.Site
-	crowd crowd
-	meter meter
+	crowd       crowd
+	meter       meter
 	// spoke is when the night began or progress was last shown, in Unix seconds.
 	spoke atomic.Int64
 	// violations are those that need not stop the run.
@@ -42,16 +31,13 @@ type machine struct {
 }
 
 func newMachine(p *plan, o *options, index int) (m *machine, err error) {
-	m = &machine{plan: p, options: o, index: index, site: min(index/p.Nodes, 1)}
-	m.node = &node{name: fmt.Sprintf("%s-%d", siteNames[m.site], index-m.site*p.Nodes+1), address: p.Addresses[index]}
-	if m.node.dir, err = filepath.Abs(filepath.Join(o.work, m.node.name)); err != nil {
+	m = &machine{index: index, site: min(index/p.Nodes, 1)}
+	if m.node, err = newNode(p, o, m.site, index-m.site*p.Nodes); err != nil {
 		return nil, err
 	}
-	m.admin, err = config.LoadProfile(m.profile())
+	m.administrator, err = newAdministrator(p, o)
 	return m, err
 }
-
-func (m *machine) profile() string { return filepath.Join(m.kit, "mesh", "admin.profile") }
 
 // dayOf returns the length of the nodes' day. It is a real one until snapshots expire, and if nights follow with no pause.
 func (m *machine) dayOf(night int) time.Duration {
@@ -74,18 +60,9 @@ func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
-	go func() {
-		for wait.Sleep(ctx, time.Second) {
-			if err := m.node.crashed(); err != nil {
-				fail(err)
-			}
-		}
-	}()
-	for site := range m.plan.sites() {
-		connection, disconnect := m.connect(m.admin.Credentials, site)
-		defer disconnect()
-		m.sites = append(m.sites, connection)
-	}
+	go m.node.failOnCrash(ctx, fail)
+	defer m.disconnect()
+	m.connectAll()
 	night, err := m.resume(ctx)
 	if err != nil {
 		return err
@@ -106,8 +83,7 @@ func (m *machine) play(ctx context.Context, out io.Writer) (err error) {
 
 // resume starts the node and the hosts, and returns the night to play next.
 func (m *machine) resume(ctx context.Context) (night int, err error) {
-	// A node leaves notes beside its configuration, so it gets a copy.
-	if err := os.CopyFS(m.node.path("config"), os.DirFS(filepath.Join(m.kit, "mesh", "nodes", m.node.name))); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := m.node.configure(m.kit); err != nil {
 		return 0, err
 	}
 	if m.site == 0 {

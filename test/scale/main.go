@@ -2,7 +2,8 @@
 
 // Scale plays the life of a large store on real nodes: a first backup of every host, then
 // night after night of changes, expiry and collection. Chunks are eight bytes long, so
-// that a real firm's counts fit on few disks. docs/dev/scale.md says how to run it.
+// that a real firm's counts fit on few disks. The commands init and play run one writing site on
+// any number of machines, and fill and measure run four on one. docs/dev/scale.md says how.
 package main
 
 import (
@@ -26,6 +27,9 @@ import (
 // dayVariable makes this program stand in for meshvault, in a miniature store whose days last as long as it says.
 const dayVariable = "MESHVAULT_SCALE_DAY"
 
+// resignSignal asks a node to pass on the leadership.
+const resignSignal = syscall.SIGWINCH
+
 func main() {
 	standIn()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -41,6 +45,7 @@ func main() {
 func standIn() {
 	if day, err := time.ParseDuration(os.Getenv(dayVariable)); err == nil {
 		miniature.Enable(day)
+		signal.Notify(miniature.Resignations, resignSignal)
 		os.Exit(cli.Main())
 	}
 	miniature.Enable(time.Hour) // Hosts take no notice of the day.
@@ -56,15 +61,21 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 			return playCommand(ctx, out, flags, args[1:])
 		case "stop":
 			return stopCommand(flags, args[1:])
+		case "fill":
+			return fillCommand(ctx, out, flags, args[1:])
+		case "measure":
+			return measureCommand(ctx, out, flags, args[1:])
 		}
 	}
-	return errors.New("usage: scale init|play|stop [--help]")
+	return errors.New("usage: scale init|play|stop|fill|measure [--help]")
 }
 
 // options are those that may differ from one phase of a run to the next.
 type options struct {
 	kit, work string
 	disks     []string
+	// program is the build that stands in for meshvault, or empty for this one.
+	program string
 	// only is the one machine to play, or negative for all.
 	only                  int
 	until, atOnce, firsts int
@@ -85,6 +96,9 @@ func (o *options) machines() (machines []*machine, err error) {
 	p, err := loadPlan(o.kit)
 	if err != nil {
 		return nil, err
+	}
+	if p.Writers > 0 {
+		return nil, errors.New("that kit is for measure, since fill wrote it")
 	}
 	if o.only >= len(p.Addresses) {
 		return nil, fmt.Errorf("the kit has only %d machines, counted from 0", len(p.Addresses))

@@ -5,8 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
 	"regexp"
 	"strconv"
 	"strings"
@@ -50,7 +48,7 @@ func (m *machine) takeReading(ctx context.Context) (*reading, error) {
 }
 
 func (m *machine) readCounters(ctx context.Context) error {
-	page, err := fetch(ctx, m.browser(), http.MethodGet, "https://"+m.node.address+"/metrics")
+	page, err := m.scrape(ctx, m.site, m.node)
 	if err != nil {
 		return err
 	}
@@ -72,26 +70,4 @@ func (m *machine) readCounters(ctx context.Context) error {
 	}
 	m.meter.last, m.meter.gained = now, gained
 	return nil
-}
-
-// browser returns a client for the pages of this machine's site.
-func (m *machine) browser() *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: m.admin.Credentials.ClientTLS(siteNames[m.site], nil), DisableKeepAlives: true}}
-}
-
-func fetch(ctx context.Context, browser *http.Client, method, url string) (string, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, nil)
-	if err != nil {
-		return "", err
-	}
-	reply, err := browser.Do(request)
-	if err != nil {
-		return "", err
-	}
-	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("%s: %s", request.URL.Path, reply.Status)
-	}
-	page, err := io.ReadAll(reply.Body)
-	return string(page), err
 }

@@ -4,7 +4,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -15,12 +19,15 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/meshvault/meshvault/internal/wait"
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
-// meshvault returns a command in which this program stands in for meshvault.
-func meshvault(day time.Duration, args ...string) *exec.Cmd {
+// meshvault returns a command in which a build of this program stands in for meshvault. An empty program is this build.
+func meshvault(program string, day time.Duration, args ...string) *exec.Cmd {
 	self, err := os.Executable()
-	cmd := exec.Command(self, args...)
+	cmd := exec.Command(cmp.Or(program, self), args...)
 	cmd.Env, cmd.Err = append(os.Environ(), daySetting(day)), err
 	return cmd
 }
@@ -31,13 +38,31 @@ func daySetting(day time.Duration) string { return dayVariable + "=" + day.Strin
 type node struct {
 	name, address string
 	// dir has its configuration, its data, its log and that file.
-	dir string
+	dir   string
+	place proc.Place
 
 	mu sync.Mutex
 	// wanted says that it should be running.
 	wanted bool
 	// earlierCPU is that of the processes that this one has ended, in seconds.
 	earlierCPU float64
+	// won counts the node's elections in the first logRead bytes of its log.
+	won     int
+	logRead int64
+}
+
+func newNode(p *plan, o *options, site, index int) (n *node, err error) {
+	n = &node{name: fmt.Sprintf("%s-%d", siteNames[site], index+1), address: p.sites()[site][index], place: p.place(site)}
+	n.dir, err = filepath.Abs(filepath.Join(o.work, n.name))
+	return n, err
+}
+
+// configure gives the node a copy of its configuration, unless it has one. It leaves notes beside that.
+func (n *node) configure(kit string) error {
+	if err := os.CopyFS(n.path("config"), os.DirFS(filepath.Join(kit, "mesh", "nodes", n.name))); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 func (n *node) path(name string) string { return filepath.Join(n.dir, name) }
@@ -72,27 +97,72 @@ func (n *node) start(day time.Duration, o *options) error {
 		return err
 	}
 	defer log.Close()
-	cmd := meshvault(day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
+	cmd := meshvault(o.program, day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
 	for _, disk := range o.disks {
 		cmd.Args = append(cmd.Args, "--disk", filepath.Join(disk, n.name))
 	}
 	cmd.Env = append(cmd.Env, "MESHVAULT_PPROF="+n.dir)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
-	if o.only < 0 {
-		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
-	}
-	if err := cmd.Start(); err != nil {
+	cmd.Stdout, cmd.Stderr = log, log
+	ended, err := n.launch(cmd, o.only >= 0)
+	if err != nil {
 		return err
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- cmd.Wait() }()
 	if err := os.WriteFile(n.path("pid"), []byte(strconv.Itoa(cmd.Process.Pid)), 0o600); err != nil {
 		return err
 	}
-	for n.pid() == 0 && len(ended) == 0 { // Its command line appears a moment late.
-		time.Sleep(time.Millisecond)
+	for n.pid() == 0 { // Its command line appears a moment late.
+		select {
+		case <-ended:
+			return nil
+		case <-time.After(time.Millisecond):
+		}
 	}
 	return nil
+}
+
+// launch starts a process, which dies with this one unless it is to outlive it.
+func (n *node) launch(cmd *exec.Cmd, outlive bool) (ended <-chan struct{}, err error) {
+	if !outlive {
+		process, err := n.place.Start(cmd)
+		if err != nil {
+			return nil, err
+		}
+		return process.Done(), nil
+	}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	done := make(chan struct{})
+	go func() {
+		_ = cmd.Wait() // crashed tells of an end that nobody asked for.
+		close(done)
+	}()
+	return done, nil
+}
+
+// signal signals the node, and reports whether it runs.
+func (n *node) signal(signal syscall.Signal) bool {
+	pid := n.pid()
+	return pid != 0 && syscall.Kill(pid, signal) == nil
+}
+
+// elections returns how many the node has won, by its log. Polling status would miss short terms.
+func (n *node) elections() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	log, err := os.Open(n.path("log"))
+	if err != nil {
+		return 0 // It has never run.
+	}
+	defer log.Close()
+	added, _ := io.ReadAll(io.NewSectionReader(log, n.logRead, 1<<40)) // The next call reads what this one could not.
+	for line := range bytes.Lines(added[:bytes.LastIndexByte(added, '\n')+1]) {
+		if n.logRead += int64(len(line)); bytes.Contains(line, []byte("the site has a leader")) && bytes.HasSuffix(line, []byte(" leader="+n.name+"\n")) {
+			n.won++
+		}
+	}
+	return n.won
 }
 
 // end signals the node, and waits until it has gone.
@@ -101,7 +171,7 @@ func (n *node) end(signal syscall.Signal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.wanted, n.earlierCPU = false, cpu
-	if pid := n.pid(); pid != 0 && syscall.Kill(pid, signal) == nil {
+	if n.signal(signal) {
 		for n.pid() != 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -117,6 +187,15 @@ func (n *node) crashed() error {
 	}
 	log, _ := os.ReadFile(n.path("log")) // It only adds to the message.
 	return fmt.Errorf("%s ended by itself; the end of its log:\n%s", n.name, log[max(0, len(log)-3000):])
+}
+
+// failOnCrash calls fail if the node ends by itself before ctx does.
+func (n *node) failOnCrash(ctx context.Context, fail func(error)) {
+	for wait.Sleep(ctx, time.Second) {
+		if err := n.crashed(); err != nil {
+			fail(err)
+		}
+	}
 }
 
 // cpu returns the seconds that the node has computed for.

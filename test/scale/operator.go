@@ -8,17 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/cookiejar"
-	"net/url"
-	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/wait"
-	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 // On a day of inspection, listedHosts are listed at each site, and the first restoredHosts of those are restored.
@@ -40,7 +33,7 @@ func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*op
 	o := &operator{machine: m, out: out}
 	status, err := o.status(ctx, 0)
 	if err == nil && status.Snapshots.Listed <= int64(m.Nodes) { // Later phases go on beside a rebuild.
-		status, err = o.awaitHealth(ctx)
+		status, err = o.awaitHealth(ctx, 0)
 	}
 	if err != nil {
 		return nil, err
@@ -49,41 +42,7 @@ func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*op
 	if night > m.Fill {
 		return o, nil
 	}
-	// The floor goes by real days, so here it would keep every first backup for good.
-	return o, persist(ctx, func() error {
-		return errors.Join(
-			o.run(ctx, "policy", "floor", "--host", "*", "--off", "--kit", filepath.Join(o.kit, "mesh")),
-			o.run(ctx, "policy", "set", "fleet", "--host", "host-*", "--keep-last", strconv.Itoa(o.Keep), "--force"))
-	})
-}
-
-// run runs a command at the first site.
-func (o *operator) run(ctx context.Context, args ...string) error {
-	result, err := proc.Here().Run(ctx, meshvault(o.day, append(args, "--profile", o.profile(), "--site", siteNames[0], "--json")...))
-	if err != nil || args[0] == "report" && json.Valid(result.Stdout) { // Its exit code tells of findings.
-		return err
-	}
-	return result.Err()
-}
-
-func (m *machine) status(ctx context.Context, site int) (status *api.SiteStatus, err error) {
-	err = persist(ctx, func() error {
-		if status, err = client.Call(ctx, m.sites[site], api.Status, &api.StatusRequest{}); err == nil && status.Leader == "" {
-			err = fmt.Errorf("%s has no leader: %q", status.Site, status.Problems)
-		}
-		return err
-	})
-	return status, err
-}
-
-func (o *operator) awaitHealth(ctx context.Context) (status *api.SiteStatus, err error) {
-	err = persist(ctx, func() error {
-		if status, err = o.status(ctx, 0); err == nil && !status.Healthy {
-			err = fmt.Errorf("%s is not healthy: %q", status.Site, status.Problems)
-		}
-		return err
-	})
-	return status, err
+	return o, o.setPolicy(ctx)
 }
 
 func (o *operator) openNight(ctx context.Context, night int) error {
@@ -94,10 +53,7 @@ func (o *operator) openNight(ctx context.Context, night int) error {
 
 // timed notes how long some work took.
 func (o *operator) timed(name string, work func() error) error {
-	began := time.Now()
-	err := work()
-	o.report.Seconds[name] = time.Since(began).Seconds()
-	return err
+	return timed(o.report.Seconds, name, work)
 }
 
 // spendDay follows the backups. While the history is only being filled, a day takes no longer than its work, and one in ten has an inspection.
@@ -113,7 +69,7 @@ func (o *operator) spendDay(ctx context.Context) error {
 	}
 	var err error
 	if night == o.killNode || night == o.killSite {
-		_, err = o.awaitHealth(ctx)
+		_, err = o.awaitHealth(ctx, 0)
 		o.report.Seconds["until healthy"] = time.Since(o.began).Seconds()
 	}
 	if err == nil && sites > 1 {
@@ -121,14 +77,21 @@ func (o *operator) spendDay(ctx context.Context) error {
 		o.report.Seconds["until copied"] = time.Since(o.began).Seconds()
 	}
 	if err == nil && night >= o.Keep && sites == len(o.sites) { // A policy counts only what every site lists.
-		err = o.timed("policy apply", func() error { return persist(ctx, func() error { return o.run(ctx, "policy", "apply") }) })
+		err = o.timed("policy apply", func() error { return persist(ctx, func() error { return o.run(ctx, 0, "policy", "apply") }) })
 	}
 	if err == nil && o.gc {
-		err = o.timed("gc", func() error { return persist(ctx, func() error { return o.run(ctx, "gc") }) })
+		err = o.timed("gc", func() error { return persist(ctx, func() error { return o.run(ctx, 0, "gc") }) })
 	}
 	if err == nil && (night >= o.Keep || night%10 == 0 || night == o.until) {
-		o.askForFigures(ctx)
-		err = errors.Join(o.checkListings(ctx, sites), o.timed("restores", func() error { return o.checkSample(ctx, sites) }))
+		o.report.violate(o.timePages(ctx, 0, o.report.Seconds))
+		err = errors.Join(o.checkListings(ctx, sites), o.timed("restores", func() (err error) {
+			for site := 0; site < sites && err == nil; site++ {
+				var chunks int
+				chunks, err = o.restoreSample(ctx, night, site, false)
+				o.report.Restored += chunks
+			}
+			return err
+		}))
 	}
 	if err == nil && o.overlap && night >= o.Keep {
 		err = o.collectUntilSweep(ctx)
@@ -158,72 +121,23 @@ func (o *operator) awaitCopies(ctx context.Context) error {
 	}
 }
 
-// askForFigures times what an administrator looks at each morning.
-func (o *operator) askForFigures(ctx context.Context) {
-	for _, command := range []string{"status", "report", "usage"} {
-		o.report.violate(o.timed(command, func() error { return o.run(ctx, command) }))
-	}
-	o.report.violate(o.openConsole(ctx))
-}
-
-func (o *operator) openConsole(ctx context.Context) error {
-	links, err := client.Call(ctx, o.sites[0], api.ConsoleLink, nil)
-	if err != nil {
-		return err
-	}
-	link, err := url.Parse(links.URLs[0])
-	if err != nil {
-		return err
-	}
-	browser := o.browser()
-	if browser.Jar, err = cookiejar.New(nil); err != nil {
-		return err
-	}
-	return o.timed("overview", func() error { // Signing in leads to it.
-		_, err := fetch(ctx, browser, http.MethodPost, link.String())
-		return err
-	})
-}
-
-func (o *operator) sample(size int) (hosts []*host) {
-	const stride = 7919 // A prime, so that the sample moves over all hosts.
-	for i := range size {
-		number := (o.report.Night*restoredHosts + i) * stride % o.Hosts
-		hosts = append(hosts, &host{plan: o.plan, number: number, credentials: o.admin.Credentials, saved: o.report.Night + 1})
-	}
-	return hosts
-}
-
 // checkListings demands that the sites list what the policy keeps, and if all are up, soon nothing else.
 func (o *operator) checkListings(ctx context.Context, sites int) (wrong error) {
 	err := persist(ctx, func() error {
-		for _, h := range o.sample(listedHosts) {
+		for _, h := range o.sample(o.report.Night, listedHosts) {
 			for _, site := range o.sites[:sites] {
 				var expired int
 				if expired, wrong = h.countExpired(ctx, site); wrong != nil {
 					return nil //nolint:nilerr // That is not tried again.
 				}
 				if expired > 0 && sites == len(o.sites) { // The first site may not have heard of the copies when it applied the policy.
-					return errors.Join(fmt.Errorf("%s lists %d old snapshots of %s", site.Name, expired, hostName(h.number)), o.run(ctx, "policy", "apply"))
+					return errors.Join(fmt.Errorf("%s lists %d old snapshots of %s", site.Name, expired, hostName(h.number)), o.run(ctx, 0, "policy", "apply"))
 				}
 			}
 		}
 		return nil
 	})
 	return errors.Join(wrong, err)
-}
-
-func (o *operator) checkSample(ctx context.Context, sites int) error {
-	for _, h := range o.sample(restoredHosts) {
-		for site := range sites {
-			chunks, err := h.check(ctx, site)
-			if err != nil {
-				return err
-			}
-			o.report.Restored += chunks
-		}
-	}
-	return nil
 }
 
 func (o *operator) closeNight(ctx context.Context) error {

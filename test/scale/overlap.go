@@ -18,7 +18,7 @@ func (o *operator) collectUntilSweep(ctx context.Context) (err error) {
 	defer leave()
 	ended, another := make(chan error, 1), o.sweep == nil || o.report.Night < o.until
 	if another {
-		go func() { ended <- persist(ctx, func() error { return o.run(ctx, "gc") }) }()
+		go func() { ended <- persist(ctx, func() error { return o.run(ctx, 0, "gc") }) }()
 	}
 	if o.sweep != nil {
 		_, err = o.watch(ctx, func(s *api.SiteStatus) bool { return !reflect.DeepEqual(s.Collection, o.sweep.Collection) })

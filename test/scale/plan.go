@@ -12,28 +12,35 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/test/lab/links"
 	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
-// The hosts back up to the first site. The second, if there is one, only receives.
-var siteNames = [2]string{"hamburg", "santos"}
+// siteNames are those of the lab's standard mesh, and of a site that joins it.
+var siteNames = [...]string{"hamburg", "newark", "santos", "singapore", "lagos"}
 
 // plan is what stays the same throughout a store's life. Every machine derives the same hosts from it.
 type plan struct {
 	// Addresses has one node for each machine, and the first Nodes of them are the first site.
 	Addresses []string
 	Nodes     int
-	Hosts     int
+	// Writers is how many sites of Nodes nodes have hosts. If it is zero, only the first has, and any further nodes form a second.
+	Writers int
+	Hosts   int
 	// These are means for a host, in chunks.
 	Own, Shared, Change int
 	Keep                int
 	past
 	// Cache is each node's, in bytes.
 	Cache int64
+
+	// network is nil unless the sites are on shaped links.
+	network *links.Network
 }
 
 // past says how a store gets its history sooner than by living through it.
@@ -68,9 +75,17 @@ func (n *nights) Set(text string) error {
 	return err
 }
 
+// place returns where a site's processes run.
+func (p *plan) place(site int) proc.Place {
+	if p.network == nil {
+		return proc.Here()
+	}
+	return proc.Places(p.network, len(siteNames))[site]
+}
+
 func (p *plan) sites() [][]string {
-	if len(p.Addresses) == p.Nodes {
-		return [][]string{p.Addresses}
+	if len(p.Addresses) == p.Nodes || p.Writers > 0 {
+		return slices.Collect(slices.Chunk(p.Addresses, p.Nodes))
 	}
 	return [][]string{p.Addresses[:p.Nodes], p.Addresses[p.Nodes:]}
 }
@@ -103,29 +118,40 @@ func skew(host int, step float64) float64 {
 	return math.Exp(sigma*math.Sqrt2*math.Erfinv(2*quantile-1) - sigma*sigma/2)
 }
 
-func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err error) {
-	p := &plan{}
-	kit := flags.String("kit", "", "the `folder` to write, which every machine needs")
+// parse reads the command line, with the flags that size the estate. The plan's values are their defaults.
+func (p *plan) parse(flags *flag.FlagSet, args []string) (kit string, err error) {
+	flags.StringVar(&kit, "kit", "", "the `folder` to write")
+	flags.IntVar(&p.Hosts, "hosts", p.Hosts, "hosts")
+	flags.IntVar(&p.Own, "own", p.Own, "mean chunks of a host that no other has")
+	flags.IntVar(&p.Shared, "shared", p.Shared, "chunks that a host shares with fifty others")
+	flags.IntVar(&p.Change, "change", p.Change, "mean new chunks of a host in a night")
+	flags.IntVar(&p.Keep, "keep", 55, "snapshots that the policy keeps of each host")
+	flags.Var((*config.Size)(&p.Cache), "cache", "each node's cache, as a `size`")
+	if err := flags.Parse(args); err != nil {
+		return "", err
+	}
+	if kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || p.Hosts > mostFolders/2 {
+		return "", fmt.Errorf("%s needs --kit, positive counts and at most %d hosts", flags.Name(), mostFolders/2)
+	}
+	return kit, nil
+}
+
+func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	p := &plan{Hosts: 60, Own: 20_000, Shared: 10_000, Change: 700, Cache: int64(config.DefaultCache)}
 	pattern := flags.String("addresses", "", "the machines' addresses, between commas or with %d for the index, such as m%d.example:7401 (default: loopback)")
 	second := flags.Int("second-site", 0, "further machines, which form a second site")
 	flags.IntVar(&p.Nodes, "machines", 6, "machines of the first site, each with a node and a share of the hosts")
-	flags.IntVar(&p.Hosts, "hosts", 60, "hosts")
-	flags.IntVar(&p.Own, "own", 20_000, "mean chunks of a host that no other has")
-	flags.IntVar(&p.Shared, "shared", 10_000, "chunks that a host shares with fifty others")
-	flags.IntVar(&p.Change, "change", 700, "mean new chunks of a host in a night")
-	flags.IntVar(&p.Keep, "keep", 55, "snapshots that the policy keeps of each host")
-	cache := config.Size(config.DefaultCache)
-	flags.Var(&cache, "cache", "each node's cache, as a `size`")
 	flags.IntVar(&p.Fill, "fill", 0, "the last `night` of those that are played as one, host by host")
 	flags.Var(&p.Still, "still", "`nights`, such as 9-54, with no change")
 	flags.Float64Var(&p.Wear, "wear", 0, "the `share` of each host that night 1 also replaces, in scattered edits")
-	if err := flags.Parse(args); err != nil {
+	kit, err := p.parse(flags, args)
+	if err != nil {
 		return err
 	}
-	if *kit == "" || min(p.Nodes, p.Hosts, p.Own, p.Shared, p.Change, p.Keep) < 1 || *second < 0 || p.Hosts > mostFolders/2 || p.Fill < 0 || p.Fill >= p.Keep {
-		return fmt.Errorf("init needs --kit, positive counts, --fill below --keep and at most %d hosts", mostFolders/2)
+	if *second < 0 || p.Fill < 0 || p.Fill >= p.Keep {
+		return errors.New("init needs --fill below --keep, and no negative count")
 	}
-	if p.Cache = int64(cache); *pattern == "" {
+	if *pattern == "" {
 		if p.Addresses, err = proc.Places(nil, 1)[0].FreeAddresses(p.Nodes + *second); err != nil {
 			return err
 		}
@@ -137,7 +163,7 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) (err e
 	for i := len(p.Addresses); i < p.Nodes+*second; i++ {
 		p.Addresses = append(p.Addresses, fmt.Sprintf(*pattern, i))
 	}
-	return p.writeKit(ctx, *kit)
+	return p.writeKit(ctx, kit)
 }
 
 func (p *plan) writeKit(ctx context.Context, kit string) error {
@@ -149,17 +175,29 @@ func (p *plan) writeKit(ctx context.Context, kit string) error {
 	if err := errors.Join(os.MkdirAll(kit, 0o700), os.WriteFile(file, []byte(mesh.String()), 0o600)); err != nil {
 		return err
 	}
-	if _, err := proc.Here().Succeed(ctx, meshvault(time.Hour, "init", file, "--out", filepath.Join(kit, "mesh"))); err != nil {
+	if _, err := proc.Here().Succeed(ctx, meshvault("", time.Hour, "init", file, "--out", filepath.Join(kit, "mesh"))); err != nil {
 		return err
 	}
 	if err := p.setCaches(kit); err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(p)
+	return writeJSON(filepath.Join(kit, "plan.json"), p)
+}
+
+func writeJSON(file string, value any) error {
+	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(kit, "plan.json"), encoded, 0o600)
+	return os.WriteFile(file, encoded, 0o600)
+}
+
+func readJSON(file string, value any) error {
+	encoded, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, value)
 }
 
 func (p *plan) setCaches(kit string) error {
@@ -173,10 +211,9 @@ func (p *plan) setCaches(kit string) error {
 }
 
 func loadPlan(kit string) (*plan, error) {
-	encoded, err := os.ReadFile(filepath.Join(kit, "plan.json"))
-	if err != nil {
-		return nil, fmt.Errorf("--kit must name a folder that init wrote: %w", err)
-	}
 	p := &plan{}
-	return p, json.Unmarshal(encoded, p)
+	if err := readJSON(filepath.Join(kit, "plan.json"), p); err != nil {
+		return nil, fmt.Errorf("--kit must name a folder that init or fill wrote: %w", err)
+	}
+	return p, nil
 }

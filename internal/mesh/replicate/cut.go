@@ -6,6 +6,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/miniature"
 )
 
 const (
@@ -93,7 +94,7 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 			cut.Add(c.Name, len(c.Data), like[c.Name])
 		}
 		size += expected(b)
-		if size >= nextCut(left, largest) || i == len(blocks)-1 {
+		if size >= nextCut(left, largest) || miniature.FillsSegment(cut.Len()) || i == len(blocks)-1 {
 			parts = append(parts, uploadPart{want{cut.Take(), size}, blocks[first : i+1], later})
 			first, size, left = i+1, 0, left-size
 		}
@@ -153,7 +154,9 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 }
 
 // isCut reports whether a segment of a diff is large enough to end.
-func isCut(b *segment.Builder) bool { return b.Size >= segmentSize || b.Len() >= segment.MaxNames/2 }
+func isCut(b *segment.Builder) bool {
+	return b.Size >= segmentSize || b.Len() >= segment.MaxNames/2 || miniature.FillsSegment(b.Len())
+}
 
 // end returns the segment that is being gathered, unless the site lacks none of it.
 func (c *diffCutter) end() []want {

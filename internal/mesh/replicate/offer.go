@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -47,7 +48,7 @@ func (r *Replicator) offer(ctx context.Context, o offer, blocks []block.Block, p
 	if crowded := r.bodies.crowded(); !crowded || anyUncompressed(blocks) {
 		if b, stored, err := r.encodeUpload(ctx, o.Segment, blocks); err == nil {
 			blocks, o.Segment, o.Size = stored, b.segment, len(b.data)
-			if len(b.data) <= inlineSize && len(*r.limits.Load()) == 0 {
+			if len(b.data) <= inlineSize && len(*r.limits.Load()) == 0 && !miniature.Enabled() { // A miniature's body stands for a large one.
 				o.Body = b.data
 			} else if !crowded {
 				o.Ready = true

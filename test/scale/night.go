@@ -1,0 +1,141 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// followedHosts is about how many of each site's hosts have their snapshots followed to another site.
+const followedHosts = 200
+
+// night is one backup of every host of a mesh.
+type night struct {
+	*mesh
+	// length is the time over which the backups begin. If it is zero, they come as fast as the sites take them.
+	length time.Duration
+	// follow, unless nil, is told of a sample of the commits.
+	follow func(origin int, id record.ID)
+
+	began time.Time
+	took  time.Duration
+	mu    sync.Mutex
+	// tallies are by site, and copies has the times from a commit until another site lists it.
+	tallies [writingSites]tally
+	copies  histogram
+	probes  errgroup.Group
+}
+
+// play returns when the last backup is confirmed.
+func (n *night) play(ctx context.Context) error {
+	n.began = time.Now()
+	cpu := n.cpu()
+	if err := eachSite(ctx, writingSites, n.playSite); err != nil {
+		return fmt.Errorf("night %d: %w", n.Nights, err)
+	}
+	n.took = time.Since(n.began)
+	log.Printf("night %d took %.1f s, and the nodes %.0f s of CPU", n.Nights, n.took.Seconds(), n.cpu()-cpu)
+	for site, t := range n.tallies {
+		if t.Failed > 0 {
+			n.violations = errors.Join(n.violations, fmt.Errorf("night %d: %d backups failed at %s, such as %s", n.Nights, t.Failed, siteNames[site], t.LastError))
+		}
+	}
+	n.Nights++
+	return n.save()
+}
+
+func (n *night) playSite(ctx context.Context, site int) error {
+	n.tallies[site].Commits = histogram{}
+	hosts := n.hosts[site]
+	group, backups := errgroup.WithContext(ctx)
+	group.SetLimit(n.atOnce)
+	for i, h := range hosts[:len(hosts)-1] {
+		if !wait.Sleep(backups, n.length*time.Duration(i)/time.Duration(len(hosts))-time.Since(n.began)) {
+			break
+		}
+		group.Go(func() error { return n.backUp(backups, site, h, i%max(len(hosts)/followedHosts, 1) == 0) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return n.backUp(ctx, site, hosts[len(hosts)-1], true) // settle relies on its being last.
+}
+
+func (n *night) backUp(ctx context.Context, site int, h *host, followed bool) error {
+	connection, disconnect := n.connect(h.credentials, site)
+	defer disconnect()
+	err := persist(ctx, func() error {
+		took, err := h.backUp(ctx, connection, n.Nights, func() {})
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.tallies[site].count(h, n.Nights, took, err)
+	})
+	if err == nil && followed && n.follow != nil {
+		n.follow(site, h.newest)
+	}
+	return err
+}
+
+// awaitListing reports whether a site lists a snapshot within the limit.
+func (m *mesh) awaitListing(ctx context.Context, site int, id record.ID) (bool, error) {
+	return poll(ctx, m.set.limit, func() (bool, error) {
+		_, err := client.Call(ctx, m.sites[site], api.Await, &api.AwaitRequest{ID: id, Sites: 1})
+		return err == nil, nil //nolint:nilerr // A site that does not answer lists nothing.
+	})
+}
+
+// timeCopy begins to time a new snapshot's way to the next site, among those that are never cut off.
+func (n *night) timeCopy(ctx context.Context, origin int, id record.ID) {
+	if origin == farSite {
+		return
+	}
+	began := time.Now()
+	n.probes.Go(func() error {
+		_, err := n.awaitListing(ctx, (origin+1)%farSite, id)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.copies.add(time.Since(began))
+		return err
+	})
+}
+
+// heldNight returns a night at the mesh's speed, in which copies are timed.
+func (m *mesh) heldNight(ctx context.Context) *night {
+	n := &night{mesh: m, length: m.scaled(realNight), copies: histogram{}}
+	n.follow = func(origin int, id record.ID) { n.timeCopy(ctx, origin, id) }
+	return n
+}
+
+// noteFigures waits for the copies that are being timed, and notes the night's times.
+func (n *night) noteFigures() error {
+	if err := n.probes.Wait(); err != nil {
+		return err
+	}
+	elsewhere := histogram{}
+	for _, t := range n.tallies[:farSite] {
+		for class, count := range t.Commits {
+			elsewhere[class] += count
+		}
+	}
+	f, far := n.figures, n.tallies[farSite].Commits
+	f.note("backups_s", n.took.Seconds())
+	f.note("commit_p50_far_s", far.quantile(0.5))
+	f.note("commit_p99_far_s", far.quantile(0.99))
+	f.note("commit_p50_elsewhere_s", elsewhere.quantile(0.5))
+	f.note("commit_p99_elsewhere_s", elsewhere.quantile(0.99))
+	f.note("copy_p50_s", n.copies.quantile(0.5))
+	f.noteWait("copy_p99_s", n.copies.quantile(0.99), n.copies.quantile(0.99) < n.set.limit.Seconds())
+	return nil
+}
