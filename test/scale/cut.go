@@ -110,6 +110,9 @@ func (m *mesh) capFarLinks(ctx context.Context, site int, bits float64) error {
 	return nil
 }
 
+// leanRatio is the most chunks that a site should store for each live one.
+const leanRatio = 1.25
+
 // comeback follows the sites from the moment at which a cut ends.
 type comeback struct {
 	*mesh
@@ -121,14 +124,15 @@ type comeback struct {
 	// expiring is when the policy was first applied since then.
 	expiring time.Time
 	// These are times since healed, or zero until then: the far site lists one of tonight's snapshots, a site
-	// has freed space with a collection that began after expiring, and a site first lacks nothing after a night.
-	tonight             time.Duration
-	collected, caughtUp [writingSites]time.Duration
+	// has freed space with a collection that began after expiring, a site first lacks nothing after
+	// a night, and it then stores no more than leanRatio.
+	tonight                   time.Duration
+	collected, caughtUp, lean [writingSites]time.Duration
 	// mostStored is the most chunks that a site has had for each live one.
 	mostStored [writingSites]float64
 }
 
-// bringBack heals the cut as a night begins, and plays days until every site has caught up and collected.
+// bringBack heals the cut as a night begins, and plays days until every site has caught up and is lean again.
 func (m *mesh) bringBack(ctx context.Context) error {
 	if m.set.capped {
 		if m.NightBytes == 0 {
@@ -218,16 +222,17 @@ func (c *comeback) mark(since *time.Duration) {
 func (c *comeback) over() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.tonight > 0 && !slices.Contains(c.collected[:], 0) && !slices.Contains(c.caughtUp[:], 0)
+	return c.tonight > 0 && !slices.Contains(c.collected[:], 0) && !slices.Contains(c.lean[:], 0)
 }
 
 // watch follows a site until ctx ends.
 func (c *comeback) watch(ctx context.Context, site int) error {
 	logged := c.healed
 	_, _, err := c.until(ctx, site, forever, func(s *api.SiteStatus) bool {
+		stored := float64(s.Storage.Chunks) / float64(c.live.Load())
 		c.mu.Lock()
 		expiring, heard := c.expiring, c.tonight > 0
-		c.mostStored[site] = max(c.mostStored[site], float64(s.Storage.Chunks)/float64(c.live.Load()))
+		c.mostStored[site] = max(c.mostStored[site], stored)
 		c.mu.Unlock()
 		last := s.Collection
 		if last != nil && last.FreedBytes > 0 && len(last.Blocked) == 0 && !expiring.IsZero() && last.Time.Sub(expiring).Seconds() > last.Seconds {
@@ -235,7 +240,9 @@ func (c *comeback) watch(ctx context.Context, site int) error {
 		}
 		unread := slices.ContainsFunc(s.Peers, func(p api.PeerStatus) bool { return !p.InContact || p.Unread > 0 })
 		if heard && !expiring.IsZero() && !unread && s.Snapshots.Pending == 0 {
-			c.mark(&c.caughtUp[site])
+			if c.mark(&c.caughtUp[site]); stored <= leanRatio {
+				c.mark(&c.lean[site])
+			}
 		}
 		if time.Since(logged) > max(c.day/2, 5*time.Second) {
 			logged = time.Now()
@@ -250,7 +257,7 @@ func summarize(c *api.Collection) string {
 	if c == nil {
 		return "none"
 	}
-	return fmt.Sprintf("%s, %.1f s, freed %d bytes, blocked %t %s", c.Time.Format(time.TimeOnly), c.Seconds, c.FreedBytes, len(c.Blocked) > 0, c.Problem)
+	return fmt.Sprintf("%s, %.1f s, freed %d bytes, deferred %d, blocked %t %s", c.Time.Format(time.TimeOnly), c.Seconds, c.FreedBytes, c.DeferredBytes, len(c.Blocked) > 0, c.Problem)
 }
 
 func (c *comeback) days(d time.Duration) float64 { return float64(d) / float64(c.day) }
@@ -272,6 +279,7 @@ func (c *comeback) noteFigures() {
 	noteDays("collects_far_days", c.collected[farSite])
 	noteDays("collects_elsewhere_days", c.collected[:farSite]...)
 	noteDays("caught_up_days", c.caughtUp[:]...)
+	noteDays("lean_days", c.lean[:]...)
 	c.figures.note("most_stored_over_live_far", c.mostStored[farSite])
 	c.figures.note("most_stored_over_live_elsewhere", slices.Max(c.mostStored[:farSite]))
 }

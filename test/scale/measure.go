@@ -46,7 +46,7 @@ func measureCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, arg
 	s.addCommon(flags)
 	flags.StringVar(&s.kit, "kit", "", "the `folder` of a stopped mesh, which the run changes")
 	from := flags.String("from", "", "first copy the stopped mesh in this `folder` to --kit, which must be new")
-	names := flags.String("acts", "night,cut,return,elections,expire,join", "what to play, in order")
+	names := flags.String("acts", "night,cut,return,expire,join,elections", "what to play, in order")
 	flags.Float64Var(&s.speed, "speed", 500, "the `multiple` of the real rate at which nights of 9 hours and days of 24 pass")
 	flags.DurationVar(&s.limit, "limit", 30*time.Minute, "give up each wait whose length is a figure after this long")
 	flags.IntVar(&s.cutNights, "cut", 12, "the `nights` of the cut")
@@ -117,6 +117,12 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 			return err
 		}
 	}
+	if a.shortDays && !m.ShortDays {
+		if err := m.collect(ctx); err != nil {
+			return err
+		}
+	}
+	m.ShortDays = a.shortDays
 	var before [len(siteNames)]int
 	for site := range m.nodes {
 		before[site] = m.electionsAt(site)
@@ -137,6 +143,17 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 	m.figures.note("own_cpu_s", cpuOf(os.Getpid())-ownCPU)
 	m.figures.note("all_s", time.Since(began).Seconds())
 	return nil
+}
+
+// collect runs gc at every site, which ends the protection of what transfers have stored. That was
+// dated by real days, so it would outlast many short ones, and no site would free anything meanwhile.
+func (m *mesh) collect(ctx context.Context) error {
+	began := time.Now()
+	err := eachSite(ctx, len(m.nodes), func(ctx context.Context, site int) error {
+		return persist(ctx, func() error { return m.run(ctx, site, "gc") })
+	})
+	m.figures.note("gc_before_s", time.Since(began).Seconds())
+	return err
 }
 
 // cpu returns the seconds that all nodes have computed for.

@@ -48,6 +48,8 @@ type state struct {
 	Nights int
 	// Cut says that farSite is cut off.
 	Cut bool
+	// ShortDays says that the last act had them.
+	ShortDays bool
 	// NightBytes is the data that farSite fetched in the last ordinary night.
 	NightBytes int64
 }
