@@ -65,6 +65,7 @@ func newRoot() *cobra.Command {
 		newDrill(o),
 		newFleet(o),
 		newRebuild(o),
+		newPackings(o),
 	)
 	return root
 }

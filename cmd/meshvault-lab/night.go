@@ -40,6 +40,7 @@ func newNight(o *options) *cobra.Command {
   meshvault-lab night --workload estate --nights 60 --keep-last 7 --spindles shards --verify sample
   meshvault-lab night --workload databases --tool restic,borg,rsync,meshvault
   meshvault-lab night --workload mixed --scale 2 --rate 0.0125 --spread 5m --timeout 20m
+  meshvault-lab night --workload packed --rate 0.05 --second-tools /opt/second/bin --tool borg,meshvault
   meshvault-lab night --real 10m --cubic 8 --verify one --work /dev/shm
   meshvault-lab night --workload mixed --backlog 12 --scale 0.5`,
 		Args: cobra.NoArgs,
@@ -57,6 +58,7 @@ func newNight(o *options) *cobra.Command {
 	f.DurationVar(&c.length, "real", 0, "play the real night, sped up to this length; that sets the workload, history, links, spindles, spread and timeout")
 	f.Float64Var(&n.Workload.Scale, "scale", 1, "size of the workload")
 	f.StringSliceVar(&n.Workload.Corpus, "corpus", nil, "take real files from these `folders` (default: the Go toolchain and /usr)")
+	addShelfFlags(f, &n.Workload)
 	f.StringSliceVar(&c.tools, "tool", []string{"meshvault"}, "run the same nights through each of these: "+strings.Join(tools.Names(), ", "))
 	f.StringVar(&c.hostWork, "host-work", "", "put the hosts' files and the restores inside this `folder`; on tmpfs, meshvault reads every file each night (default: as --work)")
 	f.IntVar(&c.sites, "sites", 4, "number of sites")

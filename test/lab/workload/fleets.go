@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -30,6 +31,8 @@ func fleets() map[string]fleet {
 		"scattered":      {64 * kb, scattered},
 		"halvard":        {256 * kb, halvard},
 		"real-night":     {64 * kb, realNight},
+		"packed":         {2 * mb, packed},
+		"packed-large":   {2 * mb, packedLarge},
 		"archives":       {64 * kb, archives},
 		"bulk":           {64 * kb, bulk},
 		"small-files":    {24 * kb, smallFiles},
@@ -159,6 +162,7 @@ func unchanged(l *layout) {
 type layout struct {
 	*Workload
 	corpus *corpus
+	checks []func(context.Context) error // that the parts can be made on this machine
 }
 
 type host struct {

@@ -36,6 +36,9 @@ type Config struct {
 	Without float64
 	// History is how many nights only fill the store. The real-night workload writes less noise in them.
 	History int
+	// Cache is an absolute path, where the packed workloads keep what they make.
+	// SecondTools is a folder with other versions of gzip, xz and zstd, for some of their hosts.
+	Cache, SecondTools string
 	// Only, if set, says which hosts get their files. The others' are on other machines.
 	Only func(hosts []Host, index int) bool `json:"-"`
 }
@@ -115,7 +118,13 @@ func New(ctx context.Context, cfg Config) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	fleet.lay(&layout{w, corpus})
+	l := &layout{Workload: w, corpus: corpus}
+	fleet.lay(l)
+	for _, check := range l.checks {
+		if err := check(ctx); err != nil {
+			return nil, err
+		}
+	}
 	w.narrow()
 	if w.Parallel == 0 {
 		w.Parallel = len(w.Hosts)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -40,7 +41,12 @@ func contents(t *testing.T, w *Workload) map[string][32]byte {
 // every new content is reported, with an old version that really was there.
 func runNights(t *testing.T, kind string, seed uint64) (files map[string][32]byte) {
 	t.Helper()
-	w, err := New(t.Context(), Config{Kind: kind, Seed: seed, Scale: 0.004, Sites: 4, Dir: t.TempDir(), Corpus: testCorpus()})
+	return runNightsOf(t, Config{Kind: kind, Seed: seed, Scale: 0.004, Sites: 4, Dir: t.TempDir(), Corpus: testCorpus()})
+}
+
+func runNightsOf(t *testing.T, cfg Config) (files map[string][32]byte) {
+	t.Helper()
+	w, err := New(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +59,7 @@ func runNights(t *testing.T, kind string, seed uint64) (files map[string][32]byt
 		if err != nil {
 			t.Fatal(err)
 		}
-		if quiet := kind == "unchanged" && night > 0; quiet != (len(changes) == 0) {
+		if quiet := cfg.Kind == "unchanged" && night > 0; quiet != (len(changes) == 0) {
 			t.Errorf("night %d has %d changes", night, len(changes))
 		}
 		reported := map[string]bool{}
@@ -75,6 +81,9 @@ func runNights(t *testing.T, kind string, seed uint64) (files map[string][32]byt
 
 func TestNightsFollowTheSeedAndReportEveryChange(t *testing.T) {
 	for _, kind := range Kinds() {
+		if strings.HasPrefix(kind, "packed") {
+			continue // PostgreSQL writes the time into its files. See packed_test.go.
+		}
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			if err := proc.Require("sqlite3"); err != nil && (kind == "mixed" || kind == "databases" || kind == "halvard" || kind == "estate") {
