@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,7 +99,7 @@ func (s *server) handOver() error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	return filepath.WalkDir(s.home, func(path string, _ fs.DirEntry, err error) error { return cmp.Or(err, os.Lchown(path, nobody, nobody)) })
+	return eachIn(s.home, func(root *os.Root, name string) error { return root.Lchown(name, nobody, nobody) })
 }
 
 func (s *server) command(program string, args ...string) *exec.Cmd {

@@ -40,9 +40,17 @@ func unitsIn(dir string) (units []unit, err error) {
 
 // stamp gives all that is in a folder the night's date.
 func (n night) stamp(dir string) error {
-	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		return cmp.Or(err, os.Chtimes(path, n.date(), n.date()))
-	})
+	return eachIn(dir, func(root *os.Root, name string) error { return root.Chtimes(name, n.date(), n.date()) })
+}
+
+// eachIn calls do for a folder and for all that is in it.
+func eachIn(dir string, do func(root *os.Root, name string) error) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return fs.WalkDir(root.FS(), ".", func(name string, _ fs.DirEntry, err error) error { return cmp.Or(err, do(root, name)) })
 }
 
 func writeFile(path string, content []byte) error {
