@@ -35,6 +35,12 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [distant-hosts](distant-hosts.md) | Hosts across a WAN |
 | [changed-blocks](changed-blocks.md) | Backing up a disk from its dirty bitmaps |
 | [random-reads](random-reads.md) | Serving a saved disk, and checking a read with no state |
+| [displaced-files](displaced-files.md) | Never dropping a file that was read |
+| [proof-of-idleness](proof-of-idleness.md) | A lease from the kernel before a disk is replaced |
+| [bitmaps-for-one-run](bitmaps-for-one-run.md) | Trusting a bitmap for one run of QEMU |
+| [after-at-a-terminal](after-at-a-terminal.md) | A session and a terminal for the `after` script |
+| [clones](clones.md) | Telling a host from its clones |
+| [latest-of-many](latest-of-many.md) | What `latest` means among several hosts or datasets |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
@@ -77,6 +83,9 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [log-truncation](log-truncation.md) | Why a leader keeps its log for a follower that is catching up |
 | [node-memory](node-memory.md) | Making a node's budgets add up |
 | [small-packs](small-packs.md) | Merging packs after the night, which is no longer needed, and a table of 12 million |
+| [inherited-writes](inherited-writes.md) | Syncing what a killed process has left |
+| [confirm-what-is-recorded](confirm-what-is-recorded.md) | `disk add` waits for its move, and deletes have a reserve |
+| [late-requests](late-requests.md) | A request says what it had seen |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
@@ -106,6 +115,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [locks](locks.md) | When a lock ends, and why no record ends it |
 | [detector](detector.md) | One detector after the commit, against the old heuristics |
 | [imported-history](imported-history.md) | Where imported history goes in a dataset |
+| [policy-locks](policy-locks.md) | Which backups a locking policy covers |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
@@ -115,6 +125,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [fair-shares](fair-shares.md) | Counting what a host adds, and refusing fairly |
 | [seeding](seeding.md) | Shipping disks |
 | [archives](archives.md) | Archives, and reading a site's disks with no node |
+| [one-release-back](one-release-back.md) | A release runs beside the one before it |
 | **Buckets** | |
 | [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
 | [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
@@ -128,6 +139,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [lost-objects](lost-objects.md) | A bucket with an object that is lost at every site |
 | [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
 | [bucket-speed](bucket-speed.md) | Logs during a full night, and large objects beside MinIO |
+| [clash-winners](clash-winners.md) | A clash keeps what the winning index names |
 | **Measuring and checking** | |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
