@@ -170,7 +170,9 @@ func TestTagsAndPathsChooseSnapshots(t *testing.T) {
 	if out, _ := w.say(0, "find", "a.txt", "--tag", "c"); strings.Count(out, file) != 1 || !strings.Contains(out, c[:8]) {
 		t.Errorf("find gave %s", out)
 	}
-	w.say(1, "snapshots", "latest")
+	if _, said := w.say(1, "snapshots", "latest"); !strings.Contains(said, "several datasets") {
+		t.Errorf("latest among two datasets: %s", said)
+	}
 	w.say(1, "snapshots", "nothing")
 	w.say(1, "snapshots", "")
 	w.say(1, "ls", "latest", "--tag", "none")

@@ -30,7 +30,7 @@ func TestEachOfIdenticalSnapshotsIsAudited(t *testing.T) {
 		for _, e := range ask[[]api.AuditEntry](admin, "audit", id) {
 			commands[e.Command]++
 		}
-		if commands["diff"] != 1 {
+		if commands["find"] != 0 || commands["diff"] != 1 {
 			t.Errorf("the entries of %s are for %v", id, commands)
 		}
 	}

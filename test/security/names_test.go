@@ -14,6 +14,12 @@ func TestReadingOnlyNamesIsAudited(t *testing.T) {
 	t.Parallel()
 	_, admin := start(t, 1)
 	id, _ := admin.backup(secret, "--host", "db")
+	admin.grant("operator", "add", "finder", "--role", "restorer").exits(0, "find", "*")
+	if log := ask[[]api.AuditEntry](admin, "audit"); !slices.ContainsFunc(log, func(e api.AuditEntry) bool {
+		return e.Who == "restorer finder" && e.Action == "snapshots/search" && strings.Contains(e.Detail, `["*"]`)
+	}) {
+		t.Errorf("find left no entry in %+v", log)
+	}
 	for name, command := range map[string][]string{
 		"lister":  {"ls", id},
 		"planner": {"restore", id, "--dry-run", "--target", t.TempDir()},

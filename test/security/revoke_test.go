@@ -140,7 +140,7 @@ func TestTheAuditLogHasOneEntryForEachRunOfACommand(t *testing.T) {
 		count[e.Who+": "+e.Action+" "+e.Command]++
 	}
 	for what, want := range map[string]int{
-		"restorer remo: snapshots/read restore": 4, "restorer remo: snapshots/search find": 1,
+		"restorer remo: snapshots/read restore": 4, "restorer remo: snapshots/search find": 1, "restorer remo: snapshots/read find": 0,
 		"restorer remo: replication/hurry ": 1, "admin admin: check/result ": 1,
 	} {
 		if count[what] != want {
