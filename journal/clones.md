@@ -27,12 +27,19 @@ Two machines have alternated if each is in the other's list. That goes by cause 
 - The keys were first written only once all sites had format 6 on. A new site reached that a second after it was ready, and backups in that second had no machine. An older site that skips the keys is no worse off than without them, so a site now writes them once its own nodes are upgraded.
 - Policies were not the only rule that took one job for one history. The detector compared each clone with the other, and an unreadable file was carried forward from the other machine's snapshot.
 
+A model that wrote none of the code then found these:
+
+- A clone at a cut-off site follows the original, but the original can't follow it. After three nights apart, `latest` and `restore-hosts` chose one of them and exited 0, and a policy counted them as one. Cause and effect can't tell that from a reinstallation. So two machines have also alternated if the earlier one has backed up at another site after its successor began, by the sites' clocks. A wrong clock can make a false finding that way, which only keeps more.
+- If root's first backup and a user's ran at the same time, they could stay two machines for good. So did a container without a machine ID beside its host. And once a user's backup had come first, each later one took all newer snapshots for a clone's, and did not build on them. Two machines now differ only by a value that both have.
+- `latest` read a dataset whole only if its newest snapshot had followed another machine, which one from an older site never has. It now reads the first matching host's datasets whole. A newest snapshot without a machine is a choice of its own, which `export` had left out.
+- `report` judged one snapshot of each machine, and so hid an attack on its other job. And when an operator forgot a last good snapshot, the clone's took its place.
+
 ## Gains and costs
 
 With six alternating nights and `--keep-last 2`, each machine keeps two snapshots, where before each kept one. With `--keep-last 1` over 30 nights, each has the floor's one a week, where before each had one in two weeks.
 
 - A record grows by 11 bytes, and by 8 for each earlier machine, up to 64.
-- For a dataset that has had a second machine, `report` and `latest` read all of its records, and not only the newest.
+- `latest` reads all records of one host's matching datasets, and not only the newest. So does `report`, for a dataset that has had a second machine.
 - A clone's first backup looks like a reinstallation. A policy may let the original's last snapshot give way to it, as far as the trash, before the original backs up again.
 - A host that moves to a standby with another UUID, and back, counts as two machines. So do containers that read their nodes' UUIDs. `backup --machine-name` says that they are one.
 - While a dataset is split, a machine from before a reinstallation has a history of its own too.

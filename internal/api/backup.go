@@ -95,8 +95,14 @@ type BeginResponse struct {
 	TakesRaw bool
 	// Repairing says that the commit would wait for a long repair of the host's old data, so another site may be quicker.
 	Repairing bool `cbor:",omitzero"`
-	// OtherSources are those of the dataset's other recent jobs. The commit says which of them are gone.
-	OtherSources [][]byte `cbor:",omitzero"`
+	// OtherJobs are the dataset's other recent jobs. The commit says which of them it has outlived.
+	OtherJobs []JobSources `cbor:",omitzero"`
+}
+
+// JobSources is a job with all of its sources, even if its records are too short for them.
+type JobSources struct {
+	Job     record.Job
+	Sources [][]byte
 }
 
 // RenewRequest extends the pin Key, opening it if it is not open.
@@ -221,9 +227,9 @@ type CommitRequest struct {
 	// Config and Patterns, unless empty, become its record.NoteConfig and record.NotePatterns.
 	Config   string `cbor:"Config?,omitzero"`
 	Patterns string `cbor:"Patterns?,omitzero"`
-	// Machine is the computer that runs the backup, or zero. It and Gone become the snapshot's.
-	Machine record.Machine `cbor:"Machine?,omitzero"`
-	Gone    [][]byte       `cbor:"Gone?,omitzero"`
+	// Machine is the computer that runs the backup, or zero. It and Outlived become the snapshot's.
+	Machine  record.Machine `cbor:"Machine?,omitzero"`
+	Outlived []record.Job   `cbor:"Outlived?,omitzero"`
 	// Annotations become the snapshot's. A host may set only those of disks.
 	Annotations map[string]string `cbor:",omitempty"`
 

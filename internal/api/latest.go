@@ -136,7 +136,8 @@ type History struct {
 const MaxRivals = 16
 
 // Ambiguous reports whether the request leaves open which of two histories is meant, if both have a snapshot that matches.
-// A path decides between the datasets of a host, but not between hosts or machines.
+// a has the newer one. A path decides between the datasets of a host, but not between hosts or machines.
+// A snapshot whose machine is not known is the past of any machine with a newer one. If it is the newest, only its job can choose it.
 func (r *LatestRequest) Ambiguous(a, b History) bool {
 	switch {
 	case a.Host != b.Host:
@@ -144,7 +145,7 @@ func (r *LatestRequest) Ambiguous(a, b History) bool {
 	case a.Dataset != b.Dataset:
 		return r.Holding == ""
 	}
-	return a.Machine != b.Machine && a.Machine != 0 && b.Machine != 0
+	return a.Machine != b.Machine && b.Machine != 0 && (a.Machine != 0 || r.Job == record.Job{})
 }
 
 // History returns the history that the snapshot belongs to.

@@ -12,7 +12,9 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/choose"
@@ -82,7 +84,7 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
 	}
-	o.Gone = func(others [][]byte) [][]byte { return sourcelist.Gone(o.Sources, others) }
+	o.Outlived = func(others []api.JobSources) []record.Job { return sourcelist.Outlived(o.Sources, others) }
 	if o.Machine = machine.This(); f.machineName != "" {
 		o.Machine = machine.Named(f.machineName)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -73,13 +74,24 @@ func printBriefs(a *app, snapshots []api.Brief) error {
 }
 
 // picker finds the snapshots that an operator names.
-type picker struct{ host, dataset string }
+type picker struct{ host, dataset, machine string }
 
 func addPickFlags(cmd *cobra.Command) *picker {
 	p := &picker{}
 	cmd.Flags().StringVar(&p.host, "host", "", "the `host` whose snapshot \"latest\" means")
 	cmd.Flags().StringVar(&p.dataset, "dataset", "", "the `dataset` whose snapshot \"latest\" means")
+	cmd.Flags().StringVar(&p.machine, "machine", "", "the `ID` of the machine whose snapshot \"latest\" means, for a host that was cloned")
 	return p
+}
+
+func (p *picker) latestRequest() (req api.LatestRequest, err error) {
+	if req, err = amongDatasets(p.host, p.dataset); err != nil || p.machine == "" {
+		return req, err
+	}
+	if req.Machine, err = record.ParseMachine(p.machine); err != nil {
+		return req, fmt.Errorf("--machine: %w", err)
+	}
+	return req, nil
 }
 
 // change finds the snapshots and then applies a method to their IDs, at the first site that knows of them.
@@ -112,7 +124,7 @@ func (p *picker) withIDs(ctx context.Context, a *app, specs []string, do func(*c
 		if p.host == "" {
 			return errors.New(`"latest" needs --host here, and means a listed snapshot: see "meshvault snapshots" and "meshvault trash" for IDs`)
 		}
-		req, err := amongDatasets(p.host, p.dataset)
+		req, err := p.latestRequest()
 		if err != nil {
 			return err
 		}

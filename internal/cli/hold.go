@@ -47,7 +47,7 @@ If some can't be had, the others are held, and the exit code is 1.
 }
 
 func holdLastGood(ctx context.Context, a *app, pick *picker) error {
-	req, err := amongDatasets(pick.host, pick.dataset)
+	req, err := pick.latestRequest()
 	if err != nil {
 		return err
 	}

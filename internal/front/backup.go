@@ -38,7 +38,7 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	f.Group.Look(func(r kv.Reader) { seen = changes.Position(r) })
 	return &api.BeginResponse{
 		Base: f.describeID(begun.Base), Parents: begun.Parents, Began: begun.Began, LastPack: begun.LastPack, TakesRaw: begun.TakesRaw,
-		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherSources: begun.OtherSources, Seen: seen,
+		Nodes: f.liveNodes(), Sites: f.sites(), Lease: pin.Lease, Repairing: begun.Repairing, Started: begun.Started, OtherJobs: begun.OtherJobs, Seen: seen,
 	}, nil
 }
 

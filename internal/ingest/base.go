@@ -1,9 +1,6 @@
 package ingest
 
 import (
-	"cmp"
-
-	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -16,7 +13,7 @@ func (in *Service) sameJob(r kv.Reader, s *record.Snapshot, preferred record.ID)
 		return preferred
 	}
 	for e := range in.Catalog.Dataset(r, s.Host, s.Dataset) {
-		if e.Visible() && e.Snapshot.Job() == s.Job() && !e.Snapshot.Followed.Has(s.Machine) {
+		if e.Visible() && e.Snapshot.Job() == s.Job() && !e.Snapshot.OfCloneOf(s.Machine) {
 			return e.ID
 		}
 	}
@@ -50,32 +47,4 @@ func (in *Service) followsOnly(r kv.Reader, s *record.Snapshot, base record.ID) 
 		}
 	}
 	return true
-}
-
-// otherSources looks at no more than maxRecent snapshots, and returns at most maxOtherBytes of paths.
-const maxRecent, maxOtherBytes = 1000, 16 * record.MaxPathBytes
-
-// otherSources returns the sources of the dataset's other jobs that have run within record.JobSpan of its newest snapshot.
-// A restore of the host would bring those back, unless the backup finds that they have been deleted.
-func (in *Service) otherSources(r kv.Reader, req *api.BeginRequest) (sources [][]byte) {
-	jobs, seen, size := map[record.Job]bool{req.Job: true}, map[string]bool{}, 0
-	var newest *record.Snapshot
-	looked := 0
-	for e := range in.Catalog.Dataset(r, req.Host, req.Dataset) {
-		s := &e.Snapshot
-		newest = cmp.Or(newest, s)
-		if looked++; looked > maxRecent || newest.Time.Sub(s.Time) > record.JobSpan {
-			break
-		}
-		if e.Expired || jobs[s.Job()] {
-			continue
-		}
-		jobs[s.Job()] = true
-		for _, path := range s.Paths {
-			if !seen[string(path)] && size+len(path) <= maxOtherBytes {
-				sources, seen[string(path)], size = append(sources, path), true, size+len(path)
-			}
-		}
-	}
-	return sources
 }

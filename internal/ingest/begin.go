@@ -28,8 +28,8 @@ type Begun struct {
 	TakesRaw bool
 	// Repairing says that the commit would wait for a long repair.
 	Repairing bool
-	// OtherSources are those of the dataset's other recent jobs.
-	OtherSources [][]byte
+	// OtherJobs are the dataset's other recent jobs.
+	OtherJobs []api.JobSources
 }
 
 // Begin starts a backup and pins its base. The caller renews the pin, under the backup's key, until the commit.
@@ -59,8 +59,8 @@ func (in *Service) Begin(ctx context.Context, req *api.BeginRequest) (*Begun, er
 	if in.mayBuildOn(ctx, opened.Base, req.OnePass) {
 		begun.Base = opened.Base
 	}
+	begun.OtherJobs = in.otherJobs(ctx, req)
 	in.Group.Look(func(r kv.Reader) {
-		begun.OtherSources = in.otherSources(r, req)
 		if begun.Began = in.Catalog.NextOrder(r); req.Elapsed > 0 {
 			begun.Began = in.Catalog.FirstOrder(r, req.Host, started, clock.Now())
 		}

@@ -210,7 +210,7 @@ func (in *Service) draft(r kv.Reader, req *api.CommitRequest) record.Snapshot {
 	}
 	if kv.Format(r) >= 6 { // A site that does not know these keys skips them, and is no worse off than without them.
 		s.Follow(req.Machine, parents)
-		s.Gone = req.Gone
+		s.Outlived = req.Outlived
 	}
 	s.Began, s.Passed = req.Began, in.Catalog.Passed(r, &s)
 	if kv.Format(r) >= 6 {

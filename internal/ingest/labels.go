@@ -27,8 +27,8 @@ func checkLabels(req *api.CommitRequest) error {
 	if size := LabelBytes(req.Paths, req.Tags); size > maxLabelBytes {
 		return rpc.Errorf(rpc.Invalid, "the snapshot's paths and tags take %d bytes, and the limit is %d", size, maxLabelBytes)
 	}
-	if size := totalLength(req.Gone); size > record.MaxPathBytes {
-		return rpc.Errorf(rpc.Invalid, "the sources that are gone take %d bytes, and the limit is %d", size, record.MaxPathBytes)
+	if count := len(req.Outlived); count > record.MaxOutlived {
+		return rpc.Errorf(rpc.Invalid, "the backup has outlived %d jobs, and the limit is %d", count, record.MaxOutlived)
 	}
 	for name, value := range annotationsOf(req) {
 		if !slices.Contains(hostNotes, name) || record.CheckNote(value) != nil {

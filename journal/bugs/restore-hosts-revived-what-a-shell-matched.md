@@ -6,8 +6,6 @@
 
 **Cause:** The shell hides the wildcard, so the two nights were two jobs, and both were restored.
 
-**Fix:** The site tells a backup the sources of the dataset's other recent jobs, and the record lists those that no longer exist. A job is left out if a later one names some of its sources, and found all the others gone. The backup looks only beside its own sources, since elsewhere a disk may be missing. A job that shares no source is never left out: two scripts may each make, save and delete a dump in one folder.
+**Fix:** The site tells a backup the sources of the dataset's other recent jobs, and the record lists the jobs that it has outlived. [deleted-sources.md](../deleted-sources.md) has the rule, its costs and its limits.
 
-**Test:** `restore-hosts-shell-wildcard.sh` in `test/e2e`.
-
-**Cost:** Each backup reads its dataset's records of the last eight days, 1,000 at most. A list of over 4 KiB is not in the record, so its deleted names still come back.
+**Test:** `restore-hosts-shell-wildcard.sh` and `restore-hosts-long-wildcard.sh` in `test/e2e`.

@@ -147,13 +147,11 @@ func (s *Snapshot) Continues(other *Snapshot) bool {
 // SameRecipe reports whether two snapshots are known to have been told their sources in the same words, such as by one wildcard.
 func (s *Snapshot) SameRecipe(other *Snapshot) bool { return s.Recipe != 0 && s.Recipe == other.Recipe }
 
-// Outlives reports whether s names some of the sources of an earlier snapshot, and has found all the others gone.
+// MaxOutlived bounds Snapshot.Outlived.
+const MaxOutlived = 128
+
+// Outlives reports whether s names some of the sources of an earlier snapshot, and has found all the others deleted.
 // A shell's wildcard makes such a pair when one of its names is deleted.
 func (s *Snapshot) Outlives(earlier *Snapshot) bool {
-	lacked := slices.DeleteFunc(slices.Clone(earlier.listed()), func(path []byte) bool { return hasPath(s.listed(), path) })
-	return len(lacked) > 0 && len(lacked) < len(earlier.Paths) && !slices.ContainsFunc(lacked, func(path []byte) bool { return !hasPath(s.Gone, path) })
-}
-
-func hasPath(paths [][]byte, path []byte) bool {
-	return slices.ContainsFunc(paths, func(other []byte) bool { return bytes.Equal(other, path) })
+	return len(s.Outlived) > 0 && slices.Contains(s.Outlived, earlier.Job())
 }

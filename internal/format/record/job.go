@@ -74,7 +74,7 @@ func (s *Snapshot) HideNames() {
 	if len(s.Paths) > 0 {
 		notes := map[string]string{noteHidden: "true"}
 		maps.Copy(notes, s.Annotations)
-		s.MadeBy, s.Paths, s.Gone, s.Annotations, s.encoded = s.Job(), [][]byte{[]byte("/")}, nil, notes, ""
+		s.MadeBy, s.Paths, s.Annotations, s.encoded = s.Job(), [][]byte{[]byte("/")}, notes, ""
 	}
 }
 

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -27,6 +28,18 @@ func ParseMachine(text string) (Machine, error) {
 
 // String returns 16 hexadecimal digits.
 func (m Machine) String() string { return fmt.Sprintf("%016x", uint64(m)) }
+
+// Differs reports whether two machines are known not to be one. A value that either could not read is no difference.
+func (m Machine) Differs(other Machine) bool {
+	differ := func(a, b uint32) bool { return a != b && a != 0 && b != 0 }
+	return differ(m.system(), other.system()) || differ(m.firmware(), other.firmware())
+}
+
+// SameSystem reports whether two machines have the same machine ID, or both have none. Otherwise they may see different files.
+func (m Machine) SameSystem(other Machine) bool { return m.system() == other.system() }
+
+func (m Machine) system() uint32   { return uint32(m >> 32) }
+func (m Machine) firmware() uint32 { return uint32(m) }
 
 // Machines is a list of eight bytes for each machine, big-endian. It is a string so that it can be compared.
 type Machines string
@@ -68,10 +81,11 @@ func (s *Snapshot) Follow(m Machine, parents []*Snapshot) {
 			}
 		}
 	}
-	// Only root can read the firmware's UUID. A backup without it is of the last machine with the same machine ID.
+	// Only root can read the firmware's UUID, and a container may have no machine ID. A backup that
+	// lacks one value is of the last machine that has both, and agrees in the other.
 	s.Machine = m
 	for _, other := range before {
-		if m != 0 && uint32(m) == 0 && other>>32 == m>>32 {
+		if m != 0 && other.system() != 0 && other.firmware() != 0 && !m.Differs(other) {
 			s.Machine = other
 		}
 	}
@@ -89,23 +103,42 @@ func (s *Snapshot) Follow(m Machine, parents []*Snapshot) {
 // Alternates reports whether two snapshots of a dataset are of machines of which each has followed the other.
 // Such machines are clones. One that has merely followed another is a reinstallation, and continues its history.
 func (s *Snapshot) Alternates(other *Snapshot) bool {
-	return s.Followed.Has(other.Machine) && other.Followed.Has(s.Machine)
+	return s.Machine.Differs(other.Machine) && s.Followed.Has(other.Machine) && other.Followed.Has(s.Machine)
+}
+
+// OfCloneOf reports whether s would alternate with a backup that a machine makes now.
+func (s *Snapshot) OfCloneOf(m Machine) bool {
+	return s.Machine.Differs(m) && slices.ContainsFunc(slices.Collect(s.Followed.All()), func(other Machine) bool { return !other.Differs(m) })
 }
 
 // Cloned reports whether each machine of a dataset has a history of its own, given the dataset's unexpired snapshots, newest first.
 // That is so from when two machines have alternated, until all snapshots of one of them have been forgotten.
+//
+// A machine can't follow what a cut-off site has. So it has also alternated with its successor if it has
+// backed up at another site after that one began. Only the sites' clocks can show that.
 func Cloned(newestFirst iter.Seq[*Snapshot]) bool {
-	newest := map[Machine]*Snapshot{}
+	// linked is the newest that has followed another machine. One that an old or empty site has committed follows none.
+	type run struct{ newest, linked, oldest *Snapshot }
+	runs := map[Machine]run{}
 	for s := range newestFirst {
-		if s.Followed == "" || newest[s.Machine] != nil {
+		r := runs[s.Machine]
+		if r.linked == nil && s.Followed != "" {
+			r.linked = s
+		}
+		runs[s.Machine] = run{cmp.Or(r.newest, s), r.linked, s}
+	}
+	for machine, r := range runs {
+		if r.linked == nil {
 			continue
 		}
-		for m := range s.Followed.All() {
-			if other := newest[m]; other != nil && s.Alternates(other) {
+		for m := range r.linked.Followed.All() {
+			switch earlier, exists := runs[m]; {
+			case !exists || !machine.Differs(m):
+			case earlier.linked != nil && r.linked.Alternates(earlier.linked),
+				earlier.newest.Origin != r.oldest.Origin && earlier.newest.Time.After(r.oldest.Time):
 				return true
 			}
 		}
-		newest[s.Machine] = s
 	}
 	return false
 }

@@ -3,6 +3,7 @@ package record
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // line returns the snapshots that these machines make one after the other, newest first.
@@ -58,14 +59,58 @@ func TestReinstallationAtACutOffSiteIsNoClone(t *testing.T) {
 	}
 }
 
-func TestMachinesAndGoneSourcesAreStored(t *testing.T) {
-	s := line(NewMachine(1, 2), NewMachine(3, 4))[0]
-	s.Paths, s.Gone = [][]byte{[]byte("/db/shop")}, [][]byte{[]byte("/db/wal")}
+func TestMachinesAndOutlivedJobsAreStored(t *testing.T) {
+	s, earlier := line(NewMachine(1, 2), NewMachine(3, 4))[0], &Snapshot{Paths: [][]byte{[]byte("/db/shop"), []byte("/db/wal")}}
+	s.Outlived = []Job{earlier.Job()}
 	got, err := DecodeSnapshot(s.Encode())
-	if err != nil || got.Machine != NewMachine(3, 4) || !got.Followed.Has(NewMachine(1, 2)) || len(got.Gone) != 1 {
+	if err != nil || got.Machine != NewMachine(3, 4) || !got.Followed.Has(NewMachine(1, 2)) || !got.Outlives(earlier) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if got.HideNames(); got.Gone != nil {
-		t.Error("a viewer sees the names that are gone")
+}
+
+// Root's job and a user's both start at midnight, so that neither of the first two backups follows the other.
+func TestBackupsThatReadDifferentValuesAreOfOneMachine(t *testing.T) {
+	whole := NewMachine(1, 1)
+	for name, part := range map[string]Machine{"a user": NewMachine(1, 0), "a container": NewMachine(0, 1)} {
+		for _, first := range [][]Machine{{whole, part}, {part, whole}} {
+			all := slices.Concat(line(first[0]), line(first[1]))
+			for range 3 {
+				both := []*Snapshot{{}, {}}
+				both[0].Follow(first[0], all[:2])
+				both[1].Follow(first[1], all[:2])
+				all = append(both, all...)
+			}
+			if Cloned(slices.Values(all)) || all[0].Machine != whole || all[1].Machine != whole {
+				t.Errorf("%s beside root is another machine: %v, %v", name, all[0].Machine, all[1].Machine)
+			}
+			if slices.ContainsFunc(all, func(s *Snapshot) bool { return s.OfCloneOf(part) || s.OfCloneOf(whole) }) {
+				t.Errorf("%s beside root does not build on every snapshot", name)
+			}
+		}
+	}
+	if clones := line(whole, NewMachine(2, 2)); !clones[0].OfCloneOf(NewMachine(1, 0)) || clones[0].OfCloneOf(NewMachine(2, 0)) {
+		t.Error("a user's backup can't tell its clone's snapshots from its own")
+	}
+}
+
+func TestMachinesAtSitesThatAreApartAlternateByTheClock(t *testing.T) {
+	at := func(m Machine, site string, hour int64, parents ...*Snapshot) *Snapshot {
+		s := &Snapshot{Origin: site, Time: time.Unix(hour*3600, 0)}
+		s.Follow(m<<32, parents)
+		return s
+	}
+	first := at(1, "here", 1)
+	other := at(2, "there", 3, first)
+	for name, test := range map[string]struct {
+		newestFirst []*Snapshot
+		want        bool
+	}{
+		"the original goes on":         {[]*Snapshot{at(2, "there", 5, other), at(1, "here", 4, first), other, first}, true},
+		"the original has stopped":     {[]*Snapshot{at(1, "here", 2, first), other, first}, false},
+		"one site's clock is set back": {[]*Snapshot{at(2, "here", 0, first), first}, false},
+	} {
+		if got := Cloned(slices.Values(test.newestFirst)); got != test.want {
+			t.Errorf("%s: cloned is %v", name, got)
+		}
 	}
 }

@@ -132,8 +132,8 @@ type Snapshot struct {
 	// Machine is the computer that ran the backup, and Followed are the others that made its ancestors. See Cloned.
 	Machine  Machine  `json:"-"`
 	Followed Machines `json:"-"`
-	// Gone are sources of the dataset's other recent jobs that the backup looked for, and that no longer existed.
-	Gone [][]byte `json:"-"`
+	// Outlived are recent jobs of the dataset that differ from this one by deleted sources. See Outlives.
+	Outlived []Job `json:"-"`
 	// Kind says what the manifest holds. It is empty for files.
 	Kind string `json:"kind,omitzero"`
 	// LockedUntil is the end of the lock that it was committed with, or zero.

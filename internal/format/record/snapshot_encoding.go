@@ -50,7 +50,7 @@ type snapshotMap struct {
 	Recipe      uint64            `cbor:"28,keyasint,omitempty"`
 	Machine     uint64            `cbor:"29,keyasint,omitzero" format:"6"`
 	Followed    []byte            `cbor:"30,keyasint,omitzero" format:"6"`
-	Gone        [][]byte          `cbor:"31,keyasint,omitzero" format:"6"`
+	Outlived    []Job             `cbor:"31,keyasint,omitzero" format:"6"`
 	Started     int64             `cbor:"32,keyasint,omitzero" format:"6"`
 	Previous    int64             `cbor:"33,keyasint,omitzero" format:"6"`
 }
@@ -82,7 +82,7 @@ func (s *Snapshot) Reencode() []byte {
 		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Changed: s.Changed,
 		MadeBy: s.MadeBy, Passed: s.Passed, Began: s.Began, Private: s.Private, Imported: s.Imported, ImportedAt: secondsOf(s.ImportedAt), Dropped: s.Dropped,
 		Kind: s.Kind, LockedUntil: secondsOf(s.LockedUntil), Annotations: s.Annotations, Busy: s.Busy, Unread: s.Unread, Recipe: s.Recipe,
-		Machine: uint64(s.Machine), Followed: append([]byte(nil), s.Followed...), Gone: append([][]byte(nil), s.Gone...),
+		Machine: uint64(s.Machine), Followed: append([]byte(nil), s.Followed...), Outlived: append([]Job(nil), s.Outlived...),
 		Started: secondsOf(s.Started), Previous: secondsOf(s.Previous),
 	})
 	var was, fields map[any]cbor.RawMessage
@@ -129,7 +129,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Files: m.Files, Bytes: m.Bytes, Omitted: m.Omitted, Changed: m.Changed,
 		MadeBy: m.MadeBy, Passed: m.Passed, Began: m.Began, Private: m.Private, Imported: m.Imported, ImportedAt: timeOf(m.ImportedAt), Dropped: m.Dropped,
 		Kind: m.Kind, LockedUntil: timeOf(m.LockedUntil), Annotations: m.Annotations, Busy: m.Busy, Unread: m.Unread, Recipe: m.Recipe,
-		Machine: Machine(m.Machine), Followed: Machines(m.Followed), Gone: m.Gone, encoded: string(data),
+		Machine: Machine(m.Machine), Followed: Machines(m.Followed), Outlived: m.Outlived, encoded: string(data),
 		Started: timeOf(m.Started), Previous: timeOf(m.Previous),
 	}, nil
 }

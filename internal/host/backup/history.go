@@ -50,7 +50,7 @@ func (p *pass) listHistory(site *client.Site, commit *api.CommitRequest) ([]*ear
 		if err != nil {
 			return nil, err
 		}
-		if info.Snapshot.Followed.Has(p.Machine) { // It is a clone's, whose files are not this machine's.
+		if info.Snapshot.OfCloneOf(p.Machine) { // Its files are not this machine's.
 			continue
 		}
 		s := &earlier{Snapshot: &info.Snapshot, nodes: p.siteNodes(), ownJob: info.Snapshot.Job() == commit.Job, isBase: info.ID == commit.Base}

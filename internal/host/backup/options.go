@@ -24,8 +24,8 @@ type Options struct {
 	Recipe uint64
 	// Machine is the computer that runs the backup, or zero.
 	Machine record.Machine
-	// Gone, unless nil, returns those of the dataset's other sources that no longer exist.
-	Gone func(others [][]byte) [][]byte
+	// Outlived, unless nil, returns those of the dataset's other jobs that differ from this one by deleted sources.
+	Outlived func(others []api.JobSources) []record.Job
 	// Config and Patterns are as in api.CommitRequest.
 	Config, Patterns string
 	// Time, unless zero, imports the snapshot as history of that date.

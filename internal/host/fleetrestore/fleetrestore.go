@@ -14,7 +14,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
-	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
@@ -84,11 +83,7 @@ func (r *Restore) Run(ctx context.Context) ([]Outcome, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	report, err := r.Fleet.Report(ctx)
-	if err != nil {
-		r.warn(fmt.Errorf("hosts that have no snapshot may go unnamed: %w", err))
-	}
-	return append(slices.Concat(outcomes...), r.unrestorable(report)...), nil
+	return append(slices.Concat(outcomes...), r.unrestorable(r.Fleet.Report(ctx))...), nil
 }
 
 // Done returns how many of the fleet's jobs Run has dealt with so far.
@@ -117,25 +112,12 @@ func (r *Restore) unrestorable(report []api.DatasetReport) (outcomes []Outcome) 
 		reason := fmt.Sprintf("it has no snapshot from before %s, unless undelete brings one back from the trash", when)
 		outcomes, named[s.Host] = append(outcomes, Outcome{Host: s.Host, Dataset: s.Dataset, State: Failed, Reason: reason}), true
 	}
-	for _, row := range report {
-		out := Outcome{Host: row.Host, Dataset: row.Dataset, State: Failed}
-		matches := slices.ContainsFunc(r.Hosts, func(pattern string) bool { return glob.Match(pattern, row.Host) })
-		switch {
-		case !matches || len(r.Among.Tags)+len(r.Among.Paths) > 0 || r.Among.Machine != 0 || !r.Among.Covers(row.Host, row.Dataset):
-			continue
-		case row.Bucket:
-			r.warn(fmt.Errorf("host %s has the bucket %s, which is not restored here; restore it with the program that wrote it", row.Host, row.Dataset))
-			continue
-		case r.Fleet.Has(row.Host, row.Dataset):
-			continue
-		case slices.Contains(row.Findings, api.InTrash):
-			out.Reason = "all of its snapshots are in the trash, from where undelete may bring one back"
-		case slices.Contains(row.Findings, api.NeverSeen):
-			out.Reason = "it is enrolled or expected, but no reachable site knows of a backup"
-		default:
-			continue
-		}
-		outcomes, named[row.Host] = append(outcomes, out), true
+	absent, buckets := r.Fleet.Absent(report, r.Hosts)
+	for _, row := range buckets {
+		r.warn(fmt.Errorf("host %s has the bucket %s, which is not restored here; restore it with the program that wrote it", row.Host, row.Dataset))
+	}
+	for _, a := range absent {
+		outcomes, named[a.Host] = append(outcomes, Outcome{Host: a.Host, Dataset: a.Dataset, State: Failed, Reason: a.Reason}), true
 	}
 	for _, pattern := range r.Fleet.Unmatched {
 		if !named[pattern] {

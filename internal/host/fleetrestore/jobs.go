@@ -128,6 +128,9 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 			if job.missed != nil && job.missed.Compare(cmp.Or(successor.missed, successor.info)) > 0 {
 				successor.missed = job.missed
 			}
+			if !sameWildcards {
+				d.sayDeleted(job, successor)
+			}
 			d.plan = slices.DeleteFunc(d.plan, func(other *locatedJob) bool { return other == job })
 			d.outcomes = slices.DeleteFunc(d.outcomes, func(out *Outcome) bool { return out == job.out })
 		} else {
@@ -137,11 +140,20 @@ func (d *datasetRestore) dropUnmatched(ctx context.Context) {
 	}
 }
 
+// sayDeleted names a job that is left out for a newer one. It may have been a job of its own, which deletes what it has saved.
+func (d *datasetRestore) sayDeleted(job, successor *locatedJob) {
+	s, deleted := &job.info.Snapshot, slices.DeleteFunc(slices.Clone(job.layer.Sources()), successor.layer.Names)
+	if len(deleted) > 0 {
+		d.Notify("host %s, dataset %s: %s of %s is not restored, since a later backup found %s deleted, such as %q",
+			s.Host, s.Dataset, job.info.ID.Short(), text.Time(s.Time), text.Count(len(deleted), "source"), deleted[0])
+	}
+}
+
 // leavesNothingOut reports whether a job has all that an older one of another command has in the sources that both name, or has seen it deleted.
 func (d *datasetRestore) leavesNothingOut(ctx context.Context, newer, older *locatedJob) bool {
 	was, now := choose.Open(*older.info, "/", older.sites, d.warn), choose.Open(*newer.info, "/", newer.sites, d.warn)
 	return !slices.ContainsFunc(choose.SourcePaths(&was.Snapshot), func(source string) bool {
-		if !newer.layer.Names(source) {
+		if !newer.layer.Names(source) && !was.Snapshot.Abridged() {
 			return false
 		}
 		_, sure, err := choose.LeftOut(ctx, was, now, source)

@@ -55,10 +55,12 @@ func (h *heldSnapshot) info() *api.SnapshotInfo {
 	return &api.SnapshotInfo{ID: h.ID, Snapshot: record.Snapshot{Order: h.Order, Imported: h.Imported, Busy: h.Busy, Time: h.Time, Paths: h.Paths}}
 }
 
+func (h *heldSnapshot) ofJob(job record.Job) bool { return h.Job == fmt.Sprintf("%x", job) }
+
 // isOf reports whether it comes from the same job, whatever that one's wildcards matched.
 func (h *heldSnapshot) isOf(job *locatedJob) bool {
 	s := &job.info.Snapshot
-	return h.Job == jobOf(job.info) || h.Patterns != "" && h.Patterns == s.Annotations[record.NotePatterns] || !h.Apart && s.Outlives(&h.info().Snapshot)
+	return h.Job == jobOf(job.info) || h.Patterns != "" && h.Patterns == s.Annotations[record.NotePatterns] || !h.Apart && slices.ContainsFunc(s.Outlived, h.ofJob)
 }
 
 // precedes reports whether it is the job's snapshot, or an earlier one.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,6 +70,12 @@ func (f *Fleet) Each(ctx context.Context, chosenSite bool, notify func(string, .
 	}
 	for _, job := range f.Idle {
 		f.warn(Stopped(&job, "left out"))
+	}
+	if f.LastGood { // After an attack, a host without any snapshot is the worst case.
+		absent, _ := f.Absent(f.Report(ctx), f.hosts)
+		for _, a := range absent {
+			missed = append(missed, fmt.Errorf("%s: %s", strings.TrimSuffix("host "+a.Host+", dataset "+a.Dataset, ", dataset "), a.Reason))
+		}
 	}
 	if len(all)+len(missed) > 0 {
 		return all, errors.Join(missed...)

@@ -22,6 +22,7 @@ import (
 // Fleet is the backup jobs of many hosts, and the sites that can restore them.
 type Fleet struct {
 	among api.LatestRequest
+	hosts []string
 	// LastGood has Locate and Each take a job's last good snapshot, and not its newest.
 	LastGood bool
 	// Jobs has the newest snapshot that any site knows of each, by host and dataset.
@@ -50,7 +51,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, others Others, among a
 			return nil, err
 		}
 	}
-	f := &Fleet{among: among, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: warn}
+	f := &Fleet{among: among, hosts: hosts, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: warn}
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
@@ -211,19 +212,6 @@ func ofDataset(jobs []api.SnapshotInfo, host, dataset string) []api.SnapshotInfo
 		end++
 	}
 	return jobs[first:end]
-}
-
-// Report returns all datasets and buckets with their findings, from the first site in reach that can judge them.
-func (f *Fleet) Report(ctx context.Context) (rows []api.DatasetReport, err error) {
-	for _, site := range f.sites {
-		var report *api.ReportResponse
-		if report, err = client.Call(ctx, site, api.Report, &api.ReportRequest{All: true}); err == nil && report.Incomplete == "" {
-			return report.Datasets, nil
-		} else if err == nil {
-			err = errors.New(report.Incomplete)
-		}
-	}
-	return nil, err
 }
 
 // Datasets yields where each dataset's jobs begin and end.

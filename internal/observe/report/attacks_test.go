@@ -58,3 +58,23 @@ func TestClonesAreJudgedEachByItsNewest(t *testing.T) {
 	s.check(s.Lives.Forget(s.tx, clone))
 	s.shows("web[]")
 }
+
+func TestEachJobOfEachCloneIsJudged(t *testing.T) {
+	s := newSite(t, "a")
+	var last record.ID
+	run := func(machine uint32, source string, flaws record.Flaws) {
+		snapshot := record.Snapshot{Paths: [][]byte{[]byte(source)}}
+		var parents []*record.Snapshot
+		if e, known := s.Snapshots.Lookup(s.tx, last); known {
+			snapshot.Parents, parents = []record.ID{last}, append(parents, &e.Snapshot)
+		}
+		snapshot.Follow(record.NewMachine(machine, 1), parents)
+		last = s.commitAs("web", 0, snapshot, flawed(flaws))
+	}
+	run(2, "/srv", 0)
+	run(1, "/srv", record.Rewritten)
+	run(1, "/etc", 0)
+	run(2, "/srv", 0)
+	run(2, "/etc", 0)
+	s.shows("web[rewritten two_machines]")
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// addClones finds out whether the dataset is cloned, and if so adds the newest snapshot of each machine.
+// addClones finds out whether the dataset is cloned, and if so adds each machine's newest snapshot, and its newest of each current job.
 // It reads the whole history, but only if the dataset has had more than one machine.
 func (c *current) addClones(history catalog.History) {
 	if !slices.ContainsFunc(c.snapshots, func(e *catalog.Entry) bool { return e.Snapshot.Followed != "" }) {
@@ -22,13 +22,22 @@ func (c *current) addClones(history catalog.History) {
 	if c.cloned = catalog.Cloned(all); !c.cloned {
 		return
 	}
-	shown := map[record.Machine]bool{0: true}
+	type jobOfMachine struct {
+		record.Job
+		record.Machine
+	}
+	shown, machines, jobs := map[jobOfMachine]bool{}, map[record.Machine]bool{}, map[record.Job]bool{}
+	show := func(s *record.Snapshot) {
+		shown[jobOfMachine{s.Job(), s.Machine}], machines[s.Machine] = true, true
+	}
 	for _, e := range c.snapshots {
-		shown[e.Snapshot.Machine] = true
+		show(&e.Snapshot)
+		jobs[e.Snapshot.Job()] = true
 	}
 	for _, e := range all {
-		if !shown[e.Snapshot.Machine] {
-			shown[e.Snapshot.Machine], c.snapshots = true, append(c.snapshots, &e)
+		if s := &e.Snapshot; s.Machine != 0 && !shown[jobOfMachine{s.Job(), s.Machine}] && (jobs[s.Job()] || !machines[s.Machine]) {
+			show(s)
+			c.snapshots = append(c.snapshots, &e)
 		}
 	}
 }

@@ -88,11 +88,11 @@ func daysBetween(was, now *record.Snapshot) int {
 	return max(0, int(now.Time.Sub(was.Time)/(24*time.Hour)))
 }
 
-// before yields the snapshots of e's dataset that come before it and still exist, the newest first.
+// before yields the snapshots of e's dataset that come before it and still exist, the newest first. It leaves out a clone's.
 func (f finder) before(e *catalog.Entry) iter.Seq[catalog.Entry] {
 	return func(yield func(catalog.Entry) bool) {
 		for other := range f.cat.Snapshots.Dataset(f.r, f.now.Host, f.now.Dataset) {
-			if exists(&other) && other.Snapshot.Compare(&e.Snapshot) < 0 && !yield(other) {
+			if exists(&other) && other.Snapshot.Compare(&e.Snapshot) < 0 && !f.now.Alternates(&other.Snapshot) && !yield(other) {
 				return
 			}
 		}

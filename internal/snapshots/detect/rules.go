@@ -111,13 +111,13 @@ func (c *comparison) judgeFirst(ctx context.Context, t trees) (record.Verdict, e
 	}
 	var failed error
 	patterns := c.now.Annotations[record.NotePatterns]
-	// What the same wildcards matched last is another job, with no history of such changes. So only a flaw counts.
+	// What the same wildcards matched last, even a shell's, is another job, with no history of such changes. So only a flaw counts.
 	lastMatch := slices.IndexFunc(c.otherJobs, func(other *comparison) bool {
 		return patterns != "" && other.previous[0].Snapshot.Annotations[record.NotePatterns] == patterns
 	})
 	for i, other := range c.otherJobs {
 		continues, err := t.continues(ctx, &other.previous[0].Snapshot, c.now)
-		if continues || i == lastMatch {
+		if continues || i == lastMatch || c.now.Outlives(&other.previous[0].Snapshot) {
 			var found record.Verdict
 			found, err = other.judge(ctx, t)
 			found.Compared, found.Follows = nil, 0 // Those are of the other job.

@@ -60,7 +60,8 @@ func (c *Choice) Search(lists ...iter.Seq[*catalog.Entry]) {
 	}
 	whole := api.History{Host: newest.Snapshot.Host, Dataset: newest.Snapshot.Dataset}
 	var all []catalog.Entry
-	if newest.Snapshot.Followed != "" { // Only then can it be a clone's, so most datasets are read no further.
+	// Only the whole dataset shows clones. A second host is a rival anyway, and whoever asks for one job has listed the jobs.
+	if newest.Snapshot.Followed != "" || c.Among.Job == (record.Job{}) && (len(c.heads) == 0 || c.heads[0].Host == whole.Host) {
 		for e := range lists[0] {
 			all = append(all, *e)
 		}

@@ -30,6 +30,7 @@ for command in "restore latest --target out" "dump latest /srv/text" "snapshots 
 done
 same "$(dump latest /srv/order-3 --machine "$(machine one)")" order-3
 same "$(dump latest /srv/test-3 --machine "$(machine two)")" test-3
+meshvault forget latest --host "$HOST" --machine "$(machine one)" --dry-run --json | grep -F "$(jq -r .id one.json)"
 exits 1 "hexadecimal" restore latest --machine one --target out
 
 exits 0 "" meshvault find -s latest --host "$HOST" '*-3'

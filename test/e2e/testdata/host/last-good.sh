@@ -57,3 +57,10 @@ exits 1 "host $HOST-fast, dataset default: the last good" meshvault hold --host 
 grep "Holding 2 snapshots" .out
 exits 1 "host $HOST-fast, dataset default: the last good" meshvault export --host "$HOST-*" --last-good --to rest
 grep "exported 2 snapshots" .out
+
+# Nor does it pass over a host that has no snapshot left.
+meshvault undelete "$(cat fast.good.id)"
+meshvault hold --remove "$(cat spared.good.id)"
+meshvault snapshots --host "$HOST-spared" --json | jq -r '.[].id' | xargs meshvault forget
+exits 1 "host $HOST-spared, dataset default: all of its snapshots are in the trash" meshvault hold --host "$HOST-*" --last-good
+grep "Holding 2 snapshots" .out

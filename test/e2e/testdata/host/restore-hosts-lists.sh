@@ -4,8 +4,7 @@ for i in $(seq 100 250); do echo "$i" >"srv/files/invoice-number-$i"; done
 back=out/$HOST/default$here/srv/files
 again() { meshvault restore-hosts "$HOST" --target out --verify --delete; }
 backup "$here"/srv/files/*
-rm srv/files/invoice-number-250
-backup "$here"/srv/files/*
+backup "$here"/srv/files/invoice-number-{100..249}
 again
 echo junk >"$back/invoice-number-250"
 again
