@@ -89,8 +89,8 @@ func TestAFirstDiskIsRefusedIfTheShardsDoNotFit(t *testing.T) {
 		}
 		s.AddDisks(meshtest.RoomyDisk, s.Nodes[1])
 		meshtest.Must(t, add())
-		if copies, _ := statefile.FilesIn(s.Nodes[0].FS, first.Registry.StateHomes(t.Context())); first.Unmoved() > 0 || len(copies) != 1 {
-			t.Errorf("%d bytes have yet to move, and the disk has %d copies of the state", first.Unmoved(), len(copies))
+		if copies, _ := statefile.FilesIn(s.Nodes[0].FS, first.Registry.StateHomes(t.Context())); first.LeftBehind() > 0 || len(copies) != 1 {
+			t.Errorf("%d bytes have yet to move, and the disk has %d copies of the state", first.LeftBehind(), len(copies))
 		}
 	})
 }
@@ -103,7 +103,7 @@ func TestASiteIsNotHealthyUntilItsShardsHaveMovedToTheDisks(t *testing.T) {
 			t.Errorf("waiting for the move: %v", err)
 		}
 		if h := s.Lead().Repair.RecentHealth(); h.Healthy || !strings.Contains(strings.Join(h.Problems, " "), s.Nodes[0].Name+" has yet to move") {
-			t.Errorf("with %d bytes in the data folder, the problems are %q", first.Unmoved(), h.Problems)
+			t.Errorf("with %d bytes in the data folder, the problems are %q", first.LeftBehind(), h.Problems)
 		}
 		s.AddDisks(meshtest.RoomyDisk, s.Nodes[0])
 		meshtest.Must(t, add())

@@ -10,9 +10,10 @@ import (
 
 const disk, diskSize = "/disk", 100 << 30
 
-// What AddDisks can leave free. A FullDisk has only collection's reserve left.
+// What AddDisks can leave free. A FullDisk has only collection's reserve left. A TightDisk takes new shards, but those of the data folder do not move there by themselves.
 const (
 	FullDisk  uint64 = 1 << 30
+	TightDisk uint64 = 5 << 30
 	RoomyDisk uint64 = 50 << 30
 )
 
@@ -26,6 +27,8 @@ func (s *Site) AddDisks(free uint64, nodes ...*consensustest.Node) {
 		Must(s.tb, s.Parts(n).Store.Keeper.Shards.Registry.AddDisk(disk))
 	}
 }
+
+func (s *Site) holdsMove() bool { return s.diskRoom.Load() == TightDisk }
 
 type measured struct {
 	vfs.FS

@@ -79,3 +79,27 @@ func (k *Keeper) oldNodes() string {
 	slices.Sort(names)
 	return strings.Join(names, ", ")
 }
+
+// LeftBehind says of each shard whether it has yet to move from the node's data folder to its disks.
+var LeftBehind = rpc.Method[LeftRequest, []bool]{Path: "/store/left-behind", Allow: rpc.SiteNodes, MaxBytes: 64 << 20}
+
+// LeftRequest names shards of one member.
+type LeftRequest struct {
+	Node   uint64
+	Shards []shard.Held
+	// Move has them moved first, if the disks have room for them all.
+	Move bool
+}
+
+func (k *Keeper) leftBehind(ctx context.Context, req *LeftRequest) (*[]bool, error) {
+	if err := k.isMeant(&ReadRequest{Node: req.Node}); err != nil {
+		return nil, err
+	}
+	if req.Move {
+		if err := k.Shards.BringToDisks(ctx, req.Shards); err != nil && !errors.Is(err, shard.ErrFull) {
+			return nil, err
+		}
+	}
+	left, err := k.Shards.AreLeftBehind(ctx, req.Shards)
+	return &left, err
+}

@@ -159,6 +159,7 @@ func New(cfg Config) *Keeper {
 	Read.Handle(cfg.Mux, k.read)
 	Inspect.Handle(cfg.Mux, k.inspect)
 	ChangeDisk.Handle(cfg.Mux, k.changeDisk)
+	LeftBehind.Handle(cfg.Mux, k.leftBehind)
 	k.loadScrub()
 	k.serveScrub()
 	k.serveReview()
@@ -174,7 +175,7 @@ func (k *Keeper) Report(r *roster.Report) {
 	}
 	last := k.reviews.recount.Load()
 	r.Space, r.Disks, r.Scrub = k.Shards.Space(), k.Shards.Disks(), k.scrubbed()
-	r.NoDisk, r.Unmoved = !k.Shards.Registry.WasGivenDisk(), k.Shards.Unmoved()
+	r.NoDisk, r.LeftBehind = !k.Shards.Registry.WasGivenDisk(), k.Shards.LeftBehind()
 	r.Scrub.OldestUnchecked = k.scrubState.oldestUnchecked()
 	if last != nil {
 		r.Recounting, r.RecountedAt = last.misses(r.Disks), last.at

@@ -39,8 +39,8 @@ type Report struct {
 	Disks   []shard.DiskStatus
 	// NoDisk says that it was given no disk, and so has all its shards in its data folder.
 	NoDisk bool `cbor:",omitzero"`
-	// Unmoved is the bytes of shards that have yet to move from its data folder to the disks that it was given.
-	Unmoved int64 `cbor:",omitzero"`
+	// LeftBehind is the bytes of shards that have yet to move from its data folder to the disks that it was given.
+	LeftBehind int64 `cbor:",omitzero"`
 	// Held is the index partitions that the node maintains, and Whole those of
 	// them that lack no pack up to Indexed.
 	Held, Whole partition.Set

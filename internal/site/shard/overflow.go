@@ -36,7 +36,7 @@ func listOf(rooms map[*disk]room) []room { return slices.Collect(maps.Values(roo
 // givesWay reports whether the disk is the one in the data folder, and its shards are to move now.
 func (d *disk) givesWay(rooms map[*disk]room) bool {
 	_, takesShards := rooms[d]
-	return !takesShards && !d.outlastsData() && roomToMove(listOf(rooms)...) >= d.used()
+	return !takesShards && !d.outlastsData() && (d.env.cfg.HoldMove == nil || !d.env.cfg.HoldMove()) && roomToMove(listOf(rooms)...) >= d.used()
 }
 
 // WasGivenDisk reports whether the node has a disk that would outlast its data folder, even if that does not work now.
@@ -91,8 +91,8 @@ func (ds *diskSet) dataFolder() *disk {
 	return nil
 }
 
-// Unmoved returns the bytes of the shards that have yet to move from the data folder to the node's disks.
-func (s *Store) Unmoved() int64 {
+// LeftBehind returns the bytes of the shards that have yet to move from the data folder to the node's disks.
+func (s *Store) LeftBehind() int64 {
 	switch d := s.disks.dataFolder(); {
 	case d == nil:
 		return 0
@@ -103,11 +103,11 @@ func (s *Store) Unmoved() int64 {
 	}
 }
 
-// AwaitMove returns once no shard is Unmoved. It fails if the disks have no room for them, or the move has stalled.
+// AwaitMove returns once no shard is LeftBehind. It fails if the disks have no room for them, or the move has stalled.
 func (s *Store) AwaitMove(ctx context.Context) error {
 	wait.Wake(s.wake)
-	least, moved := s.Unmoved(), time.Now()
-	for left := least; left > 0; left = s.Unmoved() {
+	least, moved := s.LeftBehind(), time.Now()
+	for left := least; left > 0; left = s.LeftBehind() {
 		if left < least {
 			least, moved = left, time.Now()
 		}

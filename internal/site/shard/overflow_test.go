@@ -27,7 +27,7 @@ func TestTheDataFolderTakesNoShardsOnceADiskIsAdded(t *testing.T) {
 	inDataFolder := func(when string, shards int64) {
 		t.Helper()
 		status := n.Disks()[0]
-		if status.Used != shards*FileSize(10_000) || n.Unmoved() != status.Used {
+		if status.Used != shards*FileSize(10_000) || n.LeftBehind() != status.Used {
 			t.Errorf("%s, the data folder has not %d shards: %+v", when, shards, status)
 		}
 	}
@@ -67,7 +67,7 @@ func TestASparseVolumeInTheDataFolderWaitsForRoomLikeTheRest(t *testing.T) {
 	}
 	check(t, n.Registry.AddDisk("/disks/a"))
 	check(t, errors.Join(n.Drop(names[1:]), n.Reclaim(t.Context(), true), n.settle()))
-	expect(t, "what is in the data folder", n.Unmoved(), FileSize(100_000))
+	expect(t, "what is in the data folder", n.LeftBehind(), FileSize(100_000))
 }
 
 func TestFirstDisksMustHaveRoomForTheShardsAndForNewBackups(t *testing.T) {
@@ -92,6 +92,6 @@ func TestFirstDisksMustHaveRoomForTheShardsAndForNewBackups(t *testing.T) {
 			check(t, n.Registry.AddDisk(path))
 		}
 		check(t, n.settle())
-		expect(t, "whether the shards move", n.Unmoved() == 0, c.fit)
+		expect(t, "whether the shards move", n.LeftBehind() == 0, c.fit)
 	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Used bool
 	// Capacity, if not zero, limits the bytes of shards on the disks together.
 	Capacity int64
+	// HoldMove lets a test keep the move from the data folder from going on by itself.
+	HoldMove func() bool
 	Log      *slog.Logger
 }
 
@@ -95,6 +97,8 @@ type Store struct {
 	// destageMu guards destaging, which is the wait that the mover has yet to take up.
 	destageMu sync.Mutex
 	destaging *destaging
+	// bringing holds a token while BringToDisks moves a run.
+	bringing  chan struct{}
 	mapDamage chan error
 }
 
@@ -107,7 +111,7 @@ func Open(cfg Config) (*Store, error) {
 	diskAt := func(path string) *disk { return newDisk(e, volumes, path) }
 	s := &Store{
 		env: e, volumes: volumes, disks: &diskSet{env: e}, staging: staging{held: map[Name]staged{}},
-		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1), mapDamage: make(chan error, 1),
+		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1), bringing: make(chan struct{}, 1), mapDamage: make(chan error, 1),
 	}
 	s.legacy = &legacyShards{env: e, disks: s.disks, volumes: volumes}
 	s.flash = &flashTier{

@@ -20,9 +20,9 @@ func Problems(v *roster.View) (problems []string) {
 	}
 	var files []string
 	for _, n := range up {
-		if n.Report.Unmoved > 0 {
-			problems = append(problems, fmt.Sprintf("%s has yet to move %s of shards from its data folder to its disks, and counts as a node without disks until then; add a disk if they have too little room",
-				n.Name, text.Bytes(n.Report.Unmoved)))
+		if n.Report.LeftBehind > 0 {
+			problems = append(problems, fmt.Sprintf("%s has yet to move %s of shards from its data folder to its disks, and they would be lost with that folder; add a disk if they have too little room",
+				n.Name, text.Bytes(n.Report.LeftBehind)))
 		}
 		for _, path := range n.Report.CopiesAhead {
 			files = append(files, path+" on "+n.Name)
@@ -40,5 +40,5 @@ func tooFewTake(v *roster.View, refuses func(*roster.Node) bool) bool {
 	keeping := v.Where(func(n *roster.Node) bool { return n.Up && !n.Report.NoDisk && hasDisk(n) })
 	taking := slices.DeleteFunc(slices.Clone(keeping), refuses)
 	return len(taking) < len(keeping) && len(taking) < leastCopies(len(keeping)) &&
-		restsOnDisks(v, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk })
+		RestsOnDisks(v)
 }

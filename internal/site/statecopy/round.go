@@ -168,6 +168,11 @@ func restsOnDisks(view *roster.View, noDisk func(*roster.Node) bool) bool {
 	return without == 0 || without <= pack.Spares && without < with
 }
 
+// RestsOnDisks is that rule as of the nodes' reports.
+func RestsOnDisks(view *roster.View) bool {
+	return restsOnDisks(view, func(n *roster.Node) bool { return n.Up && n.Report.NoDisk })
+}
+
 // inTurn returns the nodes in the order in which a round asks them for a copy. The first
 // are in different racks, and change from round to round, so that no disk has the work of them all.
 func inTurn(layout domain.Layout, nodes []*roster.Node, round int) []*roster.Node {

@@ -32,6 +32,7 @@ type Emptied struct {
 // nothing from whoever copied the chunks: it reads the packs' own trailers, asks live
 // about each name in them, and finds the live ones through the index and the table.
 // Unless those copies have only just been written, the nodes also check them for rot.
+// A pack gets no proof while its replacements are in the data folders, and the disks have no room for them.
 func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Number, live func([]chunk.Name) ([]bool, error)) ([]Emptied, error) {
 	packs, err := rc.table.Contents(ctx, numbers)
 	if err != nil {
@@ -85,7 +86,36 @@ func (rc *Reclaimer) ProveEmptied(ctx context.Context, numbers []packtable.Numbe
 		slices.Sort(replacements[n])
 		proofs[i] = Emptied{Pack: n, Replacements: slices.Compact(replacements[n])}
 	}
-	return proofs, nil
+	if len(replacements) == 0 || !rc.dataFolders.Matter(ctx) {
+		return proofs, nil
+	}
+	return rc.replacedOnDisks(ctx, proofs)
+}
+
+// replacedOnDisks has the replacements moved to the disks, and returns the proofs for which there was room.
+// A confirmed backup may rely on a pack being on the disks, while an older twin is not.
+func (rc *Reclaimer) replacedOnDisks(ctx context.Context, proofs []Emptied) ([]Emptied, error) {
+	var all []packtable.Number
+	for _, p := range proofs {
+		all = append(all, p.Replacements...)
+	}
+	switch err := rc.dataFolders.Leave(ctx, all); {
+	case err == nil:
+		return proofs, nil
+	case rpc.CodeOf(err) != rpc.Full:
+		return nil, fmt.Errorf("%w: %s", ErrNeeded, err.Error())
+	case len(proofs) == 1:
+		return nil, nil
+	}
+	var replaced []Emptied
+	for i := range proofs {
+		one, err := rc.replacedOnDisks(ctx, proofs[i:i+1])
+		if err != nil {
+			return nil, err
+		}
+		replaced = append(replaced, one...)
+	}
+	return replaced, nil
 }
 
 // inspect fails with Busy if there is rot under some frames, or under the bases of those that are patches.

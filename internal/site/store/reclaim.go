@@ -29,6 +29,8 @@ type Reclaimer struct {
 	locator *Locator
 	reader  *Reader
 	writer  *Writer
+
+	dataFolders *DataFolders
 }
 
 // Condemn makes the chunks in packs Weak, so that nothing new is built on them.

@@ -57,6 +57,8 @@ type Config struct {
 	CompareCopy statecopy.Comparer
 	// Capacity, if not zero, limits the bytes of shards on this node.
 	Capacity int64
+	// HoldMove is as in shard.Config.
+	HoldMove func() bool
 	// CacheSize is the memory for caching the index and manifest nodes: 256 MiB.
 	CacheSize int64
 	// Grace is how long a node may be down before its data is repaired: a minute.
@@ -71,12 +73,13 @@ type Chunks struct {
 	// CPU is shared by all that computes on chunks.
 	CPU *cpu.Scheduler
 	// Copies says when a change of the site's state would outlast the data folders.
-	Copies   *statecopy.Copies
-	Activity *Activity
-	Table    *Table
-	Health   *Health
-	Capacity *Capacity
-	Locator  *Locator
+	Copies      *statecopy.Copies
+	Activity    *Activity
+	Table       *Table
+	Health      *Health
+	Capacity    *Capacity
+	DataFolders *DataFolders
+	Locator     *Locator
 	// Lenient is for a caller who would do without a missing chunk, or store it again. It takes a chunk for
 	// absent even if its disks may only be away. A caller who would conclude that it is lost needs Conclusive.
 	Lenient *Reader
@@ -115,7 +118,7 @@ func Open(cfg Config) (*Store, error) {
 	_, unused := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, "index"))
 	shards, err := shard.Open(shard.Config{
 		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Mounts: cfg.Mounts,
-		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, Log: cfg.Log,
+		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, HoldMove: cfg.HoldMove, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -162,6 +165,7 @@ func (s *Store) assemble(cfg Config) {
 	s.Table = &Table{group: group, stripes: stripes, log: s.Log}
 	s.Health = &Health{group: group, client: client, roster: nodes, table: s.Table}
 	s.Capacity = &Capacity{roster: nodes, stripes: stripes, table: s.Table}
+	s.DataFolders = &DataFolders{group: group, client: client, roster: nodes, disks: s.Keeper.Shards.Registry}
 	s.Locator = &Locator{group: group, roster: nodes, index: s.Index, table: s.Table, health: s.Health, wanted: make(chan chunk.Name, mostWanted)}
 	s.Locator.places.known.Limit = maxPlaces
 	tellPlaces.Handle(cfg.Mux, s.Locator.places.noteTold)
@@ -180,7 +184,7 @@ func (s *Store) assemble(cfg Config) {
 	}
 	s.Writer.life, s.Writer.end = context.WithCancel(context.Background())
 
-	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer}
+	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, dataFolders: s.DataFolders}
 	s.Capacity.reclaimer = s.Reclaimer
 	s.Salvager = &Salvager{
 		group: group, client: client, roster: nodes, stripes: stripes, log: s.Log,

@@ -53,6 +53,10 @@ type chooser struct {
 	percent uint64
 	// beside is the live data in the packs that have garbage.
 	beside uint64
+	// stays has the packs whose live data is not to be copied.
+	stays map[packtable.Number]bool
+	// crowded says that one of those was worth emptying.
+	crowded bool
 }
 
 // claim notes what a pack of patches needs of others. It must come before their add.
@@ -122,9 +126,18 @@ func (l *chooser) choose() (chosen, pardoned []weight) {
 	var small, passedOver []weight
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
 	allowed := l.allowed()
+	isWorthwhile := func(w weight) bool { return w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed) }
 	for _, w := range l.candidates {
-		worthwhile := w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed)
+		if l.stays[w.Pack] && !w.Unused { // No other pack is copied to make up for it.
+			l.crowded = l.crowded || isWorthwhile(w)
+			waste -= uint64(w.Dead)
+		}
+	}
+	for _, w := range l.candidates {
+		worthwhile := isWorthwhile(w)
 		switch {
+		case l.stays[w.Pack] && !w.Unused:
+			passedOver = append(passedOver, w)
 		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
 			passedOver = append(passedOver, w)
 			l.cramped = true

@@ -75,7 +75,8 @@ func (u *sweeper) drop(ctx context.Context, garbage map[packtable.Number]uint64)
 
 func (u *sweeper) prove(ctx context.Context, garbage map[packtable.Number]uint64) error {
 	u.enter(ctx, stepProve)
-	return spread(ctx, u, doProve, slices.Values(u.batches(slices.Sorted(maps.Keys(garbage)))), func(_ []packtable.Number, proofs *[]store.Emptied) {
+	return spread(ctx, u, doProve, slices.Values(u.batches(slices.Sorted(maps.Keys(garbage)))), func(packs []packtable.Number, proofs *[]store.Emptied) {
+		u.crowded = u.crowded || len(*proofs) < len(packs)
 		for _, p := range *proofs {
 			u.emptied[p.Pack] = emptied{p, garbage[p.Pack]}
 			delete(u.revived, p.Pack)

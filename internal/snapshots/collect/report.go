@@ -99,7 +99,7 @@ func (u *run) leftover() leftover {
 	switch {
 	case u.cramped:
 		return unfinishedMark
-	case u.stale || u.deferred > 0:
+	case u.stale || u.crowded || u.deferred > 0:
 		return someGarbage
 	}
 	return nothingLeft
@@ -116,6 +116,9 @@ func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Col
 		}
 		return err
 	})
+	if u.crowded {
+		report.Problem = cmp.Or(report.Problem, smallDisks)
+	}
 	t.covered = u.covered
 	report.Blocked, report.WaitingFor = t.marked.Blocked, union(holdingBack(report), t.marked.WaitingFor)
 	u.explain(report, u.InContact)
@@ -160,13 +163,17 @@ func (u *run) describe(held []api.Holdback) api.Collection {
 		report.HeldBack = append(report.HeldBack, api.Held{Holdback: h, UniqueBytes: uint64(share * float64(u.awaited))})
 	}
 	report.WaitingFor = holdingBack(&report)
-	report.Problem = u.lostUnsealed
+	if report.Problem = u.lostUnsealed; u.crowded {
+		report.Problem = cmp.Or(report.Problem, smallDisks)
+	}
 	if ids := slices.SortedFunc(maps.Keys(u.shielded), record.ID.Compare); len(ids) > 0 && !u.keepsAll {
 		report.Problem = fmt.Sprintf("the older data that snapshot %s may need can't be freed until its manifest is here (%d are missing); %s", ids[0].Short(), len(ids), lostRemedy)
 	}
 	u.explain(&report, u.InContact)
 	return report
 }
+
+const smallDisks = "some garbage has to wait, since the disks have no room for the shards that are still in the data folders; add a disk"
 
 const lostRemedy = "it is damaged and no site has it whole: back up its files again, or forget it once any lock has ended"
 

@@ -51,6 +51,8 @@ type choice struct {
 	deferred, awaited uint64
 	// cramped says that it has left packs for a run after the sweep.
 	cramped bool
+	// crowded says that it has left packs in the data folders, until the nodes have more disks.
+	crowded bool
 }
 
 // fillQueue takes all steps before the sweep. If it has to wait for manifests, it tells the workers where to go on.
@@ -150,7 +152,13 @@ func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, erro
 	for _, w := range worthIt {
 		u.awaited += w.onDisks(min(w.Dead, w.trash))
 	}
+	crowding, err := u.Store.DataFolders.Crowding(ctx, numbersOf(l.candidates), float64(l.live)/float64(max(l.live+l.waste, 1)))
+	if err != nil {
+		return nil, err
+	}
+	l.stays = crowding
 	chosen, pardoned := l.choose()
+	u.crowded = l.crowded
 	if u.cramped = l.cramped || l.overflowed && len(chosen) == l.limit(); u.cramped {
 		// The report tells the operator, and the next leader, that another collection must follow.
 		u.deferred += l.garbage

@@ -15,11 +15,12 @@ import (
 // absent when its disks may only be away: a mark that believed one would free what lies below that chunk.
 type storage struct {
 	*store.Reclaimer
-	Table    *store.Table
-	Health   *store.Health
-	Capacity *store.Capacity
-	Roster   *roster.Roster
-	Index    *index.Index
+	Table       *store.Table
+	Health      *store.Health
+	Capacity    *store.Capacity
+	DataFolders *store.DataFolders
+	Roster      *roster.Roster
+	Index       *index.Index
 	// nodes reads manifest nodes with proof of their absence, and then at some other sites.
 	nodes    func(sites []string) (*elsewhere.Nodes, treewalk.Layout)
 	newPacer func() *pace.Pacer
@@ -28,7 +29,7 @@ type storage struct {
 
 func storageOf(s *store.Store, log *slog.Logger) storage {
 	return storage{
-		Reclaimer: s.Reclaimer, Table: s.Table, Health: s.Health, Capacity: s.Capacity, Roster: s.Roster, Index: s.Index,
+		Reclaimer: s.Reclaimer, Table: s.Table, Health: s.Health, Capacity: s.Capacity, DataFolders: s.DataFolders, Roster: s.Roster, Index: s.Index,
 		nodes: func(sites []string) (*elsewhere.Nodes, treewalk.Layout) {
 			here := s.Reclaimer.ProvenNodes()
 			return elsewhere.NodesWith(here, s.Group, s.Client, sites, log), here

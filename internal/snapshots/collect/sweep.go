@@ -28,8 +28,8 @@ type sweeper struct {
 	growth map[packtable.Number]uint64
 	// sentence is the position up to which the packs that it empties were condemned.
 	sentence consensus.Position
-	// cramped says that a wave has run out of room.
-	cramped bool
+	// cramped says that a wave has run out of room, and crowded that a pack stays since the disks have none for its twin.
+	cramped, crowded bool
 
 	// marked is markedThrough for the queue.
 	marked  uint64

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -100,6 +101,9 @@ func (g *Gate) confirm(ctx context.Context, w Write) error {
 	if err := g.CheckReuse(ctx, w.Reuse); err != nil {
 		return err
 	}
+	if err := g.leaveDataFolders(ctx, proof); err != nil {
+		return err
+	}
 	if err := w.Charge(); err != nil {
 		return err
 	}
@@ -110,6 +114,24 @@ func (g *Gate) confirm(ctx context.Context, w Write) error {
 		return g.store.Copies.SettleForRead(ctx, g.group.Applied())
 	}
 	return g.store.Copies.Settle(ctx)
+}
+
+// leaveDataFolders moves to the disks what a write reuses from before the nodes had any.
+func (g *Gate) leaveDataFolders(ctx context.Context, proof *Proof) error {
+	if len(proof.Packs) == 0 && proof.Trusted == "" || !g.store.DataFolders.Matter(ctx) {
+		return nil
+	}
+	if proof.Trusted != "" { // Its packs lack those of the base.
+		if err := g.wholeChecks.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		whole, err := g.Check(ctx, Check{Root: proof.Root, After: proof.At, FromHost: true, Found: func(manifest.Item, bool) error { return nil }})
+		if g.wholeChecks.Release(1); whole == nil {
+			return cmp.Or(err, ErrOvertaken)
+		}
+		proof = whole
+	}
+	return g.store.DataFolders.Leave(ctx, proof.Packs)
 }
 
 func (g *Gate) crowded() bool { return slices.ContainsFunc(g.store.Health.View().Nodes, store.Crowded) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,8 +23,11 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/internal/site/keeper"
+	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -223,6 +227,179 @@ func (c *client) onRot(request func() error) {
 	})
 }
 
+// onNewDisks gives the nodes their first disks, to which the payload does not move by itself.
+func (c *client) onNewDisks(request func() error) {
+	c.AddDisks(meshtest.TightDisk)
+	meshtest.Must(c.t, request())
+	if left := c.inDataFolders(payload); left > 0 {
+		c.t.Errorf("%d shards of the payload are in the data folders", left)
+	}
+}
+
+func (c *client) packOf(content []byte) *packtable.Pack {
+	presence, err := c.node.Store.Locator.Have(c.t.Context(), []chunk.Name{chunk.Sum(content)}, c.node.Group.Applied())
+	meshtest.Must(c.t, err)
+	return c.node.Store.Table.Pack(presence[0].Pack)
+}
+
+func (c *client) inDataFolders(content []byte) (count int) {
+	p := c.packOf(content)
+	for _, n := range c.Running() {
+		for i := range p.Shards {
+			if path, _, err := c.Parts(n).Store.Keeper.Shards.Locate(p.Name(i)); err == nil && strings.HasPrefix(path, "/shards") {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestABackupThatReusesWhatTheNewDisksHaveNoRoomForIsRefused(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		other := sample.Noise(2, 12<<10)
+		c.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(string(other))}))
+		commit := c.commit()
+		c.AddDisks(meshtest.FullDisk)
+		c.expectRefusal(commit, "add a disk")
+		c.AddDisks(meshtest.TightDisk)
+		meshtest.Must(t, commit())
+		if reused, rest := c.inDataFolders(payload), c.inDataFolders(other); reused != 0 || rest != 3 {
+			t.Errorf("the data folders have %d shards of the backup, and %d of another", reused, rest)
+		}
+	})
+}
+
+func TestOnlyOneNodeMayKeepWhatABackupReusesInItsDataFolder(t *testing.T) {
+	for stuck := 1; stuck <= 2; stuck++ {
+		virtual.Run(t, fmt.Sprint(stuck), func(t *testing.T) {
+			c := newClient(t, false)
+			commit := c.commit()
+			c.AddDisks(meshtest.TightDisk)
+			var calls atomic.Int64
+			c.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == keeper.LeftBehind.Path && calls.Add(1)%3 < int64(stuck) {
+					return rpc.Errorf(rpc.Internal, "the disk has failed")
+				}
+				return handle()
+			})
+			if err := commit(); (err == nil) != (stuck == 1) {
+				t.Errorf("with %d shards in data folders, the commit gives %v", c.inDataFolders(payload), err)
+			}
+		})
+	}
+}
+
+func TestACommitGoesOnWithoutTheLastNodeToMoveItsShardsIfThatStalls(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == keeper.LeftBehind.Path {
+				wait.Sleep(ctx, time.Minute)
+			}
+			return handle()
+		})
+		began := time.Now()
+		if meshtest.Must(t, commit()); time.Since(began) > 10*time.Second {
+			t.Errorf("the commit took %v", time.Since(began))
+		}
+	})
+}
+
+func TestACommitGoesOnWithoutTheLastNodeEvenIfReportsHang(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		var stalled atomic.Bool
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if call.Path == keeper.LeftBehind.Path {
+				stalled.Store(true)
+				wait.Sleep(ctx, time.Minute)
+			} else if call.Path == "/store/report" && stalled.Load() && rpc.Caller(ctx).Name == c.node.Name {
+				wait.Sleep(t.Context(), time.Minute) // A disk that hangs heeds no deadline.
+			}
+			return handle()
+		})
+		began := time.Now()
+		if meshtest.Must(t, commit()); time.Since(began) > 10*time.Second {
+			t.Errorf("the commit took %v", time.Since(began))
+		}
+	})
+}
+
+func TestACommitWaitsForTheLastNodeWhileThatKeepsMovingShards(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		var others [][]shard.Held
+		for seed := range 10 {
+			content := sample.Noise(uint64(2+seed), 12<<10)
+			c.Save(meshtest.Build(manifesttest.Tree{"/file": manifesttest.File(string(content))}))
+			p, held := c.packOf(content), []shard.Held{}
+			for i := range p.Shards {
+				held = append(held, shard.Held{Name: p.Name(i), Size: p.Code().ShardSize()})
+			}
+			others = append(others, held)
+		}
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.TightDisk)
+		c.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			// It moves a run each second, as for a large backup.
+			for i := 0; call.Path == keeper.LeftBehind.Path && i < len(others) && wait.Sleep(ctx, time.Second); i++ {
+				if err := c.Parts(c.Nodes[0]).Store.Keeper.Shards.BringToDisks(ctx, others[i]); err != nil {
+					return err
+				}
+			}
+			return handle()
+		})
+		meshtest.Must(t, commit())
+		if left := c.inDataFolders(payload); left > 0 {
+			t.Errorf("%d shards of the payload are in the data folders", left)
+		}
+	})
+}
+
+// Only a node that was started with such a disk, or whose disk has filled since, gets here. `disk add` refuses it.
+func TestANodeWhoseFirstDiskHasNoRoomCountsAsOneWithoutDisks(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit := c.commit()
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[1:]...)
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.FullDisk + 4<<10)
+		meshtest.Must(t, commit())
+		if left := c.inDataFolders(payload); left != 1 {
+			t.Errorf("%d shards of the payload are in the data folders", left)
+		}
+		time.Sleep(5 * time.Second) // The nodes report their disks.
+		if h := c.Lead().Repair.RecentHealth(); h.Healthy || !strings.Contains(strings.Join(h.Problems, " "), c.Nodes[0].Name+" has yet to move") {
+			t.Errorf("the problems are %q", h.Problems)
+		}
+	})
+}
+
+func TestANodeMayStopBesideOneWhoseNewDiskIsTooSmall(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newClient(t, false)
+		commit, own := c.commit(), slices.Index(c.Nodes, c.node.Node)
+		other := (own + 1) % 3
+		c.AddDisks(meshtest.RoomyDisk, c.Nodes[other], c.Nodes[(own+2)%3])
+		time.Sleep(10 * time.Second) // Their shards move.
+		c.AddDisks(meshtest.FullDisk)
+		c.Kill(other)
+		time.Sleep(10 * time.Second)
+		meshtest.Must(t, commit())
+	})
+}
+
 func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 	for name, p := range map[string]struct {
 		prepare path
@@ -239,6 +416,7 @@ func TestEveryConfirmationHoldsAllOfSaved(t *testing.T) {
 	} {
 		faults := map[string]func(*client, func() error){
 			"without a spare": (*client).withoutASpare, "on rot": (*client).onRot, "unsettled": (*client).unsettled,
+			"on new disks": (*client).onNewDisks,
 		}
 		if p.adds {
 			faults["beyond the quota"] = (*client).beyondTheQuota

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -45,6 +47,8 @@ type Gate struct {
 	shown    atomic.Pointer[shown]
 	counted  func(context.Context) catalog.Counted
 	addSpare func(context.Context, packtable.Number) error
+	// wholeChecks bounds the memory of leaveDataFolders.
+	wholeChecks *semaphore.Weighted
 	// inspectedAtOnce is lower in tests.
 	inspectedAtOnce uint64
 }
@@ -56,7 +60,7 @@ func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
 ) *Gate {
 	return &Gate{
 		group: group, store: chunks, rules: rules, counted: counted, addSpare: addSpare,
-		inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
+		wholeChecks: semaphore.NewWeighted(4), inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
 	}
 }
 
