@@ -11,15 +11,16 @@ The first came from a mechanism that kept growing. `disk add` returned at once, 
 
 ## First disks
 
-**`disk add` refuses first disks on which the node's shards don't fit, and returns when they have moved and a copy of the state is there.** Until then the site is not healthy, and the node counts as one without disks.
+**`disk add` refuses first disks on which the node's shards don't fit, and returns when they have moved and a copy of the state is there.** Until then the site is not healthy, and each commit first moves the old shards that it reuses.
 
 | Option | Why, or why not |
 |---|---|
 | Move what each commit reuses, as 0cc2512b does | It covers backups made during the move, but never the older ones, and nothing tells a script when those are safe. It had the loss above. |
 | Have settling wait for the whole move, as it does for flash | One rule, and no gap. But a site whose nodes all start with their first disks would confirm no backup for hours. Judged on paper. |
-| **Wait in `disk add`** | No commit or collection knows of the move. When the command exits 0, old backups are on the disks too. |
+| Only wait in `disk add` | It was built, in c83bad4c, and saved about 400 lines. But a backup that was confirmed during the move no longer came back from the disks, as it did under 0cc2512b. The move can take a day, and a node that is started with its first `--disk` has no command that waits. Collection could also drop a chunk on the disks for its twin in a data folder. |
+| **Both** | When the command exits 0, old backups are on the disks too, and new ones are there when they are confirmed. |
 
-**What it gives up.** A backup that is confirmed during a move is only as safe as the day before. Under 0cc2512b it came back from the disks, if they had room. A node that is started with its first `--disk` has no command that waits, so `status` must say when its move has ended.
+A node that is started with a disk which is too small still counts as one without disks, for the backups that reuse what does not fit. The site is then not healthy, and says why.
 
 **What it costs.** With 300 MB on each of three nodes, the commands took 1.8, 0.6 and 0.6 s. With no shards, or for a second disk, they took 0.05 to 0.11 s. That is one run on a busy machine. By arithmetic, 40 TB take about a day onto four spindles.
 
@@ -40,14 +41,23 @@ A site that had its first disks under 0.4 was a third known loss, until its last
 | A file of ballast, which is deleted when needed | Whatever filled the disk may take the freed space. If root filled ext4's reserved blocks, freeing some gives the node none. Judged on paper. |
 | **Space allocated beyond the end of the copy itself** | Nobody else can take it. A restarted node must begin a new file, so it frees the old one's reserve first. |
 | A hundredth of each disk | Only one disk of a node has the copy. An empty node on a large shared disk would take 1 GiB, and so would each node of a test. |
-| A hundredth of the node's shards, and at least 4 MiB | It was built. An emptied toy store then kept more than a twentieth of its space, which 1 of 6 seeds of the world `storage` showed. |
-| **A hundredth of the node's shards,** up to 1 GiB and a hundredth of the disk | More data takes more deletes. A nearly empty store has only the 128 KiB of zeros at the end of its copy. |
+| A hundredth of the node's shards, with no least size | It was built, in c217c576. A nearly empty site refused even the first batch of 1,000, and every change after it. |
+| **A hundredth of the node's shards,** from 4 MiB to 1 GiB, and at most a hundredth of the disk | More data takes more deletes. The drill's check that space returns leaves out those 4 MiB, and no more. |
 
-A reserve of 4 MB held 6,000 deletes in batches of 1,000, on ext4 and on XFS alike. That is about 0.6 kB each, so a node with 20 GB of shards has room for all 300,000 that may wait for a seal. Single deletes take a page each: 124 fitted into 640 KiB.
+### Refuse before the reserve is gone
 
-**What it costs.** Each node gives up at most 1 GiB, and makes one `fallocate` for each new copy or eighth of the reserve. It takes only free room, so collection keeps its own reserve. A site that is already full when it is upgraded gets the reserve when it next has room. A nearly empty site on brimful disks used to confirm 100,000 deletes without recording them, and now refuses even the first batch of 1,000.
+At first, deletes were let in until a copy failed. But the failed delete had taken effect, and a copy that lacks one change can take no later one. So one batch too many ended every confirmation, also of the `forget` that would have made room. No size of reserve mends that.
 
-A node that restarts on a brimful disk needs room for a new base. If that is larger than the reserve, as for 12 million packs, the node keeps no copy until some space is freed.
+**The gate now asks the nodes how much room their copies have, and refuses deletes that might not fit,** even if every node let in as much at once. That costs one more round of reports for each request, and only at a full site. Deletes also leave two things alone:
+
+- **Room for a new base,** since a restarted node must begin a new file. That file takes over the old one's reserve as soon as it is begun. Before, the freed space went to whatever had filled the disk.
+- **A quarter of the reserve,** for the operator's commands and for collection.
+
+On disks of 400 MB, with a program that took all free space each second, six clients had 2,160 deletes confirmed on ext4 and 2,000 on XFS. After two restarts, `forget` and `gc` freed 95 MB on each disk. No confirmed delete was undone by the loss of the data folders, and no refused one had been made. The same reserve held 6,000 deletes when nothing was left for afterwards. At about 1.2 kB each, a node with 50 GB of shards has room for all 300,000 that may wait for a seal.
+
+**What it costs.** Each node gives up the size of the state and at most 1 GiB more, and makes one `fallocate` for each new copy or eighth of the reserve. It takes only free room, so collection keeps its own reserve. A site that is already full when it is upgraded gets the reserve when it next has room.
+
+A restart frees the reserve for a moment. If root has filled the blocks that ext4 keeps for it, the node can't take that space again, and keeps no copy until some is freed. To avoid that, a new file would have to be written over an old one. That was judged on paper, and not built.
 
 ### What went wrong
 

@@ -21,6 +21,8 @@ const (
 	maxWeight = 512
 	// largeCall is the size from which a call's bytes take so long to prove that no other call should wait for it.
 	largeCall = 32 << 20
+	// On the disks, an entry of the log takes up to entryOverhead bytes beside its orders, and a delete orderOverhead beside its key.
+	entryOverhead, orderOverhead = 8 << 10, 512
 	// patience is how long a request may take. It outlasts an election.
 	patience = 30 * time.Second
 )
@@ -149,22 +151,30 @@ func (o *order) aim() gate.Aim {
 	return gate.Adds
 }
 
+// sizeIfFreeing returns about how much an order that frees adds to the journal, at most.
+func (o *order) sizeIfFreeing() int64 {
+	if o.Delete == nil {
+		return orderOverhead
+	}
+	return orderOverhead + 2*int64(len(o.Delete.Key)) // It may remove one version and add a marker.
+}
+
 // send makes one request of some calls, and fills in what came of each.
 func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 	req := request{Bucket: id}
 	var files []gate.File
-	aim := gate.Shows
+	entry := gate.Entry{Aim: gate.Shows, Size: entryOverhead}
 	slices.SortStableFunc(calls, func(a, b *call) int { return cmp.Compare(a.position.Number, b.position.Number) }) // So none overtakes another.
 	for _, c := range calls {
 		req.Calls = append(req.Calls, arrived{len(c.orders), c.position})
 		for _, o := range c.orders {
 			req.Orders, files = append(req.Orders, o), append(files, o.file)
-			aim = min(aim, o.aim())
+			entry.Aim, entry.Size = min(entry.Aim, o.aim()), entry.Size+o.sizeIfFreeing()
 		}
 	}
 	var answers []answer
 	asked := false
-	err := s.content.Commit(ctx, id.Owner, files, aim, func(claim gate.Claim) (err error) {
+	err := s.content.Commit(ctx, id.Owner, files, entry, func(claim gate.Claim) (err error) {
 		if !asked { // A ticket from before the check for rot could be too old by now.
 			s.Group.Look(func(r kv.Reader) { req.Ticket = journal.NewTicket(r) })
 		}

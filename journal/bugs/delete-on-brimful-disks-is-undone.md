@@ -10,4 +10,4 @@
 
 **Test** `TestEachDeleteThatBrimfulDisksConfirmOutlastsTheDataFolders`. With the excuse put back, 250 deletes were confirmed and the 125th was undone.
 
-**Cost** Up to 1 GiB on each node. Small disks confirm fewer deletes than before.
+**Cost** The size of the state and up to 1 GiB more on each node. Small disks confirm fewer deletes than before.

@@ -6,7 +6,7 @@
 
 **Cause** `disk add` took any disk, and the gate went on without a node that had no room.
 
-**Fix** [`disk add` refuses such a disk](../confirm-what-is-recorded.md#first-disks), and waits for the move.
+**Fix** [`disk add` refuses such a disk](../confirm-what-is-recorded.md#first-disks), and waits for the move. A site whose node was started with one is not healthy.
 
 **Test** `TestAFirstDiskIsRefusedIfTheShardsDoNotFit` and `TestOldBackupsComeBackFromFirstDisksAsSoonAsTheyAreAdded`.
 

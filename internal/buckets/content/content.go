@@ -86,8 +86,8 @@ func (h *Held) File() gate.File { return gate.File{Content: h.Ref, Sent: h.sent}
 
 // Commit has the gate confirm files. propose must put the claim into an entry of the site's log, and return once this node
 // has applied that. The entry must pass the claim to gate.Rules.Accept, and propose must return its refusal.
-// propose is called again only after gate.ErrOvertaken. aim is as in gate.Write.
-func (s *Store) Commit(ctx context.Context, owner string, files []gate.File, aim gate.Aim, propose func(gate.Claim) error) error {
+// propose is called again only after gate.ErrOvertaken. entry is as in gate.Write.
+func (s *Store) Commit(ctx context.Context, owner string, files []gate.File, entry gate.Entry, propose func(gate.Claim) error) error {
 	for tries := 1; ; tries++ {
 		proof, err := s.gate.CheckFiles(ctx, files)
 		if err == nil && proof == nil {
@@ -95,7 +95,7 @@ func (s *Store) Commit(ctx context.Context, owner string, files []gate.File, aim
 		}
 		mayHaveApplied := false
 		if err == nil {
-			err = s.gate.Confirm(ctx, gate.Write{Host: owner, Reuse: gate.Reuse{Proof: proof}, Charge: gate.Prepaid, Aim: aim, Propose: func(c gate.Claim) error {
+			err = s.gate.Confirm(ctx, gate.Write{Host: owner, Reuse: gate.Reuse{Proof: proof}, Charge: gate.Prepaid, Entry: entry, Propose: func(c gate.Claim) error {
 				err := propose(c)
 				mayHaveApplied = !errors.Is(err, gate.ErrOvertaken)
 				return err

@@ -118,7 +118,7 @@ func TestACommitNeverRestsOnACondemnedPack(t *testing.T) {
 			_, err := s.Lead().Store.Reclaimer.Condemn(t.Context(), []packtable.Number{1})
 			meshtest.Must(t, err)
 		})
-		meshtest.Must(t, s.objects.Commit(t.Context(), "h", []gate.File{{Content: ref}}, gate.Adds, func(c gate.Claim) error {
+		meshtest.Must(t, s.objects.Commit(t.Context(), "h", []gate.File{{Content: ref}}, gate.Entry{}, func(c gate.Claim) error {
 			condemn()
 			last = c
 			return s.propose(c)

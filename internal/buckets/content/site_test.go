@@ -82,7 +82,7 @@ func (s *site) commit(refs ...content.Ref) error {
 	for i, ref := range refs {
 		files[i] = gate.File{Content: ref, Sent: time.Now()}
 	}
-	return s.objects.Commit(s.t.Context(), "h", files, gate.Adds, s.propose)
+	return s.objects.Commit(s.t.Context(), "h", files, gate.Entry{}, s.propose)
 }
 
 func (s *site) expect(ref content.Ref, offset int, want []byte) {

@@ -48,6 +48,8 @@ type Report struct {
 	Scrub       Scrub
 	// CopiesAhead are its copies of the site's state that have changes which the site lacks.
 	CopiesAhead []string `cbor:",omitzero"`
+	// RoomForDeletes is how many more bytes of deletes its copy of the state takes. It is nil if the node has no copy, or runs release 0.5.
+	RoomForDeletes *int64 `cbor:",omitzero"`
 	// Unseen are the members that are not Up in its own view, in order of name.
 	Unseen []uint64
 }

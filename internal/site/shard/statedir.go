@@ -128,8 +128,11 @@ func (reg *Registry) diskOf(dir string) *disk {
 	return nil
 }
 
-// StateReserve returns how much room to set aside for the copy in one of the StateHomes. That is a hundredth of
-// the node's shards, since more data takes more deletes, and never more than a hundredth of the disk.
+// LeastStateReserve is the StateReserve of an empty node.
+const LeastStateReserve = 4 << 20
+
+// StateReserve returns how much room to set aside for changes to the copy in one of the StateHomes. That is a hundredth
+// of the node's shards, since more data takes more deletes, and never more than a hundredth of the disk.
 func (reg *Registry) StateReserve(dir string) int64 {
 	const most = 1 << 30
 	home := reg.diskOf(dir)
@@ -140,11 +143,21 @@ func (reg *Registry) StateReserve(dir string) int64 {
 	for _, d := range reg.disks.all() {
 		used += d.used()
 	}
-	return min(used/100, most, home.largest.Load()/100)
+	return min(max(used/100, LeastStateReserve), most, home.largest.Load()/100)
 }
 
 // FreeAt returns the room for new data on the disk of one of the StateHomes.
 func (reg *Registry) FreeAt(dir string) int64 { return reg.disks.rooms()[reg.diskOf(dir)].free }
+
+// UnusedAt returns all that the file system of one of the StateHomes has left, which includes collection's reserve.
+func (reg *Registry) UnusedAt(dir string) int64 {
+	if d := reg.diskOf(dir); d != nil {
+		if usage, err := d.fs.GetDiskUsage(d.path); err == nil {
+			return int64(usage.AvailBytes)
+		}
+	}
+	return unlimited // A disk that does not say is not known to be full.
+}
 
 // PruneState deletes this lineage's files of the site's state, on all disks, but for those to keep.
 func (reg *Registry) PruneState(keep func(path string) bool) (err error) {

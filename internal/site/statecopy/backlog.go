@@ -57,6 +57,16 @@ func (b *backlog) follows(at consensus.Position) bool {
 	return b.from <= at
 }
 
+// sizeAfter returns the size of the changes that it has after a position.
+func (b *backlog) sizeAfter(at consensus.Position) (size int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, e := range b.entries[min(max(at, b.from)-b.from, uint64(len(b.entries))):] {
+		size += int64(e.size)
+	}
+	return size
+}
+
 // hold keeps all changes until a new file has had its first save.
 func (b *backlog) hold() {
 	b.mu.Lock()

@@ -70,6 +70,8 @@ type file struct {
 	// at is the state that it holds. A save changes it and the rest, under ownCopy.mu.
 	at          statefile.Stamp
 	saved, worn bool
+	// room and nextBase are the Writer's, as of the last save.
+	room, nextBase int64
 }
 
 func (f *file) spent(idle bool) bool {
@@ -163,28 +165,23 @@ func (o *ownCopy) save(ctx context.Context, at consensus.Position) error {
 	err := f.Append(rows, stamp)
 
 	o.mu.Lock()
-	var freed int64
-	if first && o.present != nil && o.present.dir == f.dir {
-		freed = o.present.Reserved()
-	}
 	if err != nil {
 		o.giveUp(f)
 	} else if f.at, f.saved, f.worn, o.present = stamp, true, f.Worn(), f; first {
-		o.next = nil
+		o.next, f.room, f.nextBase = nil, f.Room(), f.NextBase()
 	}
 	o.mu.Unlock()
 	if err == nil {
 		o.changes.saved(at, first)
-	}
-	if err == nil && first {
-		o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool {
-			return path == f.Path() || statefile.IsDraft(path) || !o.old.mayGo(o.life, path)
-		}))
-	}
-	if err == nil {
-		if err := o.topUp(f, freed); err != nil { // Some file systems can't allocate ahead. A full disk then refuses deletes too.
-			o.Log.Debug("can't reserve room for the copy of the site's state", "error", err)
+		var freed int64
+		if first {
+			freed = o.freeing(f.dir, func() {
+				o.prune(func(path string) bool {
+					return path == f.Path() || statefile.IsDraft(path) || !o.old.mayGo(o.life, path)
+				})
+			})
 		}
+		o.topUp(f, freed)
 	}
 	o.complain("can't add to the copy of the site's state on a disk", err)
 	return err
@@ -208,6 +205,10 @@ func (o *ownCopy) leaveRemovedDisks(ctx context.Context) {
 	}
 }
 
+func (o *ownCopy) prune(keep func(path string) bool) {
+	o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(keep))
+}
+
 func (o *ownCopy) complain(message string, err error) {
 	if err != nil && o.life.Err() == nil {
 		o.Log.Warn(message, "error", err)
@@ -228,10 +229,14 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 			o.expected = time.Now().Add(basePatience)
 		}
 		f := o.fileFor(0)
-		due := f == nil || f.spent(o.Group.Idle()) || !slices.Contains(homes, f.dir)
+		needed, nextBase := f == nil || !slices.Contains(homes, f.dir), int64(0)
+		due := needed || f.spent(o.Group.Idle())
 		due = due && o.next == nil && len(homes) > 0 && (last != nil && last.saved || time.Now().After(retry))
+		if !needed {
+			nextBase = f.nextBase
+		}
 		o.mu.Unlock()
-		if !due {
+		if !due || !needed && !o.fitsBeside(nextBase, homes) {
 			continue
 		}
 		watch()
@@ -241,10 +246,14 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 		}
 		tried = homes[(slices.Index(homes, tried)+1)%len(homes)] // the best, or the one after a failure
 		o.beginning.Store(true)
-		if f == nil {
-			o.releaseReserves(tried)
+		freed := o.freeing(tried, func() {
+			if o.prune(func(path string) bool { return !statefile.IsDraft(path) }); f == nil {
+				o.releaseReserves(tried)
+			}
+		})
+		if last = o.begin(tried); last != nil {
+			o.reserve(last, freed-last.Written()) // Whatever has filled the disk would take that space too.
 		}
-		last = o.begin(tried)
 		retry = time.Now().Add(max(retryAfter, wait.Times(10, began, time.Hour)))
 		o.mu.Lock()
 		if o.next = last; last == nil {
@@ -258,7 +267,6 @@ func (o *ownCopy) run(ctx context.Context, begun func()) {
 
 // begin writes a base. It returns nil if it can't.
 func (o *ownCopy) begin(dir string) *file {
-	o.complain("can't delete an old copy of the site's state", o.Shards.Registry.PruneState(func(path string) bool { return !statefile.IsDraft(path) }))
 	o.changes.hold()
 	f := &file{dir: dir, begun: time.Now(), after: o.lastOfEarlierLineages()}
 	var err error

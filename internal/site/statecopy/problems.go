@@ -13,9 +13,7 @@ import (
 // Problems says what the nodes' reports show to be amiss with the copies, and what to do.
 func Problems(v *roster.View) (problems []string) {
 	up := v.Where(func(n *roster.Node) bool { return n.Up })
-	if tooFewTake(v, func(n *roster.Node) bool {
-		return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.RefusesCopy })
-	}) {
+	if tooFewTake(v, refusesCopy) {
 		problems = append(problems, "too few disks take the copy of the site's catalog, so no backup or change is confirmed; free some space on the disks, or replace them")
 	}
 	var files []string
@@ -33,6 +31,10 @@ func Problems(v *roster.View) (problems []string) {
 			"; to get the backups, stop the nodes and read all their disks with `meshvault snapshots --from`; repeat the other changes, and then run: meshvault disk accept-loss")
 	}
 	return problems
+}
+
+func refusesCopy(n *roster.Node) bool {
+	return slices.ContainsFunc(n.Report.Disks, func(d shard.DiskStatus) bool { return d.RefusesCopy })
 }
 
 // tooFewTake reports whether no change could be settled without the copies of the nodes that refuse.

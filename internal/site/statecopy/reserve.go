@@ -1,28 +1,84 @@
 package statecopy
 
 import (
+	"context"
+	"slices"
+
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/statefile"
 )
 
 // Each copy has a reserve on its disk, so that a site can record deletes after another program has filled the disks.
+// A copy that misses one change can take no later one. So deletes are refused before they would use the reserve up.
+// They leave room for the new base that a restart needs, and a share for the operator's commands and for collection.
+
+// operatorsShare says that one part in so many of the reserve for changes is not for deletes.
+const operatorsShare = 4
 
 // OnReserve reports whether too few copies could take a change but for their reserves.
 func (c *Copies) OnReserve() bool {
 	return tooFewTake(c.Roster.View(), func(n *roster.Node) bool { return n.Report.Space.Overrun && n.Report.Space.Reserve == 0 })
 }
 
-// topUp renews a file's reserve once an eighth of it has gone. freed is the reserve of the file that this one has
-// just replaced. Beyond that it takes only free room, so that collection keeps its own. The caller holds o.writing.
-func (o *ownCopy) topUp(f *file, freed int64) error {
-	want, has := o.Shards.Registry.StateReserve(f.dir), f.Reserved()
-	if has >= want-want/8 {
+// AdmitDeletes reports whether the copies have room for deletes that take so many bytes of them, even if every
+// node admits as much at the same time. If so, the caller must call done once the deletes are settled or have failed.
+func (c *Copies) AdmitDeletes(ctx context.Context, bytes int64) (done func(), ok bool) {
+	admitted := c.admitted.Add(bytes) // The reports that follow reflect all that was done before this.
+	v := c.Roster.Refresh(ctx)
+	short := func(n *roster.Node) bool {
+		return refusesCopy(n) || n.Report.RoomForDeletes != nil && *n.Report.RoomForDeletes < admitted*int64(len(v.Nodes))
+	}
+	if tooFewTake(v, short) || c.Refused(ctx) {
+		c.admitted.Add(-bytes)
+		return nil, false
+	}
+	return func() { c.admitted.Add(-bytes) }, true
+}
+
+// RoomForDeletes returns how many more bytes of deletes this node's copy takes, or nil if it has no copy.
+func (c *Copies) RoomForDeletes() *int64 {
+	o := c.own
+	o.mu.Lock()
+	if o.present == nil {
+		o.mu.Unlock()
 		return nil
 	}
-	if want = min(want, has+freed+o.Shards.Registry.FreeAt(f.dir)); want <= has {
-		return nil
+	dir, room := o.present.dir, o.present.room-o.present.nextBase-o.changes.sizeAfter(o.present.at.Index)
+	o.mu.Unlock()
+	return new(room + o.Shards.Registry.UnusedAt(dir) - o.Shards.Registry.StateReserve(dir)/operatorsShare)
+}
+
+// topUp renews a file's reserve once an eighth of that for changes has gone. freed is what earlier files have just given
+// up on its disk. Beyond that it takes only free room, so that collection keeps its own. Nobody else may be using the file.
+func (o *ownCopy) topUp(f *file, freed int64) {
+	forChanges := o.Shards.Registry.StateReserve(f.dir)
+	if want := f.NextBase() + forChanges; f.Room() < want-forChanges/8 {
+		o.reserve(f, min(want, f.Room()+freed+o.Shards.Registry.FreeAt(f.dir)))
 	}
-	return f.Reserve(want, func(_ bool, work func() error) error { return o.Shards.Registry.InTurn(o.life, f.dir, work) })
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f.room, f.nextBase = f.Room(), f.NextBase()
+}
+
+func (o *ownCopy) reserve(f *file, room int64) {
+	turn := func(_ bool, work func() error) error { return o.Shards.Registry.InTurn(o.life, f.dir, work) }
+	if err := f.Reserve(room, turn); err != nil { // Some file systems can't allocate ahead. A full disk then refuses deletes too.
+		o.Log.Debug("can't reserve room for the copy of the site's state", "error", err)
+	}
+}
+
+// freeing returns how much space some work gives up in one of the node's folders for copies.
+func (o *ownCopy) freeing(home string, work func()) int64 {
+	space := func() int64 {
+		measured := make(chan int64, 1)
+		if o.Shards.Registry.InTurn(o.life, home, func() error { measured <- statefile.SpaceIn(o.FS, home); return nil }) != nil {
+			return 0
+		}
+		return <-measured
+	}
+	before := space()
+	work()
+	return max(before-space(), 0)
 }
 
 // releaseReserves frees the reserves of the files in a folder, to make room for a new one. The node must have none that it can add to.
@@ -33,4 +89,9 @@ func (o *ownCopy) releaseReserves(home string) {
 			return statefile.ReleaseReserve(o.FS, f.Path)
 		}))
 	}
+}
+
+// fitsBeside reports whether some disk has room for a file that replaces one which still works.
+func (o *ownCopy) fitsBeside(nextBase int64, homes []string) bool {
+	return slices.ContainsFunc(homes, func(dir string) bool { return o.Shards.Registry.UnusedAt(dir) > nextBase+statefile.MostAhead })
 }

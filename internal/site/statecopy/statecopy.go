@@ -57,6 +57,8 @@ type Copies struct {
 	rounds rounds
 	// settled is the last position that this node knows to be.
 	settled atomic.Uint64
+	// admitted is the bytes of the deletes that AdmitDeletes has let in, and that are not done.
+	admitted atomic.Int64
 }
 
 // New serves the node's part on cfg.Mux.

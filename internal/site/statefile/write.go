@@ -17,9 +17,9 @@ import (
 const (
 	// baseRun is how much of a base one write and one sync carry.
 	baseRun = 16 << 20
-	// A file is kept longer than its frames, by an eighth within these bounds. A write that
+	// A file is kept longer than its frames, by an eighth, from leastAhead to MostAhead. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
-	leastAhead, mostAhead = 128 << 10, 1 << 20
+	leastAhead, MostAhead = 128 << 10, 1 << 20
 	// A file is worn once its changes outweigh half of its base, on the disk or in a reader's memory, and are worth a new one.
 	leastWorn, leastWornMemory = 64 << 10, 64 << 20
 )
@@ -95,7 +95,7 @@ func (w *Writer) Append(changes []Row, stamp Stamp) error {
 	}
 	w.add(frame{Rows: changes[first:], From: from, Stamp: &stamp})
 	return w.turn(false, func() error {
-		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), mostAhead)); err != nil || w.published {
+		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), MostAhead)); err != nil || w.published {
 			return err
 		}
 		w.published = true
@@ -116,6 +116,9 @@ func (w *Writer) flush(ahead int64) error {
 	data, at := w.pending, w.end
 	if w.pending, w.end = nil, w.end+int64(len(data)); w.end > w.size {
 		had := max(w.size, w.allocated)
+		if w.end <= had { // The zeros must not need more than the reserve has left.
+			ahead = min(ahead, (had-w.end)/pageSize*pageSize)
+		}
 		data, w.size = append(data, make([]byte, ahead)...), w.end+ahead
 		// A full disk must refuse all of the write, since a part of one looks like rot. Other errors only say that it can't allocate ahead.
 		if err := allocate(f, had, w.size); errors.Is(err, syscall.ENOSPC) {

@@ -23,7 +23,14 @@ type Write struct {
 	Charge func() error
 	// Propose puts the claim into an entry of the site's log. It is called again only after ErrOvertaken.
 	Propose func(Claim) error
-	Aim     Aim
+	Entry   Entry
+}
+
+// Entry describes what a write puts into the site's log.
+type Entry struct {
+	Aim Aim
+	// Size is about how many bytes of the site's state a write that Frees changes.
+	Size int64
 }
 
 // Aim says what a write is for. That matters only at a site whose disks are full to the brim.
@@ -48,9 +55,11 @@ func (g *Gate) Confirm(ctx context.Context, w Write) error {
 	if err := g.mayTakeBackups(); err != nil {
 		return err
 	}
-	if err := g.roomToRecord(ctx, w.Aim); err != nil {
+	done, err := g.roomToRecord(ctx, w.Entry)
+	if err != nil {
 		return err
 	}
+	defer done()
 	propose := w.Propose
 	w.Propose = func(c Claim) error {
 		if err := g.mayTakeBackups(); err != nil { // The check for rot may have taken hours.
@@ -62,17 +71,19 @@ func (g *Gate) Confirm(ctx context.Context, w Write) error {
 }
 
 // roomToRecord refuses a write that the disks are too full to record. Settling would fail only after it had taken effect.
-func (g *Gate) roomToRecord(ctx context.Context, aim Aim) error {
-	if aim == Shows || !g.crowded() || rpc.CodeOf(g.store.Capacity.Room(ctx)) != rpc.Full {
-		return nil
-	}
+// If it refuses nothing, the caller must call done when the write has ended.
+func (g *Gate) roomToRecord(ctx context.Context, e Entry) (done func(), _ error) {
 	switch copies, site := g.store.Copies, g.rules.Catalog.Site; {
-	case aim == Adds && (copies.OnReserve() || copies.Refused(ctx)):
-		return rpc.Errorf(rpc.Full, "the disks of site %s are too full to record a write", site)
-	case aim == Frees && copies.Refused(ctx):
-		return rpc.Errorf(rpc.NodesDown, "the disks of site %s are too full to record a delete; free some space on them, or add a disk", site)
+	case e.Aim == Shows || !g.crowded() || rpc.CodeOf(g.store.Capacity.Room(ctx)) != rpc.Full:
+	case e.Aim == Frees:
+		if done, ok := copies.AdmitDeletes(ctx, e.Size); ok {
+			return done, nil
+		}
+		return nil, rpc.Errorf(rpc.NodesDown, "the disks of site %s are too full to record these deletes; delete fewer objects at a time, free some space on the disks, or add a disk", site)
+	case copies.OnReserve() || copies.Refused(ctx):
+		return nil, rpc.Errorf(rpc.Full, "the disks of site %s are too full to record a write", site)
 	}
-	return nil
+	return func() {}, nil
 }
 
 // Reconfirm is Confirm for a snapshot that the site lists already. That must be the Base of u's proof.
@@ -110,7 +121,7 @@ func (g *Gate) confirm(ctx context.Context, w Write) error {
 	if err := g.PresentConfirmed(ctx, w.Host, proof, w.Propose); err != nil {
 		return err
 	}
-	if w.Aim == Shows && g.crowded() {
+	if w.Entry.Aim == Shows && g.crowded() {
 		return g.store.Copies.SettleForRead(ctx, g.group.Applied())
 	}
 	return g.store.Copies.Settle(ctx)
