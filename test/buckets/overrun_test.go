@@ -143,7 +143,7 @@ func TestASiteOnBrimfulDisksGetsOutByForgettingAfterRefusedDeletesAndRestarts(t 
 	_, err := c.PutBucketVersioning(t.Context(), &sdk.PutBucketVersioningInput{
 		Bucket: new("bucket"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
 	})
-	harness.Check(t, errors.Join(err, os.WriteFile(source+"/file", noise("file", 64<<20), 0o600)))
+	harness.Check(t, errors.Join(err, os.WriteFile(source+"/file", noise("file", 48<<20), 0o600)))
 	var backup struct{ ID string }
 	harness.Check(t, json.Unmarshal(harness.Exits(t, 0, site, nil, "--json", "backup", source, "--host", newHost()).Stdout, &backup))
 	fillDisks(t, site)
