@@ -128,13 +128,10 @@ func (reg *Registry) diskOf(dir string) *disk {
 	return nil
 }
 
-// LeastStateReserve is the StateReserve of an empty node.
-const LeastStateReserve = 4 << 20
-
 // StateReserve returns how much room to set aside for changes to the copy in one of the StateHomes. That is a hundredth
 // of the node's shards, since more data takes more deletes, and never more than a hundredth of the disk.
 func (reg *Registry) StateReserve(dir string) int64 {
-	const most = 1 << 30
+	const least, most = 4 << 20, 1 << 30
 	home := reg.diskOf(dir)
 	if home == nil {
 		return 0
@@ -143,7 +140,7 @@ func (reg *Registry) StateReserve(dir string) int64 {
 	for _, d := range reg.disks.all() {
 		used += d.used()
 	}
-	return min(max(used/100, LeastStateReserve), most, home.largest.Load()/100)
+	return min(max(used/100, least), most, home.largest.Load()/100)
 }
 
 // FreeAt returns the room for new data on the disk of one of the StateHomes.

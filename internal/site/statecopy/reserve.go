@@ -93,5 +93,5 @@ func (o *ownCopy) releaseReserves(home string) {
 
 // fitsBeside reports whether some disk has room for a file that replaces one which still works.
 func (o *ownCopy) fitsBeside(nextBase int64, homes []string) bool {
-	return slices.ContainsFunc(homes, func(dir string) bool { return o.Shards.Registry.UnusedAt(dir) > nextBase+statefile.MostAhead })
+	return slices.ContainsFunc(homes, func(dir string) bool { return o.Shards.Registry.UnusedAt(dir) > statefile.SpaceFor(nextBase) })
 }

@@ -21,6 +21,9 @@ func (w *Writer) Written() int64 { return w.size }
 // NextBase returns about how long the base of a file that replaced this one would be, at most.
 func (w *Writer) NextBase() int64 { return w.base + min(w.changes, max(w.end-w.base, 0)) }
 
+// SpaceFor returns the most that a new file takes whose base is so long.
+func SpaceFor(base int64) int64 { return base + mostAhead }
+
 // Reserve raises the file's Room to so many bytes, or to most of that if the disk has no more.
 // A failure leaves the Writer in working order.
 func (w *Writer) Reserve(room int64, turn Turn) (err error) {

@@ -17,9 +17,9 @@ import (
 const (
 	// baseRun is how much of a base one write and one sync carry.
 	baseRun = 16 << 20
-	// A file is kept longer than its frames, by an eighth, from leastAhead to MostAhead. A write that
+	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
-	leastAhead, MostAhead = 128 << 10, 1 << 20
+	leastAhead, mostAhead = 128 << 10, 1 << 20
 	// A file is worn once its changes outweigh half of its base, on the disk or in a reader's memory, and are worth a new one.
 	leastWorn, leastWornMemory = 64 << 10, 64 << 20
 )
@@ -95,7 +95,7 @@ func (w *Writer) Append(changes []Row, stamp Stamp) error {
 	}
 	w.add(frame{Rows: changes[first:], From: from, Stamp: &stamp})
 	return w.turn(false, func() error {
-		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), MostAhead)); err != nil || w.published {
+		if err := w.flush(min(max(roundUp(w.end/8), leastAhead), mostAhead)); err != nil || w.published {
 			return err
 		}
 		w.published = true

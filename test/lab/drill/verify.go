@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/test/lab/checker"
 	"github.com/meshvault/meshvault/test/lab/mesh"
 )
@@ -154,6 +153,7 @@ func (s *saboteur) reclaim(ctx context.Context, buckets repositories) error {
 // shardBytes counts a node's copy of the site's state only as far as that is larger than the state in its data folder.
 // It leaves out the reserve for deletes that even an empty node has.
 func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
+	const leastReserve = 4 << 20 // as the runbook says
 	for _, node := range site.Nodes {
 		var excess int64
 		for _, f := range s.disks.Files(filepath.Join(node.DataDir, "consensus")) {
@@ -161,7 +161,7 @@ func (s *saboteur) shardBytes(site *mesh.Site) (total int64) {
 		}
 		for _, f := range s.shardFiles(node) {
 			if f.isStateCopy() {
-				excess += f.Space - min(max(f.Space-f.Size, 0), shard.LeastStateReserve)
+				excess += f.Space - min(max(f.Space-f.Size, 0), leastReserve)
 			} else {
 				total += f.Space
 			}
