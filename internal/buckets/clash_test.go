@@ -1,9 +1,11 @@
 package buckets_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +77,35 @@ func TestAClashKeepsWhatTheWinningIndexNamesAndCanBeReverted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABucketThatHasLostAnObjectCanBeReverted(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := start(t, 1, bucket.Settings{})
+		s.put("good", noise(2, 100))
+		meshtest.Ask(s.Site, api.MakeBucketPoint, named)
+		good, doomed := s.points()[0], noise(1, 3000)
+		release := s.holdSeals() // So its pack has no nodes of the tree.
+		v := s.put("doomed", doomed)
+		time.Sleep(20 * time.Second)
+		s.put("good", noise(3, 100))
+		release()
+		s.awaitSeal()
+		s.lose(doomed)
+		s.awaitLost(v)
+
+		meshtest.Ask(s.Site, api.RevertBucket, api.RevertBucketRequest{Point: good.ID.String()})
+		s.has("good", noise(2, 100))
+		if _, err := s.get(s.Follower(), "doomed"); !errors.Is(err, s3err.NoSuchKey) {
+			t.Errorf("reading the lost object: %v", err)
+		}
+		s.isWhole()
+		points := slices.DeleteFunc(s.points(), func(p api.BucketPoint) bool { return p.Removed == 0 })
+		meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: points[len(points)-1].ID.String(), As: "before", Before: v.Modified.Add(21 * time.Second)})
+		if got, err := s.getFrom(s.Follower(), bucket.ID{Owner: id.Owner, Name: "before"}, "good"); err != nil || !bytes.Equal(got, noise(3, 100)) {
+			t.Errorf("what the revert has replaced is gone: %v", err)
+		}
+	})
 }
 
 func TestTheMergesOfASharedBucketUndoNoDelete(t *testing.T) {

@@ -56,12 +56,20 @@ func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *
 			return buckets.Next{}, rpc.Errorf(rpc.NotFound, "site %s does not have bucket %s yet", s.Catalog.Site, req.Bucket.Name)
 		}
 		var longestLock time.Duration
-		s.Group.Look(func(r kv.Reader) { longestLock = catalog.LongestLock(r) })
+		var sealed catalog.Entry
+		s.Group.Look(func(r kv.Reader) {
+			longestLock = catalog.LongestLock(r)
+			sealed, _ = s.Catalog.Snapshots.Lookup(r, head)
+		})
 		now, log := clock.Now(), record.Log(rand.Uint64())
 		reverted, writes, err := tree.Revert(ctx, nodes, state, req.To, log, now, longestLock)
 		if *changed = writes; err != nil || writes == 0 {
 			return buckets.Next{}, err
 		}
-		return buckets.Next{State: &reverted, Points: []catalog.Point{{Seal: head, Time: now}}}, nil
+		next := buckets.Next{State: &reverted}
+		if sealed.Listed { // A state with lost objects can't become a restore point. Its other objects stay among the removed versions.
+			next.Points = []catalog.Point{{Seal: head, Time: now}}
+		}
+		return next, nil
 	})
 }
