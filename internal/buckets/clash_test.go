@@ -54,17 +54,21 @@ func TestAClashKeepsWhatTheWinningIndexNamesAndCanBeReverted(t *testing.T) {
 			time.Sleep(time.Second)
 			b.put("increment", []byte("+"))
 			b.put("index", []byte("full-1 increment"))
+			a.awaitSeal()
+			last := a.head().State.Root
 			m.Heal()
 			merged := map[string]string{"index": "full-1 increment", "full-1": "1", "full-2": "2", "increment": "+"}
 			a.awaitOnly(merged)
 			b.awaitOnly(merged)
 
-			var ofA api.BucketPoint
-			for _, p := range b.clashPoints() {
-				if p.Origin == a.Catalog.Site {
+			var ofA api.BucketPoint // The writes may cross in steps, each with a point of its own.
+			b.Eventually("the point of a's last state", func() bool {
+				return slices.ContainsFunc(b.clashPoints(), func(p api.BucketPoint) bool {
+					e, _ := b.Lookup(p.ID)
 					ofA = p
-				}
-			}
+					return e.Snapshot.Root == last
+				})
+			})
 			for _, want := range []uint64{3, 0} { // A command that has missed its answer asks again.
 				if done := meshtest.Ask(b.Site, api.RevertBucket, api.RevertBucketRequest{Point: ofA.ID.String()}); done.Changed != want {
 					t.Errorf("it changed %d keys, and not %d", done.Changed, want)

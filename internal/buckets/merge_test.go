@@ -3,17 +3,22 @@ package buckets_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets"
 	"github.com/meshvault/meshvault/internal/buckets/tree"
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/wait"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
@@ -74,6 +79,50 @@ func TestWritesDuringAClashAreInARestorePoint(t *testing.T) {
 		})
 		if !slices.ContainsFunc(kept, func(objects int64) bool { return objects >= before }) {
 			t.Errorf("the site had %d objects before the merge, and its restore points have %v", before, kept)
+		}
+	})
+}
+
+// busy has each large piece of a site's work wait for seconds, until the test ends.
+func (s site) busy() {
+	for range 2 * runtime.GOMAXPROCS(0) {
+		go func() {
+			for scheduler := s.Lead().Buckets.Chunks.CPU; s.t.Context().Err() == nil; {
+				scheduler.Compute(cpu.Local, cpu.MuchWork, func() { wait.Sleep(s.t.Context(), 2*time.Second) })
+			}
+		}()
+	}
+}
+
+// The other site expires each of its seals once this one lists the next.
+func TestALongClashEndsWhileTheOtherSiteWrites(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		a, b, m := startTwo(t)
+		a.put("pruned", []byte("data"))
+		b.await("pruned", "data")
+		m.Cut(m.Sites[0], m.Sites[1])
+		a.all = []*meshtest.Site{b.Site}
+		a.sendNoData() // So only a can merge.
+		a.put("index", noise(1, 10_000))
+		b.apply(bucket.Delete{Key: "pruned"})
+		var puts []bucket.Change
+		for n := range 2 * cpu.MuchWork / 2000 {
+			puts = append(puts, bucket.Put{Key: fmt.Sprint(n), Object: bucket.Object{Headers: map[string]string{"x": strings.Repeat("x", 2000)}}})
+		}
+		for _, s := range []site{a, b} { // So the merge has many nodes to write.
+			_, err := s.Lead().Buckets.Apply(t.Context(), id, puts...)
+			s.must(err)
+			s.awaitSeal()
+			time.Sleep(time.Second)
+		}
+		apart := b.head().State
+		a.busy()
+		m.Heal()
+		for began := time.Now(); !a.head().State.Covers(apart); time.Sleep(time.Second / 2) {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the site has not merged")
+			}
+			b.put("z"+time.Since(began).String(), nil)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -104,11 +105,19 @@ func (t *tender) plan(r kv.Reader, id bucket.ID) (c chores, _ error) {
 
 func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 	m, began := &merge{}, time.Now()
+	var pins sync.WaitGroup
+	defer pins.Wait()
+	ctx, unpin := context.WithCancel(ctx)
+	defer unpin()
 	err := t.Buckets.Replace(ctx, id, func(ctx context.Context, head record.ID, state tree.State, nodes tree.Nodes) (buckets.Next, error) {
 		var v *view
 		t.Group.Look(func(r kv.Reader) { // Replace may have sealed more writes.
 			v, m.shared, m.longestLock = look(r, t.Catalog, id), isShared(r, id), catalog.LongestLock(r)
 		})
+		// A site that goes on writing expires its seal within seconds, but a clash needs it until the merge has ended.
+		if other := v.ToAdopt(); other != nil && v.Head != nil && !other.State.Covers(v.Head.State) {
+			pins.Go(func() { t.keep(ctx, other.ID) }) // Writes are held back now, so it must not add to their wait.
+		}
 		step, err := v.Adopt(ctx, nodes)
 		switch {
 		case err != nil || step.Other == nil:
@@ -130,6 +139,14 @@ func (t *tender) adopt(ctx context.Context, id bucket.ID) error {
 		t.rested.Store(id, time.Now().Add(rest))
 	}
 	return err
+}
+
+// keep pins a seal until ctx ends. Without the pin, a merge can only fail and be tried again.
+func (t *tender) keep(ctx context.Context, seal record.ID) {
+	if release, err := pin.Keep(ctx, t.Group, seal); err == nil {
+		<-ctx.Done()
+		release()
+	}
 }
 
 func (t *tender) empty(ctx context.Context, id bucket.ID, point *seals.Seal) error {
