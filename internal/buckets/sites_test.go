@@ -39,12 +39,22 @@ func (s site) await(key, want string) {
 	})
 }
 
+// putContested writes a key that other sites write too. A merge can overtake that, and a client then tries again.
+func (s site) putContested(key string) {
+	s.t.Helper()
+	_, err := s.tryPut(key, nil)
+	for tries := 1; tries < 3 && errors.Is(err, s3err.Overloaded); tries++ {
+		_, err = s.tryPut(key, nil)
+	}
+	s.must(err)
+}
+
 func TestClashesSlowDownWhileNobodyDismissesThem(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, _ := startTwo(t)
 		for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(time.Second / 2) {
-			a.put("k", nil)
-			b.put("k", nil)
+			a.putContested("k")
+			b.putContested("k")
 		}
 		a.put("end", []byte("end"))
 		b.await("end", "end")
@@ -135,7 +145,7 @@ func TestABucketThatIsAlwaysMergingShedsItsRemovedObjects(t *testing.T) {
 				t.Fatalf("after %d writes its tree has %d removed objects, and has shed some %d times", written, was, shed)
 			}
 			for _, s := range all {
-				site{Site: s, t: t}.put("k", nil)
+				site{Site: s, t: t}.putContested("k")
 				written++
 			}
 			removed := (site{Site: all[0], t: t}).head().State.Totals.Removed
