@@ -34,7 +34,7 @@ func Packings() []Packing {
 		xz, xz2     = command("xz", "-T2"), command("xz", "-T2").second()
 	)
 	return slices.Concat(
-		withContentOf("dump", dumpSource(98*mb),
+		withContentOf("dump", dumpSource(),
 			Packing{Name: "dump-gzip", packer: eachFile(gzip, ".gz")},
 			Packing{Name: "dump-gzip-second", packer: eachFile(gzip2, ".gz")},
 			Packing{Name: "dump-gzip-dated", packer: datedFiles(gzip, ".gz"), keeps: true},
@@ -71,13 +71,10 @@ func Packings() []Packing {
 			Packing{Name: "logs-gzip", packer: rotated(gzip, ".gz")},
 			Packing{Name: "logs-zstd", packer: rotated(zstd, ".zst")},
 			Packing{Name: "logs-zstd-second", packer: rotated(zstd2, ".zst")}),
-		large(withContentOf("large-dump", dumpSource(largeDumpBytes),
+		large(withContentOf("large-dump", largeDumpSource(),
 			Packing{Name: "large-dump-gzip", packer: eachFile(gzip, ".gz")})),
 	)
 }
-
-// largeDumpBytes is about 337 MB as gzip.
-const largeDumpBytes = 1100 * mb
 
 // withContentOf returns the plain packing of a source, and then the others.
 func withContentOf(plain string, s *source, others ...Packing) []Packing {

@@ -28,12 +28,19 @@ func postgresPrograms() []string {
 	return []string{"initdb", "postgres", "pg_isready", "psql", "pg_dump", "tar"}
 }
 
-// dumpSource is a PostgreSQL database's dump of about that size, as SQL and in pg_dump's custom format.
-func dumpSource(bytes int) *source {
-	return &source{"dump", bytes, postgresPrograms(), func(ctx context.Context, b *batch) error {
+// dumpSource is a PostgreSQL database's dump as SQL, and in pg_dump's custom format.
+func dumpSource() *source {
+	return &source{"dump", 98 * mb, postgresPrograms(), func(ctx context.Context, b *batch) error {
 		return b.postgresDay(ctx, func(s *server) error {
 			return errors.Join(s.dump(ctx, filepath.Join(b.dir, plainFolder, "orders.sql"), "-Fp"), s.dump(ctx, filepath.Join(b.dir, customFolder, "orders.dump"), "-Fc"))
 		})
+	}}
+}
+
+// largeDumpSource is a dump that takes about 337 MB as gzip.
+func largeDumpSource() *source {
+	return &source{"large-dump", 1075 * mb, postgresPrograms(), func(ctx context.Context, b *batch) error {
+		return b.postgresDay(ctx, func(s *server) error { return s.dump(ctx, filepath.Join(b.dir, plainFolder, "orders.sql"), "-Fp") })
 	}}
 }
 
