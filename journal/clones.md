@@ -39,7 +39,7 @@ A model that wrote none of the code then found these:
 With six alternating nights and `--keep-last 2`, each machine keeps two snapshots, where before each kept one. With `--keep-last 1` over 30 nights, each has the floor's one a week, where before each had one in two weeks.
 
 - A record grows by 11 bytes, and by 8 for each earlier machine, up to 64.
-- `latest` reads all records of one host's matching datasets, and not only the newest. So does `report`, for a dataset that has had a second machine.
+- `latest` reads all records of one host's matching datasets, and not only the newest. With 1,000 snapshots, `ls latest` took 0.05 to 0.13 s instead of 0.02 s, in three runs on eight busy cores. `report` reads a dataset whole if it has had a second machine.
 - A clone's first backup looks like a reinstallation. A policy may let the original's last snapshot give way to it, as far as the trash, before the original backs up again.
 - A host that moves to a standby with another UUID, and back, counts as two machines. So do containers that read their nodes' UUIDs. `backup --machine-name` says that they are one.
 - While a dataset is split, a machine from before a reinstallation has a history of its own too.

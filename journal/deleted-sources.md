@@ -34,5 +34,6 @@ These were not built:
 
 - A record grows by 34 bytes for each job that it has outlived, up to 128.
 - A backup begins by reading its dataset's records of the last eight days, 1,000 at most, and up to 4 MiB of long lists, for ten seconds at most. A job beyond those bounds is restored.
+- With 5,000 matches of `home/*/Mail` and seven earlier jobs, a backup took 1.2 s instead of 1.0 s. `restore-hosts` took 39 s for one job, instead of 439 s for eight. Each is one run, on eight busy cores.
 - Dumps with a date in their names come back for eight days, unless a config file has the wildcard.
 - `backup /srv/www /srv/dump` followed by `backup /srv/www`, with the dump deleted in between, can't be told from a wildcard. The dump is left out, and a message names its snapshot.
