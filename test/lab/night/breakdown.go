@@ -259,7 +259,7 @@ func (r *Report) printBreakdown(out io.Writer) {
 	for _, h := range b.Last {
 		fmt.Fprintf(w, "  %s\t%.1f\t%s\t%s\t%s\t%s\n", h.Name, mb(h.Sent), clock(h.Start), clock(h.Commit), clock(h.Listed), h.Waited.columns())
 	}
-	fmt.Fprintf(w, "\n  The night took %s, or %.2f times its bound. The links need %s for the bytes sent, and the spindles %s for their work.\n",
-		clock(r.Last), r.Last/max(r.SentBound, r.SpindleBound), clock(r.SentBound), clock(r.SpindleBound))
+	fmt.Fprintf(w, "\n  The night took %s. That is %.2f times the links' bound of %s, and %.2f times the spindles' of %s.\n",
+		clock(r.Last), r.Last/r.SentBound, clock(r.SentBound), r.Last/r.SpindleBound, clock(r.SpindleBound))
 	_ = w.Flush() // It writes to memory.
 }

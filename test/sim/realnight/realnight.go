@@ -65,6 +65,11 @@ func Stretch(length time.Duration) int { return max(1, int(length/(18*time.Minut
 
 // Run runs the nights in a program from overlay.BuildNight, and calls report for each measured one whose restores were right.
 func Run(ctx context.Context, program string, cfg Config, report func(*night.Report) error) error {
+	if cfg.Logs != "" { // It must be new, and that should not turn out after the night.
+		if err := os.Mkdir(cfg.Logs, 0o700); err != nil {
+			return err
+		}
+	}
 	root, err := process.NewRoot()
 	if err != nil {
 		return err
