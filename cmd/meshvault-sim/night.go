@@ -22,7 +22,6 @@ func nightCommand() *cobra.Command {
 	cfg := realnight.NewConfig(os.Stderr)
 	var length time.Duration
 	var product string
-	var stretch int
 	var alone, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "night",
@@ -39,7 +38,7 @@ func nightCommand() *cobra.Command {
 		if err := cmp.Or(cfg.MakeReal(length, cfg.Nodes), cfg.Check(true), proc.Require("zstd")); err != nil {
 			return err
 		}
-		if stretch < 0 || cfg.Profile && cfg.Logs == "" {
+		if cfg.Stretch < 0 || cfg.Profile && cfg.Logs == "" {
 			return errors.New("--stretch can't be negative, and --profile needs --logs")
 		}
 		dir, err := os.MkdirTemp("", "meshvault-sim-")
@@ -48,7 +47,8 @@ func nightCommand() *cobra.Command {
 		}
 		defer os.RemoveAll(dir)
 		program := filepath.Join(dir, "play")
-		if err := overlay.BuildNight(ctx, program, product, cmp.Or(stretch, realnight.Stretch(length))); err != nil {
+		cfg.Stretch = cmp.Or(cfg.Stretch, realnight.Stretch(length))
+		if err := overlay.BuildNight(ctx, program, product, cfg.Stretch); err != nil {
 			return err
 		}
 		return realnight.Run(ctx, program, cfg, func(r *night.Report) error {
@@ -71,7 +71,7 @@ func nightCommand() *cobra.Command {
 	f.IntVar(&cfg.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
 	f.IntVar(&cfg.Disks.Slowdown, "spindle-slowdown", 1, "make every spindle take this many `times` as long")
 	f.StringVar(&cfg.Verify, "verify", "one", "restore each host at all sites or at one other site, or only a sample of the snapshots, or none: all, one, sample, none")
-	f.IntVar(&stretch, "stretch", 0, "slow the nodes' housekeeping by this `factor` (default: 30 in nine hours)")
+	f.IntVar(&cfg.Stretch, "stretch", 0, "slow the nodes' housekeeping by this `factor` (default: 30 in nine hours)")
 	f.BoolVar(&asJSON, "json", false, "print each night as one line of JSON")
 	f.StringArrayVar(&cfg.Env, "env", nil, "add `KEY=value` to the environment of nodes and hosts")
 	f.StringVar(&cfg.Logs, "logs", "", "keep the nodes' logs in this new `folder`")

@@ -27,7 +27,7 @@ const (
 	leastSpeed = 0.1
 	// history is two nights, so that the measured one edits chunks that were edited before.
 	history = 2
-	// historyFlashMiB is so little that the history ends up on the spindles.
+	// historyFlashMiB is so little that the history ends up on the spindles. Below a scale of 0.1 it shrinks with the history.
 	historyFlashMiB = 8
 
 	pollsPerNight, samplesPerNight = 1500, 500
@@ -47,7 +47,7 @@ func (o *Options) MakeReal(length time.Duration, nodes int) error {
 	o.Links = o.Links.With(func(_, _ int, s *links.Shape) { s.Mbit *= o.speed() / shrinkage })
 	// A node's flash is a twentieth of that. It holds the night, as Halvard's does.
 	size := 16 << 10 * max(1, o.Workload.Scale*6/float64(nodes))
-	o.Disks.Spindles, o.Disks.SizeMiB, o.Disks.FlashMiB = "shards", int64(size), historyFlashMiB
+	o.Disks.Spindles, o.Disks.SizeMiB, o.Disks.FlashMiB = "shards", int64(size), int64(math.Ceil(historyFlashMiB*min(1, 10*o.Workload.Scale)))
 	return nil
 }
 

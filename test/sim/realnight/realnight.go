@@ -29,6 +29,8 @@ type Config struct {
 	night.Options
 	Nodes int
 	Env   []string
+	// Stretch is the one that the program was built with.
+	Stretch int
 	// Logs, if it is set, is the folder that gets the nodes' logs, and with Profile a CPU profile.
 	Logs    string
 	Profile bool

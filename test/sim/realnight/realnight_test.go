@@ -21,10 +21,11 @@ func TestATinyRealNightRunsWithoutAWarning(t *testing.T) {
 		t.Skip(err)
 	}
 	program := filepath.Join(t.TempDir(), "play")
-	if err := overlay.BuildNight(t.Context(), program, "", Stretch(night.RealLength)); err != nil {
+	cfg := NewConfig(t.Output())
+	cfg.Stretch = Stretch(night.RealLength)
+	if err := overlay.BuildNight(t.Context(), program, "", cfg.Stretch); err != nil {
 		t.Fatal(err)
 	}
-	cfg := NewConfig(t.Output())
 	cfg.Nodes, cfg.Nights, cfg.Competitors, cfg.Verify, cfg.Logs = 4, 1, 8, "all", filepath.Join(t.TempDir(), "logs")
 	cfg.Workload.Seed, cfg.Workload.Scale, cfg.Workload.Corpus = 1, 0.01, []string{filepath.Join(build.Default.GOROOT, "src")}
 	if err := cfg.MakeReal(6*time.Minute, cfg.Nodes); err != nil {

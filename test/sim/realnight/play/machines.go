@@ -21,6 +21,8 @@ import (
 const (
 	// chatter is larger than a probe or a heartbeat, and smaller than a record or a request for chunks.
 	chatter = 256
+	// pause is several times as long as a node needs to measure its flash again, before any stretch.
+	pause = 20 * time.Second
 	// headers are those of IP and of TCP with timestamps, in a full packet.
 	headers = 52.0 / (links.MTU - 52)
 )
@@ -41,7 +43,7 @@ func newMachines(cfg realnight.Config, f *fleet) (*machines, mesh.Config, error)
 	m.network = network.New(m.topology)
 	m.network.Chatter, m.network.Headers = chatter, headers
 	m.disks.ReadTime, m.disks.SyncTime = 100*time.Microsecond, time.Millisecond
-	vfs.Default, f.pause = m.disks, cfg.Length/50
+	vfs.Default, f.pause = m.disks, time.Duration(cfg.Stretch)*pause
 	lab := mesh.Config{
 		Dir: "/", Program: "/meshvault", LogDir: realnight.LogDir, Nodes: cfg.Nodes, Disks: 1, StartTimeout: time.Hour,
 		Env: append([]string{"GOGC=off", "GOMEMLIMIT=off", "GOMAXPROCS=1"}, cfg.Env...), // The nodes must leave the runtime's settings alone.
