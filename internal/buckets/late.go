@@ -1,10 +1,12 @@
 package buckets
 
 import (
+	"fmt"
 	"hash/maphash"
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 )
@@ -15,6 +17,7 @@ import (
 //
 // The leader remembers the last arrivals that have changed each object. For what it can't remember, which is what other leaders
 // and other sites have done and what is long past, it looks in the bucket for a write that the position lacks.
+// A change that leaves no write there, such as a delete of a missing key, is recorded in the site's state instead.
 
 var errOvertaken = s3err.Overloaded.Withf("Another request has changed the same object meanwhile. Try again.")
 
@@ -35,6 +38,11 @@ type target struct {
 
 func (t target) object() object {
 	return object{maphash.Comparable(objectSeeds[0], t), maphash.Comparable(objectSeeds[1], t)}
+}
+
+// inState is the name by which the site's state records a change of the target that leaves no write in its bucket.
+func (t target) inState() rpc.Object {
+	return rpc.Object{Kind: "key", Name: fmt.Sprintf("%s/%s/%s/%d/%s", t.bucket.Owner, t.bucket.Name, t.upload, t.part, t.key)}
 }
 
 // target returns what the order changes, unless that is nothing which it could undo.
@@ -113,7 +121,7 @@ func (r *referee) admit(o *order, at position, info bucket.Info, edit func(earli
 	}
 	made, err := edit(earlier)
 	if err == nil {
-		r.note(o, at, info)
+		r.note(o, at, info, made)
 	}
 	return made, err
 }
@@ -132,9 +140,9 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 	switch {
 	case last.replaced > at.Number && o.replaces(info):
 		return true, nil
-	case last.changed > at.Number:
+	case last.changed > at.Number, at.Number <= forgotten && r.draft.TracelessSince(at.Seen, t.inState()):
 		return false, errOvertaken
-	case o.PutPart != nil: // Parts leave no trace in the bucket, and a completion checks their ETags.
+	case o.PutPart != nil: // No write in the bucket is a part.
 		return false, nil
 	}
 	_, place := o.change()
@@ -146,10 +154,13 @@ func (r *referee) judge(o *order, at position, info bucket.Info) (earlier bool, 
 }
 
 // note marks the object of an order that has been made.
-func (r *referee) note(o *order, at position, info bucket.Info) {
+func (r *referee) note(o *order, at position, info bucket.Info, made bucket.Edit) {
 	t, ok := o.target(r.id)
 	if !ok {
 		return
+	}
+	if made.Add == nil && made.Remove == nil && made.Relock == nil && made.Settings == nil {
+		r.draft.NoteTraceless(t.inState())
 	}
 	m := mark{changed: at.Number}
 	if at.Number == 0 || at.Term != r.term.id {

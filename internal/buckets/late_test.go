@@ -105,29 +105,33 @@ func TestAWriteUndoesNoneThatArrivedAfterIt(t *testing.T) {
 	}
 	nothing, versioned := func(site, *meshtest.Node) error { return nil }, bucket.Settings{Versioning: bucket.Enabled}
 	for name, c := range map[string]struct {
-		settings    bucket.Settings
-		late, later write
-		answer      error
-		want        string
+		settings            bucket.Settings
+		before, late, later write
+		answer              error
+		want                string
 	}{
-		"a put after a put":              {late: late, later: later, want: "later"},
-		"a delete after a put":           {late: remove, later: later, want: "later"},
-		"a put after a delete":           {late: late, later: remove},
-		"a put after a conditional one":  {late: late, later: put("later", ifAny), answer: s3err.Overloaded, want: "later"},
-		"a conditional put":              {late: put("late", ifAny), later: later, answer: s3err.Overloaded, want: "later"},
-		"a condition that fails":         {late: put("late", bucket.WriteCondition{IfMatch: "first"}), later: later, answer: s3err.PreconditionFailed, want: "later"},
-		"a put of a version":             {settings: versioned, late: late, later: later, answer: s3err.Overloaded, want: "later"},
-		"a delete marker":                {settings: versioned, late: remove, later: later, answer: s3err.Overloaded, want: "later"},
-		"versioning":                     {late: change(bucket.SetVersioning{Versioning: bucket.Suspended}), later: change(bucket.SetVersioning{Versioning: bucket.Enabled}), answer: s3err.Overloaded, want: "first"},
-		"a put at another site":          {late: remove, later: atOtherSite(later), answer: s3err.Overloaded, want: "later"},
-		"a delete at another site":       {late: late, later: atOtherSite(remove), answer: s3err.Overloaded},
-		"another key at another site":    {late: late, later: atOtherSite(change(bucket.Put{Key: "l"})), want: "late"},
-		"a put under another leader":     {late: remove, later: then(later, elect), answer: s3err.Overloaded, want: "later"},
-		"a delete under another leader":  {late: late, later: then(remove, elect), answer: s3err.Overloaded},
-		"only another leader":            {late: late, later: then(nothing, elect), want: "late"},
-		"a put that is forgotten":        {late: remove, later: then(later, forget), answer: s3err.Overloaded, want: "later"},
-		"a sealed delete, forgotten too": {late: late, later: then(then(remove, forget), site.awaitSeal), answer: s3err.Overloaded},
-		"only other keys":                {late: late, later: then(nothing, forget), want: "late"},
+		"a put after a put":               {late: late, later: later, want: "later"},
+		"a delete after a put":            {late: remove, later: later, want: "later"},
+		"a put after a delete":            {late: late, later: remove},
+		"a put after a conditional one":   {late: late, later: put("later", ifAny), answer: s3err.Overloaded, want: "later"},
+		"a conditional put":               {late: put("late", ifAny), later: later, answer: s3err.Overloaded, want: "later"},
+		"a condition that fails":          {late: put("late", bucket.WriteCondition{IfMatch: "first"}), later: later, answer: s3err.PreconditionFailed, want: "later"},
+		"a put of a version":              {settings: versioned, late: late, later: later, answer: s3err.Overloaded, want: "later"},
+		"a delete marker":                 {settings: versioned, late: remove, later: later, answer: s3err.Overloaded, want: "later"},
+		"versioning":                      {late: change(bucket.SetVersioning{Versioning: bucket.Suspended}), later: change(bucket.SetVersioning{Versioning: bucket.Enabled}), answer: s3err.Overloaded, want: "first"},
+		"a put at another site":           {late: remove, later: atOtherSite(later), answer: s3err.Overloaded, want: "later"},
+		"a delete at another site":        {late: late, later: atOtherSite(remove), answer: s3err.Overloaded},
+		"another key at another site":     {late: late, later: atOtherSite(change(bucket.Put{Key: "l"})), want: "late"},
+		"a put under another leader":      {late: remove, later: then(later, elect), answer: s3err.Overloaded, want: "later"},
+		"a delete under another leader":   {late: late, later: then(remove, elect), answer: s3err.Overloaded},
+		"only another leader":             {late: late, later: then(nothing, elect), want: "late"},
+		"a put that is forgotten":         {late: remove, later: then(later, forget), answer: s3err.Overloaded, want: "later"},
+		"a sealed delete, forgotten too":  {late: late, later: then(then(remove, forget), site.awaitSeal), answer: s3err.Overloaded},
+		"a delete of nothing":             {before: remove, late: late, later: remove},
+		"the same under another leader":   {before: remove, late: late, later: then(remove, elect), answer: s3err.Overloaded},
+		"the same, and forgotten":         {before: remove, late: late, later: then(remove, forget), answer: s3err.Overloaded},
+		"a delete of another missing key": {late: late, later: then(change(bucket.Delete{Key: "l"}), elect), want: "late"},
+		"only other keys":                 {late: late, later: then(nothing, forget), want: "late"},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s, _ := start(t, 2, c.settings)
@@ -135,6 +139,9 @@ func TestAWriteUndoesNoneThatArrivedAfterIt(t *testing.T) {
 			s.Lead().Buckets.RememberLittle()
 			s.putAtLeader("k", []byte("first"))
 			s.other(1).await("k", "first")
+			if c.before != nil {
+				s.must(c.before(s, s.Lead()))
+			}
 			time.Sleep(10 * time.Second)
 
 			follower := s.Follower()

@@ -5,7 +5,9 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buckets/tree"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 )
@@ -15,14 +17,28 @@ type Seen struct {
 	// Writes has the recent logs of its tree, and the log of the site's own writes.
 	Writes   record.Vector
 	LastPage uint64
+	// Changes is the changes.Position of the site.
+	Changes uint64
 }
 
 // SeenOf returns what a bucket has in a state.
 func SeenOf(r kv.Reader, id bucket.ID) Seen {
 	h := Load(r, id)
-	seen := Seen{h.State.Writes.Vector(), h.LastPage}
+	seen := Seen{h.State.Writes.Vector(), h.LastPage, changes.Position(r)}
 	seen.Writes[ledger.Now(r).Log] = h.Numbered
 	return seen
+}
+
+// NoteTraceless records a change of an object that leaves no write in the bucket, as a delete of a missing key or a part does.
+func (d *Draft) NoteTraceless(o rpc.Object) {
+	if kv.Format(d.reader) >= changes.Format {
+		d.outcome.Traceless = append(d.outcome.Traceless, changes.SlotsOf(o)...)
+	}
+}
+
+// TracelessSince reports whether an earlier entry may have noted a change of an object that the bucket had not seen.
+func (d *Draft) TracelessSince(seen Seen, o rpc.Object) bool {
+	return changes.Since(d.reader, changes.SlotsOf(o), seen.Changes)
 }
 
 // ChangedSince reports whether the bucket may have a write for a place that it had not seen. A place without a key stands for any.

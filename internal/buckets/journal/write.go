@@ -8,6 +8,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
+	"github.com/meshvault/meshvault/internal/site/changes"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
@@ -77,6 +78,8 @@ type outcome struct {
 	Uploads  []uploadEdit `cbor:",omitempty"`
 	// Answer is what a repeat of the request gets.
 	Answer []byte `cbor:",omitzero" format:"5"`
+	// Traceless stands for what it has confirmed without a write in its Page.
+	Traceless []changes.Slot `cbor:",omitzero" format:"6"`
 }
 
 // Progress says how many of an entry's requests were applied, and why the next was not. The rest must be decided again.
@@ -100,6 +103,7 @@ func (u rules) write() consensus.Command[entry, Progress] {
 				break
 			}
 			h.apply(tx, e.Bucket, &o)
+			changes.Note(tx, o.Traceless)
 			progress.Applied++
 		}
 		if h.LastPage != was.LastPage && (h.Settings.Locking || was.Settings.Locking) {
