@@ -16,10 +16,11 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/store"
+	"github.com/meshvault/meshvault/test/openbug"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-// These show open bugs of docs/known-issues.md, and pass only while those are there. Each also has a case without the trigger.
+// These show limits of docs/promises.md. Each also has a case without the trigger.
 
 // keeps reports whether the bucket, or else a restore point of a clash, has an object.
 func (s site) keeps(key string, data []byte) bool {
@@ -77,9 +78,7 @@ func TestKnownBugAnObjectThatCrossedBeforeItsKeyGetsNoRestorePoint(t *testing.T)
 					}
 				}
 			})
-			if kept != sealed {
-				t.Errorf("the object is kept: %v", kept)
-			}
+			openbug.Report(t, !sealed, !kept, "the object is kept: %v", kept)
 		})
 	}
 }
@@ -97,9 +96,7 @@ func TestKnownBugAnObjectAtASiteThatHasUsedItsReserveGetsNoRestorePoint(t *testi
 				a.put("large", noise(0, 1<<20))
 				return func() { time.Sleep(10 * time.Second) }
 			})
-			if kept == used {
-				t.Errorf("the object is kept: %v", kept)
-			}
+			openbug.Report(t, used, !kept, "the object is kept: %v", kept)
 		})
 	}
 }
@@ -142,9 +139,12 @@ func TestKnownBugASiteThatCameBackCutOffIsHealthyAndThenRefusesS3(t *testing.T) 
 			b.Intercept(meshtest.Refuse("/gossip/v1"))
 			m.Heal()
 			time.Sleep(10 * time.Second)
-			if _, err := a.get(a.Follower(), "k"); errors.Is(err, s3err.Rebuilding) != lacks || err != nil && !lacks {
-				t.Errorf("a read got %v", err)
+			got, err := a.get(a.Follower(), "k")
+			refused := errors.Is(err, s3err.Rebuilding)
+			if !refused && string(got) != "kept" {
+				t.Errorf("a read got %q: %v", got, err)
 			}
+			openbug.Report(t, lacks, refused, "a read got %v", err)
 			a.Intercept(nil)
 			b.Intercept(nil)
 			a.await("k", "kept")
