@@ -86,3 +86,39 @@ func TestAPausedCommandUndoesALaterOneOnlyIfItsCallerStillWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestBesideRelease05APausedCommandHasNoEffectOnceItsRunHasEnded(t *testing.T) {
+	for name, ends := range map[string]bool{"the run ends": true, "it goes on": false} {
+		virtual.Run(t, name, func(t *testing.T) {
+			method := rpc.Method[rpc.Empty, rpc.Empty]{Path: "/test/change", Allow: rpc.Admins}
+			paused, wake := make(chan struct{}), make(chan struct{})
+			o := options(t, 3)
+			o.Setup = func(n *consensustest.Node) {
+				method.Handle(n.Mux, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+					close(paused)
+					<-wake
+					_, err := put.Propose(ctx, n.Group, &pair{"k", "late"})
+					return nil, err
+				})
+			}
+			s := consensustest.Start(t, o)
+			check(t, s.Nodes[0].Group.RaiseFormat(patiently(t), 5))
+			admin := s.Mesh.Client(s.Mesh.Admin(), rpc.Options{Site: "site", Purpose: rpc.Purpose{Command: "forget", Run: "one"}})
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				if _, err := method.Call(patiently(t), admin, s.Nodes[0].Addr, &rpc.Empty{}); (err != nil) != ends {
+					t.Errorf("the call ended with %v", err)
+				}
+			})
+			<-paused
+			if ends {
+				_, err := rpc.EndRun.Call(patiently(t), admin, s.Nodes[1].Addr, &rpc.Empty{})
+				check(t, err)
+			}
+			close(wake)
+			if calls.Wait(); (read(t, s.Nodes[0], "t")["k"] == "late") == ends {
+				t.Errorf("the command took effect: %v", ends)
+			}
+		})
+	}
+}
