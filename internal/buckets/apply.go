@@ -51,11 +51,11 @@ func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 	if o.Show != nil && !bucket.IsDate(o.Show.Before) {
 		return s3err.InvalidArgument.Withf("The time must be before the year 10000.")
 	}
-	at, err := s.positionOf(ctx, id)
+	a, err := s.arrivalOf(ctx, id)
 	if err != nil {
 		return content.Explain(err)
 	}
-	results, err := s.submit(ctx, id, at, []order{o})
+	results, err := s.submit(ctx, id, a.position, []order{o})
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *Store) submitNew(ctx context.Context, id bucket.ID, o order) error {
 
 // Apply implements bucket.Store.
 func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Change) ([]bucket.Result, error) {
-	at, err := s.positionOf(ctx, id)
+	a, err := s.arrivalOf(ctx, id)
 	if err != nil {
 		return nil, content.Explain(err)
 	}
@@ -81,7 +81,14 @@ func (s *Store) Apply(ctx context.Context, id bucket.ID, changes ...bucket.Chang
 		o.Content = o.file.Content
 		orders[i] = o
 	}
-	return s.submit(ctx, id, at, orders)
+	if a.position.waits {
+		if err := s.callTurn(ctx, id, a.position, false); err != nil {
+			return nil, content.Explain(err)
+		}
+	}
+	results, err := s.submit(ctx, id, a.position, orders)
+	a.decided.Store(err == nil)
+	return results, err
 }
 
 // attach gives an order its bytes. If it has to put them together, it returns the hold on them.

@@ -2,6 +2,7 @@ package buckets
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/buckets/journal"
@@ -21,12 +22,20 @@ const positionFormat = 6
 // maxArrivals bounds the calls that share one question to the leader.
 const maxArrivals = 1 << 12
 
-var askPosition = rpc.Method[arrivals, position]{Path: "/buckets/position", Allow: rpc.SiteNodes, Prompt: true}
+var askPosition = rpc.Method[arrivals, positions]{Path: "/buckets/position", Allow: rpc.SiteNodes, Prompt: true}
 
 // arrivals asks for the positions of some calls.
 type arrivals struct {
 	Bucket bucket.ID
-	Count  uint64
+	// Keys has for each call the key that it changes, if that is just one.
+	Keys []keyHash
+}
+
+// positions answers arrivals. The calls' numbers follow that of the First.
+type positions struct {
+	First position
+	// Waits is nil unless the bucket's writes take turns. It says for each call whether another is ahead of it.
+	Waits []bool
 }
 
 // position says when a call arrived. It is zero at a site that lacks the positionFormat.
@@ -35,74 +44,112 @@ type position struct {
 	Term, Number uint64
 	// Seen is what the bucket had by then.
 	Seen journal.Seen
+	// Queued is the key for which the call has been given a turn, if any.
+	Queued keyHash `cbor:",omitzero"`
+
+	// waits says that the turn had yet to begin.
+	waits bool
 }
 
-// servePosition returns the first of the positions, whose numbers follow each other.
-func (s *Store) servePosition(_ context.Context, req *arrivals) (*position, error) {
+func (s *Store) servePosition(ctx context.Context, req *arrivals) (*positions, error) {
 	t := s.term.Load()
 	if t == nil || t.ctx.Err() != nil {
 		return nil, consensus.ErrNotLeading
 	}
-	p := &position{Term: t.id, Number: t.numbered.Add(req.Count) - req.Count + 1}
-	s.Group.Look(func(r kv.Reader) { p.Seen = journal.SeenOf(r, req.Bucket) })
+	p := &positions{First: position{Term: t.id}}
+	s.Group.Look(func(r kv.Reader) {
+		h := journal.Load(r, req.Bucket)
+		if p.First.Seen = h.Seen(r); h.Settings.Versioning != "" {
+			p.Waits = make([]bool, len(req.Keys))
+		}
+	})
+	t.numbering.Lock()
+	defer t.numbering.Unlock()
+	count := uint64(len(req.Keys))
+	p.First.Number = t.numbered.Add(count) - count + 1
+	for i := range p.Waits {
+		p.Waits[i] = req.Keys[i] != 0 && t.turns.join(queue{req.Bucket, req.Keys[i]}, p.First.Number+uint64(i), rpc.Caller(ctx).Name)
+	}
 	return p, nil
 }
 
 // arrival is a request that will get a position.
 type arrival struct {
-	asked atomic.Bool
-	// The rest is set before answered is closed.
+	// ask has the leader asked, unless it has been.
+	ask func()
+	// position and err are set before answered is closed.
 	answered chan struct{}
 	position position
 	err      error
+	// decided says that the leader has ended the request's turn.
+	decided atomic.Bool
 }
 
 type arrivalKey struct{}
 
 // Expect implements bucket.Expecter. The leader is asked while the request's bytes are still being stored.
-func (s *Store) Expect(ctx context.Context, id bucket.ID) (_ context.Context, arrived func()) {
-	ctx = context.WithValue(ctx, arrivalKey{}, &arrival{answered: make(chan struct{})})
-	return ctx, func() {
-		go func() { _, _ = s.positionOf(ctx, id) }() // Apply gets the same outcome.
-	}
+func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context.Context, arrived func()) {
+	a := &arrival{answered: make(chan struct{})}
+	a.ask = sync.OnceFunc(func() {
+		go func() {
+			defer close(a.answered)
+			if a.position, a.err = s.arrive(id, key); a.position.Queued != 0 {
+				context.AfterFunc(ctx, func() {
+					if !a.decided.Load() {
+						_ = s.callTurn(s.life, id, a.position, true) // Otherwise the turn lapses.
+					}
+				})
+			}
+		}()
+	})
+	return context.WithValue(ctx, arrivalKey{}, a), a.ask
 }
 
-// positionOf returns the position of the request that ctx serves. If that has none yet, it arrives now.
-func (s *Store) positionOf(ctx context.Context, id bucket.ID) (position, error) {
-	a, expected := ctx.Value(arrivalKey{}).(*arrival)
-	if !expected {
-		return s.arrive(ctx, id)
+// arrivalOf returns that of the request which ctx serves, once it has its position. If it was not expected, it arrives now.
+func (s *Store) arrivalOf(ctx context.Context, id bucket.ID) (*arrival, error) {
+	if ctx.Value(arrivalKey{}) == nil {
+		ctx, _ = s.Expect(ctx, id, "")
 	}
-	if !a.asked.Swap(true) {
-		a.position, a.err = s.arrive(ctx, id)
-		close(a.answered)
+	a := ctx.Value(arrivalKey{}).(*arrival)
+	a.ask()
+	select {
+	case <-a.answered:
+		return a, a.err
+	case <-ctx.Done():
+		return nil, gaveUp(ctx)
 	}
-	<-a.answered
-	return a.position, a.err
 }
 
 // question is one call's share in a question to the leader.
 type question struct {
+	key    keyHash
 	answer position
 	err    error
 }
 
 // arrive joins the next question to the leader, never one that was asked before it was called.
-func (s *Store) arrive(ctx context.Context, id bucket.ID) (position, error) {
+// It outlasts its client, which must not fail the others by leaving.
+func (s *Store) arrive(id bucket.ID, key string) (position, error) {
 	if s.Group.Format() < positionFormat {
 		return position{}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(s.life, patience)
 	defer cancel()
-	own := new(question)
+	own := &question{key: hashOf(key)}
 	if err := s.arriving.share(ctx, id, own, 1, maxArrivals, func(all []*question) {
-		ctx, cancel := context.WithTimeout(s.life, patience) // A client that leaves must not fail the others.
+		ctx, cancel := context.WithTimeout(s.life, patience)
 		defer cancel()
-		next, err := consensus.CallLeader(ctx, s.Group, s.Client, askPosition, &arrivals{id, uint64(len(all))})
+		req := &arrivals{Bucket: id}
 		for _, q := range all {
+			req.Keys = append(req.Keys, q.key)
+		}
+		given, err := consensus.CallLeader(ctx, s.Group, s.Client, askPosition, req)
+		for i, q := range all {
 			if q.err = err; err == nil {
-				q.answer = *next
-				next.Number++
+				q.answer = given.First
+				if q.answer.Number += uint64(i); i < len(given.Waits) {
+					q.answer.Queued, q.answer.waits = q.key, given.Waits[i]
+				}
 			}
 		}
 	}); err != nil {

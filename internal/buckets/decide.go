@@ -53,6 +53,7 @@ func (s *Store) decideAll(waiting []*decision) {
 	if t != nil && t.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(t.ctx, patience)
 		defer cancel()
+		t.endTurns(waiting)
 		for err = nil; len(waiting) > 0 && (err == nil || errors.Is(err, journal.ErrMoved)); {
 			var settled int
 			settled, err = s.confirm(ctx, t, waiting)

@@ -10,6 +10,9 @@ import (
 // The limits that tests must pass.
 const ManySeals, StepBytes, SealAwaited, SealSlowly, ExpireEvery = 20, 1 << 20, sealAwaited, 40 * time.Second, expireEvery
 
+// LongestTurn is how long the writes of a key wait for the one before them.
+const LongestTurn = longestTurn
+
 // LowerLimits must be called before Run.
 func (s *Store) LowerLimits() {
 	s.manySeals, s.sealSlowly, s.stepBytes = ManySeals, SealSlowly, StepBytes

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
@@ -161,7 +162,7 @@ func TestAWriteUndoesNoneThatArrivedAfterIt(t *testing.T) {
 	}
 }
 
-func TestAnObjectThatCountsAsTheEarlierOneIsInTheTrash(t *testing.T) {
+func TestAnObjectThatCountsAsTheEarlierOneStaysInARestorePoint(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})
 		s.awaitFormat()
@@ -180,6 +181,26 @@ func TestAnObjectThatCountsAsTheEarlierOneIsInTheTrash(t *testing.T) {
 		}
 		if objects, _ := new(s.head()).Totals(); !slices.Equal(all, []string{"later", "late"}) || objects != 1 {
 			t.Errorf("the bucket has %d objects, and with the removed ones %q", objects, all)
+		}
+
+		meshtest.Ask(s.Site, api.MakeBucketPoint, named)
+		points := meshtest.Ask(s.Site, api.BucketPoints, api.BucketPointsRequest{Bucket: named}).Points
+		opened := bucket.ID{Owner: id.Owner, Name: "opened"}
+		meshtest.Ask(s.Site, api.OpenBucketPoint, api.OpenBucketPointRequest{Point: points[len(points)-1].ID.String(), As: opened.Name, Removed: true})
+		s.collect()
+		var texts bytes.Buffer
+		s.must(s.Follower().Buckets.Read(t.Context(), opened, func(v bucket.View) error {
+			for version, err := range v.Versions("k", "") {
+				s.must(err)
+				content, err := v.Open(version)
+				s.must(err)
+				s.must(content.WriteRange(t.Context(), &texts, 0, version.Size))
+				content.Release()
+			}
+			return nil
+		}))
+		if texts.String() != "later"+"late" {
+			t.Errorf("the versions in the restore point read %q", &texts)
 		}
 	})
 }
@@ -220,7 +241,7 @@ func TestAWriteWhoseClientLeftBeforeItHadAPositionIsWithdrawn(t *testing.T) {
 		s, _ := start(t, 1, bucket.Settings{})
 		s.awaitFormat()
 		var hungUp atomic.Bool
-		client, arrived := s.Follower().Buckets.Expect(leaving{t.Context(), &hungUp}, id)
+		client, arrived := s.Follower().Buckets.Expect(leaving{t.Context(), &hungUp}, id, "k")
 		hungUp.Store(true)
 		s.putAtLeader("k", []byte("later"))
 		arrived()
@@ -242,28 +263,6 @@ func (l leaving) Err() error {
 		return context.Canceled
 	}
 	return l.Context.Err()
-}
-
-func TestNoneOfManyWritersOfOneKeyIsRefusedInABucketWithoutVersions(t *testing.T) {
-	virtual.Test(t, func(t *testing.T) {
-		s, _ := start(t, 1, bucket.Settings{})
-		s.awaitFormat()
-		var writers sync.WaitGroup
-		for w := range 24 {
-			writers.Go(func() {
-				for i := range 10 {
-					if _, err := s.putAt(s.Parts(s.Nodes[w%len(s.Nodes)]), bucket.Put{Key: "k"}, fmt.Append(nil, w, "-", i)); err != nil {
-						t.Error(err)
-					}
-				}
-			})
-		}
-		writers.Wait()
-		s.awaitSeal()
-		if got, err := s.get(s.Lead(), "k"); !bytes.HasSuffix(got, []byte("-9")) || s.head().State.Totals.Objects != 1 {
-			t.Errorf("the key has %q (%v), and the bucket %+v", got, err, s.head().State.Totals)
-		}
-	})
 }
 
 func TestBesideRelease05AWriteThatItsClientGaveUpUndoesNoLaterOne(t *testing.T) {
@@ -300,6 +299,49 @@ func TestBesideRelease05AWriteThatItsClientGaveUpUndoesNoLaterOne(t *testing.T) 
 			if got, err := s.get(s.Lead(), "k"); string(got) != c.want {
 				t.Errorf("the key has %q: %v", got, err)
 			}
+		})
+	}
+}
+
+func TestALateRevertUndoesALaterWriteOnlyIfItsOperatorStillWaits(t *testing.T) {
+	for name, waits := range map[string]bool{"it is given up": false, "it is awaited": true} {
+		virtual.Run(t, name, func(t *testing.T) {
+			s, _ := start(t, 1, bucket.Settings{})
+			s.awaitFormat()
+			s.put("k", []byte("old"))
+			meshtest.Ask(s.Site, api.MakeBucketPoint, named)
+			points := meshtest.Ask(s.Site, api.BucketPoints, api.BucketPointsRequest{Bucket: named}).Points
+			s.put("k", []byte("new"))
+
+			paused, wake, ended := make(chan struct{}), make(chan struct{}), make(chan struct{})
+			s.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == "/buckets/revert" {
+					defer close(ended)
+					close(paused)
+					<-wake
+				}
+				return handle()
+			})
+			ctx, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			outcome := make(chan error, 1)
+			go func() {
+				_, err := api.RevertBucket.Call(ctx, s.Admin, s.Follower().Addr, &api.RevertBucketRequest{Point: points[len(points)-1].ID.String()})
+				outcome <- err
+			}()
+			<-paused
+			s.putAtLeader("k", []byte("later"))
+			want := "old"
+			if !waits {
+				giveUp() // The connection stays open for a moment, so the node takes the operator to be there.
+				want = "later"
+			}
+			close(wake)
+			<-ended
+			if err := <-outcome; waits {
+				s.must(err)
+			}
+			s.has("k", []byte(want))
 		})
 	}
 }

@@ -91,6 +91,9 @@ type term struct {
 	// numbered is the last number that a position has been given.
 	numbered atomic.Uint64
 	marks    marks
+	turns    turns
+	// numbering keeps the turns in the order of their numbers.
+	numbering sync.Mutex
 }
 
 // New serves the site's other nodes on cfg.Mux. The store takes writes while Run runs.
@@ -103,6 +106,7 @@ func New(cfg Config) *Store {
 	s.life, s.end = context.WithCancel(context.Background()) //nolint:gosec // Run calls it.
 	askLeader.Handle(cfg.Mux, s.serve)
 	askPosition.Handle(cfg.Mux, s.servePosition)
+	askTurn.Handle(cfg.Mux, s.serveTurn)
 	readClock.Handle(cfg.Mux, s.serveClock)
 	return s
 }

@@ -181,7 +181,7 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 	}
 	defer h.admission.leave(key.Owner, op.memory)
 	if store, ok := h.Store.(bucket.Expecter); ok && r.method != http.MethodGet && r.method != http.MethodHead {
-		if r.ctx, r.conn.onEnd = store.Expect(r.ctx, r.bucket); raw.ContentLength == 0 {
+		if r.ctx, r.conn.onEnd = store.Expect(r.ctx, r.bucket, r.changedKey(op)); raw.ContentLength == 0 {
 			r.conn.onEnd()
 		}
 	}

@@ -213,6 +213,14 @@ func (r *request) checkHeaders(op *operation) error {
 
 func (op *operation) reads() bool { return op.method == http.MethodGet || op.method == http.MethodHead }
 
+// changedKey returns the key of the object that a write changes, or nothing. An upload changes its object only when it is completed.
+func (r *request) changedKey(op *operation) string {
+	if op.selector == "uploads" || op.selector == "uploadId" && op.method != http.MethodPost {
+		return ""
+	}
+	return r.key
+}
+
 // isHint reports whether a query parameter means nothing to any operation here. One without a value, as in ?acl, names an operation that is missing.
 func isHint(name, value string) bool {
 	return value != "" && !slices.ContainsFunc(slices.Concat(serviceOperations, bucketOperations, objectOperations), func(op operation) bool {

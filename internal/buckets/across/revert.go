@@ -24,6 +24,7 @@ var revertAtLeader = rpc.Method[reversion, uint64]{Path: "/buckets/revert", Allo
 type reversion struct {
 	Bucket bucket.ID
 	To     tree.State
+	Origin consensus.Origin
 }
 
 func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*api.RevertedBucket, error) {
@@ -40,7 +41,9 @@ func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*ap
 	}
 	name, _ := record.BucketOf(point.Snapshot.Dataset)
 	done := &api.RevertedBucket{ID: point.ID, Bucket: api.NamedBucket{Host: point.Snapshot.Host, Name: name}}
-	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{bucket.ID{Owner: done.Bucket.Host, Name: name}, to})
+	origin, release := s.Group.OriginOf(ctx)
+	defer release()
+	changed, err := consensus.CallLeader(ctx, s.Group, s.Buckets.Client, revertAtLeader, &reversion{bucket.ID{Owner: done.Bucket.Host, Name: name}, to, origin})
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +67,10 @@ func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *
 		now, log := clock.Now(), record.Log(rand.Uint64())
 		reverted, writes, err := tree.Revert(ctx, nodes, state, req.To, log, now, longestLock)
 		if *changed = writes; err != nil || writes == 0 {
+			return buckets.Next{}, err
+		}
+		// An operator who has given up may have started the bucket's program again.
+		if err := s.Group.Confirm(ctx, req.Origin); err != nil {
 			return buckets.Next{}, err
 		}
 		next := buckets.Next{State: &reverted}

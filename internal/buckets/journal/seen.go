@@ -21,9 +21,8 @@ type Seen struct {
 	Changes uint64
 }
 
-// SeenOf returns what a bucket has in a state.
-func SeenOf(r kv.Reader, id bucket.ID) Seen {
-	h := Load(r, id)
+// Seen returns what a bucket has in the state from which its head was loaded.
+func (h *Head) Seen(r kv.Reader) Seen {
 	seen := Seen{h.State.Writes.Vector(), h.LastPage, changes.Position(r)}
 	seen.Writes[ledger.Now(r).Log] = h.Numbered
 	return seen

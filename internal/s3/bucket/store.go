@@ -55,7 +55,8 @@ type Store interface {
 type Expecter interface {
 	// Expect returns the context for a request that may change a bucket. Call arrived once the client has sent all of it.
 	// Otherwise the request counts as arriving with its change.
-	Expect(ctx context.Context, id ID) (_ context.Context, arrived func())
+	// The key is that of the object which it changes, or empty. The caller ends ctx when the request has ended.
+	Expect(ctx context.Context, id ID, key string) (_ context.Context, arrived func())
 }
 
 // State is a bucket at one moment. Each list is in ascending order of the method's arguments, comparing strings by their bytes,

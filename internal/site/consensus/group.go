@@ -100,6 +100,8 @@ type Group struct {
 	endings  endings
 	activity activity
 	wakes    gauge
+	// origins has the *rpc.Change for the Call of each Origin.
+	origins sync.Map
 	// choked is what mostChoked last said.
 	choked atomic.Bool
 
@@ -169,6 +171,7 @@ func Open(cfg Config) (*Group, error) {
 	raftFeed.Handle(cfg.Mux, g.acceptFeed)
 	digestMethod.Handle(cfg.Mux, g.serveDigest)
 	pageMethod.Handle(cfg.Mux, g.servePage)
+	confirmMethod.Handle(cfg.Mux, g.serveConfirm)
 	rpc.EndRun.Handle(cfg.Mux, g.serveEndRun)
 	g.workers.Go(g.live)
 	g.workers.Go(g.judge)
