@@ -46,7 +46,7 @@ Two wrong guesses:
 - I took the tree to show every recent delete. A table test failed on a delete before an election, since a restore point had emptied the folder of removed versions. So restore points are asked too.
 - My first mend refused every write across a new restore point. The test of writes during a clash then saw new keys refused.
 
-A delete of a key that does not exist leaves no trace in the bucket, and neither does a part. Only the leader's memory covers those.
+A delete of a key that does not exist leaves no trace in the bucket, and neither does a part. At first only the leader's memory covered those, [which an election wiped](bugs/late-put-undoes-a-delete-of-nothing.md). They now use the slots.
 
 ## Dates
 
@@ -77,5 +77,4 @@ The rule was switched off and on in the same code, alternately, on 8 shared core
 
 By count, a backup writes two small rows twice, and a command takes one more round trip. A write to a bucket takes a share in one call to the leader, and a request to S3 two more system calls.
 
-The last row is the real price. Those writers send again at once, where real clients back off, but one with three tries can fail. Two remedies were not built.
-Filing the version beneath the newer one would show a dead client's object once that newer version is deleted. Making writers of one key take turns needs a timeout for a writer that never comes.
+The last row was the real price. Those writers send again at once, where real clients back off, but one with three tries could fail. So they now [take turns](turns-of-one-key.md).

@@ -1,0 +1,31 @@
+# The writers of one key take turns
+
+## The problem
+
+[The rule for late requests](late-requests.md) refuses a write to a bucket with versions if a later arrival has overtaken it. In `BenchmarkOneKey` that hit 61% of the tries of 32 writers, and 11% with four. Release 0.5 refused none.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The node finds its client still there, and tries again with a new position | An open socket only shows that no hanging up has been heard. If that was lost, the write undoes the later one |
+| The same, but only within a second of its arrival by the leader's clock | It bounds the harm, and is again a guess from a timer. The promise would need another exception |
+| The node proves that its client lives, by sending `100 Continue` and waiting for TCP's acknowledgement | A proxy acknowledges for a dead client. A delayed acknowledgement takes 40 ms, in which a busy key changes again |
+| The version is filed beneath the newer one | A listing of versions could show the newer without it, and later with it, which is not linearizable |
+| The leader holds a request back until the earlier arrivals have come | A node sends one request at a time for a bucket. Two nodes' requests could each wait for a write that queues behind the other |
+| **A write waits for its turn before it joins a request** | The rule is untouched. The timer decides only who is refused, never what is undone |
+
+The leader gives the turn with the position, so a write with none ahead makes no further call. The turn ends as the leader begins to decide the write, and the next write is sent while that one is committed.
+
+A request that fails before it is decided gives its turn up. Otherwise a refused `If-None-Match` would delay its client's next write by a second.
+A turn lapses after a second, together with all of its node's for that key. So a paused node costs the key one second, however many writers it has.
+
+Buckets without versions have no turns, since an overtaken write counts as the earlier one there.
+
+## What it gains and costs
+
+FIGURES
+
+A write that needs more than a second after its turn has begun, such as a large copy, is still overtaken on a key that others keep writing. So is one key of a request that deletes many, which takes no turn.
