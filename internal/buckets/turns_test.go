@@ -62,7 +62,7 @@ func TestNoneOfManyWritersOfOneKeyIsRefused(t *testing.T) {
 			}
 			all.Wait()
 			s.awaitSeal()
-			if got, err := s.get(s.Lead(), "k"); !bytes.HasSuffix(got, []byte("-9")) || int64(s.head().State.Totals.Objects) != objects {
+			if got, err := s.get(s.Lead(), "k"); !bytes.HasSuffix(got, []byte("-9")) || s.head().State.Totals.Objects != objects {
 				t.Errorf("the key has %q (%v), and the bucket %+v", got, err, s.head().State.Totals)
 			}
 		})
