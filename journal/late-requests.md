@@ -48,6 +48,9 @@ Two wrong guesses:
 
 A delete of a key that does not exist leaves no trace in the bucket, and neither does a part. At first only the leader's memory covered those, [which an election wiped](bugs/late-put-undoes-a-delete-of-nothing.md). They now use the slots.
 
+What no position can mend is a request that the network delivers after its client has left. Clients that gave up after 0.7 s, behind cuts of 2 s, wrote again by another route. 41 of 931 such writes then undid the later one.
+The likely cause is that TCP sends the request again before the segment that hangs up.
+
 ## Dates
 
 [Dating by the signature](bugs/sync-never-sends-edit-made-during-a-relay.md) failed on slow clocks. But the node's kernel knows how long a request has lain in its socket, and how long the handshake before it did.

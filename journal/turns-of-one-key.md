@@ -26,6 +26,15 @@ Buckets without versions have no turns, since an overtaken write counts as the e
 
 ## What it gains and costs
 
-FIGURES
+`BenchmarkOneKey` with versions, with turns switched off and on in the same code, alternately, on 8 shared cores at a load of about 70:
+
+| Writers | Off: PUTs a second | Refused | Most tries | On: PUTs a second | Refused |
+|---|---|---|---|---|---|
+| 1 | 130, 145, 177 | none | 1 | 202, 173, 88 | none |
+| 4 | 343, 514, 450 | 9 to 10% | 5 | 478, 336, 446 | none |
+| 32 | 498, 711, 473 | 58 to 60% | 26 | 472, 320, 420 | none |
+
+So one key takes about a quarter fewer writes from 32 writers, and a third of what it took without the rule for late requests.
+With 24 writers at a load of 140, about 2% of the tries were refused, with nodes paused or not. The slowest writes took longer than a turn lasts.
 
 A write that needs more than a second after its turn has begun, such as a large copy, is still overtaken on a key that others keep writing. So is one key of a request that deletes many, which takes no turn.
