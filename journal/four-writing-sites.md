@@ -29,9 +29,44 @@ My figure for "collects again" had not shown this, since 64 KB had been freed. S
 
 **I had the fifth site join after the elections,** and it listed nothing in five minutes. That is a real wall (below), but it hides all others, so the elections now come last.
 
+## 12,000 hosts
+
+Each figure is from one run of 53555b6a, on a quiet machine of 32 cores. That commit replicates and collects as release 0.5 does.
+**The mesh had 144,000 snapshots before the cut, and 312,000 on the night of the return. The 660,000 have not been run,** since I had the machine for 23 minutes.
+
+```sh
+scale fill --kit filled --changing 4 --within 6m          # 12 nights, 5.3 million chunks a site, 14 GB
+scale measure --speed 720 --from filled --kit a --acts night,cut
+scale measure --speed 720 --kit a --acts return --days 1
+scale measure --speed 720 --from filled --kit j --acts join
+```
+
+The fill took 368 s. Its first two nights took a minute each, the others with changes 33 s, and those without 22 s. **So the whole fill would take about 24 minutes, where I had aimed at 15.** The nodes take 44 ms of CPU for a snapshot with no change, and the program itself 8% of all.
+
+A night was held to 45 s, and a day to 120. The nodes were restarted between the cut and the return.
+
+| | Ordinary night | Night of the return | Target |
+|---|---|---|---|
+| 12,000 backups, s | 45.5 | 111 | |
+| Commit p50; p99 at the far site, s | 0.07; 0.80 | 0.87; **32.6** (41x) | 2x |
+| The same elsewhere | 0.08; 1.17 | 0.56; **23.3** (20x) | 2x |
+| A fresh copy's p50; p99, s | 0.29; 1.9 | 46.6; **93** (49x) | 1.5x |
+| The far site begins on tonight's snapshots, s | | **220** | 30 |
+| `status`; `usage`, s | 0.04; 0.16 | 0.17; 0.24 | 1 |
+| `report`; `/metrics`; the overview, s | 1.01; 0.17; 0.97 | **6.8; 6.6; 11** | 1 |
+| Leader changes: all; at the far site | 0 | 4; 1 | |
+| The largest node's memory, with a cache of 256 MiB, GB | 1.3 | 1.9 | 2 and the cache |
+| A collection at the first site, s | 30 | 101 to 125, and it freed nothing | |
+
+No site had freed anything when the run ended, 279 s after the return. No backup failed, and the sampled restores were equal after the fill, the night, the cut and the return.
+These figures agree with the experiments on eight cores, which had 40 s, 13 to 18 s, 97 s and 242 s. **So four times the cores did not move these walls.** The nodes kept 23 cores busy on the ordinary night and 24 on the return's, so part of the delay may be the shared machine's. A lower speed has not been tried.
+
+The fifth site had the catalog of 144,000 after 70 s. Its leader was killed, and the next was elected in 0.4 s but **fetched nothing until 45 s,** against a target of 5. In proportion that is 3.5 minutes for 660,000.
+I stopped that run before the site had everything, and so before its restores. The acts `expire` and `elections`, and the days after the return, have run only on the small mesh.
+
 ## A small mesh
 
-These are from the commit that added the benchmark, which replicates and collects as release 0.5 does. The mesh had 400 hosts that keep 16 snapshots, at `--speed 4000`: a night of 8 s, and a day of 22.
+This mesh had 400 hosts that keep 16 snapshots, at `--speed 4000`: a night of 8 s, and a day of 22.
 It ran on eight shared cores of a machine whose load was 90 to 160. So trust the days and the ratios before the seconds. The two runs of the return differ by that `gc`, and by the load. All sampled restores were equal, and no backup failed.
 
 | | First run | Second run | Target |
@@ -55,6 +90,17 @@ The last acts ran once after those elections, and once on the mesh as it was fil
 | It lists all 4,000, s | 20 | **It listed none in 306** |
 
 The experiments had not joined a site to an aged mesh. The nodes were busy throughout, with 1,462 s of CPU against 109. I have not looked for the cause.
+
+## The walls, worst first
+
+| | Wall | Evidence | Would a real site meet it? |
+|---|---|---|---|
+| 1 | A backlog stops collection | 6 days at the healthy sites and 11 at the far one, with 1.8 times the live chunks stored | Yes. It lasts as long as the backlog, which the links decide |
+| 2 | A site's return stalls all sites | Commits of 23 to 33 s, copies of 93 s, four elections, and 220 s before tonight's snapshots | Yes, for minutes, since the records come at their real rate. Far fewer backups would meet it |
+| 3 | Elections age the catalog | A night costs the leader 6.2 times as much, and a new site listed nothing in five minutes | Yes, after about five years |
+| 4 | A new leader reads the whole backlog first | 45 s for 144,000 | Yes, at each election during a backlog |
+| 5 | A mass expiry is freed slowly | 163 to 266 a second, against 2,000, on the loaded machine | Yes. 144,000 would take about ten minutes |
+| 6 | Pages are slow during a return | 7 to 11 s. Even on a tiny mesh, `report` and the overview take about 1 s | Yes, while wall 2 lasts |
 
 ## How this is easier than Halvard
 
