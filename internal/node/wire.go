@@ -146,6 +146,7 @@ func (n *node) wire() error {
 		status.Formats(group, cat),
 		status.Clashes(group, cat),
 		buckets.Section,
+		parts.Across.Section,
 	}}
 	reporter.Serve(mux)
 	sites := &membership.Service{Group: group, Repair: upkeep, Mesh: cat.Mesh, Credentials: creds, VetAround: reporter.VetAround}

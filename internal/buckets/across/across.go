@@ -6,6 +6,7 @@ package across
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/buckets"
@@ -34,6 +35,8 @@ type Config struct {
 type Service struct {
 	Config
 	commands commands
+	// tender is nil unless this node leads.
+	tender atomic.Pointer[tender]
 }
 
 // New serves operators on cfg.Mux. Run does the leader's work.

@@ -38,6 +38,8 @@ type agenda struct {
 func (s *Service) lead(ctx context.Context) {
 	a := &agenda{due: map[bucket.ID]time.Time{}, retry: map[bucket.ID]time.Duration{}, running: map[bucket.ID]bool{}}
 	t := &tender{Service: s}
+	s.tender.Store(t)
+	defer s.tender.CompareAndSwap(t, nil)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ended := make(chan struct{}, 1)

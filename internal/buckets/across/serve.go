@@ -41,6 +41,7 @@ func (s *Service) serve() {
 	api.OpenBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.open))
 	api.RevertBucket.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.revert))
 	consensus.ServeAtLeader(s.Group, revertAtLeader, s.revertAtLeader)
+	askFailing.Handle(s.Mux, s.serveFailing)
 	api.MakeBucketPoint.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.makePoint))
 	api.DismissClashes.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.dismiss))
 	api.AcceptBucketLoss.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.acceptLoss))

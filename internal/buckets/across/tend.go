@@ -33,7 +33,8 @@ type tender struct {
 	// emptied has, for each bucket, the ID of the restore point for which its hidden folder was last emptied.
 	emptied sync.Map
 	// rested has the time from which each may take in another seal.
-	rested sync.Map
+	rested   sync.Map
+	failures failures
 }
 
 // chores are what a bucket needs now.
@@ -57,7 +58,11 @@ func (t *tender) tend(ctx context.Context, id bucket.ID) (again time.Duration, e
 	if rested, merged := t.rested.Load(id); c.adopt && merged && time.Now().Before(rested.(time.Time)) {
 		c.adopt, again = false, max(time.Until(rested.(time.Time)), pause) // The other chores can't wait for merges that may never end.
 	} else if c.adopt {
-		err = errors.Join(err, t.adopt(ctx, id))
+		failed := t.adopt(ctx, id)
+		t.noteTry(ctx, id, failed)
+		err = errors.Join(err, failed)
+	} else {
+		t.failures.clear(id)
 	}
 	if c.reseal {
 		err = errors.Join(err, t.Buckets.Seal(ctx, id))
