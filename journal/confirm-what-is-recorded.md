@@ -48,7 +48,7 @@ A site that had its first disks under 0.4 was a third known loss, until its last
 
 At first, deletes were let in until a copy failed. But the failed delete had taken effect, and a copy that lacks one change can take no later one. So one batch too many ended every confirmation, also of the `forget` that would have made room. No size of reserve mends that.
 
-**The gate now asks the nodes how much room their copies have, and refuses deletes that might not fit,** even if every node let in as much at once. That costs one more round of reports for each request, and only at a full site. Deletes also leave two things alone:
+**The gate now asks the nodes how much room their copies have, and refuses deletes that might not fit,** beside those that [any node is making](bugs/deletes-at-once-take-the-room-to-restart.md). That costs one more round of reports for each request, and only at a full site. Deletes also leave two things alone:
 
 - **Room for a new base,** since a restarted node must begin a new file. That file takes over the old one's reserve as soon as it is begun. Before, the freed space went to whatever had filled the disk.
 - **A quarter of the reserve,** for the operator's commands and for collection.

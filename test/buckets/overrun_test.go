@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -180,4 +182,47 @@ func TestASiteOnBrimfulDisksGetsOutByForgettingAfterRefusedDeletesAndRestarts(t 
 		harness.Exits(t, 0, site, nil, "gc")
 		return c.tryPut("bucket", "new", noise("new", 5000)) == nil
 	})
+}
+
+// A delete takes room twice: in the copy, and in the base that a restart writes.
+func TestASiteOnBrimfulDisksCanRestartAfterEachNodeHasTakenItsLargestBatchOfDeletes(t *testing.T) {
+	t.Parallel()
+	site := startOnSmallDisks(t)
+	key := newKey(t, site, newHost())
+	c := key.at(t, site.Nodes[0])
+	c.create("bucket")
+	_, err := c.PutBucketVersioning(t.Context(), &sdk.PutBucketVersioningInput{
+		Bucket: new("bucket"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	harness.Check(t, err)
+	fillDisks(t, site)
+	for _, n := range site.Nodes {
+		harness.Eventually(t, "the node to know that the site is full", func() bool {
+			return s3test.Code(key.at(t, n).tryPut("bucket", "new", noise("new", 5000))) == "QuotaExceeded"
+		})
+	}
+	var confirmed atomic.Int64
+	for batch := 400; confirmed.Load() == 0; batch = batch * 9 / 10 {
+		if batch < 20 {
+			t.Fatal("it takes not even a small batch")
+		}
+		var deleting sync.WaitGroup
+		for _, n := range site.Nodes {
+			c, keys := key.at(t, n), make([]types.ObjectIdentifier, batch)
+			for i := range keys {
+				keys[i].Key = new(fmt.Sprintf("%x", noise(fmt.Sprint(n.Name, i), 500)))
+			}
+			deleting.Go(func() {
+				answer, err := c.DeleteObjects(t.Context(), &sdk.DeleteObjectsInput{Bucket: new("bucket"), Delete: &types.Delete{Objects: keys}}, once)
+				if err == nil {
+					confirmed.Add(int64(len(answer.Deleted)))
+				} else if s3test.Code(err) != "ServiceUnavailable" {
+					t.Error(err)
+				}
+			})
+		}
+		deleting.Wait()
+	}
+	restartAndWait(t, site)
+	harness.Exits(t, 0, site, nil, "host", "add", "new", "--out", t.TempDir()+"/profile")
 }

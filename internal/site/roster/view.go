@@ -50,6 +50,8 @@ type Report struct {
 	CopiesAhead []string `cbor:",omitzero"`
 	// RoomForDeletes is how many more bytes of deletes its copy of the state takes. It is nil if the node has no copy, or runs release 0.5.
 	RoomForDeletes *int64 `cbor:",omitzero"`
+	// Deleting is the bytes of the deletes for which it is claiming such room.
+	Deleting int64 `cbor:",omitzero"`
 	// Unseen are the members that are not Up in its own view, in order of name.
 	Unseen []uint64
 }

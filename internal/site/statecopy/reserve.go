@@ -15,18 +15,28 @@ import (
 // operatorsShare says that one part in so many of the reserve for changes is not for deletes.
 const operatorsShare = 4
 
+// roomPerByte is how much room a byte of deletes needs. It takes one in the copy and one in the next base,
+// and the third allows for a low estimate of their size.
+const roomPerByte = 3
+
 // OnReserve reports whether too few copies could take a change but for their reserves.
 func (c *Copies) OnReserve() bool {
 	return tooFewTake(c.Roster.View(), func(n *roster.Node) bool { return n.Report.Space.Overrun && n.Report.Space.Reserve == 0 })
 }
 
-// AdmitDeletes reports whether the copies have room for deletes that take so many bytes of them, even if every
-// node admits as much at the same time. If so, the caller must call done once the deletes are settled or have failed.
+// AdmitDeletes reports whether the copies have room for deletes that take so many bytes of them, beside
+// those that any node is making. If so, the caller must call done once the deletes are settled or have failed.
 func (c *Copies) AdmitDeletes(ctx context.Context, bytes int64) (done func(), ok bool) {
-	admitted := c.admitted.Add(bytes) // The reports that follow reflect all that was done before this.
+	// The reports that follow reflect all that was done before this. So of two nodes that ask at once, at least one sees the other's deletes.
+	admitted := c.admitted.Add(bytes)
 	v := c.Roster.Refresh(ctx)
+	for _, n := range v.Nodes {
+		if n.Up && n.ID != c.Group.Self().ID {
+			admitted += n.Report.Deleting
+		}
+	}
 	short := func(n *roster.Node) bool {
-		return refusesCopy(n) || n.Report.RoomForDeletes != nil && *n.Report.RoomForDeletes < admitted*int64(len(v.Nodes))
+		return refusesCopy(n) || n.Report.RoomForDeletes != nil && *n.Report.RoomForDeletes < admitted*roomPerByte
 	}
 	if tooFewTake(v, short) || c.Refused(ctx) {
 		c.admitted.Add(-bytes)
@@ -34,6 +44,9 @@ func (c *Copies) AdmitDeletes(ctx context.Context, bytes int64) (done func(), ok
 	}
 	return func() { c.admitted.Add(-bytes) }, true
 }
+
+// Deleting returns the bytes of the deletes that this node is asking for or has admitted, and that are not done.
+func (c *Copies) Deleting() int64 { return c.admitted.Load() }
 
 // RoomForDeletes returns how many more bytes of deletes this node's copy takes, or nil if it has no copy.
 func (c *Copies) RoomForDeletes() *int64 {

@@ -129,7 +129,7 @@ func Open(cfg Config) (*Store, error) {
 		if opened.Load() {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
-			r.CopiesAhead, r.RoomForDeletes = s.Copies.Ahead(), s.Copies.RoomForDeletes()
+			r.CopiesAhead, r.Deleting, r.RoomForDeletes = s.Copies.Ahead(), s.Copies.Deleting(), s.Copies.RoomForDeletes()
 			r.Readmitting = s.Keeper.Readmitting()
 		}
 		return r
