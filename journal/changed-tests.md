@@ -293,3 +293,19 @@ The test of an `after` script's signals is **looser** again, since the fix that 
 
 A further model found the tests of a full rebuild, of a quota's locks and of a lagging node, and the script on brimful disks, as strict as before. [The wait for a loop device](bugs/tests-raced-for-a-loop-device.md) came after its reading.
 It also showed that `TestSitesThatThinApartLeaveNoGapInTheFloor` would fail if retention's own turn, after 15 s, fell just before the cut. That has not been seen, and the test is unchanged.
+
+## 10 January 2027: the last fixes before release 0.6
+
+A model that wrote none of these changes compared them with 0cc2512b.
+
+| Test | Verdict |
+|---|---|
+| `TestWhatTheFloorAdds` | Its limits are those of 0cc2512b again. The 9 for a weekly job had rested on [a gap without a limit](bugs/forgotten-newest-widens-the-floors-gap.md). |
+| Three tries for a put in `TestABucketThatIsAlwaysMergingShedsItsRemovedObjects` and `TestClashesSlowDownWhileNobodyDismissesThem` | The 503 is right. The other site's write may come from the same client after a failover, so the put must not undo it. Nor can the put count as the earlier one, since that write may have lost the merge. **But the tests repeated any `SlowDown`,** such as that of a full journal. They now repeat only an overtaken put. |
+| The drill's check that space returns | As strict as the reserve allows. It leaves out only space beyond the end of a copy of the state, 4 MiB at most, and still allows one copy. Every shard counts, and the limit has fallen too. |
+| The tests on brimful disks | Stricter. **They deleted through one node only,** which hid [batches that took too much together](bugs/deletes-at-once-take-the-room-to-restart.md). |
+| `TestANodeWhoseFirstDiskHasNoRoomCountsAsOneWithoutDisks` | Stricter than the known bug's test that it was. The behaviour is the same, and is now a limit of the promises. |
+| The revert after a clash, the lab's checker, the second look, stopped images and the overlay | Stricter. |
+| The tests of open bugs | They no longer fail if their bug does not show. **They had also come to accept a worse bug:** a `gc` that keeps garbage and gives no reason, and a commit that reads more than all its data. Both fail again. CI now names those that did not show their bug, which it had not printed. |
+| The scripts of open bugs | Looser, on purpose: in CI not even a failed set-up fails. It is named on the step's last line. The scripts of fixed losses must all be right. |
+| The race steps | Stricter. They cover every package of `internal`. The tests that they newly leave out are in four packages that the detector did not run before. |

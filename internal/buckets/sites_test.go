@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,11 +40,14 @@ func (s site) await(key, want string) {
 	})
 }
 
-// putContested writes a key that other sites write too. A merge can overtake that, and a client then tries again.
+// putContested writes a key that other sites write too. A merge can overtake that, and a client then tries again. No other refusal passes.
 func (s site) putContested(key string) {
 	s.t.Helper()
+	overtaken := func(err error) bool { // A full journal's refusal has the same code.
+		return errors.Is(err, s3err.Overloaded) && strings.Contains(err.Error(), "has changed the same object")
+	}
 	_, err := s.tryPut(key, nil)
-	for tries := 1; tries < 3 && errors.Is(err, s3err.Overloaded); tries++ {
+	for tries := 1; tries < 3 && overtaken(err); tries++ {
 		_, err = s.tryPut(key, nil)
 	}
 	s.must(err)

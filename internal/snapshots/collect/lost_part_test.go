@@ -38,6 +38,17 @@ func (s *site) ruin(name chunk.Name) {
 	s.awaitAudit()
 }
 
+// reportKeptGarbage collects, and reports whether garbage stays. With or without the bug, gc must give the reason exactly if some does.
+func (s *site) reportKeptGarbage(t *testing.T, triggered bool, garbage []chunk.Chunk, reason string) {
+	t.Helper()
+	got := s.gc()
+	left := s.stored(garbage)
+	if strings.Contains(got.Problem, reason) != (left > 0) {
+		t.Errorf("%d chunks of garbage are left, and gc says %+v", left, got)
+	}
+	openbug.Report(t, triggered, left > 0, "%d chunks of garbage are left: %+v", left, got)
+}
+
 func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
 	t.Parallel()
 	for name, lost := range map[string]bool{"the part is lost": true, "the part is whole": false} {
@@ -50,8 +61,7 @@ func TestKnownBugAnUploadThatHasLostAPartKeepsOlderGarbage(t *testing.T) {
 			}
 			for range 2 {
 				s.awaitHealth()
-				got := s.gc()
-				openbug.Report(t, lost, s.stored(garbage) > 0 || strings.Contains(got.Problem, h.Name), "%d chunks of garbage are left: %+v", s.stored(garbage), got)
+				s.reportKeptGarbage(t, lost, garbage, h.Name)
 			}
 			h.Store(nil)
 			if got := s.gc(); s.stored(garbage) > 0 {
@@ -112,8 +122,7 @@ func TestKnownBugNothingIsFreedBesideALostPartWhileAPackReturns(t *testing.T) {
 			garbage := fresh(20)
 			s.forget(s.backupOf("web", garbage))
 			s.awaitHealth()
-			got := s.gc()
-			openbug.Report(t, returns, s.stored(garbage) > 0 || strings.Contains(got.Problem, "nothing can be freed"), "%d chunks of another host's later garbage are left: %+v", s.stored(garbage), got)
+			s.reportKeptGarbage(t, returns, garbage, "nothing can be freed")
 		})
 	}
 }

@@ -37,6 +37,9 @@ func TestKnownBugEachCommitAtALoneSiteReadsAllThatItReuses(t *testing.T) {
 			}
 			for night := range 2 {
 				_, got := commitReads(t, a, tree, base.ID, nil)
+				if got > stored {
+					t.Errorf("unchanged backup %d reads %d MiB, which is more than all that it has", night, got)
+				}
 				openbug.Report(t, c.reads > 0, got > 0, "unchanged backup %d reads %d of its %d MiB", night, got, stored)
 			}
 		})
