@@ -41,6 +41,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [after-at-a-terminal](after-at-a-terminal.md) | A session and a terminal for the `after` script |
 | [clones](clones.md) | Telling a host from its clones |
 | [latest-of-many](latest-of-many.md) | What `latest` means among several hosts or datasets |
+| [deleted-sources](deleted-sources.md) | Telling a deleted source from another job's |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
@@ -140,7 +141,12 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [bucket-drill](bucket-drill.md) | How the drill checks buckets, and what it found |
 | [bucket-speed](bucket-speed.md) | Logs during a full night, and large objects beside MinIO |
 | [clash-winners](clash-winners.md) | A clash keeps what the winning index names |
+| [turns-of-one-key](turns-of-one-key.md) | The writers of one key take turns |
 | **Measuring and checking** | |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time of the real night goes, and what stands in the way |
+| [real-night](real-night.md) | A benchmark of the real night |
+| [packed-data](packed-data.md) | A fleet of compressed and renamed data |
+| [four-writing-sites](four-writing-sites.md) | A benchmark of four writing sites through a cut |
 | [lab](lab.md) | A lab whose ratios can be believed |
 | [sixty-nights](sixty-nights.md) | A lab that plays many nights, and the slowdown that one night hid |
 | [virtual-time](virtual-time.md) | Raft's tests on virtual time, and CI's steps side by side |
