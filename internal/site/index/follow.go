@@ -251,8 +251,9 @@ func (x *Index) lastPack() (last packtable.Number, id pack.ID) {
 func (x *Index) housekeep(ctx context.Context) {
 	flushed, upTo := time.Now(), packtable.Number(0)
 	var ahead lookahead
+	failed := map[packtable.Number]failedRead{}
 	for x.Group.Rest(ctx, retryAfter) {
-		err := errors.Join(x.fill(ctx, &ahead), x.readUnread(ctx))
+		err := errors.Join(x.fill(ctx, &ahead), x.readUnread(ctx, failed))
 		if err == nil {
 			err = x.purge(ctx)
 		}

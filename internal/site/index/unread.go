@@ -2,14 +2,28 @@ package index
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/stripe"
 )
 
 // mostUnread is more packs than a crash leaves to be read again. Beyond it the index waits for their trailers.
 const mostUnread = 2 * flushPacks
+
+// unreadAgain is how long a pack whose trailer is beyond parity is left alone, unless its shards or their nodes change.
+const unreadAgain = 10 * time.Minute
+
+// failedRead is the circumstances in which a pack's trailer was found to be beyond parity. Each try may read all that is left of the pack.
+type failedRead struct {
+	layout uint32
+	spares int
+	at     time.Time
+}
 
 // passOver returns the packs that have no update, if the index may go on without them. It may if
 // they are beyond parity: their chunks can't be read anyway, and they may stay away for days.
@@ -36,8 +50,9 @@ func (s *state) addUnread(packs []packtable.Number) {
 	}
 }
 
-// readUnread indexes the packs that were passed over and can be read now. Those that can't go to the back.
-func (x *Index) readUnread(ctx context.Context) error {
+// readUnread indexes the packs that were passed over and can be read now. Those that can't go to the back, and into failed.
+func (x *Index) readUnread(ctx context.Context, failed map[packtable.Number]failedRead) error {
+	maps.DeleteFunc(failed, func(_ packtable.Number, f failedRead) bool { return time.Since(f.at) > unreadAgain })
 	was, trusted, _ := x.current()
 	if !trusted || len(was.Unread) == 0 {
 		return nil
@@ -45,9 +60,13 @@ func (x *Index) readUnread(ctx context.Context) error {
 	tried := was.Unread[:min(len(was.Unread), stepPacks)]
 	var packs []*packtable.Pack
 	var left []packtable.Number
+	v := x.Roster.View()
 	x.Group.Look(func(r kv.Reader) {
 		for _, n := range tried {
-			if p := packtable.Get(r, n); p != nil {
+			p := packtable.Get(r, n)
+			if f, ok := failed[n]; ok && p != nil && f.layout == p.Layout && f.spares == v.Spares(p) && v.Beyond(p.Shape()) {
+				left = append(left, n)
+			} else if p != nil {
 				packs = append(packs, p)
 			} else if packtable.Summarize(r).Last > was.Cursor { // The packs that replace it must be indexed first.
 				left = append(left, n)
@@ -58,7 +77,9 @@ func (x *Index) readUnread(ctx context.Context) error {
 	batch := x.db.NewBatch()
 	for i, p := range packs {
 		if insert(batch, p.Number, updates[i].entries, &was.Held); updates[i].id != p.ID {
-			left = append(left, p.Number)
+			if left = append(left, p.Number); errors.Is(failure, stripe.ErrLost) {
+				failed[p.Number] = failedRead{p.Layout, v.Spares(p), time.Now()}
+			}
 		}
 	}
 	err := x.commit(batch, func(s *state) { s.Unread = slices.Concat(s.Unread[len(tried):], left) }) // Others only append.

@@ -52,11 +52,21 @@ type plan struct {
 	kept      []uint64
 	targets   []*roster.Node
 	allowance allowance
+	// copies says that each target gets a shard that a node has now, so that only those are read.
+	copies bool
 	// limit, if not zero, is how many packs to treat before looking again.
 	limit int
 }
 
 func (p plan) width() int { return pack.Width(p.data, p.third) }
+
+// reads returns the bytes that the plan reads of a pack of that size.
+func (p plan) reads(size uint32) int64 {
+	if p.copies {
+		return int64(size) * int64(len(p.targets)) / int64(p.data)
+	}
+	return int64(size)
+}
 
 // assessment is the site as one pass sees it.
 type assessment struct {
@@ -110,6 +120,9 @@ func (s *assessment) plan(shape packtable.Shape, size uint32) (plan, bool) {
 	if ok && p.urgency >= leaving && s.wellSpread(shape.Data, s.holders(shape, (*roster.Node).Stays)) {
 		ok = s.wellSpread(p.data, p.kept, p.targets...)
 	}
+	p.copies = p.data == shape.Data && p.width() == len(shape.Holders) && !slices.ContainsFunc(shape.Holders, func(id uint64) bool {
+		return !slices.Contains(p.kept, id) && !s.Node(id).Counts(0)
+	})
 	return p, ok
 }
 

@@ -206,31 +206,40 @@ func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pac
 // halts reports whether packs with that plan wait for what is away.
 func (s *assessment) halts(p plan) bool { return p.short && (!p.beyond || s.halt != "") }
 
-// read returns the whole of a pack that is to be mended.
-func (r *Repair) read(ctx context.Context, loan *buffer.Loan, old *packtable.Pack, p plan, halted bool) ([]byte, error) {
+// fill gives a shipment the bytes for its shards: the shards themselves if they only move and are good, or else the whole pack.
+func (r *Repair) fill(ctx context.Context, loan *buffer.Loan, m *stripe.Shipment, old *packtable.Pack, p plan, halted bool) (err error) {
+	if p.copies && !p.short {
+		if m.Coded, err = r.store.Stripes.ReadShards(ctx, loan, old, m.Nodes); err == nil {
+			return nil
+		}
+	}
 	if p.short && len(p.targets) > 0 {
-		if whole := r.store.Salvager.ReadStrays(ctx, loan, old); whole != nil {
-			return whole, nil
+		if m.Bytes = r.store.Salvager.ReadStrays(ctx, loan, old); m.Bytes != nil {
+			return nil
 		}
 	}
 	// A halt keeps packs from being given up, but not from being put together from their good pages.
 	if halted && (!p.beyond || len(p.targets) == 0 || !r.store.Stripes.EnoughRemains(ctx, old)) {
-		return nil, errHalted
+		return errHalted
 	}
-	return r.store.Stripes.ReadPack(ctx, loan, old)
+	m.Bytes, err = r.store.Stripes.ReadPack(ctx, loan, old)
+	return err
 }
 
 func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *assessment) (bool, error) {
 	halted := s.halts(p)
 	var loan buffer.Loan
-	whole, err := r.read(ctx, &loan, old, p, halted)
+	shipment := &stripe.Shipment{Pack: *old, Handling: p.allowance.handling()}
+	shipment.Pack.Third, shipment.Gather = p.third, keeper.IsBackground(ctx)
+	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
+	err := r.fill(ctx, &loan, shipment, old, p, halted)
 	switch {
 	case errors.Is(err, stripe.ErrLost) && halted:
 		err = errHalted
 	case errors.Is(err, stripe.ErrLost) && p.beyond:
 		err = r.giveUp(ctx, old)
 	case err == nil && len(p.targets) > 0:
-		if err = r.relay(ctx, s, p, old, whole); err == nil {
+		if err = r.relay(ctx, old, shipment); err == nil {
 			loan.End() // A call that failed may still be reading the bytes.
 		}
 	case err == nil:
@@ -246,14 +255,10 @@ func (r *Repair) mend(ctx context.Context, old *packtable.Pack, p plan, s *asses
 }
 
 // relay stores new shards, and only then has the table name them in place of the old.
-func (r *Repair) relay(ctx context.Context, s *assessment, p plan, old *packtable.Pack, whole []byte) error {
-	shipment := &stripe.Shipment{Pack: *old, Bytes: whole, Handling: p.allowance.handling()}
-	shipment.Pack.Third = p.third
-	shipment.Pack.Shards, shipment.Nodes = p.layout(s, old)
-	shipment.Gather = keeper.IsBackground(ctx)
+func (r *Repair) relay(ctx context.Context, old *packtable.Pack, shipment *stripe.Shipment) error {
 	if err := r.store.Stripes.Put(ctx, shipment); err != nil {
 		return err
 	}
-	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards, Third: p.third})
+	_, err := packtable.Relay.Propose(ctx, r.store.Group, &packtable.Relaying{Number: old.Number, Layout: old.Layout, Shards: shipment.Pack.Shards, Third: shipment.Pack.Third})
 	return err
 }

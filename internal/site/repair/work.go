@@ -59,7 +59,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 			t := left[0]
 			if t.pack, t.cursor = r.store.Table.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
 				t.weight = max(int64(t.pack.Size), leastWeight)
-				batch, weight, size = append(batch, t), weight+t.weight, size+int64(t.pack.Size)
+				batch, weight, size = append(batch, t), weight+t.weight, size+t.reads(t.pack.Size)
 			}
 		}
 		for f.weight > 0 && f.weight+weight > f.window {

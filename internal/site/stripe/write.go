@@ -20,6 +20,8 @@ type Shipment struct {
 	Pack packtable.Pack
 	// Bytes is the pack. Its spare capacity is used for parity.
 	Bytes []byte
+	// Coded, if not nil, has the shards to send, and Bytes is not used.
+	Coded [][]byte
 	// Nodes has the node to send each shard to, or nil for none.
 	Nodes []*roster.Node
 	shard.Handling
@@ -46,7 +48,11 @@ func (s *Stripes) send(ctx context.Context, m *Shipment, avoidSlow bool) {
 	code, stamp := m.Pack.Code(), s.group.Applied()
 	m.arrivals, m.pending = make(chan arrival, len(m.Nodes)), map[uint64]bool{}
 	brisk := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *roster.Node) bool { return n == nil || s.slowWriters.Has(n.ID) })
-	for i, data := range code.Encode(m.Bytes, len(m.Nodes)) {
+	shards := m.Coded
+	if shards == nil {
+		shards = code.Encode(m.Bytes, len(m.Nodes))
+	}
+	for i, data := range shards {
 		n := m.Nodes[i]
 		if n == nil {
 			continue
