@@ -10,6 +10,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - exhaustive
     - forbidigo
     - gocheckcompilerdirectives
     - gochecknoinits
@@ -27,10 +28,14 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    exhaustive:
+      # All types but catalog.State. The pattern language has no "not".
+      ignore-enum-types: '([^e]|[^t]e|[^a]te|[^t]ate|[^S]tate|[^.]State|[^g]\.State)$'
     forbidigo:
       analyze-types: true
       forbid:
         - { pattern: '^gate\.Gate\.Present', msg: "a client's data must go through Gate.Confirm" }
+        - { pattern: '^members\.Mesh\.(Members|MemberNames)$', msg: "code about data asks for a host's Keepers" }
     depguard:
       # Imports point one way:
       #   format → trust, rpc, api → host | site → snapshots → mesh → admin → ingest → front → node → cli
@@ -153,6 +158,10 @@ linters:
     rules:
       - path: internal/(snapshots/gate/|buckets/(seal|rescue)\.go|buckets/across/points\.go|mesh/meshtest/)
         linters: [forbidigo] # these list what the site has confirmed already
+        text: Gate.Confirm
+      - path: (_test\.go|internal/snapshots/catalog/members/)
+        linters: [forbidigo]
+        text: Keepers
       - path: _test\.go
         linters: [gosec]
         text: "G30[126]|G122" # fixtures have the modes that users' files have, and nobody races them

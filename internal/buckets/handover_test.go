@@ -210,7 +210,7 @@ func TestSitesThatHaveRetiredEachOtherKeepTheSealsThatAreOnTheirWay(t *testing.T
 		step := a.head().Seal
 		a.put("next", nil)
 		time.Sleep(3 * time.Second)
-		if e, known := a.Lookup(step); !known || e.Expired {
+		if e, known := a.Lookup(step); !known || e.Expired() {
 			t.Error("the seal has expired under its transfer")
 		}
 	})

@@ -75,7 +75,7 @@ func (s *Store) lacksOwnWrites(r kv.Reader, id bucket.ID, stage rebuild.Stage, h
 			continue // The site will never show it.
 		}
 		seal := &seals.Seal{ID: e.ID, State: state, Ancestors: e.Ancestors}
-		if stage != rebuild.Whole || e.Listed && e.Snapshot.Order <= now.through {
+		if stage != rebuild.Whole || e.Listed() && e.Snapshot.Order <= now.through {
 			seal.Sites = e.Sites
 		}
 		early[seal] = e.Seq <= through

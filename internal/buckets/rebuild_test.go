@@ -30,7 +30,7 @@ func TestARebuiltSiteDeniesNoObjectThatItHasYetToTakeIn(t *testing.T) {
 		seal := a.head().Seal
 		lists := func(s site) bool {
 			e, _ := s.Lookup(seal)
-			return e.Listed
+			return e.Listed()
 		}
 		a.Eventually("the copy", func() bool { return lists(a.other(1)) })
 		for _, rollBack := range rollBacks {

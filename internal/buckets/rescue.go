@@ -89,7 +89,7 @@ func (s *Store) toRescue(r kv.Reader) map[bucket.ID]lostWrites {
 		}
 		safe := journal.Load(r, id).State.Writes.Vector()
 		safe.Merge(journal.Searched(r, id))
-		for _, site := range s.Catalog.Mesh.MemberNames(r) {
+		for _, site := range s.Catalog.Mesh.Keepers(r, id.Owner) {
 			for e := range s.Catalog.Buckets.SealsAt(r, id.Owner, id.Name, site) {
 				if !e.Lost() {
 					safe.Merge(writesOf(&e))
@@ -119,7 +119,7 @@ func (s *Store) rescue(ctx context.Context, id bucket.ID, lost lostWrites) error
 		head = journal.Load(r, id).State
 		done.Searched.Merge(journal.Searched(r, id))
 		for e := range s.Catalog.Snapshots.Dataset(r, id.Owner, record.SealsDataset(id.Name)) {
-			if state, err := tree.StateOf(&e.Snapshot); err == nil && !e.Listed && !head.Covers(state) {
+			if state, err := tree.StateOf(&e.Snapshot); err == nil && !e.Listed() && !head.Covers(state) {
 				unlisted = append(unlisted, state)
 			}
 		}

@@ -35,7 +35,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 		h = journal.Load(r, id)
 		writes = slices.Collect(s.Journal.Writes(r, id, h.SealedPage, h.LastPage))
 		last, known := s.Catalog.Snapshots.Lookup(r, h.Seal)
-		replaceLost = replaceLost && known && !last.Listed && last.Lost()
+		replaceLost = replaceLost && known && !last.Listed() && last.Lost()
 	})
 	if len(writes) == 0 && !replaceLost {
 		return nil

@@ -27,27 +27,27 @@ func (f *front) await(ctx context.Context, req *api.AwaitRequest) (*api.AwaitRes
 	})
 	answered := f.askAfresh(ctx, doubted)
 	resp := &api.AwaitResponse{}
-	var members []string
+	var keepers []string
 	var expired bool
 	for version, replaying := uint64(0), true; ; {
 		changed := f.Group.Changed()
 		f.Group.View(func(r kv.Reader, _ consensus.Position) {
 			if v := ledger.Version(r); v != version || replaying {
 				e, _ := f.Catalog.Snapshots.Lookup(r, req.ID)
-				version, expired, members = v, e.Expired, f.Catalog.Mesh.MemberNames(r)
+				version, expired, keepers = v, e.Expired(), f.Catalog.Mesh.Keepers(r, listed.Snapshot.Host)
 				resp.Sites = slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return slices.Contains(doubted, site) })
-				if !slices.Contains(members, f.Catalog.Site) { // It has yet to hear that it was added.
-					members = append(members, f.Catalog.Site)
+				if !slices.Contains(keepers, f.Catalog.Site) { // It has yet to hear that it was added.
+					keepers = append(keepers, f.Catalog.Site)
 				}
 				replaying = rebuild.IsReplaying(r) // The mesh may have members that the site has forgotten.
 			}
 		})
-		if req.Sites < 0 || req.Sites > len(members) && !replaying {
-			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(members))
+		if req.Sites < 0 || req.Sites > len(keepers) && !replaying {
+			return nil, rpc.Errorf(rpc.Invalid, "can't wait for %d sites: the mesh has %d", req.Sites, len(keepers))
 		}
 		resp.Done = len(resp.Sites) >= req.Sites
 		if req.Sites == 0 {
-			resp.Done = !replaying && !slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(resp.Sites, site) })
+			resp.Done = !replaying && !slices.ContainsFunc(keepers, func(site string) bool { return !slices.Contains(resp.Sites, site) })
 		}
 		if resp.Done {
 			return resp, nil

@@ -72,7 +72,7 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewResponse, error) {
 	if !req.Snapshot.IsZero() {
 		e, err := f.listed(ctx, req.Snapshot)
-		if note := expiry.NoteGuest(f.Catalog); err == nil && req.Served && e.Expired && f.Group.Format() >= note.Format {
+		if note := expiry.NoteGuest(f.Catalog); err == nil && req.Served && e.Expired() && f.Group.Format() >= note.Format {
 			_, err = note.Propose(ctx, f.Group, &req.Snapshot)
 		}
 		if err != nil {

@@ -133,7 +133,7 @@ func mayKnow(ctx context.Context, e catalog.Entry) bool {
 // host's snapshot looks like one that does not exist.
 func (f *front) listed(ctx context.Context, id record.ID) (e catalog.Entry, err error) {
 	look := func(r kv.Reader) error {
-		if e, _ = f.Catalog.Snapshots.Lookup(r, id); !e.Listed || !mayKnow(ctx, e) {
+		if e, _ = f.Catalog.Snapshots.Lookup(r, id); !e.Listed() || !mayKnow(ctx, e) {
 			return rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", f.Catalog.Site, id.Short())
 		}
 		return nil

@@ -59,7 +59,7 @@ func TestALateCommitBecomesLatestOnlyIfItsHostStillWaits(t *testing.T) {
 			committing.Go(func() { resp, _ = client.Call(ctx, h.Site, api.Commit, first) }) // latest shows what came of it.
 			<-paused
 			want := hosts[c.laterAt].backup("later", 1).ID
-			sites[0].Eventually("the later backup", func() bool { e, _ := sites[0].Lookup(want); return e.Listed })
+			sites[0].Eventually("the later backup", func() bool { e, _ := sites[0].Lookup(want); return e.Listed() })
 			if !c.waits {
 				giveUp() // The connection stays open for a moment, so the node takes the host to be there.
 				committing.Wait()

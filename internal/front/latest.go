@@ -65,7 +65,7 @@ func (f *front) findLatestOf(ctx context.Context, found *latest.Choice) (*api.La
 			resp.Listed = new(f.describe(r, *e))
 			resp.Listed.Cloned = found.Cloned(e)
 			addLives(e)
-			if e.Expired { // Standing in is a life that no other site's trash ends.
+			if e.Expired() { // Standing in is a life that no other site's trash ends.
 				resp.Lives = append(resp.Lives, api.Life{Of: e.ID})
 			}
 			resp.Siblings = f.Catalog.Snapshots.Siblings(r, e)

@@ -14,7 +14,7 @@ import (
 
 func (f *front) seedKey(ctx context.Context, req *api.SeedKeyRequest) (*api.SeedKeyResponse, error) {
 	return &api.SeedKeyResponse{Key: f.Credentials.Secret(req.Purpose())}, f.Group.Read(ctx, func(r kv.Reader) error {
-		if req.For != "" && !slices.Contains(f.Catalog.Mesh.MemberNames(r), req.For) {
+		if req.For != "" && !slices.Contains(f.Catalog.Mesh.MemberNames(r), req.For) { //nolint:forbidigo // it checks a name
 			return rpc.Errorf(rpc.Invalid, "the mesh has no site %.80q", req.For)
 		}
 		return nil
@@ -42,7 +42,7 @@ func (f *front) seedOmitted(ctx context.Context, req *api.SeedOmittedRequest) (*
 			for e := range lacking {
 				had := slices.Contains(e.Sites, req.For)
 				third := slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return site == req.For })
-				if len(third) == 0 || had && !req.All || e.Expired && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
+				if len(third) == 0 || had && !req.All || e.Expired() && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
 					continue
 				}
 				omitted.Snapshots++

@@ -97,16 +97,16 @@ func (f *front) byPrefix(r kv.Reader, req *api.ResolveRequest) (found catalog.En
 			continue
 		case matched: // The one that is meant may be in the trash, or on its way.
 			return found, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-		case e.Expired && !f.Catalog.Snapshots.StandsIn(r, e.ID):
+		case e.Expired() && !f.Catalog.Snapshots.StandsIn(r, e.ID):
 			why, advice = "has", " in its trash; `meshvault undelete` brings it back"
-		case !e.Listed:
+		case !e.Listed():
 			why = "does not yet hold all of"
 		default:
 			found = e
 		}
 		matched = true
 	}
-	if !found.Listed {
+	if !found.Listed() {
 		return found, rpc.Errorf(rpc.NotFound, "site %s %s snapshot %.80q%s", f.Catalog.Site, why, req.Spec, advice)
 	}
 	return found, nil

@@ -39,7 +39,7 @@ func (in *Service) followsOnly(r kv.Reader, s *record.Snapshot, base record.ID) 
 			set = beforeBase
 		case !isOpen:
 			continue
-		case sameJob && !e.Expired:
+		case sameJob && !e.Expired():
 			return false
 		}
 		for _, id := range e.Ancestry() {

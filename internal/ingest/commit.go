@@ -59,11 +59,11 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	var snapshot record.Snapshot
 	var baseRoot chunk.Name
 	err := in.Group.Read(ctx, func(r kv.Reader) error {
-		if first = in.committed(r, req); first.Listed || first.Expired {
+		if first = in.committed(r, req); first.Listed() || first.Expired() {
 			return gate.Unexpired(&first)
 		}
 		base, _ := in.Catalog.Lookup(r, req.Base)
-		if !req.Base.IsZero() && (!base.Listed || base.Snapshot.Host != req.Host) {
+		if !req.Base.IsZero() && (!base.Listed() || base.Snapshot.Host != req.Host) {
 			return gate.ErrBaseGone
 		}
 		snapshot, baseRoot = in.draft(r, req), base.Snapshot.Root
@@ -72,7 +72,7 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 	if err != nil {
 		return nil, err
 	}
-	if first.Listed {
+	if first.Listed() {
 		return in.repeat(ctx, &first)
 	}
 	sent := nameset.New(in.Scratch)
@@ -159,7 +159,7 @@ func (in *Service) save(ctx context.Context, req *api.CommitRequest, reuse gate.
 	}); unread != nil {
 		return nil, unread
 	}
-	if !first.Listed {
+	if !first.Listed() {
 		return nil, err
 	}
 	return in.repeat(ctx, &first)

@@ -93,7 +93,7 @@ func checkBackup(host, dataset string, key record.Key, date time.Time) error {
 func (in *Service) ownTree(ctx context.Context, host string, id record.ID) (root chunk.Name, err error) {
 	look := func(r kv.Reader) error {
 		e, _ := in.Catalog.Lookup(r, id)
-		if !e.Listed || e.Snapshot.Host != host {
+		if !e.Listed() || e.Snapshot.Host != host {
 			return rpc.Errorf(rpc.NotFound, "site %s does not list snapshot %s", in.Catalog.Site, id.Short())
 		}
 		root = e.Snapshot.Root

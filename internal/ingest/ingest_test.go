@@ -42,7 +42,7 @@ func testABackupNeedsNoCallerAndReachesNoOtherHostsData(t *testing.T) {
 	}
 	outcome, err := in.Commit(ctx, req, approve)
 	meshtest.Must(t, err)
-	if e, _ := s.Lookup(outcome.Saved); !e.Listed || e.Snapshot.Root != snap.Root {
+	if e, _ := s.Lookup(outcome.Saved); !e.Listed() || e.Snapshot.Root != snap.Root {
 		t.Fatalf("the commit gave %+v, and the site has %+v", outcome, e)
 	}
 	s.Restore(snap)

@@ -57,12 +57,12 @@ func (in *Service) newestOfOtherJobs(req *api.BeginRequest) (others []*record.Sn
 			if looked++; looked > maxRecent || len(others) == record.MaxOutlived || newest.Time.Sub(s.Time) > record.JobSpan {
 				break
 			}
-			if e.Expired || seen[s.Job()] {
+			if e.Expired() || seen[s.Job()] {
 				continue
 			}
 			seen[s.Job()] = true
 			// A container or a new installation lacks files that nobody has deleted.
-			if (s.Machine == 0 || s.Machine.SameSystem(req.Machine)) && (e.Listed || !s.Abridged()) {
+			if (s.Machine == 0 || s.Machine.SameSystem(req.Machine)) && (e.Listed() || !s.Abridged()) {
 				others = append(others, s)
 			}
 		}

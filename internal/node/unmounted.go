@@ -79,7 +79,7 @@ func (n *node) noteRuns(ctx context.Context, mesh members.Mesh) {
 		was := run
 		changed = n.group.Changed()
 		n.group.Look(func(r kv.Reader) {
-			run.Alone = len(mesh.Members(r)) <= 1 && (!hadPeers || !rebuild.IsReplaying(r))
+			run.Alone = len(mesh.Members(r)) <= 1 && (!hadPeers || !rebuild.IsReplaying(r)) //nolint:forbidigo // any member has the catalog
 			run.Peers = nil
 			for _, site := range mesh.Peers(r) {
 				run.Peers = append(run.Peers, config.Peer{Name: site.Name, Nodes: site.Nodes, Key: site.Key})

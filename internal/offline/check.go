@@ -48,14 +48,14 @@ func (s *Site) Check(ctx context.Context) (*Report, error) {
 	r.ReadBytes = s.chunks.entered.Load()
 	in, named := inspection{chunks: s.chunks, whole: recent.Map[chunk.Name, bool]{Limit: wholeTrees}}, 0
 	for _, e := range list.all {
-		if e.Expired && !s.standsIn(e.ID) {
+		if e.Expired() && !s.standsIn(e.ID) {
 			continue
 		}
 		files, lacking, err := in.casualties(ctx, e.Snapshot.Root, max(mostNamed-named, fewNamed))
 		if err != nil {
 			return nil, err
 		}
-		if len(files) > 0 && !e.Listed {
+		if len(files) > 0 && !e.Listed() {
 			continue // It had yet to arrive.
 		}
 		if r.Snapshots++; len(files) > 0 {

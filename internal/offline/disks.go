@@ -90,7 +90,7 @@ func openDisks(ctx context.Context, folders []string, secrets *trust.Credentials
 	}
 	entries := slices.Collect(found.Snapshots())
 	for i := range entries {
-		if e := &entries[i]; e.Expired && found.StandsIn(e.ID) {
+		if e := &entries[i]; e.Expired() && found.StandsIn(e.ID) {
 			d.standIns[e.ID] = true
 		}
 	}

@@ -36,7 +36,7 @@ func (s *Site) sealJournals(ctx context.Context) (snapshots, error) {
 			s.warn(err)
 			s.lostRecords++
 		default:
-			entries = append(entries, &catalog.Entry{ID: seal.ID(), Snapshot: seal, Verdict: record.Verdict{Judged: true}, Listed: true})
+			entries = append(entries, &catalog.Entry{ID: seal.ID(), Snapshot: seal, Verdict: record.Verdict{Judged: true}, State: catalog.StateVisible})
 		}
 	}
 	return snapshotsOf(entries), nil

@@ -62,8 +62,10 @@ func (s *Site) searchLatest(ctx context.Context, among *api.Lists) (_ *latest.Ch
 		found.Search(func(yield func(*catalog.Entry) bool) {
 			for _, recorded := range slices.Backward(dataset) {
 				e := *recorded
-				if !e.Expired && err == nil && among.Matches(&e.Snapshot) && latest.Later(&e, found.Listed) {
-					e.Listed, err = s.arrived(ctx, &e)
+				if !e.Expired() && err == nil && among.Matches(&e.Snapshot) && latest.Later(&e, found.Listed) {
+					var whole bool
+					whole, err = s.arrived(ctx, &e)
+					e.State = e.WithListed(whole)
 				}
 				if !yield(&e) {
 					return

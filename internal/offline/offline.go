@@ -105,7 +105,7 @@ func (s *Site) openMedia(ctx context.Context) (media []medium, err error) {
 		}
 		listed := a.Snapshots(ctx)
 		for _, info := range listed.Snapshots {
-			entries = append(entries, catalog.Entry{ID: info.ID, Snapshot: info.Snapshot, Verdict: info.Verdict, Listed: true})
+			entries = append(entries, catalog.Entry{ID: info.ID, Snapshot: info.Snapshot, Verdict: info.Verdict, State: catalog.StateVisible})
 		}
 		if s.lostRecords += listed.Lost; listed.Lost > 0 {
 			s.warn(fmt.Errorf("%s has lost the records of %s", dir, text.Count(listed.Lost, "snapshot")))

@@ -65,7 +65,7 @@ func (s *Site) read(ctx context.Context, req *api.ReadRequest) (*api.ReadRespons
 
 // arrived reports whether a snapshot has been whole. A site may have had all of one, and not yet recorded that on its disks.
 func (s *Site) arrived(ctx context.Context, e *catalog.Entry) (bool, error) {
-	if e.Listed {
+	if e.Listed() {
 		return true, nil
 	}
 	_, lacking, err := (&inspection{chunks: s.chunks}).casualties(ctx, e.Snapshot.Root, 0)
@@ -84,7 +84,7 @@ func (s snapshots) page(req *api.SnapshotsRequest, expired bool) (entries []*cat
 		if len(entries) == pageSize {
 			return entries, binary.AppendUvarint(nil, i)
 		}
-		if e := s.all[i]; e.Expired == expired && means(req, e.Snapshot.Host, e.Snapshot.Dataset, e.Snapshot.OfBucket()) {
+		if e := s.all[i]; e.Expired() == expired && means(req, e.Snapshot.Host, e.Snapshot.Dataset, e.Snapshot.OfBucket()) {
 			entries = append(entries, e)
 		}
 	}

@@ -50,8 +50,8 @@ func TestWhatWasArrivingIsListedOnlyIfItIsWhole(t *testing.T) {
 		entries = append(entries, e)
 		return e.ID
 	}
-	listed, arrived := add(catalog.Entry{Listed: true}, "a", false), add(catalog.Entry{}, "b", false)
-	arriving, trashed := add(catalog.Entry{}, "c", true), add(catalog.Entry{Listed: true, Expired: true}, "d", false)
+	listed, arrived := add(catalog.Entry{State: catalog.StateVisible}, "a", false), add(catalog.Entry{State: catalog.StatePending}, "b", false)
+	arriving, trashed := add(catalog.Entry{State: catalog.StatePending}, "c", true), add(catalog.Entry{State: catalog.StateTrashed}, "d", false)
 	d := &disks{volumes: [][]string{new(disks).findVolumes(t.Context(), s.dir)}}
 	site := Site{list: newSnapshots(entries), chunks: newChunks(t.Context(), []medium{d}, t.TempDir())}
 	defer site.Close()
@@ -75,7 +75,7 @@ func TestWhatWasArrivingIsListedOnlyIfItIsWhole(t *testing.T) {
 }
 
 func TestLatestTakesAnExpiredCopyOnlyIfTheSiteWould(t *testing.T) {
-	entries := []catalog.Entry{{Listed: true}, {Listed: true, Expired: true}, {}}
+	entries := []catalog.Entry{{State: catalog.StateVisible}, {State: catalog.StateTrashed}, {State: catalog.StatePending}}
 	for i := range entries {
 		entries[i].Snapshot = record.Snapshot{Host: "h", Dataset: "d", Order: uint64(i + 1), Root: chunk.Sum([]byte("on no disk"))}
 		entries[i].ID = entries[i].Snapshot.ID()

@@ -120,7 +120,7 @@ func (l *book) stillCounting(r kv.Reader, attempts account) account {
 func (l *book) noteOutcome(r kv.Reader, a *attempt) {
 	if l.Catalog.Snapshots.CommittedHere(r, a.ID.Key) {
 		a.Saved, a.Settled, a.Tries = true, true, nil
-	} else if e, _ := l.Catalog.Snapshots.ByKey(r, a.ID.Key); e.Listed {
+	} else if e, _ := l.Catalog.Snapshots.ByKey(r, a.ID.Key); e.Listed() {
 		a.Withdrawn, a.Settled, a.Tries = true, false, nil
 	}
 }
@@ -158,7 +158,7 @@ func (l *book) charge(ctx context.Context, u *Upload) (*rpc.Empty, error) {
 	late := false
 	err := l.judge(ctx, u.Backup, func(r kv.Reader, own *attempt, all account, quota *api.Quota) error {
 		e, _ := l.Catalog.Snapshots.ByKey(r, u.Key)
-		if late = !u.Key.IsZero() && (own.Settled || e.Listed); late {
+		if late = !u.Key.IsZero() && (own.Settled || e.Listed()); late {
 			return nil
 		}
 		net := *u

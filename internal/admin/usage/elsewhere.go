@@ -55,12 +55,12 @@ func (s *Service) arrears(host string) (a arrears) {
 			return
 		}
 		for e := range s.Catalog.Snapshots.Dataset(r, host, "") {
-			if !e.Listed && !e.Expired && len(e.Sites) > 0 {
+			if e.Pending() && len(e.Sites) > 0 {
 				a.sites, a.snapshots = append(a.sites, e.Sites...), append(a.snapshots, e)
 			}
 		}
 		if a.stage == rebuild.Replaying { // It has yet to hear of them all.
-			a.sites = s.Catalog.Mesh.MemberNames(r)
+			a.sites = s.Catalog.Mesh.Keepers(r, host)
 		}
 	})
 	return a

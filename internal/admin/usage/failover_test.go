@@ -21,7 +21,7 @@ func TestUploadsCountWhenAnotherSiteHasSavedABackupUnderTheirKey(t *testing.T) {
 				}
 				tiny.Key = large.Key
 				tiny.save(10)
-				here.Eventually("the tiny snapshot", func() bool { e, _ := here.Lookup(tiny.saved); return e.Listed })
+				here.Eventually("the tiny snapshot", func() bool { e, _ := here.Lookup(tiny.saved); return e.Listed() })
 				if err := large.commit(); err != nil || large.saved != tiny.saved {
 					t.Fatalf("the commit was not taken for a failover: %v", err)
 				}

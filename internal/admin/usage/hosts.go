@@ -79,9 +79,10 @@ func (f *Fleet) Measure(c *catalog.Catalog, r kv.Reader, now time.Time, unsaved 
 	wouldFree := f.wouldFree()
 	names := slices.AppendSeq(slices.Collect(maps.Keys(wouldFree)), maps.Keys(unsaved))
 	slices.Sort(names)
-	all, limits, copies, total := []api.HostUsage{}, loadQuotas(r), max(len(c.Mesh.Members(r)), 1)-1, uint64(0)
+	all, limits, placed, total := []api.HostUsage{}, loadQuotas(r), c.Mesh.Placement(r), uint64(0)
 	for _, host := range slices.Compact(names) {
 		u, _ := measureHost(f.costs.Values[host].recent, now, unsaved[host])
+		copies := max(len(placed.Keepers(host)), 1) - 1
 		u.Host, u.WANBytes, u.WouldFreeBytes = host, u.WANBytes*uint64(copies), wouldFree[host]
 		if quota := limits.of(host); quota != nil {
 			u.Quota, u.QuotaBytes = quota.Name, quota.NightlyBytes

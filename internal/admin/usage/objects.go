@@ -181,7 +181,7 @@ func (c *claim) decideObject(r kv.Reader, o *object, own *attempt) (decided bool
 
 // heldBack is how much of a host's writes a site may keep to itself. Together the sites that a write does not ask hold back only one step.
 func (l *book) heldBack(r kv.Reader, quota *api.Quota) uint64 {
-	return quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1)) / steps
+	return quota.NightlyBytes / uint64(max(1, len(l.Catalog.Mesh.MemberNames(r))-1)) / steps //nolint:forbidigo // a host may write at any member
 }
 
 func (l *book) countUnfinished(ctx context.Context, o *object) error {

@@ -2,13 +2,13 @@ package across
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -30,9 +30,9 @@ type agenda struct {
 	retry   map[bucket.ID]time.Duration
 	running map[bucket.ID]bool
 
-	// change and members are the catalog's, as of the last look at it.
-	change  uint64
-	members []string
+	// change and placed are the catalog's, as of the last look at it.
+	change uint64
+	placed members.Placement
 }
 
 func (s *Service) lead(ctx context.Context) {
@@ -65,7 +65,7 @@ func (s *Service) lead(ctx context.Context) {
 	}
 }
 
-// follow makes the buckets due whose snapshots have changed, or all of them if the members have.
+// follow makes the buckets due whose snapshots have changed, or all of them if the keepers have.
 func (a *agenda) follow(r kv.Reader, c *catalog.Catalog) {
 	if rebuild.IsReplaying(r) { // The catalog may show a past on which no site should act.
 		return
@@ -76,9 +76,9 @@ func (a *agenda) follow(r kv.Reader, c *catalog.Catalog) {
 	if next == 0 {
 		return
 	}
-	if members := c.Mesh.MemberNames(r); !slices.Equal(members, a.members) {
+	if placed := c.Mesh.Placement(r); !placed.Equal(a.placed) {
 		changed, _ = c.Buckets.Changed(r, 0)
-		a.members = members
+		a.placed = placed
 	}
 	for _, name := range changed {
 		if id := (bucket.ID{Owner: name.Host, Name: name.Bucket}); a.retry[id] == 0 || a.running[id] {

@@ -82,7 +82,7 @@ func (s *Service) confirmPoint(ctx context.Context, id bucket.ID, root chunk.Nam
 	var point catalog.Entry
 	s.Group.Look(func(r kv.Reader) {
 		for e := range s.Catalog.Buckets.Points(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name}, nil) {
-			if e.Listed && e.Snapshot.Root == root {
+			if e.Listed() && e.Snapshot.Root == root {
 				point = e
 				return
 			}

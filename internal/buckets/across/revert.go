@@ -32,7 +32,7 @@ func (s *Service) revert(ctx context.Context, req *api.RevertBucketRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	if !point.Listed {
+	if !point.Listed() {
 		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is damaged: open it, and copy back what can be read", point.ID.Short())
 	}
 	to, err := tree.StateOf(&point.Snapshot)
@@ -74,7 +74,7 @@ func (s *Service) revertAtLeader(ctx context.Context, req *reversion) (changed *
 			return buckets.Next{}, err
 		}
 		next := buckets.Next{State: &reverted}
-		if sealed.Listed { // A state with lost objects can't become a restore point. Its other objects stay among the removed versions.
+		if sealed.Listed() { // A state with lost objects can't become a restore point. Its other objects stay among the removed versions.
 			next.Points = []catalog.Point{{Seal: head, Time: now}}
 		}
 		return next, nil

@@ -81,7 +81,7 @@ func (s *Service) points(ctx context.Context, req *api.BucketPointsRequest) (*ap
 			}
 			p := api.BucketPoint{ID: e.ID, Clash: clashing[e.ID], Objects: state.Totals.Objects, Bytes: state.Totals.Bytes, Removed: state.Totals.Removed}
 			p.Origin, p.Time = e.Snapshot.Sealed()
-			p.Damaged = !e.Listed
+			p.Damaged = !e.Listed()
 			if resp.Points = append(resp.Points, p); len(resp.Points) == page {
 				resp.Next = e.Cursor()
 				break
@@ -116,7 +116,7 @@ func (s *Service) findPoint(ctx context.Context, prefix string) (*catalog.Entry,
 		return nil, rpc.Errorf(rpc.Invalid, "several restore points start with %q; give more digits", prefix)
 	case len(found) == 0:
 		return nil, rpc.Errorf(rpc.NotFound, "site %s lists no restore point %q", s.Catalog.Site, prefix)
-	case found[0].Expired:
+	case found[0].Expired():
 		return nil, rpc.Errorf(rpc.Conflict, "restore point %s is in the trash: run `meshvault undelete %[1]s` first", found[0].ID.Short())
 	}
 	return &found[0], nil

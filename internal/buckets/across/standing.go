@@ -30,7 +30,7 @@ type Figures struct {
 func Standing(r kv.Reader, c *catalog.Catalog, id bucket.ID, now time.Time) Figures {
 	head := journal.Load(r, id)
 	f := Figures{Clashes: clashes(r, c, id), Behind: map[string]time.Duration{}}
-	for _, site := range c.Mesh.MemberNames(r) {
+	for _, site := range c.Mesh.Keepers(r, id.Owner) {
 		if site == c.Site {
 			continue
 		}
@@ -120,7 +120,7 @@ func ListsObjects(r kv.Reader, c *catalog.Catalog, id bucket.ID, site string) bo
 func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
 	newest, shown := first(recentSeals, c.Buckets.Seals(r, id.Owner, id.Name)), journal.Load(r, id).State
 	if len(newest) == recentSeals {
-		for _, site := range c.Mesh.MemberNames(r) {
+		for _, site := range c.Mesh.Keepers(r, id.Owner) {
 			newest = append(newest, first(1, c.Buckets.SealsAt(r, id.Owner, id.Name, site))...)
 		}
 	}
@@ -129,6 +129,6 @@ func Awaited(r kv.Reader, c *catalog.Catalog, id bucket.ID) []catalog.Entry {
 		state, err := tree.StateOf(&e.Snapshot)
 		covered := err == nil && state.Writes.Within(known) // Sites pass older seals by, so few list those.
 		known.Merge(state.Writes.Vector())
-		return e.Listed || e.Expired || covered
+		return e.Listed() || e.Expired() || covered
 	})
 }

@@ -23,7 +23,7 @@ type view struct {
 }
 
 func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
-	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.MemberNames(r)}}
+	v := &view{Bucket: seals.Bucket{Site: c.Site, Members: c.Mesh.Keepers(r, id.Owner)}}
 	v.PointsForked = c.Snapshots.Forked(r, id.Owner, record.PointsDataset(id.Name))
 	freed, known := catalog.FreedPoint(r, catalog.BucketName{Host: id.Owner, Bucket: id.Name})
 	if known {
@@ -48,7 +48,7 @@ func look(r kv.Reader, c *catalog.Catalog, id bucket.ID) *view {
 	}
 	v.points = func(yield func(*seals.Seal) bool) {
 		for e := range c.Snapshots.Dataset(r, id.Owner, record.PointsDataset(id.Name)) {
-			if p := v.seal(&e); p != nil && !e.Expired && !yield(p) {
+			if p := v.seal(&e); p != nil && !e.Expired() && !yield(p) {
 				return
 			}
 		}
@@ -64,7 +64,7 @@ func (v *view) seal(e *catalog.Entry) *seals.Seal {
 		return nil
 	}
 	sites := slices.DeleteFunc(e.Sites, func(site string) bool { return site == v.Site }) // An old log of this site may say that it lists it.
-	if e.Listed {
+	if e.Listed() {
 		sites = append(sites, v.Site)
 	}
 	return &seals.Seal{ID: e.ID, Order: s.Order, Origin: s.Origin, Time: s.Time, State: state, Ancestors: e.Ancestors, Sites: sites}

@@ -102,15 +102,15 @@ func (c Census) damage(r kv.Reader, id bucket.ID) (holders []string, damaged boo
 	if len(c.Journal.LossOf(r, id).Versions) > 0 {
 		return nil, true
 	}
-	e, known := c.Catalog.Snapshots.Lookup(r, journal.Load(r, id).Seal)
-	return e.Sites, known && !e.Listed && !e.Expired
+	e, _ := c.Catalog.Snapshots.Lookup(r, journal.Load(r, id).Seal)
+	return e.Sites, e.Pending()
 }
 
 // unarrived describes a bucket by its newest seal.
 func (c Census) unarrived(r kv.Reader, seal *catalog.Entry, id bucket.ID, now time.Time) api.Bucket {
 	b := api.Bucket{Host: id.Owner, Name: id.Name, Changed: seal.Snapshot.Time, Awaited: [][]string{seal.Sites}}
 	b.Objects, b.Bytes, b.Behind = int64(seal.Snapshot.Files), int64(seal.Snapshot.Bytes), api.Lags{}
-	for _, site := range c.Catalog.Mesh.MemberNames(r) {
+	for _, site := range c.Catalog.Mesh.Keepers(r, id.Owner) {
 		if !slices.Contains(seal.Sites, site) {
 			b.Behind[site] = max(now.Sub(b.Changed), time.Millisecond).Seconds()
 		}
@@ -223,7 +223,7 @@ func (c Census) Section(_ context.Context, s *api.SiteStatus) error {
 	c.Group.Look(func(r kv.Reader) {
 		counts := c.Catalog.Buckets.Counts(r)
 		totals.Listed, totals.Expired = counts.Visible, counts.Trashed
-		for _, site := range c.Catalog.Mesh.MemberNames(r) {
+		for _, site := range c.Catalog.Mesh.Placement(r).AllKeepers() {
 			totals.Behind[site] = 0
 		}
 		delete(totals.Behind, c.Catalog.Site)

@@ -76,7 +76,7 @@ func (u rules) advance() consensus.Command[step, rpc.Empty] {
 			return err
 		}
 		e, _ := u.catalog.Snapshots.Lookup(tx, next)
-		if !e.Listed || e.Released || e.Snapshot.Host != s.Bucket.Owner || e.Snapshot.Dataset != record.SealsDataset(s.Bucket.Name) {
+		if !e.Listed() || e.Released || e.Snapshot.Host != s.Bucket.Owner || e.Snapshot.Dataset != record.SealsDataset(s.Bucket.Name) {
 			return rpc.Errorf(rpc.Conflict, "this site lists no seal %s of bucket %s", next.Short(), s.Bucket.Name)
 		}
 		if h.State, err = tree.StateOf(&e.Snapshot); err != nil {

@@ -81,10 +81,10 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 		}
 	}
 	for t := range e.config.Catalog.Trash.Tallies(r) {
-		if t.Refetched && !t.Salvaged {
+		if t.State == catalog.StateRefetched {
 			counts.Refetched += t.Snapshots
 		}
-		if t.Listed || !t.Undeletable {
+		if t.Listed() || !t.Undeletable {
 			continue
 		}
 		if len(t.Sites) == 0 {

@@ -39,7 +39,7 @@ func TestOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt(t *testing
 
 func testOtherSitesFetchTheTrashOfOldMachinesAlthoughTheNewOnesHaveIt(t *testing.T) {
 	m := start(t, map[string]time.Duration{"a": time.Hour})
-	if e, _ := m.a.Lookup(m.offered()); !e.Refetched {
+	if e, _ := m.a.Lookup(m.offered()); !e.Refetched() {
 		t.Fatalf("the snapshot is %+v", e)
 	}
 }

@@ -32,7 +32,7 @@ func (e *Expiry) keeper(command consensus.Command[api.IDs, rpc.Empty]) func(cont
 
 // hold also undeletes what was in the trash, for sites with release 0.4. Their policies would otherwise give it no reprieve.
 func hold(c *catalog.Catalog, tx kv.Tx, ids []record.ID) error {
-	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired })
+	trashed := matching(c, tx, ids, func(entry *catalog.Entry) bool { return entry.Expired() })
 	if err := c.Lives.Hold(tx, ids...); err != nil || len(trashed) == 0 || formats.BetweenSites(tx) >= 5 {
 		return err
 	}

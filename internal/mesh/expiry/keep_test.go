@@ -116,7 +116,7 @@ func testASnapshotComesBackIfItsSuccessorIsLost(t *testing.T) {
 	}
 	m.a.Eventually("the expiry", func() bool {
 		entry, _ := m.a.Lookup(old)
-		return entry.Expired
+		return entry.Expired()
 	})
 	m.c.Kill(0)
 	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"c"}}, "")

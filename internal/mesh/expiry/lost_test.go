@@ -39,7 +39,7 @@ func expectRetiredSiteNeeded(t *testing.T, nodes int, killed ...int) {
 	m.a.Eventually("word of all the copies", func() bool {
 		one, _ := m.a.Lookup(live)
 		other, _ := m.a.Lookup(trashed)
-		return len(one.Sites) == 2 && len(other.Sites) == 2 && other.Expired
+		return len(one.Sites) == 2 && len(other.Sites) == 2 && other.Expired()
 	})
 	ask(m, m.a, api.RetireSites, &api.RetireRequest{Sites: []string{"b"}, Force: true}, "")
 	await := func(what string, want int) {

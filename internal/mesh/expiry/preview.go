@@ -25,7 +25,7 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 			if entry.Held {
 				return catalog.ErrHeld(id)
 			}
-			if s := &entry.Snapshot; known && !entry.Expired && !going[id] {
+			if s := &entry.Snapshot; known && !entry.Expired() && !going[id] {
 				going[id], datasets[catalog.DatasetName{Host: s.Host, Dataset: s.Dataset}] = true, true
 				preview.Snapshots = append(preview.Snapshots, api.BriefOf(id, s))
 			}
@@ -33,7 +33,7 @@ func (e *Expiry) previewForget(ctx context.Context, req *api.IDs) (*api.ForgetPr
 		for name := range datasets {
 			kept := false
 			for entry := range c.Snapshots.Dataset(r, name.Host, name.Dataset) {
-				if kept = !entry.Expired && !going[entry.ID]; kept {
+				if kept = !entry.Expired() && !going[entry.ID]; kept {
 					break
 				}
 			}

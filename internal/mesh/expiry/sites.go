@@ -62,7 +62,7 @@ func (e *Expiry) listSites(ctx context.Context, _ *rpc.Empty) (*api.SitesRespons
 // members returns the names of the mesh's members, as of no earlier than the call.
 func (e *Expiry) members(ctx context.Context) (names []string, err error) {
 	err = e.config.Group.Read(ctx, func(r kv.Reader) error {
-		names = e.config.Catalog.Mesh.MemberNames(r)
+		names = e.config.Catalog.Mesh.MemberNames(r) //nolint:forbidigo // every member witnesses and releases
 		return nil
 	})
 	return names, err

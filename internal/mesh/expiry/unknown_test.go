@@ -20,7 +20,7 @@ func testASiteChangesNoSnapshotThatItHasNotHeardOf(t *testing.T) {
 	m.Cut(m.c, m.a, m.b)
 	both := ids(known, m.c.Commit("web", time.Now(), known))
 	ask(m, m.a, api.Forget, both, rpc.NotFound)
-	if entry, _ := m.a.Lookup(known); entry.Expired {
+	if entry, _ := m.a.Lookup(known); entry.Expired() {
 		t.Error("the other snapshot was forgotten")
 	}
 }

@@ -279,7 +279,7 @@ func (s *Site) AwaitListed(snap *Snapshot, sites int) {
 	s.tb.Helper()
 	s.Eventually(s.Catalog.Site+" to list snapshot "+snap.ID.Short(), func() bool {
 		e, _ := s.Lookup(snap.ID)
-		return e.Listed && len(e.Sites) >= sites
+		return e.Listed() && len(e.Sites) >= sites
 	})
 }
 

@@ -95,10 +95,10 @@ func (d *director) startCheck(t *schedule.Transfer) {
 // run makes the check. ctx ends at the backup's next offer, which probably holds what is missing.
 func (c *check) run(ctx context.Context) (schedule.Result, error) {
 	c.view = c.look(c.ID, c.Failures)
-	if c.view.Listed {
+	if c.view.Listed() {
 		return schedule.Result{Outcome: schedule.Over}, nil
 	}
-	if !wanted(&c.view.Entry) {
+	if !c.view.Entry.Fetched() {
 		return schedule.Result{Outcome: schedule.Unwanted}, nil
 	}
 	c.chooseBases(&c.view)

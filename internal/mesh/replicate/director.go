@@ -179,7 +179,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	d.Group.Look(func(r kv.Reader) {
 		offers = slices.DeleteFunc(offers, func(o offer) bool {
 			e, _ := d.Catalog.Snapshots.ByKey(r, o.Backup)
-			return e.Listed
+			return e.Listed()
 		})
 	})
 	wants := make([]schedule.Want, len(offers))

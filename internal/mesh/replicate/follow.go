@@ -80,7 +80,7 @@ func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) 
 	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
 	s.Unbounded = rebuild.IsUnderWay(r) || slices.ContainsFunc(s.Parents, func(id record.ID) bool {
 		parent, _ := d.Catalog.Snapshots.Lookup(r, id)
-		return !parent.Listed && !wanted(&parent)
+		return !parent.Listed() && !parent.Fetched()
 	})
 	if s.Cumulative {
 		s.Growth = d.growth(r, &e.Snapshot)
@@ -183,7 +183,7 @@ func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot) {
 			lacked[e.Snapshot.Job()] = true
 		}
 		for _, e := range kept {
-			if e.Listed {
+			if e.Listed() {
 				delete(lacked, e.Snapshot.Job())
 			} else if s := byID[e.ID]; s != nil {
 				s.Ahead = lacked[s.Job]
@@ -199,7 +199,7 @@ func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[rec
 		if some[e.ID] != nil {
 			left--
 		}
-		if !e.Expired {
+		if !e.Expired() {
 			kept = append(kept, e)
 		}
 		if left == 0 || len(kept) == aheadSearch {
@@ -208,9 +208,6 @@ func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[rec
 	}
 	return kept
 }
-
-// wanted reports whether the site should still fetch a snapshot that it has looked up.
-func wanted(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Listed && (!e.Expired || e.Refetched) }
 
 // followHolders tells the scheduler which sites list the snapshots that it is fetching or has
 // parked, whenever the catalog changes or a site comes into reach.
@@ -247,7 +244,7 @@ func (d *director) refresh(transfers []*schedule.Transfer, recheck bool) {
 	d.Group.Look(func(r kv.Reader) {
 		for i, t := range transfers {
 			e, _ := d.Catalog.Snapshots.Lookup(r, t.ID)
-			holders[i], unwanted[i], listed[i] = e.Holders, !wanted(&e), e.Listed
+			holders[i], unwanted[i], listed[i] = e.Holders, !e.Fetched(), e.Listed()
 		}
 	})
 	d.mu.Lock()

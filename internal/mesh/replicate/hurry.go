@@ -29,7 +29,7 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 	var found []catalog.Entry
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
 		for e := range r.Catalog.Snapshots.ByPrefix(state, req.Spec) {
-			if !e.Expired {
+			if !e.Expired() {
 				found = append(found, e)
 				if len(found) > 1 {
 					return
@@ -42,7 +42,7 @@ func (r *Replicator) hurry(ctx context.Context, req *api.HurryRequest) (*api.Hur
 		return nil, rpc.Errorf(rpc.NotFound, "site %s has not heard of a snapshot %.80q", r.site, req.Spec)
 	case len(found) > 1:
 		return nil, rpc.Errorf(rpc.Invalid, "several snapshots start with %q; give more digits", req.Spec)
-	case found[0].Listed:
+	case found[0].Listed():
 		return &api.HurryResponse{ID: found[0].ID, Listed: true}, nil
 	}
 	_, err := consensus.CallLeader(ctx, r.Group, r.Client, askHurry, &found[0].ID)
@@ -54,7 +54,7 @@ func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
 	d.noting.Lock()
 	defer d.noting.Unlock()
 	if noted := d.hurried(); !slices.Contains(noted, *id) {
-		waiting := slices.DeleteFunc(noted, func(other record.ID) bool { return !wanted(new(d.look(other, 0).Entry)) })
+		waiting := slices.DeleteFunc(noted, func(other record.ID) bool { return !d.look(other, 0).Fetched() })
 		waiting = append(waiting[max(0, len(waiting)+1-maxHurried):], *id)
 		if err := d.Gossip.Set(d.ctx, hurryTopic, d.site, kv.Encode(waiting)); err != nil {
 			return nil, err

@@ -83,7 +83,7 @@ func (d *director) storeKeyList(ctx context.Context, seal record.ID) error {
 func (d *director) updateKeyLists(r kv.Reader, lists map[sealer]*keyList, seq uint64) uint64 {
 	maps.DeleteFunc(lists, func(_ sealer, l *keyList) bool {
 		e, _ := d.Catalog.Snapshots.Lookup(r, l.seal)
-		return !wanted(&e)
+		return !e.Fetched()
 	})
 	if rebuild.IsReplaying(r) { // Most seals of the history are long gone.
 		return seq

@@ -160,7 +160,7 @@ func (r *Replicator) setLimit(ctx context.Context, l *api.Limit) (*rpc.Empty, er
 	var known []members.Member
 	var keys []string
 	r.Group.View(func(state kv.Reader, _ consensus.Position) {
-		known, keys = r.Catalog.Mesh.Members(state), r.keysOf(state, l, span)
+		known, keys = r.Catalog.Mesh.Members(state), r.keysOf(state, l, span) //nolint:forbidigo // limits are on the links between members
 	})
 	if l.BitsPerSecond == 0 {
 		if len(keys) == 0 {

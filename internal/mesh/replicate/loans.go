@@ -35,7 +35,7 @@ func (d *director) openLoans(ctx context.Context, a applicant) (open []loan, now
 		open = slices.DeleteFunc(d.loans(r), func(l loan) bool {
 			to, _ := d.Catalog.Snapshots.Lookup(r, l.To)
 			old, known := d.Catalog.Snapshots.Lookup(r, l.RepaidBy)
-			return !known || !old.Expired && (old.Held || !old.LockedUntil.IsZero() || now-l.At > loanTerm) || !to.Listed && l.To == a.id || l.RepaidBy == a.replaces.ID
+			return !known || !old.Expired() && (old.Held || !old.LockedUntil.IsZero() || now-l.At > loanTerm) || !to.Listed() && l.To == a.id || l.RepaidBy == a.replaces.ID
 		})
 		return nil
 	})

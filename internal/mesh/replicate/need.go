@@ -73,7 +73,7 @@ func (d *director) pays(ctx context.Context, r catalog.Replacement) (bool, error
 		return true, nil
 	}
 	old, beside := d.look(r.ID, 0), d.look(r.Beside, 0)
-	if !old.Listed || beside.ID.IsZero() {
+	if !old.Listed() || beside.ID.IsZero() {
 		return false, nil
 	}
 	nodes := &allNodes{d.nodesWith(beside.Holders)}

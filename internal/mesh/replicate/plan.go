@@ -191,7 +191,7 @@ func (r *Replicator) errIncomplete() error {
 func (r *Replicator) reportMiss(ctx context.Context, id record.ID) {
 	var e catalog.Entry
 	r.Group.Look(func(state kv.Reader) { e, _ = r.Catalog.Snapshots.Lookup(state, id) })
-	if e.Listed {
+	if e.Listed() {
 		_ = r.Store.Table.ReportMiss(ctx, e.Snapshot.Root) // The next request would miss it again.
 	}
 }

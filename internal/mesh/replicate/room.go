@@ -234,7 +234,7 @@ func (d *director) admit(ctx context.Context, a applicant, n *need) error {
 
 func (d *director) obtainable(id record.ID) bool {
 	v := d.look(id, 0)
-	return wanted(&v.Entry) && len(v.holders) > 0
+	return v.Entry.Fetched() && len(v.holders) > 0
 }
 
 func (d *director) setAdmitted(id record.ID, leave uint64) {

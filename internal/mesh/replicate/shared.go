@@ -44,7 +44,7 @@ func outlookOf(all []catalog.Replacement) *outlook {
 }
 
 func (o *outlook) stays(e *catalog.Entry) bool {
-	return !e.Expired && (e.Listed && !o.goes[e.ID] || o.comes[e.ID] != nil)
+	return !e.Expired() && (e.Listed() && !o.goes[e.ID] || o.comes[e.ID] != nil)
 }
 
 var (
@@ -94,11 +94,11 @@ func (d *director) usedByOthers(ctx context.Context, a applicant) (bool, error) 
 				base, baseHolders = e.Snapshot.Root, e.Holders
 			case errors.Is(err, errSearched):
 				return left < least, nil
-			case e.Listed || ctx.Err() != nil:
+			case e.Listed() || ctx.Err() != nil:
 				return false, err
 			default: // A successor that can't be read replaces nothing.
 				for _, id := range a.outlook.comes[e.ID] {
-					if old := d.look(id, 0); old.Listed && !slices.Contains(r.Goes, id) {
+					if old := d.look(id, 0); old.Listed() && !slices.Contains(r.Goes, id) {
 						next = append(next, old.Entry)
 					}
 				}
@@ -113,7 +113,7 @@ func (d *director) sampleGoing(ctx context.Context, nodes chunk.Source, base chu
 	sample := &chunkSample{items: map[chunk.Name]manifest.Item{}}
 	for _, id := range ids {
 		old := d.look(id, 0)
-		if !old.Listed {
+		if !old.Listed() {
 			continue
 		}
 		err := manifest.Diff(ctx, nodes, base, old.Snapshot.Root, func(item manifest.Item) error {

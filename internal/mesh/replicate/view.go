@@ -58,7 +58,7 @@ func (d *director) look(id record.ID, failures int) (v view) {
 // sites take the same and so cut the same segments. Failing that, a newer one holds all that was only added.
 func (d *director) chooseBases(v *view) {
 	d.Group.Look(func(r kv.Reader) {
-		if v.base, v.beside = d.sharedSeal(r, v), (catalog.Entry{}); v.base.Listed {
+		if v.base, v.beside = d.sharedSeal(r, v), (catalog.Entry{}); v.base.Listed() {
 			return
 		}
 		older, newer := d.Catalog.Snapshots.Neighbours(r, &v.Entry)
@@ -68,11 +68,11 @@ func (d *director) chooseBases(v *view) {
 				v.beside = e
 			}
 		}
-		parent := v.beside.Listed
+		parent := v.beside.Listed()
 		if !parent {
 			v.beside = v.nearest(older)
 		}
-		if parent || !v.base.Listed {
+		if parent || !v.base.Listed() {
 			v.base, v.beside = v.beside, v.base
 		}
 	})
@@ -101,7 +101,7 @@ func (v *view) suits(e *catalog.Entry) bool {
 }
 
 func (v *view) shares(e *catalog.Entry) bool {
-	return e.Listed && !e.Released && (len(v.holders) == 0 || slices.Contains(e.Holders, v.holders[0].site))
+	return e.Listed() && !e.Released && (len(v.holders) == 0 || slices.Contains(e.Holders, v.holders[0].site))
 }
 
 // nearest returns the first that suits, or else the first that is shared, as when each backup names a new folder.
@@ -112,7 +112,7 @@ func (v *view) nearest(entries iter.Seq[catalog.Entry]) (shared catalog.Entry) {
 		if v.suits(&e) {
 			return e
 		}
-		if !shared.Listed && v.shares(&e) {
+		if !shared.Listed() && v.shares(&e) {
 			shared = e
 		}
 		if job := e.Snapshot.Job(); !jobs[job] {

@@ -64,7 +64,7 @@ func (r *Replicator) copyHere(ctx context.Context, names []chunk.Name) error {
 // Recover stores those of the chunks that another member has, and returns the rest once every member has looked for them on all its disks.
 func (r *Replicator) Recover(ctx context.Context, names []chunk.Name) (lost map[chunk.Name]bool, _ error) {
 	var others []string
-	r.Group.Look(func(state kv.Reader) { others = r.Catalog.Mesh.MemberNames(state) })
+	r.Group.Look(func(state kv.Reader) { others = r.Catalog.Mesh.MemberNames(state) }) //nolint:forbidigo // chunks belong to no host, so any member may have one
 	others = slices.DeleteFunc(slices.Clone(others), func(site string) bool { return site == r.Catalog.Site })
 	from, lost := r.nodesWith(others), map[chunk.Name]bool{}
 	for batch := range slices.Chunk(names, elsewhere.NamesAtOnce) {

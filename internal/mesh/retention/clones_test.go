@@ -15,7 +15,7 @@ func byMachines(letters string) history {
 	var parents []*record.Snapshot
 	for i, letter := range letters {
 		h[i].Snapshot.Follow(record.NewMachine(uint32(letter|' '), 1), parents)
-		h[i].Expired, parents = letter < 'a', []*record.Snapshot{&h[i].Snapshot}
+		h[i].State, parents = h[i].WithExpired(letter < 'a'), []*record.Snapshot{&h[i].Snapshot}
 	}
 	return h
 }

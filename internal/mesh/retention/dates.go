@@ -21,7 +21,7 @@ type dating struct {
 	witness, latest *candidate
 }
 
-func (c *candidate) hasSay() bool { return !c.future && !c.Expired }
+func (c *candidate) hasSay() bool { return !c.future && !c.Expired() }
 
 // examineDates fills in the dating of a series, given newest first.
 func (p *planner) examineDates(all []*candidate) {

@@ -68,7 +68,7 @@ func (p *planner) markPending(series []*candidate) {
 	outdated, reopening := detect.Outdated(entries), map[*candidate]bool{}
 	for _, c := range slices.Backward(series) {
 		_, due := outdated[c.ID]
-		reopening[c] = due && !p.upgrading || c.Verdict.Round > 0 && !c.Verdict.Judged && !c.Expired && !c.Lost() ||
+		reopening[c] = due && !p.upgrading || c.Verdict.Round > 0 && !c.Verdict.Judged && !c.Expired() && !c.Lost() ||
 			slices.ContainsFunc(c.ancestors, func(a *candidate) bool { return reopening[a] })
 		waits := p.upgrading && len(outdated) > 0 && (due || imported(c) || slices.ContainsFunc(c.ancestors, imported))
 		c.pending = waits || reopening[c] || c.Verdict.Pending()
@@ -94,7 +94,7 @@ func markFlaws(series []*candidate) {
 			c.flaws, c.Verdict.Flaws = c.flaws|shrunken, c.Verdict.Flaws|record.Shrunken
 		}
 		fallen = small && (!firstVersion || s.Imported)
-		if !c.Expired && c.Verdict.Judged && (c.flaws == 0 || c.flaws == partial && (good == nil || good.Omitted > 0)) {
+		if !c.Expired() && c.Verdict.Judged && (c.flaws == 0 || c.flaws == partial && (good == nil || good.Omitted > 0)) {
 			good = s
 		}
 	}
@@ -118,7 +118,7 @@ func keepLastGood(jobs [][]*candidate) {
 		followed := ancestorsOf(series, func(c *candidate) bool { return c.counts && c.old == nil }) // An old record takes over nothing.
 		for _, c := range series {
 			for _, k := range c.Verdict.Keeps {
-				named[k.ID] = named[k.ID] || !c.Expired && !followed[c]
+				named[k.ID] = named[k.ID] || !c.Expired() && !followed[c]
 			}
 		}
 	}
@@ -136,7 +136,7 @@ func keepDropped(series []*candidate) {
 	mended := ancestorsOf(series, func(c *candidate) bool { return c.counts && c.flaws == 0 })
 	wanted := map[*candidate]bool{}
 	for _, c := range series {
-		lost := c.Snapshot.Dropped > 0 && !c.Expired && !mended[c]
+		lost := c.Snapshot.Dropped > 0 && !c.Expired() && !mended[c]
 		if lost {
 			c.keep("it is the first without some files that could not be read")
 		}

@@ -65,11 +65,11 @@ func keepFloor(series []*candidate, now time.Time) {
 
 // closeGaps applies the floor to the snapshots of one grade, from the oldest.
 func closeGaps(series []*candidate, grade flaws, age func(*candidate) time.Duration) {
-	steps, followed := map[*candidate][]step{}, ancestorsOf(series, func(c *candidate) bool { return !c.Expired })
+	steps, followed := map[*candidate][]step{}, ancestorsOf(series, func(c *candidate) bool { return !c.Expired() })
 	rungs := map[*candidate][]*candidate{} // each one's kept ancestors, the nearest first
 	for _, c := range slices.Backward(series) {
 		steps[c] = stepsBack(c, grade, steps)
-		if c.Expired || !c.flaws.within(grade) && followed[c] {
+		if c.Expired() || !c.flaws.within(grade) && followed[c] {
 			continue
 		}
 		var mine []*candidate
@@ -143,13 +143,13 @@ func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duratio
 	var latest, lastBackup time.Duration
 	var newest, lastDate time.Time
 	for _, c := range series {
-		if !c.Expired && !c.Snapshot.Imported {
+		if !c.Expired() && !c.Snapshot.Imported {
 			lastBackup = max(lastBackup, c.Arrived)
 			if !c.future && c.Snapshot.Time.After(lastDate) {
 				lastDate = c.Snapshot.Time
 			}
 		}
-		if !c.Expired {
+		if !c.Expired() {
 			if latest = max(latest, c.Arrived); c.Snapshot.Time.After(newest) {
 				newest = c.Snapshot.Time
 			}
@@ -161,7 +161,7 @@ func floorAges(series []*candidate, now time.Time) func(*candidate) time.Duratio
 		if c.Snapshot.Imported {
 			committed = c.Snapshot.ImportedAt
 		}
-		if !c.Expired && !committed.IsZero() {
+		if !c.Expired() && !committed.IsZero() {
 			dates = append(dates, committed.Add(latest-c.Arrived))
 		}
 	}

@@ -49,7 +49,7 @@ func (g *tangle) delay() time.Duration {
 func (g *tangle) add(made time.Duration, percentFlawed int) *tangled {
 	n := len(g.snapshots)
 	s := &tangled{made: made, judgedAt: g.now + g.delay(), copiedAt: g.now + g.delay(), ancestors: new(big.Int), sound: g.IntN(100) >= percentFlawed}
-	s.entry = catalog.Entry{ID: record.ID{1, byte(n >> 8), byte(n)}, Arrived: g.now, Listed: true}
+	s.entry = catalog.Entry{ID: record.ID{1, byte(n >> 8), byte(n)}, Arrived: g.now, State: catalog.StateVisible}
 	s.entry.Snapshot = record.Snapshot{Order: uint64(n + 1), Time: monday.Add(made + g.clockAhead), MadeBy: record.Job{1}, Changed: pick[uint64](g, 0, 0, 1)}
 	s.entry.Verdict = record.Verdict{Judged: true, Follows: monday.Add(g.now).Unix()}
 	if !s.sound {
@@ -65,7 +65,7 @@ func (g *tangle) add(made time.Duration, percentFlawed int) *tangled {
 func (g *tangle) backUp(percentFlawed, percentAstray int) {
 	var known []int
 	for i, s := range slices.Backward(g.snapshots) {
-		if !s.entry.Expired && !s.entry.Snapshot.Imported && len(known) < 30 {
+		if !s.entry.Expired() && !s.entry.Snapshot.Imported && len(known) < 30 {
 			known = append(known, i)
 		}
 	}
@@ -124,12 +124,12 @@ func (g *tangle) thin(policy api.Policy) {
 	p.floor, p.now, p.elapsed = nil, monday.Add(g.now+g.clockAhead), g.now
 	for _, d := range p.plan(p.policies, entries) {
 		s := g.snapshots[night(d.ID)]
-		s.entry.Expired, s.entry.Held, s.lastListed = !d.Keep, d.Keep && g.IntN(8) == 0, len(g.snapshots)
+		s.entry.State, s.entry.Held, s.lastListed = s.entry.WithExpired(!d.Keep), d.Keep && g.IntN(8) == 0, len(g.snapshots)
 	}
 	for _, s := range g.snapshots {
-		if s.entry.Expired && !s.freed {
+		if s.entry.Expired() && !s.freed {
 			if s.freed = g.IntN(2) == 0; !s.freed && g.IntN(30) == 0 {
-				s.entry.Expired, s.entry.Undeleted = false, g.now
+				s.entry.State, s.entry.Undeleted = s.entry.WithExpired(false), g.now
 			}
 		}
 	}
@@ -151,12 +151,12 @@ func (g *tangle) check(onlySound bool) error {
 	}
 	slices.SortFunc(among, func(i, j int) int { return cmp.Compare(g.snapshots[i].made, g.snapshots[j].made) })
 	for at, good := range among {
-		if !g.snapshots[good].entry.Expired {
+		if !g.snapshots[good].entry.Expired() {
 			continue
 		}
 		older := 100 * year
 		for _, i := range among[:at] {
-			if !g.snapshots[i].entry.Expired && g.precedes(i, good) {
+			if !g.snapshots[i].entry.Expired() && g.precedes(i, good) {
 				older = g.snapshots[good].made - g.snapshots[i].made
 			}
 		}

@@ -37,7 +37,7 @@ func (w *world) brokenPromise(among func(*truth) bool) error {
 		if !among(s) {
 			continue
 		}
-		if !s.Expired {
+		if !s.Expired() {
 			left[i] = s.made
 		}
 		if replaced[i] == never {
@@ -216,8 +216,8 @@ func TestAFloodAddsNothingToTheFloor(t *testing.T) {
 		w.now += time.Second
 		w.backup(0, 0)
 	}
-	if added := w.apply(0); added != 1 || w.all[0].Expired {
-		t.Errorf("the floor adds %d snapshots, and the first has expired: %v", added, w.all[0].Expired)
+	if added := w.apply(0); added != 1 || w.all[0].Expired() {
+		t.Errorf("the floor adds %d snapshots, and the first has expired: %v", added, w.all[0].Expired())
 	}
 }
 
@@ -237,7 +237,7 @@ func TestAnImportStandsInForNoBackup(t *testing.T) {
 	w.importOne(time.Hour) // It may have come later, with any content.
 	first := w.backup(0, 0)
 	w.backup(0, 0)
-	if w.apply(0); first.Expired {
+	if w.apply(0); first.Expired() {
 		t.Error("the first backup has expired")
 	}
 }
@@ -322,12 +322,12 @@ func TestForgettingTheNewestSnapshotsWidensNoGap(t *testing.T) {
 				w.backup(0, 0)
 				if night == last {
 					for _, s := range w.all[last+1-forgotten:] {
-						s.Expired, s.expired = true, w.now
+						s.State, s.expired = s.WithExpired(true), w.now
 					}
 				}
 				w.apply(0)
 			}
-			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired }) {
+			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired() }) {
 				t.Errorf("with %d forgotten, nothing is left of the week up to night %d", forgotten, last)
 			}
 		}
@@ -342,12 +342,12 @@ func TestForgettingTheNewestOfAFrequentJobWidensNoGap(t *testing.T) {
 		w.backup(0, 0)
 		if n == last {
 			for _, s := range w.all[last-3:] {
-				s.Expired, s.expired = true, w.now
+				s.State, s.expired = s.WithExpired(true), w.now
 			}
 		}
 		w.apply(0)
 	}
-	if !slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired }) {
+	if !slices.ContainsFunc(w.all[last-week/interval:last+1], func(s *truth) bool { return !s.Expired() }) {
 		t.Error("nothing is left of the week up to the last forgotten snapshot")
 	}
 }
@@ -363,12 +363,12 @@ func TestFreeingTheNewestSnapshotsBeforeTheNextBackupWidensAGapByTheOverrunAtMos
 				w.backup(0, 0)
 				if night == last {
 					for _, s := range w.all[last+1-freed:] {
-						s.Expired, s.expired = true, w.now
+						s.State, s.expired = s.WithExpired(true), w.now
 					}
 				}
 				w.apply(0)
 			}
-			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired }) {
+			if !slices.ContainsFunc(w.all[last-7:last+1], func(s *truth) bool { return !s.Expired() }) {
 				t.Errorf("with %d freed, nothing is left of the week up to night %d", freed, last)
 			}
 		}

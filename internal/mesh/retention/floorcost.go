@@ -78,7 +78,7 @@ func floorGaps(series []*candidate) (gaps []time.Duration) {
 		if c.floor {
 			gaps = append(gaps, next.Snapshot.Time.Sub(c.Snapshot.Time))
 		}
-		if c.kept() && !c.Expired {
+		if c.kept() && !c.Expired() {
 			next = c
 		}
 	}

@@ -39,7 +39,9 @@ func FloorNeeds(c *catalog.Catalog, r kv.Reader, due []record.Dot, trash time.Du
 // floorWithForgotten returns the forgotten snapshots of a dataset that the floor needs, besides all that have not expired.
 func (p *planner) floorWithForgotten(entries []catalog.Entry) map[record.ID]bool {
 	for i, e := range entries {
-		entries[i].Expired = e.Expired && (!e.Forgotten || e.Released || !e.Listed)
+		if e.Forgotten && !e.Released && e.Listed() {
+			entries[i].State = catalog.StateVisible
+		}
 	}
 	needed := map[record.ID]bool{}
 	for _, members := range p.byJob(entries) {

@@ -86,7 +86,7 @@ func (t *Retention) lead(ctx context.Context) {
 		var due datasets
 		next := done
 		t.config.Group.Look(func(r kv.Reader) {
-			if members := c.Mesh.Members(r); len(members) > 0 && members[0].Name == c.Site && t.mayApply(r) == nil {
+			if keepers := c.Mesh.Placement(r).AllKeepers(); len(keepers) > 0 && keepers[0] == c.Site && t.mayApply(r) == nil {
 				due = next.advance(c, r)
 			}
 		})

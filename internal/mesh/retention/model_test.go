@@ -162,11 +162,11 @@ func (m *model) apply() {
 	p, err := (&Retention{config: Config{Catalog: s.Catalog}}).planner(s.Disk, &api.PlanRequest{}, m.now.Add(m.wrong[0]))
 	m.must(err)
 	jobs := p.planJobs(p.covering(modelDataset), p.byJob(slices.Collect(s.Snapshots.Dataset(s.Disk, "web", "d")))...)
-	going := slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })
+	going := slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired() || c.kept() })
 	m.must(s.Lives.Thin(s.Disk, thinningOf(going, ledger.Vector(s.Disk))))
 	var went []*fact
 	for _, f := range m.made {
-		if e, _ := s.Snapshots.Lookup(s.Disk, f.id); !f.gone && e.Expired {
+		if e, _ := s.Snapshots.Lookup(s.Disk, f.id); !f.gone && e.Expired() {
 			if reason := m.keeps(f); reason != "" {
 				m.t.Fatalf("%+v has expired under %+v, although %s", *f, m.rules, reason)
 			}
@@ -240,7 +240,7 @@ func (m *model) cutOrHeal() {
 func (m *model) loseLastSite() {
 	for _, f := range m.made {
 		e, _ := m.sites[0].Snapshots.Lookup(m.sites[0].Disk, f.id)
-		f.gone = f.gone || !e.Listed
+		f.gone = f.gone || !e.Listed()
 	}
 	s := m.sites[2]
 	s.StartOn(kv.NewMemory())

@@ -35,7 +35,7 @@ func (h history) beginWithOld(nights int, change func(oldHistory)) {
 		if third || n.Snapshot.MadeBy != (record.Job{}) {
 			n.Snapshot.MadeBy, n.Snapshot.Turnover = record.Job{1}, 1<<i
 		}
-		h[i].Snapshot, h[i].Expired = recordtest.Old(n.Snapshot), n.Expired
+		h[i].Snapshot, h[i].State = recordtest.Old(n.Snapshot), h[i].WithExpired(n.Expired)
 		h[i].Verdict = h[i].Snapshot.OwnVerdict()
 	}
 	for i := nights; i < len(h); i++ {
@@ -201,7 +201,7 @@ func TestOldRecordsKeepWhatTheyKept(t *testing.T) {
 					t.Errorf("kept nights %v at the upgrade, want %v", got, c.want)
 				}
 				for i := range n {
-					h[i].Expired = !slices.Contains(got, i)
+					h[i].State = h[i].WithExpired(!slices.Contains(got, i))
 				}
 			}
 			if got = slices.DeleteFunc(got, func(night int) bool { return night >= c.nights }); !slices.Equal(got, c.forGood) {
@@ -217,7 +217,7 @@ func TestAMarkThatHadEndedBeforeTheUpgradeDoesNotComeBack(t *testing.T) {
 	for n := 16; n <= len(h); n++ {
 		got := kept(h[:n].judged(time.UTC, 0, api.Policy{Keep: counts{api.Weekly: 4}}))
 		for i := range n {
-			h[i].Expired = !slices.Contains(got, i)
+			h[i].State = h[i].WithExpired(!slices.Contains(got, i))
 		}
 		if n == len(h) && len(got) != 4 {
 			t.Errorf("kept nights %v", got)

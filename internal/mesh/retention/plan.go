@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 // reprieve is how long a policy leaves an undeleted snapshot alone.
@@ -20,9 +21,9 @@ type planner struct {
 	// removed are those of them that another site has removed meanwhile.
 	removed []string
 	// zones has several if they were set at sites that were apart.
-	zones   []*time.Location
-	members []string
-	// full are the members that have no room for copies.
+	zones  []*time.Location
+	placed members.Placement
+	// full are the keepers that have no room for copies.
 	full  []string
 	floor api.Floor
 	// upgrading means that no verdict can be reopened yet.
@@ -96,7 +97,7 @@ func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*c
 		keepMarked(series)
 		line := succession{}
 		for _, c := range series {
-			if !c.Expired {
+			if !c.Expired() {
 				p.findSuccessor(c, line)
 			}
 			line.add(c, c.counts && c.kept())
@@ -112,7 +113,7 @@ func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*c
 func (p *planner) examine(members []member) []*candidate {
 	all, byID := make([]*candidate, len(members)), map[record.ID]*candidate{}
 	for i, m := range slices.Backward(members) {
-		c := &candidate{member: m, place: i, old: m.Snapshot.Old(), counts: !m.Expired && len(p.missing(&m.Entry)) == 0}
+		c := &candidate{member: m, place: i, old: m.Snapshot.Old(), counts: !m.Expired() && len(p.missing(&m.Entry)) == 0}
 		link := func(to *[]*candidate, id record.ID) {
 			if earlier := byID[id]; earlier != nil {
 				*to = append(*to, earlier)
@@ -156,9 +157,9 @@ func (p *planner) fillSlots(policies []*policy, all []*candidate) {
 	}
 }
 
-// missing returns the members that do not list a snapshot. A full one is not waited for, if another has it.
+// missing returns the keepers that do not list a snapshot. A full one is not waited for, if another has it.
 func (p *planner) missing(e *catalog.Entry) []string {
-	return slices.DeleteFunc(slices.Clone(p.members), func(site string) bool {
+	return slices.DeleteFunc(p.placed.Keepers(e.Snapshot.Host), func(site string) bool {
 		return slices.Contains(e.Sites, site) || len(e.Sites) > 0 && slices.Contains(p.full, site)
 	})
 }
@@ -230,7 +231,7 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 
 func (p *planner) decisions(jobs [][]*candidate) (all []decision) {
 	for _, c := range slices.Concat(jobs...) {
-		if c.Expired {
+		if c.Expired() {
 			continue
 		}
 		d := decision{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: c.kept(), Reasons: c.reasons}}

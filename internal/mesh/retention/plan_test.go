@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 var monday = time.Date(2026, time.January, 5, 2, 0, 0, 0, time.UTC)
@@ -23,7 +24,7 @@ func nights(n int) history {
 	h := make(history, n)
 	for i := range h {
 		h[i] = catalog.Entry{
-			ID: record.ID{1, byte(i >> 8), byte(i)}, Sites: []string{"a", "b"}, Listed: true, Arrived: time.Duration(i) * day,
+			ID: record.ID{1, byte(i >> 8), byte(i)}, Sites: []string{"a", "b"}, State: catalog.StateVisible, Arrived: time.Duration(i) * day,
 			Snapshot: record.Snapshot{Order: uint64(i + 1), Time: monday.Add(time.Duration(i) * day)},
 			Verdict:  record.Verdict{Judged: true},
 		}
@@ -41,7 +42,7 @@ func (h history) judged(zone *time.Location, ahead time.Duration, policies ...ap
 
 func (h history) planner(zone *time.Location, ahead time.Duration, policies ...api.Policy) *planner {
 	elapsed := time.Duration(len(h)) * day
-	p := &planner{zones: []*time.Location{zone}, members: []string{"a", "b"}, now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
+	p := &planner{zones: []*time.Location{zone}, placed: members.PlacementAmong("a", "b"), now: monday.Add(elapsed + ahead), elapsed: elapsed, jobs: &oldJobs{}}
 	p.floor = api.Floor{{Hosts: "*", On: false}} // floor_test.go turns it on.
 	for _, source := range policies {
 		source.Name, source.Hosts = "p", []string{"*"}
@@ -121,7 +122,7 @@ func TestWhatIsKept(t *testing.T) {
 			nights: 8, policy: daily3, want: []int{3, 4, 5, 6, 7},
 			change: func(h history) { h[6].Sites, h[7].Sites = []string{"a"}, []string{"a"} },
 		},
-		"the trash takes no slot": {nights: 6, policy: daily3, want: []int{2, 3, 5}, change: func(h history) { h[4].Expired = true }},
+		"the trash takes no slot": {nights: 6, policy: daily3, want: []int{2, 3, 5}, change: func(h history) { h[4].State = h[4].WithExpired(true) }},
 		"a sibling gives way to no one": {
 			nights: 8, policy: daily3, want: []int{2, 5, 6, 7}, change: func(h history) { h[3].Ancestors = h[2].Ancestors },
 		},
@@ -231,7 +232,7 @@ func TestWhatIsKept(t *testing.T) {
 			change: func(h history) {
 				for i := range h {
 					if h[i].Snapshot.Files, h[i].Verdict.Follows = uint64(100-20*min(i, 4)), h[min(max(i, 1), 5)-1].Snapshot.Time.Unix(); i < 5 {
-						h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i+1].Ancestors, h[i].Expired = true, 0, nil, i > 0
+						h[i].Snapshot.Imported, h[i].Snapshot.Order, h[i+1].Ancestors, h[i].State = true, 0, nil, h[i].WithExpired(i > 0)
 					}
 				}
 				h[0].Snapshot.Tags, h[7].Verdict.Flaws, h[8].Verdict.Flaws = []string{"audit"}, record.Rewritten, record.Rewritten
@@ -264,7 +265,7 @@ func TestWhatIsKept(t *testing.T) {
 		"a date ahead has come round": {nights: 10, policy: api.Policy{Keep: counts{api.Daily: 7}}, change: redate(8*day, 2), want: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}},
 		"and is in the trash": {
 			nights: 10, policy: daily3, want: []int{7, 8, 9},
-			change: func(h history) { redate(8*day, 2)(h); h[2].Expired = true },
+			change: func(h history) { redate(8*day, 2)(h); h[2].State = h[2].WithExpired(true) },
 		},
 		"nights behind that arrived at once": {
 			nights: 10, policy: daily3, want: []int{1, 2, 3, 7, 8, 9},
@@ -343,7 +344,7 @@ func TestEveryExpiryHasAWorthySuccessor(t *testing.T) {
 		ancestors := make([]uint64, len(h))
 		for i := range h {
 			e, rarely := &h[i], func(what string) bool { return rapid.IntRange(0, 4).Draw(t, what) == 4 }
-			e.Expired, e.Ancestors = rarely("expired"), nil
+			e.State, e.Ancestors = e.WithExpired(rarely("expired")), nil
 			if rarely("shrunken") {
 				e.Verdict.Flaws = record.Shrunken
 			}
@@ -384,7 +385,7 @@ func TestWrongDatesCostNoRightlyDatedSnapshot(t *testing.T) {
 		policy := api.Policy{Keep: counts{rapid.SampledFrom(api.Periods()).Draw(t, "period"): rapid.IntRange(1, 14).Draw(t, "count")}}
 		misdated, without := nights(n), nights(n)
 		for i := from; i < to; i++ {
-			misdated[i].Snapshot.Time, without[i].Expired = misdated[i].Snapshot.Time.Add(by), true
+			misdated[i].Snapshot.Time, without[i].State = misdated[i].Snapshot.Time.Add(by), without[i].WithExpired(true)
 		}
 		got := kept(misdated.judged(time.UTC, 0, policy))
 		for _, night := range kept(without.judged(time.UTC, 0, policy)) {

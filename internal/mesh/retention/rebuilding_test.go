@@ -45,8 +45,8 @@ func TestASiteThatFillsDuringItsRebuildAppliesThePolicies(t *testing.T) {
 	exchangeAll(m.Mesh)
 	for i, id := range line {
 		// With no trash period, one that has expired may be freed already.
-		if e, known := b.Lookup(id); (e.Expired || !known) != (i < 3) {
-			t.Errorf("snapshot %d of 4 has expired: %t, and is known: %t", i+1, e.Expired, known)
+		if e, known := b.Lookup(id); (e.Expired() || !known) != (i < 3) {
+			t.Errorf("snapshot %d of 4 has expired: %t, and is known: %t", i+1, e.Expired(), known)
 		}
 	}
 }

@@ -60,9 +60,9 @@ func replacements(series []member, added map[record.ID]uint64) (found []replacem
 	var kept []int
 	for j := range series {
 		switch e := &series[j].Entry; {
-		case !e.Expired && !e.Lost():
+		case !e.Expired() && !e.Lost():
 			kept = append(kept, j)
-		case e.Listed && !e.Released && !e.Forgotten && e.Snapshot.Kind != record.KindSeal:
+		case e.Listed() && !e.Released && !e.Forgotten && e.Snapshot.Kind != record.KindSeal:
 			for _, i := range slices.Backward(kept) {
 				if catalog.Objection(&series[i].Entry, e) == "" {
 					waiting[i] = append(waiting[i], j)
@@ -72,11 +72,11 @@ func replacements(series []member, added map[record.ID]uint64) (found []replacem
 		}
 	}
 	for i, going := range waiting {
-		if series[i].Listed {
+		if series[i].Listed() {
 			continue
 		}
 		r, pays := exchange(series, i, going, added)
-		if newest := &series[kept[0]].Entry; !newest.Listed && catalog.Objection(newest, &series[i].Entry) == "" {
+		if newest := &series[kept[0]].Entry; !newest.Listed() && catalog.Objection(newest, &series[i].Entry) == "" {
 			if better, _ := exchange(series, kept[0], going, added); better.gain >= 0 { // There may be no room for both.
 				r, pays = better, true
 			}
@@ -129,7 +129,7 @@ func nextKept(series []member, from, fetched int) int {
 // brings estimates what the first of a series adds to the nearest earlier one that the site lists.
 func brings(series []member, added map[record.ID]uint64) int64 {
 	var sum uint64
-	for i := 0; i < len(series) && !series[i].Listed; i++ {
+	for i := 0; i < len(series) && !series[i].Listed(); i++ {
 		sum += added[series[i].ID]
 	}
 	return bytesOf(min(sum, series[0].Snapshot.Bytes))

@@ -51,17 +51,17 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Released = true },
 		},
 		"the new one is partial": {
-			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Expired, h[2].Snapshot.Omitted = true, 1 },
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].State, h[2].Snapshot.Omitted = h[0].WithExpired(true), 1 },
 		},
 		"the new one is lost": {
-			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].Expired, h[2].Sites = true, nil },
+			sizes: shrinking, added: shrinking, keep: 1, change: func(h history) { secondStaysPartial(h); h[0].State, h[2].Sites = h[0].WithExpired(true), nil },
 		},
 	} {
 		h, added := nights(len(c.sizes)), map[record.ID]uint64{}
 		for i := range h {
 			h[i].Snapshot.Bytes, added[h[i].ID] = c.sizes[i], c.added[i]
 			if i >= 2 {
-				h[i].Listed, h[i].Sites = false, []string{"b"}
+				h[i].State, h[i].Sites = h[i].WithListed(false), []string{"b"}
 			}
 		}
 		if c.change != nil {
@@ -70,7 +70,7 @@ func TestAReplacementFreesAtLeastWhatItBrings(t *testing.T) {
 		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: c.keep}})
 		p.full = []string{"a"}
 		for _, d := range h.judgedBy(p) {
-			h[night(d.ID)].Expired = !d.Keep
+			h[night(d.ID)].State = h[night(d.ID)].WithExpired(!d.Keep)
 		}
 		slices.Reverse(h)
 		got := nightOf{}
@@ -98,7 +98,7 @@ func TestAPolicyWaitsForNoFullSite(t *testing.T) {
 	} {
 		h := nights(6)
 		for i := 2; i < len(h); i++ {
-			h[i].Listed, h[i].Sites = false, c.sites
+			h[i].State, h[i].Sites = h[i].WithListed(false), c.sites
 		}
 		p := h.planner(time.UTC, 0, api.Policy{Keep: counts{api.Last: 2}})
 		p.full, p.floor = c.full, nil

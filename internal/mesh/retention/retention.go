@@ -173,7 +173,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 					resp.Floor.Add(p.floorCost(covering, series, added[name.Host]))
 				}
 			}
-			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired || c.kept() })...)
+			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired() || c.kept() })...)
 			if len(resp.Verdicts) >= page {
 				resp.Next = [2]string{name.Host, name.Dataset}
 				break

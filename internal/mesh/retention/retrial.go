@@ -75,8 +75,8 @@ func (p *planner) rejudge(c *catalog.Catalog, r kv.Reader, name catalog.DatasetN
 	for i := range entries {
 		switch e := &entries[i]; {
 		case !c.Retrials.InDoubt(r, e.ID):
-		case e.Expired:
-			e.Expired, doubted = false, append(doubted, e.ID)
+		case e.Expired():
+			e.State, doubted = e.WithExpired(false), append(doubted, e.ID)
 		default: // It is back already.
 			retrial.Upheld = append(retrial.Upheld, e.ID)
 		}

@@ -59,7 +59,7 @@ func (m *apart) thin(s *gossiptest.Site) {
 	m.t.Helper()
 	m.set(s, "fleet", "web", 1)
 	call(m, s, api.ApplyPolicies, &api.PlanRequest{})
-	if e, _ := s.Lookup(m.line[2]); !e.Expired {
+	if e, _ := s.Lookup(m.line[2]); !e.Expired() {
 		m.t.Fatal("the policy has not expired the last snapshot but one")
 	}
 }
@@ -82,7 +82,7 @@ func (m *apart) meet(from, to int) {
 	for _, s := range m.Sites {
 		s.Eventually("site "+s.Catalog.Site+" keeps the right snapshots, and has freed the others", func() bool {
 			for i, id := range m.line {
-				if e, known := s.Lookup(id); known != (from <= i && i <= to) || e.Expired {
+				if e, known := s.Lookup(id); known != (from <= i && i <= to) || e.Expired() {
 					return false
 				}
 			}

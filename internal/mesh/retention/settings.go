@@ -69,9 +69,9 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{members: t.config.Catalog.Mesh.MemberNames(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
+	p := &planner{placed: t.config.Catalog.Mesh.Placement(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
 	p.upgrading = !detect.MayReopen(r)
-	p.full = slices.DeleteFunc(slices.Clone(p.members), func(site string) bool { return !catalog.IsFull(r, site) })
+	p.full = slices.DeleteFunc(p.placed.AllKeepers(), func(site string) bool { return !catalog.IsFull(r, site) })
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
 		zone, err := clock.Zone(name)
 		if err != nil {

@@ -88,7 +88,7 @@ func (w *world) heads(test func(int) bool) (heads []int, covered []bool) {
 
 // backup builds on the heads that the site lists.
 func (w *world) backup(site, job int) *truth {
-	heads, ancestors := w.heads(func(i int) bool { return w.all[i].listed[site] && !w.all[i].Expired })
+	heads, ancestors := w.heads(func(i int) bool { return w.all[i].listed[site] && !w.all[i].Expired() })
 	previous, _ := w.heads(func(i int) bool { return ancestors[i] && w.all[i].job == job })
 	var last time.Time
 	for _, s := range w.all {
@@ -130,7 +130,7 @@ func (w *world) rebuild(site int) {
 	}
 }
 
-func (w *world) freed(s *truth) bool { return s.Expired && w.now >= s.expired+w.trash }
+func (w *world) freed(s *truth) bool { return s.Expired() && w.now >= s.expired+w.trash }
 
 // catalogAt returns what a site knows, newest first. Snapshots that have left the trash are gone without trace.
 func (w *world) catalogAt(site int) (entries []catalog.Entry) {
@@ -148,7 +148,7 @@ func (w *world) catalogAt(site int) (entries []catalog.Entry) {
 			continue
 		}
 		e := s.Entry
-		e.Ancestors, e.Arrived, e.Listed, nearest[i] = ancestors, s.arrived[site], s.listed[site], []record.ID{s.ID}
+		e.Ancestors, e.Arrived, e.State, nearest[i] = ancestors, s.arrived[site], e.WithListed(s.listed[site]), []record.ID{s.ID}
 		for other, name := range siteNames {
 			if s.listed[other] {
 				e.Sites = append(e.Sites, name)
@@ -169,8 +169,8 @@ func (w *world) apply(site int) (added int) {
 		if s.byFloor = c.floor; c.floor {
 			added++
 		}
-		if !c.kept() && !s.Expired {
-			s.Expired, s.expired = true, w.now
+		if !c.kept() && !s.Expired() {
+			s.State, s.expired = s.WithExpired(true), w.now
 		}
 	}
 	return added

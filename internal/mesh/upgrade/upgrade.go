@@ -56,7 +56,7 @@ func ProgressOf(c *catalog.Catalog, r kv.Reader) Progress {
 	for _, m := range consensus.MembersOf(r) {
 		p.Nodes[m.Name] = m.Reads()
 	}
-	for _, site := range c.Mesh.MemberNames(r) {
+	for _, site := range c.Mesh.MemberNames(r) { //nolint:forbidigo // every member must read the format
 		if site != c.Site {
 			p.Sites[site] = formats.Of(r, site)
 		}

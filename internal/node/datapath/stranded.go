@@ -96,7 +96,7 @@ func (o *oldCatalogs) compare(ctx context.Context, folders map[uint64][]string) 
 		}
 		o.Group.Look(func(r kv.Reader) {
 			for e := range old.Snapshots() {
-				if now, known := o.catalog.Snapshots.Lookup(r, e.ID); known && !now.Listed && e.Visible() {
+				if now, known := o.catalog.Snapshots.Lookup(r, e.ID); known && !now.Listed() && e.Visible() {
 					found.heardOf = append(found.heardOf, api.BriefOf(e.ID, &e.Snapshot))
 				}
 			}
@@ -125,7 +125,7 @@ func (o *oldCatalogs) serve(ctx context.Context, _ *rpc.Empty) (*stranded, error
 			if known && e.Lost() {
 				lost = append(lost, b)
 			}
-			return !known || e.Listed
+			return !known || e.Listed()
 		})
 	})
 	o.found.CompareAndSwap(was, now)

@@ -21,7 +21,7 @@ func TestPagesShowBadNews(t *testing.T) {
 	}{
 		"hosts":    {hostsPage{Hosts: &api.HostReport{}, Rows: []api.DatasetReport{tested}}, ">failed<", "passed"},
 		"browse":   {folderPage{place: place{entry: &manifest.Entry{Carried: &manifest.Carry{Why: "<denied>"}}}}, "an old copy", "<denied>"},
-		"dataset":  {datasetPage{Rows: []historyRow{{Entry: &catalog.Entry{Expired: true, Released: true}}}}, "too late to undelete here", "in the trash"},
+		"dataset":  {datasetPage{Rows: []historyRow{{Entry: &catalog.Entry{State: catalog.StateAbsent, Released: true}}}}, "too late to undelete here", "in the trash"},
 		"overview": {overviewPage{ReportResponse: &api.ReportResponse{}, Links: links, Map: drawMap(silent, links)}, ">unknown<", "to go"},
 	} {
 		var html strings.Builder

@@ -16,8 +16,8 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		Host: b.Host, Dataset: b.Name, Bucket: true, Time: b.Changed, LastBackup: b.Changed,
 		Files: uint64(b.Objects), Bytes: uint64(b.Bytes), Revoked: j.revoked(b.Host),
 	}
-	stuck, keepingUp := false, 0
-	for _, site := range j.members {
+	keepers, stuck, keepingUp := j.placed.Keepers(b.Host), false, 0
+	for _, site := range keepers {
 		away := slices.Contains(j.Away, site)
 		switch lag := b.Behind[site]; {
 		case site == b.MissingAt || lag > bucketPatience.Seconds() || lag > 0 && (away || b.Objects > 0 && !j.listsObjects(b, site)):
@@ -37,7 +37,7 @@ func (j *judge) bucket(b api.Bucket) api.DatasetReport {
 		api.OutOfReach:    slices.ContainsFunc(b.Awaited, func(sites []string) bool { return len(sites) > 0 && !slices.ContainsFunc(sites, inReach) }),
 		api.Clash:         b.Clashes > 0,
 		api.Late:          !expected.Never && j.now.Sub(b.Changed).Abs() > expected.Within,
-		api.OneSite:       keepingUp == 1 && len(j.members) > 1,
+		api.OneSite:       keepingUp == 1 && len(keepers) > 1,
 		api.MissingCopies: keepingUp > 1 && stuck,
 	}
 	row.Findings = slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
 func TestASiteWithNoObjectOfABucketDoesNotHoldIt(t *testing.T) {
@@ -29,7 +30,7 @@ func TestASiteWithADamagedBucketDoesNotHoldIt(t *testing.T) {
 }
 
 func TestABucketIsHeldOnlyAtTheSitesThatHaveAllItsWrites(t *testing.T) {
-	j := &judge{members: []string{"a", "b", "c"}, now: morning}
+	j := &judge{placed: members.PlacementAmong("a", "b", "c"), now: morning}
 	j.listsObjects = func(api.Bucket, string) bool { return true }
 	row := j.bucket(api.Bucket{Host: "db", Name: "repo", Changed: morning, BucketFigures: api.BucketFigures{Objects: 2, Behind: api.Lags{"b": 5, "c": 0}}})
 	if !slices.Equal(row.Sites, []string{"a", "c"}) || len(row.Findings) > 0 {

@@ -68,7 +68,7 @@ func currentOf(history catalog.History, within time.Duration, now time.Time) (c 
 	for i, e := range recent {
 		job := e.Snapshot.Job()
 		// The catalog's heads are those among the listed snapshots, so they ignore what is on its way.
-		head := i == 0 || !covered[e.ID] && !e.Snapshot.Imported && (e.Head || !e.Listed)
+		head := i == 0 || !covered[e.ID] && !e.Snapshot.Imported && (e.Head || !e.Listed())
 		if head {
 			if i == 0 || slices.ContainsFunc(heads, func(newer *catalog.Entry) bool { return catalog.Apart(newer, e, history.Lookup) }) {
 				c.heads++

@@ -16,6 +16,7 @@ import (
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
@@ -40,7 +41,7 @@ type judge struct {
 	histories catalog.Histories
 	now       time.Time
 	elapsed   time.Duration
-	members   []string
+	placed    members.Placement
 	expected  expectations
 	// enrolled holds the hosts that have had a credential: false if each of those
 	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
@@ -61,7 +62,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	defer f.mu.Unlock()
 	enrolled := f.update(r, now, 0)
 	j := judge{
-		Conditions: sites, histories: cat.Snapshots.Histories(r), now: now, elapsed: cat.Trash.Elapsed(r), members: cat.Mesh.MemberNames(r),
+		Conditions: sites, histories: cat.Snapshots.Histories(r), now: now, elapsed: cat.Trash.Elapsed(r), placed: cat.Mesh.Placement(r),
 		expected: f.expected, enrolled: enrolled,
 		listsObjects: func(b api.Bucket, site string) bool {
 			return across.ListsObjects(r, cat, bucket.ID{Owner: b.Host, Name: b.Name}, site)
@@ -164,7 +165,7 @@ func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
 	s := &e.Snapshot
 	row := api.DatasetReport{
 		Host: s.Host, Dataset: s.Dataset, Snapshot: e.ID, Time: s.Time, Findings: []api.Finding{},
-		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired, LastBackup: s.Time, Revoked: j.revoked(s.Host),
+		Files: s.Files, Bytes: s.Bytes, Omitted: s.Omitted, Trashed: e.Expired(), LastBackup: s.Time, Revoked: j.revoked(s.Host),
 		LastGood: e.Verdict.LastGood(),
 	}
 	for _, site := range e.Sites {
@@ -178,6 +179,7 @@ func (j *judge) describe(e *catalog.Entry) api.DatasetReport {
 }
 
 func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding {
+	keepers := j.placed.Keepers(e.Snapshot.Host)
 	stuck := func(site string) bool {
 		return !slices.Contains(e.Sites, site) &&
 			(slices.Contains(j.Away, site) || slices.Contains(j.Full, site) || j.elapsed-e.Arrived > copyPatience)
@@ -192,8 +194,8 @@ func (j *judge) findings(e *catalog.Entry, row *api.DatasetReport) []api.Finding
 		api.WrongBitmap:   e.Snapshot.Annotations[record.NoteUnlisted] != "",
 		api.Torn:          e.Snapshot.Changed > 0,
 		api.Partial:       e.Snapshot.Omitted > 0,
-		api.OneSite:       len(row.Sites) == 1 && len(j.members) > 1,
-		api.MissingCopies: len(row.Sites) > 1 && slices.ContainsFunc(j.members, stuck),
+		api.OneSite:       len(row.Sites) == 1 && len(keepers) > 1,
+		api.MissingCopies: len(row.Sites) > 1 && slices.ContainsFunc(keepers, stuck),
 	}
 	return slices.DeleteFunc(api.Findings(), func(f api.Finding) bool { return !holds[f] })
 }

@@ -29,7 +29,7 @@ var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", 
 func (s *Service) askSites(ctx context.Context, patience time.Duration) []api.SiteReport {
 	own := s.Status.Report(ctx)
 	var members []members.Member
-	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Mesh.Members(r) })
+	s.Group.Look(func(r kv.Reader) { members = s.Catalog.Mesh.Members(r) }) //nolint:forbidigo // every member has a status
 
 	reports := make([]api.SiteReport, len(members))
 	var asking sync.WaitGroup

@@ -88,7 +88,7 @@ func describeStanding(s *api.SiteStatus, mesh members.Mesh, r kv.Reader, contact
 	case ledger.HasTwin(r):
 		s.Problem("other machines have been running as this site too, as when copies of its disks are started elsewhere, and the other sites may miss the backups of either; " +
 			"run `meshvault kit rebuild-site` with the addresses of those that are to stay, and restart them with the new folders")
-	case inContact && !slices.Contains(mesh.MemberNames(r), s.Site):
+	case inContact && !slices.Contains(mesh.MemberNames(r), s.Site): //nolint:forbidigo // it is about this site's admission
 		s.Problem("no other site has heard that this one was added; at one of them, run `meshvault site add %s --kit KIT`", s.Site)
 	case s.Rebuilding && !progress.Returned && progress.Records == 0 && progress.Stage != rebuild.Fetching && (!mesh.WasAdded() || progress.Stage != rebuild.Replaying):
 		s.Problem("%s; if it has never run before, start the other sites, or run `meshvault site is-new %s`", progress, s.Site)

@@ -117,7 +117,7 @@ func (t *Tester) testNow(ctx context.Context, req *api.TestRestoreRequest) (*[]a
 	return &all, nil
 }
 
-func onItsWay(e catalog.Entry) bool { return !e.Listed && !e.Lost() }
+func onItsWay(e catalog.Entry) bool { return !e.Listed() && !e.Lost() }
 
 // test reads the newest snapshot of each of a dataset's jobs, and records the outcome. One that the site
 // does not have whole is a problem, but is recorded as a failure only if no other site has it either.
@@ -158,7 +158,7 @@ func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api
 	case e.Lost():
 		result.Problem = "no site has the whole of it"
 		return result, nil
-	case !e.Listed:
+	case !e.Listed():
 		result.Problem = "it is whole only at " + strings.Join(e.Sites, ", ")
 		return result, nil
 	}
@@ -171,7 +171,7 @@ func (t *Tester) read(ctx context.Context, e *catalog.Entry, budget uint64) (api
 	}
 	result.Problem, err = fmt.Sprintf("%.500s", damage), nil
 	t.Group.Look(func(r kv.Reader) {
-		if now, known := t.Catalog.Lookup(r, e.ID); !known || now.Expired {
+		if now, known := t.Catalog.Lookup(r, e.ID); !known || now.Expired() {
 			err = rpc.Errorf(rpc.Conflict, "snapshot %s expired while it was being tested", e.ID.Short())
 		}
 	})

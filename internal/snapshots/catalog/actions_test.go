@@ -60,7 +60,7 @@ func (w *world) fetch(s *site, chance float64) {
 	for _, e := range slices.Collect(s.Snapshots.Pending(s.disk, 0)) {
 		if w.Float64() < chance && slices.ContainsFunc(w.sites, func(from *site) bool {
 			there, _ := from.Snapshots.Lookup(from.disk, e.ID)
-			return there.Listed && !w.cut[[2]*site{s, from}]
+			return there.Listed() && !w.cut[[2]*site{s, from}]
 		}) {
 			w.apply(s, func(tx kv.Tx) { s.Listings.List(tx, e.ID) })
 		}
@@ -114,7 +114,7 @@ func (w *world) revive(s *site, id record.ID, hold bool) (err error) {
 	next.Seq++
 	// A site that may have forgotten its release, or was admitted after another's, can't bind the others. It must have the snapshot for them to fetch.
 	before, _ := s.Snapshots.Lookup(s.disk, id)
-	supplies := before.Listed && (!catalog.Synced(s.disk) || s.Retrials.Barred(s.disk, id)) && w.mayBeBound(s, id)
+	supplies := before.Listed() && (!catalog.Synced(s.disk) || s.Retrials.Barred(s.disk, id)) && w.mayBeBound(s, id)
 	w.apply(s, func(tx kv.Tx) { err = do(tx, id) })
 	if err != nil {
 		w.reached["refused revival"]++
@@ -147,7 +147,7 @@ func (w *world) release(s *site, passed time.Duration) {
 		return
 	}
 	kept := slices.DeleteFunc(slices.Collect(s.Snapshots.Dataset(s.disk, policyHost, "")), func(e catalog.Entry) bool {
-		return !e.Listed || e.Released || catalog.Abandoned(s.disk, e.ID)
+		return !e.Listed() || e.Released || catalog.Abandoned(s.disk, e.ID)
 	})
 	w.note(s, "release", due)
 	for _, life := range due {

@@ -188,7 +188,7 @@ func (bk *Buckets) Awaits(r kv.Reader, host, bucket string, head record.ID) bool
 // hasSeal reports whether this site lists a seal of a bucket, and whether any member does.
 func (bk *Buckets) hasSeal(r kv.Reader, name BucketName) (here, anywhere bool) {
 	for e := range bk.Seals(r, name.Host, name.Bucket) {
-		if e.Listed {
+		if e.Listed() {
 			return true, true
 		}
 		anywhere = anywhere || !e.Lost()

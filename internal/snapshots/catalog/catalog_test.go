@@ -48,7 +48,7 @@ func TestARepeatedCommitFindsTheFirst(t *testing.T) {
 	if mustCommit(t, s.a, snapshot) != first || mustCommit(t, s.b, snapshot) != first {
 		t.Error("the same key made a second snapshot")
 	}
-	if e, _ := s.b.Snapshots.ByKey(s.b.disk, snapshot.Key); !e.Listed {
+	if e, _ := s.b.Snapshots.ByKey(s.b.disk, snapshot.Key); !e.Listed() {
 		t.Error("the site that the host failed over to does not list the snapshot")
 	}
 	snapshot.Root[0]++
@@ -161,7 +161,7 @@ func TestACheckpointPutsAnOldDisksSnapshotsInTheTrash(t *testing.T) {
 	s.b.trash = time.Hour
 	s.rollBack(s.b, 1)
 	s.letGo(s.sites...)
-	if e, _ := s.b.Snapshots.Lookup(s.b.disk, s.id); !e.Expired || !e.Listed || e.Released {
+	if e, _ := s.b.Snapshots.Lookup(s.b.disk, s.id); !e.Expired() || !e.Listed() || e.Released {
 		t.Fatalf("site b has %+v", e)
 	}
 	s.release(s.b, time.Hour)

@@ -6,7 +6,7 @@ import "github.com/meshvault/meshvault/internal/format/record"
 func Cloned(entries []Entry) bool {
 	return record.Cloned(func(yield func(*record.Snapshot) bool) {
 		for i := range entries {
-			if !entries[i].Expired && !yield(&entries[i].Snapshot) {
+			if !entries[i].Expired() && !yield(&entries[i].Snapshot) {
 				return
 			}
 		}

@@ -138,8 +138,8 @@ func TestARetiredSiteDoubtsAnExpiryThatACheckpointHasDropped(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.talk(s.sites...)
-		if e, known := s.a.Snapshots.Lookup(s.a.disk, s.id); known == heard || e.Expired {
-			t.Errorf("with the forget heard = %t, site a knows the snapshot: %t, and it has expired: %t", heard, known, e.Expired)
+		if e, known := s.a.Snapshots.Lookup(s.a.disk, s.id); known == heard || e.Expired() {
+			t.Errorf("with the forget heard = %t, site a knows the snapshot: %t, and it has expired: %t", heard, known, e.Expired())
 		}
 	}
 }
@@ -160,7 +160,7 @@ func TestABriefContactHidesNoDroppedExpiryFromARetiredSite(t *testing.T) {
 			said, had := ledger.Vector(s.c.disk), ledger.Vector(s.a.disk)
 			batch, _ := ledger.Missing(s.c.disk, ledger.Peer{Log: ledger.Now(s.a.disk).Log, Confirmed: had, Expected: had})
 			s.receive(s.a, gossip.NewIntake(s.a.Catalog.Mesh, batch))
-			if e, _ := s.c.Snapshots.Lookup(s.c.disk, s.id); e.Expired || !ledger.Vector(s.a.disk).Covers(said) {
+			if e, _ := s.c.Snapshots.Lookup(s.c.disk, s.id); e.Expired() || !ledger.Vector(s.a.disk).Covers(said) {
 				t.Fatalf("%s: the contact did not go from c to a alone", host)
 			}
 		})

@@ -65,7 +65,7 @@ func (all Histories) Of(name DatasetName, known map[record.ID]*Outline) (h Histo
 			return *o
 		}
 		e := h.Lookup(id)
-		return Outline{id, e.Snapshot.Job(), e.Snapshot.Time, e.Ancestors, e.Expired}
+		return Outline{id, e.Snapshot.Job(), e.Snapshot.Time, e.Ancestors, e.Expired()}
 	}
 	h.Snapshots = func(yield func(Outline) bool) {
 		for k := range dataset.backwards(r, table.DatasetIndex) {

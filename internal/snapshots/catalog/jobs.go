@@ -15,7 +15,7 @@ func (sn *Snapshots) Jobs(r kv.Reader, name DatasetName) (jobs []Entry) {
 	seen, all := map[record.Job]bool{}, slices.Collect(sn.Dataset(r, name.Host, name.Dataset))
 	slices.SortFunc(all, func(a, b Entry) int { return cmp.Or(b.Snapshot.Compare(&a.Snapshot), b.ID.Compare(a.ID)) })
 	for _, e := range all {
-		if job := e.Snapshot.Job(); !e.Expired && !seen[job] {
+		if job := e.Snapshot.Job(); !e.Expired() && !seen[job] {
 			seen[job], jobs = true, append(jobs, e)
 		}
 	}

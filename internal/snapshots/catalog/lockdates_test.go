@@ -101,8 +101,8 @@ func TestAPolicyLocksByWhatHeldWhenTheSnapshotWasMade(t *testing.T) {
 		}
 		talk()
 		for _, site := range []locker{a, b, third} {
-			if e := site.entry(id); e.Expired != (c.hours == 0) || e.LockedUntil.IsZero() != e.Expired || !e.Expired && !e.LockedUntil.Equal(atHour(c.hours)) {
-				t.Errorf("%s: at %s it is locked until %s, and has expired: %t", name, site.Catalog.Site, e.LockedUntil, e.Expired)
+			if e := site.entry(id); e.Expired() != (c.hours == 0) || e.LockedUntil.IsZero() != e.Expired() || !e.Expired() && !e.LockedUntil.Equal(atHour(c.hours)) {
+				t.Errorf("%s: at %s it is locked until %s, and has expired: %t", name, site.Catalog.Site, e.LockedUntil, e.Expired())
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func (m *lockModel) step() {
 		m.changes = append(m.changes, c)
 	case roll < 10 && len(m.backups) > 0:
 		b := m.backups[len(m.backups)-1-m.IntN(min(4, len(m.backups)))]
-		if e, known := l.Snapshots.Lookup(l.Disk, b.id); known && !e.Expired && l.Lives.Forget(l.Disk, b.id) == nil {
+		if e, known := l.Snapshots.Lookup(l.Disk, b.id); known && !e.Expired() && l.Lives.Forget(l.Disk, b.id) == nil {
 			b.forgotten = true
 		}
 	case roll < 11:
@@ -139,8 +139,8 @@ func (m *lockModel) judgeAtRest(when string) {
 			if b.forgotten {
 				least, most = bringsBack, min(most, 99*bringsBack)
 			}
-			if got := hoursLocked(b, e); got < least || got > most || e.Expired != (b.forgotten && bringsBack == 0) {
-				m.t.Fatalf("%s, %s locks backup %d for %d hours, not %d to %d. Forgotten: %t, expired: %t", when, l.Catalog.Site, i, got, least, most, b.forgotten, e.Expired)
+			if got := hoursLocked(b, e); got < least || got > most || e.Expired() != (b.forgotten && bringsBack == 0) {
+				m.t.Fatalf("%s, %s locks backup %d for %d hours, not %d to %d. Forgotten: %t, expired: %t", when, l.Catalog.Site, i, got, least, most, b.forgotten, e.Expired())
 			}
 			m.reached[fmt.Sprintf("forgotten %t, locked later %t", b.forgotten, e.LockedUntil.After(e.Snapshot.LockedUntil))]++
 		}

@@ -58,8 +58,8 @@ func (l locker) entry(id record.ID) catalog.Entry {
 
 func (l locker) forgets(id record.ID, want bool) {
 	l.t.Helper()
-	if err := l.Lives.Forget(l.Disk, id); err == nil != want || l.entry(id).Expired != want {
-		l.t.Fatalf("at %s, forget gave %v, and the snapshot has expired: %t", l.Catalog.Site, err, l.entry(id).Expired)
+	if err := l.Lives.Forget(l.Disk, id); err == nil != want || l.entry(id).Expired() != want {
+		l.t.Fatalf("at %s, forget gave %v, and the snapshot has expired: %t", l.Catalog.Site, err, l.entry(id).Expired())
 	}
 }
 

@@ -55,8 +55,8 @@ func converge(sites ...locker) {
 func expectLock(id record.ID, hour int, sites ...locker) {
 	for _, l := range sites {
 		l.t.Helper()
-		if e := l.entry(id); e.Expired || e.LockedUntil.IsZero() != (hour == 0) || hour > 0 && !e.LockedUntil.Equal(atHour(hour)) {
-			l.t.Errorf("at %s it is locked until %s, not hour %d, and has expired: %t", l.Catalog.Site, e.LockedUntil, hour, e.Expired)
+		if e := l.entry(id); e.Expired() || e.LockedUntil.IsZero() != (hour == 0) || hour > 0 && !e.LockedUntil.Equal(atHour(hour)) {
+			l.t.Errorf("at %s it is locked until %s, not hour %d, and has expired: %t", l.Catalog.Site, e.LockedUntil, hour, e.Expired())
 		}
 	}
 }
@@ -113,7 +113,7 @@ func TestAPolicyCoversWhatIsNeitherBeforeItsStartNorAfterItsEnd(t *testing.T) {
 						want = c.hours
 					}
 					expectLock(id, want, a, b, third)
-				} else if slices.ContainsFunc([]locker{a, b, third}, func(l locker) bool { return !l.entry(id).Expired || !l.entry(id).LockedUntil.IsZero() }) {
+				} else if slices.ContainsFunc([]locker{a, b, third}, func(l locker) bool { return !l.entry(id).Expired() || !l.entry(id).LockedUntil.IsZero() }) {
 					t.Error("it has come back, or is locked in the trash")
 				}
 				expectLock(uncovered, 0, a, b, third)

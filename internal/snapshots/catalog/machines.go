@@ -17,13 +17,13 @@ func (lg *Log) Leftovers(r kv.Reader, inContact Counted) *machines.Succession {
 	}
 	onlyHere := func(yield func(record.ID) bool) {
 		for e := range lg.snapshots.Roots(r) {
-			if e.Listed && (!e.Expired || e.Undeletable) && !inContact.AnyBesides(lg.Site, e.Sites) && !yield(e.ID) {
+			if e.Listed() && (!e.Expired() || e.Undeletable) && !inContact.AnyBesides(lg.Site, e.Sites) && !yield(e.ID) {
 				return
 			}
 		}
 	}
 	limit := lg.limits.batch
-	if !inContact.AnyBesides(lg.Site, lg.Mesh.MemberNames(r)) {
+	if !inContact.AnyBesides(lg.Site, lg.Mesh.Placement(r).AllKeepers()) {
 		limit = 0 // They would offer every snapshot, and to nobody.
 	}
 	return machines.Offer(r, onlyHere, limit)

@@ -39,7 +39,7 @@ func TestOldMachinesAreNeededForTheirTrashUntilTheMembersHaveReleasedIt(t *testi
 			t.Fatal(err)
 		}
 	}
-	if e, _ := s.a.Snapshots.Lookup(old, id); !e.Listed || needed() {
+	if e, _ := s.a.Snapshots.Lookup(old, id); !e.Listed() || needed() {
 		t.Fatalf("the old machines, which never free anything, are needed: %v; they have %+v", needed(), e)
 	}
 }

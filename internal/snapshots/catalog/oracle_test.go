@@ -170,7 +170,7 @@ func (w *world) judgeRebuilt(s *site) {
 		for id, stamp := range s.owed[other] {
 			here, known := s.Snapshots.Lookup(s.disk, id)
 			there, _ := other.Snapshots.Lookup(other.disk, id)
-			if unchanged := catalog.Claim(other.disk, other.Site, id) == stamp; unchanged && there.Listed && !w.expired[id] && !here.Listed && !w.damaged[id] {
+			if unchanged := catalog.Claim(other.disk, other.Site, id) == stamp; unchanged && there.Listed() && !w.expired[id] && !here.Listed() && !w.damaged[id] {
 				w.violate("%s calls itself rebuilt without %s (known: %v), which %s has", s.Site, id.Short(), known, other.Site)
 			}
 		}
@@ -205,7 +205,7 @@ func (w *world) descends(id, ancestor record.ID, seen map[record.ID]bool) bool {
 func (w *world) owed() (ids []record.ID) {
 	for _, s := range w.sites {
 		for e := range s.Snapshots.Roots(s.disk) {
-			if held := e.Held && !w.unheld[e.ID]; e.Listed && (held || !w.expired[e.ID]) {
+			if held := e.Held && !w.unheld[e.ID]; e.Listed() && (held || !w.expired[e.ID]) {
 				ids = append(ids, e.ID)
 				if w.expired[e.ID] {
 					w.reached["held against an expiry"]++
@@ -245,8 +245,8 @@ func (w *world) judgeAgreement() {
 				w.violate("%s never offers %s to be judged", s.Site, e.ID.Short())
 			}
 			for _, other := range w.sites {
-				if there, _ := other.Snapshots.Lookup(other.disk, e.ID); !e.Expired && there.Listed != slices.Contains(e.Holders, other.Site) {
-					w.violate("%s believes that %v list %s, but at %s Listed is %v", s.Site, e.Holders, e.ID.Short(), other.Site, there.Listed)
+				if there, _ := other.Snapshots.Lookup(other.disk, e.ID); !e.Expired() && there.Listed() != slices.Contains(e.Holders, other.Site) {
+					w.violate("%s believes that %v list %s, but at %s Listed is %v", s.Site, e.Holders, e.ID.Short(), other.Site, there.Listed())
 				}
 			}
 		}
@@ -257,7 +257,7 @@ func (w *world) judgeAgreement() {
 		}
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(w.parents), record.ID.Compare) {
-		if e, known := w.sites[0].Snapshots.Lookup(w.sites[0].disk, id); known && e.Expired && !w.expired[id] {
+		if e, known := w.sites[0].Snapshots.Lookup(w.sites[0].disk, id); known && e.Expired() && !w.expired[id] {
 			w.violate("%s is in the trash, and no one expired it", id.Short())
 		}
 	}
@@ -267,7 +267,7 @@ func (w *world) judgeAgreement() {
 func (w *world) judgeReclaim() {
 	first := w.sites[0]
 	for _, e := range slices.Collect(first.Snapshots.Roots(first.disk)) {
-		if !e.Expired {
+		if !e.Expired() {
 			w.apply(first, func(tx kv.Tx) { _ = first.Lives.Unhold(tx, e.ID) }) // If that fails, the snapshot stays and is noticed.
 			w.unheld[e.ID] = true
 			w.forget(first, e.ID)
@@ -286,7 +286,7 @@ func (w *world) judgeReclaim() {
 func (w *world) shown(s *site) string {
 	var b strings.Builder
 	for e := range s.Snapshots.Roots(s.disk) {
-		if !e.Expired {
+		if !e.Expired() {
 			fmt.Fprintln(&b, e.ID.Short(), "held", e.Held, "at", e.Holders, e.Verdict)
 		}
 	}

@@ -31,21 +31,16 @@ type Entry struct {
 	// Damaged, if no member lists the snapshot, are the other members that have had it
 	// and keep what is left. One of those may get the rest back, as when its disks were away.
 	Damaged []string
-	// Listed means whole at this site, even if it is in the trash.
-	Listed bool
-	// Expired means in the trash, or a seal that this site has no more use for. Released means that this site has let go of it
-	// for good, so that no new work may pin it.
-	Expired, Released bool
-	Held              bool
+	State
+	// Released means that this site has let go of it for good, so that no new work may pin it.
+	Released bool
+	Held     bool
 	// Forgotten means in the trash because an operator has put it there.
 	Forgotten bool
 	// LockedUntil is the date of its lock, for as long as that is in force at this site, and otherwise zero.
 	LockedUntil time.Time
 	// Undeletable means in the trash, where some member can still undelete it.
 	Undeletable bool
-	// Refetched means that this site fetches it although it has expired, since it can still be undeleted. Either this
-	// site had it and lost it, and another has it, or it is Salvaged: a Former offers it, or only retired sites have it.
-	Refetched, Salvaged bool
 	// Head means listed and unexpired, with no descendant that is both.
 	Head bool
 	// Seq is the snapshot's place in Pending, or zero if it is not pending.
@@ -57,14 +52,11 @@ type Entry struct {
 	Arrived, Undeleted time.Duration
 }
 
-// Visible reports whether the site offers the snapshot for restores.
-func (e *Entry) Visible() bool { return e.Listed && !e.Expired }
-
 // Lost reports whether the snapshot should exist, but no member has the whole of it.
-func (e *Entry) Lost() bool { return !e.Expired && len(e.Sites) == 0 }
+func (e *Entry) Lost() bool { return !e.Expired() && len(e.Sites) == 0 }
 
 // LostInTrash reports whether the snapshot can be undeleted, but no member has the whole of it.
-func (e *Entry) LostInTrash() bool { return e.Undeletable && !e.Listed && len(e.Sites) == 0 }
+func (e *Entry) LostInTrash() bool { return e.Undeletable && !e.Listed() && len(e.Sites) == 0 }
 
 // Cursor returns the position from which Visible continues after this entry.
 func (e *Entry) Cursor() []byte { return place(table.DatasetIndex, &e.Snapshot, e.ID)[2:] }
@@ -177,19 +169,21 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
-		ID: s.id, Snapshot: s.snapshot, Listed: s.Listed, Expired: s.expired() || s.skipped(), Released: s.releasedBy(v.Site),
+		ID: s.id, Snapshot: s.snapshot, State: StateOf(s.Listed, s.expired() || s.skipped()), Released: s.releasedBy(v.Site),
 		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up, Verdict: verdictOf(v.r, s),
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted), LockedUntil: lockedUntil(v.r, s.id),
 	}
 	e.Sites, e.Holders = v.holders(s)
 	e.Forgotten = s.expired() && slices.ContainsFunc(s.Lives, func(l life) bool { return !l.Abandoned && slices.Contains(l.Successors, record.ID{}) })
 	e.Undeletable = s.trashed() && v.undeletable(s)
-	e.Refetched = s.trashed() && !e.Listed && s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s)
-	if !e.Refetched && e.Undeletable && !e.Listed {
-		// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
-		offered := slices.ContainsFunc(v.former, func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) })
-		e.Salvaged = offered || len(e.Sites) == 0 && len(e.Holders) > 0
-		e.Refetched = e.Salvaged
+	// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
+	offers := func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) }
+	switch {
+	case s.Listed || !s.trashed():
+	case s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s):
+		e.State = StateRefetched
+	case e.Undeletable && (slices.ContainsFunc(v.former, offers) || len(e.Sites) == 0 && len(e.Holders) > 0):
+		e.State = StateSalvaged
 	}
 	if e.Lost() {
 		e.Damaged = v.damaged(s, keepingRemains(v.r, s))

@@ -197,7 +197,7 @@ func (v *viewer) mayNeedRescue(s *stored) bool {
 	if !asked {
 		agreed := v.Mesh.Agreement(v.r)
 		last = v.lastAbandoned(job, func(e *Entry) bool {
-			return !e.Expired && !slices.ContainsFunc(load(v.r, e.ID).Claims, func(c claim) bool {
+			return !e.Expired() && !slices.ContainsFunc(load(v.r, e.ID).Claims, func(c claim) bool {
 				return slices.Contains(e.Sites, c.Site) && standsBy(agreed, c)
 			})
 		})

@@ -233,7 +233,7 @@ func TestACommitAtACutOffSiteIsARootBeforeItsBaseIsFreed(t *testing.T) {
 		t.Fatal("site a freed the base while site b was cut off")
 	}
 	s.letGo(s.sites...)
-	if roots := slices.Collect(s.a.Snapshots.Roots(s.a.disk)); len(roots) != 1 || roots[0].ID != next || roots[0].Listed {
+	if roots := slices.Collect(s.a.Snapshots.Roots(s.a.disk)); len(roots) != 1 || roots[0].ID != next || roots[0].Listed() {
 		t.Fatalf("site a has the roots %+v", roots)
 	}
 }

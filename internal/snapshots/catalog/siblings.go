@@ -22,7 +22,7 @@ func (sn *Snapshots) Passed(r kv.Reader, s *record.Snapshot) (ids []record.ID) {
 		switch {
 		case slices.Contains(s.Parents, e.ID):
 			left, covered[e.ID] = left-1, true
-		case e.Expired && !covered[e.ID] && !e.Snapshot.Imported:
+		case e.Expired() && !covered[e.ID] && !e.Snapshot.Imported:
 			ids, covered[e.ID] = append(ids, e.ID), true
 		}
 		if looked++; left == 0 && len(s.Parents) > 0 || looked == passedSearch || len(ids) == maxPassed {

@@ -78,8 +78,8 @@ func TestARebuiltSiteTakesNoUndeletedParentForAHead(t *testing.T) {
 	s.settle(fetch, s.sites...)
 	for _, at := range s.sites {
 		parent, _ := at.Snapshots.Lookup(at.disk, s.id)
-		if heads := at.Snapshots.Heads(at.disk, manualHost, ""); !parent.Listed || parent.Head || len(heads) != 1 || heads[0].ID != child {
-			t.Errorf("at %s the parent is listed: %t, and a head: %t, among %d", at.Site, parent.Listed, parent.Head, len(heads))
+		if heads := at.Snapshots.Heads(at.disk, manualHost, ""); !parent.Listed() || parent.Head || len(heads) != 1 || heads[0].ID != child {
+			t.Errorf("at %s the parent is listed: %t, and a head: %t, among %d", at.Site, parent.Listed(), parent.Head, len(heads))
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *sto
 		switch {
 		case missing(&e):
 			lost = append(lost, s)
-		case !e.Expired:
+		case !e.Expired():
 			return nil
 		case s.Listed:
 			v.readMembers()

@@ -66,7 +66,7 @@ func (v *viewer) unlinkedSuccessor(s *stored, unexpired map[DatasetName][]*store
 			}
 		}
 	}
-	members, earlier := members.Unretired(members.AllRecorded(v.r)), judged(v.r, s)
+	keepers, earlier := members.RecordedPlacement(v.r).Keepers(job.Host), judged(v.r, s)
 	for _, later := range unexpired[job.DatasetName] {
 		if !later.follows(s) {
 			break
@@ -79,7 +79,7 @@ func (v *viewer) unlinkedSuccessor(s *stored, unexpired map[DatasetName][]*store
 			if !v.coveredFor(later, s) {
 				return e.ID, true
 			}
-		case slices.ContainsFunc(members, func(site string) bool { return !slices.Contains(e.Sites, site) }):
+		case slices.ContainsFunc(keepers, func(site string) bool { return !slices.Contains(e.Sites, site) }):
 			return record.ID{}, false
 		case successor.IsZero() && Objection(&e, earlier) == "":
 			successor = e.ID

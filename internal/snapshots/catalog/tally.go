@@ -142,9 +142,9 @@ func (ts *Tallies) Extend(tx kv.Tx) {
 type Tally struct {
 	Snapshots int64
 	Bytes     uint64
-	// Expired ones are in the trash, and the others are pending.
-	Expired, Listed                  bool
-	Undeletable, Refetched, Salvaged bool
+	// State is StatePending, or one of the trash.
+	State
+	Undeletable bool
 	// Sites, Holders and Damaged are empty if they are Listed.
 	Sites, Holders, Damaged []string
 	WaitingFor              []string
@@ -152,10 +152,9 @@ type Tally struct {
 
 func tallyOf(e *Entry, waitingFor []string, sum total) Tally {
 	t := Tally{
-		Snapshots: sum.Snapshots, Bytes: sum.Bytes, Expired: e.Expired, Listed: e.Listed,
-		Undeletable: e.Undeletable, Refetched: e.Refetched, Salvaged: e.Salvaged, WaitingFor: waitingFor,
+		Snapshots: sum.Snapshots, Bytes: sum.Bytes, State: e.State, Undeletable: e.Undeletable, WaitingFor: waitingFor,
 	}
-	if !e.Listed {
+	if !e.Listed() {
 		t.Sites, t.Holders, t.Damaged = e.Sites, e.Holders, e.Damaged
 	}
 	return t

@@ -9,14 +9,14 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 )
 
-// Lost yields the snapshots in the trash that this site fetches again: see Entry.Refetched. If there are any, it reads all of the trash.
+// Lost yields the snapshots in the trash that this site fetches again: see State.Refetched. If there are any, it reads all of the trash.
 func (tr *Trash) Lost(r kv.Reader) iter.Seq[Entry] {
-	return tr.trashWhere(r, func(t Tally) bool { return t.Refetched })
+	return tr.trashWhere(r, func(t Tally) bool { return t.Refetched() })
 }
 
 // Elsewhere yields the snapshots that are Undeletable, and not Listed. If there are any, it reads all of the trash.
 func (tr *Trash) Elsewhere(r kv.Reader) iter.Seq[Entry] {
-	return tr.trashWhere(r, func(t Tally) bool { return t.Undeletable && !t.Listed })
+	return tr.trashWhere(r, func(t Tally) bool { return t.Undeletable && !t.Listed() })
 }
 
 func (tr *Trash) trashWhere(r kv.Reader, match func(Tally) bool) iter.Seq[Entry] {

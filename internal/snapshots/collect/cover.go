@@ -125,7 +125,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	var ids []record.ID
 	var sites []string
 	for _, e := range todo {
-		if !e.Expired {
+		if !e.Expired() {
 			ids, sites = append(ids, e.ID), union(sites, e.Holders)
 		}
 	}
@@ -161,7 +161,7 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 		for _, root := range c.roots {
 			e, known := u.Catalog.Snapshots.Lookup(r, root.ID)
 			shielded := e.Lost() && e.Seq <= u.marked // by the mark, if it had to be
-			if broken[root.Tree] && known && !e.Listed && (needsManifest(r, e) && !shielded || u.awaitsRemains(e)) {
+			if broken[root.Tree] && known && !e.Listed() && (needsManifest(r, e) && !shielded || u.awaitsRemains(e)) {
 				u.block(e)
 			} else {
 				u.covered.walked[root.ID] = !broken[root.Tree]

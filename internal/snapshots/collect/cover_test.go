@@ -52,7 +52,7 @@ func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
 		meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID))
 		b.pin(late.ID) // That keeps it in the trash.
 		b.forget(late)
-		a.Eventually("the expiry", func() bool { e, _ := a.Lookup(late.ID); return e.Expired })
+		a.Eventually("the expiry", func() bool { e, _ := a.Lookup(late.ID); return e.Expired() })
 		sweep()
 		if kept, all := a.stored(garbage[:4]), a.stored(garbage); kept != 4 || all != 4 {
 			t.Errorf("%d chunks are left, with %d of the 4 that are needed", all, kept)

@@ -206,7 +206,7 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
 			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
-			if e.Listed {
+			if e.Listed() {
 				root.Listed = true
 				arrived = append(arrived, root)
 			} else if known && (needsManifest(r, e) && !m.shield(r, e) || m.awaitsRemains(e)) {
@@ -228,7 +228,7 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 	m.Group.Look(func(r kv.Reader) {
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
 			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
-			if !known || e.Expired {
+			if !known || e.Expired() {
 				trash = append(trash, root)
 				return true
 			}
@@ -255,7 +255,7 @@ func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
 	var coming []catalog.Entry
 	m.Group.Look(func(r kv.Reader) {
 		for _, root := range partial {
-			if e, known := m.Catalog.Snapshots.Lookup(r, root.ID); known && !e.Listed && needsManifest(r, e) {
+			if e, known := m.Catalog.Snapshots.Lookup(r, root.ID); known && !e.Listed() && needsManifest(r, e) {
 				coming = append(coming, e)
 			}
 		}
@@ -344,10 +344,12 @@ func (m *marker) askForManifests(ctx context.Context, ids []record.ID) {
 // needsManifest reports whether the collection can't go on without all of an unlisted
 // snapshot's manifest. If it does go on, the chunks that only the missing part names are freed.
 func needsManifest(r kv.Reader, e catalog.Entry) bool {
-	switch {
-	case e.Expired:
+	switch e.State {
+	case catalog.StateTrashed, catalog.StateAbsent, catalog.StateRefetched, catalog.StateSalvaged:
 		return false // If it is ever undeleted, it is fetched from a site that lists it.
-	case e.Lost() && !verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e):
+	case catalog.StateUnknown, catalog.StatePending, catalog.StateVisible:
+	}
+	if e.Lost() && !verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e) {
 		return false // It was never whole here, its sites are retired or have lost it, and no disks are bringing it.
 	}
 	return true // Either a site has it and will be back, or what is left here is all there is.

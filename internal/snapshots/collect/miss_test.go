@@ -34,7 +34,7 @@ func (s *site) readFor(snap *snapshot, chunks []chunk.Chunk) {
 
 func (s *site) listed(snap *snapshot) bool {
 	e, _ := s.Lookup(snap.ID)
-	return e.Listed
+	return e.Listed()
 }
 
 func (s *site) awaitAudit() {

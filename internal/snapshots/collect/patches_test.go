@@ -122,7 +122,7 @@ func testTheLossOfABaseHidesExactlyTheSnapshotsThatNeedIt(t *testing.T) {
 	meshtest.Ask(s.Site, api.Check, api.CheckRequest{ReadData: true})
 	s.Eventually("the loss to be declared", func() bool { return s.stored(slices.Concat(lost, edited[:10])) == 0 })
 	for snap, want := range map[*snapshot]bool{first: false, broken: false, second: true, whole: true} {
-		s.Eventually("the audit", func() bool { e, _ := s.Lookup(snap.ID); return e.Listed == want })
+		s.Eventually("the audit", func() bool { e, _ := s.Lookup(snap.ID); return e.Listed() == want })
 	}
 	s.Restore(second, whole)
 	s.Restore(s.backup(edited)) // which heals it

@@ -24,7 +24,7 @@ func loseManifest(t *testing.T, s *site, snap *snapshot) {
 	chunks.Reclaimer.Purge(t.Context())
 	meshtest.Ask(s.Site, api.Check, api.CheckRequest{})
 	s.Eventually("the audit", func() bool { return chunks.Table.Summary().Unaudited == 0 })
-	if e, _ := s.Lookup(snap.ID); e.Listed {
+	if e, _ := s.Lookup(snap.ID); e.Listed() {
 		t.Fatal("the snapshot is still listed")
 	}
 }

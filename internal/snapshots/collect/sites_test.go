@@ -315,7 +315,7 @@ func testCollectionAsksForNoManifestOfTheTrash(t *testing.T) {
 	a.awaitPending(mistake)
 	b.pin(mistake.ID) // That keeps it in the trash.
 	b.forget(mistake)
-	a.Eventually("the expiry is heard of", func() bool { e, _ := a.Lookup(mistake.ID); return e.Expired })
+	a.Eventually("the expiry is heard of", func() bool { e, _ := a.Lookup(mistake.ID); return e.Expired() })
 	if got := a.gc(); got.Problem != "" || a.stored(nodesOf(mistake)) > 0 {
 		t.Errorf("%d of its nodes were stored, and got %+v", a.stored(nodesOf(mistake)), got)
 	}
@@ -407,7 +407,7 @@ func testDamageBeyondParityIsRepairedFromAnotherSite(t *testing.T) {
 		t.Fatalf("status has %+v", damage)
 	}
 	for _, snap := range append(with, without) {
-		if e, _ := a.Lookup(snap.ID); e.Listed != (snap == without) {
+		if e, _ := a.Lookup(snap.ID); e.Listed() != (snap == without) {
 			t.Errorf("after the audit: %+v", e)
 		}
 	}

@@ -87,7 +87,7 @@ func TestASnapshotIsUndeletedWhileItsPackIsQueued(t *testing.T) {
 		snap := everywhere(sites, a.backup(file))
 		end := b.pin(snap.ID) // That keeps it in the trash.
 		a.forget(snap)
-		b.Eventually("the expiry", func() bool { e, _ := b.Lookup(snap.ID); return e.Expired })
+		b.Eventually("the expiry", func() bool { e, _ := b.Lookup(snap.ID); return e.Expired() })
 		sweep := a.queueGarbage()
 		meshtest.Ask(b.Site, api.Undelete, api.IDs{IDs: []record.ID{snap.ID}})
 		end()

@@ -144,7 +144,8 @@ func TestWhatCouldNotBeComparedIsPendingUntilItIs(t *testing.T) {
 		good, bad := s.backup(folder(prose, 0, 0, 20)), s.commit(folder(noise, 9, 0, 20))
 		c := prepare(s.cat, s.tx, bad)
 		data := hinder(s, good)
-		_, c.previous[0].Listed = s.cat.Snapshots.Tree(s.tx, good)
+		_, listed := s.cat.Snapshots.Tree(s.tx, good)
+		c.previous[0].State = c.previous[0].WithListed(listed)
 		verdict, _ := c.judge(t.Context(), trees{s.chunks, data})
 		if s.cat.Listings.Judge(s.tx, c.conclude(verdict)...); !s.verdict(bad).Pending() {
 			t.Errorf("%s, and the verdict is not pending", name)

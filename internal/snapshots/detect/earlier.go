@@ -82,7 +82,7 @@ func prepare(cat *catalog.Catalog, r kv.Reader, id record.ID) *comparison {
 	return f.comparison
 }
 
-func exists(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Expired && !e.Lost() }
+func exists(e *catalog.Entry) bool { return !e.ID.IsZero() && !e.Expired() && !e.Lost() }
 
 func daysBetween(was, now *record.Snapshot) int {
 	return max(0, int(now.Time.Sub(was.Time)/(24*time.Hour)))
@@ -169,7 +169,7 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 		if len(seen) == maxJobs {
 			return
 		}
-		if job := other.Snapshot.Job(); other.Listed && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
+		if job := other.Snapshot.Job(); other.Listed() && !seen[job] && daysBetween(&other.Snapshot, f.now) < distantDays {
 			seen[job] = true
 			g := finder{&comparison{now: f.now, subject: f.subject, revises: f.revises, marksSuspects: f.marksSuspects}, f.cat, f.r}
 			g.add(other, 0)
@@ -180,7 +180,7 @@ func (f finder) addOtherJobs(e *catalog.Entry) {
 
 // add takes in a previous snapshot and those that it keeps. It reports whether that one answers for its ancestors.
 func (f finder) add(e catalog.Entry, skipped int) (enough bool) {
-	enough = e.Listed && e.Verdict.Judged
+	enough = e.Listed() && e.Verdict.Judged
 	if !enough && len(f.previous) >= maxKeeps {
 		return false
 	}

@@ -99,14 +99,14 @@ func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round 
 func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopened []record.Judgement) {
 	jobs, absent := map[record.Job][]*catalog.Entry{}, map[record.ID]bool{}
 	for e := range cat.Snapshots.Dataset(r, name.Host, name.Dataset) {
-		jobs[e.Snapshot.Job()], absent[e.ID] = append(jobs[e.Snapshot.Job()], &e), exists(&e) && !e.Listed
+		jobs[e.Snapshot.Job()], absent[e.ID] = append(jobs[e.Snapshot.Job()], &e), e.Pending() && !e.Lost()
 	}
 	for _, job := range jobs {
 		outdated := Outdated(job)
 		var first *catalog.Entry
 		for _, e := range slices.Backward(job) {
 			v := e.Verdict
-			readable := v.Pending() && e.Listed && !slices.ContainsFunc(v.Keeps, func(k record.Kept) bool { return k.Unread && absent[k.ID] })
+			readable := v.Pending() && e.Listed() && !slices.ContainsFunc(v.Keeps, func(k record.Kept) bool { return k.Unread && absent[k.ID] })
 			notFirst := len(v.Compared) == 0 && first != nil && first.Snapshot.Order < e.Snapshot.Order
 			if missed, is := outdated[e.ID]; is || settled(e) && (readable || notFirst) {
 				reopened = append(reopened, record.Judgement{ID: e.ID, Verdict: v.Reopened(missed...)})

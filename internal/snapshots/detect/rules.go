@@ -42,7 +42,7 @@ func (c *comparison) judge(ctx context.Context, t trees) (record.Verdict, error)
 	var failed error
 	diffs := map[*earlier]difference{}
 	measure := func(e *earlier) {
-		if !e.Listed {
+		if !e.Listed() {
 			return
 		}
 		d, err := t.measure(ctx, &e.Snapshot, c.now)

@@ -101,7 +101,7 @@ func (g *Gate) Reconfirm(ctx context.Context, u Reuse) error {
 
 // Unexpired refuses to call a snapshot saved that is in the trash.
 func Unexpired(e *catalog.Entry) error {
-	if e.Expired {
+	if e.Expired() {
 		return rpc.Errorf(rpc.NotFound, "snapshot %s was saved, but has since been forgotten or has expired: repeat the command, or run `meshvault undelete %[1]s`", e.ID.Short())
 	}
 	return nil

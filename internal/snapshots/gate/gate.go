@@ -101,11 +101,11 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 		proof.At = at
 		base, _ = g.rules.Catalog.Snapshots.Lookup(r, c.Base)
 		// Otherwise the base itself may need a pack that is lost, or one failure from it.
-		if base.Listed && g.store.Health.SoundFor(r, base.Snapshot.Host) {
+		if base.Listed() && g.store.Health.SoundFor(r, base.Snapshot.Host) {
 			shortcut, proof.Trusted = base.Snapshot.Root, base.Snapshot.Host
 		}
 	})
-	if !c.Base.IsZero() && !base.Listed {
+	if !c.Base.IsZero() && !base.Listed() {
 		return nil, ErrBaseGone
 	}
 

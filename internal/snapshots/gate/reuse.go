@@ -117,7 +117,7 @@ func (c *rotCheck) findBetterCopy(ctx context.Context) bool {
 		return false
 	}
 	e := c.copiedElsewhere(ctx, c.Reuse, true)
-	better := e.Listed && (!c.copied.Listed || e.Snapshot.Order > c.copied.Snapshot.Order)
+	better := e.Listed() && (!c.copied.Listed() || e.Snapshot.Order > c.copied.Snapshot.Order)
 	if better {
 		c.copied = e
 	}

@@ -82,7 +82,7 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 				opened.Base = imported.ID
 			}
 		}
-		if e, _ := u.Catalog.Snapshots.Lookup(tx, o.Prefer); e.Listed && !e.Expired && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
+		if e, _ := u.Catalog.Snapshots.Lookup(tx, o.Prefer); e.Listed() && !e.Expired() && e.Snapshot.Host == o.Host && e.Snapshot.Dataset == o.Dataset {
 			opened.Base = o.Prefer
 		}
 		if o.Afresh {

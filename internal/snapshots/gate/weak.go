@@ -31,7 +31,7 @@ const (
 func (g *Gate) repairBase(ctx context.Context, id record.ID) {
 	var weak map[packtable.Number]bool
 	g.group.Look(func(r kv.Reader) {
-		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, id); base.Listed {
+		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, id); base.Listed() {
 			weak = g.store.Health.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
 		}
 	})

@@ -16,7 +16,7 @@ func AddJobs(resp *api.JobsResponse, req *api.JobsRequest, entries []catalog.Ent
 	// histories[0] has all snapshots. It counts for the jobs whose newest has no machine.
 	cloned, histories := catalog.Cloned(entries), map[record.Machine][]api.SnapshotInfo{}
 	for _, e := range entries {
-		if info := (api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Cloned: cloned}); !e.Expired && match(&e.Snapshot) {
+		if info := (api.SnapshotInfo{ID: e.ID, Snapshot: e.Snapshot, Verdict: e.Verdict, Sites: e.Sites, Cloned: cloned}); !e.Expired() && match(&e.Snapshot) {
 			histories[0] = append(histories[0], info)
 			if machine := info.History().Machine; machine != 0 {
 				histories[machine] = append(histories[machine], info)

@@ -47,7 +47,7 @@ func (c *Choice) Search(lists ...iter.Seq[*catalog.Entry]) {
 	for _, list := range lists {
 		for e := range list {
 			found := c.consider(e)
-			if (found || !e.Expired && c.matches(e)) && Later(e, newest) {
+			if (found || !e.Expired() && c.matches(e)) && Later(e, newest) {
 				newest = e
 			}
 			if found {
@@ -72,7 +72,7 @@ func (c *Choice) Search(lists ...iter.Seq[*catalog.Entry]) {
 	}
 	seen := map[record.Machine]bool{}
 	for i := range all {
-		if e := &all[i]; !seen[e.Snapshot.Machine] && !e.Expired && c.matches(e) {
+		if e := &all[i]; !seen[e.Snapshot.Machine] && !e.Expired() && c.matches(e) {
 			whole.Machine, seen[e.Snapshot.Machine] = e.Snapshot.Machine, true
 			c.heads = append(c.heads, head{whole, e})
 		}
@@ -111,7 +111,7 @@ func (c *Choice) rivals() (rivals []head) {
 func (c *Choice) Stands(ctx context.Context, nodes chunk.Source) (bool, error) {
 	stands := true
 	for _, h := range append(c.rivals(), head{Entry: c.Listed}) {
-		if h.Entry == nil || !h.Listed {
+		if h.Entry == nil || !h.Listed() {
 			continue
 		}
 		named, err := c.Among.Check(ctx, nodes, &h.Snapshot)
@@ -132,11 +132,11 @@ func (c *Choice) matches(e *catalog.Entry) bool {
 func (c *Choice) consider(e *catalog.Entry) bool {
 	switch {
 	case !c.matches(e):
-	case e.Expired && (Later(e, c.Pending) || !c.StandsIn(e.ID)):
+	case e.Expired() && (Later(e, c.Pending) || !c.StandsIn(e.ID)):
 		if Later(e, c.Listed) && len(c.Trashed) < maxTrashed {
 			c.Trashed = append(c.Trashed, e)
 		}
-	case !e.Listed:
+	case !e.Listed():
 		if Later(e, c.Pending) {
 			c.Pending = e
 		}

@@ -97,7 +97,10 @@ func (c *Catalog) Snapshots() iter.Seq[catalog.Entry] {
 	return func(yield func(catalog.Entry) bool) {
 		all := c.queries()
 		for e := range all.Roots(&c.rows) {
-			if e.Listed = e.Listed || all.Withdrawn(&c.rows, e.ID); !yield(e) {
+			if !e.Listed() && all.Withdrawn(&c.rows, e.ID) {
+				e.State = e.WithListed(true)
+			}
+			if !yield(e) {
 				return
 			}
 		}

@@ -32,7 +32,7 @@ func RootsOf(entries iter.Seq[catalog.Entry]) iter.Seq2[*catalog.Entry, Root] {
 			if e.Snapshot.Host != last.Host || e.Snapshot.Dataset != last.Dataset {
 				last, dataset = e.Snapshot, dataset+1
 			}
-			if !yield(&e, Root{e.ID, e.Snapshot.Root, e.Listed, dataset}) {
+			if !yield(&e, Root{e.ID, e.Snapshot.Root, e.Listed(), dataset}) {
 				return
 			}
 		}

@@ -141,11 +141,11 @@ func (v *Verifier) runCheck(ctx context.Context, req *api.CheckRequest) (*api.Ch
 	resp.Snapshots, resp.ReadBytes = in.snapshots, in.read
 	v.Group.Look(func(r kv.Reader) {
 		resp.Damage = v.describeLosses(r, in.found, func(e *catalog.Entry) bool {
-			if _, news := in.found[e.ID]; !news && e.LostInTrash() && !e.Refetched {
+			if _, news := in.found[e.ID]; !news && e.LostInTrash() && !e.Refetched() {
 				resp.LostInTrash++ // To forget a snapshot is how an operator accepts its loss.
 				return false
 			}
-			return !e.Expired || e.Undeletable
+			return !e.Expired() || e.Undeletable
 		})
 	})
 	return resp, nil

@@ -66,7 +66,7 @@ func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]los
 // healed reports whether the record of a snapshot's damage is out of date.
 func healed(cat *catalog.Catalog, r kv.Reader, id record.ID) bool {
 	e, known := cat.Snapshots.Lookup(r, id)
-	return !known || e.Listed
+	return !known || e.Listed()
 }
 
 // AllHealed reports whether each snapshot that was hidden for damage is listed again, or has been freed.
@@ -117,7 +117,7 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, c
 			files := l.Files.open(v.Sealer)
 			damage.Damaged = append(damage.Damaged, api.Damaged{
 				Brief: api.BriefOf(l.ID, &e.Snapshot), Files: append([]string{}, files.Paths...), MoreFiles: files.More,
-				Sites: append([]string{}, e.Sites...), InTrash: e.Expired,
+				Sites: append([]string{}, e.Sites...), InTrash: e.Expired(),
 			})
 		}
 	}
@@ -126,7 +126,7 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, c
 
 // Damage returns the site's damaged snapshots that have not expired, with or without the names of their files. It works at any node.
 func (v *Verifier) Damage(withNames bool) (damage api.Damage) {
-	unexpired := func(e *catalog.Entry) bool { return !e.Expired }
+	unexpired := func(e *catalog.Entry) bool { return !e.Expired() }
 	v.Group.Look(func(r kv.Reader) { damage = v.describeLosses(r, nil, unexpired) })
 	for i := range damage.Damaged {
 		if d := &damage.Damaged[i]; !withNames {

@@ -94,7 +94,7 @@ func (v *Verifier) surveyHost(ctx context.Context, host string, pacer *pace.Pace
 	var roots []chunk.Name
 	if err := v.Group.Read(ctx, func(r kv.Reader) error {
 		for e := range v.Catalog.Snapshots.Dataset(r, host, "") {
-			if e.Listed {
+			if e.Listed() {
 				roots = append(roots, e.Snapshot.Root)
 			}
 		}

@@ -85,7 +85,7 @@ func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position, dee
 		since, awaited := s.pending[id]
 		for _, name := range w.tree(e.Snapshot.Root) {
 			switch limit, lost := gone[name]; {
-			case lost && e.Listed:
+			case lost && e.Listed():
 				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which it lists", s.name(), deed, name, id)
 			case lost && awaited && since < limit:
 				w.Violate(checker.Kept, "%s %s its last copy of chunk %.16s of snapshot %.16s, which is pending", s.name(), deed, name, id)
@@ -97,7 +97,7 @@ func (w *Watcher) judgeLoss(s *site, gone map[chunk.Name]consensus.Position, dee
 // judgeListings demands that a site lists a snapshot only with every chunk in a pack that can lose another node.
 func (w *Watcher) judgeListings(s *site, before *state) {
 	for id, e := range s.snapshots {
-		if old := before.snapshots[id]; !e.Listed || old != nil && old.Listed || before.snapshots == nil {
+		if old := before.snapshots[id]; !e.Listed() || old != nil && old.Listed() || before.snapshots == nil {
 			continue
 		}
 		names := w.tree(e.Snapshot.Root)

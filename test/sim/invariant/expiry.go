@@ -158,7 +158,7 @@ func (w *Watcher) judgeRevival(s *site, id record.ID, at record.Dot) {
 	// A site that has forgotten its release can't bind the others. It must have the snapshot for them to fetch.
 	// So must one that takes back a release because a later snapshot is lost, and one that joined after a release.
 	e := s.snapshots[id]
-	supplies := e != nil && e.Listed && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e) || !s.released[id] && w.joinedAfterRelease(s, id))
+	supplies := e != nil && e.Listed() && (!s.synced && s.forgotten[id] || (s.released[id] || w.boundElsewhere(s, id)) && s.hasLostLater(e) || !s.released[id] && w.joinedAfterRelease(s, id))
 	r.binding = !supplies && w.inGoodStanding(s) && !w.forgetful && !slices.ContainsFunc(w.revivals[id], func(earlier *revival) bool {
 		return !earlier.binding || earlier.author.era != earlier.era || len(w.changes[earlier.author.name()]) > 0
 	})
@@ -195,11 +195,11 @@ func (w *Watcher) boundElsewhere(s *site, id record.ID) bool {
 // judgeRelease demands that a site lets go of what a policy has expired only while it offers something later.
 // For a full site it is enough that another does, if it still has some other snapshot of the dataset.
 func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
-	if e != nil && e.Listed && e.Snapshot.Kind == record.KindSeal {
+	if e != nil && e.Listed() && e.Snapshot.Kind == record.KindSeal {
 		w.judgeSealRelease(s, e)
 		return
 	}
-	if e == nil || !e.Listed || !e.Expired || w.manual[datasetOf(&e.Snapshot)] {
+	if e == nil || !e.Listed() || !e.Expired() || w.manual[datasetOf(&e.Snapshot)] {
 		return
 	}
 	var elsewhere, hasOther bool
@@ -208,7 +208,7 @@ func (w *Watcher) judgeRelease(s *site, e *catalog.Entry) {
 			continue
 		}
 		later := other.Snapshot.Compare(&e.Snapshot) > 0
-		elsewhere, hasOther = elsewhere || later && !other.Expired && !other.Lost(), hasOther || other.ID != e.ID && other.Listed && !other.Released
+		elsewhere, hasOther = elsewhere || later && !other.Expired() && !other.Lost(), hasOther || other.ID != e.ID && other.Listed() && !other.Released
 		if later && other.Visible() || elsewhere && hasOther && slices.Contains(w.saidFull, s.name()) {
 			return
 		}

@@ -29,7 +29,7 @@ func TestAnAddedSiteMayUndeleteOnlyWhatWasReleasedBeforeItJoined(t *testing.T) {
 		}
 		a.freed[id] = true
 		b.vector, b.members, b.synced = a.vector, map[string]bool{"a": true, "b": true}, true
-		b.snapshots = map[record.ID]*catalog.Entry{id: {ID: id, Snapshot: snapshot, Listed: c.listed}}
+		b.snapshots = map[record.ID]*catalog.Entry{id: {ID: id, Snapshot: snapshot, State: catalog.StateOf(c.listed, false)}}
 		w.judgeRevival(b, id, record.Dot{Log: 2, Seq: 1})
 		if allowed := len(w.Violations) == 0; allowed != c.allowed {
 			t.Errorf("%s: the undelete is allowed: %t", name, allowed)

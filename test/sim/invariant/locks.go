@@ -49,7 +49,7 @@ func (w *Watcher) judgeLocks(s *site, before *state, written []*record.Record) {
 		}
 		for _, born := range r.Body.Release {
 			id := w.lives[born].id
-			if was, is := before.snapshots[id], s.snapshots[id]; was != nil && was.Listed && (is == nil || is.Released) {
+			if was, is := before.snapshots[id], s.snapshots[id]; was != nil && was.Listed() && (is == nil || is.Released) {
 				judge(id, "%s has released snapshot %.16s, %v after it heard of a lock of %v")
 			}
 		}

@@ -237,10 +237,10 @@ func (s *site) noteNodes(before *state) {
 }
 
 func (s *site) notePending(position uint64) {
-	awaited := func(e *catalog.Entry) bool { return e != nil && !e.Listed && !e.Expired && !e.Lost() }
+	awaited := func(e *catalog.Entry) bool { return e != nil && e.Pending() && !e.Lost() }
 	maps.DeleteFunc(s.pending, func(id record.ID, _ uint64) bool { return !awaited(s.snapshots[id]) })
 	for id, e := range s.snapshots {
-		if e.Listed {
+		if e.Listed() {
 			delete(s.begun, e.Snapshot.Key) // If it is ever listed again, that is new work.
 		} else {
 			s.noteBegun(e.Snapshot.Key)
@@ -273,7 +273,7 @@ func (w *Watcher) Lacking(a, b int) (id record.ID, lacks bool) {
 	for _, pair := range [][2]*site{{w.sites[a], w.sites[b]}, {w.sites[b], w.sites[a]}} {
 		for id, e := range pair[0].snapshots {
 			there, isSeal := pair[1].snapshots[id], e.Snapshot.Kind == record.KindSeal
-			if e.Visible() && (isSeal && !w.showsWritesOf(pair[1], e) || !isSeal && (there == nil || !there.Listed)) {
+			if e.Visible() && (isSeal && !w.showsWritesOf(pair[1], e) || !isSeal && (there == nil || !there.Listed())) {
 				return id, true
 			}
 		}

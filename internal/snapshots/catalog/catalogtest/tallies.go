@@ -27,12 +27,12 @@ func CheckTallies(c *catalog.Catalog, r kv.Reader) error {
 		all = append(all, catalog.Trashed{Entry: e})
 	}
 	for _, e := range all {
-		if e.Listed {
+		if e.Listed() {
 			e.Sites, e.Holders = nil, nil
 		}
 		add(scanned, catalog.Tally{
-			Snapshots: 1, Bytes: e.Snapshot.Bytes, Expired: e.Expired, Listed: e.Listed, Undeletable: e.Undeletable, Refetched: e.Refetched,
-			Salvaged: e.Salvaged, Sites: e.Sites, Holders: e.Holders, Damaged: e.Damaged, WaitingFor: e.WaitingFor,
+			Snapshots: 1, Bytes: e.Snapshot.Bytes, State: e.State, Undeletable: e.Undeletable,
+			Sites: e.Sites, Holders: e.Holders, Damaged: e.Damaged, WaitingFor: e.WaitingFor,
 		})
 	}
 	if !maps.Equal(kept, scanned) {
