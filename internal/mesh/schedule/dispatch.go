@@ -18,9 +18,6 @@ const (
 	// A link that is too slow to be given anything gets one segment each probeEvery, and
 	// at least probeTime for it, to find out whether it still is.
 	probeEvery, probeTime = 10 * time.Second, 3 * time.Second
-	// backlogAfter is the queue, in time on the links, from which all of it counts as a backlog.
-	// So does all on a link that has been busy for that long, since only part of a queue is known at a time.
-	backlogAfter = 10 * time.Second
 )
 
 // Fetch is one try at a segment.
@@ -29,7 +26,7 @@ type Fetch struct {
 	From Source
 	// Inline says that its Body is to be used, so that no link is.
 	Inline bool
-	// Backlog says that it may make way for other traffic: its backup was missed, or it is part of a long queue.
+	// Backlog says that it is none of tonight's data, and so makes way for other traffic.
 	Backlog bool
 	// Patience is how long it should take at the very most.
 	Patience time.Duration
@@ -138,11 +135,6 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	if seg.Plan == nil && (seg.class == thisRound || seg.class == nextRound) {
 		t.of.spent += int64(seg.Size)
 	}
-	if len(l.flying) == 0 && now.Sub(l.started) > backlogAfter/2 {
-		l.busySince = now
-	}
-	long := s.Drain() > backlogAfter || now.Sub(l.busySince) > backlogAfter
-	backlog := seg.class != urgent && (seg.class == history || !t.Offered() || long)
 	for i := range seg.sources {
 		if other := &seg.sources[i]; other.onTrial {
 			other.recalled, other.onTrial = false, false
@@ -154,7 +146,7 @@ func (s *Scheduler) start(now time.Time, seg *Segment, l *Link) Fetch {
 	seg.state, seg.flight = moving, l.start(now, seg, size)
 	seg.flight.probe, seg.flight.onCredit = probe, onCredit
 	s.inbound.spend(size)
-	return Fetch{Segment: seg, From: from.Source, Backlog: backlog, Patience: l.patience() << seg.Failures}
+	return Fetch{Segment: seg, From: from.Source, Backlog: seg.isBacklog(), Patience: l.patience() << seg.Failures}
 }
 
 // likely returns the bytes that a segment will probably move. A delta's size is not

@@ -63,8 +63,8 @@ type Link struct {
 	overhead  time.Duration
 	delivered int64
 	recent    []reading // oldest first
-	// started is when it last began a segment, and busySince when it last did after a rest.
-	started, busySince, restUntil time.Time
+	// started is when it last began a segment.
+	started, restUntil time.Time
 	// stalled is when a request last failed after a long wait, unless something has arrived since.
 	stalled time.Time
 	limit   allowance

@@ -61,6 +61,8 @@ type site struct {
 	// checks counts them, and mostNames is the most that the queue has held.
 	checks, mostNames int
 	cap               float64
+	// asked counts the bytes that it has asked for, by whether they were a backlog.
+	asked map[bool]int
 }
 
 type line struct {
@@ -104,6 +106,7 @@ func newMesh(t *testing.T, sites int) *mesh {
 	for i := range sites {
 		m.sites = append(m.sites, &site{
 			Scheduler: New(uint64(i)), index: i, held: set[segment.ID]{}, flying: map[*Segment]*request{}, known: map[record.ID]*snapshot{},
+			asked: map[bool]int{},
 		})
 	}
 	m.every(tick, m.tune)
@@ -346,6 +349,7 @@ func (m *mesh) fetch(s *site, f Fetch) {
 		return
 	}
 	began := m.now
+	s.asked[f.Backlog] += r.size
 	r.arrive = func() {
 		if f.Plan != nil {
 			delete(s.flying, f.Segment)

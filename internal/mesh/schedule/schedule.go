@@ -145,7 +145,7 @@ func (s *Scheduler) Idle() bool {
 // Status describes what a site lacks.
 type Status struct {
 	// Fresh are the pending snapshots that are hurried, or are their job's newest and
-	// were heard to be made. Backlog are the others.
+	// are tonight's. Backlog are the others.
 	Fresh, Backlog int
 	// Oldest is when the first of them became pending, or zero.
 	Oldest time.Time
@@ -163,7 +163,7 @@ func (s *Scheduler) Status() (st Status) {
 		if t.lost && t.stage == parked {
 			continue
 		}
-		if t.class == urgent || t.of.latest() == t && t.Offered() {
+		if t.class == urgent || t.of.latest() == t && (t.Offered() || !t.missed) {
 			st.Fresh++
 		} else {
 			st.Backlog++

@@ -89,6 +89,8 @@ type Transfer struct {
 	// origin is the site that offered it, if one did, and heard when that last spoke of it.
 	origin string
 	heard  time.Time
+	// missed says that what it lacks beyond its offers is from earlier nights. See wasMissed.
+	missed bool
 	// offeredBytes and fetchedSize sum the Size of its offers and of its segments that have come.
 	offeredBytes, fetchedSize int64
 	// entered says that the night's account has it. arrivedEarly is what came before that.
@@ -272,6 +274,9 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		s.night.heardOf(now, max(t.Cost-t.offeredBytes, 0))
 		s.join(now, t)
 		added = append(added, t)
+	}
+	for _, t := range added {
+		t.missed = s.wasMissed(now, t)
 	}
 	s.enqueue(now, added...)
 }

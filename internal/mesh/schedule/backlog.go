@@ -1,0 +1,29 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+)
+
+// Tonight's data competes with other traffic for its share of a link, and a backlog makes way. Which of the two a segment
+// is never depends on the queue, which is hours long in an ordinary night. journal/tonights-share.md has the options.
+
+// tonightFor is how long after its commit a snapshot whose backup was not heard can still be tonight's.
+const tonightFor = 24 * time.Hour
+
+// wasMissed reports whether a snapshot that has just become pending needs data of earlier nights: it is old, or it builds on
+// one that the site has missed or will never get. Offers alone can't tell. A new leader has heard none, and a site takes no more
+// once its memory for them is full, which happens within the first hour of a large night.
+func (s *Scheduler) wasMissed(now time.Time, t *Transfer) bool {
+	return t.Unbounded || !t.Offered() && now.Sub(t.Time) > tonightFor || slices.ContainsFunc(t.Parents, func(id record.ID) bool {
+		parent := s.byID[id]
+		return parent != nil && (parent.missed || !parent.Offered())
+	})
+}
+
+// isBacklog reports whether the segment is of a superseded snapshot, or is part of what its snapshot has missed.
+func (seg *Segment) isBacklog() bool {
+	return seg.class == history || seg.class != urgent && !seg.Offered && seg.Transfer.missed
+}
