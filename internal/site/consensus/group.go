@@ -100,6 +100,7 @@ type Group struct {
 	endings  endings
 	activity activity
 	wakes    gauge
+	bulk     bulkLane
 	// origins has the *rpc.Change for the Call of each Origin.
 	origins sync.Map
 	// choked is what mostChoked last said.
@@ -146,11 +147,11 @@ func Open(cfg Config) (*Group, error) {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
 	g := &Group{cfg: cfg, disk: d, entries: entries, changing: make(chan struct{}, 1)}
-	g.activity.began = time.Now()
+	g.activity.began, g.bulk.turn = time.Now(), make(chan struct{}, 1)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
 		disk: d, commands: commands, onColdStart: cfg.OnColdStart, onNewLeader: cfg.OnNewLeader,
-		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity, latest: cfg.Latest,
+		onChecksum: g.startChecksum, halt: g.stop, activity: &g.activity, bulk: &g.bulk, latest: cfg.Latest,
 	}
 	g.state.load()
 	if err := g.state.refuse(g.formatOnDisk()); err != nil {

@@ -32,7 +32,9 @@ func (s sighting) isLate(r kv.Reader) bool {
 // propose commits a command, or a change of the membership, for whomever ctx serves.
 func (g *Group) propose(ctx context.Context, kind string, body []byte) (any, error) {
 	try := func(s sighting) (outcome, error) {
-		return withReplica(ctx, g, func(r *replica) (outcome, error) { return r.propose(ctx, kind, body, s) })
+		return g.inTurn(ctx, func() (outcome, error) {
+			return withReplica(ctx, g, func(r *replica) (outcome, error) { return r.propose(ctx, kind, body, s) })
+		})
 	}
 	call := rpc.ChangeOf(ctx)
 	if call == nil || len(call.Objects) == 0 || g.Format() < changes.Format {

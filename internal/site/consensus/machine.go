@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -45,6 +46,7 @@ type machine struct {
 	// halt stops the member.
 	halt     func(error)
 	activity *activity
+	bulk     *bulkLane
 	latest   version.Format
 
 	mu      sync.Mutex // held to apply, truncate or replace
@@ -112,6 +114,7 @@ type outcome struct {
 	result any
 	err    error
 	steps  []*pb.ConfChange
+	took   time.Duration
 }
 
 // apply applies those of the entries that are new, until ctx ends.
@@ -138,7 +141,11 @@ func (m *machine) applyOrHalt(outcomes []outcome, before *head, entry *pb.Entry)
 			m.halt(fmt.Errorf("%w, at position %d: %v\n%s", ErrCannotApply, entry.GetIndex(), p, debug.Stack()))
 		}
 	}()
-	return append(outcomes, m.applyEntry(before, entry))
+	began := time.Now()
+	o := m.applyEntry(before, entry)
+	o.took = time.Since(began)
+	m.bulk.note(o.took)
+	return append(outcomes, o)
 }
 
 func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {

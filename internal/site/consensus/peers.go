@@ -94,6 +94,7 @@ type stage struct {
 	Ready   bool
 	Leads   bool
 	Lags    bool `cbor:",omitzero"`
+	Behind  bool `cbor:",omitzero"` // bulk work should wait for its applier
 }
 
 var helloMethod = rpc.Method[hello, hello]{Path: "/consensus/hello", Allow: rpc.SiteNodes, MaxBytes: 64 << 10, Prompt: true}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ type replica struct {
 
 	ready   atomic.Bool
 	lags    atomic.Bool
+	behind  atomic.Bool   // see noteBacklog
 	termLed atomic.Uint64 // nonzero while this run leads, and has applied an entry of its term
 	lead    atomic.Uint64
 	heard   atomic.Pointer[time.Time] // when the leader last spoke, or else when the replica started
@@ -70,9 +72,22 @@ type replica struct {
 type diskQueue struct {
 	waiting []*pb.Message
 	wake    chan struct{}
+	// since is when the first of waiting came, and takenSince the same for those that the goroutine has. Either may be zero.
+	since, takenSince time.Time
+}
+
+// waited returns for how long the oldest request has been unfinished.
+func (q *diskQueue) waited() time.Duration {
+	if first := cmp.Or(q.takenSince, q.since); !first.IsZero() {
+		return time.Since(first)
+	}
+	return 0
 }
 
 func (q *diskQueue) push(m *pb.Message) {
+	if len(q.waiting) == 0 {
+		q.since = time.Now()
+	}
 	q.waiting = append(q.waiting, m)
 	wait.Wake(q.wake)
 }
@@ -239,6 +254,7 @@ func (r *replica) keepTime() {
 			r.retryRead()
 			r.pace.check(r.g.entries.lastID().Index, r.raft.BasicStatus().GetCommit())
 			r.updateRole()
+			r.noteBacklog()
 			behind, backlogged = r.diskLags(), r.backlogged()
 		})
 		applying.check(r.g.Applied(), r.g.furthestVoter())
@@ -287,8 +303,11 @@ func (r *replica) drain(q *diskQueue, work func([]*pb.Message)) {
 		case <-q.wake:
 		}
 		var requests []*pb.Message
-		r.do(func() { requests, q.waiting = q.waiting, nil })
+		r.do(func() { requests, q.waiting, q.takenSince, q.since = q.waiting, nil, q.since, time.Time{} })
 		work(requests)
+		r.mu.Lock()
+		q.takenSince = time.Time{}
+		r.mu.Unlock()
 	}
 }
 

@@ -129,7 +129,7 @@ func (g *Group) hello() hello {
 	}
 	if r := run.replica.Load(); r != nil {
 		h.Lineage = head.membership.Lineage
-		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0, Lags: r.lags.Load()}
+		h.Stage = stage{Running: true, Led: r.leader() != 0, Ready: r.ready.Load(), Leads: r.termLed.Load() != 0, Lags: r.lags.Load(), Behind: r.behind.Load()}
 		h.Unreached = g.unreachedMembers(head.membership)
 	} else if len(run.memberships) == 0 {
 		h.Expects = g.cfg.expects()

@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// The log is applied in order, on one thread, so a commit waits for all that is ahead of it. Work that comes
+// in bursts therefore waits outside the log, where commits pass it. See journal/bulk-work.md.
+//
+//   - Its entries are sized to take the applier about partCost each.
+//   - A node has one of them under way at a time.
+//   - After any costly entry, whoever proposed it, bulk work leaves the applier alone for half as long as that took.
+//   - It also waits while the applier of any current node is behind, so the slowest node sets the pace.
+//   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
+const (
+	partCost    = 8 * time.Millisecond
+	longestRest = 100 * time.Millisecond
+	// An applier is behind from when a committed entry has waited behindAfter for it, until none has waited over a tick.
+	behindAfter = 100 * time.Millisecond
+)
+
+// Bulk is one kind of work that comes in bursts, and whose entries can be made smaller. Each kind is a package's variable.
+type Bulk struct {
+	// Least and Most bound the items of an entry. Least should take the applier a few milliseconds,
+	// and keeps an entry worth its fixed costs on a slow machine.
+	Least, Most int
+}
+
+// Step calls propose, which should make an entry of at most so many items, and returns how many it had.
+// Whatever it proposes under its context waits for the turn of bulk work.
+func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) error {
+	size, cost := b.Least, new(atomic.Int64)
+	if last, ok := g.bulk.sizes.Load(b); ok {
+		size = last.(int) //nolint:forcetypeassert // Only this method stores them.
+	}
+	items, err := propose(context.WithValue(ctx, bulkKey{}, cost), size)
+	if err == nil && items > 0 {
+		g.bulk.sizes.Store(b, b.resize(size, items, time.Duration(cost.Load())))
+	}
+	return err
+}
+
+// resize returns the size of the next entry, after one that had room for size items. It shrinks at once and grows by steps, since items differ.
+func (b *Bulk) resize(size, items int, cost time.Duration) int {
+	fitting := int(int64(items) * int64(partCost) / int64(max(cost, 1)))
+	if cost <= partCost {
+		fitting = max(size, min(fitting, items+items/4+1))
+	}
+	return max(b.Least, min(fitting, b.Most))
+}
+
+// InParts calls propose for one part of the items after another, each as a Step. It stops at the first error.
+func InParts[T any](ctx context.Context, g *Group, b *Bulk, items []T, propose func(ctx context.Context, part []T) error) (err error) {
+	for len(items) > 0 && err == nil {
+		err = b.Step(ctx, g, func(ctx context.Context, most int) (int, error) {
+			part := slices.Clip(items[:min(most, len(items))])
+			items = items[len(part):]
+			return len(part), propose(ctx, part)
+		})
+	}
+	return err
+}
+
+// bulkKey has, in the context of a Step, the sum of the times that its entries took to apply.
+type bulkKey struct{}
+
+// bulkLane is where a node's bulk work waits.
+type bulkLane struct {
+	// turn holds a token while a bulk entry rests or is under way.
+	turn chan struct{}
+	// sizes has the next size for each *Bulk.
+	sizes sync.Map
+	// restEnds, unless nil, is when the applier has had its rest.
+	restEnds atomic.Pointer[time.Time]
+}
+
+// note takes the time that an entry has just taken to apply. Only the applier calls it.
+func (l *bulkLane) note(took time.Duration) {
+	if took >= partCost/4 {
+		l.restEnds.Store(new(time.Now().Add(min(l.rest()+took/2, longestRest))))
+	}
+}
+
+func (l *bulkLane) rest() time.Duration {
+	if ends := l.restEnds.Load(); ends != nil {
+		return max(time.Until(*ends), 0)
+	}
+	return 0
+}
+
+// inTurn calls propose at once, unless ctx is that of a Step.
+func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (outcome, error) {
+	cost, bulk := ctx.Value(bulkKey{}).(*atomic.Int64)
+	if !bulk {
+		return propose()
+	}
+	select {
+	case g.bulk.turn <- struct{}{}:
+		defer func() { <-g.bulk.turn }()
+	case <-ctx.Done():
+		return outcome{}, gaveUp(ctx.Err())
+	}
+	pause := g.bulk.rest()
+	if g.anyBehind() {
+		pause = longestRest
+	}
+	if pause > 0 && !wait.Sleep(ctx, pause) {
+		return outcome{}, gaveUp(ctx.Err())
+	}
+	o, err := propose()
+	cost.Add(int64(o.took))
+	return o, err
+}
+
+// anyBehind reports whether the applier of a current node is behind. One that lags is given no work, so nobody waits for it.
+func (g *Group) anyBehind() bool {
+	if r := g.replica(); r != nil && r.behind.Load() {
+		return true
+	}
+	return slices.ContainsFunc(g.membership().Members, func(m Member) bool {
+		h, answers := g.peers.at(m.Addr)
+		return answers && h.Stage.Behind && g.IsCurrent(m)
+	})
+}
+
+// noteBacklog works out whether this node's applier is behind, and has the other nodes told if that has changed.
+func (r *replica) noteBacklog() {
+	limit := behindAfter
+	if r.behind.Load() {
+		limit = tick
+	}
+	if behind := r.applies.waited() > limit; r.behind.Swap(behind) != behind {
+		r.g.role.fire()
+	}
+}
