@@ -195,10 +195,7 @@ func (l *Link) probe() []ledger.Step {
 
 func (l *Link) send(now time.Time, request Request) *Exchange {
 	request.Since, request.Batch.To = l.at, l.at.Log
-	x := &Exchange{Request: request, attempt: l.attempt}
-	for _, step := range request.Batch.Steps {
-		x.size += len(step.Record)
-	}
+	x := &Exchange{Request: request, attempt: l.attempt, size: sizeOf(request.Batch.Steps)}
 	l.inFlight, l.bytesInFlight, l.lastSent = l.inFlight+1, l.bytesInFlight+x.size, now
 	x.Bytes = l.bytesInFlight
 	return x

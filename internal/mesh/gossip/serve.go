@@ -6,6 +6,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
@@ -22,6 +23,11 @@ const (
 	grace    = 250 * time.Millisecond
 	maxGrace = time.Second
 )
+
+// A batch of over freshBytes is part of a backlog, which is bulk work. Its items are the bytes of its records.
+const freshBytes = 8 << 10
+
+var backlog = &consensus.Bulk{Least: 4 << 10, Most: 32 << 10}
 
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err := g.mayAnswer(); err != nil {
@@ -52,10 +58,7 @@ func (g *Gossip) Unsealed(r kv.Reader) int {
 // takeInTime is take, but reports the batch as not taken just before its sender would give up.
 // A site that is only slow to apply its log would otherwise count as out of contact.
 func (g *Gossip) takeInTime(ctx context.Context, batch ledger.Batch) (*Reply, error) {
-	patience := replyTimeout * 4 / 5
-	for _, step := range batch.Steps {
-		patience += time.Duration(len(step.Record)) * time.Second / slowRate
-	}
+	patience := replyTimeout*4/5 + time.Duration(sizeOf(batch.Steps))*time.Second/slowRate
 	timed, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	reply, err := g.take(timed, batch)
@@ -71,31 +74,36 @@ func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 	if len(batch.Steps) > 0 && g.staysPaused(ctx) {
 		return intake.Reply(), nil
 	}
+	step := backlog.Step
+	if sizeOf(batch.Steps) <= freshBytes {
+		step = atOnce
+	}
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
 	defer giveUp.Stop()
 	for version, short := uint64(0), uint64(0); ; {
-		changed, moved := g.config.Group.Changed(), false
-		var ready *ledger.Batch
-		g.config.Group.Look(func(r kv.Reader) {
-			if now := ledger.Version(r); now != version {
-				version, moved, ready = now, true, intake.Next(r)
+		changed, moved, stored := g.config.Group.Changed(), false, (*received)(nil)
+		err := step(ctx, g.config.Group, func(ctx context.Context, most int) (size int, err error) {
+			var ready *ledger.Batch
+			g.config.Group.Look(func(r kv.Reader) {
+				if now := ledger.Version(r); now != version {
+					intake.Most = most
+					version, moved, ready = now, true, intake.Next(r)
+				}
+			})
+			if ready == nil {
+				return 0, nil
 			}
+			stored, err = g.receive(ctx, ready, intake.Forgotten)
+			return sizeOf(ready.Steps), err
 		})
-		if ready != nil {
-			if err := g.learn(ctx, intake.Forgotten); err != nil {
-				return nil, err
-			}
-			g.receiving.Add(1)
-			result, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
-			g.receiving.Add(-1)
-			if err != nil {
-				return nil, err
-			}
-			if result.problem != "" {
-				return &Reply{Problem: result.problem}, nil
-			}
-			intake.Stored += result.stored
+		switch {
+		case err != nil:
+			return nil, err
+		case stored != nil && stored.problem != "":
+			return &Reply{Problem: stored.problem}, nil
+		case stored != nil:
+			intake.Stored += stored.stored
 			version = 0
 			continue
 		}
@@ -124,12 +132,37 @@ func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 	}
 }
 
+// atOnce is a Step that does not wait, and has room for a whole batch.
+func atOnce(ctx context.Context, _ *consensus.Group, propose func(context.Context, int) (int, error)) error {
+	_, err := propose(ctx, 0)
+	return err
+}
+
+func (g *Gossip) receive(ctx context.Context, ready *ledger.Batch, forgotten *rebuild.Summary) (*received, error) {
+	if err := g.learn(ctx, forgotten); err != nil {
+		return nil, err
+	}
+	g.receiving.Add(1)
+	defer g.receiving.Add(-1)
+	return g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
+}
+
+// sizeOf returns the bytes of some steps' records.
+func sizeOf(steps []ledger.Step) (size int) {
+	for _, step := range steps {
+		size += len(step.Record)
+	}
+	return size
+}
+
 // Intake is a batch on its way into the receiver's catalog. It does no I/O.
 type Intake struct {
 	// Forgotten, unless nil, must be learnt before the batch that Next returned is received.
 	Forgotten *rebuild.Summary
 	// Stored counts the records that proved to be new when they were received.
 	Stored int
+	// Most, unless it is zero, is the bytes of records after which Next ends a part.
+	Most int
 
 	mesh members.Mesh
 	// rest is what has not been handed out. misdirected means that it is meant for another log.
@@ -150,22 +183,34 @@ func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
 
 // Next returns the records to receive now, or nil if there are none.
 func (in *Intake) Next(r kv.Reader) *ledger.Batch {
-	if in.misdirected = ledger.Now(r).Log != in.rest.To; in.misdirected || len(in.rest.Steps) == 0 {
-		return nil
-	}
-	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 {
-		if !in.verified {
-			ledger.Verify(members.KeyOf, r, in.rest.Steps)
-			in.verified = true
+	in.misdirected = ledger.Now(r).Log != in.rest.To
+	for in.Blocked() {
+		if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 {
+			if !in.verified {
+				ledger.Verify(members.KeyOf, r, in.rest.Steps)
+				in.verified = true
+			}
+			break
 		}
-		return nil
+		if part := in.nextPart(r); part != nil {
+			return part
+		}
 	}
-	sifted := ledger.Sift(members.KeyOf, r, in.rest.Steps)
+	return nil
+}
+
+// nextPart takes at least the first step, which must be ready. It returns nil if the site has all that it took.
+func (in *Intake) nextPart(r kv.Reader) *ledger.Batch {
+	end := 0
+	for size := 0; end < len(in.rest.Steps) && (in.Most == 0 || size < in.Most); end++ {
+		size += len(in.rest.Steps[end].Record)
+	}
+	sifted := ledger.Sift(members.KeyOf, r, in.rest.Steps[:end])
 	in.Forgotten = rebuild.Forgotten(in.mesh, r, sifted)
 	for site, fresh := range sifted.Authors {
 		in.fresh[site] = in.fresh[site] || fresh
 	}
-	in.rest.Steps = sifted.Blocked
+	in.rest.Steps = in.rest.Steps[end-len(sifted.Blocked):]
 	if sifted.Ready == nil {
 		return nil
 	}
