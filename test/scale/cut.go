@@ -128,6 +128,8 @@ type comeback struct {
 	// a night, and it then stores no more than leanRatio.
 	tonight                   time.Duration
 	collected, caughtUp, lean [writingSites]time.Duration
+	// read is the time until a site first has all records of which it knows.
+	read [writingSites]time.Duration
 	// mostStored is the most chunks that a site has had for each live one.
 	mostStored [writingSites]float64
 }
@@ -186,11 +188,15 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 			return nil
 		})
 	}
-	for day, n := 0, first; day < c.set.mostDays && !c.over(); day, n = day+1, (&night{mesh: c.mesh, length: first.length}) {
+	for day, n := 0, first; day < max(c.set.mostDays, 1) && !c.over(); day, n = day+1, (&night{mesh: c.mesh, length: first.length}) {
 		if err := n.play(ctx); err != nil {
 			return err
 		}
 		c.live.Store(c.mesh.live())
+		if c.set.mostDays == 0 {
+			wait.Nap(ctx, c.set.limit, probing.Done())
+			break
+		}
 		if day == 0 {
 			c.notePages(ctx)
 			c.mu.Lock()
@@ -239,6 +245,9 @@ func (c *comeback) watch(ctx context.Context, site int) error {
 			c.mark(&c.collected[site])
 		}
 		unread := slices.ContainsFunc(s.Peers, func(p api.PeerStatus) bool { return !p.InContact || p.Unread > 0 })
+		if !unread {
+			c.mark(&c.read[site])
+		}
 		if heard && !expiring.IsZero() && !unread && s.Snapshots.Pending == 0 {
 			if c.mark(&c.caughtUp[site]); stored <= leanRatio {
 				c.mark(&c.lean[site])
@@ -276,6 +285,11 @@ func (c *comeback) noteFigures() {
 	}
 	tonight, came := latest(c.tonight)
 	c.figures.noteWait("begins_tonight_s", tonight.Seconds(), came)
+	read, came := latest(c.read[farSite])
+	c.figures.noteWait("catalog_far_s", read.Seconds(), came)
+	if c.set.mostDays == 0 {
+		return
+	}
 	noteDays("collects_far_days", c.collected[farSite])
 	noteDays("collects_elsewhere_days", c.collected[:farSite]...)
 	noteDays("caught_up_days", c.caughtUp[:]...)

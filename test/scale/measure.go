@@ -50,14 +50,14 @@ func measureCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, arg
 	flags.Float64Var(&s.speed, "speed", 500, "the `multiple` of the real rate at which nights of 9 hours and days of 24 pass")
 	flags.DurationVar(&s.limit, "limit", 30*time.Minute, "give up each wait whose length is a figure after this long")
 	flags.IntVar(&s.cutNights, "cut", 12, "the `nights` of the cut")
-	flags.IntVar(&s.mostDays, "days", 20, "the most days to play after the return")
+	flags.IntVar(&s.mostDays, "days", 20, "the most days to play after the return; 0 plays only its night")
 	flags.BoolVar(&s.capped, "capped", true, "after the return, cap the far site's links so that a night's data takes all night")
 	flags.IntVar(&s.elections, "elections", 2000, "elections, of all writing sites together")
 	flags.IntVar(&s.oldNights, "expire", 12, "the `nights` to expire at once")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	if s.kit == "" || !(s.speed >= 1 && s.speed <= 1e6) || s.limit <= 0 || min(s.atOnce, s.cutNights, s.mostDays, s.elections, s.oldNights) < 1 {
+	if s.kit == "" || !(s.speed >= 1 && s.speed <= 1e6) || s.limit <= 0 || min(s.atOnce, s.cutNights, s.mostDays+1, s.elections, s.oldNights) < 1 {
 		return errors.New("measure needs --kit, a --speed from 1 to a million, and positive counts and times")
 	}
 	var chosen []act
