@@ -75,7 +75,10 @@ func (s *Store) take(ctx context.Context, step journal.Step) error {
 	for _, p := range step.Points {
 		proof, err := s.Gate.CheckListed(ctx, p.Seal)
 		if err == nil { // The step's own claim is older, so the log refuses that if anything overtakes this one.
-			err = s.Gate.PresentConfirmed(ctx, step.Bucket.Owner, proof, func(gate.Claim) error { return nil })
+			err = s.Gate.PresentConfirmed(ctx, step.Bucket.Owner, proof, func(c gate.Claim) error {
+				step.Claim.Cover(c)
+				return nil
+			})
 		}
 		if err != nil {
 			return err

@@ -19,7 +19,8 @@ func (h *hardware) allDisturbances() []drill.Disturbance {
 	overtaken := drill.Disturbance{Name: "late-reliance", Effect: checker.Stalled, Run: atSite(h.lateReliance)}
 	behind := drill.Disturbance{Name: "late-rebuild", Effect: checker.Stalled, Lasting: true, Run: atSite(h.lateRebuild)}
 	unsynced := drill.Disturbance{Name: "kill-then-cut", Effect: checker.SiteDown, Run: atSite(h.killThenCut)}
-	return append(append(h.commonDisturbances(), h.greyDisturbances()...), overtaken, behind, unsynced)
+	spoiled := drill.Disturbance{Name: "late-claims", Effect: checker.Stalled, Run: atSite(h.lateClaims)}
+	return append(append(h.commonDisturbances(), h.greyDisturbances()...), overtaken, behind, unsynced, spoiled)
 }
 
 func (h *hardware) commonDisturbances() []drill.Disturbance {

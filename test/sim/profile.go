@@ -38,6 +38,7 @@ func profiles() []profile {
 		{"parity", 0, parity},
 		{"latecomers", 0, latecomers},
 		{"reliance", 0, reliance},
+		{"bad-shards", 0, badShards},
 		{"flash", 0, flash},
 		{"power", 0, power},
 		{"locks", 0, locks},

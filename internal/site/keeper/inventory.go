@@ -23,6 +23,8 @@ const (
 	tidyEvery = time.Second
 	// batch bounds the shards that one command names.
 	batch = 1024
+	// badBatch bounds those that one command marks as bad. Each entry of a commit may wait for one such command.
+	badBatch = 128
 	// tableParts is how many ranges of the pack table an inventory shares out among the cores.
 	tableParts = 64
 )
@@ -320,8 +322,10 @@ func (k *Keeper) markBad(ctx context.Context, names []shard.Name) error {
 			return p == nil || lost
 		})
 	})
-	for part := range slices.Chunk(names, batch) {
-		k.Log.Warn("shards are gone or rotten, and will be rebuilt", "count", len(part), "first", part[0].String())
+	if len(names) > 0 {
+		k.Log.Warn("shards are gone or rotten, and will be rebuilt", "count", len(names), "first", names[0].String())
+	}
+	for part := range slices.Chunk(names, badBatch) {
 		if _, err := packtable.MarkBad.Propose(ctx, k.Group, &part); err != nil {
 			return err
 		}

@@ -17,12 +17,20 @@ import (
 // Review returns once the table knows the state of every shard that there was
 // reason to suspect when it was called: one that a read found fault with, or whose
 // file anyone but the node has changed. It costs nothing while there is none.
-var Review = rpc.Method[rpc.Empty, rpc.Empty]{Path: "/store/review", Allow: rpc.SiteNodes}
+var Review = rpc.Method[ReviewRequest, rpc.Empty]{Path: "/store/review", Allow: rpc.SiteNodes}
+
+// ReviewRequest asks for a review.
+type ReviewRequest struct {
+	// Hasty has the call fail at once if the node is in a long review, such as that of a lost disk.
+	Hasty bool `cbor:",omitzero"`
+}
 
 const (
 	// ReviewLimit is the longest that a node reads suspect shards before it leaves
 	// the rest to the scrub. Otherwise copying a large disk would stop backups for days.
 	ReviewLimit = time.Minute
+	// longReview is about as long as a hasty caller would wait.
+	longReview = 500 * time.Millisecond
 	// maxQueued is more shards than that allows.
 	maxQueued = 1 << 18
 	// What is found in reviewBatch shards is one command.
@@ -37,8 +45,9 @@ type reviews struct {
 	// behind is since when there have been queued shards, if there are any.
 	behind       time.Time
 	inventoryDue bool
-	// recount may be read without the turn.
+	// recount and began may be read without the turn. began is nil unless a review is under way.
 	recount atomic.Pointer[recount]
+	began   atomic.Pointer[time.Time]
 }
 
 // recount is an inventory that has ended: the disks as they were before it, and the position after it.
@@ -62,10 +71,13 @@ func (c *recount) lacks(now []shard.DiskStatus) bool {
 }
 
 func (k *Keeper) serveReview() {
-	Review.Handle(k.Mux, func(ctx context.Context, _ *rpc.Empty) (*rpc.Empty, error) {
+	Review.Handle(k.Mux, func(ctx context.Context, req *ReviewRequest) (*rpc.Empty, error) {
 		s := k.standing.Load()
 		if s == nil || !s.counted {
 			return nil, nil // Nothing relies on its old shards yet.
+		}
+		if began := k.reviews.began.Load(); req.Hasty && began != nil && time.Since(*began) > longReview {
+			return nil, rpc.Errorf(rpc.Busy, "node %s is still reviewing its shards", k.Group.Self().Name)
 		}
 		if err := k.reviews.rounds.Do(ctx, func() error { return k.review(ctx, s.node, true) }); err != nil {
 			return nil, rpc.Errorf(rpc.Busy, "node %s can't review its shards: %w", k.Group.Self().Name, err)
@@ -116,6 +128,8 @@ func (k *Keeper) queueReviews(ctx context.Context, self uint64, thorough bool) e
 
 func (k *Keeper) review(ctx context.Context, self uint64, thorough bool) error {
 	r := &k.reviews
+	r.began.Store(new(time.Now()))
+	defer r.began.Store(nil)
 	if err := k.queueReviews(ctx, self, thorough); err != nil {
 		return err
 	}

@@ -172,6 +172,7 @@ func (e *edit) raise(node uint64, to consensus.Position) consensus.Position {
 }
 
 func (e *edit) markBad(files *[]shard.Name) (*rpc.Empty, error) {
+	var noted uint64
 	for _, n := range *files {
 		p := ByID(e.tx, n.Pack)
 		if p == nil {
@@ -179,6 +180,10 @@ func (e *edit) markBad(files *[]shard.Name) (*rpc.Empty, error) {
 		}
 		if i := p.Find(n); i >= 0 && !p.Shards[i].Bad {
 			e.leave(p)
+			if node := p.Shards[i].Node; node != noted {
+				e.noteBadShard(node)
+				noted = node
+			}
 			p.Shards[i].Bad, e.Disturbed = true, e.at
 			e.enter(p)
 		}

@@ -42,6 +42,7 @@ const (
 	kindRemains   = 'k' // pack ID → Pack
 	kindShield    = 'e' // snapshot → the last Number that may hold its chunks. Format 5
 	kindExtended  = 'n' // → the Number up to which all shields have been extended. Format 5
+	kindBadShards = 'y' // → badShards. Format 6
 	kindAccepted  = 'a'
 	kindFence     = 'f' // node → position
 	kindGarbage   = 'x' // node, position, pack ID, nonce → shard.Name

@@ -25,3 +25,12 @@ func (v *View) Only(up map[uint64]bool) *View {
 	}
 	return NewView(v.Self, nodes)
 }
+
+// Except returns the picture in which one more node is down.
+func (v *View) Except(node uint64) *View {
+	up := map[uint64]bool{}
+	for _, n := range v.Nodes {
+		up[n.ID] = n.ID != node
+	}
+	return v.Only(up)
+}

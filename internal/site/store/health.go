@@ -22,9 +22,8 @@ type Health struct {
 	roster *roster.Roster
 	table  *Table
 
-	shapes atomic.Pointer[shapeList]
-	// Patient reviews wait for every node.
-	quickReviews, patientReviews reviews
+	shapes  atomic.Pointer[shapeList]
+	reviews reviews
 }
 
 // View returns the nodes as of their last reports.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,87 +13,149 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// reviews shares one kind of review among concurrent callers.
+// reviews shares the calls for reviews among concurrent callers.
 type reviews struct {
-	rounds wait.Rounds
-	// heard has the nodes that answered in the last round that succeeded.
-	heard atomic.Pointer[map[uint64]bool]
+	// A round of quick asks every node, and last has its answers.
+	quick wait.Rounds
+	last  atomic.Pointer[answers]
+	// patient has a *wait.Rounds for each node that anyone has waited for.
+	patient sync.Map
+}
+
+// answers has an entry for each node that was asked. It is nil if the node has made its review.
+type answers map[uint64]error
+
+var errSilent = rpc.Errorf(rpc.Busy, "a node has yet to review its shards")
+
+// isDead reports whether an answer says that the node has died or is starting.
+func isDead(answer error) bool { return rpc.CodeOf(answer) == rpc.Unavailable }
+
+// view returns the picture in which only the nodes that have made their reviews are up.
+func (a answers) view(v *roster.View) *roster.View {
+	heard := make(map[uint64]bool, len(a))
+	for node, err := range a {
+		heard[node] = err == nil
+	}
+	return v.Only(heard)
+}
+
+// failures returns the answers of the nodes that live, and have made no review.
+func (a answers) failures() (failed []error) {
+	for _, err := range a {
+		if err != nil && !isDead(err) {
+			failed = append(failed, err)
+		}
+	}
+	return failed
 }
 
 // Review has the nodes look into every shard file that they have reason to suspect.
-// What they find is in the site's log when it returns, and so is Disturbed.
+// What they find is in the site's log when it returns.
 // Concurrent callers share one call to each node.
 //
 // One node may fail to answer in time. Whatever it hides, a pack that still
 // seems to have a spare can be read.
 func (h *Health) Review(ctx context.Context) error {
-	_, err := h.review(ctx, &h.quickReviews, roster.Patience)
+	_, err := h.review(ctx)
 	return err
 }
 
-// Witnesses is Review for one who will rely on the nodes. It returns a picture in which only those
-// that answered are up. It waits for a slow one if the picture would be enough only with it.
-func (h *Health) Witnesses(ctx context.Context, enough func(*roster.View) bool) (*roster.View, error) {
-	v, err := h.review(ctx, &h.quickReviews, roster.Patience)
-	if err != nil || enough(v) || !enough(h.roster.View()) {
-		return v, err
+func (h *Health) review(ctx context.Context) (answers, error) {
+	enough := func(a answers) bool { return len(a.failures()) <= 1 }
+	a, err := h.quickReview(ctx)
+	if err == nil && !enough(a) {
+		a, err = h.patientReview(ctx, a, enough)
 	}
-	return h.review(ctx, &h.patientReviews, 2*keeper.ReviewLimit)
+	if err == nil && !enough(a) {
+		return nil, rpc.Errorf(rpc.Busy, "two nodes could not vouch for their shards: %w", a.failures()[0])
+	}
+	return a, err
 }
 
-func (h *Health) review(ctx context.Context, shared *reviews, patience time.Duration) (*roster.View, error) {
-	err := shared.rounds.Do(ctx, func() error {
-		heard, err := h.askForReviews(ctx, patience)
+// Witnesses is Review for one who will rely on the nodes. It returns a picture in which only those
+// that answered are up. It waits for slow ones if the picture would be enough only with them.
+func (h *Health) Witnesses(ctx context.Context, enough func(*roster.View) bool) (*roster.View, error) {
+	a, err := h.quickReview(ctx)
+	if err == nil && !enough(a.view(h.roster.View())) && enough(h.roster.View()) {
+		a, err = h.patientReview(ctx, a, func(a answers) bool { return enough(a.view(h.roster.View())) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.view(h.roster.View()), nil
+}
+
+// quickReview asks every node that is up. Once most have answered, the others get only so much patience.
+func (h *Health) quickReview(ctx context.Context) (answers, error) {
+	err := h.reviews.quick.Do(ctx, func() error {
+		nodes := h.roster.View().Where(func(n *roster.Node) bool { return n.Up })
+		var impatience <-chan time.Time
+		a := answers{}
+		err := a.gather(ctx, nodes, func(ctx context.Context, n *roster.Node) error { return h.askForReview(ctx, n, true) }, func(left int) <-chan time.Time {
+			if impatience == nil && 2*left <= len(nodes) {
+				impatience = time.After(roster.Patience)
+			}
+			return impatience
+		})
 		if err == nil {
-			shared.heard.Store(&heard)
+			h.reviews.last.Store(&a)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return h.roster.View().Only(*shared.heard.Load()), nil
+	return *h.reviews.last.Load(), nil
 }
 
-// askForReviews returns the nodes that have made theirs. The last one gets only so much patience.
-func (h *Health) askForReviews(ctx context.Context, patience time.Duration) (heard map[uint64]bool, failure error) {
+// patientReview asks again the living nodes that have made no review, and waits only until enough have.
+func (h *Health) patientReview(ctx context.Context, quick answers, enough func(answers) bool) (answers, error) {
+	a, limit := maps.Clone(quick), time.After(2*keeper.ReviewLimit)
+	nodes := h.roster.View().Where(func(n *roster.Node) bool {
+		err, asked := a[n.ID]
+		return n.Up && (!asked || err != nil && !isDead(err))
+	})
+	return a, a.gather(ctx, nodes, func(ctx context.Context, n *roster.Node) error {
+		shared, _ := h.reviews.patient.LoadOrStore(n.ID, new(wait.Rounds))
+		return shared.(*wait.Rounds).Do(ctx, func() error { return h.askForReview(ctx, n, false) })
+	}, func(int) <-chan time.Time {
+		if enough(a) {
+			return time.After(0)
+		}
+		return limit
+	})
+}
+
+// gather asks the nodes at once, and notes their answers. Before each wait it asks until when, and says how many are left.
+func (a answers) gather(ctx context.Context, nodes []*roster.Node, ask func(context.Context, *roster.Node) error, until func(left int) <-chan time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		node uint64
 		err  error
 	}
-	nodes := h.roster.View().Where(func(n *roster.Node) bool { return n.Up })
-	answers := make(chan answer, len(nodes))
+	came := make(chan answer, len(nodes))
 	for _, n := range nodes {
-		go func() {
-			ctx, cancel := n.BindFor(ctx, 2*keeper.ReviewLimit)
-			defer cancel()
-			_, err := keeper.Review.Call(ctx, h.client, n.Addr, &rpc.Empty{})
-			answers <- answer{n.ID, err}
-		}()
+		a[n.ID] = errSilent
+		go func() { came <- answer{n.ID, ask(ctx, n)} }()
 	}
-	heard = map[uint64]bool{}
-	var impatience <-chan time.Time
 	for left := len(nodes); left > 0; left-- {
-		if left == 1 && failure == nil {
-			impatience = time.After(patience)
-		}
 		select {
-		case <-impatience:
-			return heard, nil
-		case a := <-answers:
-			switch {
-			case a.err == nil:
-				heard[a.node] = true
-			case rpc.CodeOf(a.err) == rpc.Unavailable: // It has died or is starting.
-				h.roster.PollNow(a.node)
-			case failure != nil:
-				return nil, rpc.Errorf(rpc.Busy, "two nodes could not vouch for their shards: %w", a.err)
-			default:
-				failure = a.err
-			}
+		case <-until(left):
+			return ctx.Err()
+		case next := <-came:
+			a[next.node] = next.err
 		}
 	}
-	return heard, ctx.Err()
+	return ctx.Err()
+}
+
+func (h *Health) askForReview(ctx context.Context, n *roster.Node, hasty bool) error {
+	bound, cancel := n.BindFor(ctx, 2*keeper.ReviewLimit)
+	defer cancel()
+	_, err := keeper.Review.Call(bound, h.client, n.Addr, &keeper.ReviewRequest{Hasty: hasty})
+	if isDead(err) && ctx.Err() == nil {
+		h.roster.PollNow(n.ID)
+	}
+	return err
 }

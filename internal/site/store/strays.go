@@ -93,14 +93,14 @@ func (t *sorting) mayMakeRoom(ctx context.Context) bool {
 
 func (t *sorting) run(ctx context.Context) (err error) {
 	before := t.roster.Refresh(ctx)
-	heard, err := t.health.askForReviews(ctx, roster.Patience)
+	reviewed, err := t.health.review(ctx)
 	if err == nil {
 		_, err = t.group.Barrier(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	t.view = before.Only(heard)
+	t.view = reviewed.view(before)
 	kept := 0
 	for bucket := range shard.Buckets {
 		found, failure := listLoose(ctx, t.client, t.view.Where((*roster.Node).HasStrays), keeper.ListStrays, &keeper.StrayQuery{Bucket: bucket})

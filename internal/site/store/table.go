@@ -28,11 +28,6 @@ func (tb *Table) Summary() (summary packtable.Summary) {
 	return summary
 }
 
-// Disturbed returns the last position at which a pack was condemned, declared
-// damaged, or found to have a bad shard. A chunk that was Durable as of a later
-// position has not been weakened by anything in the log.
-func Disturbed(r kv.Reader) consensus.Position { return packtable.Summarize(r).Disturbed }
-
 // ErrGone says that a pack has left the table.
 var ErrGone = rpc.Errorf(rpc.Conflict, "the pack has left the table")
 

@@ -118,13 +118,14 @@ func (g *Gate) Present(ctx context.Context, host string, proof *Proof, propose f
 
 // PresentConfirmed is Present for data that the site has confirmed already. A retired site and old machines must still hand that over.
 func (g *Gate) PresentConfirmed(ctx context.Context, host string, proof *Proof, propose func(Claim) error) error {
-	return g.present(ctx, host, proof, func(c Claim) error {
+	return g.present(ctx, host, proof, func(use *packtable.Use) error {
 		v, err := g.store.Health.Witnesses(ctx, func(v *roster.View) bool { return g.keepsSpares(v, proof) })
 		if err != nil {
 			return err
 		}
-		if !g.keepsSpares(v, proof) {
-			return errNoSpare
+		c, err := g.claim(v, proof, use)
+		if err != nil {
+			return err
 		}
 		return propose(c)
 	})

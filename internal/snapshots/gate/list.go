@@ -9,6 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -33,8 +34,9 @@ type listings struct {
 }
 
 type waiter struct {
-	listing
+	id    record.ID
 	proof *Proof
+	use   *packtable.Use
 	done  chan error
 }
 
@@ -52,7 +54,7 @@ func (g *Gate) List(ctx context.Context, id record.ID, proof *Proof) error {
 	if err := g.store.Copies.Settle(ctx); err != nil {
 		return err
 	}
-	return g.present(ctx, e.Snapshot.Host, proof, func(c Claim) error { return g.enqueue(ctx, id, proof, c) })
+	return g.present(ctx, e.Snapshot.Host, proof, func(use *packtable.Use) error { return g.enqueue(ctx, id, proof, use) })
 }
 
 func errUnknown(id record.ID) error {
@@ -60,8 +62,8 @@ func errUnknown(id record.ID) error {
 }
 
 // enqueue returns the log's answer to one listing.
-func (g *Gate) enqueue(ctx context.Context, id record.ID, proof *Proof, c Claim) error {
-	w, q := &waiter{listing{id, c}, proof, make(chan error, 1)}, &g.listings
+func (g *Gate) enqueue(ctx context.Context, id record.ID, proof *Proof, use *packtable.Use) error {
+	w, q := &waiter{id, proof, use, make(chan error, 1)}, &g.listings
 	q.mu.Lock()
 	q.waiting = append(q.waiting, w)
 	q.mu.Unlock()
@@ -99,11 +101,15 @@ func (g *Gate) listWaiting(ctx context.Context) {
 	})
 	var batch []listing
 	taken = slices.DeleteFunc(taken, func(w *waiter) bool {
-		if err == nil && !g.keepsSpares(v, w.proof) {
-			w.done <- errNoSpare
+		if err != nil {
+			return false
+		}
+		c, refusal := g.claim(v, w.proof, w.use)
+		if refusal != nil {
+			w.done <- refusal
 			return true
 		}
-		batch = append(batch, w.listing)
+		batch = append(batch, listing{w.id, c})
 		return false
 	})
 	var refusals *[]error

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
-	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 const (
@@ -25,6 +24,9 @@ const (
 
 // ErrOvertaken refuses a proof. A new Check may well succeed.
 var ErrOvertaken = rpc.Errorf(rpc.Busy, "collection or a failure overtook the check of the snapshot; try again")
+
+// errVoid is ErrOvertaken for a proof that no new claim can save.
+var errVoid = errors.New("the proof no longer holds")
 
 // errNoSpare refuses a proof that counted on nodes which have not answered since.
 var errNoSpare = rpc.Errorf(rpc.Busy, "nodes that hold part of the snapshot have stopped answering; try again")
@@ -52,6 +54,13 @@ type Claim struct {
 	At   consensus.Position
 	// Use is nil in entries of the first release.
 	Use *packtable.Use
+	// Without are nodes on which the claim does not rely: all of it has a spare on the others. So their bad shards don't overtake it.
+	Without []uint64 `cbor:",omitzero" format:"6"`
+}
+
+// Cover has the log refuse c also if anything overtakes a later claim.
+func (c *Claim) Cover(later Claim) {
+	c.Without = slices.DeleteFunc(slices.Clone(c.Without), func(node uint64) bool { return !slices.Contains(later.Without, node) })
 }
 
 // Holder is what keeps chunks that have passed the gate outside any snapshot.
@@ -62,12 +71,15 @@ type Holder struct {
 	Uploader string
 }
 
-// present gives submit the claim that a snapshot of host is whole.
+// present calls submit, which is to make a claim of the proof for a snapshot of host, until the log takes one.
 //
-// The log refuses a claim that is older than any condemnation or damage, because
-// it cannot tell what those have touched. This node can. While all that the proof
-// relied on is still sound, it renews the claim with no new lookup.
-func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(Claim) error) error {
+// The log refuses a claim that is older than any condemnation, or than damage at a node on which it
+// relies, because it cannot tell what those have touched. This node can. While all that the proof
+// relied on is still sound, it makes a new claim with no new lookup.
+func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(*packtable.Use) error) error {
+	if err := g.group.Wait(ctx, p.At); err != nil {
+		return err
+	}
 	use := &packtable.Use{Host: packtable.HostOf(host), Packs: p.Packs, Anywhere: p.Trusted != "" && p.Trusted != host}
 	if len(p.Packs) > entryPacks {
 		for part := range slices.Chunk(p.Packs, entryPacks) {
@@ -77,21 +89,49 @@ func (g *Gate) present(ctx context.Context, host string, p *Proof, submit func(C
 		}
 		use.Packs = nil
 	}
-	c := Claim{Root: p.Root, Base: p.Base, At: p.At, Use: use}
 	for range mostRenewals {
-		if err := submit(c); !errors.Is(err, ErrOvertaken) {
-			return err
-		}
-		var holds bool
-		g.group.View(func(r kv.Reader, at consensus.Position) {
-			c.At = at
-			holds = g.rules.stands(r, c) && (p.Trusted == "" || g.store.Health.SoundFor(r, p.Trusted)) && g.store.Health.AllDurable(r, p.Packs)
-		})
-		if !holds {
+		if err := submit(use); errors.Is(err, errVoid) {
 			break
+		} else if !errors.Is(err, ErrOvertaken) {
+			return err
 		}
 	}
 	return ErrOvertaken
+}
+
+// claim returns the claim that a proof holds now, on the nodes that are up in witnesses.
+func (g *Gate) claim(witnesses *roster.View, p *Proof, use *packtable.Use) (c Claim, err error) {
+	health := g.store.Health
+	g.group.View(func(r kv.Reader, at consensus.Position) {
+		c = Claim{Root: p.Root, Base: p.Base, At: p.At, Use: use}
+		untouched := g.rules.stands(r, c)
+		c.At = at
+		switch {
+		case !untouched && (!g.rules.stands(r, c) || p.Trusted != "" && !health.SoundFor(r, p.Trusted) || !health.AllDurable(r, p.Packs)):
+			err = errVoid
+		case !health.HaveSpares(r, witnesses, p.Trusted, p.Packs):
+			err = errNoSpare
+		case kv.Format(r) >= 6:
+			c.Without = g.notReliedOn(r, witnesses, p)
+		}
+	})
+	return c, err
+}
+
+// notReliedOn returns the nodes that have not vouched. It adds those that have found bad shards
+// since the check, and are likely to find more, if the proof has a spare without them.
+func (g *Gate) notReliedOn(r kv.Reader, witnesses *roster.View, p *Proof) (nodes []uint64) {
+	for _, node := range packtable.NodesWithBadShards(r, p.At) {
+		if fewer := witnesses.Except(node); g.store.Health.HaveSpares(r, fewer, p.Trusted, p.Packs) {
+			witnesses = fewer
+		}
+	}
+	for _, n := range witnesses.Nodes {
+		if !n.Up {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
 }
 
 // keepsSpares reports whether all that a proof relied on has a spare on the nodes that are up in v.
@@ -106,7 +146,7 @@ func (u Rules) stands(r kv.Reader, c Claim) bool {
 	if _, listed := u.Catalog.Snapshots.Tree(r, c.Base); !c.Base.IsZero() && !listed {
 		return false
 	}
-	return store.Disturbed(r) <= c.At
+	return packtable.DisturbedWithout(r, c.Without) <= c.At
 }
 
 // recordUse must precede the listing of a claim's snapshot.
