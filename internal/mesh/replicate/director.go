@@ -196,7 +196,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	defer wait.Wake(d.wake)
 	for i, o := range offers {
 		d.meter(n.Site).total += int64(len(o.Body))
-		d.effort.noteWork(now)
+		d.noteWork(now)
 		d.Log.Debug("heard an offer", "backup", [16]byte(o.Backup), "from", n.Site, "size", o.Size, "bases", len(o.Segment.Bases), "later", o.Later, "ago", now.Sub(time.UnixMicro(int64(o.Run))))
 		d.holders.note(now, wants[i].ID, n.Site, 0)
 		for _, site := range o.PushedTo {
@@ -221,7 +221,7 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 		d.queue.Announced(h.ID, schedule.Source{Site: n.Site, Node: h.Node, Ready: true})
 		d.holders.note(now, h.ID, n.Site, 0)
 	}
-	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers(), MaxSegment: d.maxSegment()}, nil
+	return &newsReply{Epoch: d.queue.Link(n.Site).Epoch(), Full: !d.queue.TakesOffers(), MaxSegment: d.maxSegment(), LinkBound: d.effort.bound.holds(now)}, nil
 }
 
 // anyNode returns one of the nodes that may be given work.

@@ -22,6 +22,8 @@ const (
 	leastIdle = 1.0 / 8
 	// After a workPause the links are measured afresh.
 	workPause = time.Second
+	// Files are opened from the first moment if what is owed would take surelyOpen at the rates that the links had before.
+	surelyOpen = 2 * time.Second
 
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter. It then has up to
 	// quietBytes of compressed files opened even without a queue, since that delays nothing else.
@@ -45,6 +47,7 @@ func effortFor(queue time.Duration, idle float64) (effort segment.Effort) {
 type effortState struct {
 	level segment.Effort
 	quiet bool
+	bound linkBound
 	idle  cpu.IdleMeter
 	// began and busy are the ends of the latest stretch of work, and crowded is when it last had many transfers.
 	began, busy, crowded time.Time
@@ -66,7 +69,7 @@ type deferredOffer struct {
 func (d *director) chooseEffort(now time.Time) {
 	e := &d.effort
 	if !d.queue.Idle() {
-		e.noteWork(now)
+		d.noteWork(now)
 	}
 	if now.Sub(e.busy) > workPause {
 		e.deferred = nil
@@ -75,13 +78,19 @@ func (d *director) chooseEffort(now time.Time) {
 	if d.queue.Transfers() > quietTransfers {
 		e.crowded = now
 	}
-	owed, rate := d.queue.Owed(), 0.0
+	owed, siteCap := d.queue.Owed(), siteCap(*d.limits.Load(), d.site)
+	var rate, fastest, remembered float64
 	for _, o := range e.deferred {
 		owed += int64(o.want.Size)
 	}
 	for _, site := range d.holders.listening {
+		link := d.queue.Link(site).Stats()
+		if link.Rate > 0 {
+			remembered += link.Speed
+		}
 		if use := e.links[site]; use != nil {
-			rate += schedule.Tighter(use.rate(), d.queue.Link(site).Stats().Cap)
+			own := schedule.Tighter(use.rate(), link.Cap)
+			rate, fastest = rate+own, max(fastest, schedule.Tighter(own, siteCap))
 		}
 	}
 	if !e.slowed { // Or all that waits would be asked of the first link that has it.
@@ -89,14 +98,16 @@ func (d *director) chooseEffort(now time.Time) {
 	}
 	var queue time.Duration
 	if rate > 0 {
-		queue = schedule.TimeFor(owed, schedule.Tighter(rate, siteCap(*d.limits.Load(), d.site)))
+		queue = schedule.TimeFor(owed, schedule.Tighter(rate, siteCap))
 	}
 	idle := e.idle.Share(now)
 	level := effortFor(e.proven(now, queue), idle)
 	e.quiet = now.Sub(e.crowded) > quietAfter && owed <= quietBytes
-	if e.quiet {
+	if e.quiet || schedule.TimeFor(owed, remembered) > surelyOpen {
 		level |= segment.Open
 	}
+	e.bound.note(now, e.proven(now, queue), fastest)
+	level |= d.assuredSavings(now)
 	if level != e.level {
 		d.Log.Debug("changed the effort", "to", level, "queue", queue, "idle", idle, "rate", int(rate), "since", now.Sub(e.began))
 	}
@@ -122,9 +133,11 @@ func (e *effortState) on(site string) segment.Effort {
 	return e.level
 }
 
-func (e *effortState) noteWork(now time.Time) {
+// noteWork needs the director's mutex.
+func (d *director) noteWork(now time.Time) {
+	e := &d.effort
 	if now.Sub(e.busy) > workPause {
-		e.began, e.links, e.slowed, e.level = now, map[string]*linkUse{}, false, segment.Open
+		e.began, e.links, e.slowed, e.level = now, map[string]*linkUse{}, false, segment.Open|d.assuredSavings(now)
 	}
 	e.busy = now
 }

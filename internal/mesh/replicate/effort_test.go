@@ -11,8 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 )
 
-const allSavings = segment.Open | segment.Strong
-
 func TestTheCheapestSavingComesFirst(t *testing.T) {
 	for name, c := range map[string]struct {
 		queue time.Duration
@@ -42,11 +40,12 @@ func newEffortSite(t *testing.T) *effortSite {
 	t.Helper()
 	t.Setenv("GOMAXPROCS", "2") // The machine's load must not count.
 	r := &Replicator{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	r.Peers = &Peers{}
 	r.limits.Store(new([]api.Limit))
 	s := &effortSite{director: &director{Replicator: r, queue: schedule.New(1)}, now: time.Now()}
 	s.holders.listening = []string{"far"}
 	s.queue.Link("far").Tune(true, 0, 0)
-	s.effort.noteWork(s.now)
+	s.noteWork(s.now)
 	return s
 }
 
@@ -102,10 +101,10 @@ func TestOneSlowBodyAtTheStartCallsForNoStrongCoder(t *testing.T) {
 func TestWhatTheLinksShowedCountsOnlyInTheSameStretchOfWork(t *testing.T) {
 	s := newEffortSite(t)
 	s.arrive(0, fetchResult{Moved: segmentSize, OnLink: time.Second})
-	if s.effort.noteWork(s.now.Add(workPause)); s.effort.links["far"] == nil {
+	if s.noteWork(s.now.Add(workPause)); s.effort.links["far"] == nil {
 		t.Error("the link's rate was forgotten during the night")
 	}
-	if s.effort.noteWork(s.now.Add(time.Hour)); len(s.effort.links) > 0 {
+	if s.noteWork(s.now.Add(time.Hour)); len(s.effort.links) > 0 {
 		t.Error("the next night begins with the last one's rate")
 	}
 }
@@ -145,5 +144,55 @@ func TestCompressedFilesWaitForTheirCommitUnlessTheLinksNeedThem(t *testing.T) {
 		if s.arrive(0, fetchResult{Moved: segmentSize, OnLink: onLink}); len(s.effort.deferred) != left {
 			t.Errorf("at a segment in %v, %d offers wait, want %d", onLink, len(s.effort.deferred), left)
 		}
+	}
+}
+
+func TestANightBeginsWithAllSavingsIfTheLinksEndedTheLast(t *testing.T) {
+	const fast, slow = 20 * time.Millisecond, 500 * time.Millisecond
+	for name, c := range map[string]struct {
+		// Each stretch of work carries segments that take so long, and has so many bytes queued. The night comes after a pause.
+		stretches []time.Duration
+		lasts     time.Duration
+		queued    int
+		pause     time.Duration
+		want      bool
+	}{
+		"a long queue on a fast link":  {[]time.Duration{fast}, 2 * time.Minute, 1 << 33, 15 * time.Hour, true},
+		"such a queue last week":       {[]time.Duration{fast}, 2 * time.Minute, 1 << 33, 7 * 24 * time.Hour, false},
+		"a short night on a fast link": {[]time.Duration{fast}, 10 * time.Second, 1 << 33, 15 * time.Hour, false},
+		"a fast link that keeps up":    {[]time.Duration{fast}, time.Hour, segmentSize, 15 * time.Hour, false},
+		"a slow link":                  {[]time.Duration{slow}, 10 * time.Second, 1 << 24, 15 * time.Hour, true},
+		"a trickle that seems slow":    {[]time.Duration{slow}, time.Hour, segmentSize, 15 * time.Hour, false},
+		"a link that starts slowly":    {[]time.Duration{slow}, 2 * time.Second, 1 << 24, 15 * time.Hour, false},
+		"a link that has become fast":  {[]time.Duration{slow, fast}, 10 * time.Second, 1 << 24, 15 * time.Hour, false},
+	} {
+		s := newEffortSite(t)
+		last := s.offer()
+		last.want.Size = c.queued
+		s.takeOffer(s.now, last)
+		for _, onLink := range c.stretches {
+			s.noteWork(s.now)
+			for began := s.now; s.now.Sub(began) < c.lasts; {
+				s.arrive(0, fetchResult{Moved: segmentSize, OnLink: onLink})
+			}
+			s.now = s.now.Add(c.pause)
+		}
+		s.noteWork(s.now)
+		first := s.effort.on("far")
+		if s.chooseEffort(s.now); first.Has(segment.Strong) != c.want || s.effort.on("far").Has(segment.Strong) != c.want {
+			t.Errorf("after %s the night begins with effort %02b, and then %02b", name, first, s.effort.on("far"))
+		}
+	}
+}
+
+func TestALargeCompressedFileIsNotTakenWholeInANightsFirstMoment(t *testing.T) {
+	s := newEffortSite(t)
+	s.queue.Link("far").Tune(true, 100*time.Millisecond, 0)
+	s.queue.Link("far").Crossed(20*segmentSize, time.Second)
+	for range 100 {
+		s.effort.defers(s.offer())
+	}
+	if got := s.arrive(0, fetchResult{}); !got.Has(segment.Open) || s.queue.Owed() > 0 {
+		t.Errorf("the effort is %02b, and %d bytes were taken whole", got, s.queue.Owed())
 	}
 }

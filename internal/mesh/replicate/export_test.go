@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -147,4 +148,20 @@ func (r *Replicator) Unbounded() (each []bool) {
 		each = append(each, s.Unbounded)
 	}
 	return each
+}
+
+// HadLongQueue has the leader remember that its links ended the last night.
+func (r *Replicator) HadLongQueue() {
+	d := r.director.Load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.effort.bound.note(time.Now(), longQueue, 0)
+}
+
+// EffortAsked returns that of a call from another site, if it is for a segment.
+func EffortAsked(call rpc.Request) (segment.Effort, bool) {
+	if req, ok := call.Body.(*segmentRequest); ok {
+		return req.Effort, true
+	}
+	return 0, false
 }

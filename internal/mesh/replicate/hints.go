@@ -11,14 +11,14 @@ import (
 const (
 	// The old version of a smallEdit shares a block with dozens of other files, which every site would have to expand.
 	smallEdit = 16 << 10
-	// The links keep up while a node has less than shortQueue bytes that no site has asked for.
+	// No link keeps up once a node has shortQueue bytes that no site has asked for.
 	shortQueue = 4 << 20
 )
 
 // worthwhileHints leaves out those of small files while the links are fast and keep up. Their deltas
 // then cost more than they save (journal/ingest.md). Old manifest nodes are read at the gate in any case.
 func (r *Replicator) worthwhileHints(blocks []block.Block, like map[chunk.Name][]chunk.Name) map[chunk.Name][]chunk.Name {
-	if r.bodies.waiting() >= shortQueue || r.wantedSegment() < segmentSize {
+	if r.peerIsLinkBound() || r.bodies.waiting() >= shortQueue || r.wantedSegment() < segmentSize {
 		return like
 	}
 	like = maps.Clone(like)

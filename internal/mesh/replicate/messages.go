@@ -72,6 +72,8 @@ type newsReply struct {
 	Full bool `cbor:"2,keyasint,omitzero"`
 	// MaxSegment is the size of the largest segment that its links would carry briskly.
 	MaxSegment int `cbor:"3,keyasint,omitzero"`
+	// LinkBound says that the site's links end its nights, so that every saving is worth making.
+	LinkBound bool `cbor:"4,keyasint,omitzero"`
 }
 
 // offer announces a segment of a running backup.

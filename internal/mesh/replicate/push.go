@@ -212,7 +212,7 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts []uploadPart) (ti
 			later += part.Size
 		}
 	}
-	if !o.Ready || later >= segmentSize || len(*r.limits.Load()) > 0 {
+	if !o.Ready || later >= segmentSize || len(*r.limits.Load()) > 0 || r.peerIsLinkBound() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)

@@ -42,7 +42,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	} else if f.From.Node == "" && !f.Offered {
 		order.Snapshot = new(t.ID)
 	}
-	d.effort.noteWork(time.Now()) // The work may have come since the last tick.
+	d.noteWork(time.Now()) // The work may have come since the last tick.
 	order.Effort = d.effort.on(f.From.Site)
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
 	lookUp, alone := d.joinLookup(f, order), d.full
