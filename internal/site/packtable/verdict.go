@@ -98,15 +98,24 @@ func VerdictOn(r kv.Reader, n Number) *Verdict {
 }
 
 // Verdicts yields those that are not void, in the order of their packs.
-func Verdicts(r kv.Reader) iter.Seq[*Verdict] { return verdicts(r, false) }
+func Verdicts(r kv.Reader) iter.Seq[*Verdict] {
+	return verdicts(r, kv.Prefix(r, key(kindVerdict)), false)
+}
 
-// VoidVerdicts yields the others.
-func VoidVerdicts(r kv.Reader) iter.Seq[*Verdict] { return verdicts(r, true) }
+// VerdictsDown yields the same from pack last down.
+func VerdictsDown(r kv.Reader, last Number) iter.Seq[*Verdict] {
+	return verdicts(r, r.ScanBack(key(kindVerdict), key(kindVerdict, last+1)), false)
+}
 
-func verdicts(r kv.Reader, void bool) iter.Seq[*Verdict] {
+// VoidVerdicts yields those that are void.
+func VoidVerdicts(r kv.Reader) iter.Seq[*Verdict] {
+	return verdicts(r, kv.Prefix(r, key(kindVerdict)), true)
+}
+
+func verdicts(r kv.Reader, rows iter.Seq2[[]byte, []byte], void bool) iter.Seq[*Verdict] {
 	return func(yield func(*Verdict) bool) {
 		loss := lastLoss(r)
-		for _, value := range kv.Prefix(r, key(kindVerdict)) {
+		for _, value := range rows {
 			if v := kv.Decode[*Verdict](value); (v.Marked < loss) == void && !yield(v) {
 				return
 			}

@@ -21,8 +21,6 @@ const (
 	// Packs under smallPack are merged, unless they have manyChunks. Each of those would
 	// cost a lookup to move, and together they outweigh the pack's row many times.
 	smallPack, manyChunks = 1 << 20, 1024
-	// mostCandidates bounds the packs that one collection empties, and so the leader's memory.
-	mostCandidates = 1 << 19
 
 	// An order names packs that reach at most these totals, or else one pack.
 	orderPacks, orderChunks, orderBytes = 256, 1 << 17, 64 << 20
@@ -30,69 +28,36 @@ const (
 	anyBytes = math.MaxUint64
 )
 
-// chooser gathers the weights of a site's packs, and chooses which to empty.
-type chooser struct {
-	live, waste uint64
-	// garbage is what the waste takes on all disks.
-	garbage    uint64
-	candidates []weight
-	// most is mostCandidates, unless a test has set it.
-	most int
-	// overflowed says that some candidates had to be left for the next collection.
-	overflowed bool
-	// claims has, for a pack that live patches depend on, the plain bytes that they copy from it.
-	claims map[packtable.Number]uint64
-	// room is how much patches may grow. A pack of them is stored again in one go, so
-	// it needs room for all the chosen packs that it depends on before any is dropped.
-	room uint64
-	// cramped says that some packs had to wait for the room that this collection makes.
-	cramped bool
-	// busy says that hosts or other sites are at work.
-	busy bool
-	// percent is the garbage that may stay, as a share of the live data.
-	percent uint64
-	// beside is the live data in the packs that have garbage.
-	beside uint64
-	// stays has the packs whose live data is not to be copied.
-	stays map[packtable.Number]bool
-	// crowded says that one of those was worth emptying.
-	crowded bool
+// candidate is the little that the leader keeps of a pack that it may choose: 24 bytes.
+type candidate struct {
+	_    struct{} `cbor:",toarray"`
+	Pack packtable.Number
+	// These are as in a weight, or as high as fits.
+	Size, Dead, Growth uint32
+	Chunks             uint16
+	Traits             trait
 }
 
-// claim notes what a pack of patches needs of others. It must come before their add.
-func (l *chooser) claim(w weight) {
-	if l.claims == nil {
-		l.claims = map[packtable.Number]uint64{}
-	}
-	for _, dependency := range w.Dependencies {
-		if !w.Unused {
-			l.claims[dependency.Pack] += 1 + uint64(dependency.Bytes)*w.live()/uint64(w.Size)
-		}
-	}
-}
+type trait uint8
 
-// discount takes off a pack's garbage what the patches that depend on it would
-// grow by if it were emptied, since they would then be stored whole.
-func (l *chooser) discount(w weight) weight {
-	if claim := l.claims[w.Pack]; claim > 0 {
-		growth := float64(claim) * float64(w.Size) / float64(w.Plain)
-		w.Dead, w.Unused, w.growth = uint32(max(0, float64(w.Dead)-growth)), false, uint64(growth)
-		delete(l.claims, w.Pack)
-	}
-	return w
-}
+const (
+	isUnused trait = 1 << iota
+	isMergeable
+	isCondemned
+)
 
-func (l *chooser) add(w weight) {
-	l.live, l.waste = l.live+w.live(), l.waste+uint64(w.Dead)
-	if w.Dead > 0 {
-		l.beside, l.garbage = l.beside+w.live(), l.garbage+w.garbage()
+func (w weight) candidate() candidate {
+	c := candidate{Pack: w.Pack, Size: w.Size, Dead: w.Dead, Growth: uint32(min(w.growth, math.MaxUint32)), Chunks: uint16(min(w.Chunks, math.MaxUint16))}
+	if w.Unused {
+		c.Traits |= isUnused
 	}
-	if w.Dead > 0 || w.mergeable() || w.Condemned != 0 {
-		l.candidates = append(l.candidates, w)
-		if len(l.candidates) == 2*l.limit() {
-			l.trim()
-		}
+	if w.mergeable() {
+		c.Traits |= isMergeable
 	}
+	if w.Condemned != 0 {
+		c.Traits |= isCondemned
+	}
+	return c
 }
 
 // mergeable leaves out packs of patches, which are small by nature, and the packs that they depend on.
@@ -100,74 +65,88 @@ func (w weight) mergeable() bool {
 	return miniature.Enlarge(uint64(w.Size)) < smallPack && w.Chunks < manyChunks && w.Dependencies == nil && w.lastDependent == 0
 }
 
-// trim puts the emptiest packs first, and forgets those that are too many.
-func (l *chooser) trim() {
-	slices.SortFunc(l.candidates, func(a, b weight) int {
-		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), cmp.Compare(a.Pack, b.Pack))
+func (c candidate) has(oneOf trait) bool { return c.Traits&oneOf != 0 }
+
+// reaches reports whether the chooser must see a pack, if it empties none for garbage below that level.
+func (c candidate) reaches(level int) bool {
+	return c.Dead > 0 && levelOf(c.Dead, c.Size) >= level || c.has(isMergeable|isCondemned)
+}
+
+func byNumber(a, b candidate) int { return cmp.Compare(a.Pack, b.Pack) }
+
+// placeOf finds pack n among candidates that are in the order of their numbers.
+func placeOf(packs []candidate, n packtable.Number) (int, bool) {
+	return slices.BinarySearchFunc(packs, candidate{Pack: n}, byNumber)
+}
+
+// chooser chooses which packs to empty.
+type chooser struct {
+	// waste is that of the census, and allowed how much of it may stay.
+	waste, allowed uint64
+	// room is how much patches may grow. A pack of them is stored again in one go, so
+	// it needs room for all the chosen packs that it depends on before any is dropped.
+	room uint64
+	// stays has the packs whose live data is not to be copied.
+	stays map[packtable.Number]bool
+
+	// cramped says that some packs had to wait for the room that this collection makes.
+	cramped bool
+	// crowded says that one of those that stay was worth emptying.
+	crowded bool
+}
+
+// choose returns the packs to empty, in the memory of candidates, and the condemned ones that are not worth it.
+func (l *chooser) choose(candidates []candidate) (chosen, pardoned []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int { // the emptiest first
+		return cmp.Or(cmp.Compare(uint64(b.Dead)*uint64(a.Size), uint64(a.Dead)*uint64(b.Size)), byNumber(a, b))
 	})
-	if len(l.candidates) > l.limit() {
-		l.candidates, l.overflowed = l.candidates[:l.limit()], true
-	}
-}
-
-func (l *chooser) limit() int { return cmp.Or(l.most, mostCandidates) }
-
-// allowed returns how much garbage may stay.
-func (l *chooser) allowed() uint64 {
-	if !l.busy && miniature.Enlarge(l.beside) <= cheapCopy {
-		return 0
-	}
-	return l.live * l.percent / 100
-}
-
-// choose returns the packs to empty, and the condemned ones that are not worth it.
-func (l *chooser) choose() (chosen, pardoned []weight) {
-	l.trim()
-	var small, passedOver []weight
+	var small []candidate
 	waste, copied, grown := l.waste, uint64(0), uint64(0)
-	allowed := l.allowed()
-	isWorthwhile := func(w weight) bool { return w.Dead > 0 && (w.Dead >= w.Size/2 || waste > allowed) }
-	for _, w := range l.candidates {
-		if l.stays[w.Pack] && !w.Unused { // No other pack is copied to make up for it.
-			l.crowded = l.crowded || isWorthwhile(w)
-			waste -= uint64(w.Dead)
+	isWorthwhile := func(c candidate) bool { return c.Dead > 0 && (2*uint64(c.Dead) >= uint64(c.Size) || waste > l.allowed) }
+	passOver := func(c candidate) {
+		if c.has(isCondemned) {
+			pardoned = append(pardoned, c)
 		}
 	}
-	for _, w := range l.candidates {
-		worthwhile := isWorthwhile(w)
+	for _, c := range candidates {
+		if l.stays[c.Pack] && !c.has(isUnused) { // No other pack is copied to make up for it.
+			l.crowded = l.crowded || isWorthwhile(c)
+			waste -= uint64(c.Dead)
+		}
+	}
+	chosen = candidates[:0]
+	for _, c := range candidates {
+		worthwhile, growth := isWorthwhile(c), uint64(c.Growth)
 		switch {
-		case l.stays[w.Pack] && !w.Unused:
-			passedOver = append(passedOver, w)
-		case worthwhile && min(grown, w.growth) > 0 && grown+w.growth > l.room:
-			passedOver = append(passedOver, w)
+		case l.stays[c.Pack] && !c.has(isUnused):
+			passOver(c)
+		case worthwhile && min(grown, growth) > 0 && grown+growth > l.room:
+			passOver(c)
 			l.cramped = true
 		case worthwhile:
-			chosen, waste, copied, grown = append(chosen, w), waste-uint64(w.Dead), copied+w.live(), grown+w.growth
-		case w.mergeable():
-			small = append(small, w)
+			chosen, waste, copied, grown = append(chosen, c), waste-uint64(c.Dead), copied+uint64(c.Size-c.Dead), grown+growth
+		case c.has(isMergeable):
+			small = append(small, c)
 		default:
-			passedOver = append(passedOver, w)
+			passOver(c)
 		}
 	}
-	if len(small) > 1 || copied > 0 {
-		chosen = append(chosen, small...)
-	} else { // One small pack has nothing to merge with.
-		passedOver = append(passedOver, small...)
+	if len(small) == 1 && copied == 0 { // One small pack has nothing to merge with.
+		passOver(small[0])
+		small = nil
 	}
-	return chosen, slices.DeleteFunc(passedOver, func(w weight) bool { return w.Condemned == 0 })
+	return append(chosen, small...), pardoned
 }
 
 // withDependents adds to chosen the packs that depend on them, which must go first.
-func withDependents(r kv.Reader, chosen []weight) []weight {
-	taken := map[packtable.Number]bool{}
-	for _, w := range chosen {
-		taken[w.Pack] = true
-	}
-	for i := range chosen {
-		for n := range packtable.Dependents(r, chosen[i].Pack) {
-			if !taken[n] {
-				taken[n] = true
-				chosen = append(chosen, weightOf(packtable.Get(r, n)))
+func withDependents(r kv.Reader, chosen []candidate) []candidate {
+	slices.SortFunc(chosen, byNumber)
+	bases, added := chosen, map[packtable.Number]bool{}
+	for _, base := range bases {
+		for n := range packtable.Dependents(r, base.Pack) {
+			if _, taken := placeOf(bases, n); !taken && !added[n] {
+				added[n] = true
+				chosen = append(chosen, weightOf(packtable.Get(r, n)).candidate())
 			}
 		}
 	}
@@ -195,7 +174,7 @@ func orders(packs iter.Seq[weight], mostBytes uint64) iter.Seq[[]packtable.Numbe
 	}
 }
 
-func numbersOf(packs []weight) []packtable.Number {
+func numbersOf(packs []candidate) []packtable.Number {
 	numbers := make([]packtable.Number, len(packs))
 	for i, w := range packs {
 		numbers[i] = w.Pack

@@ -16,28 +16,44 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store/storetest"
 )
 
+// pick chooses as a collection does. It also returns the census, and how many candidates reached the leader.
+func pick(packs []weight, percent uint64, busy bool) (chosen, pardoned []candidate, all census, sent int) {
+	for _, w := range packs {
+		all.add(w)
+	}
+	l := chooser{waste: all.Waste, allowed: all.allowed(percent, busy)}
+	level, _ := all.lowest(l.allowed)
+	var candidates []candidate
+	for _, w := range packs {
+		if c := w.candidate(); c.reaches(level) {
+			candidates = append(candidates, c)
+		}
+	}
+	chosen, pardoned = l.choose(candidates)
+	return chosen, pardoned, all, len(candidates)
+}
+
 func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		skew := rapid.Float64Range(0.5, 40).Draw(t, "skew")
 		// The limits are those of docs/retention.md, so that a change to the constants fails here.
-		l, limit := chooser{percent: wastePercent}, uint64(15)
+		percent, limit := uint64(wastePercent), uint64(15)
 		if rapid.Bool().Draw(t, "short of room") {
-			l.percent, limit = tightPercent, 4
+			percent, limit = tightPercent, 4
 		}
 		packs := make([]weight, rapid.IntRange(1, 2000).Draw(t, "packs"))
 		for i := range packs {
 			size := 1 + rng.Uint32N(store.PackSize)
 			packs[i] = weight{Pack: uint64(i), Size: size, Dead: uint32(float64(size) * math.Pow(rng.Float64(), skew)), Condemned: rng.Uint64N(2)}
-			l.add(packs[i])
 		}
-		chosen, pardoned := l.choose()
-		waste, settled := l.waste, map[uint64]bool{}
+		chosen, pardoned, all, _ := pick(packs, percent, false)
+		waste, settled := all.Waste, map[uint64]bool{}
 		for _, w := range chosen {
 			waste -= uint64(w.Dead)
 		}
-		if 100*waste > limit*l.live {
-			t.Fatalf("%d bytes of garbage stay beside %d live ones", waste, l.live)
+		if 100*waste > limit*all.Live {
+			t.Fatalf("%d bytes of garbage stay beside %d live ones", waste, all.Live)
 		}
 		for _, w := range slices.Concat(chosen, pardoned) {
 			settled[w.Pack] = true
@@ -49,16 +65,22 @@ func TestWhatIsSparedIsWithinTheLimit(t *testing.T) {
 }
 
 func TestALargeStoreIsNotCopiedForALittleGarbage(t *testing.T) {
-	l := chooser{percent: wastePercent}
-	for i := range uint64(3 * mostCandidates) {
-		l.add(weight{Pack: i, Size: store.PackSize, Dead: store.PackSize / 100})
+	packs := []weight{{Pack: 1 << 40, Size: store.PackSize, Dead: store.PackSize}}
+	for i := range uint64(100_000) {
+		packs = append(packs, weight{Pack: i, Size: store.PackSize, Dead: store.PackSize / 100})
 	}
-	l.add(weight{Pack: 1 << 40, Size: store.PackSize, Dead: store.PackSize})
-	if len(l.candidates) >= 2*mostCandidates {
-		t.Errorf("the chooser holds %d packs", len(l.candidates))
+	if chosen, _, _, sent := pick(packs, wastePercent, false); chosen[0].Pack != 1<<40 || sent > 1 {
+		t.Errorf("the leader got %d packs, and chose first %+v", sent, chosen[0])
 	}
-	if chosen, _ := l.choose(); chosen[0].Pack != 1<<40 || len(chosen) > 1 {
-		t.Errorf("chose %d packs, first %+v", len(chosen), chosen[0])
+}
+
+func TestOneCollectionChoosesAnyNumberOfPacks(t *testing.T) {
+	packs := make([]weight, 600_000)
+	for i := range packs {
+		packs[i] = weight{Pack: uint64(i), Size: store.PackSize, Dead: store.PackSize}
+	}
+	if chosen, _, _, _ := pick(packs, wastePercent, true); len(chosen) != len(packs) {
+		t.Errorf("it chose %d", len(chosen))
 	}
 }
 

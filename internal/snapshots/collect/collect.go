@@ -4,7 +4,7 @@
 // A collection has seven steps, and may be killed at any of them:
 //
 //  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go).
-//  2. Weigh each pack (weigh.go), and choose those worth emptying (choose.go).
+//  2. Weigh each pack (weigh.go, ranges.go), and choose those worth emptying (choose.go).
 //  3. Condemn them. From here on the gate lists nothing that needs them.
 //  4. Mark what has been listed, or heard of, since step 1.
 //  5. Store for each pack a verdict, which says which of its chunks are marked (queue.go).
@@ -84,8 +84,8 @@ type Collector struct {
 	operators atomic.Int32
 	// backlog is the constant of that name, except in tests.
 	backlog int
-	// mostChosen is the chooser's most.
-	mostChosen int
+	// queuePage is the constant of that name, except in tests.
+	queuePage int
 	// sweepPacer is for this node's part in all sweeps.
 	sweepPacer *pace.Pacer
 	// reached, if set, is told of each step that a collection is about to take.
@@ -103,7 +103,7 @@ var askCollect = rpc.Method[asking, api.Collection]{Path: "/collect/run", Allow:
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, queuePage: queuePage, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, &asking{clock.Now()})
 	})

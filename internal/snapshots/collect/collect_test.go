@@ -82,7 +82,7 @@ func testTwinPacksThatAreEmptiedAtOnceLeaveOneDurableCopy(t *testing.T) {
 		at, err := u.Store.Condemn(t.Context(), []packtable.Number{1, 2, 3})
 		meshtest.Must(t, err)
 		meshtest.Must(t, u.markCohort(t.Context(), &cohort{mark: kept, roots: []treewalk.Root{{ID: snap.ID, Tree: snap.Root, Listed: true}}}))
-		meshtest.Must(t, u.judge(t.Context(), []weight{{Pack: 1}, {Pack: 2}, {Pack: 3}}, at))
+		meshtest.Must(t, u.judge(t.Context(), []candidate{{Pack: 1}, {Pack: 2}, {Pack: 3}}, at))
 		sweep := &sweeper{Collector: k.Collector, stopwatch: u.stopwatch, workers: k.Group.Live(), sentence: at, emptied: map[packtable.Number]emptied{}}
 		for _, wave := range waves {
 			meshtest.Must(t, sweep.wave(t.Context(), wave))

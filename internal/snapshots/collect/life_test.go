@@ -1,7 +1,6 @@
 package collect
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -76,19 +75,19 @@ func (l *life) backUp(night int) (ingested int) {
 // lifeCounts are in runs. young is the garbage that was freed in packs of at most two weeks.
 type lifeCounts struct{ stored, live, copied, freed, young int }
 
-func (l *life) collect(c chooser, night int) (n lifeCounts) {
+func (l *life) collect(percent uint64, night int) (n lifeCounts) {
 	alive := func(p lifePack) []int {
 		return slices.DeleteFunc(slices.Clone(p.runs), func(run int) bool { return l.dies[run] <= night })
 	}
-	c.busy = true
+	var weights []weight
 	size := uint32(store.PackSize / l.perPack)
 	for i, p := range l.packs {
 		live := len(alive(p))
 		n.stored, n.live = n.stored+len(p.runs), n.live+live
-		c.add(weight{Pack: uint64(i), Size: uint32(len(p.runs)) * size, Dead: uint32(len(p.runs)-live) * size, Chunks: manyChunks})
+		weights = append(weights, weight{Pack: uint64(i), Size: uint32(len(p.runs)) * size, Dead: uint32(len(p.runs)-live) * size, Chunks: manyChunks})
 	}
-	chosen, _ := c.choose()
-	slices.SortFunc(chosen, func(a, b weight) int { return cmp.Compare(a.Pack, b.Pack) })
+	chosen, _, _, _ := pick(weights, percent, true)
+	slices.SortFunc(chosen, byNumber)
 	var moved []int
 	for _, w := range chosen {
 		p := &l.packs[w.Pack]
@@ -105,12 +104,12 @@ func (l *life) collect(c chooser, night int) (n lifeCounts) {
 
 // play returns, for the second of two years, the most that was stored over what was live,
 // what was copied over what came in, and the share of the garbage that was young.
-func (l life) play(c chooser) (stored, copied, young float64) {
+func (l life) play(percent uint64) (stored, copied, young float64) {
 	l.random, l.current = rand.New(rand.NewPCG(1, 2)), make([]int, lifePacks*l.perPack)
 	var ingested, freed float64
 	for night := range 730 {
 		added := l.backUp(night)
-		if n := l.collect(c, night); night >= 365 {
+		if n := l.collect(percent, night); night >= 365 {
 			stored = max(stored, float64(n.stored)/float64(n.live))
 			ingested, copied, freed, young = ingested+float64(added), copied+float64(n.copied), freed+float64(n.freed), young+float64(n.young)
 		}
@@ -120,7 +119,7 @@ func (l life) play(c chooser) (stored, copied, young float64) {
 
 func TestAnOldStoreKeepsLittleGarbageAndCopiesLessThanItTakesIn(t *testing.T) {
 	t.Parallel()
-	if stored, copied, _ := (life{perPack: 16, whole: 0.2}).play(chooser{percent: wastePercent}); stored > 1.25 || copied > 1 {
+	if stored, copied, _ := (life{perPack: 16, whole: 0.2}).play(wastePercent); stored > 1.25 || copied > 1 {
 		t.Errorf("it stored %.2f times the live data, and copied %.2f times the ingest", stored, copied)
 	}
 }
@@ -132,7 +131,7 @@ func BenchmarkGarbageAgainstCopying(b *testing.B) {
 		for _, percent := range []uint64{4, 10, 15, 20} {
 			b.Run(fmt.Sprintf("%s/percent=%d", name, percent), func(b *testing.B) {
 				for b.Loop() {
-					stored, copied, young := l.play(chooser{percent: percent})
+					stored, copied, young := l.play(percent)
 					b.ReportMetric(stored, "stored/live")
 					b.ReportMetric(copied, "copied/ingest")
 					b.ReportMetric(young, "young/garbage")

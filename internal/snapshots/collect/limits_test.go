@@ -4,22 +4,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/site/store/storetest"
 	"github.com/meshvault/meshvault/test/virtual"
 )
 
-func TestACollectionThatMeetsItsCapSaysSoAndTheNextLeaderGoesOn(t *testing.T) {
+func TestOneCollectionSweepsAQueueOfManyPages(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		s := startSite(t, options{mostChosen: 2, timing: Timing{Patience: 100 * time.Millisecond, Retry: time.Second, AfterFree: time.Hour, Period: 2 * time.Hour}})
+		s := startSite(t, options{queuePage: 2})
+		file, first := s.original(20)
 		for range 5 {
 			s.forget(s.backup(fresh(4)))
 		}
+		edited, blocks := storetest.Deltas(t, s.leader().Store, file[:2]) // The patches and their bases are on different pages.
+		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), blocks))
+		second := s.backup(edited)
+		s.forget(first)
 		s.awaitHealth()
-		got := s.gc()
-		if left := s.leader().Store.Table.Summary().Packs; left != 3 || got.DeferredBytes <= got.FreedBytes {
-			t.Errorf("%d packs are left: %+v", left, got)
+		if got := s.gc(); got.DeferredBytes > 0 {
+			t.Errorf("got %+v", got)
 		}
-		s.Restart(s.Leader().Index)
-		s.Eventually("the rest to be freed", func() bool { return s.leader().Store.Table.Summary().Packs == 0 })
+		s.expectOnly(second)
 	})
 }
 

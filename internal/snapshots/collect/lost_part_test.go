@@ -20,7 +20,6 @@ import (
 func startUpload(t *testing.T) (s *site, h *holding, list, data chunk.Name) {
 	h = &holding{Holder: gate.Holder{Name: "upload 7", Uploader: "db"}}
 	s = startSite(t, options{nodes: 4, unsealed: h.all})
-	s.useLatestFormat()
 	part := fresh(20)
 	s.write(part)
 	tree := s.backupOf("db", part)

@@ -1,8 +1,8 @@
 package collect
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -19,12 +19,16 @@ import (
 // The queue is the condemned packs that have a verdict. It is part of the pack table, and is all that a sweep needs.
 
 // judge turns the marks into verdicts on packs, and so puts those in the queue.
-func (u *run) judge(ctx context.Context, packs []weight, marked consensus.Position) error {
-	weights := make(map[packtable.Number]*weight, len(packs))
-	for i, w := range packs {
-		weights[w.Pack] = &packs[i]
+func (u *run) judge(ctx context.Context, packs []candidate, marked consensus.Position) error {
+	slices.SortFunc(packs, byNumber)
+	weights := func(yield func(weight) bool) {
+		for _, c := range packs {
+			if !yield(weight{Pack: c.Pack, Chunks: uint32(c.Chunks)}) {
+				return
+			}
+		}
 	}
-	return treewalk.Spread(ctx, u.active(), orders(slices.Values(packs), anyBytes), func(ctx context.Context, w worker, batch []packtable.Number) error {
+	return treewalk.Spread(ctx, u.active(), orders(weights, anyBytes), func(ctx context.Context, w worker, batch []packtable.Number) error {
 		verdicts, err := send(ctx, u.coordinator, w, doJudge, batch)
 		if err != nil {
 			return err
@@ -32,7 +36,8 @@ func (u *run) judge(ctx context.Context, packs []weight, marked consensus.Positi
 		for i := range *verdicts {
 			v := &(*verdicts)[i]
 			v.Marked, v.Through = marked, u.Halt.Through
-			v.Dead, v.Growth = weights[v.Pack].Dead, weights[v.Pack].growth
+			place, _ := placeOf(packs, v.Pack)
+			v.Dead, v.Growth = packs[place].Dead, uint64(packs[place].Growth)
 		}
 		_, err = packtable.Judge.Propose(ctx, u.Group, verdicts)
 		return err
@@ -70,18 +75,23 @@ func (t *task) findLive(ctx context.Context, numbers []packtable.Number) (*[]pac
 	return &verdicts, nil
 }
 
-// queued returns the queue, in the order of the packs' numbers.
-func queued(r kv.Reader) (packs []weight) {
-	for v := range packtable.Verdicts(r) {
+// queuePage bounds the packs that a sweep holds at a time. It puts those in the order of their hosts.
+const queuePage = 1 << 18
+
+// queued returns the newest packs of the queue up to last, in the order of their numbers. Packs of patches are newer than their bases, and so come first.
+func queued(r kv.Reader, last packtable.Number, most int) (packs []weight) {
+	for v := range packtable.VerdictsDown(r, last) {
 		w := weightOf(packtable.Get(r, v.Pack))
-		w.Dead, w.growth, w.through, w.lastDependent = v.Dead, v.Growth, v.Through, packtable.LastDependent(r, v.Pack)
-		w.marked = v.Marked
+		w.Dead, w.growth, w.marked, w.lastDependent = v.Dead, v.Growth, v.Marked, packtable.LastDependent(r, v.Pack)
 		w.Unused = len(v.Live) == 0 && w.lastDependent == 0
 		if w.Dependencies == nil && w.lastDependent == 0 { // Patches must go before their bases, whoever uses them.
 			w.user = packtable.FirstUser(r, v.Pack)
 		}
-		packs = append(packs, w)
+		if packs = append(packs, w); len(packs) == most {
+			break
+		}
 	}
+	slices.Reverse(packs)
 	return packs
 }
 
@@ -100,9 +110,13 @@ func isQueued(r kv.Reader) bool {
 	return false
 }
 
-// markedThrough returns the Seq up to which the marks behind the verdicts on one or more packs all cover the pending snapshots.
-func markedThrough(packs []weight) uint64 {
-	return slices.MinFunc(packs, func(a, b weight) int { return cmp.Compare(a.through, b.through) }).through
+// markedThrough returns the Seq up to which the marks behind the queue's verdicts all cover the pending snapshots.
+func markedThrough(r kv.Reader) uint64 {
+	through := uint64(math.MaxUint64)
+	for v := range packtable.Verdicts(r) {
+		through = min(through, v.Through)
+	}
+	return through
 }
 
 // partReady separates the queued packs that can go now from those that must wait for a pin, the audit of a miss, or a

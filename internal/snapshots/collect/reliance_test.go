@@ -139,7 +139,6 @@ func TestARenewalThatCrossesThePinsEndKeepsNoGarbage(t *testing.T) {
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s := startSite(t, options{})
-			s.useLatestFormat()
 			snap := s.backup(fresh(8))
 			_, err := pin.Renew.Propose(t.Context(), s.Leader().Group, &pin.Pin{Key: end(s, snap)})
 			meshtest.Must(t, err)

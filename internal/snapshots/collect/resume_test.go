@@ -2,6 +2,7 @@ package collect
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -72,8 +73,8 @@ func testTheChoiceOutlastsANode(t *testing.T) {
 		s.Kill(s.bystander())
 	})
 	meshtest.Must(t, err)
-	if calls(doTakeOver.Path) == 0 || calls(doTally.Path) > 0 || s.stored(sc.garbage) > 0 {
-		t.Errorf("%d sessions were taken over, %d nodes weighed again, and %d chunks of garbage are left", calls(doTakeOver.Path), calls(doTally.Path), s.stored(sc.garbage))
+	if calls(doTakeOver.Path) == 0 || calls(doScan.Path) > 0 || s.stored(sc.garbage) > 0 {
+		t.Errorf("%d sessions were taken over, %d nodes weighed again, and %d chunks of garbage are left", calls(doTakeOver.Path), calls(doScan.Path), s.stored(sc.garbage))
 	}
 	s.Restore(sc.kept)
 	s.Restore(late)
@@ -133,10 +134,13 @@ func testWeighingReadsNoPackAndLooksNothingUp(t *testing.T) {
 	meshtest.Must(t, newMarker(k, new(stopwatch)).mark(t.Context(), func(kv.Reader, uint64) {}))
 
 	s.Intercept(meshtest.Refuse("/index/lookup", keeper.Read.Path))
-	var weights []weight
-	meshtest.Must(t, k.weighAll(t.Context(), k.Store.Table.Summary().Last, func(_ kv.Reader, w weight) { weights = append(weights, w) }))
-	if len(weights) != 2 || weights[0].Dead < weights[0].Size*99/100 || weights[0].Unused || weights[1].Dead != 0 {
-		t.Errorf("got %+v", weights)
+	found, err := k.weigh(t.Context(), terms{Last: k.Store.Table.Summary().Last, Horizon: k.Group.Applied()})
+	meshtest.Must(t, err)
+	got, err := found.candidates(t.Context(), 0)
+	meshtest.Must(t, err)
+	slices.SortFunc(got, byNumber) // Both are small enough to merge.
+	if len(got) != 2 || got[1].Dead < got[1].Size*99/100 || got[1].has(isUnused) || got[0].Dead != 0 {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -2,7 +2,6 @@ package collect
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/miniature"
@@ -45,7 +44,7 @@ type run struct {
 
 // choice is what weighing has found. Once its packs are condemned, it serves all later attempts of that collection.
 type choice struct {
-	packs     []weight
+	packs     []candidate
 	condemned consensus.Position
 	// deferred is the garbage past the horizon, and awaited what a collection will free once the trash has been freed.
 	deferred, awaited uint64
@@ -73,14 +72,11 @@ func (u *run) fillQueue(ctx context.Context) error {
 	}
 	if chosen == nil { // An earlier attempt has chosen.
 		u.enter(ctx, stepWeigh)
-		var l chooser
-		err := u.weighAll(ctx, u.Store.Table.Summary().Last, func(_ kv.Reader, w weight) {
-			l.claim(w)
-			if w = l.discount(w); w.Condemned != 0 && w.Condemned <= u.Halt.Condemned {
-				chosen = append(chosen, w)
-			}
-		})
+		found, err := u.weigh(ctx, terms{Last: u.Store.Table.Summary().Last, CondemnedBy: u.Halt.Condemned})
 		if err != nil {
+			return err
+		}
+		if chosen, err = found.candidates(ctx, noLevel); err != nil {
 			return err
 		}
 	}
@@ -95,7 +91,7 @@ func (u *run) fillQueue(ctx context.Context) error {
 }
 
 // condemn marks and weighs, and condemns the packs that are worth emptying.
-func (u *run) condemn(ctx context.Context) ([]weight, error) {
+func (u *run) condemn(ctx context.Context) ([]candidate, error) {
 	u.enter(ctx, stepMark)
 	var last packtable.Number
 	err := u.mark(ctx, func(r kv.Reader, at consensus.Position) {
@@ -131,44 +127,38 @@ func (u *run) condemn(ctx context.Context) ([]weight, error) {
 }
 
 // choose weighs the packs up to last, and returns those that are worth emptying.
-func (u *run) choose(ctx context.Context, last packtable.Number) ([]weight, error) {
-	l := chooser{most: u.mostChosen, room: u.room() / 2, busy: u.Store.busy(), percent: miniature.OfFileData(wastePercent)} // The growth is only an estimate.
+func (u *run) choose(ctx context.Context, last packtable.Number) ([]candidate, error) {
+	found, err := u.weigh(ctx, terms{Last: last, Horizon: u.horizon, Pinned: u.pinned, Trash: u.Trash > 0})
+	if err != nil {
+		return nil, err
+	}
+	now, percent := &found.Now, miniature.OfFileData(wastePercent)
 	if u.needsRoom() {
-		l.percent = tightPercent
+		percent = tightPercent
 	}
-	// later is the chooser of a collection after the trash has been freed.
-	later := chooser{room: math.MaxUint64, percent: l.percent}
-	err := u.weighAll(ctx, last, func(r kv.Reader, w weight) {
-		u.account(r, &l, w)
-		if u.Trash > 0 {
-			later.claim(w.withoutTrash())
-			later.add(later.discount(w.withoutTrash()))
-		}
-	})
+	_, u.awaited = found.Later.lowest(found.Later.allowed(percent, false))
+	u.deferred = found.Deferred
+	l := chooser{waste: now.Waste, allowed: now.allowed(percent, u.Store.busy()), room: u.room() / 2} // The growth is only an estimate.
+	level, _ := now.lowest(l.allowed)
+	candidates, err := found.candidates(ctx, level)
 	if err != nil {
 		return nil, err
 	}
-	worthIt, _ := later.choose()
-	for _, w := range worthIt {
-		u.awaited += w.onDisks(min(w.Dead, w.trash))
-	}
-	crowding, err := u.Store.DataFolders.Crowding(ctx, numbersOf(l.candidates), float64(l.live)/float64(max(l.live+l.waste, 1)))
-	if err != nil {
+	if l.stays, err = u.Store.DataFolders.Crowding(ctx, numbersOf(candidates), float64(now.Live)/float64(max(now.Live+now.Waste, 1))); err != nil {
 		return nil, err
 	}
-	l.stays = crowding
-	chosen, pardoned := l.choose()
-	u.crowded = l.crowded
-	if u.cramped = l.cramped || l.overflowed && len(chosen) == l.limit(); u.cramped {
+	chosen, pardoned := l.choose(candidates)
+	if u.crowded, u.cramped = l.crowded, l.cramped; u.cramped {
 		// The report tells the operator, and the next leader, that another collection must follow.
-		u.deferred += l.garbage
-		for _, w := range chosen {
-			u.deferred -= w.garbage()
+		left := now.Waste
+		for _, c := range chosen {
+			left -= min(left, uint64(c.Dead))
 		}
+		u.deferred += uint64(float64(now.Garbage) * float64(left) / float64(now.Waste))
 	}
 	u.Group.Look(func(r kv.Reader) { chosen = withDependents(r, chosen) })
 	chosen, shielded := u.partShielded(chosen)
-	pardoned = append(pardoned, slices.DeleteFunc(shielded, func(w weight) bool { return w.Condemned == 0 })...)
+	pardoned = append(pardoned, slices.DeleteFunc(shielded, func(c candidate) bool { return !c.has(isCondemned) })...)
 	return chosen, u.Store.Pardon(ctx, numbersOf(pardoned), u.Group.Applied())
 }
 
@@ -181,19 +171,4 @@ func (u *run) room() uint64 {
 		}
 	}
 	return uint64(second)
-}
-
-// account puts a weight in the chooser, unless the pack, or one that depends on it, is past the horizon.
-// Interrupted work has no use for duplicates.
-func (u *run) account(r kv.Reader, l *chooser, w weight) {
-	l.claim(w)
-	w = l.discount(w)
-	if w.lastDependent != 0 {
-		w.Added = packtable.Get(r, w.lastDependent).Added
-	}
-	if w.Added <= u.horizon || w.Condemned != 0 || w.referenced && w.Dead > 0 && w.lastDependent == 0 && w.Added <= u.pinned {
-		l.add(w)
-	} else if w.Dead > 0 {
-		u.deferred += w.garbage()
-	}
 }

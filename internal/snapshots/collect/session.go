@@ -22,9 +22,11 @@ const sessionLife = 6 * time.Hour
 
 // session is what a node remembers of one collection. It outlives the leader that began it.
 type session struct {
-	marks   marks
-	memo    *treewalk.Memo
-	pacer   *pace.Pacer
+	marks     marks
+	memo      *treewalk.Memo
+	pacer     *pace.Pacer
+	packRange atomic.Pointer[packRange]
+	// tallies are for a doTally.
 	tallies atomic.Pointer[tallies]
 
 	// The lock of sessions guards the rest.
@@ -109,6 +111,12 @@ func (c *Collector) serveSessions() {
 	serveOrders(c, doNote, (*task).note)
 	serveOrders(c, doRecall, (*task).recall)
 	serveOrders(c, doWalk, (*task).walk)
+	doDeliver.Handle(c.Mux, c.takeParcel)
+	serveOrders(c, doTakeRange, (*task).takeRange)
+	serveOrders(c, doScan, (*task).postEntries)
+	serveOrders(c, doClaim, (*task).postClaims)
+	serveOrders(c, doCensus, (*task).takeCensus)
+	serveOrders(c, doCandidates, (*task).findCandidates)
 	serveOrders(c, doTally, (*task).tally)
 	serveOrders(c, doPage, (*task).page)
 	serveOrders(c, doJudge, (*task).findLive)

@@ -88,7 +88,7 @@ func (m *marker) recordShields(ctx context.Context) error {
 }
 
 // partShielded separates the packs that a shielded snapshot or upload may need, by itself or as a patch's base.
-func (m *marker) partShielded(packs []weight) (free, shielded []weight) {
+func (m *marker) partShielded(packs []candidate) (free, shielded []candidate) {
 	if m.keepsAll {
 		return nil, packs
 	}

@@ -39,11 +39,8 @@ func TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup(t *testing.T) {
 		},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
-			s, shared, resent := startSite(t, options{}), fresh(5), fresh(5)
 			upgraded := name == beforeUpgrade
-			if !upgraded {
-				s.useLatestFormat()
-			}
+			s, shared, resent := startSite(t, options{upgradesLater: upgraded}), fresh(5), fresh(5)
 			other := s.backupOf("other", shared)
 			lost := s.backupOf("db", shared, resent)
 			_, err := packtable.AddUse.Propose(t.Context(), s.Leader().Group, new(use(s, lost)))
@@ -80,7 +77,6 @@ func TestALostManifestKeepsAllThatItMayNeedAndNoLaterBackup(t *testing.T) {
 func TestAHostsLaterPacksStayIfTheIndexHasForgottenWhatWasLost(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, resent, foreign := startSite(t, options{}), fresh(20), fresh(5)
-		s.useLatestFormat()
 		lost := s.backupOf("db", resent)
 		s.lose(lost.Root)
 		s.Restart(s.Leader().Index) // Its index was not synced.
@@ -106,7 +102,6 @@ func TestAShieldCoversThePacksToWhichChunksMayHaveMoved(t *testing.T) {
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			s, before, after := startSite(t, options{}), fresh(5), fresh(5)
-			s.useLatestFormat()
 			s.lose(s.backupOf("db", fresh(5)).Root)
 			s.gc()
 			s.forget(s.backupOf("db", before))

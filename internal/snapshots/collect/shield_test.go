@@ -27,7 +27,7 @@ func TestALostManifestKeepsOnlyWhatItsHostMayNeed(t *testing.T) {
 		},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
-			s := startSite(t, options{})
+			s := startSite(t, options{upgradesLater: true})
 			ofOther := func(file []chunk.Chunk) *snapshot {
 				snap := treeOf(file)
 				snap.Host = "other"
@@ -61,7 +61,7 @@ func TestALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
 }
 
 func testALossOfUnknownUsersStopsCollectionOnlyUntilItHasHealed(t *testing.T) {
-	s := startSite(t, options{})
+	s := startSite(t, options{upgradesLater: true})
 	loseManifest := func(snap *snapshot) {
 		s.destroy(snap.Root, 3)
 		s.check(false)
@@ -108,7 +108,7 @@ func TestOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T)
 }
 
 func testOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T) {
-	s := startSite(t, options{})
+	s := startSite(t, options{upgradesLater: true})
 	// A proof that names no pack leaves no rows of users, like a listing by the first release.
 	untracked := func(host string, files ...[]chunk.Chunk) *snapshot {
 		for _, file := range files {
@@ -167,7 +167,7 @@ func testOldPacksAreFreedBesideALostManifestOnceTheirUsersAreKnown(t *testing.T)
 // A host sends everything again after a loss, so its next backup is the likeliest place for a lost snapshot's last copies.
 func TestALostManifestAlsoKeepsWhatItsHostHasStoredSince(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
-		s, file := startSite(t, options{}), fresh(5)
+		s, file := startSite(t, options{upgradesLater: true}), fresh(5)
 		lost := s.backup(file)
 		s.destroy(lost.Root, 3)
 		s.check(false)

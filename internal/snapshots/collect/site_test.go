@@ -39,10 +39,11 @@ const chunkSize = 16 << 10
 // options describe a mesh of whole nodes, on disks that lose unsynced writes. The trash period is zero.
 type options struct {
 	sites, nodes, backlog int
-	mostChosen            int
+	queuePage             int
 	capacity              int64
 	timing                Timing
-	old                   int // how many of a site's nodes read no later format than the first
+	old                   int  // how many of a site's nodes read no later format than the first
+	upgradesLater         bool // The site stays at the first format until useLatestFormat.
 	unsealed              func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 }
 
@@ -96,7 +97,9 @@ func start(tb testing.TB, o options) (*gossiptest.Mesh, []*site) {
 		},
 	})
 	for _, s := range sites {
-		s.awaitHealth()
+		if s.awaitHealth(); o.old == 0 && !o.upgradesLater {
+			s.useLatestFormat()
+		}
 	}
 	return m, sites
 }
@@ -113,7 +116,7 @@ func (s *site) wire(n *meshtest.Node, o options) {
 		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: o.unsealed, Timing: o.timing,
 	})
 	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
-	c.mostChosen = o.mostChosen
+	c.queuePage = cmp.Or(o.queuePage, queuePage)
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
 	s.parts.Store(n.Node, &node{c, n.Store, n.Gate, n.Repair, v})
 	n.Run(c.Run, v.Run)

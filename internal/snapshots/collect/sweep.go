@@ -44,18 +44,46 @@ type sweeper struct {
 	freed, deferred, copied uint64
 }
 
-// drain empties all packs of the queue that are ready.
-func (u *sweeper) drain(ctx context.Context) error {
+// drain empties all packs of the queue that are ready, a page at a time. A page that
+// fails for lack of room, or for a pack that can't be read, does not hold up the others.
+func (u *sweeper) drain(ctx context.Context) (failure error) {
 	u.obstacles, u.revived, u.emptied = obstacles{}, map[packtable.Number]bool{}, map[packtable.Number]emptied{}
-	var packs []weight
-	u.Group.View(func(r kv.Reader, _ consensus.Position) { packs, u.deferred = queued(r), voided(r) })
-	if len(packs) == 0 {
-		return nil
+	u.workers = nil
+	u.Group.View(func(r kv.Reader, _ consensus.Position) { u.marked, u.deferred = markedThrough(r), voided(r) })
+	for last, waits := u.Store.Table.Summary().Last, false; ; {
+		var packs []weight
+		u.Group.View(func(r kv.Reader, _ consensus.Position) { packs = queued(r, last, u.queuePage) })
+		if len(packs) == 0 {
+			return failure
+		}
+		last = packs[0].Pack - 1
+		if waits {
+			u.leave(packs)
+			continue
+		}
+		err := u.drainPage(ctx, packs)
+		if waits = errors.Is(err, errWaiting); waits {
+			continue
+		}
+		if err != nil && (len(u.workers) == 0 || !u.intact(err)) {
+			return err
+		}
+		failure = cmp.Or(failure, err)
 	}
+}
+
+// leave counts as deferred those of the packs that are still there.
+func (u *sweeper) leave(packs []weight) {
+	for _, w := range packs {
+		if u.Store.Table.Pack(w.Pack) != nil {
+			u.deferred += w.garbage()
+		}
+	}
+}
+
+func (u *sweeper) drainPage(ctx context.Context, packs []weight) error {
 	ready, waiting, sentence := u.partReady(ctx, packs)
-	for _, w := range waiting {
-		u.deferred += w.garbage()
-	}
+	u.leave(waiting)
 	if len(ready) == 0 {
 		return nil
 	}
@@ -65,7 +93,7 @@ func (u *sweeper) drain(ctx context.Context) error {
 	if u.workers = u.able(ctx); len(u.workers) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "the nodes can't reach each other")
 	}
-	u.sentence, u.marked, u.dropped = sentence, markedThrough(packs), time.Now()
+	u.sentence, u.dropped = sentence, time.Now()
 	_, _, err := u.cover(ctx) // Nothing is copied while a missing manifest would stop the drop.
 	if err == nil {
 		u.sweeping.Store(true)
@@ -73,15 +101,10 @@ func (u *sweeper) drain(ctx context.Context) error {
 			err = cmp.Or(u.dropEmptied(ctx), err)
 		}
 	}
-	if !errors.Is(err, errWaiting) {
-		return err
+	if errors.Is(err, errWaiting) {
+		u.leave(ready)
 	}
-	for _, w := range ready {
-		if u.Store.Table.Pack(w.Pack) != nil {
-			u.deferred += w.garbage()
-		}
-	}
-	return nil
+	return err
 }
 
 // spread gives each order to whichever node is free, and passes the results,

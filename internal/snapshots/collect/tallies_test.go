@@ -16,7 +16,7 @@ func TestEachPackHasATallyOfItsOwn(t *testing.T) {
 			numbers = append(numbers, n)
 		}
 	}
-	all := newTallies(tallyOrder{}, slices.Values(numbers))
+	all := talliesFor(slices.Values(numbers))
 	for n := range packtable.Number(5200) {
 		var want *tally
 		if i := slices.Index(numbers, n); i >= 0 {

@@ -42,8 +42,6 @@ type weight struct {
 	user packtable.Host
 	// growth is what emptying it would add to the patches that depend on it.
 	growth uint64
-	// through is that of its verdict.
-	through uint64
 	// marked is the Marked of its verdict, if it has one.
 	marked consensus.Position
 }
@@ -130,7 +128,7 @@ func splitOf(amount uint32, m mark) split {
 	return s
 }
 
-// tally is what some partitions of the index say of one pack. A node holds one for every pack, so it is small and only about right.
+// tally is what some partitions of the index say of one pack. A node holds one for every pack of its range, so it is small and only about right.
 type tally struct {
 	// Alone is the stored bytes of the chunks that have a block each, and Shared the plain bytes of the others.
 	Alone, Shared split
