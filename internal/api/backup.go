@@ -68,6 +68,8 @@ type BeginRequest struct {
 	Time time.Time
 	// Elapsed is how long the job has run, in a command before it or in earlier tries. Its files may be that old.
 	Elapsed time.Duration
+	// Version is that of the host's program.
+	Version string `cbor:"Version?,omitzero"`
 }
 
 // BeginResponse tells a host what to build on and where to send.

@@ -48,6 +48,9 @@ type FailureRequest struct {
 	Config  string `cbor:"Config?,omitzero" format:"5"`
 	Cause   Cause
 	Message string
+	// Took is how long the backup ran, and Saved the snapshot that it made although it failed.
+	Took  time.Duration `cbor:"Took?,omitzero" format:"6"`
+	Saved record.ID     `cbor:"Saved?,omitzero" format:"6"`
 }
 
 // MaxFailureMessage is the most bytes of a message that a site keeps.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func (a *app) backup(ctx context.Context, job *backupJob, args []string) (*saved
 }
 
 func (a *app) runBackup(ctx context.Context, flags *backupFlags, options backup.Options, started time.Time) (*savedBackup, error) {
-	options.Progress = new(atomic.Pointer[backup.Counts])
+	options.Progress = cmp.Or(flags.progress, new(atomic.Pointer[backup.Counts]))
 	job, err := backup.Prepare(options)
 	if err != nil {
 		return nil, jobs.WithCause(api.CauseSource, err)

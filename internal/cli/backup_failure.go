@@ -59,9 +59,9 @@ func (j *backupJob) listsAreFiles() bool {
 }
 
 // recipe hashes the options that name the job's sources, without looking at any file.
-// A stream has none, since its path is always known and its command may hold a password.
+// A stream has none, since its path is always known and its command may hold a password. Nor has a central job, which its name identifies.
 func (j *backupJob) recipe() uint64 {
-	if j.fromStdin || j.fromCommand {
+	if j.fromStdin || j.fromCommand || j.central {
 		return 0
 	}
 	names := fmt.Appendf(nil, "%q", [][]string{j.Paths, j.storing.Mappings, j.machine.Disks, {j.Name, j.as, j.machine.Domain}})
@@ -116,6 +116,9 @@ func (j *backupJob) recipeOfSuccess() uint64 {
 
 // identity returns the Job that a snapshot would have, or zero if that can't be told. It reads no stream.
 func (j *backupJob) identity() (unknown record.Job) {
+	if j.central {
+		return record.CentralJob(j.dataset)
+	}
 	args, err := j.Expand()
 	if err != nil || j.hasMachine() || !j.listsAreFiles() {
 		return unknown
@@ -157,6 +160,9 @@ func (a *app) reportFailure(ctx context.Context, job *backupJob, failure error) 
 	sites, _ := a.loaded.Choose(a.siteName) // There are none if the name is wrong.
 	req := &api.FailureRequest{
 		Host: host, Dataset: job.dataset, Job: job.promptIdentity(), Cause: causeOf(ctx, flags, failure), Message: api.FailureMessage(failure.Error()),
+	}
+	if req.Saved = job.saved; !job.began.IsZero() {
+		req.Took = time.Since(job.began)
 	}
 	if req.Job == (record.Job{}) {
 		req.Recipe = job.recipe()

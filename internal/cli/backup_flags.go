@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -20,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/host/choose"
 	"github.com/meshvault/meshvault/internal/host/machine"
 	"github.com/meshvault/meshvault/internal/host/sourcelist"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // backupFlags are the options of backup. A config file may set any of them.
@@ -36,6 +38,9 @@ type backupFlags struct {
 	started time.Time
 
 	jobs []string
+	// central says that the job comes from a site. progress, if set, then gets its counts.
+	central  bool
+	progress *atomic.Pointer[backup.Counts]
 
 	trustTimes, ignoreInode, ignoreChangeTime bool
 	force, dryRun, noCache, verbose, quiet    bool
@@ -76,6 +81,7 @@ func (f *backupFlags) register(set *pflag.FlagSet) {
 func (f *backupFlags) options(a *app, args []string) (o backup.Options, err error) {
 	o = backup.Options{Dataset: f.dataset, Time: f.date.time, Started: f.started, Force: f.force, DryRun: f.dryRun, Limit: int(f.limitUpload.bytes)}
 	o.TrustTimes, o.IgnoreInode, o.IgnoreChangeTime, o.Verbose = f.trustTimes, f.ignoreInode, f.ignoreChangeTime, f.verbose
+	o.Central, o.Version = f.central, version.Current().Version
 	for tag := range strings.SplitSeq(strings.Join(f.tags, ","), ",") {
 		if tag = strings.TrimSpace(tag); tag != "" && !slices.Contains(o.Tags, tag) {
 			o.Tags = append(o.Tags, tag)
@@ -84,7 +90,9 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 	if o.Sources, err = f.sources(a, args); err != nil {
 		return o, err
 	}
-	o.Outlived = func(others []api.JobSources) []record.Job { return sourcelist.Outlived(o.Sources, others) }
+	o.Outlived = func(others []api.JobSources) []record.Job { // Neither kind of job takes the place of the other.
+		return sourcelist.Outlived(o.Sources, slices.DeleteFunc(others, func(other api.JobSources) bool { return f.central || other.Job.Central() }))
+	}
 	if o.Machine = machine.This(); f.machineName != "" {
 		o.Machine = machine.Named(f.machineName)
 	}
@@ -101,7 +109,9 @@ func (f *backupFlags) options(a *app, args []string) (o backup.Options, err erro
 		return o, nil
 	}
 	root, err := cache.DefaultRoot()
-	if err == nil {
+	if err == nil && f.central { // Another backup's cache would vouch for files that this one must look into.
+		o.Cache, err = cache.Open(root, o.Host, o.Dataset+"/central")
+	} else if err == nil {
 		o.Cache, err = cache.Open(root, o.Host, o.Dataset)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -8,12 +9,16 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/meshvault/meshvault/internal/cli/jobs"
+	"github.com/meshvault/meshvault/internal/format/record"
 )
 
 // backupJob is one snapshot to make, with the commands around it.
 type backupJob struct {
 	backupFlags
 	jobs.Job
+	// began is when its run did, if that is known. saved is its snapshot, once there is one.
+	began time.Time
+	saved record.ID
 }
 
 // loadJobs returns the jobs of a config file that are to run.
@@ -52,11 +57,12 @@ func (a *app) runJobs(ctx context.Context, all []*backupJob) error {
 func (a *app) runOf(job *backupJob) jobs.Run {
 	var saved *savedBackup
 	return jobs.Run{
-		Job: job.Job, DryRun: job.dryRun, Quiet: job.quiet, Output: a.stderr, Printf: a.messages.Printf, Warn: a.warn, AwaitSettled: awaitSettled,
+		Transcript: job.transcript,
+		Job:        job.Job, DryRun: job.dryRun, Quiet: job.quiet, Output: a.stderr, Printf: a.messages.Printf, Warn: a.warn, AwaitSettled: awaitSettled,
 		Save: func(ctx context.Context, started time.Time) (id string, err error) {
-			job.started = started
+			job.started, job.began = started, cmp.Or(job.began, started, time.Now())
 			if saved, err = a.saveJob(ctx, job); err == nil && saved.Snapshot != nil {
-				id = saved.Snapshot.ID.String()
+				job.saved, id = saved.Snapshot.ID, saved.Snapshot.ID.String()
 			}
 			return id, err
 		},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/meshvault/meshvault/internal/cli/jobs"
 	"github.com/meshvault/meshvault/internal/host/backup"
 	"github.com/meshvault/meshvault/internal/host/cache"
 	"github.com/meshvault/meshvault/internal/host/filter"
@@ -27,6 +28,8 @@ type sourceFlags struct {
 	storing                sourcelist.Options
 	fromStdin, fromCommand bool
 	streamName, commandDir string
+	// transcript, if set, keeps the standard error of the job's commands.
+	transcript *jobs.Transcript
 }
 
 func (f *sourceFlags) register(set *pflag.FlagSet) {
@@ -79,7 +82,7 @@ func (f *sourceFlags) stream(a *app, args []string) ([]backup.Source, error) {
 		return nil, errors.New("--stdin-from-command needs a command: put it last, after --")
 	default:
 		source.Stream = func(ctx context.Context) (io.ReadCloser, error) {
-			return backup.Command(ctx, f.commandDir, args, a.stderr)
+			return backup.Command(ctx, f.commandDir, args, f.transcript.Or(a.stderr))
 		}
 	}
 	return []backup.Source{source}, nil

@@ -33,6 +33,7 @@ func commands(a *app) map[string][]*cobra.Command {
 	return map[string][]*cobra.Command{
 		groupBackups: {
 			backupCommand(a),
+			agentCommand(a),
 			a.alsoOffline(snapshotsCommand(a)),
 			a.alsoOffline(restoreCommand(a)),
 			restoreHostsCommand(a),
@@ -46,6 +47,8 @@ func commands(a *app) map[string][]*cobra.Command {
 			a.alsoOffline(archiveCommand(a)),
 		},
 		groupOperate: {
+			jobCommand(a),
+			runsCommand(a),
 			reportCommand(a),
 			consoleCommand(a),
 			expectCommand(a),
@@ -83,6 +86,7 @@ func commands(a *app) map[string][]*cobra.Command {
 			kitCommand(a),
 			versionCommand(a),
 			guardCommand(a),
+			agentRunCommand(a),
 		},
 	}
 }

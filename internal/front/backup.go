@@ -34,6 +34,9 @@ func (f *front) begin(ctx context.Context, req *api.BeginRequest) (*api.BeginRes
 	if err != nil {
 		return nil, err
 	}
+	if f.Began != nil {
+		f.Began(ctx, req)
+	}
 	var seen uint64
 	f.Group.Look(func(r kv.Reader) { seen = changes.Position(r) })
 	return &api.BeginResponse{

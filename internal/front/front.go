@@ -37,6 +37,8 @@ type Config struct {
 	Confirm func(ctx context.Context, sites []string, patience time.Duration) catalog.Counted
 	// Outage is repair.Repair.Outage.
 	Outage func() (why string, total bool)
+	// Began, unless nil, is told of each backup that begins.
+	Began func(context.Context, *api.BeginRequest)
 	// Scratch is a folder on the node's disk, for files that have no name.
 	Scratch string
 }

@@ -39,7 +39,7 @@ func checkLabels(req *api.CommitRequest) error {
 }
 
 // hostNotes are the annotations that a host may set.
-var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns}
+var hostNotes = []string{record.NoteCheckpoint, record.NoteUnlisted, record.NoteConfig, record.NotePatterns, record.NoteAbridged}
 
 func annotationsOf(req *api.CommitRequest) map[string]string {
 	notes := map[string]string{record.NoteConfig: req.Config, record.NotePatterns: req.Patterns}

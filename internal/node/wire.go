@@ -12,6 +12,8 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/admin/fleet"
+	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/admin/membership"
 	"github.com/meshvault/meshvault/internal/buckets/census"
 	"github.com/meshvault/meshvault/internal/buckets/door"
@@ -65,6 +67,8 @@ func (n *node) wire() error {
 			register.Commands(),
 			report.Commands(cat),
 			console.Commands(),
+			jobs.Commands(cat),
+			fleet.Commands(),
 			[]consensus.AnyCommand{audit.Command(cat.Log)},
 		),
 	}, cat))
@@ -123,9 +127,11 @@ func (n *node) wire() error {
 	intake := ingest.New(ingest.Config{
 		Group: group, Store: chunks, Catalog: cat.Snapshots, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
 	})
+	hosts := fleet.New(fleet.Config{Catalog: cat, Group: group, Gossip: links, Usage: &meter.Fleet, Mux: mux, Client: n.client, Credentials: creds})
+	n.run(hosts.Run)
 	front.Serve(front.Config{
 		Group: group, Store: chunks, Catalog: cat, Detector: parts.Detector, Ingest: intake, Trees: trees,
-		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName, Confirm: links.Confirm,
+		Mux: mux, Credentials: creds, Scratch: n.dir, Outage: upkeep.Outage, ClaimName: guard.ClaimName, Confirm: links.Confirm, Began: hosts.Began,
 	})
 	s3Requests := metrics.NewS3Requests()
 	if err := door.Serve(door.Config{
@@ -153,7 +159,7 @@ func (n *node) wire() error {
 	sites.Serve(mux)
 	morning := report.New(report.Config{
 		Catalog: cat, Group: group, Gossip: links, Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
-		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All,
+		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All, Failed: hosts.Failed,
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{

@@ -31,6 +31,9 @@ type Method[Req, Resp any] struct {
 	Reserve int64
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
+	// Parks says that the handler may wait long for news, and needs next to no memory meanwhile. The call
+	// then has no turn and gets no heartbeats, so its caller must set a deadline, and its handler a bound on such calls.
+	Parks bool
 	// Borrows says that nothing refers to a request's bulk once the handler has
 	// returned, so its Memory can be used again.
 	Borrows bool
@@ -46,7 +49,7 @@ type Method[Req, Resp any] struct {
 
 // Handle serves the method on mux. It panics if the path is taken.
 func (m Method[Req, Resp]) Handle(mux *Mux, handler func(context.Context, *Req) (*Resp, error)) {
-	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial, borrows: m.Borrows}
+	r := &route{path: m.Path, allow: m.Allow, maxBytes: m.MaxBytes, reserve: m.Reserve, prompt: m.Prompt, serial: m.Serial, borrows: m.Borrows, parks: m.Parks}
 	if r.maxBytes == 0 {
 		r.maxBytes = DefaultMaxBytes
 	}

@@ -56,6 +56,7 @@ type route struct {
 	allow                   Access
 	maxBytes, reserve       int64
 	prompt, serial, borrows bool
+	parks                   bool
 	nodes                   *stages
 	serve                   func(ctx context.Context, body []byte, memory *buffer.Shared, sent *Bulk) (message, error)
 }
@@ -310,6 +311,10 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 	cost := callOverhead + c.size + items*itemBytes + r.reserve
 	if err := t.work(ctx, stages, cost); err != nil {
 		return err
+	}
+	if s, framed := c.stream.(*session); framed && r.parks {
+		s.setWorking(false)
+		t.leave(0)
 	}
 	reply, err := m.serve(ctx, r, body, memory, &sent)
 	if err != nil {

@@ -14,7 +14,8 @@ import (
 )
 
 // tellNothing are the calls that show and commit nothing, so that the node's own state is enough to admit their callers.
-var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path}
+// A poll catches up by itself, on the rare occasions that it has something to tell.
+var tellNothing = []string{rpc.Ping.Path, rpc.EndRun.Path, api.Ping.Path, api.Upload.Path, api.Poll.Path}
 
 // needNoDisks are the calls by which an operator rescues a site whose disks take no writes, so they don't wait to be settled.
 var needNoDisks = []string{
@@ -69,7 +70,7 @@ func (l *Log) intercept(ctx context.Context, call rpc.Request, handle func() err
 			return err
 		}
 	}
-	e := NewEvent(ctx, strings.TrimPrefix(call.Path, "/v1/"), string(detail))
+	e := l.eventOf(ctx, call, detail)
 	switch call.Body.(type) {
 	case *api.IssueRequest, *api.RevokeRequest:
 		// These write their entry in the same step as their change.

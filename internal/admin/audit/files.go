@@ -31,6 +31,15 @@ func (l *Log) RecordDownload(ctx context.Context, from *catalog.Entry, path stri
 	return l.Record(ctx, e)
 }
 
+// eventOf describes an operator's call by its request in JSON. That of a job names files, and so is sealed.
+func (l *Log) eventOf(ctx context.Context, call rpc.Request, request []byte) Event {
+	e := NewEvent(ctx, strings.TrimPrefix(call.Path, "/v1/"), string(request))
+	if job, ok := call.Body.(*api.SetJobRequest); ok {
+		e.Entry.Detail, e.Entry.SealedPath = job.Name, l.sealer.Seal(request)
+	}
+	return e
+}
+
 // recordNames serves a call whose reply has a status, and records a read of each damaged snapshot whose files that names.
 // A status is needed most when the log can't be written, so then it goes without the names.
 func (l *Log) recordNames(ctx context.Context, call rpc.Request, handle func() error) error {
@@ -63,7 +72,7 @@ func (l *Log) recordNames(ctx context.Context, call rpc.Request, handle func() e
 
 // shownTo returns an entry that names files only if the reader may see that.
 func (l *Log) shownTo(reader trust.Identity, entry api.AuditEntry) api.AuditEntry {
-	if entry.Action == searchAction {
+	if entry.Action == searchAction || "/v1/"+entry.Action == api.SetJob.Path {
 		if terms, err := l.sealer.Open(entry.SealedPath); err == nil && reader.MayReadFiles() {
 			entry.Detail += " " + string(terms)
 		}

@@ -35,8 +35,10 @@ type Run struct {
 
 	// Output gets what the commands print. Printf and Warn speak to the user.
 	Output io.Writer
-	Printf func(format string, args ...any)
-	Warn   func(error)
+	// Transcript, if set, gets their standard error first, so that the message of a failure has the end of that.
+	Transcript *Transcript
+	Printf     func(format string, args ...any)
+	Warn       func(error)
 }
 
 // RunAll runs each job, whatever became of the others. The exit code is that of the gravest outcome.
@@ -80,7 +82,7 @@ func (r Run) Do(ctx context.Context) error {
 	}
 	id, err := r.prepareAndSave(ctx)
 	unsaved := err != nil
-	afterwards := r.runAfter(ctx, id)
+	afterwards := r.Transcript.quote(r.Output, r.runAfter(ctx, id))
 	if afterwards != nil {
 		afterwards = fmt.Errorf("the command after failed: %w", afterwards)
 	}
@@ -109,13 +111,14 @@ func (r Run) prepareAndSave(ctx context.Context) (id string, err error) {
 	if len(r.Before) > 0 {
 		started = time.Now()
 		if err = context.Cause(ctx); err == nil {
-			err = script.RunToEnd(ctx, r.hookCommand(r.Before, "", r.Output))
+			err = r.Transcript.quote(r.Output, script.RunToEnd(ctx, r.hookCommand(r.Before, "", r.Output)))
 		}
 		if err != nil {
 			return "", WithCause(api.CauseBefore, fmt.Errorf("nothing was saved, because the command before failed: %w", err))
 		}
 	}
-	return r.Save(ctx, started)
+	id, err = r.Save(ctx, started)
+	return id, r.Transcript.quote(r.Output, err)
 }
 
 // runAfter sees to it that the command after does not die of a pipe whose reader has left.
@@ -130,10 +133,10 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 }
 
 // hookCommand returns a command that runs in the config file's folder.
-func (j *Job) hookCommand(command Hook, snapshot string, out io.Writer) *exec.Cmd {
+func (r Run) hookCommand(command Hook, snapshot string, out io.Writer) *exec.Cmd {
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Dir, _ = filepath.Split(j.File)
-	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+j.Name, "MESHVAULT_SNAPSHOT="+snapshot)
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, out, script.Grace
+	cmd.Dir, _ = filepath.Split(r.File)
+	cmd.Env = append(os.Environ(), "MESHVAULT_JOB="+r.Name, "MESHVAULT_SNAPSHOT="+snapshot)
+	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = out, r.Transcript.Or(out), script.Grace
 	return cmd
 }

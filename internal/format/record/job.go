@@ -11,9 +11,22 @@ import (
 // MaxPathBytes bounds the Paths of a new snapshot, which every site keeps in its catalog.
 const MaxPathBytes = 4 << 10
 
-// Job identifies the backups of a dataset that name the same paths, in any order. Only snapshots
+// Job identifies the backups of a dataset that name the same paths, in any order, or that one central job has made. Only snapshots
 // of one job are compared with each other, take each other's place, or make each other outdated.
 type Job [32]byte
+
+// centralPrefix is too long for a hash of paths to begin with it.
+const centralPrefix = "meshvault job 1\x00"
+
+// CentralJob returns the job of the backups that a central job makes, whatever their paths.
+func CentralJob(name string) (job Job) {
+	sum := chunk.Sum([]byte(name))
+	copy(job[copy(job[:], centralPrefix):], sum[:])
+	return job
+}
+
+// Central reports whether j comes from CentralJob.
+func (j Job) Central() bool { return string(j[:len(centralPrefix)]) == centralPrefix }
 
 // JobOf returns the job that names these paths.
 func JobOf[Path string | []byte](paths []Path) Job {
@@ -34,7 +47,12 @@ func (s *Snapshot) Job() Job {
 }
 
 // Abridged reports that the sources were too many to list, so that Paths has only a folder above them all.
-func (s *Snapshot) Abridged() bool { return s.Job() != JobOf(s.Paths) }
+func (s *Snapshot) Abridged() bool {
+	if s.MadeBy.Central() {
+		return s.Annotations[NoteAbridged] != "" || s.NamesHidden()
+	}
+	return s.Job() != JobOf(s.Paths)
+}
 
 // MaybeAbridged reports that s may be abridged without saying so, as versions 1 and 2 were, and so may
 // share its Job with another's snapshots. Whoever would destroy s for one of those must ask its manifest.

@@ -19,6 +19,8 @@ const (
 	NoteConfig = "config"
 	// NotePatterns is a hash of its sources as they were written, before any wildcard was matched.
 	NotePatterns = "patterns"
+	// NoteAbridged is "true" if a central job's sources were too many to list. Its Job, being no hash of them, does not show that.
+	NoteAbridged = "abridged"
 )
 
 // maxNote is the longest name of a bitmap in a qcow2 file.

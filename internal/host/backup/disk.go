@@ -61,6 +61,9 @@ func (b *Backup) annotations() map[string]string {
 	if b.unlisted.Load() {
 		notes[record.NoteUnlisted] = "true"
 	}
+	if paths := b.sources.paths; b.Central && record.JobOf(record.Abridge(paths)) != record.JobOf(paths) {
+		notes[record.NoteAbridged] = "true"
+	}
 	return notes
 }
 

@@ -8,5 +8,12 @@ func JobOf(sources []Source) record.Job {
 	if err != nil {
 		return record.Job{}
 	}
+	return b.job()
+}
+
+func (b *Backup) job() record.Job {
+	if b.Central {
+		return record.CentralJob(b.Dataset)
+	}
 	return record.JobOf(b.sources.paths)
 }

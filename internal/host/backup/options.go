@@ -20,6 +20,11 @@ type Options struct {
 	Sources       []Source
 	Tags          []string
 	Exclude       Exclusions
+	// Central says that an operator has chosen the sources, and not the host's owner. The snapshot then belongs
+	// to the record.CentralJob of its dataset, and has nothing that may hold a credential of a mesh.
+	Central bool
+	// Version is that of the program, for the list of hosts.
+	Version string
 	// Recipe becomes the snapshot's.
 	Recipe uint64
 	// Machine is the computer that runs the backup, or zero.

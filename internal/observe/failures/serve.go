@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -29,8 +30,10 @@ func (b Book) tidy() consensus.Command[[]string, rpc.Empty] {
 // Commands returns what the Raft group must know to apply.
 func (b Book) Commands() []consensus.AnyCommand { return []consensus.AnyCommand{b.add(), b.tidy()} }
 
-// Serve answers api.BackupFailed on mux.
-func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Reader, host, dataset string) time.Duration) {
+// Serve answers api.BackupFailed on mux. It tells heard, unless that is nil, of each valid report, also of one that only repeats another.
+func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Reader, host, dataset string) time.Duration,
+	heard func(context.Context, Report),
+) {
 	api.BackupFailed.Handle(mux, func(ctx context.Context, req *api.FailureRequest) (_ *rpc.Empty, err error) {
 		if caller := rpc.Caller(ctx); caller.Role == trust.Host && req.Host != caller.Name {
 			return nil, rpc.Errorf(rpc.Denied, "%s may not act for host %.80q", caller, req.Host)
@@ -40,6 +43,10 @@ func (b Book) Serve(group *consensus.Group, mux *rpc.Mux, lateAfter func(r kv.Re
 		}
 		report, key := &Report{FailureRequest: *req, Time: clock.Now().UTC()}, ""
 		report.Cause, report.Message = known(req.Cause), api.FailureMessage(req.Message)
+		if heard != nil {
+			defer heard(ctx, *report)
+		}
+		report.Took, report.Saved = 0, record.ID{} // The catalog has no use for them.
 		group.Look(func(r kv.Reader) {
 			report.LateAfter = lateAfter(r, req.Host, req.Dataset)
 			if formats.BetweenSites(r) < 5 {

@@ -39,6 +39,8 @@ type Config struct {
 	Unsaved func(context.Context) (map[string]usage.Unlisted, error)
 	// Buckets is census.Census.All, or nil.
 	Buckets func(r kv.Reader, host string, now time.Time) iter.Seq[api.Bucket]
+	// Failed, unless nil, is told of each failed backup.
+	Failed func(context.Context, failures.Report)
 	// AwaitVerdicts waits some seconds for the detector.
 	AwaitVerdicts func(context.Context)
 	// StoredBytes returns the site's compressed data, before coding.
@@ -86,7 +88,7 @@ func New(config Config) *Service {
 	api.Nights.Handle(s.Mux, s.nights)
 	failures.Book{Catalog: s.Catalog}.Serve(s.Group, s.Mux, func(r kv.Reader, host, dataset string) time.Duration {
 		return lateAfter(loadExpectations(r).of(host, dataset))
-	})
+	}, s.Failed)
 	askStatus.Handle(s.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.SiteStatus, error) { return s.Status.Report(ctx), nil })
 	return s
 }

@@ -11,7 +11,7 @@
 //	b  buckets             m  consensus      w  web console
 //	c  catalog             p  chunk store    x  collection
 //	g  gate                r  replication
-//	f  formats
+//	f  formats             j  jobs and runs
 //
 // Keys that start with 0x00 or 0xff are reserved.
 package kv

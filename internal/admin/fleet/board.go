@@ -1,0 +1,190 @@
+package fleet
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/jobs"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// connectedFor is how long an agent counts as connected after a poll has arrived.
+	connectedFor = api.LongestPoll + 10*time.Second
+	// maxPolls bounds a host's waiting polls. Clones and restarted agents each have one.
+	maxPolls = 4
+	// maxBegun bounds the backups of a host that are shown as running.
+	maxBegun = 64
+	// maxAsks bounds the requests to run a job that wait at once.
+	maxAsks = 20000
+	// failuresPerHour bounds what one host adds to the history through one node.
+	failuresPerHour = 128
+)
+
+// board is what a node has heard from hosts since it started, and what waits for them.
+type board struct {
+	mu    sync.Mutex
+	book  *jobs.Book
+	hosts map[string]*host
+	// asks are for patterns of hosts, the oldest first. One for a single name is with its host.
+	asks   []ask
+	asking int
+}
+
+type host struct {
+	// seen is when its own credential was last used here, and kept what the site has stored of that.
+	seen, kept time.Time
+	version    string
+	// polled is when the last poll arrived, and runs and leaving what it said.
+	polled  time.Time
+	runs    []api.AgentRun
+	leaving bool
+	polls   []*parked
+	asks    []ask
+	begun   []begun
+	// failures counts those since hour.
+	failures int
+	hour     time.Time
+}
+
+// parked is a poll that waits.
+type parked struct {
+	instance record.Key
+	wake     chan struct{}
+	// replaced means that it is to end with no news.
+	replaced bool
+}
+
+// begun is a backup that runs for as long as its pin is open.
+type begun struct {
+	key     record.Key
+	dataset string
+	at      time.Time
+}
+
+// ask is a request to run a job, for the hosts that have reached a revision of it.
+type ask struct {
+	api.Ask
+	revision uint64
+	hosts    jobs.Patterns
+	at       time.Time
+}
+
+func (b *board) init() { b.book, b.hosts = new(jobs.Book), map[string]*host{} }
+
+// with calls change with what is known of a host.
+func (b *board) with(name string, change func(*host)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	change(b.host(name))
+}
+
+func (b *board) host(name string) *host {
+	if b.hosts[name] == nil {
+		b.hosts[name] = new(host)
+	}
+	return b.hosts[name]
+}
+
+func (h *host) wake() {
+	for _, p := range h.polls {
+		wait.Wake(p.wake)
+	}
+}
+
+func (h *host) saw(version string) {
+	if version = shortVersion(version); version != h.version {
+		h.version, h.kept = version, time.Time{}
+	}
+	h.seen = time.Now()
+}
+
+func (b *board) setBook(book *jobs.Book) {
+	b.mu.Lock()
+	b.book = book
+	b.mu.Unlock()
+	b.wakeAll()
+}
+
+func (b *board) wakeAll() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, h := range b.hosts {
+		h.wake()
+	}
+}
+
+// park notes a poll. It ends the same agent's earlier one, and the host's oldest if there are too many.
+func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func()) {
+	p = &parked{instance: req.Instance, wake: make(chan struct{}, 1)}
+	b.with(name, func(h *host) {
+		h.saw(req.Version)
+		h.polled, h.runs, h.leaving = h.seen, req.Runs, req.Leaving
+		for i, old := range h.polls {
+			if old.instance == p.instance || i <= len(h.polls)-maxPolls {
+				old.replaced = true
+				wait.Wake(old.wake)
+			}
+		}
+		h.polls = append(h.polls, p)
+	})
+	return p, func() {
+		b.with(name, func(h *host) { h.polls = slices.DeleteFunc(h.polls, func(other *parked) bool { return other == p }) })
+	}
+}
+
+// post has an ask wait for the agents of some hosts. It reports whether there was room.
+func (b *board) post(a ask, names []string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.asking+len(names) >= maxAsks {
+		return false
+	}
+	b.asking += len(names) + 1
+	for _, name := range names {
+		h := b.host(name)
+		h.asks = append(h.asks, ask{Ask: a.Ask, revision: a.revision, at: a.at})
+		h.wake()
+	}
+	if len(a.hosts) > 0 {
+		b.asks = append(b.asks, a)
+		for name, h := range b.hosts {
+			if a.hosts.Match(name) {
+				h.wake()
+			}
+		}
+	}
+	return true
+}
+
+// waiting returns the jobs, and the asks that may be for a host, unless its poll has been replaced.
+func (b *board) waiting(name string, p *parked) (book *jobs.Book, asks []ask, replaced bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.book, slices.Concat(b.host(name).asks, b.asks), p.replaced
+}
+
+// forget drops what has run out.
+func (b *board) forget(r kv.Reader) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	over := func(a ask) bool { return time.Since(a.at) > api.AskLife }
+	b.asks = slices.DeleteFunc(b.asks, over)
+	b.asking = len(b.asks)
+	for name, h := range b.hosts {
+		h.asks = slices.DeleteFunc(h.asks, over)
+		b.asking += len(h.asks)
+		h.begun = slices.DeleteFunc(h.begun, func(backup begun) bool { return time.Since(backup.at) > pin.Lease && !pin.IsOpen(r, backup.key) })
+		if time.Since(h.polled) > connectedFor {
+			h.runs = nil
+		}
+		if len(h.asks)+len(h.begun)+len(h.polls) == 0 && time.Since(h.seen) > 2*keepEvery && time.Since(h.hour) > time.Hour {
+			delete(b.hosts, name)
+		}
+	}
+}

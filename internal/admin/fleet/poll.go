@@ -1,0 +1,146 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/admin/jobs"
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+// poll touches neither the Raft log nor the disk while there is no news.
+func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResponse, error) {
+	if err := checkPoll(req); err != nil {
+		return nil, err
+	}
+	wait.Wake(s.polled)
+	name, greets := rpc.Caller(ctx).Name, req.Hold <= 0 && !req.Leaving
+	if greets { // A new host's first answer must have its jobs.
+		if err := s.catchUp(ctx); err != nil {
+			return nil, err
+		}
+		s.current()
+	}
+	p, unpark := s.board.park(name, req)
+	defer unpark()
+	over := time.NewTimer(min(req.Hold, api.LongestPoll))
+	defer over.Stop()
+	for last := req.Hold <= 0; ; {
+		if refusal := s.refusal.Load(); refusal != nil {
+			return nil, *refusal
+		}
+		book, asks, replaced := s.board.waiting(name, p)
+		if replaced || req.Leaving {
+			return &api.PollResponse{}, nil
+		}
+		resp := &api.PollResponse{Asks: asksFor(book, name, req, asks)}
+		if resp.Changed, resp.Dropped = book.News(name, req.Jobs); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
+			return resp, s.complete(ctx, book, req, resp)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-over.C:
+			last = true
+		case <-p.wake:
+		}
+	}
+}
+
+// catchUp refuses at a node that is behind, and a caller whose revocation the node had missed.
+func (s *Service) catchUp(ctx context.Context) error {
+	if !s.Group.KeepsUp() || s.Group.CatchUp(ctx) != nil {
+		return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %s", s.Group.Self().Name, s.Group.Blocked())
+	}
+	return s.Mux.Vet(rpc.Caller(ctx))
+}
+
+// complete adds to an answer what is no reason to end a poll early.
+func (s *Service) complete(ctx context.Context, book *jobs.Book, req *api.PollRequest, resp *api.PollResponse) error {
+	resp.Places = s.placesOf(book, rpc.Caller(ctx).Name)
+	if req.Hold > 0 && len(resp.Changed) > 0 {
+		return s.catchUp(ctx)
+	} else if req.Hold > 0 {
+		return s.Mux.Vet(rpc.Caller(ctx))
+	}
+	for _, m := range s.Group.Current() {
+		resp.Nodes = append(resp.Nodes, m.Addr)
+	}
+	s.Group.Look(func(r kv.Reader) { resp.Sites = s.Catalog.Mesh.Addresses(r) })
+	return nil
+}
+
+// asksFor holds back an ask until the change that its operator made before it has come too.
+func asksFor(book *jobs.Book, name string, req *api.PollRequest, waiting []ask) (asks []api.Ask) {
+	for _, a := range waiting {
+		if time.Since(a.at) <= api.AskLife && (a.hosts == nil || a.hosts.Match(name)) && book.Revision(a.Job) >= a.revision &&
+			!slices.Contains(req.Asks, a.Key) && !slices.Contains(asks, a.Ask) && len(req.Asks)+len(asks) < api.MaxAsks && book.Job(name, a.Job) != nil {
+			asks = append(asks, a.Ask)
+		}
+	}
+	return asks
+}
+
+// checkPoll bounds what a node keeps of a poll.
+func checkPoll(req *api.PollRequest) error {
+	if len(req.Runs) > api.MaxAgentRuns || len(req.Asks) > api.MaxAsks || len(req.Jobs) > 2*api.MaxJobPatterns {
+		return rpc.Errorf(rpc.Invalid, "the poll tells of too many jobs or runs")
+	}
+	for i := range req.Runs {
+		r := &req.Runs[i]
+		known := slices.Contains([]api.RunState{api.RunRunning, api.RunSaved, api.RunPartial, api.RunFailed}, r.State)
+		if !known || trust.CheckName(r.Job) != nil || len(r.Asks)+len(r.Queued) > 2*api.MaxAsks {
+			return rpc.Errorf(rpc.Invalid, "the poll has a malformed run of %.80q", r.Job)
+		}
+		r.Message = api.FailureMessage(r.Message)
+	}
+	return nil
+}
+
+func shortVersion(version string) string {
+	return strings.ToValidUTF8(fmt.Sprintf("%.64s", version), "?")
+}
+
+// runJob posts an ask at every node.
+func (s *Service) runJob(ctx context.Context, req *api.RunJobRequest) (*api.RunJobResponse, error) {
+	if err := checkPatterns(req.Hosts...); err != nil {
+		return nil, err
+	}
+	book, chosen := s.current(), jobs.Compile(req.Hosts...)
+	if !slices.Contains(book.Names(), req.Job) {
+		return nil, jobs.ErrNoSuchJob(req.Job)
+	}
+	hosts := s.hostsWith(func(host string) bool { return chosen.Match(host) && book.Job(host, req.Job) != nil })
+	if len(hosts) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "job %s covers no enrolled host that matches %s: see `meshvault job list` and `meshvault host list`",
+			req.Job, strings.Join(req.Hosts, " or "))
+	}
+	heard := s.askMesh(ctx, inquiry{Hosts: req.Hosts, Ask: req.Ask, Revision: book.Revision(req.Job), Post: true})
+	latest := heard.latest()
+	absent := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return latest[host].Connected })
+	return &api.RunJobResponse{Hosts: hosts, Absent: absent, Unheard: heard.Unheard}, nil
+}
+
+// post is a node's part of runJob.
+func (s *Service) post(q *inquiry) error {
+	var names, patterns []string
+	for _, text := range q.Hosts {
+		if glob.HasMeta(text) {
+			patterns = append(patterns, text)
+		} else {
+			names = append(names, text)
+		}
+	}
+	if !s.board.post(ask{Ask: q.Ask, revision: q.Revision, hosts: jobs.Compile(patterns...), at: time.Now()}, names) {
+		return rpc.Errorf(rpc.Busy, "too many requests to run a job are waiting")
+	}
+	return nil
+}

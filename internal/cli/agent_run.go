@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/cli/exit"
+	"github.com/meshvault/meshvault/internal/cli/jobs"
+	"github.com/meshvault/meshvault/internal/host/agent"
+	"github.com/meshvault/meshvault/internal/host/backup"
+	"github.com/meshvault/meshvault/internal/rpc"
+)
+
+const agentRunName = "agent-run"
+
+func agentRunCommand(a *app) *cobra.Command {
+	var hooks string
+	cmd := &cobra.Command{
+		Use: agentRunName, Short: "Make one run of a central job, for the agent, which starts this itself", Args: cobra.NoArgs, Hidden: true,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			in, out := a.stdin, a.stdout
+			a.stdin, a.stdout, a.purpose.Command = strings.NewReader(""), io.Discard, "backup"
+			var counts atomic.Pointer[backup.Counts]
+			progress := func() (p api.RunProgress) {
+				if c := counts.Load(); c != nil {
+					p = api.RunProgress{Files: c.Files.Load(), Bytes: max(c.Bytes.Load(), c.Read.Load()), Sent: c.Sent.Load()}
+				}
+				return p
+			}
+			return agent.Serve(cmd.Context(), in, out, progress, func(ctx context.Context, central *api.CentralJob) agent.Outcome {
+				job := &backupJob{began: time.Now()}
+				job.progress = &counts
+				return a.runCentral(ctx, job, central, hooks)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&hooks, "hooks", defaultHooks, "the `folder` of the programs that jobs may name")
+	return cmd
+}
+
+// runCentral runs a central job as a config file's is run.
+func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.CentralJob, hooks string) agent.Outcome {
+	job.transcript = jobs.NewTranscript()
+	defer job.transcript.Close()
+	err := job.follow(central, hooks)
+	if err != nil {
+		err = jobs.WithCause(api.CauseConfig, err)
+		a.reportFailure(ctx, job, err)
+	} else {
+		err = a.runOf(job).Do(ctx)
+	}
+	switch {
+	case err == nil:
+		return agent.Outcome{State: api.RunSaved, Snapshot: job.saved}
+	case exit.Code(context.WithoutCancel(ctx), err) == exit.Partial:
+		return agent.Outcome{State: api.RunPartial, Snapshot: job.saved, Message: err.Error()}
+	}
+	cause := causeOf(ctx, &job.backupFlags, err)
+	again := cause == api.CauseInterrupted || cause == api.CauseRefused || cause == api.CauseOther
+	return agent.Outcome{State: api.RunFailed, Snapshot: job.saved, Message: err.Error(), Again: again && job.saved.IsZero() && rpc.CodeOf(err) != rpc.Invalid}
+}
+
+// follow gives a job the options of a central one, and the defaults of all others.
+func (j *backupJob) follow(central *api.CentralJob, hooks string) error {
+	j.register(pflag.NewFlagSet("", pflag.ContinueOnError))
+	j.central, j.quiet, j.Name, j.dataset = true, true, central.Name, central.Name
+	j.Paths, j.storing.Mappings, j.machine.Domain = central.Paths, central.MapPaths, central.Libvirt
+	for _, pattern := range central.Exclude {
+		j.patterns.values = append(j.patterns.values, patternValue{text: pattern})
+	}
+	var missing []error
+	find := func(name string) jobs.Hook {
+		if name == "" {
+			return nil
+		}
+		program, err := exec.LookPath(filepath.Join(hooks, name))
+		if err != nil {
+			missing = append(missing, fmt.Errorf("the hook %s is not installed on this host as a program in %s: %w", name, hooks, errors.Unwrap(err)))
+		}
+		return jobs.Hook{program}
+	}
+	j.Before, j.After, j.Args = find(central.Before), find(central.After), find(central.FromHook)
+	if central.FromHook != "" {
+		j.fromCommand, j.streamName = true, central.StdinFilename
+	}
+	return errors.Join(append(missing, os.Setenv("MESHVAULT_JOB", central.Name))...)
+}

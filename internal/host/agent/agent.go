@@ -1,0 +1,252 @@
+// Package agent runs a host's central jobs.
+//
+//   - It alone decides when a job is due, from the jobs that it keeps on disk. A site only chooses the host's place within a window.
+//   - It takes only what api.CentralJob can say, and checks that itself.
+//   - Each run is a process of its own, so the agent stays small, and outlives whatever becomes of a backup.
+//   - A job never runs twice at once. Other jobs do not wait for it.
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/clock"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// longestSleep bounds how late a job starts after the host has slept, or its clock has been set.
+	longestSleep = 10 * time.Second
+	// A run that the sites or an interruption have spoilt is tried again after firstRetry, and then ever less often.
+	firstRetry, longestRetry = time.Minute, time.Hour
+	// endedLife is how long the outcome of a run that was asked for is told to the sites.
+	endedLife = 10 * time.Minute
+)
+
+// Config is what an agent needs.
+type Config struct {
+	// Profile reads the host's profile afresh, since it gets renewed. Site, unless empty, is the only one to use.
+	Profile func() (*config.Profile, error)
+	Site    string
+	// Dir is where it keeps its state, and is for one host of one mesh.
+	Dir     string
+	Version string
+	// Backup makes one run. It returns soon after ctx has ended.
+	Backup func(ctx context.Context, job api.AgentJob, progress func(api.RunProgress)) Outcome
+	// Ready is called once, when a site has answered or none has for a while.
+	Ready  func()
+	Printf func(format string, args ...any)
+}
+
+// Outcome is how a run has ended.
+type Outcome struct {
+	State    api.RunState
+	Snapshot record.ID
+	Message  string
+	// Again says that nothing on the host is to blame for a failure, so that the job is still due.
+	Again bool
+	// Untold says that the run could not itself tell a site of its failure.
+	Untold bool
+}
+
+type agent struct {
+	Config
+	link link
+	// reconsider wakes the loop that starts runs, and tell the one that polls.
+	reconsider, tell chan struct{}
+	running          sync.WaitGroup
+
+	mu    sync.Mutex
+	state *state
+	// runs has the last run of each job, and any other that was asked for lately.
+	runs []*run
+	// asked has the asks that wait for a run to start, by job.
+	asked   map[string][]record.Key
+	retries map[string]retry
+}
+
+type run struct {
+	api.AgentRun
+	started, ended time.Time
+}
+
+type retry struct {
+	at    time.Time
+	pause time.Duration
+}
+
+// Run runs the host's jobs until ctx ends. It then interrupts those that are running, and waits for them.
+func Run(ctx context.Context, c Config) error {
+	kept, err := openState(c.Dir, c.Printf)
+	if err != nil {
+		return err
+	}
+	defer kept.close()
+	a := &agent{
+		Config: c, state: kept, reconsider: make(chan struct{}, 1), tell: make(chan struct{}, 1),
+		asked: map[string][]record.Key{}, retries: map[string]retry{},
+	}
+	a.link.instance = record.NewKey()
+	defer a.link.close()
+	greeted := make(chan struct{})
+	var polling sync.WaitGroup
+	polling.Go(func() { a.keepInTouch(ctx, sync.OnceFunc(func() { close(greeted) })) })
+	// A job may have been paused or changed while the agent was away.
+	if wait.Nap(ctx, greetingPatience, greeted) {
+		a.Ready()
+	}
+	for ctx.Err() == nil {
+		wait.Nap(ctx, a.startDue(ctx), a.reconsider)
+	}
+	a.running.Wait()
+	polling.Wait()
+	a.sayGoodbye(ctx)
+	return nil
+}
+
+// startDue starts the jobs that are due or asked for, and returns how long no other will be.
+func (a *agent) startDue(ctx context.Context) time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	sleep, now := longestSleep, clock.Now().Round(0)
+	for name, job := range a.state.Jobs {
+		if job.mendClock(now) {
+			a.state.save()
+		}
+		if job.parsed == nil || ctx.Err() != nil || slices.ContainsFunc(a.runs, func(r *run) bool { return r.Job == name && r.ended.IsZero() }) {
+			continue
+		}
+		left := longestSleep
+		if next := job.parsed.Next(job.Since, job.Last, job.Place, time.Local); !next.IsZero() && !job.parsed.Paused {
+			left = max(next.Sub(now), time.Until(a.retries[name].at))
+		}
+		if left > 0 && len(a.asked[name]) == 0 {
+			sleep = min(sleep, left)
+			continue
+		}
+		r := &run{AgentRun: api.AgentRun{Job: name, State: api.RunRunning, Asks: a.asked[name]}, started: time.Now()}
+		delete(a.asked, name)
+		a.runs = append(slices.DeleteFunc(a.runs, (*run).stale), r)
+		order := job.AgentJob
+		a.running.Go(func() { a.do(ctx, order, r, now) })
+		wait.Wake(a.tell)
+	}
+	return sleep
+}
+
+// stale reports whether nobody waits for the outcome of a run.
+func (r *run) stale() bool {
+	return !r.ended.IsZero() && (len(r.Asks) == 0 || time.Since(r.ended) > endedLife)
+}
+
+func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.Time) {
+	a.Printf("job %s starts", order.Name)
+	outcome := a.Backup(ctx, order, func(p api.RunProgress) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		r.Progress = p
+	})
+	if outcome.Untold {
+		a.reportFailure(ctx, order.Name, api.CauseOther, outcome.Message)
+	}
+	if outcome.State == api.RunFailed {
+		a.Printf("job %s failed: %s", order.Name, outcome.Message)
+	} else {
+		a.Printf("job %s saved snapshot %s", order.Name, outcome.Snapshot.Short())
+	}
+	defer wait.Wake(a.tell)
+	defer wait.Wake(a.reconsider)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.State, r.Snapshot, r.Message, r.ended = outcome.State, outcome.Snapshot, api.FailureMessage(outcome.Message), time.Now()
+	switch job := a.state.Jobs[order.Name]; {
+	case job == nil:
+	case outcome.Again:
+		pause := min(max(2*a.retries[order.Name].pause, firstRetry), longestRetry)
+		if job.parsed != nil && job.parsed.Every > 0 {
+			pause = min(pause, job.parsed.Every)
+		}
+		a.retries[order.Name] = retry{time.Now().Add(jittered(pause)), pause}
+	case outcome.State == api.RunFailed && len(r.Asks) > 0: // An operator's try that fails does not use up the night's.
+	default:
+		delete(a.retries, order.Name)
+		job.Last = began
+		a.state.save()
+	}
+}
+
+// describe returns a poll that says how the agent is.
+func (a *agent) describe() *api.PollRequest {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: api.LongestPoll, Asks: a.state.recentAsks()}
+	for _, job := range a.state.Jobs {
+		req.Jobs = append(req.Jobs, job.held())
+	}
+	for _, r := range slices.Backward(a.runs) {
+		told := r.AgentRun
+		if told.Age = time.Since(r.started); r.ended.IsZero() {
+			told.Queued, req.Hold = slices.Clone(a.asked[r.Job]), progressEvery
+		} else {
+			told.Took = r.ended.Sub(r.started)
+		}
+		if !r.stale() && len(req.Runs) < api.MaxAgentRuns {
+			req.Runs = append(req.Runs, told)
+		}
+	}
+	return req
+}
+
+// take acts on a site's answer.
+func (a *agent) take(ctx context.Context, resp *api.PollResponse) {
+	defer wait.Wake(a.reconsider)
+	for name, refusal := range a.takeJobs(resp) {
+		a.Printf("job %s is refused: %v", name, refusal)
+		a.reportFailure(ctx, name, api.CauseConfig, "the agent refuses the job's new version, and keeps any earlier one: "+refusal.Error())
+	}
+}
+
+func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	refused = map[string]error{}
+	for _, sent := range resp.Changed {
+		if err := a.state.set(sent, clock.Now().Round(0)); err != nil {
+			refused[sent.Name] = err
+		} else {
+			a.Printf("job %s is set", sent.Name)
+		}
+	}
+	for _, name := range resp.Dropped {
+		a.Printf("job %s is removed", name)
+		delete(a.state.Jobs, name)
+		delete(a.asked, name)
+		delete(a.retries, name)
+	}
+	for name, job := range a.state.Jobs {
+		job.Place = resp.Places[name] // It is not worth a write of its own.
+	}
+	for _, ask := range resp.Asks {
+		if job := a.state.Jobs[ask.Job]; a.state.takeAsk(ask.Key) && job != nil && job.parsed != nil && len(a.asked[ask.Job]) < api.MaxAsks {
+			a.asked[ask.Job] = append(a.asked[ask.Job], ask.Key)
+		}
+	}
+	if len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
+		a.state.save()
+	}
+	return refused
+}
+
+// retrySoon brings forward the runs that the sites have spoilt, now that one answers again.
+func (a *agent) retrySoon() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for name, r := range a.retries {
+		a.retries[name] = retry{pause: r.pause}
+	}
+}

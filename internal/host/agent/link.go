@@ -1,0 +1,226 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/host/failover"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// greetingPatience is how long an agent that starts waits for a site before it goes by the jobs that it has kept.
+	greetingPatience = 5 * time.Second
+	// nextNodeAfter is how long one node is waited for before another is tried as well. firstNodes of each site come before the rest of any.
+	nextNodeAfter, firstNodes = 2 * time.Second, 3
+	// crowdPatience covers a handshake behind a whole fleet's. pollPatience is how late an answer may be afterwards.
+	crowdPatience, pollPatience = 30 * time.Second, 5 * time.Second
+	// progressEvery is how often a site hears of a job that is running.
+	progressEvery = 2 * time.Second
+	// leastPoll keeps a node that answers at once from making the agent spin.
+	leastPoll = 100 * time.Millisecond
+	// The pause between two searches for a node grows from firstRest to longestRest.
+	firstRest, longestRest = time.Second, 15 * time.Second
+	// An agent looks for its own site again after awayStay at another, and after homeStay reads its profile again.
+	awayStay, homeStay = 5 * time.Minute, 12 * time.Hour
+	// lastWords bounds a call that is not worth waiting for.
+	lastWords = 2 * time.Second
+)
+
+// link is the agent's way to the sites. Only the loop that polls uses it, and after that loop the goodbye.
+type link struct {
+	instance record.Key
+	// clients are by site, for the credential of holder. They outlast a search, whose handshakes are its whole cost.
+	clients map[string]*rpc.Client
+	holder  trust.Identity
+	// node is the one that answered last.
+	node *node
+}
+
+type node struct {
+	site, addr string
+	client     *rpc.Client
+}
+
+func (l *link) close() {
+	for _, c := range l.clients {
+		c.Close()
+	}
+}
+
+// jittered keeps a fleet that is in the same trouble from acting as one.
+func jittered(d time.Duration) time.Duration { return d*3/4 + rand.N(d/4+1) }
+
+// keepInTouch polls one node for as long as it answers, and then finds another. It calls tried after each search.
+func (a *agent) keepInTouch(ctx context.Context, tried func()) {
+	for rest, lost := firstRest, false; ctx.Err() == nil; {
+		stay, err := a.findNode(ctx)
+		tried()
+		if found := time.Now(); err == nil {
+			if lost {
+				a.Printf("site %s answers", a.link.node.site)
+				a.retrySoon()
+			}
+			lost = false
+			if err = a.pollUntil(ctx, found.Add(jittered(stay))); time.Since(found) > longestRest {
+				rest = firstRest
+			}
+		} else if ctx.Err() == nil && !lost {
+			lost = true
+			a.Printf("no site answers, so the jobs go on as they are: %v", err)
+		}
+		if err != nil {
+			wait.Sleep(ctx, rand.N(2*rest))
+			rest = min(2*rest, longestRest)
+		}
+	}
+}
+
+// findNode greets the first node that answers, and returns how long to stay with it.
+func (a *agent) findNode(ctx context.Context) (stay time.Duration, err error) {
+	a.link.node = nil
+	profile, err := a.Profile()
+	if err != nil {
+		return 0, err
+	}
+	nodes, err := a.candidates(profile)
+	if err != nil {
+		return 0, err
+	}
+	type answer struct {
+		*node
+		*api.PollResponse
+	}
+	req, denied := a.describe(), make(chan error, len(nodes))
+	req.Hold = 0
+	first, err := wait.First(ctx, len(nodes), nextNodeAfter, func(ctx context.Context, i int) (answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, crowdPatience)
+		defer cancel()
+		resp, err := api.Poll.Call(ctx, nodes[i].client, nodes[i].addr, req)
+		if rpc.CodeOf(err) == rpc.Denied {
+			denied <- err
+		}
+		return answer{nodes[i], resp}, err
+	})
+	if err != nil && len(denied) > 0 { // That says more than another node's silence.
+		return 0, <-denied
+	} else if err != nil {
+		return 0, err
+	}
+	a.link.node = first.node
+	site := client.New(first.site, first.client, []string{first.addr})
+	site.SetLive(first.Nodes)
+	failover.RememberNodes(profile, site)
+	failover.RememberSites(profile, first.Sites)
+	if a.take(ctx, first.PollResponse); first.site != nodes[0].site {
+		return awayStay, nil
+	}
+	return homeStay, nil
+}
+
+// candidates returns the nodes to try, in order.
+func (a *agent) candidates(profile *config.Profile) ([]*node, error) {
+	sites, err := profile.Choose(a.Site)
+	if err != nil {
+		return nil, err
+	}
+	l := &a.link
+	if id := profile.Credentials.Identity(); id.Key != l.holder.Key || !id.Expires.Equal(l.holder.Expires) {
+		l.close()
+		l.clients, l.holder = map[string]*rpc.Client{}, id
+	}
+	var first, rest []*node
+	for _, site := range sites {
+		if l.clients[site.Name] == nil {
+			l.clients[site.Name] = rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
+		}
+		addrs := failover.KnownNodes(profile, site)
+		for turn, i := range rand.Perm(len(addrs)) {
+			if n := (&node{site.Name, addrs[i], l.clients[site.Name]}); turn < firstNodes {
+				first = append(first, n)
+			} else {
+				rest = append(rest, n)
+			}
+		}
+	}
+	return slices.Concat(first, rest), nil
+}
+
+var errNews = errors.New("the agent has something new to say")
+
+func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
+	for time.Now().Before(until) && wait.Sleep(ctx, leastPoll) {
+		select {
+		case <-a.tell: // This poll says it.
+		default:
+		}
+		req := a.describe()
+		req.Hold = jittered(req.Hold)
+		if resp, err := a.poll(ctx, req); err == nil {
+			a.take(ctx, resp)
+		} else if !errors.Is(err, errNews) {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// poll fails with errNews if the request is out of date before the node has answered.
+func (a *agent) poll(ctx context.Context, req *api.PollRequest) (*api.PollResponse, error) {
+	deadline := time.Now().Add(req.Hold + pollPatience)
+	if heard := a.link.node.client.Heard(a.link.node.addr).Add(api.LongestPoll + 2*pollPatience); heard.Before(deadline) {
+		deadline = heard // Otherwise an agent that always has news would never notice a paused node.
+	}
+	ctx, stop := context.WithDeadline(ctx, deadline)
+	defer stop()
+	ctx, interrupt := context.WithCancelCause(ctx)
+	listened := make(chan struct{})
+	go func() {
+		defer close(listened)
+		select {
+		case <-a.tell:
+			interrupt(errNews)
+		case <-ctx.Done():
+		}
+	}()
+	resp, err := api.Poll.Call(ctx, a.link.node.client, a.link.node.addr, req)
+	interrupt(nil)
+	if <-listened; err != nil && errors.Is(context.Cause(ctx), errNews) {
+		return nil, errNews
+	}
+	return resp, err
+}
+
+// sayGoodbye tells how the last runs have ended. Without it the host counts as connected for half a minute more.
+func (a *agent) sayGoodbye(ctx context.Context) {
+	if n := a.link.node; n != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
+		defer cancel()
+		req := a.describe()
+		req.Hold, req.Leaving = 0, true
+		_, _ = api.Poll.Call(ctx, n.client, n.addr, req)
+	}
+}
+
+// reportFailure tells a site of a failure that no run can tell of. If that fails too, the dataset shows as late.
+func (a *agent) reportFailure(ctx context.Context, job string, cause api.Cause, message string) {
+	profile, err := a.Profile()
+	if err != nil {
+		return
+	}
+	sites, _ := profile.Choose(a.Site)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
+	defer cancel()
+	_, _ = failover.CallOnce(ctx, profile, sites, api.BackupFailed, &api.FailureRequest{
+		Host: profile.Credentials.Identity().Name, Dataset: job, Job: record.CentralJob(job), Cause: cause, Message: api.FailureMessage(message),
+	})
+}

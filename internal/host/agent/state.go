@@ -1,0 +1,179 @@
+package agent
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/filelock"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/timetable"
+	"github.com/meshvault/meshvault/internal/trust"
+)
+
+const (
+	stateFile, lockFile = "state.json", "agent.lock"
+	// setBack is how far a clock must have gone back for the times that it gave to be thrown away.
+	setBack = time.Hour
+)
+
+// state is what outlasts the agent's process.
+type state struct {
+	Jobs map[string]*keptJob
+	// Asks were taken lately, and may still be waiting at some node.
+	Asks []takenAsk
+
+	path   string
+	lock   *os.File
+	printf func(format string, args ...any)
+}
+
+type takenAsk struct {
+	Key  record.Key
+	Time time.Time
+}
+
+type keptJob struct {
+	api.AgentJob
+	// Since is when the host got the schedule, and Last when the last run that counts began.
+	Since, Last time.Time
+	Place       timetable.Place
+
+	// parsed is nil if every version has been refused. refused is then, or also, the last that was. A new process looks at it again.
+	parsed  *api.CentralJob
+	refused *api.AgentJob
+}
+
+// Parse reads a job as a site has sent it. It refuses any option that this program does not know, and any hook that is not a plain name.
+func Parse(sent api.AgentJob) (*api.CentralJob, error) {
+	strict, err := cbor.DecOptions{ExtraReturnErrors: cbor.ExtraDecErrorUnknownField}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	job := new(api.CentralJob)
+	if err := strict.Unmarshal(sent.Encoded, job); err != nil {
+		return nil, fmt.Errorf("it has an option that this version of meshvault does not take: %w", err)
+	} else if job.Name != sent.Name {
+		return nil, fmt.Errorf("it is called both %.80q and %.80q", job.Name, sent.Name)
+	}
+	return job, job.Check()
+}
+
+func openState(dir string, printf func(string, ...any)) (*state, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("the agent needs a folder for its state; set XDG_STATE_HOME: %w", err)
+	}
+	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := filelock.Try(lock); errors.Is(err, filelock.ErrLocked) {
+		return nil, errors.Join(fmt.Errorf("another agent is running with the state in %s", dir), lock.Close())
+	} else if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	s := &state{path: filepath.Join(dir, stateFile), lock: lock, printf: printf}
+	text, err := os.ReadFile(s.path)
+	if err == nil {
+		err = json.Unmarshal(text, s)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		printf("warning: %s can't be read, so the jobs must come from a site: %v", s.path, err)
+	}
+	jobs := s.Jobs
+	s.Jobs = map[string]*keptJob{}
+	for _, job := range jobs {
+		if job == nil {
+			continue
+		} else if job.parsed, err = Parse(job.AgentJob); err == nil {
+			s.Jobs[job.Name] = job
+		}
+	}
+	return s, nil
+}
+
+func (s *state) close() { _ = s.lock.Close() } // Nothing was written to it.
+
+// save only warns of a failure: a host whose disk is full needs its backups all the more.
+func (s *state) save() {
+	text, err := json.Marshal(s)
+	if err == nil {
+		err = config.WriteFile(s.path, text)
+	}
+	if err != nil {
+		s.printf("warning: the agent's state was not saved, so a restart may repeat a run: %v", err)
+	}
+}
+
+// set takes a job's new version. If it refuses that, the job goes on as it was.
+func (s *state) set(sent api.AgentJob, now time.Time) error {
+	if err := trust.CheckName(sent.Name); err != nil {
+		return err
+	}
+	job := s.Jobs[sent.Name]
+	if job == nil {
+		job = &keptJob{AgentJob: api.AgentJob{Name: sent.Name}, Since: now}
+		s.Jobs[sent.Name] = job
+	}
+	parsed, err := Parse(sent)
+	if err != nil {
+		job.refused = &sent
+		return err
+	}
+	// A new window starts no run at once, unless the host would otherwise go without one for a night.
+	if job.parsed == nil || parsed.Schedule != job.parsed.Schedule && (job.parsed.Period() == 0 || now.Sub(job.Last) < api.Night) {
+		job.Since = now
+	}
+	job.AgentJob, job.parsed, job.refused = sent, parsed, nil
+	return nil
+}
+
+// held names the last version that a site has sent.
+func (j *keptJob) held() api.AgentJob {
+	last := j.AgentJob
+	if j.refused != nil {
+		last = *j.refused
+	}
+	return api.AgentJob{Name: last.Name, Revision: last.Revision, Sum: last.Sum}
+}
+
+// mendClock keeps the times of a clock that was ahead from putting the job off until then. It reports whether it changed them.
+func (j *keptJob) mendClock(now time.Time) bool {
+	switch {
+	case j.Last.Sub(now) > setBack || j.Since.Sub(now) > setBack: // Nobody knows how long ago that was, so a window counts as missed.
+		j.Since, j.Last = now.Add(-2*24*time.Hour), time.Time{}
+	case j.parsed != nil && j.parsed.Every > 0 && j.Last.After(now):
+		j.Last = now
+	case j.Since.After(now):
+		j.Since = now
+	default:
+		return false
+	}
+	return true
+}
+
+// takeAsk reports whether an ask is new.
+func (s *state) takeAsk(key record.Key) bool {
+	if slices.Contains(s.recentAsks(), key) {
+		return false
+	}
+	s.Asks = append(s.Asks[max(0, len(s.Asks)+1-api.MaxAsks):], takenAsk{key, time.Now()})
+	return true
+}
+
+func (s *state) recentAsks() (keys []record.Key) {
+	s.Asks = slices.DeleteFunc(s.Asks, func(a takenAsk) bool { return time.Since(a.Time).Abs() > 2*api.AskLife })
+	for _, a := range s.Asks {
+		keys = append(keys, a.Key)
+	}
+	return keys
+}
