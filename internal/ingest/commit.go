@@ -39,6 +39,10 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 	if err := cmp.Or(checkBackup(req.Host, req.Dataset, req.Key, req.Time), checkLabels(req)); err != nil {
 		return nil, err
 	}
+	if len(req.Receipts) > 0 { // Here and at the other sites, the backup's shards leave flash while the commit is checked and logged.
+		in.Replicator.Ending(req.Key)
+		go in.Store.Copies.Prepare(ctx)
+	}
 	for tries := 1; ; tries++ {
 		outcome, err := in.tryCommit(ctx, req, approve)
 		if errors.Is(err, gate.ErrBaseGone) || rpc.CodeOf(err) == rpc.Unavailable && !req.Base.IsZero() && !in.Store.Health.ReadableFor(ctx, req.Host) {

@@ -62,12 +62,7 @@ func (d *director) startCheck(t *schedule.Transfer) {
 		defer wait.Wake(d.wake)
 		defer interrupt()
 		began := time.Now()
-		for _, a := range arriving {
-			select {
-			case <-a.ended:
-			case <-d.ctx.Done():
-			}
-		}
+		awaitAttempts(d.ctx, arriving)
 		flushed, gains := time.Since(began), d.gains()
 		result, err := c.run(ctx)
 		d.Log.Debug("checked a snapshot", "snapshot", c.ID.Short(), "host", c.Dataset.Host, "backup", store.RunID(c.Backup), "outcome", result.Outcome, "wants", len(result.Wants),

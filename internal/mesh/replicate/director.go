@@ -44,6 +44,7 @@ type director struct {
 	// unpacking counts the segments between a link and an open pack.
 	unpacking int
 	claims    claims
+	ending    ending
 	holders   holders
 	// lookup is the one that fetches may still join, or nil.
 	lookup *sharedLookup
@@ -158,6 +159,7 @@ func (d *director) dispatch() (idle bool) {
 			coming[f.Transfer.Origin()] = append(coming[f.Transfer.Origin()], f.ID)
 		}
 	}
+	d.prepareEnding(time.Now())
 	d.startFlushes()
 	idle = d.queue.Idle() && d.claims.idle()
 	d.mu.Unlock()
@@ -213,6 +215,9 @@ func (d *director) hear(n *passedNews) (*newsReply, error) {
 	}
 	for _, backup := range n.News.Running {
 		d.queue.StillRunning(now, backup)
+	}
+	for _, backup := range n.News.Ending {
+		d.ending.note(now, backup)
 	}
 	for _, id := range n.News.Coming {
 		d.queue.Announced(id, schedule.Source{Site: n.Site, Coming: true})

@@ -63,6 +63,8 @@ type news struct {
 type announcements struct {
 	Coming []segment.ID `cbor:"4,keyasint,omitempty"`
 	Held   []holding    `cbor:"5,keyasint,omitempty"`
+	// Ending, which any node may send, are backups whose hosts have asked to commit. They may yet fail.
+	Ending []record.Key `cbor:"9,keyasint,omitempty"`
 }
 
 type newsReply struct {

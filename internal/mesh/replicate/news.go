@@ -45,15 +45,18 @@ func (r *Replicator) announce(origin string, a announcements) {
 	for _, p := range r.Peers.all() {
 		if o := &p.outbox; p.site != origin && p.listens() {
 			o.mu.Lock()
-			if len(o.Coming)+len(o.Held) < maxAnnounced {
+			if o.count() < maxAnnounced {
 				o.Coming = append(o.Coming, a.Coming...)
 				o.Held = append(o.Held, a.Held...)
+				o.Ending = append(o.Ending, a.Ending...)
 			}
 			o.mu.Unlock()
 			wait.Wake(o.wake)
 		}
 	}
 }
+
+func (a *announcements) count() int { return len(a.Coming) + len(a.Held) + len(a.Ending) }
 
 // batch is news, with its number and that of its first offer.
 type batch struct {
@@ -103,7 +106,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 		if time.Since(beat) >= heartbeat {
 			b.Running, beat = r.offers.backups(), time.Now()
 		}
-		if len(b.Offers)+len(b.Running)+len(b.Coming)+len(b.Held) == 0 {
+		if len(b.Offers)+len(b.Running)+b.count() == 0 {
 			continue
 		}
 		if len(b.Offers) > 0 {

@@ -238,6 +238,14 @@ func (s *Scheduler) StillRunning(now time.Time, backup record.Key) {
 	}
 }
 
+// AwaitsCommit returns the transfer of a running backup if all that it has offered has arrived, and otherwise nil.
+func (s *Scheduler) AwaitsCommit(backup record.Key) *Transfer {
+	if t := s.byBackup[backup]; t != nil && t.stage == offered && len(t.segments) == 0 {
+		return t
+	}
+	return nil
+}
+
 // Receiving reports whether chunks are arriving. If some have that no snapshot in the
 // catalog may refer to, since is the least that was given with their offers, and else limit.
 func (s *Scheduler) Receiving(now time.Time, limit uint64) (since uint64, receiving bool) {

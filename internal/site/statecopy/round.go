@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -31,8 +32,9 @@ const (
 	copies = 3
 	// After a round for which a crowd of callers has waited, the disks rest for as long as they took to save, up to longestRest.
 	// So however many call, saving takes about half of a disk's time at most. A few callers never wait for a rest.
-	crowd       = 4
-	longestRest = 50 * time.Millisecond
+	// Nor do the first crowdedRounds in a row, since one commit makes a crowd with the links that carry its record.
+	crowd, crowdedRounds = 4, 3
+	longestRest          = 50 * time.Millisecond
 	// askAgain is the pause before a round is repeated for a copy that is nearly ready.
 	askAgain = 20 * time.Millisecond
 )
@@ -40,12 +42,15 @@ const (
 // rounds are those that this node leads. One runs at a time, for all who were waiting when it began.
 type rounds struct {
 	slowToDestage, slowToSave roster.Laggards
+	// preparing counts the moves from flash that run ahead of a round.
+	preparing atomic.Int32
 
 	mu sync.Mutex
 	// running is the present round, or nil.
 	running *outcome
-	// rested is when the next may begin.
-	rested time.Time
+	// rested is when the next may begin, and crowded how many in a row have had a crowd.
+	rested  time.Time
+	crowded int
 	// count is how many there have been, and saving how long the last took to save. Only the present round uses them.
 	count  int
 	saving time.Duration
@@ -95,7 +100,9 @@ func (c *Copies) lead(ctx context.Context, at consensus.Position) error {
 				round.refusal = c.round(ctx, round.at)
 			}
 			r.mu.Lock()
-			if round.callers >= crowd {
+			if r.crowded++; round.callers < crowd {
+				r.crowded = 0
+			} else if r.crowded >= crowdedRounds {
 				r.rested = time.Now().Add(min(r.saving, longestRest))
 			}
 			r.running, r.saving = nil, 0

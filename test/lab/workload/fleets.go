@@ -39,6 +39,7 @@ func fleets() map[string]fleet {
 		"incompressible": {64 * kb, incompressible},
 		"exports":        {64 * kb, exports},
 		"small-hosts":    {24 * kb, smallHosts},
+		"tiny":           {24 * kb, tiny},
 		"unchanged":      {64 * kb, unchanged},
 	}
 }
@@ -149,6 +150,13 @@ func smallHosts(l *layout) {
 	l.Parallel = 200
 	for _, h := range l.hosts("kiosk", l.size(1200), 0) {
 		l.add(h, &inbox{h.path("spool"), about(l.rng, 60*kb), l.corpus})
+	}
+}
+
+// tiny is so little that a night is only its round trips and its waits for the disks.
+func tiny(l *layout) {
+	for _, h := range l.hosts("meter", 4, 0) {
+		l.add(h, &export{h.path("out/reading.enc"), 4 * kb})
 	}
 }
 
