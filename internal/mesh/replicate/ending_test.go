@@ -19,8 +19,8 @@ func TestWordOfACommitMovesItsChunksToTheDisksAndListsNothing(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		_, sites := start(t, 2)
 		a, b := sites[0], sites[1]
-		b.AddDisks(meshtest.RoomyDisk)
 		arrives(b, a.Save(ofHost("first", noise(2, 1))))
+		b.AddDisks(meshtest.RoomyDisk)
 		time.Sleep(10 * time.Second)
 		var prepared atomic.Int64
 		b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {

@@ -165,3 +165,9 @@ func EffortAsked(call rpc.Request) (segment.Effort, bool) {
 	}
 	return 0, false
 }
+
+// AsksByID reports whether a call from another site asks for a segment by its ID alone.
+func AsksByID(call rpc.Request) bool {
+	req, ok := call.Body.(*segmentRequest)
+	return ok && req.ID != nil
+}

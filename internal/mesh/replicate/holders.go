@@ -51,6 +51,13 @@ func (h *holders) note(now time.Time, id segment.ID, site string, node uint64) {
 	}
 }
 
+// atHand reports whether a segment was heard of so lately that its body may still be in its holder's memory. In a long night
+// most wait for hours, and to ask for one by its ID would only waste a round trip.
+func (h *holders) atHand(now time.Time, id segment.ID) bool {
+	s := h.byID[id]
+	return s != nil && now.Sub(s.since) <= bodyLife
+}
+
 // takeUnwanted returns the bodies that a node should now drop.
 func (h *holders) takeUnwanted(node uint64) []segment.ID {
 	defer delete(h.unwanted, node)

@@ -6,9 +6,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
@@ -166,4 +169,34 @@ func testAnIdleLinkBringsANewSegmentUnasked(t *testing.T) {
 	b.Eventually("a snapshot to need no request", func() bool { return backUp() == 0 && pushed.Load() > 0 })
 	losing.Store(true)
 	b.Eventually("a lost push to be asked for", func() bool { return backUp() > 0 && lost.Load() > 0 })
+}
+
+func TestASegmentThatHasWaitedForMinutesIsNotAskedForByItsID(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		_, sites := start(t, 2)
+		a, b := sites[0], sites[1]
+		meshtest.Ask(a, api.SetLimit, api.Limit{Site: "a", Peer: "b", BitsPerSecond: 100_000})
+		var found, vain atomic.Int64
+		a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+			err := handle()
+			if replicate.AsksByID(call) && call.Path == segmentPath && err == nil {
+				found.Add(1)
+			} else if replicate.AsksByID(call) && call.Path == segmentPath {
+				vain.Add(1)
+			}
+			return err
+		})
+		file := manifesttest.File()
+		for _, c := range storetest.Chunks(1, 256, 8<<10) {
+			file.Parts = append(file.Parts, string(c.Data))
+		}
+		snap := ofHost("h", file)
+		runs(t, a, snap)
+		time.Sleep(time.Second)
+		a.Admit(snap, record.ID{})
+		time.Sleep(90 * time.Second)
+		if arrives(b, snap); found.Load() == 0 || vain.Load() > 0 {
+			t.Errorf("%d requests by ID found their bodies, and %d did not", found.Load(), vain.Load())
+		}
+	})
 }

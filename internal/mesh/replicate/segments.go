@@ -26,8 +26,9 @@ const (
 func (d *director) startFetch(f schedule.Fetch) {
 	t := f.Transfer
 	a := &attempt{run: store.RunID(t.Backup), node: d.unpacker(f), ended: make(chan struct{})}
+	ready := f.From.Ready && d.holders.atHand(time.Now(), f.ID)
 	order := &fetchOrder{
-		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: f.From.Ready, Turn: f.Failures},
+		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: ready, Turn: f.Failures},
 		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience,
 	}
 	a.onStalledLink = d.queue.Link(f.From.Site).Stalled(time.Now())
