@@ -70,7 +70,7 @@ func (d *director) followKeyLists() {
 func (d *director) storeKeyList(ctx context.Context, seal record.ID) error {
 	if !d.isFull() {
 		unlessFull, stop := wait.Unless(ctx, roomEvery, d.isFull)
-		err := d.FetchManifest(unlessFull, seal)
+		err := d.FetchManifest(unlessFull, seal, record.ID{})
 		if stop(); err == nil || !d.isFull() {
 			return err
 		}

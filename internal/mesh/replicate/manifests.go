@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -114,17 +115,22 @@ func (p *planReply) answerTo(plan schedule.Plan) schedule.Page {
 
 // FetchManifest stores the manifest of a snapshot that the site does not list, so that collection, or a rescue of objects, can tell which
 // chunks to keep. As any copy does, that keeps to the links' caps and out of the kept room. It works only on the leader.
-func (r *Replicator) FetchManifest(ctx context.Context, id record.ID) error {
+// Unless previous is zero, it is a similar snapshot whose manifest is here. What the two share is then taken to be here too.
+func (r *Replicator) FetchManifest(ctx context.Context, id, previous record.ID) error {
 	d := r.director.Load()
 	if d == nil {
 		return errNoHolder
 	}
+	ctx, stop := wait.Unless(ctx, time.Second, func() bool { return len(d.look(id, 0).holders) == 0 })
+	defer stop()
 	for asked := (chunk.Name{}); ; {
 		v := d.look(id, 0)
 		if len(v.holders) == 0 {
 			return errNoHolder
 		}
-		d.chooseBases(&v)
+		if v.base = d.look(previous, 0).Entry; !slices.Contains(v.base.Holders, v.holders[0].site) {
+			d.chooseBases(&v)
+		}
 		absent, err := d.firstAbsent(ctx, v.base.Snapshot.Root, v.Snapshot.Root)
 		if err != nil || absent.IsZero() {
 			return err

@@ -105,7 +105,7 @@ func testAFileListKeepsToTheCapEvenIfCollectionAsksForIt(t *testing.T) {
 	hears(b, snap, 1)
 	var collection sync.WaitGroup
 	leader := b.Lead()
-	collection.Go(func() { _ = leader.Replicator.FetchManifest(t.Context(), snap.ID) }) // It fails if the lead moves.
+	collection.Go(func() { _ = leader.Replicator.FetchManifest(t.Context(), snap.ID, record.ID{}) }) // It fails if the lead moves.
 	b.Eventually("a first segment", func() bool { return received(t, b) > 256<<10 })
 	if moved := received(t, b); moved > listBytes/2 {
 		t.Errorf("%d bytes crossed the link ahead of its cap", moved)
@@ -159,7 +159,7 @@ func testAFullSiteReadsAFileListAndStoresNone(t *testing.T) {
 	hears(b, snap, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), replicate.FullPause)
 	defer cancel()
-	if b.Lead().Replicator.FetchManifest(ctx, snap.ID) == nil {
+	if b.Lead().Replicator.FetchManifest(ctx, snap.ID, record.ID{}) == nil {
 		t.Error("the site says that it has stored the list")
 	}
 	seen := 0

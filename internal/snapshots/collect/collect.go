@@ -3,7 +3,7 @@
 //
 // A collection has seven steps, and may be killed at any of them:
 //
-//  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go).
+//  1. Mark every chunk of every snapshot that the catalog has not freed (mark.go), also of those on their way (manifests.go).
 //  2. Weigh each pack (weigh.go, ranges.go), and choose those worth emptying (choose.go).
 //  3. Condemn them. From here on the gate lists nothing that needs them.
 //  4. Mark what has been listed, or heard of, since step 1.
@@ -57,8 +57,8 @@ type Config struct {
 	Client  *rpc.Client // for calls inside the site
 	// Release has the site release what it can, and returns what is still held back.
 	Release func(context.Context) ([]api.Holdback, error)
-	// FetchManifest stores the manifest of an unlisted snapshot. The leader calls it.
-	FetchManifest func(context.Context, record.ID) error
+	// FetchManifest stores the manifest of an unlisted snapshot. Unless previous is zero, it has just stored that similar one. The leader calls it.
+	FetchManifest func(ctx context.Context, id, previous record.ID) error
 	// InContact, if set, reports whether the leader is in contact with another site.
 	InContact func(site string) bool
 	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.
@@ -82,8 +82,6 @@ type Collector struct {
 	sweeping atomic.Bool
 	// operators counts those who wait for a collection that this node leads.
 	operators atomic.Int32
-	// backlog is the constant of that name, except in tests.
-	backlog int
 	// queuePage is the constant of that name, except in tests.
 	queuePage int
 	// sweepPacer is for this node's part in all sweeps.
@@ -103,7 +101,7 @@ var askCollect = rpc.Method[asking, api.Collection]{Path: "/collect/run", Allow:
 // New serves operators and the site's other nodes on cfg.Mux.
 func New(chunks *store.Store, cfg Config) *Collector {
 	cfg.Timing, cfg.Log = cmp.Or(cfg.Timing, DefaultTiming()), cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), backlog: backlog, queuePage: queuePage, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
+	c := &Collector{Config: cfg, Store: storageOf(chunks, cfg.Log), queuePage: queuePage, sweepPacer: pace.NewPacer(chunks.Activity.Busy)}
 	api.Collect.Handle(c.Mux, func(ctx context.Context, _ *rpc.Empty) (*api.Collection, error) {
 		return consensus.CallLeader(ctx, c.Group, c.Client, askCollect, &asking{clock.Now()})
 	})

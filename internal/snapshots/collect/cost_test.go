@@ -121,7 +121,7 @@ func testAMarkReadsTheManifestsOnceAndTheNextOnlyWhatChanged(t *testing.T) {
 	h.backUp()
 	s.View(func(r kv.Reader) {
 		c := m.cohorts(r)[0]
-		if o := c.orderFor(c.roots, 1, nil); !slices.Equal(o.Changes, []change{{Base: h.roots[1], Tree: h.roots[0]}}) || len(o.Listed)+len(o.Trees) > 0 {
+		if o := c.orderFor(c.roots, nil, 1, nil); !slices.Equal(o.Changes, []change{{Base: h.roots[1], Tree: h.roots[0]}}) || len(o.Listed)+len(o.Trees) > 0 {
 			t.Errorf("the next order is %+v", o)
 		}
 	})

@@ -1,16 +1,14 @@
 package collect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -107,10 +105,10 @@ func (u *sweeper) cover(ctx context.Context) (claim heard, count int, err error)
 // walkInTime is walkLate, but gives up if an operator waits and the collection is out of patience.
 // A backlog can take hours, which the next automatic sweep has.
 func (u *sweeper) walkInTime(ctx context.Context, todo []catalog.Entry) error {
-	deadline := time.Now().Add(u.patienceLeft())
-	limited, stop := wait.Unless(ctx, tick, func() bool { return u.operators.Load() > 0 && time.Now().After(deadline) })
+	deadline := u.deadline(u.Store.Table.Summary().Bytes)
+	limited, stop := wait.Unless(ctx, tick, func() bool { return u.outOfPatience(deadline) })
 	defer stop()
-	if err := u.walkLate(limited, todo); err == nil || limited.Err() == nil || ctx.Err() != nil {
+	if err := u.walkLate(limited, todo, deadline); err == nil || limited.Err() == nil || ctx.Err() != nil {
 		return err
 	}
 	for _, e := range todo {
@@ -121,16 +119,23 @@ func (u *sweeper) walkInTime(ctx context.Context, todo []catalog.Entry) error {
 }
 
 // walkLate revives what some unlisted snapshots need. It gets their manifests as a mark does.
-func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
-	var ids []record.ID
+func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry, deadline time.Time) error {
+	slices.SortFunc(todo, func(a, b catalog.Entry) int {
+		return cmp.Or(cmp.Compare(a.Snapshot.Host, b.Snapshot.Host), cmp.Compare(a.Snapshot.Dataset, b.Snapshot.Dataset), cmp.Compare(b.Snapshot.Order, a.Snapshot.Order))
+	})
+	c := &cohort{}
+	var coming []treewalk.Root
 	var sites []string
-	for _, e := range todo {
-		if !e.Expired() {
-			ids, sites = append(ids, e.ID), union(sites, e.Holders)
+	for e, root := range treewalk.RootsOf(slices.Values(todo)) {
+		if c.roots = append(c.roots, root); !e.Expired() {
+			coming, sites = append(coming, root), union(sites, e.Holders)
 		}
 	}
-	for left := len(ids) + 1; len(ids) > 0 && len(ids) < left && !u.needsRoom(); { // as long as any arrive
-		left, ids = len(ids), u.fetchManifests(ctx, ids, fetchPatience)
+	u.Group.View(func(r kv.Reader, _ consensus.Position) {
+		c.link(r, u.Catalog.Snapshots, c.roots, func(record.ID) bool { return true }) // The mark or the gate has seen to each that is listed.
+	})
+	if !u.needsRoom() {
+		u.awaitManifests(ctx, c, coming, deadline)
 	}
 	if !u.needsRoom() {
 		sites = nil
@@ -139,17 +144,6 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 		sites = union(sites, e.Damaged)
 	}
 	u.unheard = nil
-	c := &cohort{bases: map[record.ID]chunk.Name{}}
-	u.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for e, root := range treewalk.RootsOf(slices.Values(todo)) {
-			c.roots = append(c.roots, root)
-			older, _ := u.Catalog.Snapshots.Neighbours(r, e)
-			for base := range older {
-				c.bases[e.ID] = base.Snapshot.Root
-				break
-			}
-		}
-	})
 	broken, err := u.revive(ctx, c, sites)
 	if err != nil {
 		return err
@@ -171,50 +165,33 @@ func (u *sweeper) walkLate(ctx context.Context, todo []catalog.Entry) error {
 	return nil
 }
 
-// fetchManifests stores the manifests of unlisted snapshots, and returns those that it could not get in time.
-func (c *Collector) fetchManifests(ctx context.Context, ids []record.ID, patience time.Duration) []record.ID {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var g errgroup.Group
-	g.SetLimit(manifestFetches)
-	failed, failures := make([]record.ID, len(ids)), new(atomic.Int64)
-	for _, id := range ids {
-		g.Go(func() error {
-			err := c.FetchManifest(ctx, id)
-			if err != nil {
-				failed[failures.Add(1)-1] = id
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		c.Log.Info("collection could not fetch every manifest", "error", err)
-	}
-	return failed[:failures.Load()]
-}
-
 // revive makes the chunks of a cohort live in every verdict. It returns the trees that lack part of their manifest.
 func (u *sweeper) revive(ctx context.Context, c *cohort, sites []string) (map[chunk.Name]bool, error) {
 	var mu sync.Mutex
 	broken := map[chunk.Name]bool{}
 	return broken, treewalk.Spread(ctx, u.workers, treewalk.Batches(c.roots, len(u.workers)), func(ctx context.Context, w consensus.Member, batch []treewalk.Root) error {
-		found, err := assign(ctx, u, w, doFindNeeded, new(c.orderFor(batch, rand.Uint32()|1, sites)))
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		maps.Copy(broken, found.Broken)
-		u.unheard = union(u.unheard, found.Unheard)
-		for _, v := range found.Revivals {
-			u.revived[v.Pack] = true
-		}
-		mu.Unlock()
-		for part := range slices.Chunk(found.Revivals, orderPacks) {
-			if _, err := packtable.Revive.Propose(ctx, u.Group, &part); err != nil {
-				return err
+		lacking, err := c.walk(batch, rand.Uint32()|1, sites, func(o walkOrder) (map[chunk.Name]bool, error) {
+			found, err := assign(ctx, u, w, doFindNeeded, &o)
+			if err != nil {
+				return nil, err
 			}
-		}
-		return nil
+			mu.Lock()
+			u.unheard = union(u.unheard, found.Unheard)
+			for _, v := range found.Revivals {
+				u.revived[v.Pack] = true
+			}
+			mu.Unlock()
+			for part := range slices.Chunk(found.Revivals, orderPacks) {
+				if _, err := packtable.Revive.Propose(ctx, u.Group, &part); err != nil {
+					return nil, err
+				}
+			}
+			return found.Broken, nil
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(broken, lacking)
+		return err
 	})
 }
 

@@ -49,7 +49,7 @@ func TestALateSnapshotKeepsItsChunksInTheTrash(t *testing.T) {
 		a.Intercept(meshtest.Refuse(settlePath))
 		late := b.backup(garbage[:4], fresh(1))
 		a.awaitPending(late)
-		meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID))
+		meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID, record.ID{}))
 		b.pin(late.ID) // That keeps it in the trash.
 		b.forget(late)
 		a.Eventually("the expiry", func() bool { e, _ := a.Lookup(late.ID); return e.Expired() })
@@ -144,10 +144,10 @@ func TestAnOperatorDoesNotWaitForABacklogOfManifestsAndTheNextSweepDoes(t *testi
 	virtual.Test(t, func(t *testing.T) {
 		a, b, garbage := startWithGarbage(t, 16)
 		fetch, link := a.leader().FetchManifest, time.Tick(fetchPatience-time.Second)
-		a.leader().FetchManifest = func(ctx context.Context, id record.ID) error {
+		a.leader().FetchManifest = func(ctx context.Context, id, previous record.ID) error {
 			select {
 			case <-link:
-				return fetch(ctx, id)
+				return fetch(ctx, id, previous)
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -176,9 +176,9 @@ func TestAnOperatorsWaitForOtherSitesIsBoundedInAll(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, garbage := startWithGarbage(t, 16)
 		fetch := a.leader().FetchManifest
-		a.leader().FetchManifest = func(ctx context.Context, id record.ID) error {
+		a.leader().FetchManifest = func(ctx context.Context, id, previous record.ID) error {
 			wait.Sleep(ctx, fetchPatience-time.Second)
-			return fetch(ctx, id)
+			return fetch(ctx, id, previous)
 		}
 		a.Intercept(meshtest.Refuse(settlePath))
 		coming := 16
@@ -206,7 +206,7 @@ func TestANewLeaderDoesNotMakeAnOperatorWaitForManifestsAgain(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		a, b, _ := startWithGarbage(t, 4)
 		for _, n := range a.Nodes {
-			a.node(n).FetchManifest = func(ctx context.Context, _ record.ID) error {
+			a.node(n).FetchManifest = func(ctx context.Context, _, _ record.ID) error {
 				<-ctx.Done()
 				return ctx.Err()
 			}

@@ -21,9 +21,11 @@ type term struct {
 	ctx      context.Context
 	requests chan request
 	// marked is the report of this term's last collection, as it was before the sweep.
-	marked api.Collection
+	marked    api.Collection
+	markEnded time.Time
 	// covered saves each sweep from repeating the walks of the last.
-	covered coverage
+	covered   coverage
+	manifests *fetcher
 }
 
 // request is from an operator who waits.
@@ -38,7 +40,7 @@ type outcome struct {
 }
 
 func (c *Collector) lead(ctx context.Context) {
-	t := &term{Collector: c, ctx: ctx, requests: make(chan request)}
+	t := &term{Collector: c, ctx: ctx, requests: make(chan request), manifests: newFetcher()}
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	plan := newSchedule(c.Timing, time.Now())
@@ -51,6 +53,7 @@ func (c *Collector) lead(ctx context.Context) {
 			c.findLaggards()
 		}
 	})
+	loops.Go(func() { c.fetchManifests(ctx, t.manifests) })
 	look := make(chan struct{}, 1)
 	loops.Go(func() {
 		for c.Group.Rest(ctx, tick) {
@@ -69,11 +72,16 @@ func (c *Collector) lead(ctx context.Context) {
 			if plan.sweepDue(time.Now()) {
 				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.sweepAgain(ctx, plan) })
 			}
-			if plan.due(time.Now(), c.nearlyFull()) {
+			if plan.due(time.Now(), c.nearlyFull()) || t.canGoOn() {
 				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, false, 0) })
 			}
 		}
 	}
+}
+
+// canGoOn reports whether a mark has stopped for manifests that have come since.
+func (t *term) canGoOn() bool {
+	return len(t.marked.Blocked) > 0 && time.Since(t.markEnded) >= t.Timing.Retry && t.manifests.hasFinished(t.markEnded)
 }
 
 // workUnasked runs an automatic collection, or sweep. Until that has chosen or touched packs it gives

@@ -28,10 +28,11 @@ func TestOneCollectionSweepsAQueueOfManyPages(t *testing.T) {
 	})
 }
 
-func TestOnlyALongMarkMakesACollectionWaitLongerForOtherSites(t *testing.T) {
-	for mark, want := range map[time.Duration]time.Duration{time.Second: fetchPatience, 25 * time.Second: fetchPatience, time.Hour: 59 * time.Minute} {
-		if got := (&stopwatch{spent: map[step]time.Duration{stepMark: mark}}).patienceLeft(); got != want {
-			t.Errorf("after a mark of %v it waits for %v", mark, got)
+func TestAnOperatorWaitsForManifestsByTheStoresSizeAndNotByHowLongItsMarkTook(t *testing.T) {
+	for stored, want := range map[uint64]time.Duration{1 << 30: fetchPatience, 1 << 40: 50 * time.Second, 180 << 40: time.Hour} {
+		w := &stopwatch{spent: map[step]time.Duration{stepMark: 3 * time.Hour}}
+		if before, got, after := time.Now(), w.deadline(stored), time.Now(); got.Before(before.Add(want)) || got.After(after.Add(want)) {
+			t.Errorf("with %d bytes it waits for %v", stored, got.Sub(before))
 		}
 	}
 }

@@ -24,9 +24,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/verify"
 )
 
-// manifestFetches is how many manifests are fetched at once, to hide the WAN's round trips.
-const manifestFetches = 32
-
 // marker marks the roots of one collection.
 type marker struct {
 	*coordinator
@@ -34,8 +31,6 @@ type marker struct {
 	progress
 	// stale says that the marks were taken over, and some are of snapshots that have since been freed.
 	stale bool
-	// asked has the snapshots whose manifests have been asked for.
-	asked map[record.ID]bool
 	// shielded are the snapshots whose chunks can't be told, with their hosts. lostParts are such parts of uploads, by the names of their lists.
 	shielded, lostParts map[record.ID]packtable.Host
 	// lostUnsealed is the report on a list of Config.Unsealed that is lost. keepsAll says that its chunks may be in any pack.
@@ -50,14 +45,14 @@ type obstacles struct {
 	blocked []record.ID
 	// holders are the sites that have their manifests, in order. keepers are those of them that may have only remains.
 	holders, keepers []string
-	// behind says that they are so many that they were not asked for.
+	// behind says that an operator could not wait for so many.
 	behind bool
 	// unheard are the sites that were asked for manifest nodes, and may have more than they gave.
 	unheard []string
 }
 
 func newMarker(k *coordinator, w *stopwatch) *marker {
-	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), asked: map[record.ID]bool{}, shielded: map[record.ID]packtable.Host{}, lostParts: map[record.ID]packtable.Host{}}
+	return &marker{coordinator: k, stopwatch: w, progress: newProgress(), shielded: map[record.ID]packtable.Host{}, lostParts: map[record.ID]packtable.Host{}}
 }
 
 // resumeMarks goes on with the marks of an unfinished collection, or else begins anew.
@@ -88,31 +83,6 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 	}
 	k, err := c.openSessions(ctx)
 	return newMarker(k, w), err
-}
-
-// cohort is the roots that wait for the same sites. Those outside the trash wait for none.
-type cohort struct {
-	mark       mark
-	waitingFor []string
-	roots      []treewalk.Root
-	// bases has, for some of the roots, the tree of a snapshot of their dataset that is marked already.
-	bases map[record.ID]chunk.Name
-}
-
-// orderFor returns the order to mark some of the roots.
-func (c *cohort) orderFor(batch []treewalk.Root, pass treewalk.Pass, sites []string) walkOrder {
-	o := walkOrder{Mark: c.mark, Pass: pass, Sites: sites}
-	for _, root := range batch {
-		switch base, known := c.bases[root.ID]; {
-		case known:
-			o.Changes = append(o.Changes, change{Base: base, Tree: root.Tree})
-		case root.Listed:
-			o.Listed = append(o.Listed, root.Tree)
-		default:
-			o.Trees = append(o.Trees, root.Tree)
-		}
-	}
-	return o
 }
 
 // mark marks each snapshot that the catalog holds, as of one position that is
@@ -196,9 +166,6 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	if err != nil || len(partial) == 0 {
 		return err
 	}
-	if m.yieldToBacklog(partial) {
-		return nil
-	}
 	if partial, err = m.markLacking(ctx, c, partial); err != nil {
 		return err
 	}
@@ -222,51 +189,30 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 // the manifests, as it soon would anyway. One that has none only reads them, since it may need this collection to get any.
 // Neither asks for those of the trash. Both read what other sites have left of a snapshot that no site lists.
 func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.Root) ([]treewalk.Root, error) {
-	var ids []record.ID
 	var sites, holders []string
 	var trash []treewalk.Root
-	m.Group.Look(func(r kv.Reader) {
+	m.Group.View(func(r kv.Reader, _ consensus.Position) {
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
 			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
 			if !known || e.Expired() {
 				trash = append(trash, root)
 				return true
 			}
-			ids, sites, holders = append(ids, e.ID), union(sites, e.Damaged), union(holders, e.Holders)
+			sites, holders = union(sites, e.Damaged), union(holders, e.Holders)
 			return false
 		})
+		c.link(r, m.Catalog.Snapshots, partial, func(base record.ID) bool { return m.Snapshots[base] })
 	})
 	if !m.needsRoom() {
-		m.askForManifests(ctx, ids)
+		deadline, marking := m.deadline(m.Store.Table.Summary().Bytes), m.turnTo(stepFetch)
+		m.awaitManifests(ctx, c, partial, deadline)
+		m.turnTo(marking)
 	}
 	if m.needsRoom() { // The manifests may have taken the last of it.
 		sites = union(sites, holders)
 	}
 	partial, err := m.markRoots(ctx, c, partial, sites)
 	return append(partial, trash...), err
-}
-
-// yieldToBacklog blocks the collection, and says so, if the site is far behind
-// and has room. Fetching so many manifests would only repeat the work of catching up.
-func (m *marker) yieldToBacklog(partial []treewalk.Root) bool {
-	if len(partial) < m.backlog || m.needsRoom() {
-		return false
-	}
-	var coming []catalog.Entry
-	m.Group.Look(func(r kv.Reader) {
-		for _, root := range partial {
-			if e, known := m.Catalog.Snapshots.Lookup(r, root.ID); known && !e.Listed() && needsManifest(r, e) {
-				coming = append(coming, e)
-			}
-		}
-	})
-	m.behind = len(coming) >= m.backlog
-	if m.behind {
-		for _, e := range coming {
-			m.block(e)
-		}
-	}
-	return m.behind
 }
 
 // markRoots marks some of a cohort's roots, and returns those that lack part of their manifest. None is listed.
@@ -304,20 +250,28 @@ func (m *marker) markBatch(ctx context.Context, w worker, c *cohort, batch []tre
 	if err := m.tellAll(ctx, p); err != nil {
 		return p, nil, err
 	}
-	result, err := send(ctx, m.coordinator, w, doWalk, c.orderFor(batch, pass, sites))
+	var fresh uint64
+	broken, err := c.walk(batch, pass, sites, func(o walkOrder) (map[chunk.Name]bool, error) {
+		result, err := send(ctx, m.coordinator, w, doWalk, o)
+		if err != nil {
+			return nil, err
+		}
+		fresh, unheard = fresh+result.Fresh, union(unheard, result.Unheard)
+		return result.Broken, nil
+	})
 	if err != nil {
 		return p, nil, err
 	}
 	for _, root := range batch {
-		p.Snapshots[root.ID] = !result.Broken[root.Tree]
+		p.Snapshots[root.ID] = !broken[root.Tree]
 	}
 	if c.mark == trashed {
-		p.Trash = result.Fresh
+		p.Trash = fresh
 	}
 	for _, site := range c.waitingFor {
-		p.Held[site] = result.Fresh
+		p.Held[site] = fresh
 	}
-	return p, result.Unheard, m.tellAll(ctx, p)
+	return p, unheard, m.tellAll(ctx, p)
 }
 
 func (m *marker) tellAll(ctx context.Context, p progress) error {
@@ -329,16 +283,6 @@ func (m *marker) tellAll(ctx context.Context, p progress) error {
 		})
 	}
 	return g.Wait()
-}
-
-// askForManifests fetches those that this mark has not asked for. The next walk finds which are still missing.
-func (m *marker) askForManifests(ctx context.Context, ids []record.ID) {
-	defer m.turnTo(m.turnTo(stepFetch))
-	ids = slices.DeleteFunc(ids, func(id record.ID) bool { return m.asked[id] })
-	for _, id := range ids {
-		m.asked[id] = true
-	}
-	m.fetchManifests(ctx, ids, m.patienceLeft())
 }
 
 // needsManifest reports whether the collection can't go on without all of an unlisted

@@ -1,9 +1,11 @@
 package collect
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,12 +139,21 @@ func TestACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
 }
 
 func testACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
-	_, sites := start(t, options{sites: 2, backlog: 1})
+	_, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	garbage := fresh(8)
 	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(garbage)))
 	a.Intercept(meshtest.Refuse(settlePath))
 	lead := &term{Collector: a.leader().Collector}
+	fetch := lead.FetchManifest
+	var sweeps atomic.Bool
+	lead.reached = func(_ context.Context, at step) { sweeps.Store(at == stepCover) }
+	lead.FetchManifest = func(ctx context.Context, id, previous record.ID) error {
+		if !sweeps.Load() {
+			return context.DeadlineExceeded
+		}
+		return fetch(ctx, id, previous)
+	}
 	plan := newSchedule(lead.Timing, time.Now())
 	for i := range 3 {
 		coming := b.backup(garbage[i:i+1], fresh(1))
@@ -153,7 +164,7 @@ func testACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
 		if waits := len(got.report.Blocked) > 0; waits != (i < 2) {
 			t.Fatalf("attempt %d: %+v", i, got.report)
 		}
-		meshtest.Must(t, lead.FetchManifest(t.Context(), coming.ID))
+		meshtest.Must(t, fetch(t.Context(), coming.ID, record.ID{}))
 	}
 	if needed, others := a.stored(garbage[:2]), a.stored(garbage[3:]); needed != 2 || others != 0 {
 		t.Errorf("%d chunks of pending snapshots are left, and %d of garbage", needed, others)

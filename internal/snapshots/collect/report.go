@@ -25,6 +25,7 @@ func (t *term) collect(ctx context.Context, plan *schedule, asked bool, waited t
 	began, watch := time.Now(), &stopwatch{reached: t.reached, waited: waited}
 	left, err := t.findGarbage(ctx, plan, watch, asked)
 	report := t.marked
+	t.markEnded = time.Now()
 	if err == nil {
 		err = t.sweepQueue(ctx, watch, &report)
 	}
@@ -83,9 +84,6 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 			chosen = u.choice
 		}
 		t.marked = u.describe(held)
-		if u.behind && !asked { // That is any night at a large site.
-			t.marked.Problem = ""
-		}
 		if err == nil && len(u.blocked) == 0 {
 			u.closeSessions(ctx)
 			left = u.leftover()

@@ -18,8 +18,6 @@ import (
 const (
 	// mostDoublings bounds how far the wait for a retry grows.
 	mostDoublings = 6
-	// backlog is the number of pending snapshots from which a site catches up first, if it has the room.
-	backlog = 1000
 	// A mark costs the same however little garbage it finds, so a store of this size lets a night's gather.
 	largeStore = 256 << 30
 )

@@ -21,10 +21,10 @@ func TestLostSnapshotsAreNoBacklog(t *testing.T) {
 }
 
 func testLostSnapshotsAreNoBacklog(t *testing.T) {
-	m, sites := start(t, options{sites: 2, backlog: 2})
+	m, sites := start(t, options{sites: 2})
 	a, b := sites[0], sites[1]
 	everywhere(sites, a.backup(fresh(2)))
-	a.Intercept(meshtest.Refuse(settlePath))
+	a.Intercept(meshtest.Refuse(settlePath, planPath))
 	for range 2 {
 		a.awaitPending(b.backup(fresh(2)))
 	}

@@ -38,13 +38,13 @@ const chunkSize = 16 << 10
 
 // options describe a mesh of whole nodes, on disks that lose unsynced writes. The trash period is zero.
 type options struct {
-	sites, nodes, backlog int
-	queuePage             int
-	capacity              int64
-	timing                Timing
-	old                   int  // how many of a site's nodes read no later format than the first
-	upgradesLater         bool // The site stays at the first format until useLatestFormat.
-	unsealed              func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
+	sites, nodes  int
+	queuePage     int
+	capacity      int64
+	timing        Timing
+	old           int  // how many of a site's nodes read no later format than the first
+	upgradesLater bool // The site stays at the first format until useLatestFormat.
+	unsealed      func(kv.Reader) iter.Seq2[manifest.Ref, gate.Holder]
 }
 
 type site struct {
@@ -113,9 +113,9 @@ func startSite(tb testing.TB, o options) *site {
 func (s *site) wire(n *meshtest.Node, o options) {
 	c := New(n.Store, Config{
 		Group: n.Group, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client,
-		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, Unsealed: o.unsealed, Timing: o.timing,
+		Release: n.Expiry.ReleaseNow, FetchManifest: n.Replicator.FetchManifest, PauseRecords: n.Gossip.Pause, InContact: n.Gossip.InContact, Unsealed: o.unsealed, Timing: o.timing,
 	})
-	c.reached, c.backlog = s.hold, cmp.Or(o.backlog, backlog)
+	c.reached = s.hold
 	c.queuePage = cmp.Or(o.queuePage, queuePage)
 	v := verify.New(verify.Config{Group: n.Group, Store: n.Store.Chunks, Repair: n.Repair, Catalog: s.Catalog, Mux: n.Mux, Client: n.Client, Sealer: n.Creds.Sealer()})
 	s.parts.Store(n.Node, &node{c, n.Store, n.Gate, n.Repair, v})

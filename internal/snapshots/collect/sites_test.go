@@ -151,30 +151,6 @@ func testSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
 	}
 }
 
-func TestASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
-	virtual.Test(t, testASiteThatIsFarBehindCatchesUpBeforeItCollects)
-}
-
-func testASiteThatIsFarBehindCatchesUpBeforeItCollects(t *testing.T) {
-	_, sites := start(t, options{sites: 2, backlog: 3})
-	a, b := sites[0], sites[1]
-	a.Intercept(meshtest.Refuse(settlePath))
-	var missed []*snapshot
-	for range 3 {
-		missed = append(missed, b.backup(fresh(2)))
-		a.awaitPending(missed[len(missed)-1])
-	}
-	if got := a.gc(); len(got.Blocked) != 3 || !strings.Contains(got.Problem, "catch up") || a.stored(nodesOf(missed[0])) != 0 {
-		t.Errorf("got %+v", got)
-	}
-	a.Intercept(nil)
-	for _, snap := range missed {
-		everywhere(sites, snap)
-	}
-	a.gcUntil("the collection goes on", waitsForNoOne)
-	a.expectOnly(missed...)
-}
-
 func TestHeldBackBytesAreThoseThatOnlyTheTrashNeeds(t *testing.T) {
 	virtual.Test(t, testHeldBackBytesAreThoseThatOnlyTheTrashNeeds)
 }
@@ -327,7 +303,7 @@ func TestASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
 }
 
 func testASiteThatTakesNoCopiesCollectsHoweverFarBehind(t *testing.T) {
-	_, sites := start(t, options{sites: 2, backlog: 3, capacity: 100 << 20})
+	_, sites := start(t, options{sites: 2, capacity: 100 << 20})
 	a, b := sites[0], sites[1]
 	shared := fresh(8)
 	meshtest.Must(t, a.leader().Store.Writer.Write(t.Context(), block.Build(shared)))

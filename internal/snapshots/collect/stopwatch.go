@@ -31,16 +31,14 @@ func (w *stopwatch) turnTo(next step) (ended step) {
 	return ended
 }
 
-// fetchPatience is how long a collection has for the snapshots that other sites have yet to send.
-// What its operator has already waited comes off that, down to leastPatience.
-const fetchPatience, leastPatience = 10 * time.Second, 3 * time.Second
+// fetchPatience is how long a collection waits while no manifest comes, and how long an operator waits for those of a small store in all.
+// What the operator has already waited comes off that, down to leastPatience. A large store has more on their way, and up to mostPatience.
+const fetchPatience, leastPatience, mostPatience = 10 * time.Second, 3 * time.Second, time.Hour
 
-// longWork is how much marking and copying earn a collection no more patience. A small site's can take that long when it is busy.
-const longWork = time.Minute
-
-// patienceLeft returns what is left of that time, or of as long as the collection's own work took beyond longWork. Replication goes on to fetch the manifests.
-func (w *stopwatch) patienceLeft() time.Duration {
-	return max(fetchPatience-w.waited, leastPatience, w.spent[stepMark]+w.spent[stepCopy]-longWork) - w.spent[stepFetch] - w.spent[stepCover]
+// deadline returns when an operator has waited enough for manifests, at a store of that size.
+func (w *stopwatch) deadline(stored uint64) time.Time {
+	patience := min(fetchPatience*time.Duration(stored/largeStore+1), mostPatience)
+	return time.Now().Add(max(patience-w.waited, leastPatience) - w.spent[stepFetch] - w.spent[stepCover])
 }
 
 // stop describes the steps for the log.

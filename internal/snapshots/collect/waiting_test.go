@@ -157,7 +157,7 @@ func TestQueuedGarbageStaysIfItIsTheLastCopyOfWhatAnotherSiteHasLost(t *testing.
 				a.Intercept(meshtest.Refuse(settlePath))
 				late = b.backup(file)
 				a.awaitPending(late)
-				meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID))
+				meshtest.Must(t, a.leader().FetchManifest(t.Context(), late.ID, record.ID{}))
 				b.destroy(file[0].Name, 3)
 				b.check(true)
 				a.Eventually("the loss to be heard of", func() bool { e, _ := a.Lookup(late.ID); return e.Lost() })

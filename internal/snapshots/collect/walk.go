@@ -23,7 +23,7 @@ type walkOrder struct {
 	Chunks []chunk.Name `cbor:",omitempty"`
 }
 
-// change is a tree, and a similar one that is marked to the last chunk.
+// change is a tree, and a similar one. Only what the tree adds is visited.
 type change struct {
 	_          struct{} `cbor:",toarray"`
 	Base, Tree chunk.Name
