@@ -2,25 +2,24 @@ package archive
 
 import (
 	"cmp"
-	"iter"
-	"maps"
 	"slices"
 )
 
 const (
-	// At first one place in 2^anchorBits is an anchor.
-	anchorBits = 12
-	// maxAnchors bounds their memory, to some 10 MB. Beyond it they are thinned.
-	maxAnchors = 1 << 18
-	repeated   = -1
+	// One place in anchorSpacing is an anchor.
+	anchorBits    = 12
+	anchorSpacing = 1 << anchorBits
+	// sparseAnchors is how many are kept of several steps whose points have been dropped.
+	sparseAnchors = 1024
+	// mergeGap is the old content between two stretches that is cheaper to open than to skip.
+	mergeGap = 1 << 20
 )
 
-// anchors are samples of a file's content, by which the same stretch is found in another version.
-type anchors struct {
-	// places has the offset of each in the content, or repeated.
-	places map[uint64]int64
-	// thinned is how often half of them have been dropped.
-	thinned int
+// An anchor is a sample of a file's content, by which the same place is found in another version.
+// Its hash depends on the 64 bytes before it.
+type anchor struct {
+	hash uint64
+	at   int64
 }
 
 // gear gives each byte a random number.
@@ -33,45 +32,59 @@ var gear = func() (table [256]uint64) {
 	return table
 }()
 
-// sample yields the offset and hash of each anchor. The hash depends on the 64 bytes before it.
-func (a *anchors) sample(content []byte) iter.Seq2[int64, uint64] {
-	return func(yield func(int64, uint64) bool) {
-		var hash, last uint64
-		limit := a.limit()
-		for i, b := range content {
-			if hash = hash<<1 + gear[b]; hash < limit && hash != last {
-				last = hash
-				if !yield(int64(i), hash) {
-					return
-				}
+// anchorsIn returns the anchors of content that begins at offset. Whatever the content, they are few.
+func anchorsIn(content []byte, offset int64) (found []anchor) {
+	var hash, last uint64
+	most := 16 + 4*len(content)/anchorSpacing
+	for i, b := range content {
+		if hash = hash<<1 + gear[b]; hash < 1<<(64-anchorBits) && hash != last {
+			last = hash
+			if found = append(found, anchor{hash, offset + int64(i)}); len(found) == most {
+				break
 			}
 		}
 	}
+	return slices.Clone(found)
 }
 
-func (a *anchors) limit() uint64  { return 1 << (64 - anchorBits - a.thinned) }
-func (a *anchors) spacing() int64 { return 1 << (anchorBits + a.thinned) }
+// thin returns the anchors with the least hashes. All versions of the content agree on those.
+func thin(anchors []anchor) []anchor {
+	slices.SortFunc(anchors, func(a, b anchor) int { return cmp.Compare(a.hash, b.hash) })
+	return slices.Clone(anchors[:min(len(anchors), sparseAnchors)])
+}
 
-func (a *anchors) weight() int {
-	if a == nil {
-		return 0
+// Hit is an anchor that a file's content has at Now, and its old version's only at Old.
+type Hit struct {
+	_        struct{} `cbor:",toarray"`
+	Now, Old int64
+}
+
+// hits returns, in their order, those of the anchors that the old steps have once.
+func hits(anchors []anchor, old []step) (found []Hit) {
+	const unseen, repeated = -1, -2
+	places := make(map[uint64]int64, len(anchors))
+	var filter [1 << 16]bool // spares most look-ups
+	for _, a := range anchors {
+		places[a.hash], filter[uint16(a.hash>>24)] = unseen, true
 	}
-	return 40 * len(a.places)
-}
-
-// add takes in a stretch of content that begins at offset.
-func (a *anchors) add(content []byte, offset int64) {
-	for at, hash := range a.sample(content) {
-		if _, seen := a.places[hash]; seen {
-			a.places[hash] = repeated
-		} else {
-			a.places[hash] = offset + at
+	for _, s := range old {
+		for _, a := range s.anchors {
+			if !filter[uint16(a.hash>>24)] {
+				continue
+			}
+			if at, ok := places[a.hash]; ok && at == unseen {
+				places[a.hash] = a.at
+			} else if ok {
+				places[a.hash] = repeated
+			}
 		}
 	}
-	for len(a.places) > maxAnchors {
-		a.thinned++
-		maps.DeleteFunc(a.places, func(hash uint64, _ int64) bool { return hash >= a.limit() })
+	for _, a := range anchors {
+		if at := places[a.hash]; at >= 0 {
+			found = append(found, Hit{Now: a.at, Old: at})
+		}
 	}
+	return found
 }
 
 // interval is a stretch of content.
@@ -83,48 +96,45 @@ type streak struct {
 	anchors  int
 }
 
-// streaks returns those of content. A lone anchor is most likely a common phrase, and is passed over.
-func (a *anchors) streaks(content []byte) (found []streak) {
+// streaks returns those within a stretch of the new content. A lone anchor is most likely a common phrase, and is passed over.
+func streaks(hits []Hit, within interval) (found []streak) {
 	const recent = 4
-	for at, hash := range a.sample(content) {
-		old, ok := a.places[hash]
-		if !ok || old == repeated {
+	for _, h := range hits {
+		if h.Now < within.from || h.Now >= within.to {
 			continue
 		}
 		latest := found[max(0, len(found)-recent):]
 		i := slices.IndexFunc(latest, func(s streak) bool {
-			drift := old - s.old.to - (at - s.now.to)
-			return old > s.old.to && max(drift, -drift) < 8*a.spacing() && at-s.now.to < 64*a.spacing()
+			drift := h.Old - s.old.to - (h.Now - s.now.to)
+			return h.Old > s.old.to && max(drift, -drift) < 8*anchorSpacing && h.Now-s.now.to < 64*anchorSpacing
 		})
 		if i < 0 {
-			found = append(found, streak{interval{at, at}, interval{old, old}, 1})
+			found = append(found, streak{interval{h.Now, h.Now}, interval{h.Old, h.Old}, 1})
 			continue
 		}
 		s := latest[i]
-		s.now.to, s.old.to, s.anchors = at, old, s.anchors+1
+		s.now.to, s.old.to, s.anchors = h.Now, h.Old, s.anchors+1
 		found = append(slices.Delete(found, len(found)-len(latest)+i, len(found)-len(latest)+i+1), s)
 	}
 	return slices.DeleteFunc(found, func(s streak) bool { return s.anchors < 3 })
 }
 
-// match returns, in order, the stretches of the old content that content resembles, and how many anchors say so.
-func (a *anchors) match(content []byte) (stretches []interval, votes int) {
-	streaks := a.streaks(content)
+// resembled returns, in order, the stretches of the old content that a stretch of the new resembles.
+func resembled(hits []Hit, within interval) (merged []interval) {
 	// What lies just beyond a streak's outermost anchors most likely matches too.
-	margin := 16 * a.spacing()
-	for _, s := range streaks {
-		before, after := min(margin, s.now.from), min(margin, int64(len(content))-s.now.to)
-		votes += s.anchors
-		stretches = append(stretches, interval{max(0, s.old.from-before-a.spacing()), s.old.to + after + a.spacing()})
+	const margin = 16 * anchorSpacing
+	var stretches []interval
+	for _, s := range streaks(hits, within) {
+		before, after := min(margin, s.now.from-within.from), min(margin, within.to-s.now.to)
+		stretches = append(stretches, interval{max(0, s.old.from-before-anchorSpacing), s.old.to + after + anchorSpacing})
 	}
 	slices.SortFunc(stretches, func(x, y interval) int { return cmp.Compare(x.from, y.from) })
-	var merged []interval
 	for _, s := range stretches {
-		if n := len(merged) - 1; n >= 0 && s.from <= merged[n].to+stepContent {
+		if n := len(merged) - 1; n >= 0 && s.from <= merged[n].to+mergeGap {
 			merged[n].to = max(merged[n].to, s.to)
 		} else {
 			merged = append(merged, s)
 		}
 	}
-	return merged[:min(len(merged), maxStretches)], votes
+	return merged[:min(len(merged), maxStretches)]
 }

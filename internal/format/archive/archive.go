@@ -6,6 +6,9 @@
 // by a recipe. Only the sender reads files from their beginning: it tells the receiver where in which
 // chunks to begin, with the window of history that it needs there.
 //
+// That reading is the only work that can't be shared. So one node surveys a long
+// file (Opener.Survey), and hands any other the Route by which to open a span (Opener.Encode).
+//
 // docs/formats/deflate.md specifies the bytes.
 package archive
 
@@ -87,6 +90,9 @@ func (f File) Key() chunk.Name {
 	return chunk.Sum(names)
 }
 
+// Long reports whether reading the file from its beginning takes so long that only one node should.
+func (f File) Long() bool { return f.Size > 8<<20 }
+
 func (f File) entry() *manifest.Entry {
 	e := &manifest.Entry{Type: manifest.File, Content: manifest.Content{Size: f.Size}}
 	if f.Tree != nil {
@@ -127,6 +133,20 @@ func (w *workspace) release() {
 	const tables = 4 << 20
 	workspaces.Put(w, tables+2*cap(w.piece.Content)+2*cap(w.old.Content)+cap(w.data)+2*cap(w.base))
 }
+
+// scratch is a piece that is opened only to find points and anchors.
+type scratch struct{ deflate.Piece }
+
+var scratches buffer.Shelf[*scratch]
+
+func takePiece() *scratch {
+	if p, ok := scratches.Take(); ok {
+		return p
+	}
+	return new(scratch)
+}
+
+func (p *scratch) release() { scratches.Put(p, cap(p.Content)) }
 
 // LeastSize is the size below which opening a file can't save what it costs to ask.
 const LeastSize = 8 << 10

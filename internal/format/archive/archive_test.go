@@ -58,7 +58,7 @@ func save(store chunk.Map, data []byte) (File, []manifest.Extent) {
 
 // send sends a file to a site that has the old ones, so many chunks at a time and in
 // any order. It returns the bytes that this took, and those that were not opened.
-func send(t testing.TB, file []byte, olds [][]byte, chunks int, unlike bool) (sent, left int) {
+func send(t testing.TB, file []byte, olds [][]byte, chunks int, thorough bool) (sent, left int) {
 	t.Helper()
 	sender, receiver := chunk.Map{}, chunk.Map{}
 	var span Span
@@ -86,7 +86,11 @@ func send(t testing.TB, file []byte, olds [][]byte, chunks int, unlike bool) (se
 		for _, x := range groups[i] {
 			wanted[x.Name] = true
 		}
-		opened := opener.Encode(t.Context(), src, opener.Compressed(t.Context(), src, spans[i:i+1]), wanted, unlike)
+		route, err := opener.Survey(t.Context(), src, spans[i])
+		if err != nil {
+			t.Fatal(err)
+		}
+		opened := new(Opener).Encode(t.Context(), src, Order{Spans: spans[i : i+1], Routes: map[int]Route{0: route}, Wanted: wanted, Thorough: thorough})
 		got, err := opened.Decode(t.Context(), receiver)
 		if err != nil {
 			t.Fatal(err)
@@ -123,17 +127,26 @@ func TestOnlyTheChangeInContentIsSent(t *testing.T) {
 	}
 }
 
-func TestWhatIsUnlikeIsOpenedOnlyOnRequest(t *testing.T) {
+func TestWhatHasNoBaseIsNotOpened(t *testing.T) {
 	text := rows(4<<20, 0)
-	file, olds := gzipped(text), [][]byte{bytes.Repeat([]byte("something else"), 1<<17)}
-	if _, left := send(t, file, olds, 99, false); left == 0 {
-		t.Error("all of it was opened")
-	}
-	if _, left := send(t, file, nil, 3, true); left != 0 {
-		t.Errorf("%d bytes were not opened", left)
+	file := gzipped(text)
+	for name, olds := range map[string][][]byte{"none": nil, "a namesake": {bytes.Repeat([]byte("something else"), 1<<17)}, "a small one": {[]byte("x")}} {
+		if _, left := send(t, file, olds, 99, true); left != len(file) {
+			t.Errorf("%s: %d bytes were opened", name, len(file)-left)
+		}
 	}
 	if _, left := send(t, text, [][]byte{text}, 3, true); left != len(text) {
 		t.Error("a plain file was opened")
+	}
+}
+
+func TestANewStretchLeavesTheRestOpened(t *testing.T) {
+	was := rows(14<<20, 0)
+	fresh := bytes.ToUpper(rows(20<<20, 0))
+	file := gzipped(slices.Concat(was[:2<<20], fresh, was[2<<20:]))
+	most := len(gzipped(fresh)) + len(gzipped(was))/20
+	if sent, left := send(t, file, [][]byte{gzipped(was)}, 250, false); left == 0 || sent > most {
+		t.Errorf("it took %d bytes, of which %d were not opened, and may take %d", sent, left, most)
 	}
 }
 
@@ -146,25 +159,12 @@ func TestDamagedFilesArriveAsTheyAre(t *testing.T) {
 	}
 }
 
-func TestAnIndexStaysSmallHoweverLongTheFile(t *testing.T) {
-	store := chunk.Map{}
-	file, _ := save(store, bytes.Repeat(gzipped(bytes.Repeat([]byte("row\n"), stepContent/4)), 2*maxPoints))
-	var opener Opener
-	x, w := opener.index(file, false), takeWorkspace()
-	for _, offset := range []int64{2 * maxPoints * stepContent, 7 * stepContent, maxPoints * stepContent} {
-		p, err := x.seek(t.Context(), Source{store, store}, target{offset, true}, &w.piece)
-		if err != nil || p.Content > offset || p.Content < offset-3*stepContent || len(x.points) > maxPoints {
-			t.Errorf("seeking %d gives %d, with %d points: %v", offset, p.Content, len(x.points), err)
-		}
-	}
-}
-
 func FuzzDecode(f *testing.F) {
 	store := chunk.Map{}
 	old, _ := save(store, gzipped(rows(2000, 0)))
 	file, extents := save(store, gzipped(rows(2000, 200)))
 	var opener Opener
-	seed := opener.Encode(f.Context(), Source{store, store}, []Span{{File: file, Size: file.Size, Old: []File{old}}}, map[chunk.Name]bool{extents[0].Name: true}, true)
+	seed := opener.Encode(f.Context(), Source{store, store}, Order{Spans: []Span{{File: file, Size: file.Size, Old: []File{old}}}, Wanted: map[chunk.Name]bool{extents[0].Name: true}})
 	f.Add(seed.Head, seed.Steps, seed.Literals)
 	f.Fuzz(func(t *testing.T, head, steps, literals []byte) {
 		opened := Opened{Head: head}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sort"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/deflate"
@@ -11,42 +12,55 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
-// An old file of up to smallFile bytes of content is a base as a whole.
-const smallFile = 1 << 20
-
 var (
-	errUnlike = errors.New("the file is too unlike its old version")
+	errUnlike = errors.New("the piece is too unlike its old version")
 	errFull   = errors.New("no more fits")
 )
 
-// encoder gathers an Opened.
-type encoder struct {
-	*Opener
-	*workspace
-	src Source
-	// unlike allows what has no likeness to an old version.
-	unlike bool
-	out    Opened
-	work   int
+// Order is what to open.
+type Order struct {
+	Spans []Span
+	// Routes has those of the spans that have been surveyed, by their place in Spans.
+	Routes map[int]Route
+	// Wanted are the chunks. Their sizes may sum to 16 MiB.
+	Wanted map[chunk.Name]bool
+	// Thorough also opens the new stretches of a file that resembles its old version elsewhere. They gain only under the strong coder.
+	Thorough bool
 }
 
-// Encode returns as many of the wanted chunks as it can in their opened form, and removes them
-// from wanted. Unless unlike is set, it leaves out files that have no old version, and long stretches that are mostly new.
-// What it can't read or finish before ctx ends is left out. Their sizes may sum to 16 MiB.
-func (o *Opener) Encode(ctx context.Context, src Source, spans []Span, wanted map[chunk.Name]bool, unlike bool) Opened {
-	e := encoder{Opener: o, workspace: takeWorkspace(), src: src, unlike: unlike}
+// encoder gathers an Opened.
+type encoder struct {
+	*workspace
+	Order
+	src Source
+	// route is that of the span in work. Its From moves on.
+	route Route
+	out   Opened
+	work  int
+}
+
+// Encode returns as many of the wanted chunks as it can in their opened form, and removes them from Wanted.
+// It leaves out what has no likeness to an old version, and what it can't read or finish before ctx ends.
+func (o *Opener) Encode(ctx context.Context, src Source, order Order) Opened {
+	e := encoder{workspace: takeWorkspace(), Order: order, src: src}
 	defer e.release()
 	plain := 0
-	for _, span := range spans {
+	for i, span := range order.Spans {
+		var surveyed bool
+		if e.route, surveyed = order.Routes[i]; !surveyed {
+			e.route, _ = o.Survey(ctx, src, span)
+		}
+		if e.route.From.Layout == deflate.Plain {
+			continue
+		}
 		var run []manifest.Span
 		flush := func() {
-			for _, x := range run[:e.run(ctx, span, run)] {
-				delete(wanted, x.Name)
+			for len(run) > 0 {
+				run = e.run(ctx, span.File, run)
 			}
-			run = nil
 		}
 		for x, err := range manifest.Extents(ctx, src.Nodes, span.File.entry(), span.Offset, span.Offset+span.Size) {
-			if err != nil || x.Size > chunk.MaxSize || !wanted[x.Name] || plain+int(x.Size) > maxPlain {
+			if err != nil || x.Size > chunk.MaxSize || !e.Wanted[x.Name] || plain+int(x.Size) > maxPlain {
 				flush()
 				continue
 			}
@@ -64,14 +78,11 @@ func (e *encoder) number(values ...int) {
 	}
 }
 
-// run adds consecutive chunks of a file, and returns how many of them it got through.
-func (e *encoder) run(ctx context.Context, span Span, run []manifest.Span) (done int) {
-	if len(run) == 0 {
-		return 0
-	}
+// run adds consecutive chunks of a file. If it meets a piece that is not worth opening, it returns those after it.
+func (e *encoder) run(ctx context.Context, f File, run []manifest.Span) (rest []manifest.Span) {
 	covered, stop := int64(run[0].Offset), end(run[len(run)-1])
-	from, old, err := e.begin(ctx, span, covered)
-	r, before := reader{Source: e.src, file: span.File}, e.out
+	r, before := reader{Source: e.src, file: f}, e.out
+	from, err := e.approach(ctx, &r, e.route.From, target{offset: covered})
 	for err == nil && covered < stop {
 		until := int(min(pieceBytes, stop-from.Offset))
 		var data []byte
@@ -80,96 +91,108 @@ func (e *encoder) run(ctx context.Context, span Span, run []manifest.Span) (done
 		}
 		e.piece.Open(data, from, deflate.Limits{Until: until, Content: pieceContent, Recipe: true})
 		last := e.out
-		if err = e.addPiece(ctx, from, old, int(min(covered-from.Offset, int64(e.piece.Size))), int(stop-covered)); err != nil {
+		if err = e.addPiece(ctx, from, int(min(covered-from.Offset, int64(e.piece.Size))), int(stop-covered)); err != nil {
 			e.out = last
 			break
 		}
+		e.route.From = from
 		covered, from = max(covered, from.Offset+int64(e.piece.Size)), e.piece.End()
 	}
-	for done < len(run) && end(run[done]) <= covered {
-		done++
+	if errors.Is(err, errUnlike) {
+		e.route.From = e.piece.End()
+		rest = run[max(1, sort.Search(len(run), func(i int) bool { return int64(run[i].Offset) >= e.route.From.Offset })):]
 	}
-	if done == 0 {
+	run = run[:sort.Search(len(run), func(i int) bool { return end(run[i]) > covered })]
+	if len(run) == 0 {
 		e.out = before
-		return 0
+		return rest
 	}
-	e.number(0, done)
-	for _, x := range run[:done] {
+	e.number(0, len(run))
+	for _, x := range run {
 		e.number(int(x.Size))
+		delete(e.Wanted, x.Name)
 	}
-	return done
+	return rest
 }
 
-// begin returns the point from which the byte at offset can be made, and the file's old version, if it has one.
-func (e *encoder) begin(ctx context.Context, span Span, offset int64) (from deflate.Point, old *index, err error) {
-	x := e.index(span.File, false)
-	if err := x.lock(ctx); err != nil {
-		return from, nil, err
+// spend counts content that has been opened. All of a segment's is bounded, whatever the file.
+func (e *encoder) spend(ctx context.Context, content int) error {
+	if e.work += content; e.work > maxWork {
+		return errFull
 	}
-	defer x.unlock()
-	if len(span.Old) == 0 && !e.unlike {
-		return from, nil, errUnlike
-	}
-	if from, err = x.seek(ctx, e.src, target{offset: offset}, &e.piece); err != nil || len(span.Old) == 0 {
-		return from, nil, err
-	}
-	return from, e.index(e.chooseOld(ctx, x, span.Old), true), nil
+	return ctx.Err()
 }
 
-// chooseOld returns the candidate whose beginning is most like the file's.
-func (e *encoder) chooseOld(ctx context.Context, x *index, candidates []File) File {
-	best, most := candidates[0], 0
-	if len(candidates) == 1 {
-		return best
+// approach returns the last point before t, given an earlier one.
+func (e *encoder) approach(ctx context.Context, r *reader, from deflate.Point, t target) (deflate.Point, error) {
+	if t.before(from) {
+		return from, ErrCorrupt
 	}
-	for _, f := range candidates {
-		if f.Key() == x.old {
-			return f
+	for {
+		limits := deflate.Limits{Until: int(min(t.offset-from.Offset, largestStep)), Content: pieceContent}
+		if t.content {
+			gap := int(min(t.offset-from.Content, pieceContent))
+			limits = deflate.Limits{Until: min(e.bytesFor(from, gap), largestStep), Content: gap}
+		}
+		if limits.Content == 0 || limits.Until == 0 {
+			return from, nil
+		}
+		data, err := r.read(ctx, from.Offset, limits.Until+from.Layout.Margin())
+		if err != nil {
+			return from, err
+		}
+		e.old.Open(data, from, limits)
+		if err := e.spend(ctx, leastStep/16+len(e.old.Content)); err != nil {
+			return from, err
+		}
+		switch next := e.old.End(); {
+		case !t.before(next) && uint64(next.Offset) < r.file.Size:
+			from = next
+		case t.content:
+			return e.old.BeforeContent(t.offset), nil
+		default:
+			return e.old.Before(t.offset), nil
 		}
 	}
-	r := reader{Source: e.src, file: x.file}
-	head, err := r.read(ctx, 0, stepBytes+x.points[0].Layout.Margin())
-	if err != nil {
-		return best
+}
+
+// bytesFor returns about how many bytes of the old file, from a point on, hold so much content. It errs upwards.
+func (e *encoder) bytesFor(from deflate.Point, content int) int {
+	most, points := content+content/64+1<<10, e.route.Points
+	if from.Layout == deflate.Plain {
+		return most
 	}
-	e.piece.Open(head, x.points[0].Point, deflate.Limits{Until: stepBytes, Content: stepContent / 2})
-	for _, f := range candidates {
-		old := e.index(f, true)
-		if old.lock(ctx) != nil {
-			break
-		}
-		_, _ = old.seek(ctx, e.src, target{offset: 0, content: true}, &e.old) // One that can't be read gets no votes.
-		if _, votes := old.anchors.match(e.piece.Content); votes > most {
-			best, most = f, votes
-		}
-		old.unlock()
-	}
-	x.old = best.Key()
-	return best
+	i := sort.Search(len(points)-1, func(i int) bool { return points[i].Content >= from.Content+int64(content) })
+	return int(min(max(points[i].Offset-from.Offset+1, 1), int64(most)))
 }
 
 // addPiece adds e.piece, which was opened from a point, but for its first skip bytes. Of the rest, at most wanted are needed.
-func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, skip, wanted int) error {
+func (e *encoder) addPiece(ctx context.Context, from deflate.Point, skip, wanted int) error {
 	content := e.piece.Content
 	e.number(e.piece.Size, skip, len(content))
 	e.base = e.base[:0]
 	e.guide.Reset()
-	if old != nil {
-		if err := e.addBase(ctx, old, from.Content+int64(len(content))); err != nil && !errors.Is(err, ErrMissing) {
-			return err
-		}
+	start := from.Content - int64(len(from.Window))
+	if err := e.addBase(ctx, interval{start, start + int64(len(content))}); err != nil && !errors.Is(err, ErrMissing) {
+		return err
 	}
 	e.number(0)
+	if err := e.spend(ctx, len(content)+len(e.base)); err != nil {
+		return err
+	}
+	anyway := e.Thorough && e.route.Related
+	if len(e.base) == 0 && !anyway {
+		return errUnlike
+	}
 	var base delta.Bases
 	base.Add(e.base)
 	e.delta.Reset(&base)
 	e.delta.Add(content, func(_, _, _ int) {})
 	patch := e.delta.Patch()
-	if !e.unlike && len(patch.Literals) > len(content)/2 && e.piece.Size > smallFile {
-		return errUnlike
-	}
-	// An LZ4 block spans several segments, each of which carries all of its new content.
-	if from.Layout == deflate.LZ4 && len(patch.Literals) > min(wanted, e.piece.Size-skip) {
+	// The literals should compress as the content did. An LZ4 block spans several segments, each of which carries all of its new content.
+	needed := int64(min(wanted, e.piece.Size-skip))
+	if !anyway && 8*int64(len(patch.Literals))*int64(e.piece.Size) > 7*needed*int64(len(content)) ||
+		from.Layout == deflate.LZ4 && int64(len(patch.Literals)) > needed {
 		return errUnlike
 	}
 	e.guide.Copies, _ = patch.Apply(content, &base) // It changes no byte, and finds the copies that the receiver will.
@@ -179,67 +202,50 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, old *index, 
 	e.out.Steps = append(e.out.Steps, patch.Steps...)
 	e.out.Literals = append(e.out.Literals, patch.Literals...)
 	const sizes = 1 << 20 // of the chunks, which follow
-	e.work += len(content) + len(e.base)
-	if e.work > maxWork || max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
+	if max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
 		return errFull
 	}
 	return nil
 }
 
-// A stretch is part of an old file: size bytes of content from a point on.
-type stretch struct {
-	from deflate.Point
-	size int64
-}
-
-// locate returns the stretches of old that e.piece resembles. The piece ends at that offset in its own content.
-func (e *encoder) locate(ctx context.Context, old *index, offset int64) (found []stretch, err error) {
-	if err := old.lock(ctx); err != nil {
-		return nil, err
+// addBase gathers in e.base the old content that a stretch of the new resembles, and says where that is.
+func (e *encoder) addBase(ctx context.Context, within interval) error {
+	points, stretches := e.route.Points, resembled(e.route.Hits, within)
+	if e.route.Whole {
+		stretches = []interval{{0, points[1].Content}}
 	}
-	defer old.unlock()
-	// The old version is read well ahead of the new, since much of it may have been deleted or moved.
-	reached, err := old.seek(ctx, e.src, target{offset: offset + offset/2 + 2*pieceContent, content: true}, &e.old)
-	if err != nil {
-		return nil, err
-	}
-	if uint64(reached.Offset) >= old.file.Size && reached.Content <= smallFile {
-		return []stretch{{old.points[0].Point, reached.Content}}, nil
-	}
-	intervals, _ := old.anchors.match(e.piece.Content)
-	for _, in := range intervals {
-		from := deflate.Point{Offset: in.from, Content: in.from}
-		if reached.Layout != deflate.Plain {
-			if from, err = old.seek(ctx, e.src, target{offset: in.from, content: true}, &e.old); err != nil {
-				return nil, err
-			}
-		}
-		found = append(found, stretch{from, in.to - from.Content})
-	}
-	return found, nil
-}
-
-// addBase gathers in e.base the old content that e.piece resembles, and says where that is.
-func (e *encoder) addBase(ctx context.Context, old *index, offset int64) error {
-	stretches, err := e.locate(ctx, old, offset)
-	r := reader{Source: e.src, file: old.file, data: e.data[:0]}
+	r := reader{Source: e.src, file: e.route.Old, data: e.data[:0]}
 	defer func() { e.data = r.data }()
-	for _, s := range stretches {
-		size := int(min(s.size, int64(baseContent-len(e.base)-deflate.WindowSize)))
-		if size <= 0 || uint64(s.from.Offset) >= old.file.Size {
+	for _, in := range stretches {
+		i := sort.Search(len(points), func(i int) bool { return points[i].Content > in.from }) - 1
+		if e.route.Whole {
+			i = 0
+		}
+		if i < 0 || i == len(points)-1 || in.from-points[i].Content > baseContent {
 			continue
 		}
-		limits := deflate.Limits{Until: old.bytesFor(ctx, s.from, size), Content: size, Recipe: true}
-		data, err := r.read(ctx, s.from.Offset, limits.Until+s.from.Layout.Margin())
+		from := points[i]
+		if in.from-from.Content > leastStep/2 {
+			var err error
+			if from, err = e.approach(ctx, &r, from, target{in.from, true}); err != nil {
+				return err
+			}
+		}
+		size := int(min(in.to-from.Content, int64(baseContent-len(e.base)-deflate.WindowSize)))
+		if size <= 0 {
+			continue
+		}
+		limits := deflate.Limits{Until: e.bytesFor(from, size), Content: size, Recipe: true}
+		data, err := r.read(ctx, from.Offset, limits.Until+from.Layout.Margin())
 		if err != nil {
 			return err
 		}
-		e.old.Open(data, s.from, limits)
-		e.base = append(e.base, e.old.Content[len(s.from.Window):]...)
+		e.old.Open(data, from, limits)
+		e.base = append(e.base, e.old.Content[len(from.Window):]...)
 		e.guide.Add(&e.old)
-		e.addStretch(s.from, limits, r.extents)
+		e.addStretch(from, limits, r.extents)
 	}
-	return err
+	return nil
 }
 
 // addStretch tells the receiver how to open what e.old holds, which lies in some of these extents.

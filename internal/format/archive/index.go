@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -11,36 +12,51 @@ import (
 )
 
 const (
-	// An index has a point after so many bytes of the file, or of content.
-	stepBytes, stepContent = 256 << 10, 1 << 20
-	// readAhead is how much of a file is read at once.
+	// A step of an index is a part in stepsPerFile of its file, within these bounds, or contentPerByte times as much content.
+	stepsPerFile, leastStep, largestStep, contentPerByte = 256, 256 << 10, 2 << 20, 4
+	// readAhead is the least of a file that is read at once.
 	readAhead = 2 << 20
-	// maxPoints bounds an index to 8 MiB, whatever the file's size. The newest half of them are never dropped.
-	maxPoints = 256
+	// A file is read no further once it has given anyContent, and mostContentPerByte times its size besides.
+	anyContent, mostContentPerByte = 256 << 20, 64
 )
 
+var errBomb = errors.New("the file expands too far")
+
 // index is what has been learnt by reading a file from its beginning. Whoever holds turn may use it.
+//
+// Its memory is fixed, whatever the file's size. It has every step near the places that were
+// lately asked for, and elsewhere points far apart, from which the steps can be read again.
 type index struct {
 	file File
 	turn chan struct{}
-	// weight is roughly the memory that it takes.
-	weight atomic.Int64
-	// compressed is set once it is known to be of a kind that can be opened.
-	compressed atomic.Bool
+	// readers has a place for each index of the node that is being read.
+	readers chan struct{}
+	// weight is roughly the memory that it takes, and room what its steps may.
+	weight, room atomic.Int64
+	// layout is one more than the file's, once that is known.
+	layout atomic.Int32
 
-	// points ascend. The last is as far as the file has been read.
-	points []point
-	added  int
-	// anchors is nil unless the file serves as an old version.
-	anchors *anchors
+	// steps ascend. The last is as far as the file has been read, and is never whole.
+	steps  []step
+	clock  int
+	reader reader
 	// old is the key of the version against which the file is sent, once that has been chosen.
 	old chunk.Name
+	// likeness has the latest places at which the file was found in that version.
+	likeness []Hit
 }
 
-type point struct {
+// A step is the stretch from one point of an index to the next.
+type step struct {
 	deflate.Point
-	age int
+	// whole says that no point after it has been dropped, so that it has all its anchors.
+	whole   bool
+	anchors []anchor
+	// used is the index's clock when it was last needed.
+	used int
 }
+
+func (s *step) weight() int { return 128 + len(s.Window) + 16*len(s.anchors) }
 
 func (x *index) lock(ctx context.Context) error {
 	select {
@@ -52,26 +68,21 @@ func (x *index) lock(ctx context.Context) error {
 }
 
 func (x *index) unlock() {
-	weight := 256 + x.anchors.weight()
-	for _, p := range x.points {
-		weight += 128 + len(p.Window)
-	}
-	x.weight.Store(int64(weight))
+	x.weight.Store(int64(256 + x.shrink() + cap(x.reader.data)))
 	<-x.turn
 }
 
-// begin reads the file's first chunk, unless that has been done.
-func (x *index) begin(ctx context.Context, src Source) error {
-	if len(x.points) > 0 {
-		return nil
+// sniff returns the file's layout. It reads the first chunk, unless that has been done.
+func (x *index) sniff(ctx context.Context, src Source) (deflate.Layout, error) {
+	if x.layout.Load() == 0 {
+		r := reader{Source: src, file: x.file}
+		head, err := r.read(ctx, 0, 1)
+		if err != nil {
+			return 0, err
+		}
+		x.layout.Store(1 + int32(deflate.Sniff(head)))
 	}
-	r := reader{Source: src, file: x.file}
-	head, err := r.read(ctx, 0, 1)
-	if err == nil {
-		x.points = []point{{Point: deflate.Point{Layout: deflate.Sniff(head)}}}
-		x.compressed.Store(x.points[0].Layout != deflate.Plain)
-	}
-	return err
+	return deflate.Layout(x.layout.Load() - 1), nil
 }
 
 // target is a place in a file, by its offset there or in the content.
@@ -87,83 +98,129 @@ func (t target) before(p deflate.Point) bool {
 	return t.offset < p.Offset
 }
 
-// seek returns a point at most a step before t, or the file's end. It reads on from the nearest one that
-// it has, and what it learns on the way is kept also if ctx ends. A point before an offset is the very last.
-func (x *index) seek(ctx context.Context, src Source, t target, scratch *deflate.Piece) (deflate.Point, error) {
-	if err := x.begin(ctx, src); err != nil {
-		return deflate.Point{}, err
-	}
-	r := reader{Source: src, file: x.file}
-	for data := []byte(nil); ; {
-		i := max(0, sort.Search(len(x.points), func(i int) bool { return t.before(x.points[i].Point) })-1)
-		from, last := x.points[i].Point, i == len(x.points)-1
-		switch {
-		case uint64(from.Offset) >= x.file.Size, !t.content && from.Offset == t.offset:
-			return from, nil
-		case t.content && !last && t.offset-from.Content <= 2*stepContent:
-			return from, nil
-		case ctx.Err() != nil:
-			return from, ctx.Err()
+// walk returns the whole steps from the one that holds from to the one that holds to, and then
+// the point at which they end. For a place past the file's end that is all.
+func (x *index) walk(ctx context.Context, src Source, from, to target) (steps []step, err error) {
+	const most = 256 // Only a bomb has more in a segment.
+	for {
+		s, next, err := x.stepAt(ctx, src, from, true)
+		if err != nil {
+			return nil, err
 		}
-		if len(data) < stepBytes+from.Layout.Margin() {
-			size := stepBytes + from.Layout.Margin()
-			if data != nil {
-				size += readAhead
+		if !s.whole {
+			return append(steps, s), nil
+		}
+		if steps = append(steps, s); to.before(next) || len(steps) == most {
+			return append(steps, step{Point: next}), nil
+		}
+		from = target{offset: next.Offset}
+	}
+}
+
+// stepAt returns the whole step that holds t and the point after it, or else the file's end. What it reads on the way is
+// kept also if ctx ends, and unless needed is the first to be dropped. Callers take turns, a step at a time.
+func (x *index) stepAt(ctx context.Context, src Source, t target, needed bool) (s step, next deflate.Point, err error) {
+	layout, err := x.sniff(ctx, src)
+	for found := false; err == nil && !found; {
+		if err = x.lock(ctx); err != nil {
+			break
+		}
+		if len(x.steps) == 0 {
+			x.steps = []step{{Point: deflate.Point{Layout: layout}}}
+		}
+		i := max(0, sort.Search(len(x.steps), func(i int) bool { return t.before(x.steps[i].Point) })-1)
+		if found = uint64(x.steps[i].Offset) >= x.file.Size; !found && !x.steps[i].whole {
+			err = x.read(ctx, src, i)
+		}
+		if needed {
+			x.clock++
+			x.steps[i].used = x.clock
+		}
+		if s = x.steps[i]; s.whole {
+			x.steps[i+1].used = max(x.steps[i+1].used, s.used)
+			next = x.steps[i+1].Point
+			found = t.before(next)
+		}
+		x.unlock()
+	}
+	return s, next, err
+}
+
+// read makes the i-th step whole.
+func (x *index) read(ctx context.Context, src Source, i int) error {
+	from := x.steps[i].Point
+	if uint64(from.Content) > anyContent+mostContentPerByte*x.file.Size {
+		return errBomb
+	}
+	select {
+	case x.readers <- struct{}{}:
+		defer func() { <-x.readers }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	size := int(min(max(x.file.Size/stepsPerFile, leastStep), largestStep))
+	need := size + from.Layout.Margin()
+	if from.Offset > 0 && !x.reader.holds(from.Offset, need) {
+		need = max(need, readAhead+from.Layout.Margin())
+	}
+	x.reader.Source, x.reader.file = src, x.file
+	data, err := x.reader.read(ctx, from.Offset, need)
+	x.reader.Source = Source{}
+	if err != nil {
+		return err
+	}
+	p := takePiece()
+	defer p.release()
+	p.Open(data, from, deflate.Limits{Until: size, Content: contentPerByte * size})
+	next := step{Point: p.End()}
+	if next.Offset <= from.Offset {
+		return ErrCorrupt
+	}
+	if uint64(next.Offset) >= x.file.Size {
+		x.reader = reader{}
+	}
+	if i == len(x.steps)-1 || next.Offset < x.steps[i+1].Offset {
+		next.anchors = slices.DeleteFunc(slices.Clone(x.steps[i].anchors), func(a anchor) bool { return a.at < next.Content })
+		x.steps = slices.Insert(x.steps, i+1, next)
+	}
+	x.steps[i].whole, x.steps[i].anchors = true, anchorsIn(p.Content[len(from.Window):], from.Content)
+	return nil
+}
+
+// shrink drops points until the steps fit their room, and returns their weight. It keeps the half
+// that was needed last, and of the others drops the one that leaves the smallest gap.
+func (x *index) shrink() (weight int) {
+	for i := range x.steps {
+		weight += x.steps[i].weight()
+	}
+	const fewest = 8
+	for int64(weight) > x.room.Load() && len(x.steps) > fewest {
+		ages := make([]int, len(x.steps))
+		for i, s := range x.steps {
+			ages[i] = s.used
+		}
+		slices.Sort(ages)
+		drop, least := 0, int64(0)
+		for i := 1; i < len(x.steps)-1; i++ {
+			gap := x.steps[i+1].Content - x.steps[i-1].Content
+			if x.steps[i].used <= ages[len(ages)/2] && (drop == 0 || gap < least) {
+				drop, least = i, gap
 			}
-			var err error
-			if data, err = r.read(ctx, from.Offset, size); err != nil {
-				return from, err
-			}
 		}
-		scratch.Open(data, from, deflate.Limits{Until: stepBytes, Content: stepContent})
-		next := scratch.End()
-		if last && x.anchors != nil {
-			x.anchors.add(scratch.Content[len(from.Window):], from.Content)
-		}
-		if t.before(next) && !last {
-			return nearest(scratch, from, t), nil
-		}
-		x.add(i+1, next)
-		if t.before(next) {
-			return nearest(scratch, from, t), nil
-		}
-		data = data[next.Offset-from.Offset:]
+		before := &x.steps[drop-1]
+		weight -= before.weight() + x.steps[drop].weight()
+		before.whole, before.anchors = false, thin(slices.Concat(before.anchors, x.steps[drop].anchors))
+		weight += before.weight()
+		x.steps = slices.Delete(x.steps, drop, drop+1)
 	}
+	return weight
 }
 
-func nearest(step *deflate.Piece, from deflate.Point, t target) deflate.Point {
-	if t.content {
-		return from
-	}
-	return step.Before(t.offset)
-}
-
-// add inserts a point, and if there are too many, drops the old one that leaves the smallest gap.
-func (x *index) add(at int, p deflate.Point) {
-	x.added++
-	if at < len(x.points) && x.points[at].Content <= p.Content && x.points[at].Offset <= p.Offset {
-		return
-	}
-	if x.points = slices.Insert(x.points, at, point{p, x.added}); len(x.points) <= maxPoints {
-		return
-	}
-	drop, least := 0, int64(0)
-	for i := 1; i < len(x.points)-1; i++ {
-		gap := x.points[i+1].Content - x.points[i-1].Content
-		if x.added-x.points[i].age > maxPoints/2 && (drop == 0 || gap < least) {
-			drop, least = i, gap
-		}
-	}
-	x.points = slices.Delete(x.points, drop, drop+1)
-}
-
-// bytesFor returns about how many bytes of the file, from a point on, hold so much content. It errs upwards.
-func (x *index) bytesFor(ctx context.Context, from deflate.Point, content int) int {
-	most := content + content/64 + 1<<10
-	if from.Layout == deflate.Plain || x.lock(ctx) != nil {
-		return most
+// known returns the steps as they are now.
+func (x *index) known(ctx context.Context) ([]step, error) {
+	if err := x.lock(ctx); err != nil {
+		return nil, err
 	}
 	defer x.unlock()
-	i := sort.Search(len(x.points)-1, func(i int) bool { return x.points[i].Content >= from.Content+int64(content) })
-	return int(min(max(x.points[i].Offset-from.Offset+1, 1), int64(most)))
+	return slices.Clone(x.steps), nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,26 +10,32 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/deflate"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 const (
-	// indexBudget is the memory that an Opener gives to indexes, and indexLife how long it keeps one that is not used.
-	indexBudget = 96 << 20
+	// An Opener gives shortBudget of memory to the indexes of short files, and keeps one that is not used for indexLife.
+	shortBudget = 96 << 20
 	indexLife   = 5 * time.Minute
+	// The indexes of long files share longBudget, but each has room for leastRoom, and at most for mostRoom.
+	// One is kept unused for as long as its file would take at keptRate, since losing it means reading the file again.
+	longBudget, leastRoom, mostRoom = 192 << 20, 4 << 20, 32 << 20
+	keptRate                        = 40e6
+	// maxReaders is how many indexes grow at once. Each takes some 20 MB for that.
+	maxReaders = 6
 )
 
-// Opener opens files for sending. It remembers how far it has read each, so all the
-// spans of one file should go to the same Opener. The zero value is ready, and safe for concurrent use.
+// Opener surveys files for sending. It remembers how far it has read each.
+// The zero value is ready, and safe for concurrent use.
 type Opener struct {
 	mu      sync.Mutex
-	indexes map[indexKey]*keptIndex
+	indexes map[chunk.Name]*keptIndex
+	readers chan struct{}
+	// room, unless zero, takes the place of mostRoom.
+	room int64
 	// calls counts those since the last Trim.
 	calls int
-}
-
-type indexKey struct {
-	file chunk.Name
-	old  bool
 }
 
 type keptIndex struct {
@@ -36,25 +43,21 @@ type keptIndex struct {
 	used time.Time
 }
 
-// index returns a file's index, as an old version or as a new one.
-func (o *Opener) index(f File, old bool) *index {
+func (o *Opener) index(f File) *index {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.calls++
 	if o.calls > len(o.indexes)/16 {
 		o.trim(time.Now())
 	}
-	key := indexKey{f.Key(), old}
-	kept := o.indexes[key]
+	if o.indexes == nil {
+		o.indexes, o.readers = map[chunk.Name]*keptIndex{}, make(chan struct{}, maxReaders)
+	}
+	kept := o.indexes[f.Key()]
 	if kept == nil {
-		kept = &keptIndex{index: &index{file: f, turn: make(chan struct{}, 1)}}
-		if old {
-			kept.anchors = &anchors{places: map[uint64]int64{}}
-		}
-		if o.indexes == nil {
-			o.indexes = map[indexKey]*keptIndex{}
-		}
-		o.indexes[key] = kept
+		kept = &keptIndex{index: &index{file: f, turn: make(chan struct{}, 1), readers: o.readers}}
+		kept.room.Store(cmp.Or(o.room, mostRoom))
+		o.indexes[f.Key()] = kept
 	}
 	kept.used = time.Now()
 	return kept.index
@@ -69,48 +72,84 @@ func (o *Opener) Trim(now time.Time) {
 
 func (o *Opener) trim(now time.Time) {
 	o.calls = 0
+	var long []*keptIndex
+	for key, kept := range o.indexes {
+		switch life := max(indexLife, time.Duration(kept.file.Size/keptRate)*time.Second); {
+		case now.Sub(kept.used) >= life:
+			delete(o.indexes, key)
+		case kept.isDear():
+			long = append(long, kept)
+		}
+	}
+	for _, kept := range long {
+		kept.fit(min(max(buffer.Budget(int64(longBudget))/int64(len(long)), leastRoom), cmp.Or(o.room, mostRoom)))
+	}
 	for life := indexLife; ; life /= 2 {
 		total := int64(0)
 		for key, kept := range o.indexes {
-			if now.Sub(kept.used) >= life {
+			switch {
+			case kept.isDear():
+			case now.Sub(kept.used) >= life:
 				delete(o.indexes, key)
-			} else {
+			default:
 				total += kept.weight.Load()
 			}
 		}
-		if total <= buffer.Budget(int64(indexBudget)) || life == 0 {
+		if total <= buffer.Budget(int64(shortBudget)) || life == 0 {
 			return
 		}
 	}
 }
 
-// Compressed returns those of the spans whose files can be opened. One that can't be read is not among them.
+// isDear reports whether the index is of a long file, and has been read into.
+func (x *index) isDear() bool { return x.file.Long() && x.weight.Load() > 0 }
+
+// fit gives the index so much room. One that is in use shrinks when its turn ends.
+func (x *index) fit(room int64) {
+	if x.room.Swap(room) <= room {
+		return
+	}
+	select {
+	case x.turn <- struct{}{}:
+		x.unlock()
+	default:
+	}
+}
+
+// Compressed returns those of the spans whose files can be opened, and have an old version. One that can't be read is not among them.
 func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (found []Span) {
 	const readers = 8
-	indexes := make([]*index, len(spans))
+	layouts := make([]deflate.Layout, len(spans))
 	var sniffing errgroup.Group
 	sniffing.SetLimit(readers)
 	for i, span := range spans {
-		x := o.index(span.File, false)
-		indexes[i] = x
-		if x.compressed.Load() { // Its lock may be held for long.
-			continue
-		}
-		sniffing.Go(func() error {
-			if err := x.lock(ctx); err != nil {
+		if len(span.Old) > 0 {
+			sniffing.Go(func() (err error) {
+				layouts[i], err = o.index(span.File).sniff(ctx, src)
 				return err
-			}
-			defer x.unlock()
-			return x.begin(ctx, src)
-		})
+			})
+		}
 	}
 	_ = sniffing.Wait()
-	for i, x := range indexes {
-		if x.compressed.Load() {
+	for i, layout := range layouts {
+		if layout != deflate.Plain {
 			found = append(found, spans[i])
 		}
 	}
 	return found
+}
+
+// Stride returns how many bytes of a file one segment should have, or zero for as many as of any other. Each segment of an opened
+// file costs some content before it in both versions, so fewer are better, while there are enough for all processors.
+func (o *Opener) Stride(ctx context.Context, src Source, file *manifest.Entry, old File) int {
+	const leastSegments = 16
+	if file.Size < 2*leastSegments<<20 {
+		return 0
+	}
+	if layout, _ := o.index(old).sniff(ctx, src); layout == deflate.Plain {
+		return 0
+	}
+	return int(min(file.Size/leastSegments, pieceBytes-pieceBytes/8))
 }
 
 // Prefetch returns src with the small files of the spans in memory, and their old versions.

@@ -84,6 +84,12 @@ func (r *reader) read(ctx context.Context, offset int64, size int) ([]byte, erro
 	return r.data[offset-int64(r.extents[0].Offset):], nil
 }
 
+// holds reports whether read would have to fetch nothing.
+func (r *reader) holds(offset int64, size int) bool {
+	n := len(r.extents)
+	return n > 0 && int64(r.extents[0].Offset) <= offset && min(offset+int64(size), int64(r.file.Size)) <= end(r.extents[n-1])
+}
+
 func end(span manifest.Span) int64 { return int64(span.Offset + span.Size) }
 
 func names(spans []manifest.Span) []chunk.Name {

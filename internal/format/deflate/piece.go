@@ -173,6 +173,15 @@ func (p *Piece) Before(offset int64) Point {
 	return p.point(p.marks[i-1])
 }
 
+// BeforeContent returns the last Point that has at most so much of the file's content before it.
+func (p *Piece) BeforeContent(offset int64) Point {
+	i := sort.Search(len(p.marks), func(i int) bool { return p.from.Content+int64(p.marks[i].content-p.window) > offset })
+	if i == 0 {
+		return p.from
+	}
+	return p.point(p.marks[i-1])
+}
+
 func (p *Piece) point(m mark) Point {
 	at := m.bit >> 3
 	point := Point{Layout: p.from.Layout, Offset: p.from.Offset + int64(p.fileOffset(at)), Content: p.from.Content + int64(m.content-p.window), Frame: m.frame}

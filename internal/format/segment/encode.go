@@ -17,7 +17,7 @@ import (
 type Effort uint8
 
 const (
-	// Open opens the compressed files that resemble their old versions, and together with Strong all others too.
+	// Open opens the compressed files that resemble their old versions, and together with Strong their new stretches too.
 	Open Effort = 1 << iota
 	// Strong compresses all chunks again, together and with a coder that is five times slower at both ends.
 	// Each receiver must then compress them once more for its own store.

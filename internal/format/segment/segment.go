@@ -76,6 +76,11 @@ func (s *Segment) Sequential() bool {
 	return slices.ContainsFunc(s.Spans, func(span archive.Span) bool { return span.File.Size > long && len(span.Old) > 0 })
 }
 
+// MayOpen reports whether the segment has chunks of a file that may be compressed, and has an old version.
+func (s *Segment) MayOpen() bool {
+	return slices.ContainsFunc(s.Spans, func(span archive.Span) bool { return len(span.Old) > 0 })
+}
+
 // Validate checks the limits on a segment that came from another site.
 func (s *Segment) Validate() error {
 	if len(s.Names) > MaxNames || len(s.Bases) > MaxBases || len(s.Spans) > MaxNames {

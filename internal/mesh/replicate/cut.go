@@ -109,6 +109,11 @@ type diffCutter struct {
 	all, missing segment.Builder
 	// trust is the bytes of chunks that are still taken for edits, since one has ended as an old one did.
 	trust int
+	// strideOf, unless nil, gives the stride of a file: the bytes of it that go into one segment, if it will be opened.
+	strideOf func(*manifest.Versions) int
+	// file is that of the latest chunk, and passed how much of it the segment has.
+	file           *manifest.Versions
+	stride, passed int
 }
 
 // expected guesses what an item takes on the wire. Large chunks are edits only if the files share
@@ -136,6 +141,17 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	if item.Absent || item.Node && held {
 		return nil
 	}
+	var ended []want
+	if !item.Node && item.File != c.file && c.strideOf != nil {
+		stride := c.strideOf(item.File)
+		if stride > 0 || c.stride > 0 {
+			ended = c.end()
+		}
+		c.file, c.stride = item.File, stride
+	}
+	if c.stride > 0 && !item.Node && !item.Edited {
+		item.Like = nil // Compressed bytes are unlike their old ones.
+	}
 	size := c.expected(item)
 	add := func(b *segment.Builder) {
 		b.Add(item.Name, size, item.Like)
@@ -147,15 +163,22 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	if !held {
 		add(&c.missing)
 	}
-	if !isCut(&c.all) {
-		return nil
+	if !item.Node {
+		c.passed += int(item.Size)
 	}
-	return c.end()
+	if c.stride == 0 && isCut(&c.all) || c.stride > 0 && (c.passed >= c.stride || isFull(&c.all)) {
+		return append(ended, c.end()...)
+	}
+	return ended
 }
 
 // isCut reports whether a segment of a diff is large enough to end.
 func isCut(b *segment.Builder) bool {
-	return b.Size >= segmentSize || b.Len() >= segment.MaxNames/2 || miniature.FillsSegment(b.Len())
+	return b.Size >= segmentSize || isFull(b)
+}
+
+func isFull(b *segment.Builder) bool {
+	return b.Len() >= segment.MaxNames/2 || miniature.FillsSegment(b.Len())
 }
 
 // end returns the segment that is being gathered, unless the site lacks none of it.
@@ -164,7 +187,7 @@ func (c *diffCutter) end() []want {
 	if nearlyAll(c.missing.Len(), c.all.Len()) {
 		chosen = c.all
 	}
-	*c = diffCutter{trust: c.trust}
+	c.all, c.missing, c.passed = segment.Builder{}, segment.Builder{}, 0
 	if size := chosen.Size; size > 0 {
 		return []want{{chosen.Take(), size}}
 	}

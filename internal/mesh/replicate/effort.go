@@ -125,10 +125,10 @@ func (e *effortState) proven(now time.Time, queue time.Duration) time.Duration {
 	return min(queue, now.Sub(e.began))
 }
 
-// on returns the effort to ask of a site.
+// on returns the effort to ask of a site. Opening never keeps a link waiting, since the link carries other work meanwhile.
 func (e *effortState) on(site string) segment.Effort {
 	if use := e.links[site]; use != nil && use.starved() && !e.quiet {
-		return segment.Quick
+		return e.level & segment.Open
 	}
 	return e.level
 }
@@ -158,10 +158,7 @@ func (d *director) noteFetch(now time.Time, f schedule.Fetch, r *fetchResult, to
 		use.slowed = d.queue.Link(f.From.Site).Carried(use.rate(), time.Duration(use.busy*float64(time.Second)))
 	}
 	rate := schedule.Tighter(use.rate(), schedule.Tighter(link.Cap, siteCap(*d.limits.Load(), d.site)))
-	switch {
-	case r.Opened:
-		use.settle(schedule.TimeFor(int64(max(f.Size-r.Moved, 0)), rate) - waited)
-	case r.Recoded:
+	if r.Recoded && !r.Opened {
 		use.settle(schedule.TimeFor(int64(r.Moved/recodedPerSaved), rate) - waited)
 	}
 }

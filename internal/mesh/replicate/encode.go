@@ -3,7 +3,6 @@ package replicate
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -86,23 +85,40 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 	var b *body
 	switch {
 	case req.ID != nil:
-		if b = r.bodies.get(*req.ID); b == nil {
+		if b = r.atHand(*req.ID, req.Awaits); b == nil {
 			return nil, rpc.Errorf(rpc.NotFound, "that segment is no longer at hand")
 		}
 	case req.Segment == nil || req.Segment.Validate() != nil:
 		return nil, rpc.Errorf(rpc.Invalid, "the request names no valid segment")
 	default:
-		b = r.bodies.get(req.Segment.ID())
+		b = r.atHand(req.Segment.ID(), req.Awaits)
 	}
 	if b == nil || req.Segment != nil && !b.suits(req) {
-		if b, err = r.encodeStored(ctx, *req.Segment, req); err != nil {
+		if b, err = r.bodyFor(ctx, req); err != nil {
 			return nil, err
+		}
+		if b == nil {
+			return &segmentReply{Preparing: true}, nil
 		}
 	}
 	if req.Effort.Has(segment.Strong) && b.couldShrink() {
 		b = r.recode(ctx, b)
 	}
 	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
+}
+
+// atHand returns nil, or a body whose memory it has retained.
+func (r *Replicator) atHand(id segment.ID, w *waiter) *body {
+	if b := r.preparations.take(id, w); b != nil {
+		return b
+	}
+	return r.bodies.get(id)
+}
+
+// keep has a body that was asked for at hand for other sites.
+func (r *Replicator) keep(id segment.ID, b *body) {
+	r.bodies.put(id, b)
+	r.bodies.get(id) // It must not crowd out offers that nobody has asked for yet.
 }
 
 // shared makes a body once for all who ask for it under that key meanwhile, and keeps it for other sites.
@@ -112,8 +128,7 @@ func (r *Replicator) shared(ctx context.Context, id segment.ID, key string, enco
 		defer cancel()
 		b, err := encode(ctx)
 		if err == nil {
-			r.bodies.put(id, b)
-			r.bodies.get(id) // It has been asked for, so it must not crowd out offers that haven't.
+			r.keep(id, b)
 		}
 		return b, err
 	})
@@ -132,13 +147,7 @@ func (r *Replicator) recode(ctx context.Context, b *body) *body {
 			return nil, errNoneIdle
 		}
 		defer r.recoders.Release(1)
-		parsed, err := segment.Parse(b.data, len(b.segment.Bases))
-		if err != nil {
-			return nil, err
-		}
-		var data []byte
-		r.Store.CPU.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
-		return &body{segment: b.segment, data: data}, err
+		return r.recoded(b)
 	})
 	if err != nil || better.opened() != b.opened() {
 		return b
@@ -146,24 +155,28 @@ func (r *Replicator) recode(ctx context.Context, b *body) *body {
 	return better
 }
 
-// encodeStored encodes a segment from the site's store.
-func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
-	return r.shared(ctx, s.ID(), fmt.Sprint("encode", len(s.Spans) > 0), func(ctx context.Context) (*body, error) {
-		opened, rest := r.openFiles(ctx, s, req.Effort)
-		effort := segment.Quick
-		if len(s.Spans) > 0 {
-			effort = segment.Open
-		}
-		if len(rest) == 0 {
-			data, _ := segment.Encode(nil, nil, opened, effort)
-			return &body{segment: s, data: data}, nil
-		}
-		blocks, err := r.storedBlocks(ctx, rest)
-		if err != nil {
-			return nil, err
-		}
-		return r.encode(ctx, s, blocks, opened, effort, req.Old)
-	})
+// recoded returns b under the strong coder.
+func (r *Replicator) recoded(b *body) (*body, error) {
+	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	r.Store.CPU.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
+	return &body{segment: b.segment, data: data}, err
+}
+
+// encodeStored encodes a segment of what has been opened, and of the rest of its chunks from the site's store.
+func (r *Replicator) encodeStored(ctx context.Context, s segment.Segment, rest []chunk.Name, opened archive.Opened, effort segment.Effort, old bool) (*body, error) {
+	if len(rest) == 0 {
+		data, _ := segment.Encode(nil, nil, opened, effort)
+		return &body{segment: s, data: data}, nil
+	}
+	blocks, err := r.storedBlocks(ctx, rest)
+	if err != nil {
+		return nil, err
+	}
+	return r.encode(ctx, s, blocks, opened, effort, old)
 }
 
 // storedBlocks returns all of the named chunks, or an error.

@@ -25,6 +25,12 @@ func (r *Replicator) OccupyOldEncoders() (free func()) {
 	return func() { r.oldEncoders.Release(taken) }
 }
 
+// OccupyOpeners takes all of them until free is called.
+func (r *Replicator) OccupyOpeners() (free func()) {
+	_ = r.openers.Acquire(context.Background(), maxOpening)
+	return func() { r.openers.Release(maxOpening) }
+}
+
 // OldEncodersAwaited reports whether work is queueing for them.
 func (r *Replicator) OldEncodersAwaited() bool { return !r.oldEncoders.TryAcquire(0) }
 

@@ -44,7 +44,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 			s.Bases = append(s.Bases, name)
 		}
 	}
-	if o.Effort > segment.Quick && !o.Plain {
+	if o.Effort > segment.Quick && !o.Plain && o.From.Turn < maxOpenTries && whole.MayOpen() {
 		s.Spans = whole.Spans
 	}
 	needed, allBases := len(s.Names), len(s.Bases) == len(whole.Bases)
@@ -65,6 +65,9 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		reply, err := r.download(ctx, o, s)
 		if err != nil {
 			return failed(err), nil
+		}
+		if reply.Preparing {
+			return &fetchResult{Preparing: true}, nil
 		}
 		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
 		b.memory = buffer.Share(reply.Lent[0])

@@ -29,6 +29,9 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	turn := o.From.Turn / 2
 	request := func(req segmentRequest) (reply *segmentReply, err error) {
 		req.Effort, req.Node, req.Old, req.Snapshot = o.Effort, o.From.Node, o.Old, o.Snapshot
+		if o.Awaits && len(s.Spans) > 0 {
+			req.Awaits = &waiter{ID: o.Segment.ID()}
+		}
 		order := &importOrder{From: o.From, Request: req, Size: o.Size, Patience: o.Patience}
 		for last := turn + len(r.Group.Members()) - 1; ; turn++ {
 			if gateway := r.gateway(p, turn); gateway.ID == r.Group.Self().ID {
@@ -79,6 +82,9 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 		holder = live[i]
 	} else if req.Segment != nil {
 		holder = r.anyNode(spreadOf(req.Segment.ID()))
+	}
+	if req.Awaits != nil {
+		req.Awaits.Site = rpc.Caller(ctx).Site
 	}
 	here := holder.ID == r.Group.Self().ID
 	if !here {

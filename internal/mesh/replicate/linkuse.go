@@ -13,7 +13,7 @@ const (
 	// The strong coder saves about one byte for each recodedPerSaved that it leaves.
 	recodedPerSaved = 3
 	// Coders may keep a link waiting for as long as they have saved it, and for a part in busyPerCredit
-	// of its busy time. They begin with mostCredit, since a file must be read before it saves anything.
+	// of its busy time. They begin with mostCredit.
 	busyPerCredit, mostCredit = 32, 2 * time.Second
 )
 

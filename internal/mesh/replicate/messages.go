@@ -131,13 +131,24 @@ type segmentRequest struct {
 	Snapshot *record.ID `cbor:"6,keyasint,omitempty"`
 	// PushRate is the link's in bytes a second, if the asking site takes pushes.
 	PushRate int64 `cbor:"7,keyasint,omitempty"`
+	// Awaits, unless nil, allows the answer that the segment is being prepared.
+	Awaits *waiter `cbor:"8,keyasint,omitzero"`
 	// pushed says that the sending site has made the request itself.
 	pushed bool
+}
+
+// waiter is a site that will ask for a segment again once it is announced under that ID.
+type waiter struct {
+	// Site is filled in by the node that the request reaches.
+	Site string     `cbor:"1,keyasint,omitzero"`
+	ID   segment.ID `cbor:"2,keyasint"`
 }
 
 type segmentReply struct {
 	// Work is how long the sender took to have the body ready.
 	Work time.Duration `cbor:"2,keyasint,omitempty"`
+	// Preparing says that there is no body yet.
+	Preparing bool `cbor:"3,keyasint,omitzero"`
 	rpc.Bulk
 }
 
@@ -201,6 +212,8 @@ type fetchOrder struct {
 	Drop []segment.ID
 	// Offered says that no snapshot has asked for the segment, so it may be passed over.
 	Offered bool
+	// Awaits says that the leader understands a result that is Preparing.
+	Awaits bool `cbor:",omitzero"`
 	// Plain forbids deltas.
 	Plain  bool
 	Effort segment.Effort
@@ -224,6 +237,8 @@ type fetchResult struct {
 	// Opened says that they were of compressed files, and Recoded that they have been through the strong coder.
 	Opened  bool
 	Recoded bool
+	// Preparing says that nothing came, and that the other site will announce the segment.
+	Preparing bool `cbor:",omitzero"`
 	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.
 	Unpack   *unpackOrder
 	Unpacked bool

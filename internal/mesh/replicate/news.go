@@ -43,17 +43,25 @@ type outbox struct {
 // announce tells the members in reach, but for their origin, of segments that this site fetches. It never waits.
 func (r *Replicator) announce(origin string, a announcements) {
 	for _, p := range r.Peers.all() {
-		if o := &p.outbox; p.site != origin && p.listens() {
-			o.mu.Lock()
-			if o.count() < maxAnnounced {
-				o.Coming = append(o.Coming, a.Coming...)
-				o.Held = append(o.Held, a.Held...)
-				o.Ending = append(o.Ending, a.Ending...)
-			}
-			o.mu.Unlock()
-			wait.Wake(o.wake)
+		if p.site != origin {
+			p.announce(a)
 		}
 	}
+}
+
+func (p *peer) announce(a announcements) {
+	if !p.listens() {
+		return
+	}
+	o := &p.outbox
+	o.mu.Lock()
+	if o.count() < maxAnnounced {
+		o.Coming = append(o.Coming, a.Coming...)
+		o.Held = append(o.Held, a.Held...)
+		o.Ending = append(o.Ending, a.Ending...)
+	}
+	o.mu.Unlock()
+	wait.Wake(o.wake)
 }
 
 func (a *announcements) count() int { return len(a.Coming) + len(a.Held) + len(a.Ending) }

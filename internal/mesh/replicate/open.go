@@ -8,20 +8,31 @@ import (
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
 
-// openTimeout is how long a request waits for its files to be opened, well within a fetch's patience.
-// What is not done by then goes as it is, and how far a file has been read is kept for the next.
-const openTimeout = 15 * time.Second
+// Any node opens a segment's compressed files, but one node surveys all of a long file (see package archive).
+//
+//	gateway --export--> opening node --survey--> the file's node
 
-// maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
-const maxOpening = 6
+const (
+	// maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
+	maxOpening = 6
+	// maxOpenTries is how often a segment may fail before it is asked for as it is.
+	maxOpenTries = 3
+	// A request waits openWait for its files, and is then told that they are being prepared. Release 0.5
+	// does not know that answer. It waits impatientWait, and then gets the chunks as they are.
+	openWait, impatientWait = 500 * time.Millisecond, 15 * time.Second
+)
 
-// doOpen has a segment served by the node that keeps track of its first compressed file.
-var doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
+var (
+	doSurvey = rpc.Method[archive.Span, archive.Route]{Path: "/v1/replicate/survey", Allow: rpc.SiteNodes, MaxBytes: maxMessage}
+	// doOpen is how a node of release 0.5 has a segment served by the node that keeps track of its first compressed file.
+	doOpen = rpc.Method[segmentRequest, segmentReply]{Path: "/v1/replicate/open", Allow: rpc.SiteNodes, MaxBytes: maxMessage, Reserve: 2 << 20}
+)
 
 func (r *Replicator) source() archive.Source {
 	return archive.Source{Nodes: r.Store.Lenient.Nodes(), Data: r.Store.Lenient}
@@ -34,43 +45,95 @@ func (r *Replicator) serveSegment(ctx context.Context, req *segmentRequest) (*se
 	}
 	s, narrowed := *req.Segment, *req
 	narrowed.Segment = &s
-	if !req.Effort.Has(segment.Open) {
+	switch {
+	case !req.Effort.Has(segment.Open):
 		s.Spans = nil
-		return r.serveHere(ctx, &narrowed)
-	}
-	// Only a site that lists the snapshot has its files from their beginning.
-	if req.Snapshot == nil && r.bodies.get(s.ID()) != nil {
-		return r.serveHere(ctx, req)
-	}
-	if s.Spans = r.opener.Compressed(ctx, r.source(), s.Spans); len(s.Spans) == 0 {
-		return r.serveHere(ctx, &narrowed)
-	}
-	if node := r.anyNode(spreadOf(s.Spans[0].File.Key())); node.ID != r.Group.Self().ID {
-		if reply, err := consensus.CallMember(ctx, r.Group, r.Client, node, doOpen, &narrowed); err == nil {
-			return reply, nil
-		}
+	case req.Snapshot == nil && r.bodies.get(s.ID()) != nil: // Only a site that lists the snapshot has its files from their beginning.
+	default:
+		s.Spans = r.opener.Compressed(ctx, r.source(), s.Spans)
 	}
 	return r.serveHere(ctx, &narrowed)
 }
 
-// openFiles returns as many of a segment's chunks as it can in their opened form, and the names of the others.
-func (r *Replicator) openFiles(ctx context.Context, s segment.Segment, effort segment.Effort) (opened archive.Opened, rest []chunk.Name) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
-	defer func() {
-		if len(s.Spans) > 0 && len(rest) > 0 && ctx.Err() != nil {
-			r.Log.Info("part of a compressed file is sent whole, since the node was too busy to open it in time", "chunks", len(rest))
+// bodyFor makes the body that a request spells out. It returns nil if that is being prepared, and will be announced.
+func (r *Replicator) bodyFor(ctx context.Context, req *segmentRequest) (*body, error) {
+	s := *req.Segment
+	if len(s.Spans) > 0 {
+		patience := openWait
+		if req.Awaits == nil {
+			patience = impatientWait
 		}
-	}()
+		b, err := r.prepare(ctx, s.ID(), req.Awaits, patience, func(ctx context.Context) (*body, error) { return r.encodeOpened(ctx, s, req) })
+		if b != nil || err != nil || req.Awaits != nil {
+			return b, err
+		}
+	}
+	closed := segment.Segment{Names: s.Names, Bases: s.Bases}
+	return r.shared(ctx, s.ID(), "encode", func(ctx context.Context) (*body, error) {
+		return r.encodeStored(ctx, closed, s.Names, archive.Opened{}, segment.Quick, req.Old)
+	})
+}
+
+// encodeOpened makes the body of a segment with as many of its chunks as it can in their opened form, however long that takes.
+func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
+	order := archive.Order{Spans: s.Spans, Routes: map[int]archive.Route{}, Wanted: map[chunk.Name]bool{}, Thorough: req.Effort.Has(segment.Strong)}
+	for i, span := range s.Spans {
+		// This may wait for a whole file to be read, and so must hold nothing that other segments need.
+		if span.File.Long() || slices.ContainsFunc(span.Old, archive.File.Long) {
+			order.Routes[i] = r.routeOf(ctx, span)
+		}
+	}
+	for _, name := range s.Names {
+		order.Wanted[name] = true
+	}
 	cost := buffer.Cost(1)
-	if len(s.Spans) == 0 || r.openers.Acquire(ctx, cost) != nil {
-		return opened, s.Names
+	if err := r.openers.Acquire(ctx, cost); err != nil {
+		return nil, err
 	}
 	defer r.openers.Release(cost)
-	wanted := make(map[chunk.Name]bool, len(s.Names))
-	for _, name := range s.Names {
-		wanted[name] = true
+	opened := r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), order)
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	opened = r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), s.Spans, wanted, effort.Has(segment.Strong))
-	return opened, slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !wanted[name] })
+	rest := slices.DeleteFunc(slices.Clone(s.Names), func(name chunk.Name) bool { return !order.Wanted[name] })
+	b, err := r.encodeStored(ctx, s, rest, opened, segment.Open, req.Old)
+	if err != nil || !b.opened() || !b.couldShrink() {
+		return b, err
+	}
+	return r.recoded(b) // That costs little beside the opening.
+}
+
+// routeOf has a span surveyed by the node of its file. If that fails, this one takes its place.
+func (r *Replicator) routeOf(ctx context.Context, span archive.Span) archive.Route {
+	if node := r.nodeOf(span.File.Key()); node.ID != r.Group.Self().ID {
+		if route, err := consensus.CallMember(ctx, r.Group, r.Client, node, doSurvey, &span); err == nil {
+			return *route
+		}
+	}
+	route, _ := r.opener.Survey(ctx, r.source(), span) // It fails only when ctx ends.
+	return route
+}
+
+func (r *Replicator) survey(ctx context.Context, span *archive.Span) (*archive.Route, error) {
+	route, err := r.opener.Survey(ctx, r.source(), *span)
+	return &route, err
+}
+
+// strideOf returns how many bytes of a file a segment should have if the file will be opened, and otherwise zero.
+// It judges by the old version, which every site that asks has.
+func (r *Replicator) strideOf(ctx context.Context, file *manifest.Versions) int {
+	if len(file.Old) == 0 {
+		return 0
+	}
+	return r.opener.Stride(ctx, r.source(), file.Entry, archive.FileOf(file.Old[0].Content))
+}
+
+// nodeOf returns the node that surveys a file. It stays the same when other nodes come and go, or take the lead.
+func (r *Replicator) nodeOf(file chunk.Name) consensus.Member {
+	live := r.Group.Current()
+	if len(live) == 0 {
+		return r.Group.Self()
+	}
+	draw := func(m consensus.Member) chunk.Name { return chunk.Sum(append(file[:], m.Name...)) }
+	return slices.MaxFunc(live, func(a, b consensus.Member) int { return draw(a).Compare(draw(b)) })
 }

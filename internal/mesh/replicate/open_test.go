@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest/manifesttest"
@@ -50,6 +51,45 @@ func testACompressedFileTravelsAsTheChangeInItsContent(t *testing.T) {
 	b.Restore(tonight)
 	if moved, size := received(t, b)-before, int64(len(dump)+len(rotated)); moved > size/20 {
 		t.Errorf("files of %d bytes took %d", size, moved)
+	}
+}
+
+func TestBusyOpenersCostTimeButNoBytesAndHoldUpNothingElse(t *testing.T) {
+	virtual.Test(t, testBusyOpenersCostTimeButNoBytesAndHoldUpNothingElse)
+}
+
+func testBusyOpenersCostTimeButNoBytesAndHoldUpNothingElse(t *testing.T) {
+	var nodes []*meshtest.Node
+	_, sites := meshtest.Start(t, meshtest.Options{Sites: 2, Setup: func(_ *meshtest.Site, n *meshtest.Node) { nodes = append(nodes, n) }})
+	a, b := sites[0], sites[1]
+	rows := sample.Text(1, 40<<20)
+	arrives(b, a.Save(ofHost("db", fileOf(gzipped(rows)))))
+
+	before := received(t, b)
+	var frees []func()
+	for _, n := range nodes {
+		frees = append(frees, n.Replicator.OccupyOpeners())
+	}
+	for at := 0; at < len(rows); at += 20_000 {
+		rows[at] = '#'
+	}
+	dump := gzipped(rows)
+	tonight := a.Save(ofHost("db", fileOf(dump)))
+	time.Sleep(time.Second)
+	began := time.Now()
+	if arrives(b, a.Save(ofHost("web", noise(1, 2)))); time.Since(began) > 3*time.Second {
+		t.Errorf("another host's snapshot took %v", time.Since(began))
+	}
+	time.Sleep(5 * time.Minute)
+	for _, free := range frees {
+		free()
+	}
+	began = time.Now()
+	if arrives(b, tonight); time.Since(began) > 5*time.Second {
+		t.Errorf("the dump took %v once it could be opened", time.Since(began))
+	}
+	if moved := received(t, b) - before; moved > int64(len(dump)/20) {
+		t.Errorf("a file of %d bytes took %d", len(dump), moved)
 	}
 }
 

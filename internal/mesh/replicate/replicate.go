@@ -30,6 +30,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -80,6 +81,7 @@ type Replicator struct {
 	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
 	openers, closers *semaphore.Weighted
 	opener           archive.Opener
+	preparations     preparations
 	baseCandidates   baseCandidates
 	// offers are those of the backups that run at this node.
 	offers offerLog
@@ -105,6 +107,7 @@ func New(c Config) *Replicator {
 		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
 	}
+	r.preparations.byID = map[segment.ID]*preparation{}
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
@@ -113,6 +116,7 @@ func New(c Config) *Replicator {
 	pollPush.Handle(c.Mux, r.servePoll)
 	doPush.Handle(c.Mux, r.acceptPush)
 	doExport.Handle(c.Mux, r.serveSegment)
+	doSurvey.Handle(c.Mux, r.survey)
 	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)
@@ -139,6 +143,7 @@ func New(c Config) *Replicator {
 func (r *Replicator) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	defer r.preparations.close()
 	defer r.plans.close()
 	defer r.diffs.close()
 	wg.Go(func() { r.Group.WhileLeader(ctx, r.direct) })
@@ -152,6 +157,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.followMembers(ctx, &wg)
 		r.followLimits()
 		r.bodies.expire(time.Now())
+		r.preparations.expire(time.Now())
 		r.opener.Trim(time.Now())
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))

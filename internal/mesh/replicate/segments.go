@@ -29,7 +29,7 @@ func (d *director) startFetch(f schedule.Fetch) {
 	ready := f.From.Ready && d.holders.atHand(time.Now(), f.ID)
 	order := &fetchOrder{
 		want: want{f.Segment.Segment, f.Size}, From: source{Site: f.From.Site, Node: f.From.Node, Ready: ready, Turn: f.Failures},
-		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience,
+		Offered: f.Offered, Plain: f.Plain, Old: f.Backlog, After: d.Group.Committed(), Patience: f.Patience, Awaits: true,
 	}
 	a.onStalledLink = d.queue.Link(f.From.Site).Stalled(time.Now())
 	order.Unneeded, order.Drop = d.claims.claim(a, t, order.Segment.Names), d.holders.takeUnwanted(a.node.ID)
@@ -76,7 +76,7 @@ func (d *director) runOf(f schedule.Fetch) store.Run {
 // unpacker returns the node that should store a segment. Whole chunks are many bytes and little work, so
 // they stay at the node that takes them off the link. Deltas are the opposite, and are spread over the nodes.
 func (d *director) unpacker(f schedule.Fetch) consensus.Member {
-	laborious := len(f.Segment.Segment.Bases) > 0 || d.effort.level >= segment.Strong && compressible(f.Segment.Segment, f.Size)
+	laborious := len(f.Segment.Segment.Bases) > 0 || f.Segment.Segment.MayOpen() || d.effort.level >= segment.Strong && compressible(f.Segment.Segment, f.Size)
 	if p := d.Peers.get(f.From.Site); p != nil && !laborious && !f.Inline && f.Failures == 0 {
 		return d.gateway(p, 0)
 	}
@@ -93,6 +93,12 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	fetched, took := err == nil, time.Since(began)
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
+	if fetched && result.Preparing {
+		defer d.mu.Unlock()
+		d.claims.end(a)
+		d.queue.Postpone(time.Now(), f.Segment)
+		return
+	}
 	d.unpacking++
 	errand := f.Transfer.IsErrand()
 	wasFull, origin, run := d.full && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), d.runOf(f)

@@ -46,7 +46,9 @@ type mesh struct {
 	// hung is a snapshot whose plan never comes.
 	hung record.ID
 	// silent is a site that stays in reach, and answers no request.
-	silent    string
+	silent string
+	// opener, unless nil, makes the segments of compressed files.
+	opener    *opener
 	snapshots []*snapshot
 	// parts are all segments by ID.
 	parts map[segment.ID]part
@@ -348,6 +350,9 @@ func (m *mesh) fetch(s *site, f Fetch) {
 		})
 		return
 	}
+	if m.opener != nil && m.opener.postpones(m, s, f) {
+		return
+	}
 	began := m.now
 	s.asked[f.Backlog] += r.size
 	r.arrive = func() {
@@ -359,7 +364,11 @@ func (m *mesh) fetch(s *site, f Fetch) {
 		s.Link(f.From.Site).Crossed(r.size, m.now.Sub(began)-m.service)
 		delete(s.flying, f.Segment)
 		s.held[id] = struct{}{}
-		s.Fetched(m.now, f.Segment, r.size, m.service)
+		note := s.Fetched
+		if f.Segment.Segment.MayOpen() {
+			note = s.FetchedOpened
+		}
+		note(m.now, f.Segment, r.size, m.service)
 		s.Stored(f.Segment)
 		m.tell(s.index, func(other *site) { other.Announced(id, Source{Site: self, Node: self}) })
 	}

@@ -74,7 +74,13 @@ func (q *linkQueue) forget(seg *Segment) {
 	q.live--
 }
 
-func (q *linkQueue) head(c class) (entry, bool) { return q.queues[c].first(entry.stale) }
+func (q *linkQueue) head(c class) (entry, bool) {
+	for {
+		if e, ok := q.queues[c].first(entry.stale); !ok || !q.holdsBack(c, e) {
+			return e, ok
+		}
+	}
+}
 
 func (q *linkQueue) firstLeft() (entry, bool) {
 	if len(q.left) == 0 {

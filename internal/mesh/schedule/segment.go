@@ -47,7 +47,8 @@ type state uint8
 const (
 	waiting state = iota
 	moving
-	landed // it is being stored
+	preparing // by its sender
+	landed    // it is being stored
 	ended
 )
 
@@ -77,6 +78,9 @@ type Segment struct {
 	flight  flight
 	// arrived says that its body has come. One that is pushed lands before that.
 	arrived bool
+	// postponed counts the times that its sender was preparing it. announced says that a body is ready although it still moves.
+	postponed int
+	announced bool
 	// leastMark is the least of its marks, once they have been read.
 	leastMark uint64
 }
@@ -181,8 +185,10 @@ func (s *Scheduler) reclass(t *Transfer, c class, need int64) {
 
 // Announced notes that a site has a segment, or has begun to fetch it.
 func (s *Scheduler) Announced(id segment.ID, from Source) {
-	for _, seg := range s.segments[id] {
-		s.hold(seg, from)
+	for _, seg := range slices.Clone(s.segments[id]) {
+		if s.hold(seg, from); from.Ready {
+			s.noteReady(seg)
+		}
 	}
 	known, _ := s.announced.Get(id)
 	switch i := slices.IndexFunc(known, func(other Source) bool { return other.Site == from.Site }); {

@@ -97,8 +97,9 @@ type Transfer struct {
 	entered      bool
 	arrivedEarly int64
 	// holders are the sites that list it. lost says that there are known to be none.
-	holders []string
-	lost    bool
+	holders      []string
+	lost         bool
+	preparations preparations
 	// sides are the stretches of history that wait for it.
 	sides [][]*Transfer
 

@@ -1,0 +1,228 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/deflate"
+)
+
+const (
+	// An old file of up to smallFile bytes of content is a base as a whole.
+	smallFile = 1 << 20
+	// The old version is read from lookBehind before the place where a span is expected to lookAhead after it.
+	lookBehind, lookAhead = 1 << 20, 16 << 20
+	// maxLikeness is how many places of a file are remembered with their old ones. Each site that fetches it is at one.
+	maxLikeness = 64
+	// maxRouteBytes bounds the windows of a route's points.
+	maxRouteBytes = 16 << 20
+)
+
+// Route is what only reading a file and its old version from their beginnings can tell
+// of a span. With it any node can open the span. The zero value says to leave it closed.
+type Route struct {
+	// From is a point before the span.
+	From deflate.Point
+	// Old is the version against which to send it, and Points are those around each place of it that Hits name.
+	Old    File
+	Points []deflate.Point
+	Hits   []Hit
+	// Whole says that Old is small, and a base as a whole. Its two Points are its ends.
+	Whole bool
+	// Related says that the file resembles Old, here or elsewhere.
+	Related bool
+}
+
+// Survey returns a span's route. It costs a small part of what opening the span does, if the spans of a
+// long file come to one Opener roughly in order. A file that can't be read, or has no old version, has the zero route.
+func (o *Opener) Survey(ctx context.Context, src Source, span Span) (Route, error) {
+	route, err := o.survey(ctx, src, span)
+	if err != nil {
+		return Route{}, ctx.Err()
+	}
+	return route, nil
+}
+
+func (o *Opener) survey(ctx context.Context, src Source, span Span) (route Route, err error) {
+	x := o.index(span.File)
+	if route.From.Layout, err = x.sniff(ctx, src); err != nil || route.From.Layout == deflate.Plain || len(span.Old) == 0 {
+		return Route{}, err
+	}
+	if route.Old, err = o.chooseOld(ctx, src, x, span.Old); err != nil {
+		return route, err
+	}
+	old := o.index(route.Old)
+	if route.Old.Size <= smallFile {
+		steps, err := old.walk(ctx, src, target{}, target{smallFile, true})
+		if err != nil {
+			return route, err
+		}
+		if last := steps[len(steps)-1]; uint64(last.Offset) >= route.Old.Size && last.Content <= smallFile {
+			route.Whole, route.Points = true, []deflate.Point{steps[0].Point, last.Point}
+		}
+	}
+	if route.Whole && span.Offset == 0 {
+		return route, nil
+	}
+	steps, err := x.walk(ctx, src, target{offset: int64(span.Offset)}, target{offset: int64(span.Offset+span.Size) - 1})
+	if err != nil {
+		return route, err
+	}
+	if route.From = steps[0].Point; route.Whole {
+		return route, nil
+	}
+	within := interval{route.From.Content, steps[len(steps)-1].Content}
+	expected, err := x.expect(ctx, within.from)
+	if err == nil {
+		route.Hits, err = old.find(ctx, src, anchorsOf(steps), within, expected)
+	}
+	if err == nil {
+		route.Related, err = x.learn(ctx, streaks(route.Hits, within))
+	}
+	if err == nil {
+		route.Points, err = old.around(ctx, src, resembled(route.Hits, within))
+	}
+	return route, err
+}
+
+func anchorsOf(steps []step) (all []anchor) {
+	for _, s := range steps {
+		all = append(all, s.anchors...)
+	}
+	return all
+}
+
+// chooseOld returns the candidate whose beginning is most like the file's.
+func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates []File) (File, error) {
+	best, most := candidates[0], 0
+	if len(candidates) == 1 {
+		return best, nil
+	}
+	if err := x.lock(ctx); err != nil {
+		return best, err
+	}
+	chosen := slices.IndexFunc(candidates, func(f File) bool { return f.Key() == x.old })
+	if x.unlock(); chosen >= 0 {
+		return candidates[chosen], nil
+	}
+	head, _, err := x.stepAt(ctx, src, target{}, true)
+	if err != nil {
+		return best, err
+	}
+	for _, f := range candidates {
+		theirs, _, _ := o.index(f).stepAt(ctx, src, target{}, true) // One that can't be read gets no votes.
+		if votes := len(hits(head.anchors, []step{theirs})); votes > most {
+			best, most = f, votes
+		}
+	}
+	if err := x.lock(ctx); err != nil {
+		return best, err
+	}
+	defer x.unlock()
+	x.old = best.Key()
+	return best, nil
+}
+
+// expect returns how much later than in the file the old version should have the content at that offset.
+func (x *index) expect(ctx context.Context, offset int64) (shift int64, err error) {
+	if err := x.lock(ctx); err != nil {
+		return 0, err
+	}
+	defer x.unlock()
+	var nearest Hit
+	for _, h := range x.likeness {
+		if max(h.Now-offset, offset-h.Now) < max(nearest.Now-offset, offset-nearest.Now) {
+			nearest = h
+		}
+	}
+	return nearest.Old - nearest.Now, nil
+}
+
+// learn remembers the longest of the streaks, and reports whether the file has ever had any.
+func (x *index) learn(ctx context.Context, found []streak) (related bool, err error) {
+	if err := x.lock(ctx); err != nil {
+		return false, err
+	}
+	defer x.unlock()
+	if len(found) > 0 {
+		s := slices.MaxFunc(found, func(a, b streak) int { return cmp.Compare(a.anchors, b.anchors) })
+		x.likeness = append(x.likeness[max(0, len(x.likeness)-maxLikeness):], Hit{Now: s.now.to, Old: s.old.to})
+	}
+	return len(x.likeness) > 0, nil
+}
+
+// find returns where the file has the anchors of a stretch of its next version, which is expected shift bytes later.
+func (x *index) find(ctx context.Context, src Source, anchors []anchor, within interval, shift int64) (found []Hit, err error) {
+	look := func(shift int64) {
+		var steps []step
+		if _, err = x.walk(ctx, src, target{within.from + shift - lookBehind, true}, target{within.to + shift + lookAhead, true}); ctx.Err() != nil {
+			return
+		}
+		if steps, err = x.known(ctx); err == nil { // What can't be read is not found.
+			found = hits(anchors, steps)
+		}
+	}
+	if x.file.Long() {
+		if look(shift); err != nil || 2*len(found) >= len(anchors) {
+			return found, err
+		}
+	}
+	// Much may have been deleted or moved. Reading half as far again finds that, and reads no part more than once.
+	if far := within.to + within.to/2 + lookAhead; x.frontier(ctx) < far {
+		_, _, _ = x.stepAt(ctx, src, target{far, true}, false)
+	}
+	if look(shift); err != nil || 2*len(found) >= len(anchors) {
+		return found, err
+	}
+	// Far from what was asked for lately, the index has only one anchor of many.
+	if other, ok := agreed(found, shift); ok {
+		look(other)
+	}
+	return found, err
+}
+
+// frontier returns how much of the content has been read.
+func (x *index) frontier(ctx context.Context) int64 {
+	if x.lock(ctx) != nil {
+		return 0
+	}
+	defer x.unlock()
+	if len(x.steps) == 0 {
+		return 0
+	}
+	return x.steps[len(x.steps)-1].Content
+}
+
+// agreed returns a shift, other than the one that was tried, on which two hits in a row agree.
+func agreed(found []Hit, tried int64) (shift int64, ok bool) {
+	near := func(a, b int64) bool { return max(a-b, b-a) < lookBehind }
+	found = slices.DeleteFunc(slices.Clone(found), func(h Hit) bool { return near(h.Old-h.Now, tried) })
+	for i := 1; i < len(found); i++ {
+		if shift = found[i].Old - found[i].Now; near(shift, found[i-1].Old-found[i-1].Now) {
+			return shift, true
+		}
+	}
+	return 0, false
+}
+
+// around returns the points from before each of the stretches to after it.
+func (x *index) around(ctx context.Context, src Source, stretches []interval) (points []deflate.Point, err error) {
+	bytes := 0
+	for _, in := range stretches {
+		steps, err := x.walk(ctx, src, target{in.from, true}, target{in.to, true})
+		if err != nil && !errors.Is(err, errBomb) {
+			return nil, err
+		}
+		for _, s := range steps {
+			if bytes += len(s.Window); bytes > maxRouteBytes {
+				return points, nil
+			}
+			if len(points) == 0 || s.Offset > points[len(points)-1].Offset {
+				points = append(points, s.Point)
+			}
+		}
+	}
+	return points, nil
+}

@@ -1,0 +1,142 @@
+package replicate
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
+)
+
+// preparedBudget is the memory that a node gives to bodies that it has announced and that have yet to be fetched.
+const preparedBudget = 128 << 20
+
+// preparations are the bodies that a node makes, or keeps, for sites that will ask again.
+// No timer ends the work, as long as a site still asks. Losing one costs only time.
+type preparations struct {
+	mu   sync.Mutex
+	byID map[segment.ID]*preparation
+	// kept is the weight of the bodies.
+	kept int
+}
+
+type preparation struct {
+	cancel context.CancelFunc
+	// done is closed once body or err is set.
+	done chan struct{}
+	body *body
+	err  error
+	// asked is when a site last wanted it, and waiters are those that have yet to fetch it.
+	asked   time.Time
+	waiters []waiter
+	weight  int
+}
+
+// prepare returns the body that encode makes, or nil if that takes longer than patience. The work then goes on, and w is told of its end.
+func (r *Replicator) prepare(ctx context.Context, id segment.ID, w *waiter, patience time.Duration, encode func(context.Context) (*body, error)) (*body, error) {
+	all := &r.preparations
+	all.mu.Lock()
+	p := all.byID[id]
+	if p == nil {
+		work, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		p = &preparation{cancel: cancel, done: make(chan struct{})}
+		all.byID[id] = p
+		go func() {
+			defer cancel()
+			b, err := encode(work)
+			r.prepared(id, p, b, err)
+		}()
+	}
+	p.asked = time.Now()
+	all.mu.Unlock()
+
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-p.done:
+	case <-timer.C:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p.body != nil || p.err != nil {
+		all.served(id, p, w)
+	} else if w != nil && !slices.Contains(p.waiters, *w) {
+		p.waiters = append(p.waiters, *w)
+	}
+	return p.body, p.err
+}
+
+// prepared ends a preparation, and tells the sites that wait. They learn of a failure when they ask.
+func (r *Replicator) prepared(id segment.ID, p *preparation, b *body, err error) {
+	if err == nil {
+		r.keep(id, b)
+	}
+	all := &r.preparations
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p.body, p.err = b, err
+	close(p.done)
+	if all.byID[id] != p {
+		return
+	}
+	if err == nil {
+		p.weight = b.weight()
+		all.kept += p.weight
+	}
+	if len(p.waiters) == 0 || all.kept > buffer.Budget(preparedBudget) {
+		all.remove(id, p)
+	}
+	for _, w := range p.waiters {
+		if peer := r.Peers.get(w.Site); peer != nil {
+			peer.announce(announcements{Held: []holding{{ID: w.ID, Node: r.Group.Self().Addr}}})
+		}
+	}
+}
+
+// take returns a body that is ready, or nil. Other bodies may have crowded it out of the node's cache.
+func (all *preparations) take(id segment.ID, w *waiter) *body {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p := all.byID[id]
+	if p == nil || p.body == nil {
+		return nil
+	}
+	all.served(id, p, w)
+	return p.body
+}
+
+func (all *preparations) served(id segment.ID, p *preparation, w *waiter) {
+	if w != nil {
+		p.waiters = slices.DeleteFunc(p.waiters, func(other waiter) bool { return other.Site == w.Site })
+	}
+	if len(p.waiters) == 0 || p.err != nil {
+		all.remove(id, p)
+	}
+}
+
+func (all *preparations) remove(id segment.ID, p *preparation) {
+	if all.byID[id] == p {
+		p.cancel()
+		all.kept -= p.weight
+		delete(all.byID, id)
+	}
+}
+
+// expire ends those that no site has asked for lately.
+func (all *preparations) expire(now time.Time) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for id, p := range all.byID {
+		if now.Sub(p.asked) >= schedule.PreparedFor {
+			all.remove(id, p)
+		}
+	}
+}
+
+// close ends them all.
+func (all *preparations) close() { all.expire(time.Now().Add(schedule.PreparedFor)) }
