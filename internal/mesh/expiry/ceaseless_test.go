@@ -55,7 +55,7 @@ func TestReleasingEndsThoughEachLookFindsMoreThatIsDue(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		e, _ := expiries.Load(leader)
-		if _, err := e.(*expiry.Expiry).ReleaseNow(ctx); err != nil {
+		if _, err := e.(*expiry.Expiry).ReleaseNow(ctx, true); err != nil {
 			t.Error(err)
 		}
 	})

@@ -75,7 +75,7 @@ func (m *mesh) waitingFor(s *gossiptest.Site, want ...string) {
 	e, _ := m.expiries.Load(s)
 	var got []string
 	s.Eventually("the right sites are waited for", func() bool {
-		held, err := e.(*expiry.Expiry).ReleaseNow(m.t.Context())
+		held, err := e.(*expiry.Expiry).ReleaseNow(m.t.Context(), true)
 		got = nil
 		for _, h := range held {
 			got = append(got, h.Site)
@@ -283,7 +283,7 @@ func testSteadyExpiryDoesNotHoldUpACollection(t *testing.T) {
 	ask(m, m.a, api.Forget, ids(m.snapshot()), "") // It waits for c, so a gives the others their moment.
 	done := make(chan error, 1)
 	go func() {
-		_, err := e.(*expiry.Expiry).ReleaseNow(t.Context())
+		_, err := e.(*expiry.Expiry).ReleaseNow(t.Context(), true)
 		done <- err
 	}()
 	m.a.Eventually("the releasing to end", func() bool {

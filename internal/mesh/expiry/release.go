@@ -147,11 +147,13 @@ func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 // ReleaseNow fetches the latest from the sites that can be reached, releases
 // what this site can, and gives those sites a moment to do the same. It takes a
 // few seconds at most, besides the releasing itself, and works at any node.
-// It returns what is still held back, by site.
-func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
-	reachable, err := e.catchUpWithAll(ctx)
-	if err != nil {
-		return nil, err
+// Without withOthers it waits for no other site. It returns what is still held back, by site.
+func (e *Expiry) ReleaseNow(ctx context.Context, withOthers bool) (_ []api.Holdback, err error) {
+	var reachable []string
+	if withOthers {
+		if reachable, err = e.catchUpWithAll(ctx); err != nil {
+			return nil, err
+		}
 	}
 
 	// The moment begins once the backlog is done. What expires later must not prolong it, or steady expiry would never let it end.
@@ -169,7 +171,7 @@ func (e *Expiry) ReleaseNow(ctx context.Context) ([]api.Holdback, error) {
 		case err != nil:
 			return nil, err
 		case found != noWork && time.Now().Before(deadline):
-		case !time.Now().Before(deadline) || !e.expects(reachable):
+		case !time.Now().Before(deadline) || !withOthers || !e.expects(reachable):
 			var held []api.Holdback
 			e.config.Group.Look(func(r kv.Reader) { held = e.Holdbacks(r) })
 			return held, nil

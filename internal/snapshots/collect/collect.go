@@ -55,8 +55,8 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Mux     *rpc.Mux
 	Client  *rpc.Client // for calls inside the site
-	// Release has the site release what it can, and returns what is still held back.
-	Release func(context.Context) ([]api.Holdback, error)
+	// Release has the site release what it can, and returns what is still held back. With withOthers it gives the other sites a moment to do the same.
+	Release func(ctx context.Context, withOthers bool) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. Unless previous is zero, it has just stored that similar one. The leader calls it.
 	FetchManifest func(ctx context.Context, id, previous record.ID) error
 	// InContact, if set, reports whether the leader is in contact with another site.

@@ -2,12 +2,10 @@ package collect
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
-	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -73,7 +71,7 @@ func (c *Collector) lead(ctx context.Context) {
 				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.sweepAgain(ctx, plan) })
 			}
 			if plan.due(time.Now(), c.nearlyFull()) || t.canGoOn() {
-				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, false, 0) })
+				t.workUnasked(ctx, plan, func(ctx context.Context) outcome { return t.collect(ctx, plan, nil) })
 			}
 		}
 	}
@@ -84,40 +82,46 @@ func (t *term) canGoOn() bool {
 	return len(t.marked.Blocked) > 0 && time.Since(t.markEnded) >= t.Timing.Retry && t.manifests.hasFinished(t.markEnded)
 }
 
-// workUnasked runs an automatic collection, or sweep. Until that has chosen or touched packs it gives
-// way to an operator's, which would have to do the same again afterwards.
+// workUnasked runs an automatic collection, or sweep, and then collects for the operators who have come.
 func (t *term) workUnasked(ctx context.Context, plan *schedule, work func(context.Context) outcome) {
+	o, came, _ := t.work(ctx, true, work)
+	t.answer(ctx, plan, came, o.report.FreedBytes)
+}
+
+// work runs a collection or a sweep, and returns the requests that came meanwhile. With yields, it gives way to
+// the first of them unless it has chosen or touched packs, since that operator's would have to do the same again.
+func (t *term) work(ctx context.Context, yields bool, work func(context.Context) outcome) (_ outcome, came []request, gaveWay bool) {
 	running, giveWay := context.WithCancel(ctx)
 	defer giveWay()
 	t.sweeping.Store(false)
 	ended := make(chan outcome, 1)
 	go func() { ended <- work(running) }()
-	var waiting []request
 	for {
 		select {
-		case w := <-t.requests:
-			waiting = append(waiting, w)
-			if !t.sweeping.Load() {
+		case r := <-t.requests:
+			if came = append(came, r); yields && !t.sweeping.Load() {
 				giveWay()
 			}
 		case o := <-ended:
-			t.answer(ctx, plan, waiting, o.report.FreedBytes)
-			return
+			return o, came, running.Err() != nil && ctx.Err() == nil
 		}
 	}
 }
 
-// answer collects for the operators who wait, if any do. It counts in what an
-// automatic collection has freed while they waited.
+// answer collects for the operators who wait, if any do, and for those who come meanwhile. It begins again
+// once at most for their sake. It counts in what an automatic collection has freed while they waited.
 func (t *term) answer(ctx context.Context, plan *schedule, waiting []request, freed uint64) {
-	if len(waiting) == 0 {
-		return
-	}
-	first := slices.MinFunc(waiting, func(a, b request) int { return a.since.Compare(b.since) })
-	o := t.collect(ctx, plan, true, max(clock.Now().Sub(first.since), 0))
-	o.report.FreedBytes += freed
-	for _, w := range waiting {
-		w.done <- o
+	for yields := true; len(waiting) > 0; {
+		o, came, gaveWay := t.work(ctx, yields, func(ctx context.Context) outcome { return t.collect(ctx, plan, waiting) })
+		if gaveWay && o.err != nil {
+			waiting, yields = append(waiting, came...), false
+			continue
+		}
+		o.report.FreedBytes += freed
+		for _, w := range waiting {
+			w.done <- o
+		}
+		waiting, freed, yields = came, 0, true
 	}
 }
 

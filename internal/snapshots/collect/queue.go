@@ -184,12 +184,12 @@ func (c *Collector) passPins(r kv.Reader, condemned consensus.Position) (sentenc
 	return sentence, relied
 }
 
-// awaitPins gives the pins that began before a position a moment to end.
-func (c *Collector) awaitPins(ctx context.Context, before consensus.Position) {
-	var oldest consensus.Position
-	for deadline := time.Now().Add(c.Timing.Patience); ; {
-		c.Group.Look(func(r kv.Reader) { oldest = c.oldestPin(r, before) })
-		if oldest == before || time.Now().After(deadline) || !wait.Sleep(ctx, tick/10) {
+// awaitPins gives the pins so long to get out of the way.
+func (c *Collector) awaitPins(ctx context.Context, patience time.Duration, inTheWay func(kv.Reader) bool) {
+	for deadline := time.Now().Add(patience); ; {
+		var waits bool
+		c.Group.Look(func(r kv.Reader) { waits = inTheWay(r) })
+		if !waits || !time.Now().Before(deadline) || !wait.Sleep(ctx, tick/10) {
 			return
 		}
 	}

@@ -159,7 +159,7 @@ func testACollectionEndsAlthoughSomeManifestIsAlwaysOnItsWay(t *testing.T) {
 		coming := b.backup(garbage[i:i+1], fresh(1))
 		a.awaitPending(coming)
 		a.awaitQuiet()
-		got := lead.collect(t.Context(), plan, false, 0)
+		got := lead.collect(t.Context(), plan, nil)
 		meshtest.Must(t, got.err)
 		if waits := len(got.report.Blocked) > 0; waits != (i < 2) {
 			t.Fatalf("attempt %d: %+v", i, got.report)

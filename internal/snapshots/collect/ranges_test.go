@@ -39,7 +39,7 @@ func TestTheWorkersWeighAsTheLeaderOfAnOlderSiteDoes(t *testing.T) {
 		meshtest.Must(t, s.leader().Store.Writer.Write(t.Context(), blocks))
 		s.backup(edited)
 		s.forget(first)
-		_, err := s.Lead().Expiry.ReleaseNow(t.Context())
+		_, err := s.Lead().Expiry.ReleaseNow(t.Context(), true)
 		meshtest.Must(t, err)
 		k, all := s.marked()
 		calls := s.countCalls()

@@ -20,9 +20,9 @@ import (
 // mostShown bounds the snapshots that a report names.
 const mostShown = 100
 
-// collect runs a collection and records its outcome. An operator who has asked may have waited already.
-func (t *term) collect(ctx context.Context, plan *schedule, asked bool, waited time.Duration) outcome {
-	began, watch := time.Now(), &stopwatch{reached: t.reached, waited: waited}
+// collect runs a collection and records its outcome. It is automatic unless operators wait.
+func (t *term) collect(ctx context.Context, plan *schedule, waiting []request) outcome {
+	began, watch, asked := time.Now(), newStopwatch(t.reached, waiting), len(waiting) > 0
 	left, err := t.findGarbage(ctx, plan, watch, asked)
 	report := t.marked
 	t.markEnded = time.Now()
@@ -60,11 +60,12 @@ func (t *term) findGarbage(ctx context.Context, plan *schedule, watch *stopwatch
 	err = treewalk.Retry(ctx, func() (err error) {
 		watch.turnTo(stepRelease)
 		if !released {
-			if held, err = t.Release(ctx); err != nil {
+			if held, err = t.Release(ctx, !watch.isLate()); err != nil {
 				return err
 			}
 			watch.enter(ctx, stepAwait)
-			t.awaitPins(ctx, t.Group.Applied()+1)
+			began := t.Group.Applied()
+			t.awaitPins(ctx, t.Timing.Patience-watch.lastWaited, func(r kv.Reader) bool { return t.oldestPin(r, began+1) <= began })
 			released = true
 		}
 		t.Group.Look(func(r kv.Reader) { plan.begin(t.look(r), asked) })

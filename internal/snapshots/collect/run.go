@@ -3,6 +3,7 @@ package collect
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -44,8 +45,9 @@ type run struct {
 
 // choice is what weighing has found. Once its packs are condemned, it serves all later attempts of that collection.
 type choice struct {
-	packs     []candidate
-	condemned consensus.Position
+	packs       []candidate
+	condemned   consensus.Position
+	condemnedAt time.Time
 	// deferred is the garbage past the horizon, and awaited what a collection will free once the trash has been freed.
 	deferred, awaited uint64
 	// cramped says that it has left packs for a run after the sweep.
@@ -87,7 +89,26 @@ func (u *run) fillQueue(ctx context.Context) error {
 		return err
 	}
 	*u.covered = u.coverageBy(u.Snapshots, marked)
+	if !u.condemnedAt.IsZero() && !u.isLate() && !u.refusesData(ctx) {
+		u.enter(ctx, stepAwait)
+		u.awaitPins(ctx, u.Timing.Patience-time.Since(u.condemnedAt), func(r kv.Reader) bool { return u.holdsUp(r, chosen) })
+	}
 	return nil
+}
+
+// holdsUp reports whether a pin keeps the sweep from some of the packs, which are in the order of their numbers.
+func (u *run) holdsUp(r kv.Reader, packs []candidate) bool {
+	sentence, relied := u.passPins(r, u.condemned)
+	for n := range relied {
+		if _, chosen := placeOf(packs, n); chosen {
+			return true
+		}
+	}
+	if sentence < u.condemned || len(packs) == 0 {
+		return len(packs) > 0
+	}
+	newest := packtable.Get(r, packs[len(packs)-1].Pack)
+	return newest != nil && newest.Added > u.oldestPin(r, u.condemned)
 }
 
 // condemn marks and weighs, and condemns the packs that are worth emptying.
@@ -118,11 +139,7 @@ func (u *run) condemn(ctx context.Context) ([]candidate, error) {
 		return nil, err
 	}
 	u.Halt = halt{Condemned: condemned}
-	u.packs, u.condemned = chosen, condemned
-	if !u.refusesData(ctx) {
-		u.enter(ctx, stepAwait)
-		u.awaitPins(ctx, condemned)
-	}
+	u.packs, u.condemned, u.condemnedAt = chosen, condemned, time.Now()
 	return chosen, nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/clock"
 )
 
 // stopwatch adds up how long a collection spends on each step, over all its attempts.
@@ -14,11 +16,26 @@ type stopwatch struct {
 	current step
 	since   time.Time
 	spent   map[step]time.Duration
-	// waited is how long an operator had waited before it began, for another collection or an earlier leader.
-	waited time.Duration
+	// waited is how long the first of its operators had waited before it began, for another collection
+	// or an earlier leader. lastWaited is the same for the last.
+	waited, lastWaited time.Duration
 	// reached is that of the Collector.
 	reached func(context.Context, step)
 }
+
+func newStopwatch(reached func(context.Context, step), waiting []request) *stopwatch {
+	w := &stopwatch{reached: reached}
+	for i, r := range waiting {
+		waited := max(clock.Now().Sub(r.since), 0)
+		if w.waited = max(w.waited, waited); i == 0 || waited < w.lastWaited {
+			w.lastWaited = waited
+		}
+	}
+	return w
+}
+
+// isLate reports whether other sites and pins have had their time since the operators asked. A new leader does not give it again.
+func (w *stopwatch) isLate() bool { return w.lastWaited >= fetchPatience }
 
 // turnTo ends the current step, and returns it.
 func (w *stopwatch) turnTo(next step) (ended step) {
