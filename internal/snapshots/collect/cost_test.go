@@ -29,6 +29,9 @@ type largeHost struct {
 	folders []manifest.Content
 	// roots has the newest first.
 	roots []chunk.Name
+	ids   []record.ID
+	// extents, if set, has each file's. A night then edits single chunks, and as many as it would replace otherwise.
+	extents [][]manifest.Extent
 }
 
 const filesInFolder = 32
@@ -61,8 +64,8 @@ func (h *largeHost) backUp() {
 	for i := range h.folders {
 		files, changed := h.files[i*filesInFolder:][:filesInFolder], false
 		for j := range files {
-			if len(h.roots) == 0 || h.random.Uint64()%100 == 0 {
-				files[j], changed = h.newFile(emit), true
+			if roll := h.random.Uint64() % 100; len(h.roots) == 0 || roll == 0 || h.extents != nil && roll < 64 {
+				files[j], changed = h.newFile(emit, i*filesInFolder+j), true
 			}
 		}
 		if changed {
@@ -74,16 +77,27 @@ func (h *largeHost) backUp() {
 		blocks := block.Build(part)
 		meshtest.Must(tb, leader.Store.Writer.Write(tb.Context(), blocks))
 	}
-	_, err := leader.gate.Commit(tb.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey()}, gate.Claim{Root: root, At: leader.Group.Applied()}, record.Added{})
+	saved, err := leader.gate.Commit(tb.Context(), record.Snapshot{Host: "h", Dataset: "d", Key: record.NewKey()}, gate.Claim{Root: root, At: leader.Group.Applied()}, record.Added{})
 	meshtest.Must(tb, err)
-	h.roots = slices.Insert(h.roots, 0, root)
+	h.roots, h.ids = slices.Insert(h.roots, 0, root), slices.Insert(h.ids, 0, saved)
 }
 
-func (h *largeHost) newFile(emit manifest.Emit) manifest.Content {
+func (h *largeHost) newFile(emit manifest.Emit, file int) manifest.Content {
+	extents := make([]manifest.Extent, 64)
+	fresh := extents
+	if h.extents != nil {
+		if h.extents[file] != nil {
+			extents = h.extents[file]
+			fresh = extents[h.random.Uint64()%64:][:1]
+		}
+		h.extents[file] = extents
+	}
+	for i := range fresh {
+		fresh[i] = manifest.Extent{Size: 64 << 10, Cut: uint32(h.random.Uint64()) | 1}
+		_, _ = h.random.Read(fresh[i].Name[:])
+	}
 	b := manifest.NewFileBuilder(nil, emit)
-	for range 64 {
-		x := manifest.Extent{Size: 64 << 10, Cut: uint32(h.random.Uint64()) | 1}
-		_, _ = h.random.Read(x.Name[:])
+	for _, x := range extents {
 		meshtest.Must(h.site.tb, b.Add(x))
 	}
 	content, err := b.Finish()
@@ -148,6 +162,52 @@ func BenchmarkMarkAHost(b *testing.B) {
 			b.ReportMetric(float64(s.leader().Store.Table.Summary().Bytes)/1e6, "stored-MB")
 		})
 	}
+}
+
+// BenchmarkMissedNights fetches the manifests of twelve nights in which a host has changed 4,096 chunks each, as one of Halvard's does.
+func BenchmarkMissedNights(b *testing.B) {
+	for _, changes := range []string{"files", "chunks"} {
+		for _, from := range []string{"previous", "first"} {
+			b.Run(changes+"/from="+from, func(b *testing.B) {
+				for b.Loop() {
+					missNights(b, changes == "chunks", from == "previous")
+				}
+			})
+		}
+	}
+}
+
+func missNights(b *testing.B, scattered, chained bool) {
+	const nights = 12
+	_, sites := start(b, options{sites: 2})
+	here := sites[0]
+	here.Intercept(meshtest.Refuse(settlePath))
+	h := sites[1].largeHost(200, 0)
+	if scattered {
+		h.extents = make([][]manifest.Extent, len(h.files))
+	}
+	for range 1 + nights {
+		h.backUp()
+	}
+	here.awaitPending(&snapshot{ID: h.ids[0]})
+	leader := here.leader()
+	meshtest.Must(b, leader.FetchManifest(b.Context(), h.ids[nights], record.ID{}))
+	received := func() (bytes int64) {
+		report, err := here.Lead().Replicator.Report(b.Context())
+		meshtest.Must(b, err)
+		return report.Links[0].ReceivedBytes
+	}
+	moved, stored, began := received(), leader.Store.Table.Summary().Bytes, time.Now()
+	for night := nights - 1; night >= 0; night-- {
+		base := h.ids[nights]
+		if chained {
+			base = h.ids[night+1]
+		}
+		meshtest.Must(b, leader.FetchManifest(b.Context(), h.ids[night], base))
+	}
+	b.ReportMetric(time.Since(began).Seconds()/nights, "s/snapshot")
+	b.ReportMetric(float64(received()-moved)/nights/1e3, "moved-kB/snapshot")
+	b.ReportMetric(float64(leader.Store.Table.Summary().Bytes-stored)/nights/1e3, "stored-kB/snapshot")
 }
 
 // BenchmarkTinyPacks collects what a stream of small uploads leaves, half of it garbage.
