@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/glob"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 	"github.com/meshvault/meshvault/internal/timetable"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -65,11 +66,6 @@ type Recipe struct {
 func (r *Recipe) HideNames() {
 	hidden := func(names []string) []string { return slices.Repeat([]string{"(hidden)"}, len(names)) }
 	r.Paths, r.Exclude, r.MapPaths, r.StdinFilename = hidden(r.Paths), hidden(r.Exclude), hidden(r.MapPaths), ""
-}
-
-// Covers reports whether the job is for a host.
-func (j *CentralJob) Covers(host string) bool {
-	return slices.ContainsFunc(j.Hosts, func(pattern string) bool { return glob.Match(pattern, host) })
 }
 
 // Check refuses a job that no agent would run. The command, the site and the agent each call it.
@@ -173,19 +169,28 @@ type JobNotice struct {
 	Hosts  int       `json:"hosts"`
 }
 
+// Words returns the notice as a sentence.
+func (n JobNotice) Words() string {
+	how := ""
+	if n.How != "" {
+		how = ": " + n.How
+	}
+	return fmt.Sprintf("Job %s was %s for %s%s.", n.Job, n.Change, text.Count(n.Hosts, "host"), how)
+}
+
 // When says in words when a job runs.
-func (j *CentralJob) When() string {
+func (j CentralJob) When() string {
 	switch {
 	case j.Daily != "":
 		return strings.TrimSpace("daily " + j.Daily + " " + j.Zone)
 	case j.Every > 0:
-		return "every " + config.Duration(j.Every).String()
+		return "every " + strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(config.Duration(j.Every).String())
 	}
 	return "when asked"
 }
 
 // What says in words what a job saves, and how.
-func (r *Recipe) What() string {
+func (r Recipe) What() string {
 	var parts []string
 	for _, part := range [][2]string{
 		{"", strings.Join(r.Paths, " ")}, {"the output of ", r.FromHook}, {"as ", r.StdinFilename}, {"the domain ", r.Libvirt},

@@ -46,7 +46,12 @@ const (
 	// Failed means that the host has reported a failed backup, and that no later one has succeeded.
 	Failed Finding = "failed"
 	Late   Finding = "late"
-	// NeverSeen is of a host that has a valid credential, or a host or dataset that is expected by name, with no snapshot.
+	// JobRemoved means that the central job which made the newest snapshot no longer covers the host.
+	JobRemoved Finding = "job_removed"
+	JobPaused  Finding = "job_paused"
+	// NoJob goes with NeverSeen in a mesh that has central jobs, if none covers the host.
+	NoJob Finding = "no_job"
+	// NeverSeen is of a host that has a valid credential, or a host or dataset that is expected by name or by a job's schedule, with no snapshot.
 	NeverSeen Finding = "never_seen"
 	// InTrash means that all of the dataset's snapshots have expired.
 	InTrash Finding = "in_trash"
@@ -70,7 +75,8 @@ const (
 // Findings returns them all, the gravest first.
 func Findings() []Finding {
 	return []Finding{
-		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, Suspect, WrongBitmap, Failed, Late, TwoMachines, NeverSeen, InTrash,
+		Nowhere, OutOfReach, Unrestorable, Clash, Rewritten, Shrunken, Suspect, WrongBitmap, Failed, Late, JobRemoved, JobPaused,
+		TwoMachines, NeverSeen, NoJob, InTrash,
 		Partial, Torn, Unjudged, OneSite, MissingCopies, Grown, PilingUp, Siblings,
 	}
 }
@@ -102,6 +108,10 @@ type HostReport struct {
 	Counts map[Finding]int `json:"counts"`
 	// Failures groups the datasets with the finding Failed, the cause with the most hosts first.
 	Failures []FailureGroup `json:"failures"`
+	// Jobs are the central jobs that are paused, or were removed or narrowed in the last week.
+	Jobs []JobNotice `json:"jobs" cbor:"jobs,omitzero"`
+	// Uncovered are the enrolled hosts that no central job covers, once the mesh has had one. They may back up by themselves.
+	Uncovered []string `json:"hosts_without_job" cbor:"hosts_without_job,omitzero"`
 	// Largest are the few hosts that added the most in their last night, and after them some that have grown.
 	Largest []HostUsage `json:"largest"`
 	// Datasets are in order of their gravest finding, and then of name.

@@ -62,20 +62,24 @@ func (a *app) runAgent(ctx context.Context, hooks string) error {
 	if err := errors.Join(unknownSite, noDir, noProgram, noHooks); err != nil {
 		return err
 	}
+	claim, err := agent.Claim(dir)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
 	// It waits, and the work is in other processes.
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(25)
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	renewing.Go(func() { a.keepRenewing(ctx) })
-	return agent.Run(ctx, agent.Config{
+	agent.Run(ctx, agent.Config{
 		Profile: func() (*config.Profile, error) { return a.afresh().profile() }, Site: a.siteName, Dir: dir, Version: version.Current().Version,
 		Backup: agent.InProcess([]string{self, agentRunName, "--profile=" + a.profilePath, "--site=" + a.siteName, "--hooks=" + hooks}, dir, a.stderr),
 		Ready:  func() { _ = a.result(map[string]string{"ready": id.Name}, "the agent of %s is ready", id.Name) },
 		Printf: a.messages.Printf,
 	})
+	return nil
 }
 
 // afresh returns an app that has yet to read the profile.

@@ -30,7 +30,7 @@ func reportCommand(a *app) *cobra.Command {
 		Long: `Show the hosts whose newest backup failed or is late, partial, torn, shrunken, rewritten, suspect or
 short of copies, those never seen or cloned, and the state of every site and link.
 
-A backup is late after 26 hours, unless "meshvault expect" says otherwise. The exit
+A backup is late after 26 hours, unless its job or "meshvault expect" says otherwise. The exit
 code is 0 whatever the report says: scripts should read "counts" and "sites_with_findings" from --json.
 A site that is rebuilding refuses it until it has the catalog of another.`,
 		Args: cobra.NoArgs,
@@ -49,6 +49,7 @@ A site that is rebuilding refuses it until it has the catalog of another.`,
 			reportLinks(&out, report.Links(r.Sites))
 			reportBuckets(&out, r.Sites)
 			reportLargest(&out, r.Largest)
+			reportJobs(&out, &r.HostReport)
 			reportDatasets(&out, r.Datasets)
 			reportFailures(&out, &r.HostReport)
 			_, err = out.WriteTo(a.stdout)
@@ -150,6 +151,18 @@ func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 		}
 	}
 	_ = table.Flush()
+}
+
+func reportJobs(out *bytes.Buffer, r *api.HostReport) {
+	if len(r.Jobs)+len(r.Uncovered) > 0 {
+		out.WriteString("\n")
+	}
+	for _, notice := range r.Jobs {
+		statusLine(out, "%s  %s", text.Time(notice.Time), notice.Words())
+	}
+	if len(r.Uncovered) > 0 {
+		statusLine(out, "No job covers %s.", nameHosts(r.Uncovered, false))
+	}
 }
 
 func reportNights(out *bytes.Buffer, nights []api.SiteNight) {

@@ -163,7 +163,7 @@ func (n *node) wire() error {
 	})
 	n.run(morning.Run)
 	recordSignOuts, err := console.Serve(console.Config{
-		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
+		Catalog: cat, Group: group, Chunks: chunks.Lenient, Report: morning, Fleet: hosts, Audit: trail, Check: guard.Check, Mux: mux, Client: n.client, Dir: n.dir, Log: log,
 	})
 	if err != nil {
 		return err

@@ -110,7 +110,7 @@ groups:
       - alert: MeshvaultHostsNeedALook
         expr: >-
           min by (finding) (meshvault_hosts_with_finding{finding="late"}) > 0 or
-          max by (finding) (meshvault_hosts_with_finding{finding=~"shrunken|rewritten|suspect|two_machines|partial|torn|wrong_bitmap|test_failed|grown|in_trash"}) > 0
+          max by (finding) (meshvault_hosts_with_finding{finding=~"shrunken|rewritten|suspect|two_machines|partial|torn|wrong_bitmap|test_failed|grown|in_trash|job_removed|job_paused"}) > 0
         for: 1h
         labels: {severity: warning}
         annotations:

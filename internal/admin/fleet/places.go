@@ -36,13 +36,15 @@ func (s *Service) placesOf(book *jobs.Book, host string) map[string]timetable.Pl
 				usual[u.Host] = cmp.Or(u.UsualBytes, u.AddedBytes)
 			}
 		})
-		p.byHost, p.made = order(p.book, s.hostsWith(func(string) bool { return true }), usual), time.Now()
+		hosts := s.hostsWith(func(string) bool { return true })
+		mostFirst(hosts, usual)
+		p.byHost, p.made = placesIn(p.book, hosts), time.Now()
 	}
 	return p.byHost[host]
 }
 
-// order puts the hosts with the most to send first, and before them those that have yet to send anything.
-func order(book *jobs.Book, hosts []string, usual map[string]uint64) map[string]map[string]timetable.Place {
+// mostFirst puts the hosts with the most to send first, and before them those that have yet to send anything.
+func mostFirst(hosts []string, usual map[string]uint64) {
 	size := func(host string) uint64 {
 		if bytes, known := usual[host]; known {
 			return bytes
@@ -50,6 +52,9 @@ func order(book *jobs.Book, hosts []string, usual map[string]uint64) map[string]
 		return ^uint64(0)
 	}
 	slices.SortStableFunc(hosts, func(a, b string) int { return cmp.Compare(size(b), size(a)) })
+}
+
+func placesIn(book *jobs.Book, hosts []string) map[string]map[string]timetable.Place {
 	byHost := make(map[string]map[string]timetable.Place, len(hosts))
 	for _, name := range book.Names() {
 		members := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {

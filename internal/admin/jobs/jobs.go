@@ -107,6 +107,14 @@ func forAgent(j api.CentralJob, revision uint64) api.AgentJob {
 // Names returns those of the jobs, in order. The caller must not change them.
 func (b *Book) Names() []string { return b.names }
 
+// InUse reports whether a job has ever been set.
+func (b *Book) InUse() bool { return len(b.jobs) > 0 }
+
+// Covers reports whether any job is for a host.
+func (b *Book) Covers(host string) bool {
+	return slices.ContainsFunc(b.names, func(name string) bool { return b.version(host, name) != nil })
+}
+
 // Revision returns that of a job, which may have been removed, or zero if there never was one.
 func (b *Book) Revision(name string) uint64 {
 	if j := b.jobs[name]; j != nil {

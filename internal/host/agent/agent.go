@@ -33,7 +33,7 @@ type Config struct {
 	// Profile reads the host's profile afresh, since it gets renewed. Site, unless empty, is the only one to use.
 	Profile func() (*config.Profile, error)
 	Site    string
-	// Dir is where it keeps its state, and is for one host of one mesh.
+	// Dir is where it keeps its state, and is for one host of one mesh. The caller must Claim it.
 	Dir     string
 	Version string
 	// Backup makes one run. It returns soon after ctx has ended.
@@ -81,14 +81,9 @@ type retry struct {
 }
 
 // Run runs the host's jobs until ctx ends. It then interrupts those that are running, and waits for them.
-func Run(ctx context.Context, c Config) error {
-	kept, err := openState(c.Dir, c.Printf)
-	if err != nil {
-		return err
-	}
-	defer kept.close()
+func Run(ctx context.Context, c Config) {
 	a := &agent{
-		Config: c, state: kept, reconsider: make(chan struct{}, 1), tell: make(chan struct{}, 1),
+		Config: c, state: loadState(c.Dir, c.Printf), reconsider: make(chan struct{}, 1), tell: make(chan struct{}, 1),
 		asked: map[string][]record.Key{}, retries: map[string]retry{},
 	}
 	a.link.instance = record.NewKey()
@@ -106,7 +101,6 @@ func Run(ctx context.Context, c Config) error {
 	a.running.Wait()
 	polling.Wait()
 	a.sayGoodbye(ctx)
-	return nil
 }
 
 // startDue starts the jobs that are due or asked for, and returns how long no other will be.

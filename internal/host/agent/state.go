@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -33,7 +34,6 @@ type state struct {
 	Asks []takenAsk
 
 	path   string
-	lock   *os.File
 	printf func(format string, args ...any)
 }
 
@@ -68,7 +68,8 @@ func Parse(sent api.AgentJob) (*api.CentralJob, error) {
 	return job, job.Check()
 }
 
-func openState(dir string, printf func(string, ...any)) (*state, error) {
+// Claim makes an agent's folder, and keeps other agents out of it until the result is closed.
+func Claim(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("the agent needs a folder for its state; set XDG_STATE_HOME: %w", err)
 	}
@@ -81,7 +82,11 @@ func openState(dir string, printf func(string, ...any)) (*state, error) {
 	} else if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s := &state{path: filepath.Join(dir, stateFile), lock: lock, printf: printf}
+	return lock, nil
+}
+
+func loadState(dir string, printf func(string, ...any)) *state {
+	s := &state{path: filepath.Join(dir, stateFile), printf: printf}
 	text, err := os.ReadFile(s.path)
 	if err == nil {
 		err = json.Unmarshal(text, s)
@@ -98,10 +103,8 @@ func openState(dir string, printf func(string, ...any)) (*state, error) {
 			s.Jobs[job.Name] = job
 		}
 	}
-	return s, nil
+	return s
 }
-
-func (s *state) close() { _ = s.lock.Close() } // Nothing was written to it.
 
 // save only warns of a failure: a host whose disk is full needs its backups all the more.
 func (s *state) save() {

@@ -200,6 +200,9 @@ func (s *site) commit(req *api.CommitRequest) (*api.CommitResponse, error) {
 		Host: req.Host, Dataset: req.Dataset, Key: req.Key, Root: req.Root, Paths: req.Paths, Order: uint64(len(s.snapshots) + 1),
 		Time: time.Now(), Files: req.Files, Bytes: req.Bytes, Omitted: req.Omitted, Changed: req.Changed, Dropped: req.Dropped, Busy: req.Busy, Unread: req.Unread,
 	}
+	if req.Job.Central() {
+		snapshot.MadeBy, snapshot.Annotations = req.Job, req.Annotations
+	}
 	s.snapshots = append(s.snapshots, api.SnapshotInfo{ID: snapshot.ID(), Snapshot: snapshot})
 	return &api.CommitResponse{Snapshot: &s.snapshots[len(s.snapshots)-1]}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/audit"
+	"github.com/meshvault/meshvault/internal/admin/fleet"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -35,6 +36,7 @@ type Config struct {
 	Group  *consensus.Group
 	Chunks *store.Reader
 	Report *report.Service
+	Fleet  *fleet.Service
 	Audit  *audit.Log
 	// Check refuses a credential that was revoked.
 	Check func(trust.Identity) error
@@ -81,6 +83,8 @@ func Serve(config Config) (run func(context.Context), err error) {
 		"GET /logout":        goHome,
 		"GET /{$}":           c.signedIn(c.overview),
 		"GET /hosts":         c.signedIn(upToDate(c.hosts)),
+		"GET /jobs":          c.signedIn(upToDate(c.jobs)),
+		"GET /runs":          c.signedIn(upToDate(c.runs)),
 		"GET /dataset":       c.signedIn(upToDate(c.dataset)),
 		"GET /browse":        c.signedIn(upToDate(c.browse)),
 		"GET /download":      c.signedIn(upToDate(c.download)),

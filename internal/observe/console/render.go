@@ -44,11 +44,12 @@ func parseTemplates() templates {
 		"sum":      func(a, b int64) int64 { return a + b },
 		"utc":      func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
 		"ago":      func(t time.Time) string { return humanize.RelTime(t, clock.Now(), "ago", "from now") },
+		"elapsed":  text.Elapsed,
 		"findings": api.Findings,
 		"sentence": func(s string) string { return strings.ToUpper(s[:min(1, len(s))]) + s[min(1, len(s)):] },
 	}).ParseFS(assets, "pages/layout.html"))
 	pages := templates{}
-	for _, name := range []string{"login", "notice", "overview", "outline", "hosts", "dataset", "browse"} {
+	for _, name := range []string{"login", "notice", "overview", "outline", "hosts", "jobs", "runs", "dataset", "browse"} {
 		pages[name] = template.Must(template.Must(layout.Clone()).ParseFS(assets, "pages/"+name+".html"))
 	}
 	return pages

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/admin/access"
+	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -29,6 +30,8 @@ type figures struct {
 	tests    follow.Table[catalog.DatasetName, api.TestRecord]
 	failures follow.Table[string, []failures.Record]
 	enrolled access.Enrolled
+	jobs     *jobs.Book
+	jobsMark follow.Mark
 	// expected are the expectations that the digests go by.
 	expected expectations
 }
@@ -63,10 +66,10 @@ func digestOf(all catalog.Histories, history catalog.History, expected api.Expec
 	d.current = currentOf(watched, lateAfter(expected), now)
 	d.addClones(history)
 	d.outlines = slices.Clone(d.outlines)
-	jobs := map[record.Job]bool{}
+	seen := map[record.Job]bool{}
 	for _, o := range d.outlines {
-		if !jobs[o.Job] {
-			jobs[o.Job], d.newest = true, append(d.newest, failures.SuccessOf(new(history.Lookup(o.ID).Snapshot)))
+		if !seen[o.Job] {
+			seen[o.Job], d.newest = true, append(d.newest, failures.SuccessOf(new(history.Lookup(o.ID).Snapshot)))
 		}
 	}
 	// currentOf compares the dates of snapshots with now, and counts back from now if the newest is dated later.

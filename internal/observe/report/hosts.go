@@ -82,8 +82,12 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	}
 
 	rows, seen, covered := make([]api.DatasetReport, 0, len(f.datasets.Values)), map[catalog.DatasetName]bool{}, retention.Covered(r)
+	central := f.central(&j, r)
 	for name, d := range f.datasets.Values {
 		row := j.dataset(d)
+		if found := central.findings(name, d); found != nil {
+			row.Findings = gravestFirst(append(row.Findings, found...))
+		}
 		row.TestRestore = f.tests.Values[name]
 		if row.TestRestore.Failed != nil && !row.Trashed {
 			row.Findings = gravestFirst(append(row.Findings, api.Unrestorable))
@@ -103,10 +107,12 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 			seen[catalog.DatasetName{Host: b.Host, Dataset: b.Name}], seen[catalog.DatasetName{Host: b.Host}] = true, true
 		}
 	}
+	rows = append(rows, central.neverRan(seen)...)
 	rows = append(rows, j.neverSeen(seen)...)
+	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()
 	hosts := summarize(j.withFailures(rows, standing), now)
-	hosts.Largest = largest
+	hosts.Largest, hosts.Jobs, hosts.Uncovered = largest, central.book.Notices(central.hosts, now), uncovered
 	return hosts
 }
 
@@ -130,7 +136,7 @@ func (j *judge) dataset(now *digest) api.DatasetReport {
 		}
 		row := j.describe(e)
 		row.Findings = j.findings(e, &row)
-		if !expected.Never && slices.Contains(now.due, kept) && j.age(e) > expected.Within {
+		if !expected.Never && slices.Contains(now.due, kept) && !madeCentrally(e) && j.age(e) > expected.Within {
 			row.Findings = gravestFirst(append(row.Findings, api.Late))
 		}
 		if i == 0 || rank(&row) < rank(&shown) {

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/meshvault/meshvault/internal/api"
+)
+
+func sent(t *testing.T, revision uint64, fields map[string]any) api.AgentJob {
+	job := map[string]any{"name": "files", "hosts": []string{"*"}, "Paths": []string{"/srv"}, "Daily": "01:00-04:00"}
+	for key, value := range fields {
+		job[key] = value
+	}
+	encoded, err := cbor.Marshal(job)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return api.AgentJob{Name: "files", Revision: revision, Encoded: encoded}
+}
+
+func TestTheAgentRefusesWhatASiteShouldNotSend(t *testing.T) {
+	dir := t.TempDir()
+	s := loadState(dir, t.Errorf)
+	if err := s.set(sent(t, 1, map[string]any{"Before": "freeze"}), time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	for _, fields := range []map[string]any{
+		{"command": []string{"true"}}, {"scratch": "/etc"}, {"name": "../other"}, {"Libvirt": "--help"}, {"Paths": []string{"--config=x"}},
+		{"Before": "/bin/true"}, {"Before": "../true"}, {"Before": ".."}, {"After": "freeze now"}, {"After": `dir\true`}, {"After": "true\n"},
+		{"Paths": nil, "FromHook": "a/b", "StdinFilename": "x"},
+	} {
+		if s.set(sent(t, 2, fields), time.Now()) == nil {
+			t.Errorf("it takes %q", fields)
+		}
+	}
+	if s.Jobs["files"].held().Revision != 2 {
+		t.Error("the site would send the refused version again and again")
+	}
+	s.save()
+	if job := loadState(dir, t.Errorf).Jobs["files"]; job == nil || job.parsed.Before != "freeze" {
+		t.Errorf("the version before is not kept: %+v", job)
+	}
+}
+
+func TestANewWindowNeitherSkipsANightNorStartsARunAtNoon(t *testing.T) {
+	at := func(day, hour int) time.Time { return time.Date(2027, 1, day, hour, 0, 0, 0, time.UTC) }
+	for _, c := range []struct {
+		window string
+		change time.Time
+		due    bool
+	}{{"05:00-06:00", at(2, 12), false}, {"00:00-00:30", at(3, 1), true}} {
+		s := loadState(t.TempDir(), t.Errorf)
+		_ = s.set(sent(t, 1, nil), at(1, 12))
+		job := s.Jobs["files"]
+		job.Last = at(2, 2)
+		if err := s.set(sent(t, 2, map[string]any{"Daily": c.window}), c.change); err != nil {
+			t.Fatal(err)
+		}
+		if next := job.parsed.Next(job.Since, job.Last, job.Place, time.UTC); next.After(c.change) == c.due {
+			t.Errorf("%+v: it is due at %s", c, next)
+		}
+	}
+}
