@@ -33,7 +33,6 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
-	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -60,8 +59,6 @@ type Config struct {
 	Release func(ctx context.Context, withOthers bool) ([]api.Holdback, error)
 	// FetchManifest stores the manifest of an unlisted snapshot. Unless previous is zero, it has just stored that similar one. The leader calls it.
 	FetchManifest func(ctx context.Context, id, previous record.ID) error
-	// Reused, if set, returns what ReusedBy gave at a snapshot's commit. No record carries that yet.
-	Reused func(record.ID) ([]chunk.Name, bool)
 	// InContact, if set, reports whether the leader is in contact with another site.
 	InContact func(site string) bool
 	// PauseRecords has the site take no records from other sites until resume is called, and for limit at most.

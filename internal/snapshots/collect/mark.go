@@ -166,9 +166,6 @@ func (m *marker) markCohort(ctx context.Context, c *cohort) error {
 	if err != nil || len(partial) == 0 {
 		return err
 	}
-	if partial, err = m.markReused(ctx, c, partial); err != nil {
-		return err
-	}
 	if partial, err = m.markLacking(ctx, c, partial); err != nil {
 		return err
 	}
