@@ -13,7 +13,7 @@ import (
 // if it begins it on as new a base, so that the host sends no more than it would have. Each site is postponed at most once.
 type postponement struct {
 	sites map[string]bool
-	// order is that of the base at the first such site.
+	// order is that of the base at the first such site. A site that can't read its base, or rely on it for a stream, offers none, and then any base is better.
 	order uint64
 }
 
@@ -40,10 +40,12 @@ func (p *postponement) judge(site *client.Site, begun *api.BeginResponse, err er
 	case p.sites[site.Name]:
 		return nil
 	case p.sites == nil:
-		if err != nil || !begun.Repairing || begun.Base == nil || len(site.Fallbacks) == 0 {
+		if err != nil || !begun.Repairing || len(site.Fallbacks) == 0 {
 			return nil
 		}
-		why, p.sites, p.order = repairing, map[string]bool{}, begun.Base.Snapshot.Order
+		if why, p.sites = repairing, map[string]bool{}; begun.Base != nil {
+			p.order = begun.Base.Snapshot.Order
+		}
 	case err != nil:
 		why = err
 	case begun.Repairing:

@@ -160,7 +160,8 @@ func (s *assessment) health(summary packtable.Summary) Health {
 		}
 	}
 	var spreading uint64 // Of the bunched packs, those that repair has room for.
-	for _, c := range s.backlogs() {
+	work := s.backlogs()
+	for _, c := range work {
 		switch {
 		case s.bunched(c.shape):
 			spreading += c.packs
@@ -177,7 +178,12 @@ func (s *assessment) health(summary packtable.Summary) Health {
 	h.countPacks(h.UnreadablePacks-unchecked, "unreadable until nodes or disks return")
 	h.countPacks(unchecked, "unreadable until their nodes have finished checking their disks")
 	h.countPacks(h.ExposedPacks, "without a spare; stop no other node")
-	h.countPacks(h.DegradedPacks, "down to one spare")
+	if state := "down to one spare"; h.DegradedPacks > 0 && !slices.ContainsFunc(work, func(c *backlog) bool { return c.urgency <= degraded }) &&
+		!slices.ContainsFunc(s.Nodes, (*roster.Node).Expected) && s.affordable() < pack.Spares {
+		h.countPacks(h.DegradedPacks, state+"; a second would fill the nodes that are left, so bring the others back, or add nodes or disks")
+	} else {
+		h.countPacks(h.DegradedPacks, state)
+	}
 	if state := "placed so that they would be lost with one rack or machine"; spreading < h.BunchedPacks && s.complete() {
 		h.countPacks(h.BunchedPacks, state+"; to spread them the site needs more room, so run gc, or add disks or nodes where it is fullest")
 	} else {

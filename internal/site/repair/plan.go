@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -78,13 +79,18 @@ type assessment struct {
 	emptiestFirst roster.View
 	// blip is the constant of that name, unless someone is waiting.
 	blip time.Duration
+	// yields says that a host waits for the repair of other packs.
+	yields bool
+	// affordable is affordableSpares, which is worked out when a plan needs it.
+	affordable func() int
 	// halt says why no pack may be given up, unless it is empty. accepted says that an operator has lifted that.
 	halt     string
 	accepted bool
 }
 
 func newAssessment(v *roster.View, groups []packtable.Group) *assessment {
-	s := &assessment{View: v, groups: groups, load: map[uint64]uint64{}, blip: blip}
+	s := &assessment{View: v, groups: groups, load: map[uint64]uint64{}, blip: blip, yields: hostsWait(v)}
+	s.affordable = sync.OnceValue(s.affordableSpares)
 	for _, g := range groups {
 		for _, id := range g.Shape.Holders {
 			s.load[id] += g.Bytes / uint64(g.Shape.Data)
@@ -94,6 +100,9 @@ func newAssessment(v *roster.View, groups []packtable.Group) *assessment {
 	s.emptiestFirst.Nodes = slices.SortedStableFunc(slices.Values(v.Nodes), func(a, b *roster.Node) int { return cmp.Compare(s.fullness(a), s.fullness(b)) })
 	return s
 }
+
+// hurries reports whether work of that urgency gives way to nobody. Packs without a spare give way only to those of them for which a host waits.
+func (s *assessment) hurries(u urgency) bool { return u == exposed && !s.yields }
 
 // fullness is the share of its room that a node has used.
 func (s *assessment) fullness(n *roster.Node) float64 {
@@ -146,9 +155,12 @@ func (s *assessment) propose(shape packtable.Shape, size uint32) (plan, bool) {
 
 	gaps := shape.Width() - len(p.kept)
 	if p.urgency == exposed {
-		p.targets = s.choose(shape, p.kept, free, gaps)
+		p.targets = s.choose(shape, p.kept, free, s.gapsToFill(shape, p, gaps))
 		if len(free) == 0 && room.Data(shape.MostData) >= 1 && (roomy || p.allowance != standInRoom) {
 			if data := room.Data(shape.MostData); data != shape.Data { // Otherwise it is beyond parity, and needs no targets.
+				if s.affordable() < pack.MaxSpares {
+					data = max(data, min(len(room.Now)-s.affordable(), shape.Data-1))
+				}
 				p = p.recode(data, false, room)
 			}
 			return p, true
@@ -166,12 +178,16 @@ func (s *assessment) propose(shape packtable.Shape, size uint32) (plan, bool) {
 	switch {
 	case gaps > 0 && shape.Data+pack.Spares > nodes && recodable && (roomy || p.allowance == freeRoom):
 		p.allowance = min(p.allowance, standInRoom) // A narrower code does not give the room back.
+		if p.allowance == standInRoom && s.affordable() < pack.MaxSpares {
+			data := min(nodes-pack.Spares, shape.Data)
+			return p.recode(data, false, room), s.affordable() == pack.Spares && len(room.Now) >= data+pack.Spares
+		}
 		return p.recode(ideal, third, room), true
 	case gaps > 0 && shape.Third && len(free) == 0:
 		return s.closeGap(p, shape, size)
 	case gaps > 0:
-		p.targets = s.choose(shape, p.kept, free, gaps)
-		return p, len(free) > 0
+		p.targets = s.choose(shape, p.kept, free, s.gapsToFill(shape, p, gaps))
+		return p, len(p.targets) > 0
 	case shape.Data+spares < shape.Width():
 		return p, false
 	case worthWidening(shape.Data, ideal) && recodable && s.leavesRoom(p.recode(ideal, third, room), size):

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -52,6 +54,8 @@ type Repair struct {
 
 	searchDue              atomic.Bool
 	reconstructions, moves *pace.Pacer
+	// forHosts and forCopies bound the bytes of the packs that AddSpares holds.
+	forHosts, forCopies *semaphore.Weighted
 
 	// Only Run's loop uses the rest. progress is where the work on each shape stands.
 	progress map[string]*progress
@@ -74,7 +78,11 @@ type progress struct {
 
 // New returns the upkeep of s.
 func New(s *store.Store) *Repair {
-	return &Repair{store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(), reconstructions: pace.NewComputePacer(s.Activity.Busy), moves: pace.NewPacer(s.Activity.Busy)}
+	return &Repair{
+		store: s, ShortestScrub: 24 * time.Hour, flight: newFlight(),
+		reconstructions: pace.NewComputePacer(s.Activity.Busy), moves: pace.NewPacer(s.Activity.Busy),
+		forHosts: semaphore.NewWeighted(hostsWindow), forCopies: semaphore.NewWeighted(copiesWindow),
+	}
 }
 
 // Run repairs and scrubs until ctx ends.
@@ -178,26 +186,13 @@ func (r *Repair) tasksOf(backlogs []*backlog, self, workers int) (tasks []*task)
 	return r.trickle(tasks)
 }
 
-// AddSpare repairs pack n ahead of its turn, if it has no spare and can be read.
-// It is safe for concurrent use.
-func (r *Repair) AddSpare(ctx context.Context, n packtable.Number) error {
-	v, old := r.store.Roster.View(), r.store.Table.Pack(n)
-	if old == nil || v.Spares(old) != 0 {
-		return nil
-	}
-	s := r.assess(v)
-	s.blip = 0 // A commit is waiting, so no node that is down is expected back in a moment.
-	_, err := r.consider(ctx, s, old, 0)
-	return err
-}
-
 // consider gives one pack the layout that it should have, and reports whether it changed it.
 func (r *Repair) consider(ctx context.Context, s *assessment, old *packtable.Pack, settled consensus.Position) (bool, error) {
 	p, ok := s.plan(old.Shape(), old.Size)
 	if !ok || p.urgency != exposed && old.Added > settled || p.urgency >= bunched && old.Condemned != 0 {
 		return false, nil
 	}
-	if p.urgency != exposed {
+	if !s.hurries(p.urgency) {
 		ctx = keeper.InBackground(ctx)
 	}
 	return r.mend(ctx, old, p, s)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
@@ -34,6 +35,44 @@ func (s *assessment) allowanceFor(shape packtable.Shape, p plan) allowance {
 		return reserveRoom
 	}
 	return freeRoom
+}
+
+// affordableSpares returns the most spares, from one to three, that all packs can be given on the nodes that take shards now.
+// Repair begins no spare that it could finish only by filling the site: a site with one spare takes the night's
+// backups, and a full one doesn't. It leaves the room that is kept for the site's own hosts, and a twentieth for copies.
+func (s *assessment) affordableSpares() int {
+	nodes := s.Where((*roster.Node).ReportsRoom)
+	var room uint64
+	for _, n := range nodes {
+		size := uint64(n.Report.Space.Used + n.Report.Space.Free)
+		room += size - shard.Kept(size) - size/20
+	}
+	spares := pack.MaxSpares
+	for spares > 1 && s.roomFor(spares, len(nodes)) > room {
+		spares--
+	}
+	return spares
+}
+
+// roomFor returns the bytes that all packs take on so many nodes, once repair has given them that many spares. It takes no shard from a pack that has more.
+func (s *assessment) roomFor(spares, nodes int) (bytes uint64) {
+	for _, g := range s.groups {
+		data, width := g.Shape.Data, min(g.Shape.Width(), g.Shape.Data+spares, nodes)
+		if data+min(spares, pack.Spares) > nodes {
+			data, width = max(nodes-spares, 1), nodes
+		}
+		bytes += g.Bytes / uint64(data) * uint64(max(width, len(s.holders(g.Shape, func(n *roster.Node) bool { return n != nil && n.ReportsRoom() }))))
+	}
+	return bytes
+}
+
+// gapsToFill returns for how many of its gaps a pack gets a shard. While nodes are down, stand-ins give it no more spares than are affordable.
+func (s *assessment) gapsToFill(shape packtable.Shape, p plan, gaps int) int {
+	if p.urgency != exposed && p.allowance != standInRoom || !slices.ContainsFunc(s.Nodes, func(n *roster.Node) bool { return !n.Up }) {
+		return gaps
+	}
+	leaving := s.holders(shape, func(n *roster.Node) bool { return n != nil && n.Up && n.Draining })
+	return min(gaps, max(shape.Data+s.affordable()-len(p.kept), len(leaving)))
 }
 
 func (a allowance) handling() shard.Handling {

@@ -34,6 +34,8 @@ type task struct {
 	// turn, and then number, order the tasks of a pass.
 	turn   float64
 	weight int64
+	// hurried says that its reads give way to nobody.
+	hurried bool
 
 	mended bool
 	err    error
@@ -48,7 +50,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 	pass, cancel := context.WithTimeout(ctx, passTime)
 	defer cancel()
 	for left := tasks; len(left) > 0; {
-		pacer := r.pacerFor(left[0].urgency)
+		pacer := r.pacerFor(s, left[0].urgency)
 		pacer.Spend(pass, 0, 0) // The last pass may have left a debt.
 		if more = pass.Err() != nil; more {
 			break
@@ -58,7 +60,7 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 		for stretch := stripe.StretchOf(left[0].number); len(left) > 0 && stripe.StretchOf(left[0].number) == stretch && weight < f.window; left = left[1:] {
 			t := left[0]
 			if t.pack, t.cursor = r.store.Table.Pack(t.number), t.number; t.pack != nil && !f.packs[t.number] {
-				t.weight = max(int64(t.pack.Size), leastWeight)
+				t.weight, t.hurried = max(int64(t.pack.Size), leastWeight), s.hurries(t.urgency)
 				batch, weight, size = append(batch, t), weight+t.weight, size+t.reads(t.pack.Size)
 			}
 		}
@@ -82,11 +84,11 @@ func (r *Repair) work(ctx context.Context, s *assessment, tasks []*task) (more b
 	return more
 }
 
-// pacerFor returns what holds work back while the site is busy. Nothing holds back a pack
-// with no spare. Missing shards also get the processors that are idle, and other moves only a share.
-func (r *Repair) pacerFor(u urgency) *pace.Pacer {
+// pacerFor returns what holds work back while the site is busy. Nothing holds back what is in
+// a hurry. Missing shards also get the processors that are idle, and other moves only a share.
+func (r *Repair) pacerFor(s *assessment, u urgency) *pace.Pacer {
 	switch {
-	case u == exposed:
+	case s.hurries(u):
 		return nil
 	case u < bunched:
 		return r.reconstructions
@@ -140,7 +142,7 @@ func (f *flight) awaitOne() {
 	delete(f.packs, t.number)
 	f.weight -= t.weight
 	limit := queued + f.gathering
-	if t.urgency == exposed {
+	if t.hurried {
 		limit = queuedExposed
 	}
 	switch {

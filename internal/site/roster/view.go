@@ -52,6 +52,8 @@ type Report struct {
 	RoomForDeletes *int64 `cbor:",omitzero"`
 	// Deleting is the bytes of the deletes for which it is claiming such room.
 	Deleting int64 `cbor:",omitzero"`
+	// HostsWait says that a host's commit at this node waits for the repair of packs.
+	HostsWait bool `cbor:",omitzero"`
 	// Unseen are the members that are not Up in its own view, in order of name.
 	Unseen []uint64
 }

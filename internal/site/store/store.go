@@ -105,6 +105,8 @@ type Store struct {
 	Stripes *stripe.Stripes
 	Index   *index.Index
 	Log     *slog.Logger
+	// HostsWaiting counts the commits at this node that wait for the repair of packs.
+	HostsWaiting atomic.Int64
 }
 
 // Commands returns the store's commands, for the site's consensus group.
@@ -130,7 +132,7 @@ func Open(cfg Config) (*Store, error) {
 			s.Keeper.Report(&r)
 			s.Index.Report(&r)
 			r.CopiesAhead, r.Deleting, r.RoomForDeletes = s.Copies.Ahead(), s.Copies.Deleting(), s.Copies.RoomForDeletes()
-			r.Readmitting = s.Keeper.Readmitting()
+			r.Readmitting, r.HostsWait = s.Keeper.Readmitting(), s.HostsWaiting.Load() > 0
 		}
 		return r
 	})

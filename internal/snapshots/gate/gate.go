@@ -40,13 +40,13 @@ var ErrBaseGone = rpc.Errorf(rpc.Conflict, "the base snapshot is not listed here
 
 // Gate checks and lists snapshots on one node.
 type Gate struct {
-	group    *consensus.Group
-	store    *store.Chunks
-	rules    Rules
-	listings listings
-	shown    atomic.Pointer[shown]
-	counted  func(context.Context) catalog.Counted
-	addSpare func(context.Context, packtable.Number) error
+	group     *consensus.Group
+	store     *store.Chunks
+	rules     Rules
+	listings  listings
+	shown     atomic.Pointer[shown]
+	counted   func(context.Context) catalog.Counted
+	addSpares func(ctx context.Context, packs []packtable.Number, hostWaits bool)
 	// wholeChecks bounds the memory of leaveDataFolders.
 	wholeChecks *semaphore.Weighted
 	// inspectedAtOnce is lower in tests.
@@ -54,12 +54,12 @@ type Gate struct {
 }
 
 // New returns the gate of a node whose group was opened with rules.Commands.
-// counted returns the sites whose copies count, without asking any of them. addSpare gives a pack a spare shard now.
+// counted returns the sites whose copies count, without asking any of them. addSpares gives packs a spare shard now.
 func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
-	counted func(context.Context) catalog.Counted, addSpare func(context.Context, packtable.Number) error,
+	counted func(context.Context) catalog.Counted, addSpares func(context.Context, []packtable.Number, bool),
 ) *Gate {
 	return &Gate{
-		group: group, store: chunks, rules: rules, counted: counted, addSpare: addSpare,
+		group: group, store: chunks, rules: rules, counted: counted, addSpares: addSpares,
 		wholeChecks: semaphore.NewWeighted(4), inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
 	}
 }
@@ -92,7 +92,7 @@ func (g *Gate) Check(ctx context.Context, c Check) (*Proof, error) {
 	}
 	if !g.store.Health.Sound() { // After a restart, waiting for the inventories costs far less than checking and copying a whole tree.
 		g.store.Health.Steady(ctx)
-		g.repairBase(ctx, c.Base)
+		g.repairBase(ctx, c.Base, c.FromHost)
 	}
 	proof := &Proof{Root: c.Root, Base: c.Base}
 	var base catalog.Entry

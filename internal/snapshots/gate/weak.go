@@ -2,11 +2,8 @@ package gate
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -22,30 +19,18 @@ const (
 	// A pack without a spare is repaired if a snapshot needs at least one part in
 	// worthRepair of it. For less, a copy of the chunks is so much quicker.
 	worthRepair = 8
-	// repairsAtOnce bounds the packs that one check holds in memory.
-	repairsAtOnce = 2
 )
 
 // repairBase gives a spare to the packs that a base's host uses, so that the check need not enter the base.
 // If those outweigh the base, they are mostly other snapshots', and the check does better to look up which it needs.
-func (g *Gate) repairBase(ctx context.Context, id record.ID) {
+func (g *Gate) repairBase(ctx context.Context, id record.ID, hostWaits bool) {
 	var weak map[packtable.Number]bool
 	g.group.Look(func(r kv.Reader) {
 		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, id); base.Listed() {
 			weak = g.store.Health.WeakFor(r, base.Snapshot.Host, 2*base.Snapshot.Bytes)
 		}
 	})
-	g.addSpares(ctx, maps.Keys(weak))
-}
-
-// addSpares ignores failures, since the check finds what is still weak, and copies it.
-func (g *Gate) addSpares(ctx context.Context, packs iter.Seq[packtable.Number]) {
-	var repairs errgroup.Group
-	repairs.SetLimit(repairsAtOnce)
-	for n := range packs {
-		repairs.Go(func() error { return g.addSpare(ctx, n) })
-	}
-	_ = repairs.Wait()
+	g.addSpares(ctx, slices.Collect(maps.Keys(weak)), hostWaits)
 }
 
 // strengthen makes Durable those of the chunks that are Weak, and updates their
@@ -110,7 +95,7 @@ func (c *checker) repairPacks(ctx context.Context, needed map[packtable.Number]u
 		p := c.store.Table.Pack(n)
 		return p == nil || p.Condemned != 0 || bytes*worthRepair < uint64(p.Size)
 	})
-	c.addSpares(ctx, maps.Keys(needed))
+	c.addSpares(ctx, slices.Collect(maps.Keys(needed)), c.FromHost)
 	return len(needed) > 0
 }
 
