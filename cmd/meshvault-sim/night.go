@@ -35,6 +35,9 @@ func nightCommand() *cobra.Command {
 		if !alone {
 			cfg.Competitors = 8
 		}
+		if cfg.Down > 0 {
+			cfg.Kill = "node"
+		}
 		if err := cmp.Or(cfg.MakeReal(length, cfg.Nodes), cfg.Check(true), proc.Require("zstd")); err != nil {
 			return err
 		}
@@ -69,6 +72,9 @@ func nightCommand() *cobra.Command {
 	f.IntVar(&cfg.Nodes, "nodes", 6, "nodes at each site")
 	f.IntVar(&cfg.Nights, "nights", 1, "successive nights to measure")
 	f.IntVar(&cfg.Backlog, "backlog", 0, "cut the last site off for this many `nights`, and heal as the measured night starts")
+	f.IntVar(&cfg.Racks, "racks", 0, "racks at each site")
+	f.IntVar(&cfg.Down, "down", 0, "kill this many `nodes` of the first site at the peak, rack by rack")
+	f.DurationVar(&cfg.KillAt, "down-at", 0, "kill them this long after the start instead")
 	f.IntVar(&cfg.Disks.Slowdown, "spindle-slowdown", 1, "make every spindle take this many `times` as long")
 	f.StringVar(&cfg.Verify, "verify", "one", "restore each host at all sites or at one other site, or only a sample of the snapshots, or none: all, one, sample, none")
 	f.IntVar(&cfg.Stretch, "stretch", 0, "slow the nodes' housekeeping by this `factor` (default: 30 in nine hours)")

@@ -40,6 +40,8 @@ type Options struct {
 	// Kill is "node" or "leader": who is killed, KillAt after the start, or at the peak if that is zero.
 	Kill   string
 	KillAt time.Duration
+	// Down is how many followers of the first site are killed, if more than one. Its hosts may then use other sites. With Racks, they share a rack.
+	Down, Racks int
 	// Pause has that node stopped with SIGSTOP instead, so that its connections stay open.
 	Pause bool
 	// Crawl, if not zero, has its spindle take that many times as long instead.
@@ -75,6 +77,8 @@ func (o Options) Check(shaped bool) error {
 		return errors.New("--backlog cuts links, so it can't work with --loopback")
 	case o.Crawl < 0 || o.Crawl > 0 && (o.Kill == "" || o.Pause || o.Disks.Spindles == ""):
 		return errors.New("--crawl takes a positive factor, needs --kill and --spindles, and doesn't go with --pause")
+	case o.Down > 1 && (o.Kill != "node" || o.Pause || o.Crawl > 0 || o.During != "" || o.FaultSite != 0):
+		return errors.New("--down needs --kill node, and doesn't go with --pause, --crawl, --during or --fault-site")
 	case o.Disks.ColdFlash && (o.Disks.Spindles != "shards" || o.Tool != "meshvault"):
 		return errors.New("--cold-flash needs meshvault and --spindles shards")
 	case o.Disks.FlashMiB < 0 || o.Disks.FlashMiB > 0 && o.Disks.Spindles != "shards":

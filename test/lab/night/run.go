@@ -34,6 +34,7 @@ type run struct {
 
 	cpuAtDawn       time.Duration // the servers', as the latest measured night ended
 	victim, rebuilt *mesh.Node    // chosen by prepareStress
+	alsoKilled      []*mesh.Node
 }
 
 // Run runs the nights in cfg.Dir, and calls report for each measured one whose restores were right.

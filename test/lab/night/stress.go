@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +71,14 @@ func (r *run) prepareStress(ctx context.Context) (err error) {
 	r.victim, r.rebuilt = followers[0], followers[1]
 	if r.Kill == "leader" {
 		r.victim = leader
+	}
+	if r.Down > 1 {
+		victims := slices.DeleteFunc(followers, func(n *mesh.Node) bool { return n.Rack != "" && n.Rack == leader.Rack })
+		slices.SortStableFunc(victims, func(a, b *mesh.Node) int { return strings.Compare(a.Rack, b.Rack) })
+		if len(victims) < r.Down {
+			return errors.New("the site has too few nodes for --down")
+		}
+		r.victim, r.alsoKilled, r.product.FailOver = victims[0], victims[1:r.Down], true
 	}
 	if r.During != "rebuild" {
 		return nil
@@ -142,6 +151,10 @@ func (r *run) killAtPeak(race *race, needed demand.Demand, m *meter, report *Rep
 	default:
 		r.victim.Kill()
 	}
+	for _, n := range r.alsoKilled {
+		n.Kill()
+		report.Killed += ", " + n.Name
+	}
 	return nil
 }
 
@@ -185,6 +198,11 @@ func (r *run) recoverFromStress(ctx context.Context) error {
 		r.victim.Resume()
 	} else if err := r.victim.Start(); err != nil {
 		return err
+	}
+	for _, n := range r.alsoKilled {
+		if err := n.Start(); err != nil {
+			return err
+		}
 	}
 	return r.victim.Site.WaitHealthy(ctx)
 }

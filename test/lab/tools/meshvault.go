@@ -21,6 +21,8 @@ type Meshvault struct {
 	*mesh.Mesh
 	// UploadLimit, if not zero, is each slow host's KiB a second. It may change between nights.
 	UploadLimit int
+	// FailOver lets the first site's hosts back up at the others, in their order.
+	FailOver bool
 	// Poll, if not zero, spares a site in a long night. It is then listed once in that time for
 	// each snapshot that is awaited there, up to mostPolls. It may change only before the first night.
 	Poll time.Duration
@@ -58,7 +60,12 @@ func (m *Meshvault) Backup(ctx context.Context, host workload.Host) (Snapshot, e
 	if m.UploadLimit > 0 && host.Slow {
 		source = append(source, "--limit-upload", strconv.Itoa(m.UploadLimit))
 	}
-	r, err := m.Sites[host.Site].Run(ctx, []string{cache}, append([]string{"backup", "--host", host.Name}, source...)...)
+	site := m.Sites[host.Site]
+	args := []string{"--site", site.Name, "--json", "backup", "--host", host.Name}
+	if m.FailOver && host.Site == 0 {
+		args = args[2:]
+	}
+	r, err := site.Place.Run(ctx, site.Command([]string{cache}, append(args, source...)...))
 	if err != nil {
 		return Snapshot{}, err
 	}

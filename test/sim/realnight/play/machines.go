@@ -45,7 +45,7 @@ func newMachines(cfg realnight.Config, f *fleet) (*machines, mesh.Config, error)
 	m.disks.ReadTime, m.disks.SyncTime = 100*time.Microsecond, time.Millisecond
 	vfs.Default, f.pause = m.disks, time.Duration(cfg.Stretch)*pause
 	lab := mesh.Config{
-		Dir: "/", Program: "/meshvault", LogDir: realnight.LogDir, Nodes: cfg.Nodes, Disks: 1, StartTimeout: time.Hour,
+		Dir: "/", Program: "/meshvault", LogDir: realnight.LogDir, Nodes: cfg.Nodes, Racks: cfg.Racks, Disks: 1, StartTimeout: time.Hour,
 		Env: append([]string{"GOGC=off", "GOMEMLIMIT=off", "GOMAXPROCS=1"}, cfg.Env...), // The nodes must leave the runtime's settings alone.
 	}
 	for index := range m.topology {
