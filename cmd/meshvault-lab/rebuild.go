@@ -56,6 +56,7 @@ func newRebuild(o *options) *cobra.Command {
 	f.DurationVar(&r.Baseline, "baseline", 10*time.Second, "how long those hosts back up for comparison, with all nodes and then with one down")
 	f.BoolVar(&r.Pair, "pair", false, "add a second site, without which each commit reads its old data to look for rot")
 	f.BoolVar(&r.Replace, "replace", false, "restart the lost node with an empty disk, instead of removing it")
+	f.BoolVar(&r.Drain, "drain", false, "drain the node, instead of destroying it")
 	f.BoolVar(&r.Kill, "kill", false, "kill and restart another node after a third of the rebuild")
 	f.IntVar(&r.Slow, "slow", 1, "slow the spindles by this `factor`, and multiply the rate by it, where cores are too few to keep them busy")
 	f.StringVar(&hostWork, "host-work", "", "put the hosts' files and the restores inside this `folder` (default: as --work)")

@@ -35,6 +35,7 @@ type Options struct {
 	Pause    time.Duration // the mean between a host's backups, before Slow multiplies it
 	Pair     bool          // a second site lists the snapshots, so that commits need not look for rot
 	Replace  bool          // the lost node returns with an empty disk, and is not removed
+	Drain    bool          // the node is drained, and not lost
 	Kill     bool          // another node is killed and restarted in mid-rebuild
 	// Slow has the spindles take that many times as long, so that few cores can keep them busy. Rates are multiplied by it.
 	Slow     int
@@ -47,12 +48,16 @@ type run struct {
 	site  *mesh.Site
 	hosts *hosts
 	began time.Time
+	lost  *mesh.Node
 }
 
 // Run fills a site, has it lose a node, and measures until it is healthy. It then restores every snapshot without two other nodes.
 func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
 	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 || o.Baseline > longestBaseline {
 		return nil, fmt.Errorf("a rebuild needs at least 7 nodes, a positive --fill and --slow, no negative --hosts, and a --baseline of at most %s", longestBaseline)
+	}
+	if o.Drain && (o.Replace || o.Kill) {
+		return nil, errors.New("--drain doesn't go with --replace or --kill")
 	}
 	cfg.Sites, cfg.Spindles, cfg.SpindleSize = 1, "shards", spindleSize
 	if o.Pair {
@@ -186,6 +191,9 @@ func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, er
 			report.Lost, report.MeanPack = n.Used, status.Storage.Bytes/status.Storage.Packs
 		}
 	}
+	if r.lost = lost; r.Drain {
+		return others, nil
+	}
 	lost.Kill()
 	if err := lost.Wipe(ctx); err != nil {
 		return nil, err
@@ -203,7 +211,7 @@ func (r *run) lose(ctx context.Context, report *Report) (others []*mesh.Node, er
 func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) error {
 	began, work := time.Now(), r.meter()
 	before, _ := r.tool.Usage()
-	if report.Working = report.Nodes - 1; r.Replace {
+	if report.Working = report.Nodes - 1; r.Replace || r.Drain {
 		report.Working++
 	}
 	sampling, stop := context.WithCancel(ctx)
@@ -216,6 +224,11 @@ func (r *run) measure(ctx context.Context, victim *mesh.Node, report *Report) er
 		}
 		victim.Kill()
 		if err := victim.Start(); err != nil {
+			return err
+		}
+	}
+	if r.Drain {
+		if err := r.site.Ask(ctx, nil, "node", "drain", r.lost.Name, "--wait"); err != nil {
 			return err
 		}
 	}
