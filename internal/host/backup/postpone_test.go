@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -29,6 +30,8 @@ func TestASiteThatMustRepairIsTriedLast(t *testing.T) {
 		others []func(*site)
 		taker  int
 	}{
+		"it offers no base":    {[]func(*site){empty, behind}, 2},
+		"none offers a base":   {[]func(*site){empty, empty}, 0},
 		"a lone site":          {nil, 0},
 		"another is well":      {[]func(*site){well, well}, 1},
 		"the third is well":    {[]func(*site){repairing, well}, 2},
@@ -52,6 +55,9 @@ func TestASiteThatMustRepairIsTriedLast(t *testing.T) {
 				sites, clients = append(sites, other), append(clients, other.client)
 			}
 			h.site.repairing, h.site.client.Fallbacks = true, clients[1:]
+			if strings.Contains(name, "offers") {
+				empty(h.site)
+			}
 			h.write("new", noise(2, 100))
 			job, err := backup.Prepare(h.options)
 			h.must(err)
