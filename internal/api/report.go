@@ -208,9 +208,16 @@ func (s StorageStatus) Outlook() string {
 	case *s.DaysUntilFull > 1000:
 		return "full in over 1,000 days"
 	case *s.DaysUntilFull < 2:
-		return "full within 2 days"
+		return "full within 2 days" + s.proviso()
 	}
-	return fmt.Sprintf("full in %d days", int(*s.DaysUntilFull))
+	return fmt.Sprintf("full in %d days", int(*s.DaysUntilFull)) + s.proviso()
+}
+
+func (s StorageStatus) proviso() string {
+	if len(s.FullIfAway) == 0 {
+		return ""
+	}
+	return " without " + strings.Join(s.FullIfAway, " and ")
 }
 
 // Seen reports whether the row describes a snapshot or a bucket.

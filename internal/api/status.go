@@ -109,6 +109,10 @@ type NodeStatus struct {
 	UsedBytes int64        `json:"used_bytes"`
 	FreeBytes int64        `json:"free_bytes"`
 	Disks     []DiskStatus `json:"disks,omitempty"`
+	// DataFolderBytes is the size of the data folder's file system, unless the node keeps its shards there too.
+	// DataFolderFreeBytes counts the cache of shards as free.
+	DataFolderBytes     int64 `json:"data_folder_bytes,omitempty"`
+	DataFolderFreeBytes int64 `json:"data_folder_free_bytes,omitempty"`
 	// Drained means that a draining node can be removed.
 	Drained bool `json:"drained,omitempty"`
 	// Since the node started: the bad shards that it found, and its last full scrub.
@@ -147,6 +151,8 @@ type StorageStatus struct {
 	DailyGrowth   *int64   `json:"daily_growth_bytes,omitempty"`
 	FloorGrowth   int64    `json:"floor_growth_bytes,omitempty"`
 	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
+	// FullIfAway, if set, says that DaysUntilFull holds while these sites stay out of contact, since no space is freed without them.
+	FullIfAway []string `json:"full_if_away,omitempty"`
 }
 
 // SnapshotCounts are the totals of the site's catalog. Listed and Trashed leave out buckets.

@@ -142,8 +142,8 @@ func (n *node) wire() error {
 	buckets.Serve(mux, links)
 	reporter := &status.Reporter{Site: cfg.Site, Version: version.Current().Version, Group: group, Client: n.client, Sections: []status.Section{
 		status.Storage(upkeep),
-		report.Growth(group),
 		status.Catalog(group, cat, links, trash),
+		report.Growth(group),
 		status.Unexplained(parts.Unexplained),
 		status.Room(chunks.Capacity),
 		status.Replication(replicator.Report),

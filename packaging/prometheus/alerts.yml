@@ -67,13 +67,25 @@ groups:
         for: 6h
         labels: {severity: warning}
         annotations:
-          summary: "Site {{ $labels.site }} will be full within 30 days. Add a node, or expire snapshots."
+          summary: "Site {{ $labels.site }} will be full within 30 days. Add a node, expire snapshots, or bring back any site that is away."
       - alert: MeshvaultSiteNearlyFull
         expr: max by (site) (meshvault_storage_free_bytes / (meshvault_storage_free_bytes + meshvault_storage_used_bytes)) < 0.05
         for: 15m
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} has under 5% of its space left."
+      - alert: MeshvaultDataFolderFillingUp
+        expr: min by (site, node) (meshvault_node_data_folder_free_bytes / meshvault_node_data_folder_bytes) < 0.2
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The data folder of {{ $labels.node }} has under 20% of its space left."
+      - alert: MeshvaultDataFolderNearlyFull
+        expr: min by (site, node) (meshvault_node_data_folder_free_bytes / meshvault_node_data_folder_bytes) < 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The data folder of {{ $labels.node }} has under 5% of its space left. The node will soon take no new data."
       - alert: MeshvaultCollectionFailing
         expr: max by (site) (meshvault_collection_failed) == 1
         for: 6h

@@ -141,7 +141,7 @@ tests:
         alertname: MeshvaultSiteFillingUp
         exp_alerts:
           - exp_labels: {site: a, severity: warning}
-            exp_annotations: {summary: "Site a will be full within 30 days. Add a node, or expire snapshots."}
+            exp_annotations: {summary: "Site a will be full within 30 days. Add a node, expire snapshots, or bring back any site that is away."}
   - name: SiteNearlyFull
     interval: 1m
     input_series:
@@ -156,6 +156,34 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, severity: critical}
             exp_annotations: {summary: "Site a has under 5% of its space left."}
+  - name: DataFolderFillingUp
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_node_data_folder_free_bytes{site="a", node="n1"}', values: 19x70}
+      - {series: 'meshvault_node_data_folder_free_bytes{site="a", node="n2"}', values: 21x70}
+      - {series: 'meshvault_node_data_folder_bytes{site="a", node="n1"}', values: 100x70}
+      - {series: 'meshvault_node_data_folder_bytes{site="a", node="n2"}', values: 100x70}
+    alert_rule_test:
+      - {eval_time: 59m, alertname: MeshvaultDataFolderFillingUp}
+      - eval_time: 65m
+        alertname: MeshvaultDataFolderFillingUp
+        exp_alerts:
+          - exp_labels: {site: a, node: n1, severity: warning}
+            exp_annotations: {summary: "The data folder of n1 has under 20% of its space left."}
+  - name: DataFolderNearlyFull
+    interval: 1m
+    input_series:
+      - {series: 'meshvault_node_data_folder_free_bytes{site="a", node="n1"}', values: 4x20}
+      - {series: 'meshvault_node_data_folder_free_bytes{site="a", node="n2"}', values: 6x20}
+      - {series: 'meshvault_node_data_folder_bytes{site="a", node="n1"}', values: 100x20}
+      - {series: 'meshvault_node_data_folder_bytes{site="a", node="n2"}', values: 100x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: MeshvaultDataFolderNearlyFull}
+      - eval_time: 10m
+        alertname: MeshvaultDataFolderNearlyFull
+        exp_alerts:
+          - exp_labels: {site: a, node: n1, severity: critical}
+            exp_annotations: {summary: "The data folder of n1 has under 5% of its space left. The node will soon take no new data."}
   - name: CollectionFailing
     interval: 1m
     input_series:

@@ -93,6 +93,8 @@ func (g gauges) storage(s *api.SiteStatus) {
 		if node := g.with("node", n.Name); n.State == api.NodeUp {
 			node.set("node_used_bytes", "Space used on the node's disk.", float64(n.UsedBytes))
 			node.set("node_free_bytes", "Space left on the node's disk.", float64(n.FreeBytes))
+			node.set("node_data_folder_bytes", "Size of the data folder's file system. It is zero if the node keeps its shards there too.", float64(n.DataFolderBytes))
+			node.set("node_data_folder_free_bytes", "Space left there, with that of the cache of shards.", float64(n.DataFolderFreeBytes))
 			node.set("node_oldest_unchecked_seconds", "The longest that a page of the node's disks can have gone unchecked.", n.OldestUncheckedSeconds)
 			node.send(prometheus.CounterValue, "node_bad_shards_total", "Shards that the node found gone or rotten.", float64(n.BadShards))
 		}

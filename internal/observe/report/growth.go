@@ -87,7 +87,24 @@ func dailyGrowth(samples []sample, present sample) (bytes float64, known bool) {
 	return 0, false
 }
 
-// Growth is the status Section on how fast the disks fill. It must follow status.Storage.
+// dailyIntake returns how fast the site would grow if it freed nothing: the sum of its hourly rises, in a mean day
+// or in the last one. An hour in which space was also freed counts for too little, but a site that is away soon ends those.
+func dailyIntake(samples []sample, present sample) (most float64) {
+	samples = append(slices.Clip(samples), present)
+	week := present.Time.Sub(samples[0].Time) + sampleEvery/2
+	for _, span := range []time.Duration{day, max(min(week, growthWindow).Truncate(day), day)} {
+		var rises uint64
+		for i, past := range samples[:len(samples)-1] {
+			if present.Time.Sub(past.Time) <= span+sampleEvery/2 {
+				rises += max(samples[i+1].Bytes, past.Bytes) - past.Bytes
+			}
+		}
+		most = max(most, float64(rises)/float64(span/day))
+	}
+	return most
+}
+
+// Growth is the status Section on how fast the disks fill. It must follow status.Storage and status.Catalog.
 func Growth(group *consensus.Group) status.Section {
 	return func(_ context.Context, s *api.SiteStatus) error {
 		group.Look(func(r kv.Reader) { forecast(s, loadSamples(r), clock.Now()) })
@@ -116,10 +133,21 @@ func forecast(s *api.SiteStatus, samples []sample, now time.Time) {
 		st.DaysUntilFull = new(free / withFloor)
 	case growth >= 1:
 		st.DaysUntilFull = new((free - floor) / growth)
-	default:
-		return
 	}
-	if *st.DaysUntilFull < warnDays {
+
+	var away []string
+	for _, p := range s.Peers {
+		if !p.InContact {
+			away = append(away, p.Site)
+		}
+	}
+	switch intake := parity * dailyIntake(samples, sample{Time: now, Bytes: st.Bytes}); {
+	case len(away) > 0 && intake >= 1 && (st.DaysUntilFull == nil || free/intake <= *st.DaysUntilFull):
+		st.DaysUntilFull, st.FullIfAway = new(free/intake), away
+		if free/intake < floorDays {
+			s.Warn("expired snapshots take space until every site is in contact again; at this rate the site is %s", st.Outlook())
+		}
+	case st.DaysUntilFull != nil && *st.DaysUntilFull < warnDays:
 		s.Warn("at this rate the site is full in %.0f days", *st.DaysUntilFull)
 	}
 }

@@ -24,6 +24,8 @@ func Room(capacity *store.Capacity) Section {
 		}
 		st.RefusesCopies = len(s.Peers) > 0 && capacity.RoomForCopies(ctx) != nil
 		switch {
+		case st.Full && capacity.FolderFull():
+			s.Warn("the site refuses backups and copies, since its nodes' data folders are full")
 		case st.Full:
 			s.Warn("the site is full, and refuses backups; `meshvault usage` shows who filled it")
 		case st.RefusesCopies:

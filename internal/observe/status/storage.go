@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/site/repair"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // Storage is the Section on disks and redundancy.
@@ -38,7 +39,15 @@ func Storage(upkeep *repair.Repair) Section {
 				n.BadShards, n.LastScrub = disk.BadShards, disk.LastScrub
 				n.OldestUncheckedSeconds = disk.OldestUnchecked.Round(time.Second).Seconds()
 				s.Storage.OldestUncheckedSeconds = max(s.Storage.OldestUncheckedSeconds, n.OldestUncheckedSeconds)
+				n.DataFolderBytes, n.DataFolderFreeBytes = disk.Folder.Size, disk.Folder.Free
 				n.Rack, n.Disks = disk.Rack, disksOf(disk, s)
+			}
+			switch folder := disk.Folder; {
+			case disk.Up && folder.Full():
+				s.Problem("the data folder of %s is full, so it takes no new data; free some space there, or move the folder to a larger file system", disk.Name)
+				continue
+			case disk.Up && folder.Low():
+				s.Warn("the data folder of %s has only %s of %s free; the node takes no new data once it is nearly full", disk.Name, text.Bytes(folder.Free), text.Bytes(folder.Size))
 			}
 			if disk.Full {
 				s.Warn("%s is full; run gc, or add a node", disk.Name)

@@ -74,6 +74,7 @@ type NodeHealth struct {
 	FreeBytes int64              `json:"free_bytes"`
 	Failure   string             `json:"failure,omitempty"`
 	Disks     []shard.DiskStatus `json:"disks"`
+	Folder    shard.Folder       `json:"-"`
 	// Full says that the node is Crowded.
 	Full bool `json:"full"`
 	// IndexLag is how many packs the node has yet to index.
@@ -223,7 +224,7 @@ func (h *Health) addNode(n *roster.Node, empty bool, last packtable.Number) {
 	h.Nodes = append(h.Nodes, NodeHealth{
 		ID: n.ID, Name: n.Name, Rack: n.Rack, Up: n.Up, Counted: n.Counts(0),
 		Draining: n.Draining, Drained: n.Draining && empty && (!n.Up || report.Held.Empty()),
-		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks,
+		UsedBytes: report.Space.Used, FreeBytes: report.Space.Free, Failure: report.Space.Failure, Disks: report.Disks, Folder: report.Space.Folder,
 		Full:          store.Crowded(n),
 		IndexLag:      last - min(report.Indexed, last),
 		ScrubbedBytes: report.Scrub.Bytes, BadShards: report.Scrub.Bad, LastScrub: report.Scrub.Finished, OldestUnchecked: report.Scrub.OldestUnchecked,

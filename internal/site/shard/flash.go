@@ -31,6 +31,8 @@ type flashTier struct {
 	// toCache holds what was read and waits to be written to flash. What doesn't fit is not cached.
 	toCache chan cacheable
 	caching atomic.Int64
+	// apart says that no disk is on the data folder's device.
+	apart atomic.Bool
 }
 
 // resize works out how much of the data folder the flash tier may take: the
@@ -50,6 +52,7 @@ func (t *flashTier) resize() {
 		device := d.condition.Load().device
 		if err != nil || d.path == t.defaultDisk() || device == info.DeviceID() && device != (vfs.DeviceID{}) {
 			t.disk.limit.Store(0)
+			t.apart.Store(false)
 			return
 		}
 		capacity += r.total
@@ -60,6 +63,7 @@ func (t *flashTier) resize() {
 	if capacity == 0 {
 		return // The disks may be back in a moment, and the cache is worth keeping.
 	}
+	t.apart.Store(true)
 	others := []string{t.disk.path}
 	for _, d := range t.disks.all() {
 		others = append(others, d.path)

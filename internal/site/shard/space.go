@@ -22,11 +22,12 @@ type Space struct {
 	Failure string
 	// Overrun says that something other than shards has filled a disk, which has had little room ever since.
 	Overrun bool
+	Folder  Folder `cbor:",omitzero"`
 }
 
 // Takes reports whether a shard of the given size fits.
 func (s Space) Takes(size uint32, reserve bool) bool {
-	return s.Failure == "" && (FileSize(size) <= s.Free || reserve && FileSize(size) <= s.Reserve)
+	return s.Failure == "" && (FileSize(size) <= s.Free && !s.Folder.Full() || reserve && FileSize(size) <= s.Reserve)
 }
 
 // Kept returns the last of some room, which is for a site's own backups. It holds many packs unless the room is tiny.
@@ -112,7 +113,7 @@ func (s *Store) Space() Space { return s.space(s.disks.rooms()) }
 
 func (s *Store) space(rooms map[*disk]room) Space {
 	// What waits on flash has been promised a place on a disk.
-	space, writing := Space{Used: s.flash.disk.live.Load()}, s.flash.disk.writing.Load()
+	space, writing := Space{Used: s.flash.disk.live.Load(), Folder: s.flash.folder()}, s.flash.disk.writing.Load()
 	space.Free, space.Reserve = -space.Used-writing, -space.Used-writing
 	for _, d := range s.disks.all() {
 		space.Used, writing = space.Used+d.used(), writing+d.writing.Load()

@@ -72,6 +72,11 @@ func (c *Capacity) AwaitReserve(ctx context.Context, bytes int, share float64) b
 // LacksDisks reports whether too few nodes have a working disk for the site to store a pack.
 func (c *Capacity) LacksDisks() bool { return stripe.LacksDisks(c.roster.View()) }
 
+// FolderFull reports whether some node takes no new data because its data folder is full.
+func (c *Capacity) FolderFull() bool {
+	return slices.ContainsFunc(c.roster.View().Nodes, func(n *roster.Node) bool { return n.Up && n.Report.Space.Folder.Full() })
+}
+
 // NeedsEveryNode reports whether the site could store no pack with one node fewer, since a pack needs a spare at once.
 func (c *Capacity) NeedsEveryNode() bool {
 	return len(stripe.RoomFor(c.roster.View(), PackSize, false).Now) <= 2

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/domain"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/shard"
 )
 
 // Place chooses a code and a node for each shard, or nil where there are too
@@ -23,10 +24,10 @@ func (s *Stripes) Place(v *roster.View, size uint32, reserve bool, refused map[u
 		room = brisk
 	}
 	code := pack.Code{Size: size, Data: room.Data(packtable.MostData(size))}
-	// A node that is away, has no disk or is overrun will get its shard later. One that is full of shards
+	// A node that is away, has no disk, is overrun or has a full data folder will get its shard later. One that is full of shards
 	// will not, so the pack would keep one spare, or stay in one rack, for good.
 	full := v.Where(func(n *roster.Node) bool {
-		return !reserve && lacksRoom(n, room.Shard, false) && !n.Report.Space.Overrun
+		return !reserve && lacksRoom(n, room.Shard, false) && !n.Report.Space.Overrun && n.Report.Space.Free < shard.FileSize(room.Shard)
 	})
 	if code.Data < 1 && slices.ContainsFunc(v.Nodes, func(n *roster.Node) bool { return !n.Up && s.group.Impaired(n.Member) != "" }) {
 		return code, nil, rpc.Errorf(rpc.Unavailable, "the site needs an impaired node, which has yet to return")
@@ -65,7 +66,7 @@ func LacksDisks(v *roster.View) bool {
 
 // noRoom explains why too few nodes take data. It names those in full even if they are away.
 func noRoom(v *roster.View, room Room, refused map[uint64]error, full []*roster.Node) error {
-	var reasons []string
+	var reasons, folders []string
 	for _, n := range v.Nodes {
 		switch {
 		case slices.Contains(full, n):
@@ -73,11 +74,17 @@ func noRoom(v *roster.View, room Room, refused map[uint64]error, full []*roster.
 		case slices.Contains(room.Now, n) || n.Draining || !n.Up || n.Report.Booted == 0:
 		case n.Report.Space.Failure != "":
 			reasons = append(reasons, n.Name+" has a failing disk ("+n.Report.Space.Failure+")")
+		case n.Report.Space.Folder.Full():
+			folders = append(folders, n.Name)
 		case refused[n.ID] != nil:
 			reasons = append(reasons, refused[n.ID].Error())
 		default:
 			reasons = append(reasons, n.Name+" is full")
 		}
+	}
+	if len(folders) > 0 {
+		reasons = append(reasons, "the data folder is full on "+strings.Join(folders, ", "))
+		return rpc.Errorf(rpc.Full, "the site takes no more data: %s; free some space there, or move the folders to larger file systems", strings.Join(reasons, ", "))
 	}
 	if len(reasons) == 0 {
 		return rpc.Errorf(rpc.Unavailable, "fewer than two of the site's nodes are up, so nothing can be stored safely")

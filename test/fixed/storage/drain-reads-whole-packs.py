@@ -1,5 +1,7 @@
 """One healthy node of twelve is drained. How many bytes cross the site's network for each that it held? CONTROL: no drain."""
 import sys; sys.dont_write_bytecode = True
+import json
+import time
 from disks import *
 
 MB = 1_000_000
@@ -10,8 +12,8 @@ with cluster(sites=1, nodes=12) as c:
     c.wait_healthy(0)
     time.sleep(5)
 
-    def on_lan():
-        return json.loads(c.mesh.run(0, ["ip", "-j", "-s", "link", "show", "lo"]))[0]["stats64"]["tx"]["bytes"]
+    def on_lan() -> int:
+        return int(json.loads(c.mesh.run(0, ["ip", "-j", "-s", "link", "show", "lo"]))[0]["stats64"]["tx"]["bytes"])
 
     held = next(n["used_bytes"] for n in c.status(0)["nodes"] if n["name"] == "s0-5")
     before = on_lan()

@@ -1,5 +1,7 @@
 """Three of six nodes are destroyed and replaced, so the site waits for `disk accept-loss`. What does it read meanwhile? CONTROL: only one node is."""
 import sys; sys.dont_write_bytecode = True
+import json
+import time
 from disks import *
 
 MB, SECONDS = 1_000_000, 20
@@ -21,8 +23,8 @@ with cluster(sites=1, nodes=6) as c:
         until("repair is halted", lambda: c.status(0).get("storage", {}).get("repair_halted"))
     time.sleep(15)
 
-    def on_lan():
-        return json.loads(c.mesh.run(0, ["ip", "-j", "-s", "link", "show", "lo"]))[0]["stats64"]["tx"]["bytes"]
+    def on_lan() -> int:
+        return int(json.loads(c.mesh.run(0, ["ip", "-j", "-s", "link", "show", "lo"]))[0]["stats64"]["tx"]["bytes"])
 
     before = on_lan()
     time.sleep(SECONDS)
