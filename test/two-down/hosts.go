@@ -120,6 +120,6 @@ func (b *bench) verify(ctx context.Context) error {
 	if err := hosts.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("with a third node dead, all %d restores equal their sources\n", len(b.fleet.Hosts))
+	fmt.Printf("with one more node dead, all %d restores equal their sources\n", len(b.fleet.Hosts))
 	return nil
 }

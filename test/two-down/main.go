@@ -1,5 +1,5 @@
-// Two-down times a site's nights with all of its nodes, and then with two of them dead. After the last backup it kills
-// a third, and compares every host's restore with its source. It prints a line for each step. See docs/dev/lab.md.
+// Two-down times a site's nights with all of its nodes, and then with two or more of them dead. After the last backup it kills
+// another, and compares every host's restore with its source. It prints a line for each step. See docs/dev/lab.md.
 package main
 
 import (
@@ -20,11 +20,11 @@ import (
 )
 
 type bench struct {
-	program, earlier, work     string
-	nodes, racks, nights, slow int
-	wait                       time.Duration
-	load                       workload.Config
-	spindles, pair, stay, move bool
+	program, earlier, work           string
+	nodes, racks, down, nights, slow int
+	wait                             time.Duration
+	load                             workload.Config
+	spindles, pair, stay, move       bool
 
 	mesh  *mesh.Mesh
 	site  *mesh.Site
@@ -47,6 +47,7 @@ func main() {
 	flag.Uint64Var(&b.load.Seed, "seed", 1, "seed of the data")
 	flag.IntVar(&b.nodes, "nodes", 12, "nodes of the site, from six up")
 	flag.IntVar(&b.racks, "racks", 0, "racks of the site")
+	flag.IntVar(&b.down, "down", 2, "nodes to kill")
 	flag.IntVar(&b.nights, "nights", 3, "nights of each step")
 	flag.BoolVar(&b.spindles, "spindles", false, "keep the shards on cold spindles, with 24 MiB of flash")
 	flag.IntVar(&b.slow, "slow", 1, "times as long that the spindles take, so that a rebuild fits on few cores")
@@ -96,22 +97,24 @@ func (b *bench) play(ctx context.Context) error {
 	}
 	fmt.Printf("%d packs with %d MB take %.3f times that\n", status.Storage.Packs, status.Storage.Bytes/1e6, float64(status.Storage.UsedBytes)/float64(status.Storage.Bytes))
 	victims := b.expendable(status)
-	if len(victims) < 3 {
-		return errors.New("the site can't lose three nodes and keep most of its voters")
+	if len(victims) <= b.down {
+		return errors.New("the site can't lose so many nodes and keep most of its voters")
 	}
 	// The files change first, so that repair gets no head start.
 	if err := b.prepare(ctx); err != nil {
 		return err
 	}
-	victims[0].Kill()
-	victims[1].Kill()
+	for _, n := range victims[:b.down] {
+		n.Kill()
+	}
 	time.Sleep(b.wait)
-	if err := b.await(ctx, func(s *api.SiteStatus) bool { return countDown(s) == 2 }); err != nil {
+	if err := b.await(ctx, func(s *api.SiteStatus) bool { return countDown(s) == b.down }); err != nil {
 		return err
 	}
-	if err := errors.Join(b.backUp(ctx, "two down"), b.playNights(ctx, "two down", b.nights-1)); err != nil {
+	label := fmt.Sprint(b.down, " down")
+	if err := errors.Join(b.backUp(ctx, label), b.playNights(ctx, label, b.nights-1)); err != nil {
 		return err
 	}
-	victims[2].Kill()
+	victims[b.down].Kill()
 	return b.verify(ctx)
 }
