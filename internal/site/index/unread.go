@@ -15,7 +15,7 @@ import (
 // mostUnread is more packs than a crash leaves to be read again. Beyond it the index waits for their trailers.
 const mostUnread = 2 * flushPacks
 
-// unreadAgain is how long a pack whose trailer is beyond parity is left alone, unless its shards or their nodes change.
+// unreadAgain is how long a pack whose trailer is beyond parity is not searched for it, unless its shards or their nodes change.
 const unreadAgain = 10 * time.Minute
 
 // failedRead is the circumstances in which a pack's trailer was found to be beyond parity. Each try may read all that is left of the pack.
@@ -58,14 +58,14 @@ func (x *Index) readUnread(ctx context.Context, failed map[packtable.Number]fail
 		return nil
 	}
 	tried := was.Unread[:min(len(was.Unread), stepPacks)]
-	var packs []*packtable.Pack
+	var packs, lost []*packtable.Pack
 	var left []packtable.Number
 	v := x.Roster.View()
 	x.Group.Look(func(r kv.Reader) {
 		for _, n := range tried {
 			p := packtable.Get(r, n)
 			if f, ok := failed[n]; ok && p != nil && f.layout == p.Layout && f.spares == v.Spares(p) && v.Beyond(p.Shape()) {
-				left = append(left, n)
+				lost = append(lost, p)
 			} else if p != nil {
 				packs = append(packs, p)
 			} else if packtable.Summarize(r).Last > was.Cursor { // The packs that replace it must be indexed first.
@@ -74,10 +74,12 @@ func (x *Index) readUnread(ctx context.Context, failed map[packtable.Number]fail
 		}
 	})
 	updates, failure := x.updatesOf(ctx, packs, was.Held, false)
+	returned, _ := x.updatesOf(stripe.WithoutParity(ctx), lost, was.Held, false) // A disk serves its shards before the table has them back.
+	updates = append(updates, returned...)
 	batch := x.db.NewBatch()
-	for i, p := range packs {
+	for i, p := range slices.Concat(packs, lost) {
 		if insert(batch, p.Number, updates[i].entries, &was.Held); updates[i].id != p.ID {
-			if left = append(left, p.Number); errors.Is(failure, stripe.ErrLost) {
+			if left = append(left, p.Number); i < len(packs) && errors.Is(failure, stripe.ErrLost) {
 				failed[p.Number] = failedRead{p.Layout, v.Spares(p), time.Now()}
 			}
 		}

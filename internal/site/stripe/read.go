@@ -30,6 +30,16 @@ type Read struct {
 	Err      error
 }
 
+type withoutParityKey struct{}
+
+// WithoutParity returns a context in which ReadFrames asks only for the frames' own bytes, however bad their shards
+// are said to be. That costs next to nothing while they are gone, whereas a search through the other shards reads them all.
+func WithoutParity(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutParityKey{}, true)
+}
+
+func usesParity(ctx context.Context) bool { return ctx.Value(withoutParityKey{}) == nil }
+
 // ReadFrames completes reads. While all is well it makes one call to each node
 // concerned, and moves only the frames' own bytes. They are valid until loan ends.
 func (s *Stripes) ReadFrames(ctx context.Context, loan *buffer.Loan, reads []*Read) {
@@ -47,6 +57,9 @@ func (s *Stripes) ReadFrames(ctx context.Context, loan *buffer.Loan, reads []*Re
 		for shard := range ranges {
 			if len(ranges[shard]) > 0 {
 				source, node := s.source(v, r.Pack, shard)
+				if !usesParity(ctx) {
+					source, node = shard, r.Pack.Shards[shard].Node
+				}
 				pieces[node] = append(pieces[node], piece{pack: r.Pack, shard: source, ranges: ranges[shard]})
 				places[node] = append(places[node], place{i, shard})
 			}
@@ -63,8 +76,12 @@ func (s *Stripes) ReadFrames(ctx context.Context, loan *buffer.Loan, reads []*Re
 	}
 	nodes.Wait()
 	for i, r := range reads {
-		if !s.openFrames(r, shards[i][:]) {
+		switch {
+		case s.openFrames(r, shards[i][:]):
+		case usesParity(ctx):
 			s.readThoroughly(ctx, r)
+		default:
+			r.Err = rpc.Errorf(rpc.Unavailable, "a shard of pack %s can't be read", r.Pack.ID)
 		}
 	}
 }
@@ -129,14 +146,14 @@ func (s *Stripes) readPieces(ctx context.Context, loan *buffer.Loan, v *roster.V
 		var g errgroup.Group
 		g.SetLimit(reconstructedAtOnce)
 		for i, p := range pieces {
-			if found[i] == nil {
+			if found[i] == nil && usesParity(ctx) {
 				g.Go(func() (err error) { found[i], err = s.reconstruct(ctx, v, p); return err })
 			}
 		}
 		return found, g.Wait()
 	}
 	around := func(ctx context.Context) ([][]byte, error) { return fromParity(ctx, make([][]byte, len(pieces))) }
-	if n == nil {
+	if n == nil || !n.Up && !usesParity(ctx) {
 		found, _ := around(ctx)
 		return found
 	}
