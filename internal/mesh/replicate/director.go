@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -34,6 +35,9 @@ type director struct {
 	checkers                    checkers
 	// noting orders the changes to the list of hurried snapshots.
 	noting sync.Mutex
+	// followed is the Seq of the last pending snapshot that followPending has passed. skipped says that it has not read them all.
+	followed atomic.Uint64
+	skipped  atomic.Bool
 
 	mu    sync.Mutex
 	queue *schedule.Scheduler
@@ -69,6 +73,7 @@ func (r *Replicator) direct(ctx context.Context) {
 		checks: map[*schedule.Transfer]context.CancelFunc{}, fetches: map[*schedule.Segment]context.CancelFunc{},
 	}
 	d.full = d.Store.Capacity.DownToKept() && d.Store.Capacity.Space(ctx).TakesCopies(segmentSize) != nil // or it would learn that by dropping a window of segments
+	d.queue.Size = r.window
 	d.tune()
 	r.director.Store(d)
 	defer d.wg.Wait()
@@ -76,7 +81,7 @@ func (r *Replicator) direct(ctx context.Context) {
 	d.flushInherited()
 	d.wg.Go(d.followPending)
 	d.wg.Go(d.followTrash)
-	d.wg.Go(d.followAhead)
+	d.wg.Go(d.followBacklog)
 	d.wg.Go(d.followHolders)
 	d.wg.Go(d.followRemains)
 	d.wg.Go(d.followKeyLists)

@@ -10,7 +10,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 // Unread is the weight of the node's bodies that no site has asked for.
@@ -61,8 +63,7 @@ func (r *Replicator) Export(ctx context.Context, id record.ID, name chunk.Name) 
 
 // Ahead returns the pending snapshots that a new leader would let go before history.
 func (r *Replicator) Ahead() (ids []record.ID) {
-	pending, _ := (&director{Replicator: r}).pendingAfter(0, false)
-	for _, s := range pending {
+	for _, s := range r.allPending() {
 		if s.Ahead {
 			ids = append(ids, s.ID)
 		}
@@ -149,8 +150,7 @@ const PinPrefix = pinPrefix
 
 // Unbounded tells for each pending snapshot whether the estimate of the night's end distrusts its cost.
 func (r *Replicator) Unbounded() (each []bool) {
-	pending, _ := (&director{Replicator: r}).pendingAfter(0, true)
-	for _, s := range pending {
+	for _, s := range r.allPending() {
 		each = append(each, s.Unbounded)
 	}
 	return each
@@ -176,4 +176,28 @@ func EffortAsked(call rpc.Request) (segment.Effort, bool) {
 func AsksByID(call rpc.Request) bool {
 	req, ok := call.Body.(*segmentRequest)
 	return ok && req.ID != nil
+}
+
+func (r *Replicator) allPending() (pending []schedule.Snapshot) {
+	r.Group.Look(func(state kv.Reader) {
+		pending = (&director{Replicator: r}).describe(state, r.Catalog.Snapshots.Pending(state, 0))
+	})
+	return pending
+}
+
+// SetWindow replaces schedule.Window. The replicator must not run yet.
+func (r *Replicator) SetWindow(size int) { r.window = size }
+
+// Holds counts those of some snapshots that the leader's scheduler holds.
+func (r *Replicator) Holds(ids []record.ID) (held int) {
+	if d := r.director.Load(); d != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for _, id := range ids {
+			if d.queue.Has(id) {
+				held++
+			}
+		}
+	}
+	return held
 }

@@ -2,12 +2,12 @@ package replicate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
-	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
@@ -26,21 +26,33 @@ const (
 	trashRest = time.Second
 )
 
-// followPending tells the scheduler of each snapshot that becomes pending.
+// followPending tells the scheduler of each snapshot that becomes pending. If there are
+// more than it has room for, as for a new leader during a backlog, it leaves them to followBacklog.
 func (d *director) followPending() {
-	for seq := uint64(0); ; {
+	for {
 		changed := d.Group.Changed()
 		var pending []schedule.Snapshot
-		pending, seq = d.pendingAfter(seq, true)
+		through, window, skip := d.followed.Load(), int64(d.window), false
+		d.Group.Look(func(r kv.Reader) {
+			last := d.Catalog.Snapshots.LastPending(r)
+			if last <= through || rebuild.Halfway(r) {
+				return
+			}
+			if skip = min(int64(last-through), d.Catalog.Snapshots.Counts(r).Pending) > window; !skip {
+				pending = d.describe(r, d.Catalog.Snapshots.Pending(r, through))
+			}
+			through = last
+		})
 		d.followLimits() // A site that was away learns of a cap together with its backlog.
 		if len(pending) > 0 {
 			d.mu.Lock()
 			d.queue.Pending(time.Now(), pending...)
-			for _, id := range d.hurried() {
-				d.queue.Hurry(id)
-			}
+			d.hurryNoted()
 			d.mu.Unlock()
 			wait.Wake(d.wake)
+		}
+		if d.followed.Store(through); skip {
+			d.skipped.Store(true)
 		}
 		select {
 		case <-d.ctx.Done():
@@ -50,19 +62,15 @@ func (d *director) followPending() {
 	}
 }
 
-// pendingAfter returns the snapshots that have become pending after the one with that Seq, and the Seq of the last.
-func (d *director) pendingAfter(seq uint64, withCosts bool) (pending []schedule.Snapshot, last uint64) {
-	last = seq
-	d.Group.View(func(r kv.Reader, _ consensus.Position) {
-		for e := range d.Catalog.Snapshots.Pending(r, seq) {
-			last, pending = e.Seq, append(pending, toFetch(&e))
-			if withCosts {
-				d.addCost(r, &e, &pending[len(pending)-1])
-			}
-		}
-		d.markAhead(r, pending)
-	})
-	return pending, last
+// describe returns snapshots that the site lacks, as the scheduler takes them.
+func (d *director) describe(r kv.Reader, entries iter.Seq[catalog.Entry]) (lacked []schedule.Snapshot) {
+	earlier := map[record.ID]bool{} // It says whether each is unexpired.
+	for e := range entries {
+		lacked, earlier[e.ID] = append(lacked, toFetch(&e)), e.Pending()
+		d.addCost(r, &e, &lacked[len(lacked)-1], earlier)
+	}
+	d.markAhead(r, lacked, earlier)
+	return lacked
 }
 
 func toFetch(e *catalog.Entry) schedule.Snapshot {
@@ -74,14 +82,18 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 	}
 }
 
-// addCost fills in what only the estimate of the night's end and the steps through a bucket's seals need.
-func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot) {
+// addCost fills in what depends on other rows than the snapshot's own. The site is known to fetch those in fetched.
+func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot, fetched map[record.ID]bool) {
 	cost := catalog.CostOf(r, e)
-	s.MadeAt, s.Cost = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50))
-	s.Unbounded = rebuild.IsUnderWay(r) || slices.ContainsFunc(s.Parents, func(id record.ID) bool {
+	s.MadeAt, s.Cost, s.Unbounded = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50)), rebuild.IsUnderWay(r)
+	for _, id := range s.Parents {
+		if fetched[id] {
+			s.LacksParent = true
+			continue
+		}
 		parent, _ := d.Catalog.Snapshots.Lookup(r, id)
-		return !parent.Listed() && !parent.Fetched()
-	})
+		s.LacksParent, s.Unbounded = s.LacksParent || parent.Fetched(), s.Unbounded || !parent.Listed() && !parent.Fetched()
+	}
 	if s.Cumulative {
 		s.Growth = d.growth(r, &e.Snapshot)
 	}
@@ -123,52 +135,22 @@ func (d *director) followCatalog(look func()) {
 func (d *director) followTrash() {
 	d.followCatalog(func() {
 		var lost []schedule.Snapshot
-		d.Group.View(func(r kv.Reader, _ consensus.Position) {
-			for e := range d.Catalog.Trash.Lost(r) {
-				lost = append(lost, toFetch(&e))
-				d.addCost(r, &e, &lost[len(lost)-1])
-			}
-		})
+		d.Group.Look(func(r kv.Reader) { lost = d.describe(r, d.Catalog.Trash.Lost(r)) })
 		if len(lost) > 0 {
 			d.mu.Lock()
-			d.queue.Pending(time.Now(), slices.DeleteFunc(lost, func(s schedule.Snapshot) bool { return d.queue.Has(s.ID) })...)
-			d.mu.Unlock()
-			wait.Wake(d.wake)
+			defer d.mu.Unlock()
+			d.addMissing(lost)
 		}
 	})
-}
-
-// followAhead finds the history that has become its job's newest, because a later snapshot was forgotten after it had arrived.
-func (d *director) followAhead() {
-	d.followCatalog(func() {
-		pending, _ := d.pendingAfter(0, false)
-		newest := map[jobOf]schedule.Snapshot{}
-		for _, s := range pending {
-			if job := (jobOf{s.Dataset, s.Job}); s.Ahead && s.Order >= newest[job].Order {
-				newest[job] = s
-			}
-		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		for _, s := range newest {
-			d.queue.Promote(time.Now(), s.ID)
-			wait.Wake(d.wake)
-		}
-	})
-}
-
-type jobOf struct {
-	dataset schedule.Dataset
-	job     record.Job
 }
 
 // markAhead marks the snapshots of current jobs that are later than all that the site lists of those.
 // Every pending seal is marked, since a later one that the site lists was made apart, and lacks its writes.
-func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot) {
+func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot, unexpired map[record.ID]bool) {
 	datasets := map[schedule.Dataset]map[record.ID]*schedule.Snapshot{}
 	for i, s := range pending {
-		if s.Cumulative {
-			pending[i].Ahead = true
+		if s.Cumulative || !unexpired[s.ID] {
+			pending[i].Ahead = unexpired[s.ID]
 			continue
 		}
 		if datasets[s.Dataset] == nil {

@@ -60,11 +60,19 @@ func (d *director) hurry(id *record.ID) (*rpc.Empty, error) {
 			return nil, err
 		}
 	}
+	found := d.lookUp(*id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.addMissing(found)
 	d.queue.Hurry(*id) // If it is not pending yet, followPending does that.
-	wait.Wake(d.wake)
 	return &rpc.Empty{}, nil
+}
+
+// hurryNoted hurries again what has been hurried at this site. It needs the director's mutex.
+func (d *director) hurryNoted() {
+	for _, id := range d.hurried() {
+		d.queue.Hurry(id)
+	}
 }
 
 // hurried returns the snapshots that were last hurried at this site. Some may have arrived.

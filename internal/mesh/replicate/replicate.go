@@ -32,6 +32,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -67,6 +68,7 @@ type Config struct {
 type Replicator struct {
 	Config
 
+	window int // the scheduler's
 	site   string
 	bodies *bodies
 	// encodings makes sites that want the same segment share one encoding of it.
@@ -102,7 +104,7 @@ func New(c Config) *Replicator {
 	cpus := int64(runtime.GOMAXPROCS(0))
 	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
-		Config: c, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
+		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
 		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),

@@ -67,8 +67,10 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	alive := d.alive(ctx, peers)
 
 	var unplanned arrears
+	var pending int
 	full, replaying := d.isFull(), false
 	d.Group.Look(func(r kv.Reader) {
+		pending = int(d.Catalog.Snapshots.Counts(r).Pending)
 		if replaying = rebuild.IsReplaying(r); full { // It asks for no file lists, so its queue says little of what it lacks.
 			unplanned = d.addedByPending(r)
 		}
@@ -78,6 +80,9 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	defer d.mu.Unlock()
 	now := time.Now()
 	status, progress := d.queue.Status(), d.queue.Progress(now)
+	if d.queue.Unread {
+		status.Backlog = max(status.Backlog, pending-status.Fresh)
+	}
 	if !status.Oldest.IsZero() {
 		report.WaitedSeconds = now.Sub(status.Oldest).Seconds()
 	}

@@ -238,11 +238,12 @@ func (d *director) obtainable(id record.ID) bool {
 }
 
 func (d *director) setAdmitted(id record.ID, leave uint64) {
+	found := d.lookUp(id)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.leave = leave
+	d.addMissing(found)
 	d.queue.Admit(id)
-	wait.Wake(d.wake)
 }
 
 func (d *director) admitting(id record.ID) bool {

@@ -17,7 +17,7 @@ const tonightFor = 24 * time.Hour
 // one that the site has missed or will never get. Offers alone can't tell. A new leader has heard none, and a site takes no more
 // once its memory for them is full, which happens within the first hour of a large night.
 func (s *Scheduler) wasMissed(now time.Time, t *Transfer) bool {
-	return t.Unbounded || !t.Offered() && now.Sub(t.Time) > tonightFor || slices.ContainsFunc(t.Parents, func(id record.ID) bool {
+	return t.Unbounded || t.baseless || !t.Offered() && now.Sub(t.Time) > tonightFor || slices.ContainsFunc(t.Parents, func(id record.ID) bool {
 		parent := s.byID[id]
 		return parent != nil && (parent.missed || !parent.Offered())
 	})

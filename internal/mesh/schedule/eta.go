@@ -63,7 +63,7 @@ func (s *Scheduler) timeLeft(now time.Time, w *work) bounds {
 		return bounds{0, math.Inf(1)}
 	}
 	long, short := s.timeAtRatesOf(now, window, w), s.timeAtRatesOf(now, max(window/4, leastWindow), w)
-	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(len(s.byID))}
+	return bounds{min(long.least, short.least), max(long.most, short.most) + listingTime.Seconds()*float64(len(s.byID)+s.countLeftOut())}
 }
 
 // timeAtRatesOf goes by the last window of time. At best nothing is added, and each link with work stays as busy as it was then, or on average.

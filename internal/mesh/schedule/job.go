@@ -181,6 +181,9 @@ func (s *Scheduler) makeWay(lead *Transfer) {
 // lead starts a job's newest snapshot.
 func (s *Scheduler) lead(now time.Time, t *Transfer) {
 	j := t.of
+	if t.baseless {
+		s.dropWaiting(t)
+	}
 	for _, id := range t.Parents {
 		if parent := s.byID[id]; parent != nil && parent.of == j && !slices.Contains(j.leads, parent) {
 			s.dropWaiting(t) // They are deltas against what the site lacks, and say nothing of all that it needs.

@@ -45,20 +45,25 @@ type work struct {
 	beyond   bool
 	// unbounded says that one of those is Unbounded.
 	unbounded bool
+	// leftOut is the part of unqueued for the snapshots that are not held, and so not in the account.
+	leftOut float64
 }
 
 func (w *work) none() bool { return len(w.shares) == 0 }
+
+func (w *work) shareOf(origin string) *share {
+	if w.shares[origin] == nil {
+		w.shares[origin] = &share{holders: math.MaxUint64}
+	}
+	return w.shares[origin]
+}
 
 func (s *Scheduler) workLeft() *work {
 	w, seen := &work{shares: map[string]*share{}}, set[uint64]{}
 	limit := math.MaxUint64 / uint64(1+(s.memory.offered.used+s.memory.newest.used+s.memory.history.used)/maxMarks)
 	var running ratio
 	add := func(t *Transfer) (bytes float64) {
-		sh := w.shares[t.madeAt()]
-		if sh == nil {
-			sh = &share{holders: math.MaxUint64}
-			w.shares[t.madeAt()] = sh
-		}
+		sh := w.shareOf(t.madeAt())
 		holders := s.linksWhere(func(l *Link) bool { return t.isAt(l.Site) })
 		sh.holders, sh.sources = sh.holders&holders, sh.sources|holders
 		unqueued := t.Cost - t.fetchedSize
@@ -91,6 +96,7 @@ func (s *Scheduler) workLeft() *work {
 			running.add(bytes, bytes)
 		}
 	}
+	s.addLeftOut(w)
 	for _, sh := range w.shares {
 		w.queued, w.unqueued = w.queued+sh.queued*sh.distinct.value(), w.unqueued+sh.unqueued
 	}
@@ -113,12 +119,13 @@ func (n *night) bytesLeft(w *work) bounds {
 	if !w.beyond {
 		return bounds{w.queued, w.queued}
 	}
-	distinct := n.distinct
-	distinct.add(0, n.account.cost*fairSample)
+	a, distinct := n.account, n.distinct
+	a.cost += w.leftOut
+	distinct.add(0, a.cost*fairSample)
 	for _, sh := range w.shares {
 		distinct.add(sh.queued*sh.distinct.value(), sh.queued)
 	}
-	a, yield := n.account, n.offerYield.value()
+	yield := n.offerYield.value()
 	rest := func(factor float64) float64 { return max(w.queued, w.running+a.opening+a.cost*yield*factor-a.arrived) }
 	most, singly := rest(1+costError), w.queued+w.unqueued*yield
 	if a.unbounded || most == w.queued { // The costs don't cover what has come.

@@ -10,6 +10,7 @@
 //   - A link with room takes the first segment that its site holds, unless another
 //     link would bring that sooner (dispatch.go).
 //
+// Only a window of history is held in memory (window.go).
 // A manifest travels in the same way, in segments that its plan names (plan.go).
 //
 // The caller reports what it hears, and asks NextCheck and NextFetch for work.
@@ -82,6 +83,7 @@ type Scheduler struct {
 	checks  [checkKinds]checkQueue
 	memory  struct{ offered, newest, history, errands budget }
 	night   night
+	window
 
 	links     []*Link
 	segments  map[segment.ID][]*Segment
@@ -114,6 +116,7 @@ func New(seed uint64) *Scheduler {
 	s.memory.offered, s.memory.newest, s.memory.history = newBudget(offeredNames), newBudget(newestNames), newBudget(historyNames)
 	s.memory.errands = newBudget(math.MaxInt) // They are few, and each has about a page.
 	s.night.byOrigin, s.night.byLink = map[string]int64{}, map[string]int64{}
+	s.window = window{Size: Window, leftOut: map[Dataset]*leftOut{}}
 	s.announced.Limit = maxAnnounced
 	return s
 }
@@ -153,11 +156,16 @@ type Status struct {
 	Queued int64
 }
 
-// Status leaves out the snapshots that no site has. It takes time in proportion to the pending snapshots.
+// Status leaves out the snapshots that no site has. It takes time in proportion to those that are held.
 func (s *Scheduler) Status() (st Status) {
 	st.Queued = s.waiting.upTo(history)
 	for _, l := range s.links {
 		st.Queued += l.load
+	}
+	for _, l := range s.leftOut {
+		if st.Backlog += l.listed; l.listed > 0 && (st.Oldest.IsZero() || l.since.Before(st.Oldest)) {
+			st.Oldest = l.since
+		}
 	}
 	for _, t := range s.byID {
 		if t.lost && t.stage == parked {

@@ -35,6 +35,8 @@ type Snapshot struct {
 	Time  time.Time
 	// Ahead says that its job still runs, and that the site lists no later snapshot of it.
 	Ahead bool
+	// LacksParent says that the site has yet to fetch one of its Parents.
+	LacksParent bool
 	// Sites are those that listed it when it became pending.
 	Sites []string
 	// Bytes is the size of its files.
@@ -100,6 +102,8 @@ type Transfer struct {
 	holders      []string
 	lost         bool
 	preparations preparations
+	// baseless says that the site lacks a parent which the scheduler does not hold.
+	baseless bool
 	// sides are the stretches of history that wait for it.
 	sides [][]*Transfer
 
@@ -271,20 +275,32 @@ func (s *Scheduler) Pending(now time.Time, snapshots ...Snapshot) {
 		if old := s.byID[snapshot.ID]; old != nil { // It has been listed and lost again, or undeleted.
 			s.finish(now, old, false)
 		}
-		t := s.byBackup[snapshot.Backup]
-		if _, unclaimed := s.uncommitted[t]; !unclaimed { // One backup may have been committed at two sites.
-			t = s.newTransfer(snapshot.Backup)
-		}
-		t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
-		delete(s.uncommitted, t)
+		t := s.admit(now, snapshot)
 		if !t.Offered() {
 			s.lastMissed = now
 		}
 		s.night.heardOf(now, max(t.Cost-t.offeredBytes, 0))
-		s.join(now, t)
 		added = append(added, t)
 	}
+	s.line(now, added)
+}
+
+// admit holds a snapshot that is not held. line must follow.
+func (s *Scheduler) admit(now time.Time, snapshot Snapshot) *Transfer {
+	t := s.byBackup[snapshot.Backup]
+	if _, unclaimed := s.uncommitted[t]; !unclaimed { // One backup may have been committed at two sites.
+		t = s.newTransfer(snapshot.Backup)
+	}
+	t.Snapshot, t.Arrived, s.byID[snapshot.ID] = snapshot, now, t
+	delete(s.uncommitted, t)
+	s.join(now, t)
+	return t
+}
+
+// line queues the transfers that were admitted together.
+func (s *Scheduler) line(now time.Time, added []*Transfer) {
 	for _, t := range added {
+		t.baseless = t.LacksParent && !slices.ContainsFunc(t.Parents, s.Has)
 		t.missed = s.wasMissed(now, t)
 	}
 	s.enqueue(now, added...)
@@ -352,6 +368,7 @@ func (s *Scheduler) Wake(now time.Time, transfers ...*Transfer) {
 // is checked when that comes, even if segments that it asked for earlier are still under way.
 func (s *Scheduler) Recheck(now time.Time) {
 	s.Wake(now, slices.Collect(s.Parked())...)
+	s.retryLeftOut()
 	for _, t := range s.byID {
 		t.recheck, t.outdated = t.stage == active || len(t.segments) > 0, t.checking
 		if t.stage == active {

@@ -369,6 +369,21 @@ func (sn *Snapshots) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
 	return sn.entries(r, table.PendingIndex.Key().AllAfter(r, table.PendingIndex.Key().Number(afterSeq)), idInValue)
 }
 
+// Lacked yields the snapshots of one dataset that the site fetches, oldest first, but for those that became
+// pending after the one with that Seq. It does not read the visible ones.
+func (sn *Snapshots) Lacked(r kv.Reader, host, dataset string, throughSeq uint64) iter.Seq[Entry] {
+	hidden := sn.entries(r, selection{host, dataset}.prefix(table.DatasetIndex).All(r), func(k, visible []byte) (record.ID, bool) {
+		return table.LastID(k), visible[0] == 0
+	})
+	return func(yield func(Entry) bool) {
+		for e := range hidden {
+			if e.Fetched() && e.Seq <= throughSeq && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
 func duration(nanos uint64) time.Duration { return time.Duration(nanos) }
 func nanos(d time.Duration) uint64        { return uint64(max(d, 0)) }
 
