@@ -13,14 +13,16 @@ import (
 // The log is applied in order, on one thread, so a commit waits for all that is ahead of it. Work that comes
 // in bursts therefore waits outside the log, where commits pass it. See journal/bulk-work.md.
 //
-//   - Its entries are sized to take the applier about partCost each.
+//   - Its entries are sized to take the applier about partCost each. Where the log is slower than that, an entry may
+//     take as long as the applier idled while the last was on its way, and a quarter of what other entries took meanwhile.
 //   - A node has one of them under way at a time.
 //   - After any costly entry, whoever proposed it, bulk work leaves the applier alone for half as long as that took.
 //   - It also waits while the applier of any current node is behind, so the slowest node sets the pace.
 //   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
 const (
-	partCost    = 8 * time.Millisecond
-	longestRest = 100 * time.Millisecond
+	partCost     = 8 * time.Millisecond
+	mostPartCost = 64 * time.Millisecond
+	longestRest  = 100 * time.Millisecond
 	// An applier is behind from when a committed entry has waited behindAfter for it, until none has waited over a tick.
 	behindAfter = 100 * time.Millisecond
 )
@@ -35,21 +37,22 @@ type Bulk struct {
 // Step calls propose, which should make an entry of at most so many items, and returns how many it had.
 // Whatever it proposes under its context waits for the turn of bulk work.
 func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) error {
-	size, cost := b.Least, new(atomic.Int64)
+	size, spent := b.Least, &spending{}
 	if last, ok := g.bulk.sizes.Load(b); ok {
 		size = last.(int) //nolint:forcetypeassert // Only this method stores them.
 	}
-	items, err := propose(context.WithValue(ctx, bulkKey{}, cost), size)
+	items, err := propose(context.WithValue(ctx, bulkKey{}, spent), size)
 	if err == nil && items > 0 {
-		g.bulk.sizes.Store(b, b.resize(size, items, time.Duration(cost.Load())))
+		g.bulk.sizes.Store(b, b.resize(size, items, spent))
 	}
 	return err
 }
 
 // resize returns the size of the next entry, after one that had room for size items. It shrinks at once and grows by steps, since items differ.
-func (b *Bulk) resize(size, items int, cost time.Duration) int {
-	fitting := int(int64(items) * int64(partCost) / int64(max(cost, 1)))
-	if cost <= partCost {
+func (b *Bulk) resize(size, items int, spent *spending) int {
+	cost, allowed := max(spent.cost.Load(), 1), min(max(int64(partCost), spent.allowed.Load()), int64(mostPartCost))
+	fitting := int(int64(items) * allowed / cost)
+	if cost <= allowed {
 		fitting = max(size, min(fitting, items+items/4+1))
 	}
 	return max(b.Least, min(fitting, b.Most))
@@ -67,8 +70,11 @@ func InParts[T any](ctx context.Context, g *Group, b *Bulk, items []T, propose f
 	return err
 }
 
-// bulkKey has, in the context of a Step, the sum of the times that its entries took to apply.
+// bulkKey has the *spending in the context of a Step.
 type bulkKey struct{}
+
+// spending sums the nanoseconds that a Step's entries took to apply, and those that their waits in the log would have allowed.
+type spending struct{ cost, allowed atomic.Int64 }
 
 // bulkLane is where a node's bulk work waits.
 type bulkLane struct {
@@ -76,13 +82,15 @@ type bulkLane struct {
 	turn chan struct{}
 	// sizes has the next size for each *Bulk.
 	sizes sync.Map
+	// busy sums the nanoseconds of all entries that were applied.
+	busy atomic.Int64
 	// restEnds, unless nil, is when the applier has had its rest.
 	restEnds atomic.Pointer[time.Time]
 }
 
 // note takes the time that an entry has just taken to apply. Only the applier calls it.
 func (l *bulkLane) note(took time.Duration) {
-	if took >= partCost/4 {
+	if l.busy.Add(int64(took)); took >= partCost/4 {
 		l.restEnds.Store(new(time.Now().Add(min(l.rest()+took/2, longestRest))))
 	}
 }
@@ -96,7 +104,7 @@ func (l *bulkLane) rest() time.Duration {
 
 // inTurn calls propose at once, unless ctx is that of a Step.
 func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (outcome, error) {
-	cost, bulk := ctx.Value(bulkKey{}).(*atomic.Int64)
+	spent, bulk := ctx.Value(bulkKey{}).(*spending)
 	if !bulk {
 		return propose()
 	}
@@ -113,8 +121,13 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	if pause > 0 && !wait.Sleep(ctx, pause) {
 		return outcome{}, gaveUp(ctx.Err())
 	}
+	began, before := time.Now(), g.bulk.busy.Load()
 	o, err := propose()
-	cost.Add(int64(o.took))
+	busy := time.Duration(g.bulk.busy.Load() - before)
+	idle, others := time.Since(began)-busy, busy-o.took
+	spent.cost.Add(int64(o.took))
+	spent.allowed.Add(int64(idle + others/4))
+	g.bulk.dbg(g, pause, idle, others, o.took) // XXX
 	return o, err
 }
 
