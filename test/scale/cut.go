@@ -113,6 +113,9 @@ func (m *mesh) capFarLinks(ctx context.Context, site int, bits float64) error {
 // leanRatio is the most chunks that a site should store for each live one.
 const leanRatio = 1.25
 
+// fewRecords is more than a site lacks in the ordinary course of a night.
+const fewRecords = 1000
+
 // comeback follows the sites from the moment at which a cut ends.
 type comeback struct {
 	*mesh
@@ -128,8 +131,8 @@ type comeback struct {
 	// a night, and it then stores no more than leanRatio.
 	tonight                   time.Duration
 	collected, caughtUp, lean [writingSites]time.Duration
-	// read is the time until a site first has all records of which it knows.
-	read [writingSites]time.Duration
+	// behind is the last time at which a site was seen to lack more than fewRecords.
+	behind [writingSites]time.Duration
 	// mostStored is the most chunks that a site has had for each live one.
 	mostStored [writingSites]float64
 }
@@ -245,8 +248,10 @@ func (c *comeback) watch(ctx context.Context, site int) error {
 			c.mark(&c.collected[site])
 		}
 		unread := slices.ContainsFunc(s.Peers, func(p api.PeerStatus) bool { return !p.InContact || p.Unread > 0 })
-		if !unread {
-			c.mark(&c.read[site])
+		if slices.ContainsFunc(s.Peers, func(p api.PeerStatus) bool { return p.Unread > fewRecords }) {
+			c.mu.Lock()
+			c.behind[site] = time.Since(c.healed)
+			c.mu.Unlock()
 		}
 		if heard && !expiring.IsZero() && !unread && s.Snapshots.Pending == 0 {
 			if c.mark(&c.caughtUp[site]); stored <= leanRatio {
@@ -285,8 +290,7 @@ func (c *comeback) noteFigures() {
 	}
 	tonight, came := latest(c.tonight)
 	c.figures.noteWait("begins_tonight_s", tonight.Seconds(), came)
-	read, came := latest(c.read[farSite])
-	c.figures.noteWait("catalog_far_s", read.Seconds(), came)
+	c.figures.noteWait("catalog_far_s", c.behind[farSite].Seconds(), came)
 	if c.set.mostDays == 0 {
 		return
 	}
