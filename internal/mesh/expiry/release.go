@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -101,6 +102,8 @@ const (
 	backlog
 )
 
+var releasing = &consensus.Bulk{Least: 32, Most: 1000}
+
 // releaseDue releases a batch of what is due, and tidies a little.
 func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 	var due, floor []record.Dot
@@ -128,7 +131,10 @@ func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 	case len(floor) > 0:
 		_, err = e.commands.prolong.Propose(ctx, e.config.Group, &floor)
 	case len(due) > 0:
-		_, err = e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: due, Trash: e.config.Trash})
+		err = consensus.InParts(ctx, e.config.Group, releasing, due, func(ctx context.Context, part []record.Dot) error {
+			_, err := e.commands.release.Propose(ctx, e.config.Group, &releaseRequest{Lives: part, Trash: e.config.Trash})
+			return err
+		})
 	case len(successors) > 0:
 		_, err = e.commands.restate.Propose(ctx, e.config.Group, &successors)
 	}

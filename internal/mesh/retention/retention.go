@@ -119,11 +119,22 @@ func (t *Retention) applyTo(ctx context.Context, req *api.PlanRequest, over data
 
 // thin plans the next page of datasets, and expires what does not stay.
 func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over datasets) (*api.PlanResponse, error) {
-	resp, batches, err := t.plan(ctx, req, over, false)
-	for i := 0; i < len(batches) && err == nil; i++ {
-		_, err = thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, &batches[i])
+	resp, due, err := t.plan(ctx, req, over, false)
+	if err != nil {
+		return resp, err
 	}
-	return resp, err
+	return resp, consensus.InParts(ctx, t.config.Group, thinning, due.going, func(ctx context.Context, part []*candidate) error {
+		_, err := thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, new(thinningOf(part, due.knew)))
+		return err
+	})
+}
+
+var thinning = &consensus.Bulk{Least: 16, Most: page}
+
+// expiries are the snapshots that a plan lets go, in order, and the records that it knew.
+type expiries struct {
+	going []*candidate
+	knew  record.Vector
 }
 
 // mayApply refuses at a site whose policies may long have been replaced: one
@@ -143,10 +154,10 @@ func (t *Retention) mayApply(r kv.Reader) error {
 }
 
 // plan judges the next page of datasets.
-func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over datasets, withCost bool) (resp *api.PlanResponse, batches []catalog.Thinning, err error) {
+func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over datasets, withCost bool) (resp *api.PlanResponse, due expiries, err error) {
 	c := t.config.Catalog
 	err = t.withPlanner(ctx, req, func(r kv.Reader, p *planner) {
-		resp, batches = &api.PlanResponse{}, nil
+		resp, due = &api.PlanResponse{}, expiries{}
 		if len(p.policies) == 0 {
 			return
 		}
@@ -180,11 +191,9 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			}
 		}
 		slices.Reverse(going) // The oldest go first, so that no batch counts on a snapshot of an earlier one.
-		for batch := range slices.Chunk(going, page) {
-			batches = append(batches, thinningOf(batch, ledger.Vector(r)))
-		}
+		due = expiries{going, ledger.Vector(r)}
 	})
-	return resp, batches, err
+	return resp, due, err
 }
 
 func thinningOf(going []*candidate, knew record.Vector) catalog.Thinning {

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -78,7 +79,10 @@ func TestHistoryOutOfReachDoesNotFillTheWindow(t *testing.T) {
 			}
 		}
 	}
-	within(t, "what is in reach", m.finish(inReach...), 10*time.Second, 1)
+	took := m.runUntil(func() bool {
+		return !slices.ContainsFunc(inReach, func(snap *snapshot) bool { return snap.listed[2] == 0 })
+	})
+	within(t, "what is in reach", took, 10*time.Second, 1)
 }
 
 func TestTheHistoryOfADatasetThatIsAlwaysBehindComesToo(t *testing.T) {

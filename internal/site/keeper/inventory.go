@@ -23,8 +23,6 @@ const (
 	tidyEvery = time.Second
 	// batch bounds the shards that one command names.
 	batch = 1024
-	// badBatch bounds those that one command marks as bad. Each entry of a commit may wait for one such command.
-	badBatch = 128
 	// tableParts is how many ranges of the pack table an inventory shares out among the cores.
 	tableParts = 64
 )
@@ -325,13 +323,15 @@ func (k *Keeper) markBad(ctx context.Context, names []shard.Name) error {
 	if len(names) > 0 {
 		k.Log.Warn("shards are gone or rotten, and will be rebuilt", "count", len(names), "first", names[0].String())
 	}
-	for part := range slices.Chunk(names, badBatch) {
+	return consensus.InParts(ctx, k.Group, badShards, names, func(ctx context.Context, part []shard.Name) error {
 		if _, err := packtable.MarkBad.Propose(ctx, k.Group, &part); err != nil {
 			return err
 		}
 		k.mu.Lock()
 		k.scrub.Bad += uint64(len(part))
 		k.mu.Unlock()
-	}
-	return nil
+		return nil
+	})
 }
+
+var badShards = &consensus.Bulk{Least: 32, Most: batch}

@@ -45,7 +45,7 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 	for ctx.Err() == nil {
 		var names []shard.Name
 		var upTo consensus.Position
-		k.Group.Look(func(r kv.Reader) { names, upTo = packtable.OldestGarbage(r, self, 0) })
+		k.Group.Look(func(r kv.Reader) { names, upTo = packtable.OldestGarbage(r, self, 0, batch) })
 		if len(names) == 0 {
 			break
 		}
@@ -55,11 +55,27 @@ func (k *Keeper) sweep(ctx context.Context, self uint64) error {
 		if err := k.Shards.Drop(names); err != nil {
 			return err
 		}
-		if _, err := packtable.Swept.Propose(ctx, k.Group, &packtable.Mark{Node: self, At: upTo}); err != nil {
+		if err := k.forgetGarbage(ctx, self, upTo); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// forgetGarbage has the table forget this node's garbage up to a position. Those shards must be deleted.
+func (k *Keeper) forgetGarbage(ctx context.Context, self uint64, upTo consensus.Position) (err error) {
+	for mark := (packtable.Mark{Node: self}); mark.At < upTo && err == nil; mark.From = mark.At + 1 {
+		err = packtable.Sweeping.Step(ctx, k.Group, func(ctx context.Context, most int) (int, error) {
+			var names []shard.Name
+			k.Group.Look(func(r kv.Reader) { names, mark.At = packtable.OldestGarbage(r, self, mark.From, most) })
+			if len(names) == 0 || mark.At > upTo {
+				mark.At = upTo
+			}
+			_, err := packtable.Swept.Propose(ctx, k.Group, new(mark))
+			return len(names), err
+		})
+	}
+	return err
 }
 
 // reapOrphans drops shards whose writers never recorded them. It first raises

@@ -269,10 +269,11 @@ func Littered(r kv.Reader) (nodes []uint64) {
 	return nodes
 }
 
-// OldestGarbage returns as much of a node's Garbage as one Swept should clear, and the position at which that ends.
-// A lost node leaves millions of rows, and no other entry is applied while they are deleted.
-func OldestGarbage(r kv.Reader, node uint64, from consensus.Position) (names []shard.Name, upTo consensus.Position) {
-	const enough = 1024
+// Sweeping is the bulk work of Swept, whose items are shards. A lost node leaves millions.
+var Sweeping = &consensus.Bulk{Least: 32, Most: 1024}
+
+// OldestGarbage returns enough of a node's Garbage, or all if there is less, and the position at which that ends.
+func OldestGarbage(r kv.Reader, node uint64, from consensus.Position, enough int) (names []shard.Name, upTo consensus.Position) {
 	for at, n := range Garbage(r, node, from) {
 		if len(names) >= enough && at != upTo {
 			break

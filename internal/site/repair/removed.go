@@ -9,11 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/shard"
-	"github.com/meshvault/meshvault/internal/wait"
 )
-
-// forgetRatio is how many times as long as a batch of garbage took the log is left to other entries.
-const forgetRatio = 4
 
 // forgetRemoved clears the garbage of nodes that will never sweep it, until ctx ends.
 // One that returns after all finds those shards to be orphans.
@@ -30,18 +26,20 @@ func (r *Repair) forgetRemoved(ctx context.Context) {
 // forgetIfRemoved clears a node's garbage a batch at a time, for as long as the node is no member.
 func forgetIfRemoved(ctx context.Context, g *consensus.Group, node uint64) {
 	for batch := (packtable.Mark{Node: node}); ; batch.From = batch.At + 1 {
-		began := time.Now()
 		var names []shard.Name
-		g.View(func(table kv.Reader, _ consensus.Position) {
-			if !slices.ContainsFunc(consensus.MembersOf(table), func(m consensus.Member) bool { return m.ID == node }) {
-				names, batch.At = packtable.OldestGarbage(table, node, batch.From)
+		err := packtable.Sweeping.Step(ctx, g, func(ctx context.Context, most int) (_ int, err error) {
+			g.Look(func(table kv.Reader) {
+				if !slices.ContainsFunc(consensus.MembersOf(table), func(m consensus.Member) bool { return m.ID == node }) {
+					names, batch.At = packtable.OldestGarbage(table, node, batch.From, most)
+				}
+			})
+			if len(names) > 0 {
+				_, err = packtable.Swept.Propose(ctx, g, new(batch))
 			}
+			return len(names), err
 		})
-		if len(names) == 0 {
-			return
-		}
-		if _, err := packtable.Swept.Propose(ctx, g, new(batch)); err != nil || !wait.Sleep(ctx, wait.Times(forgetRatio, began, longestRest)) {
-			return // The next look finds the rest.
+		if len(names) == 0 || err != nil {
+			return // The next look finds any rest.
 		}
 	}
 }

@@ -137,25 +137,25 @@ func (rc *Reclaimer) inspect(ctx context.Context, frames frameSet) error {
 // ErrNeeded if a proof no longer holds. A pack on which another still depends stays.
 func (rc *Reclaimer) Drop(ctx context.Context, proofs []Emptied, condemned consensus.Position) (freed uint64, err error) {
 	defer rc.FreeDropped(ctx)
-	return rc.DropBy(ctx, proofs, condemned, func(req *packtable.Dropping) (*uint64, error) { return packtable.Drop.Propose(ctx, rc.group, req) })
+	return rc.DropBy(ctx, proofs, condemned, func(ctx context.Context, req *packtable.Dropping) (*uint64, error) {
+		return packtable.Drop.Propose(ctx, rc.group, req)
+	})
 }
 
 // Dropper proposes packtable.Drop, or a command that applies it on further conditions.
-type Dropper func(*packtable.Dropping) (*uint64, error)
+type Dropper func(context.Context, *packtable.Dropping) (*uint64, error)
 
 // DropBy is Drop with the caller's own command. It does not wait for the nodes to free the space.
 func (rc *Reclaimer) DropBy(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (freed uint64, err error) {
 	proofs = slices.Clone(proofs)
 	// A pack must outlast the newer ones that depend on it.
 	slices.SortFunc(proofs, func(a, b Emptied) int { return cmp.Compare(b.Pack, a.Pack) })
-	for part := range slices.Chunk(proofs, commandBatch) {
+	err = consensus.InParts(ctx, rc.group, drops, proofs, func(ctx context.Context, part []Emptied) error {
 		bytes, err := rc.dropBatch(ctx, part, condemned, propose)
-		if err != nil {
-			return freed, err
-		}
 		freed += bytes
-	}
-	return freed, nil
+		return err
+	})
+	return freed, err
 }
 
 func (rc *Reclaimer) dropBatch(ctx context.Context, proofs []Emptied, condemned consensus.Position, propose Dropper) (uint64, error) {
@@ -178,7 +178,7 @@ func (rc *Reclaimer) dropBatch(ctx context.Context, proofs []Emptied, condemned 
 		if !safe {
 			return 0, ErrNeeded
 		}
-		bytes, err := propose(req)
+		bytes, err := propose(ctx, req)
 		if err == nil {
 			return *bytes, nil
 		}

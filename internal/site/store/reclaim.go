@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +15,14 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// commandBatch bounds the packs that one command names.
+// commandBatch bounds the packs or shards that one command names.
 const commandBatch = 1024
+
+// Collection's steps on packs are bulk work. A drop costs several times as much as the others.
+var (
+	sentences = &consensus.Bulk{Least: 64, Most: commandBatch}
+	drops     = &consensus.Bulk{Least: 16, Most: commandBatch}
+)
 
 // Reclaimer takes collection's steps on packs: it condemns them, copies their live chunks, and drops them.
 type Reclaimer struct {
@@ -36,12 +41,15 @@ type Reclaimer struct {
 // Condemn makes the chunks in packs Weak, so that nothing new is built on them.
 // It returns a position at which all of them were condemned.
 func (rc *Reclaimer) Condemn(ctx context.Context, packs []packtable.Number) (at consensus.Position, err error) {
-	for part := range slices.Chunk(packs, commandBatch) {
+	err = consensus.InParts(ctx, rc.group, sentences, packs, func(ctx context.Context, part []packtable.Number) error {
 		position, err := packtable.Condemn.Propose(ctx, rc.group, &part)
-		if err != nil {
-			return 0, err
+		if err == nil {
+			at = *position
 		}
-		at = *position
+		return err
+	})
+	if err != nil {
+		return 0, err
 	}
 	return at, nil
 }
@@ -49,12 +57,10 @@ func (rc *Reclaimer) Condemn(ctx context.Context, packs []packtable.Number) (at 
 // Pardon undoes the condemnation of those packs that were condemned at or before
 // the given position.
 func (rc *Reclaimer) Pardon(ctx context.Context, packs []packtable.Number, condemned consensus.Position) error {
-	for part := range slices.Chunk(packs, commandBatch) {
-		if _, err := packtable.Pardon.Propose(ctx, rc.group, &packtable.Sentence{Packs: part, Condemned: condemned}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return consensus.InParts(ctx, rc.group, sentences, packs, func(ctx context.Context, part []packtable.Number) error {
+		_, err := packtable.Pardon.Propose(ctx, rc.group, &packtable.Sentence{Packs: part, Condemned: condemned})
+		return err
+	})
 }
 
 func namesIn(entries []pack.Entry) []chunk.Name {
@@ -79,12 +85,10 @@ func (rc *Reclaimer) Absent(ctx context.Context, names []chunk.Name) (map[chunk.
 
 // AbandonRemains has the shards of packs that were given up deleted.
 func (rc *Reclaimer) AbandonRemains(ctx context.Context, ids []pack.ID) error {
-	for part := range slices.Chunk(ids, commandBatch) {
-		if _, err := packtable.Abandon.Propose(ctx, rc.group, &part); err != nil {
-			return err
-		}
-	}
-	return nil
+	return consensus.InParts(ctx, rc.group, drops, ids, func(ctx context.Context, part []pack.ID) error {
+		_, err := packtable.Abandon.Propose(ctx, rc.group, &part)
+		return err
+	})
 }
 
 // sweepPatience is how long the nodes get to free the space of dropped packs. They go on by themselves.

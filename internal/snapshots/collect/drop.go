@@ -153,7 +153,7 @@ func (u *sweeper) tryDrop(ctx context.Context) (int, error) {
 		}
 	}
 	u.enter(ctx, stepDrop)
-	_, err = u.Store.DropBy(ctx, proofs, u.sentence, func(d *packtable.Dropping) (*uint64, error) {
+	_, err = u.Store.DropBy(ctx, proofs, u.sentence, func(ctx context.Context, d *packtable.Dropping) (*uint64, error) {
 		return dropCommand(u.Catalog).Propose(ctx, u.Group, &coveredDrop{claim, *d})
 	})
 	if err == nil && len(proofs) > 0 {

@@ -39,10 +39,14 @@ func (u *run) judge(ctx context.Context, packs []candidate, marked consensus.Pos
 			place, _ := placeOf(packs, v.Pack)
 			v.Dead, v.Growth = packs[place].Dead, uint64(packs[place].Growth)
 		}
-		_, err = packtable.Judge.Propose(ctx, u.Group, verdicts)
-		return err
+		return consensus.InParts(ctx, u.Group, judging, *verdicts, func(ctx context.Context, part []packtable.Verdict) error {
+			_, err := packtable.Judge.Propose(ctx, u.Group, &part)
+			return err
+		})
 	})
 }
+
+var judging = &consensus.Bulk{Least: 128, Most: orderPacks}
 
 var doJudge = orderMethod[[]packtable.Number, []packtable.Verdict]("judge")
 
