@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -56,6 +58,9 @@ type Gossip struct {
 	// pausedUntil, if set, is when this node takes records again.
 	pausedUntil atomic.Pointer[time.Time]
 
+	// backlogTurn is held by the batch of a backlog that this node is committing.
+	backlogTurn *semaphore.Weighted
+
 	config   Config
 	commands commands
 	callers  *rpc.Callers
@@ -68,7 +73,7 @@ type Gossip struct {
 // New serves the other sites on config.Mux. Run sends to them.
 func New(config Config) *Gossip {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	g := &Gossip{config: config, commands: newCommands(config.Catalog)}
+	g := &Gossip{config: config, commands: newCommands(config.Catalog), backlogTurn: semaphore.NewWeighted(1)}
 	g.callers = rpc.WatchCallers(config.Mux)
 	callersMethod.Handle(config.Mux, g.serveCallers)
 	greetMethod.Handle(config.Mux, g.serveGreeting)

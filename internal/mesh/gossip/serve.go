@@ -27,7 +27,7 @@ const (
 // A batch of over freshBytes is part of a backlog, which is bulk work. Its items are the bytes of its records.
 const freshBytes = 8 << 10
 
-var backlog = &consensus.Bulk{Least: 4 << 10, Most: 32 << 10}
+var backlog = &consensus.Bulk{Least: freshBytes, Most: 32 << 10}
 
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err := g.mayAnswer(); err != nil {
@@ -74,36 +74,24 @@ func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 	if len(batch.Steps) > 0 && g.staysPaused(ctx) {
 		return intake.Reply(), nil
 	}
-	step := backlog.Step
+	receive := g.receiveBacklog
 	if sizeOf(batch.Steps) <= freshBytes {
-		step = atOnce
+		receive = g.receiveFresh
 	}
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
 	defer patience.Stop()
 	defer giveUp.Stop()
 	for version, short := uint64(0), uint64(0); ; {
-		changed, moved, stored := g.config.Group.Changed(), false, (*received)(nil)
-		err := step(ctx, g.config.Group, func(ctx context.Context, most int) (size int, err error) {
-			var ready *ledger.Batch
-			g.config.Group.Look(func(r kv.Reader) {
-				if now := ledger.Version(r); now != version {
-					intake.Most = most
-					version, moved, ready = now, true, intake.Next(r)
-				}
-			})
-			if ready == nil {
-				return 0, nil
+		changed, moved, ready := g.config.Group.Changed(), false, false
+		g.config.Group.Look(func(r kv.Reader) {
+			if now := ledger.Version(r); now != version {
+				version, moved, ready = now, true, intake.Ready(r)
 			}
-			stored, err = g.receive(ctx, ready, intake.Forgotten)
-			return sizeOf(ready.Steps), err
 		})
-		switch {
-		case err != nil:
-			return nil, err
-		case stored != nil && stored.problem != "":
-			return &Reply{Problem: stored.problem}, nil
-		case stored != nil:
-			intake.Stored += stored.stored
+		if ready {
+			if problem, err := receive(ctx, intake); err != nil || problem != "" {
+				return &Reply{Problem: problem}, err
+			}
 			version = 0
 			continue
 		}
@@ -132,19 +120,48 @@ func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 	}
 }
 
-// atOnce is a Step that does not wait, and has room for a whole batch.
-func atOnce(ctx context.Context, _ *consensus.Group, propose func(context.Context, int) (int, error)) error {
-	_, err := propose(ctx, 0)
-	return err
+// receiveFresh proposes all that is ready in one entry. It returns why a record was refused, if one was.
+func (g *Gossip) receiveFresh(ctx context.Context, intake *Intake) (problem string, err error) {
+	_, problem, err = g.receivePart(ctx, intake)
+	return problem, err
 }
 
-func (g *Gossip) receive(ctx context.Context, ready *ledger.Batch, forgotten *rebuild.Summary) (*received, error) {
-	if err := g.learn(ctx, forgotten); err != nil {
-		return nil, err
+// receiveBacklog is receiveFresh as bulk work. Several sites may be sending the same records. Their
+// batches take turns, or each would bring a few of them, and every sender would yield to the others.
+func (g *Gossip) receiveBacklog(ctx context.Context, intake *Intake) (problem string, err error) {
+	g.receiving.Add(1)
+	defer g.receiving.Add(-1)
+	if err := g.backlogTurn.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer g.backlogTurn.Release(1)
+	for size := 1; size > 0 && problem == "" && err == nil; {
+		err = backlog.Step(ctx, g.config.Group, func(ctx context.Context, most int) (_ int, err error) {
+			intake.Most = most
+			size, problem, err = g.receivePart(ctx, intake)
+			return size, err
+		})
+	}
+	return problem, err
+}
+
+// receivePart proposes the next part of a batch, if one is ready, and returns the bytes of its records.
+func (g *Gossip) receivePart(ctx context.Context, intake *Intake) (size int, problem string, err error) {
+	var part *ledger.Batch
+	if g.config.Group.Look(func(r kv.Reader) { part = intake.Next(r) }); part == nil {
+		return 0, "", nil
+	}
+	if err := g.learn(ctx, intake.Forgotten); err != nil {
+		return 0, "", err
 	}
 	g.receiving.Add(1)
 	defer g.receiving.Add(-1)
-	return g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *ready, Verified: ready.Verified})
+	result, err := g.commands.receive.Propose(ctx, g.config.Group, &receipt{Batch: *part, Verified: part.Verified})
+	if err != nil {
+		return 0, "", err
+	}
+	intake.Stored += result.stored
+	return sizeOf(part.Steps), result.problem, nil
 }
 
 // sizeOf returns the bytes of some steps' records.
@@ -181,22 +198,24 @@ func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
 	return &Intake{mesh: mesh, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
 }
 
-// Next returns the records to receive now, or nil if there are none.
-func (in *Intake) Next(r kv.Reader) *ledger.Batch {
-	in.misdirected = ledger.Now(r).Log != in.rest.To
-	for in.Blocked() {
-		if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 {
-			if !in.verified {
-				ledger.Verify(members.KeyOf, r, in.rest.Steps)
-				in.verified = true
-			}
-			break
-		}
-		if part := in.nextPart(r); part != nil {
-			return part
-		}
+// Ready reports whether the site holds all that the next step must come after.
+func (in *Intake) Ready(r kv.Reader) bool {
+	if in.misdirected = ledger.Now(r).Log != in.rest.To; !in.Blocked() {
+		return false
 	}
-	return nil
+	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 && !in.verified {
+		ledger.Verify(members.KeyOf, r, in.rest.Steps)
+		in.verified = true
+	}
+	return in.short == 0
+}
+
+// Next returns the records to receive now, or nil if there are none.
+func (in *Intake) Next(r kv.Reader) (part *ledger.Batch) {
+	for part == nil && in.Ready(r) {
+		part = in.nextPart(r)
+	}
+	return part
 }
 
 // nextPart takes at least the first step, which must be ready. It returns nil if the site has all that it took.

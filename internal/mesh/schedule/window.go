@@ -158,7 +158,8 @@ func (s *Scheduler) shelves() (all []*shelf, held int) {
 func (s *Scheduler) shed(now time.Time, sh *shelf, retry time.Time) {
 	d := sh.transfers[0].of.in
 	for _, t := range sh.transfers {
-		if l := s.leaveOut(&t.Snapshot, t.Arrived, t.lost && t.stage == parked); t.stage != queued {
+		l := s.leaveOut(&t.Snapshot, t.Arrived, t.lost && t.stage == parked)
+		if t.stage == resting || t.stage == parked && s.linksWhere(func(link *Link) bool { return t.isAt(link.Site) }) == 0 {
 			l.retry = retry
 		}
 		for _, later := range t.of.ahead {

@@ -127,7 +127,6 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	idle, others := time.Since(began)-busy, busy-o.took
 	spent.cost.Add(int64(o.took))
 	spent.allowed.Add(int64(idle + others/4))
-	g.bulk.dbg(g, pause, idle, others, o.took) // XXX
 	return o, err
 }
 

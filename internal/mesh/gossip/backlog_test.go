@@ -1,0 +1,59 @@
+package gossip_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/test/virtual"
+)
+
+func TestCommitsPassABacklogOfRecords(t *testing.T) {
+	const missed, recordCost = 3000, 400 * time.Microsecond
+	commits := func(c *catalog.Catalog) consensus.Command[int, int] {
+		return consensus.Command[int, int]{Kind: "commits", Apply: func(tx kv.Tx, _ consensus.Position, count *int) (*int, error) {
+			for i := range *count {
+				if _, err := c.Listings.Commit(tx, record.Snapshot{Host: fmt.Sprint("host-", i), Dataset: "default"}); err != nil {
+					return nil, err
+				}
+			}
+			return count, nil
+		}}
+	}
+	virtual.Test(t, func(t *testing.T) {
+		m := gossiptest.Start(t, gossiptest.Options{
+			Sites: []string{"a", "b", "c", "late"}, Nodes: 1,
+			Commands: func(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{commits(c)} },
+			Configure: func(_ int, cfg *consensus.Config) {
+				for i, command := range cfg.Commands {
+					cfg.Commands[i] = gossip.SlowReceive(command, recordCost)
+				}
+			},
+		})
+		origin, late := m.Sites[0], m.Sites[3]
+		m.Cut(late, m.Sites[:3]...)
+		if _, err := commits(origin.Catalog).Propose(t.Context(), origin.Leader().Group, new(missed)); err != nil {
+			t.Fatal(err)
+		}
+		last := origin.Commit("last", time.Now())
+		m.Sites[1].Copy(last)
+		m.Sites[2].Copy(last)
+		m.Heal()
+		healed, longest := time.Now(), time.Duration(0)
+		for known := false; !known && time.Since(healed) < time.Minute; _, known = late.Lookup(last) {
+			began := time.Now()
+			late.Commit("local", began)
+			longest = max(longest, time.Since(began))
+			time.Sleep(17 * time.Millisecond)
+		}
+		if took := time.Since(healed); longest > 25*time.Millisecond || took > time.Second+2*missed*recordCost {
+			t.Errorf("the records took %v, and a commit waited for %v", took, longest)
+		}
+	})
+}
