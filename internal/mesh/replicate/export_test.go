@@ -201,3 +201,11 @@ func (r *Replicator) Holds(ids []record.ID) (held int) {
 	}
 	return held
 }
+
+// HasReadAll reports whether the leader has counted the pending snapshots of every dataset.
+func (r *Replicator) HasReadAll() bool {
+	d := r.director.Load()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !d.queue.Unread
+}
