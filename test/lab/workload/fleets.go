@@ -29,6 +29,7 @@ func fleets() map[string]fleet {
 		"images":         {64 * kb, images},
 		"machines":       {64 * kb, machines},
 		"scattered":      {64 * kb, scattered},
+		"hot-blocks":     {64 * kb, hotBlocks},
 		"halvard":        {256 * kb, halvard},
 		"real-night":     {64 * kb, realNight},
 		"packed":         {2 * mb, packed},

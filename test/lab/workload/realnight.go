@@ -18,9 +18,7 @@ func realNight(l *layout) {
 	}
 	for _, h := range l.hosts("disk", count(8), 0.5) {
 		d := l.scatteredDisk(h, diskBytes*h.share, diskBytes/RealNightEdits)
-		for range d.edits * 3 / 4 {
-			d.hot = append(d.hot, l.rng.IntN(d.blocks))
-		}
+		d.heat(l, d.edits*3/4)
 		l.add(h, d)
 	}
 	for _, h := range l.hosts("web", count(12), 1) {

@@ -5,11 +5,21 @@ import (
 	"errors"
 )
 
+const scatteredHosts, bytesPerEdit = 4, 3_333_333
+
 // scattered is four hosts with one full disk each. Each night 300 blocks of the gigabyte are written, anywhere.
 func scattered(l *layout) {
-	const hosts, bytesPerEdit = 4, 3_333_333
-	for _, h := range l.hosts("disk", hosts, 0) {
-		l.add(h, l.scatteredDisk(h, 1000*mb/hosts, bytesPerEdit))
+	for _, h := range l.hosts("disk", scatteredHosts, 0) {
+		l.add(h, l.scatteredDisk(h, 1000*mb/scatteredHosts, bytesPerEdit))
+	}
+}
+
+// hotBlocks is scattered, but each night writes the same blocks.
+func hotBlocks(l *layout) {
+	for _, h := range l.hosts("disk", scatteredHosts, 0) {
+		d := l.scatteredDisk(h, 1000*mb/scatteredHosts, bytesPerEdit)
+		d.heat(l, d.edits)
+		l.add(h, d)
 	}
 }
 
@@ -24,6 +34,13 @@ type scatteredDisk struct {
 func (l *layout) scatteredDisk(h host, bytes float64, bytesPerEdit int) *scatteredDisk {
 	blocks := max(4, l.size(bytes)/(extentBlocks*blockSize)) * extentBlocks
 	return &scatteredDisk{image: image{path: h.path(DiskName), blocks: blocks, corpus: l.corpus}, edits: 1 + blocks*blockSize/bytesPerEdit}
+}
+
+// heat makes so many of each night's edits fall on the same blocks.
+func (d *scatteredDisk) heat(l *layout, edits int) {
+	for range edits {
+		d.hot = append(d.hot, l.rng.IntN(d.blocks))
+	}
 }
 
 func (d *scatteredDisk) plan(n night) []task {
