@@ -80,7 +80,8 @@ func (in *Service) mayBuildOn(ctx context.Context, id record.ID, onePass bool) (
 		return may
 	}
 	// The commit must not ask for any of it again.
-	if in.Gate.CheckReuse(ctx, gate.Reuse{Snapshot: &base.Snapshot, Base: base.ID, OnlyIfSmall: true}) != nil {
+	reuse := gate.ReuseOf(&base)
+	if reuse.OnlyIfSmall = true; in.Gate.CheckReuse(ctx, reuse) != nil {
 		return false
 	}
 	in.Group.Look(func(r kv.Reader) { may = in.Store.Health.SoundFor(r, base.Snapshot.Host) })

@@ -106,7 +106,7 @@ func (in *Service) tryCommit(ctx context.Context, req *api.CommitRequest, approv
 		return outcome, nil
 	}
 	snapshot.Root = req.Root
-	reuse := gate.Reuse{Snapshot: &snapshot, Base: req.Base, LastOld: req.LastPack, Proof: proof}
+	reuse := gate.Reuse{Snapshot: &snapshot, Base: req.Base, LastOld: req.LastPack, Key: req.Key, Proof: proof}
 	return in.save(ctx, req, reuse, approve, usage.Ending{
 		Backup: usage.Backup{Host: req.Host, Key: req.Key}, Changed: changed, Receipted: uint64(sent.Size()), Try: record.NewKey(),
 	})

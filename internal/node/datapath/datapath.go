@@ -148,6 +148,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 		"store":   func(ctx context.Context) { p.Store.Run(ctx, p.canRefetch) },
 		"upgrade": p.Upgrade.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
-		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run, "old-catalogs": p.old.run,
+		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run, "old-catalogs": p.old.run, "look-ahead": p.Gate.Run,
 	}
 }

@@ -16,7 +16,15 @@ func (k *Keeper) inspect(ctx context.Context, req *ReadRequest) (*[]bool, error)
 	if err := k.isMeant(req); err != nil {
 		return nil, err
 	}
-	good, err := k.looks.inspect(ctx, req.Wants, time.Now().Add(-req.Within), func(wants []Want) ([]bool, error) {
+	if err := k.Group.Wait(ctx, req.After); err != nil { // Or this read would not serve the backup's commit.
+		return nil, err
+	}
+	good, err := k.looks.inspect(ctx, req.Wants, k.Group.Applied(), Moment{time.Now().Add(-req.Within), req.After}, func(wants []Want) ([]bool, error) {
+		for _, w := range wants {
+			for _, r := range w.Ranges {
+				k.looks.read.Add(uint64(r.Length))
+			}
+		}
 		return k.Shards.Inspect(ctx, wants, req.Background)
 	})
 	if err != nil {
@@ -37,6 +45,9 @@ func (k *Keeper) inspect(ctx context.Context, req *ReadRequest) (*[]bool, error)
 	_, err = k.verify(ctx, faulty, isCounted, req.Background)
 	return &good, err
 }
+
+// Inspected returns the bytes that Inspect has had the disks read since the node started.
+func (k *Keeper) Inspected() uint64 { return k.looks.read.Load() }
 
 func (k *Keeper) isMeant(req *ReadRequest) error {
 	if self := k.Group.Self(); self.ID != req.Node {

@@ -51,6 +51,8 @@ type ReadRequest struct {
 	Exact bool `cbor:",omitempty"`
 	// Within lets Inspect answer from the reads that have begun so lately.
 	Within time.Duration `cbor:",omitzero"`
+	// After, unless it is zero, also lets it answer from those that began once the node had applied that position.
+	After consensus.Position `cbor:",omitzero"`
 }
 
 // Want names ascending ranges of a shard of a known size.

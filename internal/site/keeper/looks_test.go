@@ -18,6 +18,7 @@ func TestCommitsShareOnlyGoodReadsFromAfterTheyBegan(t *testing.T) {
 	for name, c := range map[string]struct {
 		// The first read takes a minute. The second commit began so long after its start, and asks after pause.
 		began, pause time.Duration
+		position     uint64
 		wants        []Want
 		rotten       bool
 		failure      error
@@ -26,6 +27,8 @@ func TestCommitsShareOnlyGoodReadsFromAfterTheyBegan(t *testing.T) {
 		"an ended read":         {began: -time.Second, pause: time.Hour, wants: part(10, 90)},
 		"a read under way":      {began: -time.Second, pause: time.Second, wants: part(20, 10)},
 		"a read from before":    {began: time.Second, pause: 2 * time.Second, wants: part(10, 90), reads: 1},
+		"one during the backup": {began: time.Second, position: 7, pause: time.Hour, wants: part(10, 90)},
+		"one before the backup": {began: time.Second, position: 8, pause: time.Hour, wants: part(10, 90), reads: 1},
 		"earlier pages":         {began: -time.Second, pause: time.Hour, wants: part(9, 10), reads: 1},
 		"later pages":           {began: -time.Second, pause: time.Hour, wants: part(10, 91), reads: 1},
 		"a shard that was bad":  {began: -time.Second, pause: time.Hour, wants: part(10, 90), rotten: true, reads: 1},
@@ -36,13 +39,13 @@ func TestCommitsShareOnlyGoodReadsFromAfterTheyBegan(t *testing.T) {
 			var reads atomic.Int64
 			start := time.Now()
 			go func() {
-				_, _ = l.inspect(t.Context(), part(10, 90), start, func(wants []Want) ([]bool, error) {
+				_, _ = l.inspect(t.Context(), part(10, 90), 7, Moment{Time: start}, func(wants []Want) ([]bool, error) {
 					time.Sleep(time.Duration(len(wants)) * time.Minute)
 					return slices.Repeat([]bool{!c.rotten}, len(wants)), c.failure
 				})
 			}()
 			time.Sleep(c.pause)
-			good, err := l.inspect(t.Context(), c.wants, start.Add(c.began), func(wants []Want) ([]bool, error) {
+			good, err := l.inspect(t.Context(), c.wants, 9, Moment{start.Add(c.began), c.position}, func(wants []Want) ([]bool, error) {
 				reads.Add(int64(len(wants)))
 				return slices.Repeat([]bool{true}, len(wants)), nil
 			})

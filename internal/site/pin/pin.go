@@ -41,6 +41,8 @@ type Pin struct {
 	// Accounted is set for a backup that relies only on its base and its own uploads.
 	// Of the packs from before its start, it keeps only those that Rely has recorded.
 	Accounted bool `cbor:",omitempty"`
+	// RecordsLater says that Rely also records the later packs that it reuses. See Wrote.
+	RecordsLater bool `cbor:",omitzero" format:"6"`
 }
 
 func pinKey(key record.Key) []byte { return slices.Concat([]byte(byKey), key[:]) }
@@ -66,7 +68,7 @@ func IsOpen(r kv.Reader, key record.Key) bool {
 func renew(tx kv.Tx, at consensus.Position, asked *Pin) {
 	p, open := kv.Load[Pin](tx, pinKey(asked.Key))
 	if !open {
-		p = Pin{Key: asked.Key, Since: at, Accounted: asked.Accounted}
+		p = Pin{Key: asked.Key, Since: at, Accounted: asked.Accounted, RecordsLater: asked.Accounted && kv.Format(tx) >= 6}
 	}
 	if !asked.Snapshot.IsZero() {
 		tx.Delete(p.snapshotKey())

@@ -42,16 +42,33 @@ var Rely = consensus.Command[Reliance, rpc.Empty]{Kind: "pin.rely", Apply: func(
 	return &rpc.Empty{}, nil
 }}
 
-// Unkept returns those of the packs that the pin does not keep yet.
+// Unkept returns those of the packs that have yet to be recorded for the pin.
 func (l *Reliance) Unkept(r kv.Reader) []packtable.Number {
 	held, open := kv.Load[Pin](r, pinKey(l.Key))
 	return slices.DeleteFunc(slices.Clone(l.Packs), func(n packtable.Number) bool {
-		if row, _ := r.Get(rowKey(l.Key, n)); packtable.Bits(row).Has(int(n % rowPacks)) {
+		if reliesOn(r, l.Key, n) {
 			return true
 		}
 		p := packtable.Get(r, n)
-		return open && p != nil && p.Condemned == 0 && (!held.Accounted || p.Added > held.Since)
+		return open && p != nil && p.Condemned == 0 && (!held.Accounted || p.Added > held.Since && !held.RecordsLater)
 	})
+}
+
+func reliesOn(r kv.Reader, key record.Key, n packtable.Number) bool {
+	row, _ := r.Get(rowKey(key, n))
+	return packtable.Bits(row).Has(int(n % rowPacks))
+}
+
+// Wrote reports whether a backup's uploads can have no chunk in a pack but those that they stored themselves.
+func Wrote(r kv.Reader, key record.Key, p *packtable.Pack) bool {
+	held, _ := kv.Load[Pin](r, pinKey(key))
+	return held.RecordsLater && p.Added > held.Since && !reliesOn(r, key, p.Number)
+}
+
+// Began returns where a pin began, or zero if it is not open.
+func Began(r kv.Reader, key record.Key) consensus.Position {
+	held, _ := kv.Load[Pin](r, pinKey(key))
+	return held.Since
 }
 
 // ReliedOn yields the packs that any pin's holder has been recorded to rely on, some more than once.

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/stripe"
@@ -21,10 +22,15 @@ const leastInspected = 4 << 10
 
 // Inspection is a look for silent rot under some chunks: in them, in their parity, and in the bases of those that are patches.
 type Inspection struct {
+	// Unread, if set, takes the packs that need no look for their spares.
+	Unread *Unread
+	// Own, if set, says which of the packs after lastOld the caller has written itself. Those need no look, however old they are.
+	Own func(kv.Reader, *packtable.Pack) bool
+
 	reader  *Reader
 	lastOld packtable.Number
-	// old has what isOld has said of the later packs.
-	old map[packtable.Number]bool
+	// needed has what needsLook has said.
+	needed map[packtable.Number]bool
 	// names are the chunks to look at, in order, and frames where those are.
 	names  []chunk.Name
 	added  map[chunk.Name]bool
@@ -44,24 +50,39 @@ type frameID struct {
 // NewInspection returns an empty Inspection. Unless lastOld is zero, it trusts those later
 // packs that have only just been written, and that no snapshot uses yet.
 func (rd *Reader) NewInspection(lastOld packtable.Number) *Inspection {
-	return &Inspection{reader: rd, lastOld: lastOld, old: map[packtable.Number]bool{}, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
+	return &Inspection{reader: rd, lastOld: lastOld, needed: map[packtable.Number]bool{}, added: map[chunk.Name]bool{}, frames: frameSet{}, counted: map[frameID]uint32{}}
 }
 
-func (in *Inspection) isOld(n packtable.Number) bool {
-	if in.lastOld == 0 || n <= in.lastOld {
+// needsLook reports whether the frames of pack n must be checked.
+func (in *Inspection) needsLook(n packtable.Number) bool {
+	needed, known := in.needed[n]
+	if !known {
+		in.reader.group.Look(func(r kv.Reader) {
+			p := packtable.Get(r, n)
+			needed = p == nil || in.isOld(r, p) && !in.Unread.take(p)
+		})
+		in.needed[n] = needed
+	}
+	return needed
+}
+
+func (in *Inspection) isOld(r kv.Reader, p *packtable.Pack) bool {
+	if in.lastOld == 0 || p.Number <= in.lastOld {
 		return true
 	}
-	if _, known := in.old[n]; !known {
-		table := in.reader.table
-		table.group.Look(func(r kv.Reader) { in.old[n] = !table.ages.isFresh(n) || packtable.FirstUser(r, n) != 0 })
-	}
-	return in.old[n]
+	fresh := in.reader.table.ages.isFresh(p.Number) && packtable.FirstUser(r, p.Number) == 0
+	return !fresh && (in.Own == nil || !in.Own(r, p))
 }
 
-// Concerns reports whether a chunk in pack n may be old data, or a patch on such.
+// basesNeedLook reports whether a pack has patches whose bases may have to be checked.
+func (in *Inspection) basesNeedLook(p *packtable.Pack) bool {
+	return slices.ContainsFunc(p.Dependencies, func(d packtable.Dependency) bool { return in.needsLook(d.Pack) })
+}
+
+// Concerns reports whether a chunk in pack n may have to be checked, or its bases.
 func (in *Inspection) Concerns(n packtable.Number) bool {
 	p := in.reader.table.Pack(n)
-	return in.isOld(n) || p == nil || p.Dependencies != nil
+	return p == nil || in.needsLook(n) || in.basesNeedLook(p)
 }
 
 // Bytes returns the stored size, before coding, of the old data that has been added. Patches can have bases
@@ -81,7 +102,7 @@ func (in *Inspection) Add(ctx context.Context, names []chunk.Name, except map[ch
 	return err
 }
 
-// add adds each name's safest copy, if that is old, and returns those that are patches. With whole, a patch will not do.
+// add adds each name's safest copy, if that needs a look, and returns the patches whose bases may. With whole, a patch will not do.
 func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (patches frameSet, err error) {
 	if len(names) == 0 {
 		return nil, nil
@@ -97,15 +118,19 @@ func (in *Inspection) add(ctx context.Context, names []chunk.Name, whole bool) (
 		return nil, rpc.Errorf(rpc.Busy, "%d chunks have gone", len(unplaced))
 	}
 	patches = frameSet{}
+	onOldBases := map[packtable.Number]bool{}
 	for i, w := range wants {
 		p := found.packs[w.Pack]
-		if p.Dependencies != nil {
+		if _, known := onOldBases[w.Pack]; !known {
+			onOldBases[w.Pack] = in.basesNeedLook(p)
+		}
+		if onOldBases[w.Pack] {
 			patches.add(p, w.Frame)
 		}
-		if !whole && (p.Dependencies != nil || in.isOld(w.Pack)) {
+		if !whole && (onOldBases[w.Pack] || in.needsLook(w.Pack)) {
 			in.plain += uint64(max(w.Size, leastInspected))
 		}
-		if !in.isOld(w.Pack) {
+		if !in.needsLook(w.Pack) {
 			continue
 		}
 		id := frameID{w.Pack, w.Frame.Offset}
@@ -129,10 +154,12 @@ func (in *Inspection) Authenticate(ctx context.Context) {
 
 // Run has the nodes look on their disks. It returns nil if each chunk would survive the loss of one more
 // node, or is known not to. What it finds is in the site's log when it returns, and it then fails with Busy.
-func (in *Inspection) Run(ctx context.Context) error { return in.RunSince(ctx, time.Now()) }
+func (in *Inspection) Run(ctx context.Context) error {
+	return in.RunSince(ctx, keeper.Moment{Time: time.Now()})
+}
 
 // RunSince is Run for a caller to whom any look after a moment is good enough, whoever asked for it.
-func (in *Inspection) RunSince(ctx context.Context, since time.Time) error {
+func (in *Inspection) RunSince(ctx context.Context, since keeper.Moment) error {
 	reads := in.frames.reads()
 	for _, r := range reads { // Shards may have moved, or been found bad, since Add.
 		if r.Pack = in.reader.table.Pack(r.Pack.Number); r.Pack == nil {

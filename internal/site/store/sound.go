@@ -93,12 +93,17 @@ type shapeList struct {
 
 // weakGroups returns the groups whose packs have no spare on the nodes that are up.
 func (h *Health) weakGroups(r kv.Reader, v *roster.View) []packtable.Group {
+	return h.groupsBelow(r, v, 1)
+}
+
+// groupsBelow returns those whose packs have fewer than so many.
+func (h *Health) groupsBelow(r kv.Reader, v *roster.View, spares int) []packtable.Group {
 	shapes, summary := h.shapes.Load(), packtable.Summarize(r)
 	if shapes == nil || shapes.regrouped != summary.Regrouped {
 		shapes = &shapeList{regrouped: summary.Regrouped, groups: packtable.Groups(r)}
 		h.shapes.Store(shapes)
 	}
-	strong := func(g packtable.Group) bool { return v.ShapeSpares(g.Shape) >= 1 }
+	strong := func(g packtable.Group) bool { return v.ShapeSpares(g.Shape) >= spares }
 	if !slices.ContainsFunc(shapes.groups, func(g packtable.Group) bool { return !strong(g) }) {
 		return nil
 	}

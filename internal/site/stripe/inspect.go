@@ -18,7 +18,7 @@ const inspectBatch, inspectLimit = 4096, 10 * time.Minute
 // Inspect returns nil once enough nodes have checked the frames, or their parity, on their own disks
 // that any one more may be lost. It passes over a pack that is known to have no spare. The table
 // has the faults that were found when it returns. What the nodes have checked after since, they need not check again.
-func (s *Stripes) Inspect(ctx context.Context, reads []*Read, since time.Time) error {
+func (s *Stripes) Inspect(ctx context.Context, reads []*Read, since keeper.Moment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	v := s.roster.View()
@@ -78,10 +78,10 @@ type inspection struct {
 	err   error
 }
 
-func (s *Stripes) inspectAt(ctx context.Context, in *inspection, since time.Time) error {
+func (s *Stripes) inspectAt(ctx context.Context, in *inspection, since keeper.Moment) error {
 	for wants := range slices.Chunk(in.wants, inspectBatch) {
 		bound, cancel := in.node.BindFor(ctx, inspectLimit)
-		good, err := keeper.Inspect.Call(bound, s.client, in.node.Addr, &keeper.ReadRequest{Node: in.node.ID, Wants: wants, Within: time.Since(since)})
+		good, err := keeper.Inspect.Call(bound, s.client, in.node.Addr, &keeper.ReadRequest{Node: in.node.ID, Wants: wants, Within: time.Since(since.Time), After: since.Position})
 		cancel()
 		if err != nil {
 			if ctx.Err() == nil {

@@ -107,19 +107,34 @@ func Unexpired(e *catalog.Entry) error {
 	return nil
 }
 
-func (g *Gate) confirm(ctx context.Context, w Write) error {
-	proof := w.Reuse.Proof
-	if err := g.CheckReuse(ctx, w.Reuse); err != nil {
+// mostLooks is how often a write's look for rot passes over packs for their spares, and then finds that some have lost one. The next reads all.
+const mostLooks = 3
+
+func (g *Gate) confirm(ctx context.Context, w Write) (err error) {
+	proof, rot := *w.Reuse.Proof, g.newRotCheck(w.Reuse)
+	if proof.unread, err = rot.check(ctx, g.store.Health.View()); err != nil {
 		return err
 	}
-	if err := g.leaveDataFolders(ctx, proof); err != nil {
+	if err := g.leaveDataFolders(ctx, &proof); err != nil {
 		return err
 	}
 	if err := w.Charge(); err != nil {
 		return err
 	}
-	if err := g.PresentConfirmed(ctx, w.Host, proof, w.Propose); err != nil {
-		return err
+	for looks := 1; ; looks++ {
+		err := g.PresentConfirmed(ctx, w.Host, &proof, w.Propose)
+		if err == nil {
+			break
+		}
+		lost, ok := errors.AsType[*spareLostError](err)
+		if !ok {
+			return err
+		} else if looks == mostLooks {
+			lost.witnesses = nil
+		}
+		if proof.unread, err = rot.check(ctx, lost.witnesses); err != nil {
+			return err
+		}
 	}
 	if w.Entry.Aim == Shows && g.crowded() {
 		return g.store.Copies.SettleForRead(ctx, g.group.Applied())

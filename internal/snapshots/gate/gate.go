@@ -49,6 +49,8 @@ type Gate struct {
 	addSpares func(ctx context.Context, packs []packtable.Number, hostWaits bool)
 	// wholeChecks bounds the memory of leaveDataFolders.
 	wholeChecks *semaphore.Weighted
+	// begun has the backups for which Run has yet to look ahead.
+	begun chan begunOn
 	// inspectedAtOnce is lower in tests.
 	inspectedAtOnce uint64
 }
@@ -61,6 +63,7 @@ func New(group *consensus.Group, chunks *store.Chunks, rules Rules,
 	return &Gate{
 		group: group, store: chunks, rules: rules, counted: counted, addSpares: addSpares,
 		wholeChecks: semaphore.NewWeighted(4), inspectedAtOnce: inspectedAtOnce, listings: listings{turn: make(chan struct{}, 1)},
+		begun: make(chan begunOn, mostAhead),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
+	"github.com/meshvault/meshvault/internal/site/store"
 )
 
 const (
@@ -31,6 +32,11 @@ var errVoid = errors.New("the proof no longer holds")
 // errNoSpare refuses a proof that counted on nodes which have not answered since.
 var errNoSpare = rpc.Errorf(rpc.Busy, "nodes that hold part of the snapshot have stopped answering; try again")
 
+// spareLostError refuses a proof whose unread packs lack three spares on the nodes that have vouched.
+type spareLostError struct{ witnesses *roster.View }
+
+func (*spareLostError) Error() string { return "data that was not checked for rot has lost a spare" }
+
 // Proof says that a tree was whole, and what that finding relied on.
 type Proof struct {
 	Root chunk.Name
@@ -45,6 +51,8 @@ type Proof struct {
 	change *change
 	// old is what CheckReuse must look at, if the proof is of files.
 	old []manifest.Ref
+	// unread is what that has passed over, once Confirm has called it.
+	unread *store.Unread
 }
 
 // Claim is the part of a Proof that goes into the log.
@@ -111,6 +119,8 @@ func (g *Gate) claim(witnesses *roster.View, p *Proof, use *packtable.Use) (c Cl
 			err = errVoid
 		case !health.HaveSpares(r, witnesses, p.Trusted, p.Packs):
 			err = errNoSpare
+		case !p.unread.Holds(r, witnesses):
+			err = &spareLostError{witnesses}
 		case kv.Format(r) >= 6:
 			c.Without = g.notReliedOn(r, witnesses, p)
 		}
@@ -122,7 +132,7 @@ func (g *Gate) claim(witnesses *roster.View, p *Proof, use *packtable.Use) (c Cl
 // since the check, and are likely to find more, if the proof has a spare without them.
 func (g *Gate) notReliedOn(r kv.Reader, witnesses *roster.View, p *Proof) (nodes []uint64) {
 	for _, node := range packtable.NodesWithBadShards(r, p.At) {
-		if fewer := witnesses.Except(node); g.store.Health.HaveSpares(r, fewer, p.Trusted, p.Packs) {
+		if fewer := witnesses.Except(node); g.store.Health.HaveSpares(r, fewer, p.Trusted, p.Packs) && p.unread.Holds(r, fewer) {
 			witnesses = fewer
 		}
 	}

@@ -11,8 +11,11 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
+	"github.com/meshvault/meshvault/internal/site/pin"
+	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/store"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
@@ -31,7 +34,7 @@ const (
 
 var (
 	errTooMuchReused = errors.New("the snapshot reuses too much to check now")
-	errBetterCopy    = errors.New("other sites have more of the snapshot")
+	errLessToRead    = errors.New("other sites have more of the snapshot, or more nodes are up")
 )
 
 // Reuse asks whether the old data under a snapshot has rotted.
@@ -41,33 +44,24 @@ type Reuse struct {
 	Base     record.ID
 	// LastOld, unless zero, is the last pack from before the backup began. Later ones may be the backup's own.
 	LastOld packtable.Number
+	// Key, unless zero, is that of the backup's pin.
+	Key record.Key
 	// Proof, if the snapshot has one, can save a walk of its tree.
 	Proof *Proof
 	// OnlyIfSmall is for a look ahead, on which no confirmation rests. It reads nothing if there is more than one step's worth.
 	OnlyIfSmall bool
+	// whileOpen is for a look ahead that reads only if there is more, and only while the pin is open.
+	whileOpen bool
 }
 
-// CheckReuse looks for silent rot in the old data that a snapshot reuses, unless another site lists that data: rot
-// then costs only a fetch. It fails with Busy once the site's log has what it found, so a new Check allows for that.
+// CheckReuse looks for silent rot in the old data that a snapshot reuses, unless that has three spares, or another site
+// lists it: rot then costs only a fetch. It fails with Busy once the site's log has what it found, so a new Check allows for that.
 func (g *Gate) CheckReuse(ctx context.Context, u Reuse) error {
-	if miniature.Enabled() { // Even a lone site then stands for one of several.
-		return nil
-	}
-	c := &rotCheck{Gate: g, Reuse: u, began: time.Now()}
-	if u.Snapshot != nil {
-		c.root, c.copied = u.Snapshot.Root, g.copiedElsewhere(ctx, u, false)
-		ctx = store.Expecting(ctx, c.root)
-	}
-	for {
-		if err := c.run(ctx); errors.Is(err, errTooMuchReused) {
-			return nil
-		} else if !errors.Is(err, errBetterCopy) {
-			return cmp.Or(err, c.rotten)
-		}
-	}
+	_, err := g.newRotCheck(u).check(ctx, g.store.Health.View())
+	return err
 }
 
-// rotCheck is one CheckReuse under way.
+// rotCheck is the look for rot under one snapshot.
 type rotCheck struct {
 	*Gate
 	Reuse
@@ -75,40 +69,112 @@ type rotCheck struct {
 	began time.Time
 	// copied is the snapshot whose data needs no look, or zero.
 	copied catalog.Entry
+	// nodes are those on which spares count, or nil if none do.
+	nodes  *roster.View
+	unread *store.Unread
 	rotten error
 }
 
-// run checks all that c.copied lacks. It fails with errBetterCopy once it has found a later snapshot for that.
-func (c *rotCheck) run(ctx context.Context) error {
+func (g *Gate) newRotCheck(u Reuse) *rotCheck { return &rotCheck{Gate: g, Reuse: u, began: time.Now()} }
+
+// check returns what it has passed over for its spares on some nodes. A second call reads nothing again that the nodes remember.
+func (c *rotCheck) check(ctx context.Context, nodes *roster.View) (*store.Unread, error) {
+	if miniature.Enabled() || c.Snapshot == nil && len(c.Proof.old) == 0 { // Even a lone miniature stands for one of several sites.
+		return nil, nil
+	}
+	if c.nodes = nodes; c.Snapshot != nil {
+		c.root, c.copied = c.Snapshot.Root, c.copiedElsewhere(ctx, c.Reuse, false)
+		ctx = store.Expecting(ctx, c.root)
+	}
+	for {
+		if err := c.run(ctx); errors.Is(err, errTooMuchReused) {
+			return nil, nil
+		} else if !errors.Is(err, errLessToRead) {
+			return c.unread, cmp.Or(err, c.rotten)
+		}
+	}
+}
+
+func (c *rotCheck) newInspection() *store.Inspection {
 	in := c.store.Lenient.NewInspection(c.LastOld)
-	if p := c.Proof; p != nil && p.Base == c.copied.ID && !slices.ContainsFunc(p.Packs, in.Concerns) {
+	in.Unread = c.unread
+	if c.Snapshot != nil {
+		// A pack that the host uses already may have chunks of the base, which collection has moved there.
+		in.Own = func(r kv.Reader, p *packtable.Pack) bool {
+			return pin.Wrote(r, c.Key, p) && !packtable.Uses(r, packtable.HostOf(c.Snapshot.Host), p.Number)
+		}
+	}
+	return in
+}
+
+// exempt returns a tree whose chunks need no look, and whether another site has that. all says that the rest needs none either.
+func (c *rotCheck) exempt() (tree chunk.Name, copied, all bool) {
+	c.unread = c.store.Health.NewUnread(c.nodes)
+	p := c.Proof
+	if p == nil {
+		return c.copied.Snapshot.Root, true, false
+	}
+	switch {
+	case p.Trusted == "" || p.Base == c.copied.ID:
+		tree, copied = c.copied.Snapshot.Root, true
+	case c.unread.TakeHost(p.Trusted):
+		c.group.Look(func(r kv.Reader) { tree, _ = c.rules.Catalog.Snapshots.Tree(r, p.Base) })
+	default:
+		return c.copied.Snapshot.Root, true, false
+	}
+	return tree, copied, !slices.ContainsFunc(p.Packs, c.newInspection().Concerns)
+}
+
+// run checks all that is not exempt. It fails with errLessToRead once it has found that more is.
+func (c *rotCheck) run(ctx context.Context) error {
+	exempt, copied, all := c.exempt()
+	if all {
 		return nil
 	}
-	small := true
-	err := c.eachReused(ctx, c.Proof, c.copied.Snapshot.Root, c.root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
+	in, since, small := c.newInspection(), keeper.Moment{Time: c.began}, true
+	err := c.eachReused(ctx, c.Proof, exempt, c.root, func(names []chunk.Name, replaced map[chunk.Name]bool) error {
+		if !copied {
+			replaced = nil
+		}
 		if err := in.Add(ctx, names, replaced); err != nil || in.Bytes() <= c.inspectedAtOnce {
 			return err
 		}
-		if c.OnlyIfSmall {
+		// So much takes long to read. Any read since the backup began will do, so that backups can share them.
+		c.group.Look(func(r kv.Reader) { since.Position = pin.Began(r, c.Key) })
+		if c.OnlyIfSmall || c.whileOpen && since.Position == 0 {
 			return errTooMuchReused
 		}
-		if c.findBetterCopy(ctx) {
-			return errBetterCopy
+		if c.findBetterCopy(ctx) || c.findMoreNodes(ctx) {
+			return errLessToRead
 		}
-		err := in.RunSince(ctx, c.began)
-		in, small = c.store.Lenient.NewInspection(c.LastOld), false
+		err := in.RunSince(ctx, since)
+		in, small = c.newInspection(), false
 		if rpc.CodeOf(err) == rpc.Busy { // It goes on, so that one more try allows for all the rot.
 			c.rotten, err = err, nil
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil || small && c.whileOpen {
 		return err
 	}
 	if small && in.Bytes() <= mostAuthenticated {
 		in.Authenticate(ctx)
 	}
-	return in.RunSince(ctx, c.began)
+	return in.RunSince(ctx, since)
+}
+
+// findMoreNodes is called before each large read, since a node may have returned, or been slow for only a moment.
+func (c *rotCheck) findMoreNodes(ctx context.Context) bool {
+	counting := func(v *roster.View) int { return len(v.Where(func(n *roster.Node) bool { return n.Counts(0) })) }
+	if c.nodes == nil || counting(c.store.Health.View()) <= counting(c.nodes) {
+		return false
+	}
+	v, err := c.store.Health.Witnesses(ctx, func(*roster.View) bool { return true })
+	more := err == nil && counting(v) > counting(c.nodes)
+	if more {
+		c.nodes = v
+	}
+	return more
 }
 
 // findBetterCopy is called before each large read, since a link may have returned. Silent sites count too for so much data.

@@ -45,7 +45,11 @@ func (g *Gate) Begin(ctx context.Context, o Opening) (*Opened, error) {
 	if err := g.mayTakeBackups(); err != nil {
 		return nil, err
 	}
-	return g.rules.begin().Propose(ctx, g.group, &o)
+	opened, err := g.rules.begin().Propose(ctx, g.group, &o)
+	if err == nil {
+		g.noteBegun(o.Key, opened.Base)
+	}
+	return opened, err
 }
 
 // mayTakeBackups refuses once the site knows that the mesh goes on without it.
