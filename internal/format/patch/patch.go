@@ -46,6 +46,9 @@ type Chunk struct {
 	Copies []delta.Copy
 }
 
+// ForgetBases keeps the chunks that are made from c from being patches on its bases. Nor can they be patches on c, which was not read whole.
+func (c *Chunk) ForgetBases() { c.Bases, c.Copies = []*Chunk{}, nil }
+
 // DataOf returns the bytes of each chunk, and nil for a nil one.
 func DataOf(chunks []*Chunk) [][]byte {
 	data := make([][]byte, len(chunks))

@@ -109,6 +109,9 @@ func (f *fetcher) round(ctx context.Context, pending []int, exact bool) ([]int, 
 		var reads []*stripe.Read
 		var frames []*frame
 		reads, frames, wants = step(found, wants)
+		if f.withBases || f.lone != nil {
+			noteCompany(frames)
+		}
 		f.stripes.ReadFrames(ctx, f.loan, reads)
 		frames, missed := f.sort(reads, frames)
 		unsupported, err := f.deliver(ctx, frames)
@@ -287,16 +290,23 @@ func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, e
 		for i, fr := range batch {
 			encoded[i] = fr.encoded
 		}
+		var lone loneBases
+		if f.withBases {
+			lone = loneBases{}
+		}
 		chunks, err := f.apply(encoded, f.reading, func(bases []chunk.Name) ([]*patch.Chunk, error) {
-			return f.read(ctx, bases, reading{whole: true, unhashed: f.unhashed, from: f.from, loan: f.loan})
+			return f.read(ctx, bases, reading{whole: true, unhashed: f.unhashed, from: f.from, loan: f.loan, lone: lone})
 		})
 		var applied []*frame
 		for i, fr := range batch {
 			if err != nil || chunks[i] == nil {
 				missed = f.fail(fr, cmp.Or(err, errBaseLost), missed)
-			} else {
-				fr.patched, applied = chunks[i], append(applied, fr)
+				continue
 			}
+			if lone.costTooMuch(chunks[i], fr.company, f.from) {
+				chunks[i].ForgetBases()
+			}
+			fr.patched, applied = chunks[i], append(applied, fr)
 		}
 		if err := f.use(applied); err != nil {
 			return nil, err

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/block"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -152,4 +154,49 @@ func testUnhashedBasesAreTheChunksAskedFor(t *testing.T) {
 	if got[len(want)] != nil {
 		t.Error("a base that was never stored was found")
 	}
+}
+
+func TestHotChunksAreStoredWholeOnceAndThenAsPatchesOnThat(t *testing.T) {
+	// A night edits every so many of the last night's chunks. The first were 2 MiB apart, or next to each other.
+	type night struct {
+		every   int
+		patches bool
+	}
+	for name, c := range map[string]struct {
+		nodes, stride int
+		from          cpu.Origin
+		nights        []night
+	}{
+		"lone chunks, every night":      {7, 32, cpu.Local, []night{{1, true}, {1, false}, {1, true}, {1, true}}},
+		"neighbours, every night":       {3, 1, cpu.Local, []night{{1, true}, {1, true}, {1, true}}},
+		"a few lone chunks again":       {7, 32, cpu.Local, []night{{1, true}, {3, true}}},
+		"those at a narrow origin":      {3, 32, cpu.Local, []night{{1, true}, {3, false}}},
+		"those at a narrow destination": {3, 32, cpu.Remote, []night{{1, true}, {3, true}}},
+	} {
+		virtual.Run(t, name, func(t *testing.T) {
+			const count, size = 27, 64 << 10
+			s := start(t, c.nodes, nil)
+			st, chunks := s.Store(0), everyNth(s.Write(0, storetest.Chunks(1, count*c.stride, size)), c.stride)
+			for i, n := range c.nights {
+				chunks = storetest.EditFrom(t, st, c.from, everyNth(chunks, n.every))
+				patches := 0
+				for _, p := range must(st.Locator.Have(t.Context(), storetest.Names(chunks), st.Group.Applied()))(t) {
+					if st.Table.Pack(p.Pack).Dependencies != nil {
+						patches++
+					}
+				}
+				if n.patches && patches != len(chunks) || !n.patches && patches > 0 {
+					t.Errorf("night %d stored %d of %d chunks as patches", i+1, patches, len(chunks))
+				}
+				s.Expect(0, store.Durable, chunks)
+			}
+		})
+	}
+}
+
+func everyNth(chunks []chunk.Chunk, n int) (some []chunk.Chunk) {
+	for i := 0; i < len(chunks); i += n {
+		some = append(some, chunks[i])
+	}
+	return some
 }

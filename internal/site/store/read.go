@@ -97,6 +97,8 @@ type reading struct {
 	raw bool
 	// beside, if set, is shown the other chunks of the blocks that are expanded for only some.
 	beside func([]byte)
+	// lone, if set, gets the chunks that lie alone.
+	lone loneBases
 	// from is the origin of the backup that the read serves.
 	from cpu.Origin
 	loan *buffer.Loan
@@ -106,6 +108,7 @@ func (rd *Reader) read(ctx context.Context, names []chunk.Name, how reading) ([]
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
 	err := rd.fetch(ctx, unique, how, func(frames []*frame) error {
+		how.lone.note(rd.roster.View(), frames, unique)
 		return rd.cpu.InParallel(how.from, len(frames), plainSize(frames), func(i int) error {
 			f := frames[i]
 			chunks, err := f.chunks(unique, how)
@@ -219,6 +222,7 @@ type frame struct {
 	pack    *packtable.Pack
 	encoded []byte
 	wants   []want
+	company
 	// patched is the chunk that encoded makes, if that is a patch.
 	patched *patch.Chunk
 	// parts are the block's chunks and sums their hashes, if adopt has needed those.

@@ -41,7 +41,7 @@ func begin(t *testing.T, s *meshtest.Site) *backup {
 	t.Helper()
 	b := &backup{t: t, s: s, key: record.NewKey(), lastOld: s.Lead().Store.Table.Summary().Last}
 	for _, n := range s.Running() {
-		n.Mux.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+		n.Mux.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
 			if call.Path == keeper.Inspect.Path {
 				b.asked.Add(int64(len(call.Body.(*keeper.ReadRequest).Wants)))
 			} else if call.Path == keeper.Review.Path && b.silent.Load() == n.Group.Self().ID {

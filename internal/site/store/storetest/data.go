@@ -44,7 +44,13 @@ func (s *Site) Write(i int, chunks []chunk.Chunk) []chunk.Chunk {
 // does that is sent deltas, and returns them.
 func Edit(tb testing.TB, st *store.Store, old []chunk.Chunk) []chunk.Chunk {
 	tb.Helper()
-	edited, blocks := Deltas(tb, st, old)
+	return EditFrom(tb, st, cpu.Remote, old)
+}
+
+// EditFrom is Edit for a backup of any origin.
+func EditFrom(tb testing.TB, st *store.Store, from cpu.Origin, old []chunk.Chunk) []chunk.Chunk {
+	tb.Helper()
+	edited, blocks := deltas(tb, st, from, old)
 	must(tb, st.Writer.Write(tb.Context(), blocks))
 	return edited
 }
@@ -52,9 +58,14 @@ func Edit(tb testing.TB, st *store.Store, old []chunk.Chunk) []chunk.Chunk {
 // Deltas is Edit up to the write.
 func Deltas(tb testing.TB, st *store.Store, old []chunk.Chunk) (edited []chunk.Chunk, blocks []block.Block) {
 	tb.Helper()
+	return deltas(tb, st, cpu.Remote, old)
+}
+
+func deltas(tb testing.TB, st *store.Store, from cpu.Origin, old []chunk.Chunk) (edited []chunk.Chunk, blocks []block.Block) {
+	tb.Helper()
 	_, err := st.Group.Barrier(tb.Context())
 	must(tb, err)
-	bases, err := st.Lenient.GetBases(tb.Context(), cpu.Remote, Names(old), nil)
+	bases, err := st.Lenient.GetBases(tb.Context(), from, Names(old), nil)
 	must(tb, err)
 	var derived store.Condenser
 	for i, base := range bases {
