@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
@@ -208,7 +207,7 @@ func isCompressed(at bucket.Place, start []byte) bool {
 	if at.Part > 1 {
 		return archive.LooksCompressed(at.Key)
 	}
-	return len(start) >= archive.LeastSize && deflate.Sniff(start) != deflate.Plain
+	return len(start) >= archive.LeastSize && archive.Opens(start)
 }
 
 func (st *stream) name(parts [][]byte, size int) []piece {

@@ -11,8 +11,6 @@ const (
 	anchorSpacing = 1 << anchorBits
 	// sparseAnchors is how many are kept of several steps whose points have been dropped.
 	sparseAnchors = 1024
-	// mergeGap is the old content between two stretches that is cheaper to open than to skip.
-	mergeGap = 1 << 20
 )
 
 // An anchor is a sample of a file's content, by which the same place is found in another version.
@@ -119,8 +117,8 @@ func streaks(hits []Hit, within interval) (found []streak) {
 	return slices.DeleteFunc(found, func(s streak) bool { return s.anchors < 3 })
 }
 
-// resembled returns, in order, the stretches of the old content that a stretch of the new resembles.
-func resembled(hits []Hit, within interval) (merged []interval) {
+// resembled returns, in order, the stretches of an old file's content that a stretch of the new resembles.
+func resembled(hits []Hit, within interval, old bounds) (merged []interval) {
 	// What lies just beyond a streak's outermost anchors most likely matches too.
 	const margin = 16 * anchorSpacing
 	var stretches []interval
@@ -130,11 +128,13 @@ func resembled(hits []Hit, within interval) (merged []interval) {
 	}
 	slices.SortFunc(stretches, func(x, y interval) int { return cmp.Compare(x.from, y.from) })
 	for _, s := range stretches {
-		if n := len(merged) - 1; n >= 0 && s.from <= merged[n].to+mergeGap {
+		if n := len(merged) - 1; n >= 0 && s.from <= merged[n].to+int64(old.mergeGap) {
 			merged[n].to = max(merged[n].to, s.to)
 		} else {
 			merged = append(merged, s)
 		}
 	}
+	// One that is short beside the window that must be sent for it is not worth that.
+	merged = slices.DeleteFunc(merged, func(in interval) bool { return len(merged) > 1 && in.to-in.from < int64(old.window/8) })
 	return merged[:min(len(merged), maxStretches)]
 }

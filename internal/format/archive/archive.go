@@ -1,6 +1,6 @@
 // Package archive sends the chunks of compressed files as the change in their content.
 //
-// The sender opens the stretch of the file that holds the chunks (see package deflate), finds
+// The sender opens the stretch of the file that holds the chunks (see type codec), finds
 // the matching stretches of an old version's content, and makes a delta. The receiver opens the same
 // stretches of its own copy of the old version, applies the delta, and compresses the result again
 // by a recipe. Only the sender reads files from their beginning: it tells the receiver where in which
@@ -19,17 +19,13 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
-	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 )
 
 const (
-	// A piece ends after so many bytes of the file, or of content.
-	pieceBytes, pieceContent = 4 << 20, 8 << 20
-	maxContent               = pieceContent + deflate.MaxExcess
-	// baseContent bounds the old content for one piece, and maxStretches the places from which it comes.
-	baseContent  = 3 * pieceContent
+	// maxStretches bounds the places from which a piece's base comes.
 	maxStretches = 64
 
 	// MaxStream bounds each of an Opened's three streams.
@@ -41,7 +37,8 @@ const (
 
 var (
 	// ErrCorrupt is wrapped by every error about bytes that can't be decoded.
-	ErrCorrupt = errors.New("corrupt opened file")
+	ErrCorrupt   = errors.New("corrupt opened file")
+	errNoEncoder = errors.New("this node lacks the encoder")
 	// ErrMissing says that a chunk of a file or of its old version is not at hand.
 	ErrMissing = errors.New("a chunk of a compressed file is missing")
 )
@@ -113,40 +110,31 @@ type Opened struct {
 
 // workspace is the reusable memory of an encoding or a decoding.
 type workspace struct {
-	piece, old deflate.Piece
-	codec      deflate.Codec
-	guide      deflate.Guide
-	delta      delta.Encoder
-	data, base []byte
+	piece, old codecs
+	kitchen
+	// content is that of a piece that is being made again.
+	data, base, content []byte
+	patch               delta.Encoder
 }
 
 var workspaces buffer.Shelf[*workspace]
 
-func takeWorkspace() *workspace {
-	if w, ok := workspaces.Take(); ok {
-		return w
+func takeWorkspace(encoders []zstandard.Encoder) *workspace {
+	w, ok := workspaces.Take()
+	if !ok {
+		w = new(workspace)
 	}
-	return new(workspace)
+	w.encoders, w.work = encoders, 0
+	return w
 }
 
 func (w *workspace) release() {
 	const tables = 4 << 20
-	workspaces.Put(w, tables+2*cap(w.piece.Content)+2*cap(w.old.Content)+cap(w.data)+2*cap(w.base))
+	workspaces.Put(w, tables+w.piece.weight()+w.old.weight()+cap(w.data)+2*cap(w.base)+cap(w.content))
 }
 
-// scratch is a piece that is opened only to find points and anchors.
-type scratch struct{ deflate.Piece }
-
-var scratches buffer.Shelf[*scratch]
-
-func takePiece() *scratch {
-	if p, ok := scratches.Take(); ok {
-		return p
-	}
-	return new(scratch)
-}
-
-func (p *scratch) release() { scratches.Put(p, cap(p.Content)) }
+// scratches open pieces only to find points and anchors.
+var scratches buffer.Shelf[*codecs]
 
 // LeastSize is the size below which opening a file can't save what it costs to ask.
 const LeastSize = 8 << 10
@@ -157,10 +145,10 @@ func MayOpen(e *manifest.Entry) bool {
 	return e.Size >= 2*chunk.MinCut || e.Size >= LeastSize && LooksCompressed(e.Name)
 }
 
-// LooksCompressed reports whether a file's name says that it holds deflate streams.
+// LooksCompressed reports whether a file's name says that it holds deflate or zstd streams.
 func LooksCompressed(name string) bool {
 	switch strings.ToLower(path.Ext(name)) {
-	case ".gz", ".tgz", ".zip", ".jar", ".war", ".whl", ".epub", ".pdf", ".dump", ".docx", ".xlsx", ".pptx", ".odt", ".ods", ".odp":
+	case ".gz", ".tgz", ".zst", ".tzst", ".zip", ".jar", ".war", ".whl", ".epub", ".pdf", ".dump", ".docx", ".xlsx", ".pptx", ".odt", ".ods", ".odp":
 		return true
 	default:
 		return false

@@ -15,6 +15,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 )
 
 // rows returns a dump in which so many rows of a thousand differ from those of version zero.
@@ -90,8 +91,8 @@ func send(t testing.TB, file []byte, olds [][]byte, chunks int, thorough bool) (
 		if err != nil {
 			t.Fatal(err)
 		}
-		opened := new(Opener).Encode(t.Context(), src, Order{Spans: spans[i : i+1], Routes: map[int]Route{0: route}, Wanted: wanted, Thorough: thorough})
-		got, err := opened.Decode(t.Context(), receiver)
+		opened := new(Opener).Encode(t.Context(), src, Order{Spans: spans[i : i+1], Routes: map[int]Route{0: route}, Wanted: wanted, Thorough: thorough, Encoders: zstandard.Encoders()})
+		got, err := opened.Decode(t.Context(), receiver, zstandard.Encoders)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -169,7 +170,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, head, steps, literals []byte) {
 		opened := Opened{Head: head}
 		opened.Steps, opened.Literals = steps, literals
-		chunks, _ := opened.Decode(t.Context(), store)
+		chunks, _ := opened.Decode(t.Context(), store, zstandard.Encoders)
 		for _, c := range chunks {
 			if c.Name != chunk.Sum(c.Data) {
 				t.Error("a chunk does not match its name")
@@ -189,7 +190,11 @@ func BenchmarkPairs(b *testing.B) {
 				b.Fatal(err, errOld)
 			}
 			for b.Loop() {
-				sent, left := send(b, file, [][]byte{old}, 64, false)
+				chunks := 64
+				if Sniff(file) == Zstd {
+					chunks = 200
+				}
+				sent, left := send(b, file, [][]byte{old}, chunks, false)
 				b.ReportMetric(float64(sent)/1e3, "kB-sent")
 				b.ReportMetric(float64(left)/1e3, "kB-unopened")
 			}

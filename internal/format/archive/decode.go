@@ -9,30 +9,35 @@ import (
 	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 )
 
-// maxStretchBytes bounds the chunks that are read for one stretch of an old file.
-const maxStretchBytes = baseContent + baseContent/64 + 4*chunk.MaxSize + deflate.MaxMargin
+// otherCodec stands where a piece's size would, and is past any of package deflate. The piece's layout follows.
+const otherCodec = 1 << 24
 
 type decoder struct {
 	*workspace
 	src                   chunk.Source
 	head, steps, literals fields.Reader
-	work                  int
 }
 
-// Decode returns the chunks, each named by its hash. It reads the old versions from src.
-func (o Opened) Decode(ctx context.Context, src chunk.Source) (chunks []chunk.Chunk, err error) {
-	d := decoder{workspace: takeWorkspace(), src: src}
+// Decode returns the chunks, each named by its hash. It reads the old versions from src, and asks for the encoders of zstd if it needs them.
+func (o Opened) Decode(ctx context.Context, src chunk.Source, encoders func() []zstandard.Encoder) (chunks []chunk.Chunk, err error) {
+	d := decoder{workspace: takeWorkspace(nil), src: src}
 	defer d.release()
 	d.head.Rest, d.steps.Rest, d.literals.Rest = o.Head, o.Steps, o.Literals
 	var run []byte
 	for plain := 0; d.head.More(); {
-		if size := d.head.AtMost(pieceBytes + deflate.MaxMargin); size > 0 {
-			if run, err = d.addPiece(ctx, run, size); err != nil {
+		layout, size := deflate.Scattered, d.head.AtMost(otherCodec)
+		if size == otherCodec {
+			layout, d.encoders = deflate.Layout(d.head.AtMost(int(Zstd))), encoders()
+			size = d.head.AtMost(zstdBounds.maxBytes)
+		}
+		if d.head.Require(size <= boundsOf(layout).maxBytes); size > 0 && !d.head.Bad {
+			if run, err = d.addPiece(ctx, run, layout, size); err != nil {
 				return nil, err
 			}
-			d.head.Require(len(run) <= maxPlain+2*pieceBytes)
+			d.head.Require(len(run) <= maxPlain+deflateBounds.maxBytes)
 			continue
 		}
 		for range d.head.AtMost(len(run)) {
@@ -54,17 +59,18 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source) (chunks []chunk.Ch
 }
 
 // addPiece appends the bytes of the next piece, which has that size, to run.
-func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, error) {
-	skip, length := d.head.AtMost(size), d.head.AtMost(maxContent)
+func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layout, size int) ([]byte, error) {
+	bounds := boundsOf(layout)
+	skip, length := d.head.AtMost(size), d.head.AtMost(bounds.maxContent)
 	d.base = d.base[:0]
 	d.guide.Reset()
 	for stretches := 0; ; stretches++ {
 		count := d.head.AtMost(len(d.head.Rest) / chunk.NameSize)
-		d.head.Require(count == 0 || stretches < maxStretches && len(d.base) < baseContent)
+		d.head.Require(count == 0 || stretches < maxStretches && len(d.base) < bounds.baseContent)
 		if count == 0 || d.head.Bad {
 			break
 		}
-		if err := d.addStretch(ctx, count); err != nil {
+		if err := d.addStretch(ctx, count, bounds.baseContent); err != nil {
 			return nil, err
 		}
 	}
@@ -79,42 +85,46 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, size int) ([]byte, e
 	}
 	var base delta.Bases
 	base.Add(d.base)
-	d.piece.Content = slices.Grow(d.piece.Content[:0], length)[:length]
-	copies, err := patch.Apply(d.piece.Content, &base)
+	d.content = slices.Grow(d.content[:0], length)[:length]
+	copies, err := patch.Apply(d.content, &base)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	d.guide.Copies = copies
-	made, err := d.codec.Bytes(recipe, d.piece.Content, &d.guide, size)
-	if err != nil || len(made) != size {
+	made, err := d.piece.of(layout).remake(ctx, &d.kitchen, recipe, d.content, size)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case len(made) != size:
 		return nil, fmt.Errorf("%w: a recipe does not fit its content", ErrCorrupt)
 	}
 	return append(run, made[skip:]...), nil
 }
 
-// addStretch appends to d.base the content of a stretch that lies in so many chunks.
-func (d *decoder) addStretch(ctx context.Context, count int) (err error) {
+// addStretch appends to d.base the content of a stretch that lies in so many chunks, and has at most that much content.
+func (d *decoder) addStretch(ctx context.Context, count, most int) (err error) {
+	maxStretchBytes := most + most/64 + 4*chunk.MaxSize + deflate.MaxMargin
 	r := &d.head
 	names := make([]chunk.Name, count)
 	for i := range names {
 		names[i] = r.Name()
 	}
 	skip := r.AtMost(chunk.MaxSize)
-	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(deflate.LZ4)))}
+	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(Zstd)))}
 	if inside := r.AtMost(8); inside > 0 {
 		from.Inside, from.Bit = true, inside-1
 	}
 	from.Frame = r.AtMost(1 << 30)
-	from.Window = d.literals.Take(uint64(r.AtMost(deflate.WindowSize)))
-	limits := deflate.Limits{Until: r.AtMost(maxStretchBytes), Content: r.AtMost(baseContent), Recipe: true}
+	from.Window = d.literals.Take(uint64(r.AtMost(boundsOf(from.Layout).window)))
+	limits := deflate.Limits{Until: r.AtMost(maxStretchBytes), Content: r.AtMost(most)}
 	if r.Bad {
 		return nil
 	}
 	if d.data, err = join(ctx, d.src, d.data[:0], names, maxStretchBytes); err != nil {
 		return err
 	}
-	d.old.Open(d.data[min(skip, len(d.data)):], from, limits)
-	d.guide.Add(&d.old)
-	d.base = append(d.base, d.old.Content[len(from.Window):]...)
+	d.extendBase(d.data[min(skip, len(d.data)):], from, limits)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 )
 
 var (
@@ -26,6 +27,8 @@ type Order struct {
 	Wanted map[chunk.Name]bool
 	// Thorough also opens the new stretches of a file that resembles its old version elsewhere. They gain only under the strong coder.
 	Thorough bool
+	// Encoders are those of zstd that the receiver has too. Without any, no file of that format is opened, nor used as a base.
+	Encoders []zstandard.Encoder
 }
 
 // encoder gathers an Opened.
@@ -36,13 +39,12 @@ type encoder struct {
 	// route is that of the span in work. Its From moves on.
 	route Route
 	out   Opened
-	work  int
 }
 
 // Encode returns as many of the wanted chunks as it can in their opened form, and removes them from Wanted.
 // It leaves out what has no likeness to an old version, and what it can't read or finish before ctx ends.
 func (o *Opener) Encode(ctx context.Context, src Source, order Order) Opened {
-	e := encoder{workspace: takeWorkspace(), Order: order, src: src}
+	e := encoder{workspace: takeWorkspace(order.Encoders), Order: order, src: src}
 	defer e.release()
 	plain := 0
 	for i, span := range order.Spans {
@@ -50,7 +52,8 @@ func (o *Opener) Encode(ctx context.Context, src Source, order Order) Opened {
 		if e.route, surveyed = order.Routes[i]; !surveyed {
 			e.route, _ = o.Survey(ctx, src, span)
 		}
-		if e.route.From.Layout == deflate.Plain {
+		zstd := e.route.From.Layout == Zstd || len(e.route.Points) > 0 && e.route.Points[0].Layout == Zstd
+		if e.route.From.Layout == deflate.Plain || zstd && len(order.Encoders) == 0 {
 			continue
 		}
 		var run []manifest.Span
@@ -83,23 +86,28 @@ func (e *encoder) run(ctx context.Context, f File, run []manifest.Span) (rest []
 	covered, stop := int64(run[0].Offset), end(run[len(run)-1])
 	r, before := reader{Source: e.src, file: f}, e.out
 	from, err := e.approach(ctx, &r, e.route.From, target{offset: covered})
+	piece, bounds := e.piece.of(from.Layout), boundsOf(from.Layout)
 	for err == nil && covered < stop {
-		until := int(min(pieceBytes, stop-from.Offset))
+		until := int(min(int64(bounds.pieceBytes), stop-from.Offset))
 		var data []byte
-		if data, err = r.read(ctx, from.Offset, until+from.Layout.Margin()); err != nil {
+		if data, err = r.read(ctx, from.Offset, until+piece.margin(from.Layout, toSend)); err != nil {
 			break
 		}
-		e.piece.Open(data, from, deflate.Limits{Until: until, Content: pieceContent, Recipe: true})
-		last := e.out
-		if err = e.addPiece(ctx, from, int(min(covered-from.Offset, int64(e.piece.Size))), int(stop-covered)); err != nil {
-			e.out = last
-			break
+		piece.open(data[:min(len(data), until+piece.margin(from.Layout, toSend))], from, deflate.Limits{Until: until, Content: bounds.pieceContent}, toSend)
+		content, size := piece.opened()
+		if err = e.spend(ctx, leastStep/16+len(content)); err == nil && from.Offset+int64(size) > covered {
+			last := e.out
+			if err = e.addPiece(ctx, data, from, int(covered-from.Offset), int(stop-covered)); err != nil {
+				e.out = last
+			}
 		}
-		e.route.From = from
-		covered, from = max(covered, from.Offset+int64(e.piece.Size)), e.piece.End()
+		if err == nil {
+			e.route.From = from
+			covered, from = max(covered, from.Offset+int64(size)), piece.end()
+		}
 	}
 	if errors.Is(err, errUnlike) {
-		e.route.From = e.piece.End()
+		e.route.From = piece.end()
 		rest = run[max(1, sort.Search(len(run), func(i int) bool { return int64(run[i].Offset) >= e.route.From.Offset })):]
 	}
 	run = run[:sort.Search(len(run), func(i int) bool { return end(run[i]) > covered })]
@@ -115,23 +123,18 @@ func (e *encoder) run(ctx context.Context, f File, run []manifest.Span) (rest []
 	return rest
 }
 
-// spend counts content that has been opened. All of a segment's is bounded, whatever the file.
-func (e *encoder) spend(ctx context.Context, content int) error {
-	if e.work += content; e.work > maxWork {
-		return errFull
-	}
-	return ctx.Err()
-}
-
 // approach returns the last point before t, given an earlier one.
 func (e *encoder) approach(ctx context.Context, r *reader, from deflate.Point, t target) (deflate.Point, error) {
 	if t.before(from) {
 		return from, ErrCorrupt
 	}
-	for {
-		limits := deflate.Limits{Until: int(min(t.offset-from.Offset, largestStep)), Content: pieceContent}
+	if from.Layout == Zstd { // A route has nearly all of its points.
+		return from, nil
+	}
+	for old := &e.old.deflate; ; {
+		limits := deflate.Limits{Until: int(min(t.offset-from.Offset, largestStep)), Content: deflateBounds.pieceContent}
 		if t.content {
-			gap := int(min(t.offset-from.Content, pieceContent))
+			gap := int(min(t.offset-from.Content, int64(limits.Content)))
 			limits = deflate.Limits{Until: min(e.bytesFor(from, gap), largestStep), Content: gap}
 		}
 		if limits.Content == 0 || limits.Until == 0 {
@@ -141,17 +144,17 @@ func (e *encoder) approach(ctx context.Context, r *reader, from deflate.Point, t
 		if err != nil {
 			return from, err
 		}
-		e.old.Open(data, from, limits)
-		if err := e.spend(ctx, leastStep/16+len(e.old.Content)); err != nil {
+		old.Open(data, from, limits)
+		if err := e.spend(ctx, leastStep/16+len(old.Content)); err != nil {
 			return from, err
 		}
-		switch next := e.old.End(); {
+		switch next := old.End(); {
 		case !t.before(next) && uint64(next.Offset) < r.file.Size:
 			from = next
 		case t.content:
-			return e.old.BeforeContent(t.offset), nil
+			return old.BeforeContent(t.offset), nil
 		default:
-			return e.old.Before(t.offset), nil
+			return old.Before(t.offset), nil
 		}
 	}
 }
@@ -166,18 +169,26 @@ func (e *encoder) bytesFor(from deflate.Point, content int) int {
 	return int(min(max(points[i].Offset-from.Offset+1, 1), int64(most)))
 }
 
-// addPiece adds e.piece, which was opened from a point, but for its first skip bytes. Of the rest, at most wanted are needed.
-func (e *encoder) addPiece(ctx context.Context, from deflate.Point, skip, wanted int) error {
-	content := e.piece.Content
-	e.number(e.piece.Size, skip, len(content))
+// addPiece adds the piece that was opened from data at a point, but for its first skip bytes. Of the rest, at most wanted are needed.
+func (e *encoder) addPiece(ctx context.Context, data []byte, from deflate.Point, skip, wanted int) error {
+	piece := e.piece.of(from.Layout)
+	content, size := piece.opened()
+	if from.Layout == Zstd {
+		e.number(otherCodec, int(from.Layout))
+	}
+	e.number(size, skip, len(content))
 	e.base = e.base[:0]
 	e.guide.Reset()
+	windows := -len(e.out.Literals)
 	start := from.Content - int64(len(from.Window))
-	if err := e.addBase(ctx, interval{start, start + int64(len(content))}); err != nil && !errors.Is(err, ErrMissing) {
+	if err := e.addBase(ctx, interval{start, start + int64(len(content))}, boundsOf(from.Layout).baseContent); err != nil && !errors.Is(err, ErrMissing) {
 		return err
 	}
 	e.number(0)
-	if err := e.spend(ctx, len(content)+len(e.base)); err != nil {
+	if windows += len(e.out.Literals); from.Layout != Zstd {
+		windows = 0 // They are mostly zeros.
+	}
+	if err := e.spend(ctx, len(e.base)); err != nil {
 		return err
 	}
 	anyway := e.Thorough && e.route.Related
@@ -186,17 +197,21 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, skip, wanted
 	}
 	var base delta.Bases
 	base.Add(e.base)
-	e.delta.Reset(&base)
-	e.delta.Add(content, func(_, _, _ int) {})
-	patch := e.delta.Patch()
+	e.patch.Reset(&base)
+	e.patch.Add(content, func(_, _, _ int) {})
+	patch := e.patch.Patch()
 	// The literals should compress as the content did. An LZ4 block spans several segments, each of which carries all of its new content.
-	needed := int64(min(wanted, e.piece.Size-skip))
-	if !anyway && 8*int64(len(patch.Literals))*int64(e.piece.Size) > 7*needed*int64(len(content)) ||
+	needed := int64(min(wanted, size-skip))
+	cost := int64(len(patch.Literals)+windows) * int64(size) / int64(max(len(content), 1))
+	if !anyway && cost > needed*7/8 || from.Layout == Zstd && cost > needed*9/8 ||
 		from.Layout == deflate.LZ4 && int64(len(patch.Literals)) > needed {
 		return errUnlike
 	}
 	e.guide.Copies, _ = patch.Apply(content, &base) // It changes no byte, and finds the copies that the receiver will.
-	recipe := e.codec.Recipe(&e.piece, &e.guide)
+	recipe, err := piece.recipe(ctx, &e.kitchen, data)
+	if err != nil {
+		return err
+	}
 	e.number(len(patch.Steps), len(patch.Literals), len(recipe))
 	e.out.Head = append(e.out.Head, recipe...)
 	e.out.Steps = append(e.out.Steps, patch.Steps...)
@@ -209,8 +224,13 @@ func (e *encoder) addPiece(ctx context.Context, from deflate.Point, skip, wanted
 }
 
 // addBase gathers in e.base the old content that a stretch of the new resembles, and says where that is.
-func (e *encoder) addBase(ctx context.Context, within interval) error {
-	points, stretches := e.route.Points, resembled(e.route.Hits, within)
+func (e *encoder) addBase(ctx context.Context, within interval, most int) error {
+	points := e.route.Points
+	if len(points) == 0 {
+		return nil
+	}
+	old, bounds := e.old.of(points[0].Layout), boundsOf(points[0].Layout)
+	stretches := resembled(e.route.Hits, within, bounds)
 	if e.route.Whole {
 		stretches = []interval{{0, points[1].Content}}
 	}
@@ -221,7 +241,7 @@ func (e *encoder) addBase(ctx context.Context, within interval) error {
 		if e.route.Whole {
 			i = 0
 		}
-		if i < 0 || i == len(points)-1 || in.from-points[i].Content > baseContent {
+		if i < 0 || i == len(points)-1 || in.from-points[i].Content > int64(bounds.maxContent) {
 			continue
 		}
 		from := points[i]
@@ -231,27 +251,40 @@ func (e *encoder) addBase(ctx context.Context, within interval) error {
 				return err
 			}
 		}
-		size := int(min(in.to-from.Content, int64(baseContent-len(e.base)-deflate.WindowSize)))
-		if size <= 0 {
+		size := int(min(in.to-from.Content, int64(most-len(e.base)-bounds.window)))
+		if int64(size) <= in.from-from.Content {
 			continue
 		}
-		limits := deflate.Limits{Until: e.bytesFor(from, size), Content: size, Recipe: true}
-		data, err := r.read(ctx, from.Offset, limits.Until+from.Layout.Margin())
+		limits := deflate.Limits{Until: e.bytesFor(from, size), Content: size}
+		data, err := r.read(ctx, from.Offset, limits.Until+old.margin(from.Layout, asBase))
 		if err != nil {
 			return err
 		}
-		e.old.Open(data, from, limits)
-		e.base = append(e.base, e.old.Content[len(from.Window):]...)
-		e.guide.Add(&e.old)
-		e.addStretch(from, limits, r.extents)
+		e.extendBase(data, from, limits)
+		e.addStretch(old, from, limits, r.extents)
 	}
 	return nil
 }
 
-// addStretch tells the receiver how to open what e.old holds, which lies in some of these extents.
-func (e *encoder) addStretch(from deflate.Point, limits deflate.Limits, extents []manifest.Span) {
+// extendBase opens a stretch of an old file, and appends it to the base. Both ends do that alike.
+func (w *workspace) extendBase(data []byte, from deflate.Point, limits deflate.Limits) {
+	old := w.old.of(from.Layout)
+	old.open(data, from, limits, asBase)
+	content, _ := old.opened()
+	if from.Layout == Zstd { // Its window is whole, and the piece's own lies about there.
+		w.base = append(w.base, content...)
+		w.guide.Skip(len(content))
+		return
+	}
+	w.base = append(w.base, content[len(from.Window):]...)
+	w.guide.Add(&w.old.deflate.Piece)
+}
+
+// addStretch tells the receiver how to open what old holds, which lies in some of these extents.
+func (e *encoder) addStretch(old codec, from deflate.Point, limits deflate.Limits, extents []manifest.Span) {
 	const peek = 16 // bytes beyond a piece that may have decided how it ends
-	for len(extents) > 1 && int64(extents[len(extents)-1].Offset) >= from.Offset+int64(e.old.Size+peek) {
+	_, size := old.opened()
+	for len(extents) > 1 && int64(extents[len(extents)-1].Offset) >= from.Offset+int64(size+peek) {
 		extents = extents[:len(extents)-1]
 	}
 	e.number(len(extents))
@@ -263,5 +296,5 @@ func (e *encoder) addStretch(from deflate.Point, limits deflate.Limits, extents 
 		inside = 1 + from.Bit
 	}
 	e.number(int(from.Offset-int64(extents[0].Offset)), int(from.Layout), inside, from.Frame, len(from.Window), limits.Until, limits.Content)
-	e.out.Literals = append(e.out.Literals, e.old.Needed()...)
+	e.out.Literals = append(e.out.Literals, old.needed()...)
 }

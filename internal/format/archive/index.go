@@ -80,7 +80,7 @@ func (x *index) sniff(ctx context.Context, src Source) (deflate.Layout, error) {
 		if err != nil {
 			return 0, err
 		}
-		x.layout.Store(1 + int32(deflate.Sniff(head)))
+		x.layout.Store(1 + int32(Sniff(head)))
 	}
 	return deflate.Layout(x.layout.Load() - 1), nil
 }
@@ -159,9 +159,15 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 		return ctx.Err()
 	}
 	size := int(min(max(x.file.Size/stepsPerFile, leastStep), largestStep))
-	need := size + from.Layout.Margin()
+	scratch, ok := scratches.Take()
+	if !ok {
+		scratch = new(codecs)
+	}
+	defer func() { scratches.Put(scratch, scratch.weight()) }()
+	p := scratch.of(from.Layout)
+	need := size + p.margin(from.Layout, toIndex)
 	if from.Offset > 0 && !x.reader.holds(from.Offset, need) {
-		need = max(need, readAhead+from.Layout.Margin())
+		need += readAhead - size
 	}
 	x.reader.Source, x.reader.file = src, x.file
 	data, err := x.reader.read(ctx, from.Offset, need)
@@ -169,12 +175,14 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 	if err != nil {
 		return err
 	}
-	p := takePiece()
-	defer p.release()
-	p.Open(data, from, deflate.Limits{Until: size, Content: contentPerByte * size})
-	next := step{Point: p.End()}
+	p.open(data, from, deflate.Limits{Until: size, Content: contentPerByte * size}, toIndex)
+	content, _ := p.opened()
+	next := step{Point: p.end()}
 	if next.Offset <= from.Offset {
 		return ErrCorrupt
+	}
+	if next.Layout == Zstd && next.Frame == lostFrame {
+		next.Offset = max(next.Offset, int64(x.file.Size))
 	}
 	if uint64(next.Offset) >= x.file.Size {
 		x.reader = reader{}
@@ -183,7 +191,7 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 		next.anchors = slices.DeleteFunc(slices.Clone(x.steps[i].anchors), func(a anchor) bool { return a.at < next.Content })
 		x.steps = slices.Insert(x.steps, i+1, next)
 	}
-	x.steps[i].whole, x.steps[i].anchors = true, anchorsIn(p.Content[len(from.Window):], from.Content)
+	x.steps[i].whole, x.steps[i].anchors = true, anchorsIn(content[len(from.Window):], from.Content)
 	return nil
 }
 
@@ -193,7 +201,7 @@ func (x *index) shrink() (weight int) {
 	for i := range x.steps {
 		weight += x.steps[i].weight()
 	}
-	const fewest = 8
+	const fewest = 64 // With fewer, all requests would read the file again from far before their places.
 	for int64(weight) > x.room.Load() && len(x.steps) > fewest {
 		ages := make([]int, len(x.steps))
 		for i, s := range x.steps {

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -139,17 +141,27 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 	return found
 }
 
-// Stride returns how many bytes of a file one segment should have, or zero for as many as of any other. Each segment of an opened
-// file costs some content before it in both versions, so fewer are better, while there are enough for all processors.
-func (o *Opener) Stride(ctx context.Context, src Source, file *manifest.Entry, old File) int {
-	const leastSegments = 16
-	if file.Size < 2*leastSegments<<20 {
-		return 0
+// Stride returns how many bytes of a file one segment should have, or zero for as many as of any other, and whether it seems to be of zstd.
+// Each segment of an opened file costs some content before it in both versions, so fewer are better, while there are enough for all processors.
+func (o *Opener) Stride(ctx context.Context, src Source, file *manifest.Entry, old File) (stride int, zstd bool) {
+	const leastSegments, zstdStride = 16, maxPlain - 2*chunk.MaxSize
+	extension := strings.ToLower(path.Ext(file.Name))
+	layout := deflate.Plain
+	switch {
+	case extension == ".zst" || extension == ".tzst":
+		layout = Zstd
+	case file.Size >= 1<<20 && extension == "" || (File{Size: file.Size}).Long(): // A look costs a disk's seek.
+		layout, _ = o.index(old).sniff(ctx, src)
 	}
-	if layout, _ := o.index(old).sniff(ctx, src); layout == deflate.Plain {
-		return 0
+	switch {
+	case layout == Zstd && file.Size < 256<<10:
+		return 0, true
+	case layout == Zstd:
+		return int(file.Size/(file.Size/zstdStride+1) + 1), true
+	case layout == deflate.Plain || file.Size < 2*leastSegments<<20:
+		return 0, false
 	}
-	return int(min(file.Size/leastSegments, pieceBytes-pieceBytes/8))
+	return int(min(file.Size/leastSegments, uint64(deflateBounds.pieceBytes*7/8))), false
 }
 
 // Prefetch returns src with the small files of the spans in memory, and their old versions.

@@ -17,7 +17,7 @@ const (
 	// maxLikeness is how many places of a file are remembered with their old ones. Each site that fetches it is at one.
 	maxLikeness = 64
 	// maxRouteBytes bounds the windows of a route's points.
-	maxRouteBytes = 16 << 20
+	maxRouteBytes = 24 << 20
 )
 
 // Route is what only reading a file and its old version from their beginnings can tell
@@ -82,7 +82,8 @@ func (o *Opener) survey(ctx context.Context, src Source, span Span) (route Route
 		route.Related, err = x.learn(ctx, streaks(route.Hits, within))
 	}
 	if err == nil {
-		route.Points, err = old.around(ctx, src, resembled(route.Hits, within))
+		layout, _ := old.sniff(ctx, src) // If it can't be read, there are no hits.
+		route.Points, err = old.around(ctx, src, resembled(route.Hits, within, boundsOf(layout)))
 	}
 	return route, err
 }

@@ -39,12 +39,17 @@ func (g *Guide) Add(p *Piece) {
 		case fixedBlock, dynamicBlock:
 			g.add(part.tokens...)
 		case storedBlock, outside:
-			const longest = 1<<16 - 1
-			for left := part.size; left > 0; left -= longest {
-				g.add(match(min(left, longest), 2*WindowSize))
-			}
+			g.Skip(part.size)
 		default:
 		}
+	}
+}
+
+// Skip appends old content that has no tokens.
+func (g *Guide) Skip(size int) {
+	const longest = 1<<16 - 1
+	for left := size; left > 0; left -= longest {
+		g.add(match(min(left, longest), 2*WindowSize))
 	}
 }
 

@@ -212,7 +212,7 @@ func (l *Likeness) nearestInSeries(e *Entry) (best *Entry) {
 	return best
 }
 
-// unzipped returns a few old files that e, by its name, may be the result of running gzip on.
+// unzipped returns a few old files that e, by its name, may be the result of running gzip or zstd on.
 func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
 	name, ok := e.unzippedName()
 	if !ok {
@@ -228,6 +228,9 @@ func (l *Likeness) unzipped(e *Entry) (found []*Entry) {
 
 func (e *Entry) unzippedName() (string, bool) {
 	name, ok := strings.CutSuffix(e.Name, ".gz")
+	if !ok {
+		name, ok = strings.CutSuffix(e.Name, ".zst")
+	}
 	return name, ok && e.Type == File
 }
 

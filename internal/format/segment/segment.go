@@ -56,6 +56,8 @@ type Segment struct {
 	Bases []chunk.Name `cbor:"2,keyasint,omitempty"`
 	// Spans say where those chunks lie that may be of compressed files. They are no part of the ID.
 	Spans []archive.Span `cbor:"3,keyasint,omitempty"`
+	// Zstd says that some of those files seem to be of that format, so that the site that asks should name its encoders.
+	Zstd bool `cbor:"4,keyasint,omitzero"`
 }
 
 // ID returns the segment's name.
@@ -116,7 +118,8 @@ func (b *Builder) Add(name chunk.Name, size int, like []chunk.Name) {
 }
 
 // Place notes where in its file a chunk lies. A file's chunks must come in order.
-func (b *Builder) Place(item manifest.Item) {
+func (b *Builder) Place(item manifest.Item, zstd bool) {
+	b.segment.Zstd = b.segment.Zstd || zstd
 	if item.File != b.file {
 		span := archive.Span{File: archive.FileOf(item.File.Content), Offset: item.Offset}
 		for _, old := range item.File.Old {

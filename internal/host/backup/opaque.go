@@ -28,7 +28,7 @@ func packingOf(head []byte, size uint64) (p packing) {
 	if len(head) < archive.LeastSize {
 		return p
 	}
-	p.compressed = deflate.Sniff(head) != deflate.Plain
+	p.compressed = archive.Opens(head)
 	if !p.compressed && (size == 0 || size >= leastOpaque) { // A stream's size is not known yet.
 		p.opaque, p.random = deflate.Defeats(head), block.LooksRandom(head)
 	}

@@ -109,11 +109,12 @@ type diffCutter struct {
 	all, missing segment.Builder
 	// trust is the bytes of chunks that are still taken for edits, since one has ended as an old one did.
 	trust int
-	// strideOf, unless nil, gives the stride of a file: the bytes of it that go into one segment, if it will be opened.
-	strideOf func(*manifest.Versions) int
+	// strideOf, unless nil, gives the stride of a file: the bytes of it that go into one segment, if it will be opened. It also tells files of zstd.
+	strideOf func(*manifest.Versions) (int, bool)
 	// file is that of the latest chunk, and passed how much of it the segment has.
 	file           *manifest.Versions
 	stride, passed int
+	zstd           bool
 }
 
 // expected guesses what an item takes on the wire. Large chunks are edits only if the files share
@@ -143,11 +144,11 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	}
 	var ended []want
 	if !item.Node && item.File != c.file && c.strideOf != nil {
-		stride := c.strideOf(item.File)
+		stride, zstd := c.strideOf(item.File)
 		if stride > 0 || c.stride > 0 {
 			ended = c.end()
 		}
-		c.file, c.stride = item.File, stride
+		c.file, c.stride, c.zstd = item.File, stride, zstd
 	}
 	if c.stride > 0 && !item.Node && !item.Edited {
 		item.Like = nil // Compressed bytes are unlike their old ones.
@@ -156,7 +157,7 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 	add := func(b *segment.Builder) {
 		b.Add(item.Name, size, item.Like)
 		if !item.Node && archive.MayOpen(item.File.Entry) {
-			b.Place(item)
+			b.Place(item, c.zstd)
 		}
 	}
 	add(&c.all)

@@ -14,6 +14,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
 )
@@ -27,7 +28,7 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 	var turns *semaphore.Weighted
 	cost := int64(1)
 	if parsed.HasOpened() {
-		turns, cost = r.closers, buffer.Cost(1)
+		turns, cost = r.closers, openingCost(b.segment)
 	} else if len(b.segment.Bases) > 0 || parsed.Work() >= cpu.MuchWork {
 		turns = r.decoders
 	}
@@ -37,18 +38,18 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 		}
 		defer turns.Release(cost)
 	}
-	return b.decode(ctx, r.Store.Lenient, r.Store.CPU, loan)
+	return b.decode(ctx, r.Store.Lenient, r.Store.CPU, r.zstdEncoders, loan)
 }
 
 // decodeOpened returns the chunks of compressed files that a body holds.
-func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source) ([]block.Block, error) {
+func decodeOpened(ctx context.Context, parsed *segment.Body, src chunk.Source, encoders func() []zstandard.Encoder) ([]block.Block, error) {
 	var loan buffer.Loan
 	defer loan.End()
 	opened, err := parsed.Opened(&loan)
 	if err != nil || len(opened.Head) == 0 {
 		return nil, err
 	}
-	chunks, err := opened.Decode(ctx, src)
+	chunks, err := opened.Decode(ctx, src, encoders)
 	return block.BuildQuick(chunks), err
 }
 
@@ -61,7 +62,7 @@ type decodingStore interface {
 // decode returns a body's chunks in the segment's order, so that a file's
 // chunks stay together in their pack. A body that is damaged, or that lacks
 // one of the segment's names, is Invalid. The chunks are valid until loan ends.
-func (b *body) decode(ctx context.Context, st decodingStore, processors *cpu.Scheduler, loan *buffer.Loan) ([]block.Block, error) {
+func (b *body) decode(ctx context.Context, st decodingStore, processors *cpu.Scheduler, encoders func() []zstandard.Encoder, loan *buffer.Loan) ([]block.Block, error) {
 	parsed, err := segment.Parse(b.data, len(b.segment.Bases))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
@@ -81,7 +82,7 @@ func (b *body) decode(ctx context.Context, st decodingStore, processors *cpu.Sch
 	})
 	if err == nil {
 		var closed []block.Block
-		closed, err = decodeOpened(ctx, parsed, st)
+		closed, err = decodeOpened(ctx, parsed, st, encoders)
 		blocks = append(blocks, closed...)
 	}
 	for _, damage := range []error{segment.ErrCorrupt, segment.ErrNoBase, archive.ErrCorrupt, archive.ErrMissing} {

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -32,6 +33,9 @@ func (r *Replicator) OccupyOpeners() (free func()) {
 	_ = r.openers.Acquire(context.Background(), maxOpening)
 	return func() { r.openers.Release(maxOpening) }
 }
+
+// UseEncoders has the node run only those of zstd.
+func (r *Replicator) UseEncoders(encoders []zstandard.Encoder) { r.givenEncoders.Store(&encoders) }
 
 // OldEncodersAwaited reports whether work is queueing for them.
 func (r *Replicator) OldEncodersAwaited() bool { return !r.oldEncoders.TryAcquire(0) }

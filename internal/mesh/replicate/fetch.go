@@ -45,7 +45,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		}
 	}
 	if o.Effort > segment.Quick && !o.Plain && o.From.Turn < maxOpenTries && whole.MayOpen() {
-		s.Spans = whole.Spans
+		s.Spans, s.Zstd = whole.Spans, whole.Zstd
 	}
 	needed, allBases := len(s.Names), len(s.Bases) == len(whole.Bases)
 	switch {

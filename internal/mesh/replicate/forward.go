@@ -32,6 +32,11 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 		if o.Awaits && len(s.Spans) > 0 {
 			req.Awaits = &waiter{ID: o.Segment.ID()}
 		}
+		if s.Zstd && req.Segment != nil {
+			for _, e := range r.zstdEncoders() {
+				req.Encoders = append(req.Encoders, e.ID)
+			}
+		}
 		order := &importOrder{From: o.From, Request: req, Size: o.Size, Patience: o.Patience}
 		for last := turn + len(r.Group.Members()) - 1; ; turn++ {
 			if gateway := r.gateway(p, turn); gateway.ID == r.Group.Self().ID {

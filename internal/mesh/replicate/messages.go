@@ -7,6 +7,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -133,6 +134,8 @@ type segmentRequest struct {
 	PushRate int64 `cbor:"7,keyasint,omitempty"`
 	// Awaits, unless nil, allows the answer that the segment is being prepared.
 	Awaits *waiter `cbor:"8,keyasint,omitzero"`
+	// Encoders are those of zstd that the node has which will unpack the segment.
+	Encoders []zstandard.ID `cbor:"9,keyasint,omitzero"`
 	// pushed says that the sending site has made the request itself.
 	pushed bool
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 )
@@ -20,7 +21,8 @@ import (
 
 const (
 	// maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
-	maxOpening = 6
+	// One of zstd counts for zstdCost of them.
+	maxOpening, zstdCost = 6, 3
 	// maxOpenTries is how often a segment may fail before it is asked for as it is.
 	maxOpenTries = 3
 	// A request waits openWait for its files, and is then told that they are being prepared. Release 0.5
@@ -86,7 +88,10 @@ func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *s
 	for _, name := range s.Names {
 		order.Wanted[name] = true
 	}
-	cost := buffer.Cost(1)
+	if len(req.Encoders) > 0 {
+		order.Encoders = slices.DeleteFunc(slices.Clone(r.zstdEncoders()), func(e zstandard.Encoder) bool { return !slices.Contains(req.Encoders, e.ID) })
+	}
+	cost := openingCost(s)
 	if err := r.openers.Acquire(ctx, cost); err != nil {
 		return nil, err
 	}
@@ -101,6 +106,22 @@ func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *s
 		return b, err
 	}
 	return r.recoded(b) // That costs little beside the opening.
+}
+
+// openingCost returns for how many of maxOpening a segment counts.
+func openingCost(s segment.Segment) int64 {
+	if s.Zstd {
+		return min(buffer.Cost(zstdCost), maxOpening)
+	}
+	return buffer.Cost(1)
+}
+
+// zstdEncoders returns those that this node can run.
+func (r *Replicator) zstdEncoders() []zstandard.Encoder {
+	if given := r.givenEncoders.Load(); given != nil {
+		return *given
+	}
+	return zstandard.Encoders()
 }
 
 // routeOf has a span surveyed by the node of its file. If that fails, this one takes its place.
@@ -119,11 +140,11 @@ func (r *Replicator) survey(ctx context.Context, span *archive.Span) (*archive.R
 	return &route, err
 }
 
-// strideOf returns how many bytes of a file a segment should have if the file will be opened, and otherwise zero.
+// strideOf returns how many bytes of a file a segment should have if the file will be opened, and otherwise zero, and whether it is of zstd.
 // It judges by the old version, which every site that asks has.
-func (r *Replicator) strideOf(ctx context.Context, file *manifest.Versions) int {
+func (r *Replicator) strideOf(ctx context.Context, file *manifest.Versions) (stride int, zstd bool) {
 	if len(file.Old) == 0 {
-		return 0
+		return 0, false
 	}
 	return r.opener.Stride(ctx, r.source(), file.Entry, archive.FileOf(file.Old[0].Content))
 }

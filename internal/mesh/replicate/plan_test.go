@@ -49,7 +49,7 @@ func FuzzPlan(f *testing.F) {
 		if err == nil {
 			w := page.answerTo(schedule.Plan{}).Wants[0]
 			var blocks []block.Block
-			blocks, err = (&body{segment: w.Segment, data: w.Body}).decode(t.Context(), stored, cpu.NewScheduler(), nil)
+			blocks, err = (&body{segment: w.Segment, data: w.Body}).decode(t.Context(), stored, cpu.NewScheduler(), nil, nil)
 			for _, b := range blocks {
 				again, err := block.Decode(b.Encoded)
 				if err != nil || !slices.EqualFunc(again.Chunks, b.Chunks, func(x, y chunk.Chunk) bool {

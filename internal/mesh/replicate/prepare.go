@@ -21,6 +21,8 @@ type preparations struct {
 	byID map[segment.ID]*preparation
 	// kept is the weight of the bodies.
 	kept int
+	// unfinished counts those that are being made.
+	unfinished int
 }
 
 type preparation struct {
@@ -44,6 +46,9 @@ func (r *Replicator) prepare(ctx context.Context, id segment.ID, w *waiter, pati
 		work, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		p = &preparation{cancel: cancel, done: make(chan struct{})}
 		all.byID[id] = p
+		if all.unfinished++; all.unfinished > maxOpening && w != nil {
+			patience = 0 // It must queue, and waiting would only hold the link's window.
+		}
 		go func() {
 			defer cancel()
 			b, err := encode(work)
@@ -81,6 +86,7 @@ func (r *Replicator) prepared(id segment.ID, p *preparation, b *body, err error)
 	defer all.mu.Unlock()
 	p.body, p.err = b, err
 	close(p.done)
+	all.unfinished--
 	if all.byID[id] != p {
 		return
 	}

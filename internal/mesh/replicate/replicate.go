@@ -31,6 +31,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
+	"github.com/meshvault/meshvault/internal/format/zstandard"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -83,8 +84,10 @@ type Replicator struct {
 	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
 	openers, closers *semaphore.Weighted
 	opener           archive.Opener
-	preparations     preparations
-	baseCandidates   baseCandidates
+	// givenEncoders, unless nil, take the place of the machine's encoders of zstd.
+	givenEncoders  atomic.Pointer[[]zstandard.Encoder]
+	preparations   preparations
+	baseCandidates baseCandidates
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.

@@ -33,7 +33,7 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 	defer stop()
 	objects := r.newObjectBases(ctx, o)
 	defer objects.stop()
-	cut := diffCutter{strideOf: func(file *manifest.Versions) int { return r.strideOf(ctx, file) }}
+	cut := diffCutter{strideOf: func(file *manifest.Versions) (int, bool) { return r.strideOf(ctx, file) }}
 	var absent chunk.Name
 	page, names, seen := &settleResult{}, 0, 0
 	proof, err := r.Gate.Check(ctx, gate.Check{Root: o.Root, Base: o.Base, After: o.After, Found: func(item manifest.Item, held bool) error {
