@@ -12,8 +12,10 @@ import (
 var Poll = rpc.Method[PollRequest, PollResponse]{Path: "/v1/agent/poll", Allow: rpc.Hosts, MaxBytes: 512 << 10, Parks: true}
 
 const (
-	// LongestPoll is the longest that a node holds a poll. With an agent's patience it bounds what a paused node delays.
-	LongestPoll = 20 * time.Second
+	// ShortestPoll is the least that a node has an idle agent wait for, which is also how long the agent may take to notice that the node has paused.
+	ShortestPoll = 10 * time.Second
+	// LongestPoll is the most, at a node with thousands of agents. Even then a change gets past a paused node in a minute.
+	LongestPoll = 45 * time.Second
 	// AskLife is how long a request to run a job waits for an agent.
 	AskLife = 30 * time.Second
 	// MaxAgentRuns bounds PollRequest.Runs.
@@ -69,6 +71,8 @@ type PollResponse struct {
 	// Places has the host's turn in each job.
 	Places map[string]timetable.Place `cbor:",omitzero"`
 	Asks   []Ask                      `cbor:",omitzero"`
+	// Hold is what an idle agent is to ask for next.
+	Hold time.Duration `cbor:",omitzero"`
 	// Nodes are the addresses of the site's live nodes, and Sites the members of the mesh. Only a poll without Hold gets them.
 	Nodes []string    `cbor:",omitzero"`
 	Sites []SiteNodes `cbor:",omitzero"`

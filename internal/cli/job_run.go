@@ -15,8 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
-// silencePatience is how long job run waits for word from an agent. It covers the request's life at the
-// nodes, and so an agent's move from a node that has paused.
+// silencePatience is how long job run waits for word from an agent. It covers the request's life at the nodes.
 const silencePatience = api.AskLife + 2*time.Second
 
 func runJobCommand(a *app) *cobra.Command {

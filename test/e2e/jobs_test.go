@@ -268,6 +268,52 @@ func TestAJobNeverRunsTwiceAtOnce(t *testing.T) {
 	}
 }
 
+func TestAnAgentLeavesANodeThatHasPaused(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	host := w.enrolAgent(a, "web")
+	w.put("letter", "dear")
+	w.eventually("the host to be known", func() bool { return w.hosts(b)["web"].Agent })
+	for _, node := range a.Nodes {
+		node.Pause()
+		defer node.Resume()
+	}
+	w.run(b, "job", "set", "files", "--host", "web", "--path", w.source, "--every", "1h")
+	host.await("job files saved", 1)
+}
+
+func TestRunsOfAHostWithoutAnAgent(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	env, gate := []string{"MESHVAULT_PROFILE=" + w.grant("host", "add", "db")}, filepath.Join(t.TempDir(), "go")
+	backup, err := a.Place.Start(a.Command(env, "backup", "--stdin-from-command", "--", "sh", "-c", `echo rows; until test -e "$0"; do sleep 0.1; done`, gate))
+	w.check(err)
+	defer backup.Kill()
+	w.eventually("the run to be listed at the other site", func() bool { return len(w.runs(b, "--running")) == 1 })
+	w.check(os.WriteFile(gate, nil, 0o600))
+	w.check(backup.Wait())
+	w.put("letter", "dear")
+	harness.Exits(t, 1, a, env, "backup", w.source+"-typo")
+	harness.Exits(t, 3, a, env, "backup", w.source, w.source+"-typo")
+	states := func(site *mesh.Site) (all string) {
+		for _, run := range w.runs(site) {
+			all += run.State + " "
+		}
+		return all
+	}
+	if got := states(a); got != "saved failed partial " {
+		t.Errorf("the runs are %s", got)
+	}
+	if h := w.hosts(b)["db"]; h.Agent || h.Version == "" || h.LastSeen.IsZero() {
+		t.Errorf("the host is %+v", h)
+	}
+	w.eventually("the other site to list them", func() bool { return states(b) == "saved failed partial " })
+	kill(a.Nodes...)
+	if got := states(b); got != "saved failed partial " {
+		t.Errorf("without their site the runs are %s", got)
+	}
+}
+
 func TestAnAgentKeepsItsJobsAndItsNights(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]

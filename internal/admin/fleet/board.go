@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// connectedFor is how long an agent counts as connected after a poll has arrived.
-	connectedFor = api.LongestPoll + 10*time.Second
+	// pollGrace is how long an agent counts as connected after its poll was due to end.
+	pollGrace = 10 * time.Second
+	// pollsPerSecond is about the most that idle agents are to send to one node.
+	pollsPerSecond = 100
 	// maxPolls bounds a host's waiting polls. Clones and restarted agents each have one.
 	maxPolls = 4
 	// maxBegun bounds the backups of a host that are shown as running.
@@ -34,19 +36,20 @@ type board struct {
 	// asks are for patterns of hosts, the oldest first. One for a single name is with its host.
 	asks   []ask
 	asking int
+	// waitingPolls counts those of all hosts.
+	waitingPolls int
 }
 
 type host struct {
 	// seen is when its own credential was last used here, and kept what the site has stored of that.
 	seen, kept time.Time
 	version    string
-	// polled is when the last poll arrived, and runs and leaving what it said.
-	polled  time.Time
-	runs    []api.AgentRun
-	leaving bool
-	polls   []*parked
-	asks    []ask
-	begun   []begun
+	// polled is when the last poll arrived, and runs what it said. The agent counts as connected before until.
+	polled, until time.Time
+	runs          []api.AgentRun
+	polls         []*parked
+	asks          []ask
+	begun         []begun
 	// failures counts those since hour.
 	failures int
 	hour     time.Time
@@ -124,7 +127,10 @@ func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(
 	p = &parked{instance: req.Instance, wake: make(chan struct{}, 1)}
 	b.with(name, func(h *host) {
 		h.saw(req.Version)
-		h.polled, h.runs, h.leaving = h.seen, req.Runs, req.Leaving
+		h.polled, h.until, h.runs = h.seen, h.seen.Add(min(max(req.Hold, 0), api.LongestPoll)+pollGrace), req.Runs
+		if b.waitingPolls++; req.Leaving {
+			h.until = h.seen
+		}
 		for i, old := range h.polls {
 			if old.instance == p.instance || i <= len(h.polls)-maxPolls {
 				old.replaced = true
@@ -134,8 +140,18 @@ func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(
 		h.polls = append(h.polls, p)
 	})
 	return p, func() {
-		b.with(name, func(h *host) { h.polls = slices.DeleteFunc(h.polls, func(other *parked) bool { return other == p }) })
+		b.with(name, func(h *host) {
+			h.polls = slices.DeleteFunc(h.polls, func(other *parked) bool { return other == p })
+			b.waitingPolls--
+		})
 	}
+}
+
+// hold returns how long idle agents are to wait. It grows with their number, so that their cost does not.
+func (b *board) hold() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Duration(b.waitingPolls) * time.Second / pollsPerSecond
 }
 
 // post has an ask wait for the agents of some hosts. It reports whether there was room.
@@ -180,7 +196,7 @@ func (b *board) forget(r kv.Reader) {
 		h.asks = slices.DeleteFunc(h.asks, over)
 		b.asking += len(h.asks)
 		h.begun = slices.DeleteFunc(h.begun, func(backup begun) bool { return time.Since(backup.at) > pin.Lease && !pin.IsOpen(r, backup.key) })
-		if time.Since(h.polled) > connectedFor {
+		if time.Since(h.until) > api.AskLife {
 			h.runs = nil
 		}
 		if len(h.asks)+len(h.begun)+len(h.polls) == 0 && time.Since(h.seen) > 2*keepEvery && time.Since(h.hour) > time.Hour {

@@ -194,7 +194,7 @@ func (h *host) sighting(r kv.Reader, name string, q *inquiry) sighting {
 		}
 		return time.Since(t)
 	}
-	seen := sighting{Host: name, Version: h.version, Seen: age(h.seen), Polled: age(h.polled), Connected: !h.leaving && time.Since(h.polled) < connectedFor}
+	seen := sighting{Host: name, Version: h.version, Seen: age(h.seen), Polled: age(h.polled), Connected: time.Now().Before(h.until)}
 	if !q.Runs {
 		return seen
 	}

@@ -65,11 +65,11 @@ func (s *Service) catchUp(ctx context.Context) error {
 
 // complete adds to an answer what is no reason to end a poll early.
 func (s *Service) complete(ctx context.Context, book *jobs.Book, req *api.PollRequest, resp *api.PollResponse) error {
-	resp.Places = s.placesOf(book, rpc.Caller(ctx).Name)
+	resp.Places, resp.Hold = s.placesOf(book, rpc.Caller(ctx).Name), s.board.hold()
 	if req.Hold > 0 && len(resp.Changed) > 0 {
 		return s.catchUp(ctx)
 	} else if req.Hold > 0 {
-		return s.Mux.Vet(rpc.Caller(ctx))
+		return nil
 	}
 	for _, m := range s.Group.Current() {
 		resp.Nodes = append(resp.Nodes, m.Addr)

@@ -178,7 +178,7 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 func (a *agent) describe() *api.PollRequest {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: api.LongestPoll, Asks: a.state.recentAsks()}
+	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: a.link.hold, Asks: a.state.recentAsks()}
 	for _, job := range a.state.Jobs {
 		req.Jobs = append(req.Jobs, job.held())
 	}
@@ -199,6 +199,7 @@ func (a *agent) describe() *api.PollRequest {
 // take acts on a site's answer.
 func (a *agent) take(ctx context.Context, resp *api.PollResponse) {
 	defer wait.Wake(a.reconsider)
+	a.link.hold = min(max(resp.Hold, api.ShortestPoll), api.LongestPoll)
 	for name, refusal := range a.takeJobs(resp) {
 		a.Printf("job %s is refused: %v", name, refusal)
 		a.reportFailure(ctx, name, api.CauseConfig, "the agent refuses the job's new version, and keeps any earlier one: "+refusal.Error())
@@ -222,8 +223,10 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 		delete(a.asked, name)
 		delete(a.retries, name)
 	}
-	for name, job := range a.state.Jobs {
-		job.Place = resp.Places[name] // It is not worth a write of its own.
+	for name, place := range resp.Places {
+		if job := a.state.Jobs[name]; job != nil {
+			job.Place = place // It is not worth a write of its own.
+		}
 	}
 	for _, ask := range resp.Asks {
 		if job := a.state.Jobs[ask.Job]; a.state.takeAsk(ask.Key) && job != nil && job.parsed != nil && len(a.asked[ask.Job]) < api.MaxAsks {

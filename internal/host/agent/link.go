@@ -42,8 +42,9 @@ type link struct {
 	// clients are by site, for the credential of holder. They outlast a search, whose handshakes are its whole cost.
 	clients map[string]*rpc.Client
 	holder  trust.Identity
-	// node is the one that answered last.
+	// node is the one that answered last, and hold how long it wants an idle agent to wait.
 	node *node
+	hold time.Duration
 }
 
 type node struct {
@@ -177,7 +178,7 @@ func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
 // poll fails with errNews if the request is out of date before the node has answered.
 func (a *agent) poll(ctx context.Context, req *api.PollRequest) (*api.PollResponse, error) {
 	deadline := time.Now().Add(req.Hold + pollPatience)
-	if heard := a.link.node.client.Heard(a.link.node.addr).Add(api.LongestPoll + 2*pollPatience); heard.Before(deadline) {
+	if heard := a.link.node.client.Heard(a.link.node.addr).Add(a.link.hold + 2*pollPatience); heard.Before(deadline) {
 		deadline = heard // Otherwise an agent that always has news would never notice a paused node.
 	}
 	ctx, stop := context.WithDeadline(ctx, deadline)
@@ -200,7 +201,7 @@ func (a *agent) poll(ctx context.Context, req *api.PollRequest) (*api.PollRespon
 	return resp, err
 }
 
-// sayGoodbye tells how the last runs have ended. Without it the host counts as connected for half a minute more.
+// sayGoodbye tells how the last runs have ended. Without it the host counts as connected for up to a minute more.
 func (a *agent) sayGoodbye(ctx context.Context) {
 	if n := a.link.node; n != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastWords)
