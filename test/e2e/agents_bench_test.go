@@ -67,7 +67,7 @@ func BenchmarkAgents(b *testing.B) {
 		b.Logf("%s: %.2f", unit, time.Since(began).Seconds())
 	}
 	idle := func(unit string) {
-		const span = 40 * time.Second
+		const span = 45 * time.Second
 		var before []time.Duration
 		for _, node := range site.Nodes {
 			before = append(before, node.Usage().CPU)
@@ -85,6 +85,7 @@ func BenchmarkAgents(b *testing.B) {
 	set := []string{"job", "set", "files", "--host", "*", "--path", w.source, "--daily", time.Now().Add(5*time.Hour).Format("15:04") + "-" + time.Now().Add(8*time.Hour).Format("15:04")}
 	w.run(site, set...)
 
+	idle("%core/no-agents")
 	ctx, stop := context.WithCancel(w.ctx)
 	var agents sync.WaitGroup
 	defer agents.Wait()

@@ -17,7 +17,7 @@ const (
 	// pollGrace is how long an agent counts as connected after its poll was due to end.
 	pollGrace = 10 * time.Second
 	// pollsPerSecond is about the most that idle agents are to send to one node.
-	pollsPerSecond = 100
+	pollsPerSecond = 80
 	// maxPolls bounds a host's waiting polls. Clones and restarted agents each have one.
 	maxPolls = 4
 	// maxBegun bounds the backups of a host that are shown as running.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -24,6 +25,8 @@ const (
 	nextNodeAfter, firstNodes = 2 * time.Second, 3
 	// crowdPatience covers a handshake behind a whole fleet's. pollPatience is how late an answer may be afterwards.
 	crowdPatience, pollPatience = 30 * time.Second, 5 * time.Second
+	// crowdPause is how much longer a node that has accepted the connection is waited for, before another of its site is tried.
+	crowdPause = 12 * time.Second
 	// progressEvery is how often a site hears of a job that is running.
 	progressEvery = 2 * time.Second
 	// leastPoll keeps a node that answers at once from making the agent spin.
@@ -80,7 +83,7 @@ func (a *agent) keepInTouch(ctx context.Context, tried func()) {
 			a.Printf("no site answers, so the jobs go on as they are: %v", err)
 		}
 		if err != nil {
-			wait.Sleep(ctx, rand.N(2*rest))
+			wait.Sleep(ctx, rand.N(max(2*rest, a.link.hold/5))) // The hold grows with the crowd that has lost its node too.
 			rest = min(2*rest, longestRest)
 		}
 	}
@@ -88,12 +91,13 @@ func (a *agent) keepInTouch(ctx context.Context, tried func()) {
 
 // findNode greets the first node that answers, and returns how long to stay with it.
 func (a *agent) findNode(ctx context.Context) (stay time.Duration, err error) {
+	last := a.link.node
 	a.link.node = nil
 	profile, err := a.Profile()
 	if err != nil {
 		return 0, err
 	}
-	nodes, err := a.candidates(profile)
+	nodes, err := a.candidates(profile, last)
 	if err != nil {
 		return 0, err
 	}
@@ -103,7 +107,13 @@ func (a *agent) findNode(ctx context.Context) (stay time.Duration, err error) {
 	}
 	req, denied := a.describe(), make(chan error, len(nodes))
 	req.Hold = 0
+	var waiting greetings
 	first, err := wait.First(ctx, len(nodes), nextNodeAfter, func(ctx context.Context, i int) (answer, error) {
+		// A node that has taken the connection may be greeting a crowd, and so will the others of its site be.
+		if n := nodes[i]; waiting.has(n.site) && !wait.Sleep(ctx, jittered(crowdPause)) {
+			return answer{}, ctx.Err()
+		}
+		defer waiting.add(nodes[i])()
 		ctx, cancel := context.WithTimeout(ctx, crowdPatience)
 		defer cancel()
 		resp, err := api.Poll.Call(ctx, nodes[i].client, nodes[i].addr, req)
@@ -128,8 +138,26 @@ func (a *agent) findNode(ctx context.Context) (stay time.Duration, err error) {
 	return homeStay, nil
 }
 
-// candidates returns the nodes to try, in order.
-func (a *agent) candidates(profile *config.Profile) ([]*node, error) {
+// greetings are the nodes whose answer is awaited.
+type greetings struct{ nodes sync.Map }
+
+func (g *greetings) add(n *node) (remove func()) {
+	g.nodes.Store(n, nil)
+	return func() { g.nodes.Delete(n) }
+}
+
+// has reports whether one of a site's has accepted a connection.
+func (g *greetings) has(site string) bool {
+	for key := range g.nodes.Range {
+		if n := key.(*node); n.site == site && n.client.RoundTrip(n.addr) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// candidates returns the nodes to try, in order. The last that was used, if any, may have paused, and so does not come first.
+func (a *agent) candidates(profile *config.Profile, last *node) ([]*node, error) {
 	sites, err := profile.Choose(a.Site)
 	if err != nil {
 		return nil, err
@@ -145,8 +173,12 @@ func (a *agent) candidates(profile *config.Profile) ([]*node, error) {
 			l.clients[site.Name] = rpc.NewClient(profile.Credentials, rpc.Options{Site: site.Name})
 		}
 		addrs := failover.KnownNodes(profile, site)
-		for turn, i := range rand.Perm(len(addrs)) {
-			if n := (&node{site.Name, addrs[i], l.clients[site.Name]}); turn < firstNodes {
+		rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+		if last != nil && addrs[0] == last.addr {
+			slices.Reverse(addrs)
+		}
+		for turn, addr := range addrs {
+			if n := (&node{site.Name, addr, l.clients[site.Name]}); turn < firstNodes {
 				first = append(first, n)
 			} else {
 				rest = append(rest, n)
