@@ -92,9 +92,34 @@ Eight hosts backed up the same unchanged 200 MB at once, at a lone site of three
 **What can't be removed.** Only a read shows rot. So a lone site, or one of two that is cut off, must read each page that a night reuses at least once.
 For 3,000 of Halvard's hosts that is 3.3 hours if all their reads are shared, and 36 hours if none are. We have not measured where between those such a site would lie.
 
+## Three spares need no look
+
+A lone site read 1.38 times all that a night reused, or 40 to 74 hours of Halvard's spindles. Between sites, a chunk's second edit had the commit check its first version on every node: 779 MB where the night needs 94.
+
+The fault is rot on two nodes and the loss of a third. Three parity shards survive that unread. So the check passes over such packs, and over the walk too if all of the host's packs are such.
+For an unchanged 256 MiB, the twelve processes of a lone site read 371 MB before, and none now (two runs each). [Hot chunks](hot-bases.md) has the figures between sites.
+
+The spares must be there at the commit, and a look can't know that. So the check remembers what it has passed over, and the claim verifies it on the nodes that vouched. If a spare has gone, the commit looks again without that node.
+The log refuses the claim if one of those nodes records a bad shard first. A node that is slow for a moment could so start a read of hours. The check therefore asks for it again before each step of 2 GiB.
+
+**What this gives up.** Rot in one page on three nodes used to be found and mended at the commit, and now waits for the scrub. Three parity shards still cover it, but not the loss of a fourth node.
+**What it leaves.** With one of twelve nodes down, eleven packs in twelve have two spares, and a lone site reads them as before. A PUT still checks the duplicates among its own bytes.
+
+| Option that was not built | Why not |
+|---|---|
+| Read a sample, and require a recent scrub | It weakens the first promise |
+| Rebuild a rotten base from the other site's copy of the replaced chunk | The patch that maps one to the other may have rotted too |
+
+**A long backup's own packs.** These were read again after an hour, since the site could not tell them from another backup's. The log already recorded the older packs in which an upload found a chunk. It now records the later ones too,
+so any other later pack is the backup's own. A backup whose pin has lapsed, or that was resumed, goes by the hour as before.
+
+**Reading during the backup.** We had refused to trust an earlier read, because rot can come between it and the commit. But a check of hours has that gap itself, and rot just after the commit is no better.
+So beyond its first 2 GiB, a commit takes any read since its backup began. That moment is a position of the log, so no clock can widen it. Backups that overlap at all now share their reads.
+A site with no peer in reach starts on a large base as the backup begins. That would be wasted on a job that replaces all its files, so it leaves out a base that kept under half of its own parent. We counted the bytes of this in a test, and did not time it.
+
 ## Tests
 
-`TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` counts the reads, and `test/e2e/rot_test.go` has the faults. The simulation's fault `rot-and-empty-disk` finds the mutation `halt-for-one-node` at its first seed. At first 231 seeds did not: the flips seldom hit the same page twice, and the drill ran the `accept-loss` that `status` advised.
+`TestACommitChecksOnlyTheOldDataThatNoOtherSiteLists` and `TestALoneSiteReadsOnlyReusedDataThatLacksThreeSpares` count the reads, and `test/e2e/rot_test.go` has the faults. The simulation's fault `rot-and-empty-disk` finds the mutation `halt-for-one-node` at its first seed. At first 231 seeds did not: the flips seldom hit the same page twice, and the drill ran the `accept-loss` that `status` advised.
 The simulation never confirms a backup between rot and the loss of a node, so it has no mutation for the commit's check or for the scrub's order.
 
 ## An independent check
