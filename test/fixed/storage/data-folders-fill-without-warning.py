@@ -1,7 +1,6 @@
 """Each node's data folder is on flash of its own, which is 98% full. Does status say so before the site stops? CONTROL: the flash is nearly empty, and status must not warn."""
 import sys; sys.dont_write_bytecode = True
 import shutil
-import subprocess
 import time
 from disks import *
 
@@ -11,8 +10,8 @@ with cluster(sites=1, start=False) as c:
     for node in c.nodes:
         flash = c.data(0, node)
         flash.mkdir(parents=True)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", flash], check=True)
-        c.undo.callback(subprocess.run, ["umount", flash])
+        sh("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", flash)
+        c.undo.callback(sh, "umount", flash)
         c.options[0, node] = ["--disk", c.work / f"disk{node}"]
     c.start()
     c.backup(0, random_tree(c.work / "tree", files=4, size=100_000), "web")
