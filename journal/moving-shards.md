@@ -12,6 +12,10 @@ A plan now knows whether each of its targets gets a shard that some node still h
 |---|---|---|
 | Bytes that the nodes read for each that a drain, or a thirteenth node's share, moves (`TestAMoveReadsOnlyTheShardThatMoves`) | 8, by the code | 1.00 and 1.00 |
 | Bytes on the network for each, in a drain (`storage/drain-reads-whole-packs`) | 8.4 | 2.3 |
+| MB that the spindles read to move 185, in `meshvault-lab rebuild --drain --fill 1536 --slow 3` | 1,269 | 156 |
+| That drain's MB/s, and the nodes' seconds of CPU | 113, 12.2 | 131, 4.0 |
+
+The last two rows are single runs on a loaded machine. Some shards were still on flash.
 
 - **The bytes still cross the network twice,** since the node whose share the pack is fetches the shard and sends it on. Having the holder send it would halve that. It was not built: the spindles are the limit, and old nodes would need the present way as well.
 - **A move no longer authenticates the pack.** A shard that was wrong before its sums were made is copied as it is. It was no better before the move, and a read finds it as before.
