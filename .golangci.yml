@@ -30,7 +30,7 @@ linters:
   settings:
     exhaustive:
       # All types but catalog.State. The pattern language has no "not".
-      ignore-enum-types: '([^e]|[^t]e|[^a]te|[^t]ate|[^S]tate|[^.]State|[^g]\.State)$'
+      ignore-types: '([^e]|[^t]e|[^a]te|[^t]ate|[^S]tate|[^.]State|[^g]\.State)$'
     forbidigo:
       analyze-types: true
       forbid:
