@@ -36,11 +36,7 @@ func askWithin[Req, Resp any](ctx context.Context, g *Gossip, site string, patie
 
 // AwaitWitness reports whether one of the given sites has all that this one has written so far, before ctx ends.
 func (g *Gossip) AwaitWitness(ctx context.Context, sites []string) bool {
-	var last record.Dot
-	g.config.Group.Look(func(r kv.Reader) {
-		last.Log = ledger.Now(r).Log
-		last.Seq = ledger.Vector(r)[last.Log]
-	})
+	last := g.lastWritten()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var witnessed atomic.Bool
@@ -65,9 +61,20 @@ func (g *Gossip) AwaitWitness(ctx context.Context, sites []string) bool {
 	return witnessed.Load()
 }
 
+func (g *Gossip) lastWritten() (last record.Dot) {
+	g.config.Group.Look(func(r kv.Reader) {
+		last.Log = ledger.Now(r).Log
+		last.Seq = ledger.HeadOf(r, last.Log).Seq
+	})
+	return last
+}
+
 // awaitLeadersWitness goes by the leader's links, since this node may have no route to the sites.
 func (g *Gossip) awaitLeadersWitness(ctx context.Context, sites []string, at record.Dot) bool {
 	for wait.Sleep(ctx, 10*askEvery) {
+		if last := g.lastWritten(); last.Log != at.Log { // Contacts tell of the present log. Whoever has a record of that has the earlier ones.
+			at = last
+		}
 		contacts, _ := g.LeaderContacts(ctx) // There may be a leader at the next try.
 		if slices.ContainsFunc(contacts, func(c Contact) bool { return c.Up && c.Has.Has(at) && slices.Contains(sites, c.Site) }) {
 			return true

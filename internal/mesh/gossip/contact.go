@@ -29,7 +29,7 @@ type Contact struct {
 	ClockAhead time.Duration
 	// Ahead is how far the site had got, at its last answer, in the logs where this one had not.
 	Ahead record.Vector
-	// Has is how far it had then got in every log.
+	// Has is how far it had then got in this site's present log, and in those where the two differed.
 	Has record.Vector
 	// Unsealed counts its buckets that then had writes of which no record told.
 	Unsealed int `cbor:",omitzero"`

@@ -82,6 +82,13 @@ type Link struct {
 	confirmed record.Vector
 	// expected covers confirmed, and adds what this link has sent or passed over.
 	expected record.Vector
+	// have is what this site held at ownAt.
+	have  record.Vector
+	ownAt ledger.Cursor
+	// folded has the logs in which have, confirmed and expected agree, and which those therefore leave out.
+	// They are nearly all, since every election leaves a log.
+	folded   record.Vector
+	upcoming map[record.Log]ledger.Upcoming
 	// examined is a catalog version at which expected covered all of it, or zero.
 	examined uint64
 	// backlog means that the last batch was full, so there is nothing to gather.
@@ -117,7 +124,53 @@ type Exchange struct {
 
 // NewLink returns the link from a site to a peer of which nothing is known.
 func NewLink(site string) *Link {
-	return &Link{site: site, confirmed: record.Vector{}, expected: record.Vector{}, relay: map[string]bool{}}
+	return &Link{
+		site: site, confirmed: record.Vector{}, expected: record.Vector{}, have: record.Vector{}, folded: record.Vector{},
+		upcoming: map[record.Log]ledger.Upcoming{}, relay: map[string]bool{},
+	}
+}
+
+// follow brings have up to date, and returns it.
+func (l *Link) follow(r kv.Reader) record.Vector {
+	grown := ledger.ProgressSince(r, l.ownAt)
+	if grown.At.Log != l.ownAt.Log { // Under another log the site may hold less.
+		l.unfold(l.folded)
+		clear(l.have)
+		clear(l.upcoming)
+	}
+	l.unfold(grown.Have)
+	l.have.Merge(grown.Have)
+	l.ownAt = grown.At
+	return l.have
+}
+
+// fold sets aside the logs in which there is nothing to send or await. The site's present log stays, for Contact.Has.
+func (l *Link) fold() {
+	before := len(l.have)
+	for log, seq := range l.have {
+		if l.confirmed[log] == seq && l.expected[log] == seq && log != l.ownAt.Log {
+			l.folded[log] = seq
+			delete(l.have, log)
+			delete(l.confirmed, log)
+			delete(l.expected, log)
+			delete(l.upcoming, log)
+		}
+	}
+	if before > 2*len(l.have)+manyLogs { // A map that was large stays slow to go through.
+		l.have, l.confirmed, l.expected = maps.Collect(maps.All(l.have)), maps.Collect(maps.All(l.confirmed)), maps.Collect(maps.All(l.expected))
+	}
+}
+
+const manyLogs = 16
+
+// unfold takes back the logs that a vector names.
+func (l *Link) unfold(logs record.Vector) {
+	for log := range logs {
+		if seq, folded := l.folded[log]; folded {
+			l.have[log], l.confirmed[log], l.expected[log] = seq, seq, seq
+			delete(l.folded, log)
+		}
+	}
 }
 
 // Next returns the request to send now, or else nil and how long to wait before
@@ -162,10 +215,10 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 	if version == l.examined {
 		return nil
 	}
-	have := ledger.Vector(r)
+	have := l.follow(r)
 	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
 	batch, expected := ledger.Missing(r, ledger.Peer{
-		Confirmed: l.confirmed, Expected: l.expected,
+		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming,
 		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },
 	})
 	l.expected, l.backlog = expected, !expected.Covers(have)
@@ -204,7 +257,7 @@ func (l *Link) send(now time.Time, request Request) *Exchange {
 // stillLagging notes where the peer is ahead of this site, and reports whether
 // that is as it was: nothing has come in those logs, from anyone.
 func (l *Link) stillLagging(r kv.Reader, now time.Time) bool {
-	have := ledger.Vector(r)
+	have := l.follow(r)
 	lagging := l.confirmed.Beyond(have)
 	for log := range lagging {
 		lagging[log] = have[log]
@@ -224,8 +277,10 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	}
 	restarted := reply.Progress.At.Log != l.at.Log
 	if restarted {
-		l.at, l.confirmed, l.expected = reply.Progress.At, record.Vector{}, ledger.Vector(r)
+		l.unfold(l.folded)
+		l.at, l.confirmed, l.expected = reply.Progress.At, record.Vector{}, maps.Clone(l.follow(r))
 	}
+	l.unfold(reply.Progress.Have)
 	l.at.Version = max(l.at.Version, reply.Progress.At.Version)
 	l.confirmed.Merge(reply.Progress.Have)
 	l.expected.Merge(l.confirmed)
@@ -234,9 +289,8 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 	}
 
 	if restarted || !reply.Taken && x.attempt == l.attempt {
-		authors := ledger.Authors(r)
 		for log := range l.expected.Beyond(l.confirmed) {
-			l.relay[authors[log]] = true
+			l.relay[ledger.HeadOf(r, log).Site] = true
 		}
 		l.takeBack()
 	}
@@ -253,6 +307,7 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		l.lagging = nil
 	}
 	l.stillLagging(r, now)
+	l.fold()
 	switch {
 	case x.Request.Pull != nil && reply.Pulled != nil && reply.Problem == "":
 		l.laggingSince = time.Time{} // There may be more, and no one else is sending it.

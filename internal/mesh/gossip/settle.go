@@ -20,6 +20,8 @@ const settlePatience = 2500 * time.Millisecond
 type cleared struct {
 	mu      sync.Mutex
 	records record.Vector
+	// at is the moment of the catalog that records covers.
+	at ledger.Cursor
 }
 
 // awaitDisks returns once the site's own backups in a batch are settled on its disks. Otherwise the site could lose
@@ -30,9 +32,12 @@ func (g *Gossip) awaitDisks(ctx context.Context, batch *ledger.Batch) {
 	if g.config.Settle == nil || batch == nil || !slices.ContainsFunc(batch.Steps, g.isUnclearedBackup) {
 		return
 	}
-	var have record.Vector
+	g.cleared.mu.Lock()
+	since := g.cleared.at
+	g.cleared.mu.Unlock()
+	var grown ledger.Progress
 	var applied consensus.Position
-	g.config.Group.View(func(r kv.Reader, at consensus.Position) { have, applied = ledger.Vector(r), at })
+	g.config.Group.View(func(r kv.Reader, at consensus.Position) { grown, applied = ledger.ProgressSince(r, since), at })
 	timed, cancel := context.WithTimeout(ctx, settlePatience)
 	defer cancel()
 	if err := g.config.Settle(timed, applied); ctx.Err() != nil {
@@ -42,8 +47,11 @@ func (g *Gossip) awaitDisks(ctx context.Context, batch *ledger.Batch) {
 	}
 	g.cleared.mu.Lock()
 	defer g.cleared.mu.Unlock()
-	have.Merge(g.cleared.records)
-	g.cleared.records = have
+	if g.cleared.records == nil {
+		g.cleared.records = record.Vector{}
+	}
+	g.cleared.records.Merge(grown.Have)
+	g.cleared.at = grown.At
 }
 
 func (g *Gossip) isUnclearedBackup(step ledger.Step) bool {

@@ -179,11 +179,12 @@ type tx struct {
 	// before is the position of the state that it started from.
 	before  Position
 	written map[string]hotRow
+	touched touchedTables
 }
 
 func (d *disk) begin(before Position) tx {
 	batch := d.db.NewIndexedBatch()
-	return tx{reader{batch}, batch, d, &d.hot, before, map[string]hotRow{}}
+	return tx{reader{batch}, batch, d, &d.hot, before, map[string]hotRow{}, touchedTables{map[string]bool{}, map[bounds]bool{}}}
 }
 
 // commit makes the writes the state at a position.

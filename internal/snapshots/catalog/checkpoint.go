@@ -30,7 +30,7 @@ func (lg *Log) Tidy(tx kv.Tx) {
 	case lg.hasDueCovers(tx):
 		u.coversChanged = true
 	case u.History.Writing != nil:
-		u.writePage()
+		u.writePages()
 	case lg.owesAnswer(tx, &u.State):
 		u.answer()
 	case lg.wantsReview(tx, &u.State):
@@ -56,15 +56,22 @@ func (lg *Log) wantsCheckpoint(r kv.Reader, s *table.State) bool {
 	return len(members) > 0 && members[0] == lg.Site
 }
 
-// writePage appends the next record of the checkpoint that this site is writing.
-func (u *update) writePage() {
+// writePages goes on with the checkpoint that this site is writing. Each log has a page, and most have few lives or none.
+func (u *update) writePages() {
+	logs := ledger.SortedLogs(u.History.Writing)
+	for work := u.writePage(logs); work < u.limits.batch/4 && u.History.Writing != nil && kv.Format(u.tx) >= 6; {
+		work += u.writePage(logs)
+	}
+}
+
+// writePage appends the next record of the checkpoint, which spans these logs. It returns the work done, in lives.
+func (u *update) writePage(logs []record.Log) int {
 	h := &u.History
-	logs := ledger.SortedLogs(h.Writing)
 	i, _ := slices.BinarySearch(logs, h.Next.Log)
 	if i == len(logs) {
 		u.append(record.Body{Checkpoint: h.Writing})
 		h.Writing = nil
-		return
+		return 0
 	}
 	page := &record.Survivors{Log: logs[i], From: max(h.Next.Seq, 1), To: h.Writing[logs[i]]}
 	h.Next = record.Dot{Log: page.Log + 1}
@@ -83,6 +90,7 @@ func (u *update) writePage() {
 		}
 	}
 	u.append(record.Body{Survivors: page})
+	return weight + 2
 }
 
 // maxBridged bounds the ancestors of one survivor, so that a page fits in a record.
@@ -152,7 +160,7 @@ func (u *update) abandon(view *viewer, s *stored, l *life) {
 
 func (u *update) applyCheckpoint(r *record.Record) {
 	u.notePage(r)
-	u.History.Spanned.Merge(r.Body.Checkpoint)
+	ledger.Span(u.tx, &u.History, r.Body.Checkpoint)
 	u.doubtDroppedExpiries(r.At)
 	u.History.Trim, u.acknowledge = table.Records.Key(), true
 }

@@ -190,7 +190,7 @@ func (u *update) sayAgain(r *record.Record, signed record.Signed) {
 		u.revived = append(u.revived, j.ID)
 	}
 	switch {
-	case b.Survivors != nil && !u.History.Spanned.Has(r.At):
+	case b.Survivors != nil && !ledger.Spanned(u.tx, &u.History, r.At):
 		u.append(*b)
 		u.append(record.Body{Checkpoint: record.Vector{u.Log: 1}}) // No site trims until all have acknowledged the page.
 	case b.Repeats != nil && u.matters(r):

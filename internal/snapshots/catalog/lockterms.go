@@ -138,7 +138,7 @@ func (u *update) coverNewcomer(s *stored, commit *record.Record) {
 		return
 	}
 	replaying := table.LoadRebuild(u.tx).Replaying()
-	ack, open := kv.Load[members.Ack](u.tx, table.Acks.Key().Log(commit.At.Log))
+	ack, open := members.AckOf(u.tx, commit.At.Log)
 	for _, t := range terms {
 		switch {
 		case t.Start.Log == commit.At.Log || open && ack.Has(t.Start):
@@ -174,7 +174,7 @@ func (u *update) defendCovers(s *stored, expiry *record.Record) {
 	if l, _ := loadLock(u.tx, s.id); l.CoveredMillis == 0 {
 		return
 	}
-	ack, open := kv.Load[members.Ack](u.tx, table.Acks.Key().Log(expiry.At.Log))
+	ack, open := members.AckOf(u.tx, expiry.At.Log)
 	for _, t := range lockTerms(u.tx) {
 		if cover, covered := kv.Load[record.Lock](u.tx, t.covers(awaitsAcks).ID(s.id)); covered && open && ack.Has(t.Start) {
 			u.tx.Delete(t.covers(awaitsAcks).ID(s.id))

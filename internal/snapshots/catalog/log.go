@@ -12,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -115,7 +116,7 @@ func (u *update) appendSeen() {
 // store adds a record to its log, and applies it.
 func (u *update) store(a *ledger.Accepted) {
 	ledger.Store(u.tx, &u.State, a)
-	if r := a.Record; r.At.Log != u.Log && (a.OpensLog() || r.Site == u.Site) {
+	if r := a.Record; r.At.Log != u.Log && (a.OpensLog() && !u.mayAcknowledgeLater(r) || r.Site == u.Site) {
 		// Another site waits to be admitted, or this one has learnt what it said before.
 		u.acknowledge = true
 	}
@@ -123,6 +124,12 @@ func (u *update) store(a *ledger.Accepted) {
 		u.noteGap(a.Record.At.Log)
 	}
 	u.apply(a.Record)
+}
+
+// mayAcknowledgeLater reports whether the first record of a log can wait for the end of this site's replay. A history
+// has a log for every election, and each acknowledgement names them all. A log that was synced from its start waits for nobody.
+func (u *update) mayAcknowledgeLater(first *record.Record) bool {
+	return first.Body.Seen != nil && first.Body.Seen.Synced && kv.Format(u.tx) >= 6 && rebuild.LacksHistory(u.tx)
 }
 
 // apply makes the tables reflect a record. It cannot fail: a record that makes
@@ -147,7 +154,7 @@ func (u *update) apply(r *record.Record) {
 	case b.Release != nil:
 		u.applyRelease(r)
 	case b.Seen != nil:
-		members.ApplySeen(u.tx, r)
+		members.ApplySeen(u.tx, &u.State, r)
 		u.startDatedTerms() // Every log begins with such a record.
 		u.reconsider()
 	case b.Introduce != nil:

@@ -203,7 +203,7 @@ func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bo
 	if len(rows) == 0 {
 		return nil, true
 	}
-	view, agreed, have, offered := ts.viewer(r), ts.Mesh.Agreement(r), ledger.Vector(r), offeredByShape(r)
+	view, agreed, offered := ts.viewer(r), ts.Mesh.Agreement(r), offeredByShape(r)
 	add := func(s *stored, keeping []string, sum total) {
 		e := view.entry(s)
 		if e.Lost() {
@@ -220,7 +220,7 @@ func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bo
 		if sh.Trashed != trashed {
 			continue
 		}
-		if ts.divides(agreed, have, sh) {
+		if ts.divides(r, agreed, sh) {
 			return nil, false
 		}
 		for _, s := range offered[string(row.Key)] {
@@ -252,10 +252,10 @@ func offeredByShape(r kv.Reader) map[string][]*stored {
 
 // divides reports whether a site has acknowledged only part of one of its own logs that a shape names. It then stands by its word
 // on only some snapshots of that shape. That lasts from a rollback or a rebuild until the site has got the log back.
-func (ts *Tallies) divides(agreed *members.Agreement, have record.Vector, sh shape) bool {
+func (ts *Tallies) divides(r kv.Reader, agreed *members.Agreement, sh shape) bool {
 	partly := func(site string, first record.Dot, synced bool) bool {
 		return slices.ContainsFunc(agreed.Acks, func(a members.Ack) bool {
-			return a.Site == site && (a.Seen.Synced == synced || !ts.obeys(ruleSyncFirst)) && a.Has(first) && !a.Has(record.Dot{Log: first.Log, Seq: have[first.Log]})
+			return a.Site == site && (a.Seen.Synced == synced || !ts.obeys(ruleSyncFirst)) && a.Has(first) && !a.Has(record.Dot{Log: first.Log, Seq: ledger.HeadOf(r, first.Log).Seq})
 		})
 	}
 	return slices.ContainsFunc(sh.Claims, func(said claim) bool { return said.Site != ts.Site && partly(said.Site, said.Stamp.At, false) }) ||

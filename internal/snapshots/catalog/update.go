@@ -44,6 +44,7 @@ func (u *update) finish() {
 	u.restateListings()
 	u.restateVerdicts()
 	if rebuild.NoteReplay(u.tx) {
+		u.acknowledge = u.acknowledge || kv.Format(u.tx) >= 6 // See mayAcknowledgeLater.
 		u.reconsider()
 		u.giveOwedLocks()
 	}
@@ -55,6 +56,9 @@ func (u *update) finish() {
 		u.appendSeen()
 	}
 	u.admit()
+	if len(u.History.Spanned) > 0 && kv.Format(u.tx) >= 6 {
+		ledger.Span(u.tx, &u.History, nil) // It moves what an earlier release kept in this row.
+	}
 	u.State.Store(u.tx)
 	if len(u.freed) > 0 && kv.Format(u.tx) >= 5 && !rebuild.IsReplaying(u.tx) && u.Mesh.MaySpeak(u.tx) == nil {
 		for _, s := range u.freed {

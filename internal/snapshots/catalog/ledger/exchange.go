@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"maps"
+	"cmp"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -34,14 +35,16 @@ type Progress struct {
 // ProgressSince returns what has changed since an earlier answer. If that was given
 // under another log, it returns everything.
 func ProgressSince(r kv.Reader, since Cursor) Progress {
-	p := Progress{At: Now(r), Have: record.Vector{}}
+	s := table.LoadState(r)
+	p := Progress{At: Cursor{Log: s.Log, Version: s.Arrived}, Have: record.Vector{}}
 	if since == p.At {
 		return p
 	}
-	for log, head := range Heads(r) {
-		if since.Log != p.At.Log || head.Arrival > since.Version {
-			p.Have[log] = head.Seq
-		}
+	if since.Log != s.Log {
+		since.Version = 0
+	}
+	for log, head := range grownSince(r, &s, since.Version) {
+		p.Have[log] = head.Seq
 	}
 	return p
 }
@@ -78,6 +81,17 @@ type Peer struct {
 	// Hears reports whether the receiver gets a site's records by another path,
 	// so that they need not be sent. Nil sends all.
 	Hears func(site string) bool
+	// Among has how much the sender holds of the logs in which the receiver may lack records. Nil stands for all logs.
+	Among record.Vector
+	// Upcoming, unless nil, is where Missing remembers what it has read of each log for the next call.
+	Upcoming map[record.Log]Upcoming
+}
+
+// Upcoming is the record that follows a position of a log. A site that is far behind lacks thousands of
+// logs, and a batch comes from a few. Dropping records can only make the true arrival a later one.
+type Upcoming struct {
+	after, arrival uint64
+	site           string
 }
 
 // The bounds of a batch. One record may take it past maxBatchBytes. A batch is
@@ -90,71 +104,77 @@ const (
 // Missing returns the next records that a peer lacks, and what it can be
 // expected to hold once it has taken them.
 func Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
-	expected, required := record.Vector{}, record.Vector{}
+	expected, have := record.Vector{}, peer.Among
 	expected.Merge(peer.Expected)
-	required.Merge(peer.Confirmed)
-	var tails []*tail
-	for log, head := range Heads(r) {
-		if head.Seq > expected[log] {
-			t := &tail{at: record.Dot{Log: log, Seq: expected[log]}, last: head.Seq}
-			t.skip = peer.Hears != nil && peer.Hears(head.Site)
-			t.advance(r)
-			tails = append(tails, t)
-		}
+	if have == nil {
+		have = Vector(r)
 	}
+	var tails []*tail
+	for log, last := range have {
+		if last <= expected[log] {
+			continue
+		}
+		t := &tail{Upcoming: peer.Upcoming[log], log: log, last: last}
+		if t.site == "" || t.after != expected[log] {
+			t.after, t.site = expected[log], HeadOf(r, log).Site
+			t.read(r)
+		}
+		tails = append(tails, t)
+	}
+	slices.SortFunc(tails, byArrival)
 
-	batch := Batch{To: peer.Log}
-	for n, size := 0, 0; n < maxBatchRecords && size < maxBatchBytes; n++ {
-		t := earliest(tails)
-		if t == nil {
-			break
+	batch, assumed := Batch{To: peer.Log}, expected.Beyond(peer.Confirmed)
+	for n, size := 0, 0; n < maxBatchRecords && size < maxBatchBytes && len(tails) > 0; {
+		t := tails[0]
+		if tails = tails[1:]; t.record != nil {
+			if peer.Hears == nil || !peer.Hears(t.site) {
+				batch.Steps, assumed = append(batch.Steps, Step{After: assumed, Record: t.record}), nil
+				size += len(t.record)
+			} else if assumed == nil {
+				assumed = record.Vector{t.log: t.seq}
+			} else {
+				assumed[t.log] = t.seq
+			}
+			n, expected[t.log], t.after = n+1, t.seq, t.seq
 		}
-		if !t.skip {
-			step := Step{After: expected.Beyond(required), Record: t.record}
-			batch.Steps = append(batch.Steps, step)
-			size += len(t.record)
-			maps.Copy(required, step.After)
-			required[t.at.Log] = t.at.Seq
+		if t.after >= t.last {
+			delete(peer.Upcoming, t.log)
+			continue
 		}
-		expected[t.at.Log] = t.at.Seq
-		t.advance(r)
+		t.read(r)
+		i, _ := slices.BinarySearchFunc(tails, t, byArrival)
+		tails = slices.Insert(tails, i, t)
+	}
+	if peer.Upcoming != nil {
+		for _, t := range tails {
+			peer.Upcoming[t.log] = t.Upcoming
+		}
 	}
 	return batch, expected
 }
 
 // tail reads a log's records in order, passing over those that a checkpoint has dropped.
 type tail struct {
-	at      record.Dot
-	last    uint64
-	skip    bool
-	arrival uint64
-	record  record.Signed // nil at the end
+	Upcoming
+	log  record.Log
+	last uint64
+	// record is the upcoming one, or nil until it has been read, and seq its position.
+	record record.Signed
+	seq    uint64
 }
 
-func (t *tail) advance(r kv.Reader) {
-	t.record = nil
-	if t.at.Seq >= t.last {
-		return
-	}
-	t.at.Seq++
-	next := table.Records.Key().Dot(t.at)
+func (t *tail) read(r kv.Reader) {
+	t.seq = t.after + 1
+	next := table.Records.Key().Dot(record.Dot{Log: t.log, Seq: t.seq})
 	value, ok := r.Get(next)
 	if !ok {
-		found := table.Take(r.Scan(next, kv.PrefixEnd(table.Records.Key().Log(t.at.Log))), 1)[0]
-		t.at, value = table.LastDot(found.Key), found.Value
+		found := table.Take(r.Scan(next, kv.PrefixEnd(table.Records.Key().Log(t.log))), 1)[0]
+		t.seq, value = table.LastNumber(found.Key), found.Value
 	}
 	t.arrival, t.record = splitRecord(value)
 }
 
-func earliest(tails []*tail) *tail {
-	var first *tail
-	for _, t := range tails {
-		if t.record != nil && (first == nil || t.arrival < first.arrival) {
-			first = t
-		}
-	}
-	return first
-}
+func byArrival(a, b *tail) int { return cmp.Compare(a.arrival, b.arrival) }
 
 // Sifted is a batch, divided by what the receiver can do with it.
 type Sifted struct {
@@ -185,9 +205,10 @@ func Verify(keyOf Keys, r kv.Reader, steps []Step) {
 
 // Sift lets a receiver keep duplicates and premature records out of its Raft log.
 func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
-	have, sifted := Vector(r), Sifted{Authors: map[string]bool{}}
+	// taken has the logs that the steps so far would lengthen.
+	taken, sifted := record.Vector{}, Sifted{Authors: map[string]bool{}}
 	for i, step := range steps {
-		if !have.Covers(step.After) {
+		if Short(r, step.After.Beyond(taken)) > 0 {
 			sifted.Blocked = steps[i:]
 			break
 		}
@@ -199,10 +220,10 @@ func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
 			sifted.Ready = append(sifted.Ready, step) // for Receive to refuse
 			break
 		}
-		fresh := !have.Has(rec.At)
+		fresh := !taken.Has(rec.At) && rec.At.Seq > HeadOf(r, rec.At.Log).Seq
 		sifted.Authors[rec.Site] = sifted.Authors[rec.Site] || fresh
 		if fresh {
-			have[rec.At.Log] = rec.At.Seq
+			taken[rec.At.Log] = rec.At.Seq
 			if sifted.Verified == len(sifted.Ready) && (step.verified || signedByAuthor(keyOf, r, step.Record, rec)) {
 				sifted.Verified++
 			}

@@ -10,11 +10,19 @@ import (
 
 // PassedOver counts the records that the site's vector covers, and that it never got.
 func PassedOver(r kv.Reader) uint64 {
+	s := table.LoadState(r)
+	if s.Recent.Kept() {
+		return s.Recent.PassedOver
+	}
+	return passedOver(Heads(r), s.Arrived)
+}
+
+func passedOver(heads map[record.Log]Head, arrived uint64) uint64 {
 	var covered uint64
-	for _, head := range Heads(r) {
+	for _, head := range heads {
 		covered += head.Seq
 	}
-	return covered - min(covered, Version(r))
+	return covered - min(covered, arrived)
 }
 
 // After returns a batch of the records that follow a position, by log. It takes fewer if they are large.

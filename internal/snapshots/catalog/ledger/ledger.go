@@ -11,6 +11,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -59,13 +60,17 @@ func HeadOf(r kv.Reader, log record.Log) Head {
 	return head
 }
 
-// Heads returns the head of each log that this site holds.
-func Heads(r kv.Reader) map[record.Log]Head {
-	heads := map[record.Log]Head{}
-	for k, v := range table.Heads.Key().All(r) {
-		heads[record.Log(table.LastNumber(k))] = kv.Decode[Head](v)
+// Heads returns the head of each log that this site holds. There is one for every election, so everyday work does without it.
+func Heads(r kv.Reader) map[record.Log]Head { return maps.Collect(allHeads(r)) }
+
+func allHeads(r kv.Reader) iter.Seq2[record.Log, Head] {
+	return func(yield func(record.Log, Head) bool) {
+		for k, v := range table.Heads.Key().All(r) {
+			if !yield(record.Log(table.LastNumber(k)), kv.Decode[Head](v)) {
+				return
+			}
+		}
 	}
-	return heads
 }
 
 // SortedLogs returns a vector's logs in order.
@@ -84,6 +89,25 @@ func Short(r kv.Reader, of record.Vector) (records uint64) {
 		records += seq - min(seq, HeadOf(r, log).Seq)
 	}
 	return records
+}
+
+// Lacked returns the entries of a vector that this site does not hold, or nil.
+func Lacked(r kv.Reader, of record.Vector) record.Vector {
+	have := record.Vector{}
+	for log := range of {
+		have[log] = HeadOf(r, log).Seq
+	}
+	return of.Beyond(have)
+}
+
+// Holds reports whether this site holds so much of each log.
+func Holds(r kv.Reader, of iter.Seq2[record.Log, uint64]) bool {
+	for log, seq := range of {
+		if HeadOf(r, log).Seq < seq {
+			return false
+		}
+	}
+	return true
 }
 
 // Authors returns the site of each log that this site holds.

@@ -73,6 +73,7 @@ func Accept(keyOf Keys, r kv.Reader, s *table.State, signed record.Signed, verif
 // Store adds a record to its log, and counts it in s.
 func Store(tx kv.Tx, s *table.State, a *Accepted) {
 	r := a.Record
+	noteGrowth(tx, s, a)
 	s.Arrived++
 	s.Counts.Records++
 	s.Clock = max(s.Clock, r.Clock)
@@ -82,9 +83,14 @@ func Store(tx kv.Tx, s *table.State, a *Accepted) {
 }
 
 // Close marks the logs that a Seen record shows its site to have left, and returns them.
-func Close(tx kv.Tx, r *record.Record) (closed []record.Log) {
-	for _, log := range SortedLogs(r.Body.Seen.Vector) {
-		if head := HeadOf(tx, log); log != r.At.Log && head.Site == r.Site && !head.Closed {
+func Close(tx kv.Tx, s *table.State, r *record.Record) (closed []record.Log) {
+	open := s.Recent.Logs
+	if !s.Recent.Kept() {
+		open = SortedLogs(r.Body.Seen.Vector)
+	}
+	for _, log := range open {
+		_, seen := r.Body.Seen.Vector[log]
+		if head := HeadOf(tx, log); seen && log != r.At.Log && head.Site == r.Site && !head.Closed {
 			head.Closed = true
 			kv.Store(tx, table.Heads.Key().Log(log), &head)
 			closed = append(closed, log)
@@ -100,7 +106,7 @@ func Trim(tx kv.Tx, s *table.State, batch int, matters func(*record.Record) bool
 	for work := 0; len(rows) > 0 && work < 4*batch; rows = rows[1:] {
 		_, signed := splitRecord(rows[0].Value)
 		r, err := signed.Decode()
-		if err == nil && h.Spanned.Has(r.At) && r.At.Seq < HeadOf(tx, r.At.Log).Seq && !matters(r) {
+		if err == nil && Spanned(tx, h, r.At) && r.At.Seq < HeadOf(tx, r.At.Log).Seq && !matters(r) {
 			tx.Delete(rows[0].Key)
 			s.Counts.Records--
 		}

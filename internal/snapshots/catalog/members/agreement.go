@@ -19,14 +19,29 @@ type Ack struct {
 	_    struct{} `cbor:",toarray"`
 	Site string
 	At   record.Dot
-	Seen record.Seen
+	// From format 6 on, Seen has no vector, and a row of table.AckVectors has it.
+	Seen   record.Seen
+	vector table.Packed
 }
 
 // Has reports whether the log's site held a record when it last said so.
-func (a *Ack) Has(d record.Dot) bool { return a.At.Log == d.Log || a.Seen.Vector.Has(d) }
+func (a *Ack) Has(d record.Dot) bool {
+	return a.At.Log == d.Log || a.Seen.Vector.Has(d) || a.vector.Has(d)
+}
+
+// AckOf returns the acknowledgement of a log, unless that is closed.
+func AckOf(r kv.Reader, log record.Log) (Ack, bool) {
+	a, open := kv.Load[Ack](r, table.Acks.Key().Log(log))
+	return a.withVector(r), open
+}
+
+func (a Ack) withVector(r kv.Reader) Ack {
+	a.vector, _ = r.Get(table.AckVectors.Key().Log(a.At.Log))
+	return a
+}
 
 // UnsyncedAcks returns the acknowledgements of the logs that are not synced. Of
-// the others, which are nearly always all, it doesn't decode the vectors.
+// the others, which are nearly always all, it doesn't read the vectors.
 func UnsyncedAcks(r kv.Reader) (acks []Ack) {
 	type outline struct {
 		_        struct{} `cbor:",toarray"`
@@ -39,13 +54,12 @@ func UnsyncedAcks(r kv.Reader) (acks []Ack) {
 	}
 	for _, v := range table.Acks.Key().All(r) {
 		if !kv.Decode[outline](v).Seen.Synced {
-			acks = append(acks, kv.Decode[Ack](v))
+			acks = append(acks, kv.Decode[Ack](v).withVector(r))
 		}
 	}
 	return acks
 }
 
-// Agreement answers what the sites have acknowledged.
 // Agreement reads what the sites have acknowledged.
 type Agreement struct {
 	mesh  Mesh
@@ -63,7 +77,7 @@ func (mesh Mesh) Agreement(r kv.Reader) *Agreement {
 		a.present, a.lone = AllHeard(r), b.Lone
 	}
 	for _, v := range table.Acks.Key().All(r) {
-		a.Acks = append(a.Acks, kv.Decode[Ack](v))
+		a.Acks = append(a.Acks, kv.Decode[Ack](v).withVector(r))
 	}
 	return a
 }
@@ -138,13 +152,22 @@ func (a *Agreement) MayPromise(r kv.Reader, log record.Log, synced bool, excused
 }
 
 // ApplySeen makes the tables reflect a Seen record.
-func ApplySeen(tx kv.Tx, r *record.Record) {
-	for _, log := range ledger.Close(tx, r) {
-		tx.Delete(table.Acks.Key().Log(log))
+func ApplySeen(tx kv.Tx, s *table.State, r *record.Record) {
+	apart := kv.Format(tx) >= 6
+	for _, log := range ledger.Close(tx, s, r) {
+		if tx.Delete(table.Acks.Key().Log(log)); apart {
+			tx.Delete(table.AckVectors.Key().Log(log))
+		}
 	}
-	if !ledger.HeadOf(tx, r.At.Log).Closed {
-		kv.Store(tx, table.Acks.Key().Log(r.At.Log), &Ack{Site: r.Site, At: r.At, Seen: *r.Body.Seen})
+	if ledger.HeadOf(tx, r.At.Log).Closed {
+		return
 	}
+	ack := Ack{Site: r.Site, At: r.At, Seen: *r.Body.Seen}
+	if apart {
+		tx.Set(table.AckVectors.Key().Log(r.At.Log), table.Pack(ack.Seen.Vector))
+		ack.Seen.Vector = nil
+	}
+	kv.Store(tx, table.Acks.Key().Log(r.At.Log), &ack)
 }
 
 // IsLastAck reports whether a Seen record is the last of a log that is not closed.

@@ -7,7 +7,6 @@
 package rebuild
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -64,23 +63,33 @@ func IsReplaying(r kv.Reader) bool { return table.LoadRebuild(r).Replaying() || 
 // Halfway reports whether the site is Replaying, and knows that the snapshots of
 // which it has heard are only part of the story.
 func Halfway(r kv.Reader) bool {
-	return lacksHistory(r) || anyGoal(r, func(g table.Goal) bool { return g.Halfway })
+	return LacksHistory(r) || anyGoal(r, func(g table.Goal, _ table.Packed) bool { return g.Halfway })
 }
 
-// lacksHistory is halfway by the site's own evidence. Only that is passed on, or two sites would keep each other halfway.
-func lacksHistory(r kv.Reader) bool {
-	return anyGoal(r, func(g table.Goal) bool { return g.Whole && g.Eventful && ledger.Short(r, g.Have) > 0 })
+// LacksHistory is halfway by the site's own evidence. Only that is passed on, or two sites would keep each other halfway.
+func LacksHistory(r kv.Reader) bool {
+	return anyGoal(r, func(g table.Goal, have table.Packed) bool {
+		return g.Whole && g.Eventful && !ledger.Holds(r, have.All())
+	})
 }
 
 // LacksSettings reports whether the site is replaying, and has yet to get all of any site's summary.
 func LacksSettings(r kv.Reader) bool {
 	b := table.LoadRebuild(r)
-	return IsReplaying(r) && (b == nil || len(b.Summarized) == 0)
+	return IsReplaying(r) && (b == nil || len(b.Summarized)+len(b.SummarizedVector) == 0)
 }
 
-func anyGoal(r kv.Reader, test func(table.Goal) bool) bool {
+func anyGoal(r kv.Reader, test func(table.Goal, table.Packed) bool) bool {
 	b := table.LoadRebuild(r)
-	return b.Replaying() && slices.ContainsFunc(slices.Collect(maps.Values(b.Goals)), test)
+	if !b.Replaying() {
+		return false
+	}
+	for site, g := range b.Goals {
+		if test(g, b.GoalOf(site)) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayGoOnAlone reports whether GoOnAlone would have an effect.
@@ -126,13 +135,13 @@ func DeclareNew(mesh members.Mesh, w members.Writer, tx kv.Tx) error {
 }
 
 func endReplay(tx kv.Tx, b *table.Rebuild) {
-	b.Stage, b.Lone, b.Goals, b.LeastOrder = Syncing, false, nil, 0
+	b.Stage, b.Lone, b.Goals, b.GoalVectors, b.LeastOrder = Syncing, false, nil, nil, 0
 	kv.Store(tx, table.RebuildRow.Key(), b)
 }
 
 // NoteReplay ends Replaying once the site has the whole catalog of another, and reports whether it did.
 func NoteReplay(tx kv.Tx) bool {
-	ends := anyGoal(tx, func(g table.Goal) bool { return g.Whole && ledger.Short(tx, g.Have) == 0 })
+	ends := anyGoal(tx, func(g table.Goal, have table.Packed) bool { return g.Whole && ledger.Holds(tx, have.All()) })
 	if ends {
 		endReplay(tx, table.LoadRebuild(tx))
 	}

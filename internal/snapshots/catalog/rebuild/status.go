@@ -36,8 +36,8 @@ func StatusOf(mesh members.Mesh, r kv.Reader) Status {
 		b = &table.Rebuild{Stage: Replaying}
 	}
 	state := Status{Site: mesh.Site, Stage: b.Stage, RolledBack: b.RolledBack, Returned: b.Returned, Unheard: mesh.Unsynced(r)}
-	for _, g := range b.Goals {
-		state.Records = max(state.Records, ledger.Short(r, g.Have))
+	for site := range b.Goals {
+		state.Records = max(state.Records, ledger.Short(r, b.GoalOf(site).Vector()))
 	}
 	if b.Stage != Replaying {
 		state.Snapshots = table.LoadState(r).Counts.Pending

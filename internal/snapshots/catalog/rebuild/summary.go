@@ -64,7 +64,7 @@ func Inquire(mesh members.Mesh, r kv.Reader) Inquiry {
 		q.Sites = append(q.Sites, m.Site.Name)
 	}
 	if b := table.LoadRebuild(r); b != nil && b.Stage != Fetching {
-		q.Rebuilding, q.Summarized = true, b.Summarized
+		q.Rebuilding, q.Summarized = true, b.AllSummarized()
 	}
 	return q
 }
@@ -102,7 +102,7 @@ func Summarize(mesh members.Mesh, r kv.Reader, q Inquiry) *Summary {
 	s.Goal, s.Clock = q.Goal, now.Clock
 	if s.Goal == nil {
 		eventful := now.History.Lives+now.History.Gone > 0 || len(now.History.Pages) > 0
-		s.Goal = &table.Goal{Have: ledger.Vector(r), Whole: !IsReplaying(r), Eventful: eventful, Halfway: lacksHistory(r)}
+		s.Goal = &table.Goal{Have: ledger.Vector(r), Whole: !IsReplaying(r), Eventful: eventful, Halfway: LacksHistory(r)}
 	}
 	s.addSettings(r, q)
 	return s
@@ -172,20 +172,14 @@ func learnPresent(tx kv.Tx, b *table.Rebuild, s *Summary) {
 		settings.Anticipate(tx, setting.Topic, setting.Value)
 	}
 	if len(s.Next) == 0 {
-		if b.Summarized == nil {
-			b.Summarized = record.Vector{}
-		}
-		b.Summarized.Merge(s.Goal.Have)
+		b.Summarize(tx, s.Goal.Have)
 	}
 	if s.Goal.Whole {
 		b.LeastOrder = 0
 	}
 	// A goal stays where it was first set, unless its site no longer has that much.
-	if old := b.Goals[s.Site]; b.Replaying() && (!old.Whole || !s.Goal.Have.Covers(old.Have)) {
-		if b.Goals == nil {
-			b.Goals = map[string]table.Goal{}
-		}
-		b.Goals[s.Site] = *s.Goal
+	if old := b.Goals[s.Site]; b.Replaying() && (!old.Whole || !s.Goal.Have.Covers(b.GoalOf(s.Site).Vector())) {
+		b.SetGoal(tx, s.Site, *s.Goal)
 	}
 }
 

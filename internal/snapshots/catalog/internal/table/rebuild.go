@@ -41,6 +41,9 @@ type Rebuild struct {
 	Goals map[string]Goal
 	// Summarized covers the settings that summaries have brought ahead of their records.
 	Summarized record.Vector
+	// From format 6 on, GoalVectors has the Have of each Goal, and SummarizedVector has Summarized.
+	GoalVectors      map[string]Packed `cbor:",omitzero" format:"6"`
+	SummarizedVector Packed            `cbor:",omitzero" format:"6"`
 	// LeastOrder is below the Order of every commit made before the first summary.
 	LeastOrder uint64
 	// Through is the PendingSeq of the last snapshot that Fetching waits for.
@@ -64,6 +67,43 @@ func LoadRebuild(r kv.Reader) *Rebuild {
 		return &b
 	}
 	return nil
+}
+
+// GoalOf returns what a site held when it first sent its summary.
+func (b *Rebuild) GoalOf(site string) Packed {
+	if packed, ok := b.GoalVectors[site]; ok {
+		return packed
+	}
+	return Pack(b.Goals[site].Have)
+}
+
+// SetGoal stores a site's goal as the site's format has it.
+func (b *Rebuild) SetGoal(r kv.Reader, site string, g Goal) {
+	if b.Goals == nil {
+		b.Goals = map[string]Goal{}
+	}
+	if kv.Format(r) >= 6 {
+		if b.GoalVectors == nil {
+			b.GoalVectors = map[string]Packed{}
+		}
+		b.GoalVectors[site], g.Have = Pack(g.Have), nil
+	}
+	b.Goals[site] = g
+}
+
+// AllSummarized covers the settings that summaries have brought ahead of their records.
+func (b *Rebuild) AllSummarized() record.Vector {
+	all := b.SummarizedVector.Vector()
+	all.Merge(b.Summarized)
+	return all
+}
+
+// Summarize raises AllSummarized to cover a vector.
+func (b *Rebuild) Summarize(r kv.Reader, more record.Vector) {
+	b.Summarized = b.AllSummarized()
+	if b.Summarized.Merge(more); kv.Format(r) >= 6 {
+		b.Summarized, b.SummarizedVector = nil, Pack(b.Summarized)
+	}
 }
 
 // Replaying reports whether there is a rebuild, and it is at that stage.

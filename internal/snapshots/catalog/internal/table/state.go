@@ -34,7 +34,20 @@ type State struct {
 	OfBuckets Counts `cbor:",omitzero"`
 	History   History
 	Review    Review `cbor:",omitzero" format:"5"`
+	Recent    Recent `cbor:",omitzero" format:"6"`
 }
+
+// Recent spares readers the logs that were closed long ago.
+type Recent struct {
+	// Logs has every log that is not closed, and every log that has grown since State.Arrived was Since.
+	Logs  []record.Log
+	Since uint64
+	// PassedOver counts the records that the site's vector covers, and that it never got.
+	PassedOver uint64
+}
+
+// Kept reports whether a record has been stored since format 6 came on. Until then Recent says nothing.
+func (r *Recent) Kept() bool { return len(r.Logs) > 0 }
 
 // Review is the state of the passes over its records that a site makes after it has passed over some.
 type Review struct {
@@ -81,7 +94,7 @@ type History struct {
 	Next    record.Dot
 	// Pages covers every record of a checkpoint that has been applied.
 	Pages record.Vector
-	// Spanned covers the span of every complete checkpoint.
+	// Spanned covers the span of every complete checkpoint. From format 6 on, the table Spanned takes that over.
 	Spanned record.Vector
 	// Trim, if not nil, is where a pass that drops records resumes.
 	Trim []byte

@@ -18,6 +18,7 @@ const (
 const (
 	Heads   Table = 'v' // log -> Head
 	Records Table = 'j' // dot -> arrival count, signed record
+	Spanned Table = 'Y' // log -> how much of it complete checkpoints span. Format 6
 )
 
 // The tables of package settings.
@@ -37,6 +38,7 @@ const (
 	Sites      Table = 'm' // site -> Standing
 	HeardSites Table = 'x' // site -> Standing, from a summary or the configuration
 	Acks       Table = 'a' // log -> Ack, for logs that are not closed
+	AckVectors Table = 'I' // log -> the vector of its Ack, Packed. Format 6
 	IntentRow  Table = '3' // -> intent, while this site is about to retire running ones
 )
 
