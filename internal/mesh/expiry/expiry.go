@@ -63,6 +63,7 @@ type commands struct {
 	forget, undelete, hold, unhold, rescue consensus.Command[api.IDs, rpc.Empty]
 
 	tick    consensus.Command[time.Duration, rpc.Empty]
+	start   consensus.Command[startRequest, rpc.Empty]
 	release consensus.Command[releaseRequest, rpc.Empty]
 	prolong consensus.Command[[]record.Dot, rpc.Empty]
 	restate consensus.Command[[]record.Expiry, rpc.Empty]
@@ -79,6 +80,11 @@ type commands struct {
 	dropIntent, retireIntended consensus.Command[record.Key, rpc.Empty]
 }
 
+type startRequest struct {
+	Now   time.Duration
+	Lives []record.Dot
+}
+
 // releaseRequest carries the trash period, since nodes' configurations may differ.
 type releaseRequest struct {
 	Lives []record.Dot
@@ -89,7 +95,7 @@ type releaseRequest struct {
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	all := newCommands(c)
 	return []consensus.AnyCommand{
-		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
+		all.forget, all.undelete, all.hold, all.unhold, all.rescue, all.tick, all.start, all.release, all.restate, all.tidy, all.fresh, all.join, all.retire,
 		all.intend, all.dropIntent, all.retireIntended, all.tally, all.lock, all.advanceLocks, all.prolong, NoteGuest(c),
 	}
 }
@@ -136,6 +142,10 @@ func newCommands(c *catalog.Catalog) commands {
 			c.Trash.Tick(tx, *now)
 			return nil
 		}),
+		start: consensus.Command[startRequest, rpc.Empty]{Kind: "catalog.start-trash", Format: 6, Apply: func(tx kv.Tx, _ consensus.Position, req *startRequest) (*rpc.Empty, error) {
+			c.Trash.Start(tx, req.Now, req.Lives)
+			return &rpc.Empty{}, nil
+		}},
 		release: consensus.Irreversible(consensus.Change("catalog.release", func(tx kv.Tx, req *releaseRequest) error {
 			c.Trash.Release(tx, req.Lives, req.Trash)
 			return nil

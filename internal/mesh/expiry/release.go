@@ -28,6 +28,13 @@ const (
 	settleTime  = 2 * time.Second
 )
 
+// The work of a mass expiry. Other sites take each release as one record, and the last of them also frees its snapshots.
+var (
+	starting  = &consensus.Bulk{Least: 64, Most: 256}
+	releasing = &consensus.Bulk{Least: 64, Most: 128}
+	tidying   = &consensus.Bulk{Least: 1, Most: 1}
+)
+
 // Run does the leader's work whenever this node leads, until ctx ends.
 func (e *Expiry) Run(ctx context.Context) { e.config.Group.WhileLeader(ctx, e.lead) }
 
@@ -48,12 +55,15 @@ func (e *Expiry) lead(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		idle, err := e.step(ctx, now.Running)
+		idle, flows, err := e.step(ctx, now.Running)
 		if err != nil && ctx.Err() == nil {
 			e.config.Log.Warn("expiry will try again", "error", err)
 			idle = time.Second
 		}
-		// However much there is to do, it takes at most a quarter of the time.
+		if flows && err == nil { // Its entries have been paced.
+			continue
+		}
+		// Looking for work takes at most a quarter of the time.
 		if !wait.Sleep(ctx, max(breather, wait.Times(3, step, longestRest))) || !wait.Nap(ctx, idle, changed) {
 			return
 		}
@@ -61,36 +71,57 @@ func (e *Expiry) lead(ctx context.Context) {
 }
 
 // step does a batch of whatever is due, and returns how long nothing more will
-// be, unless the state changes.
-func (e *Expiry) step(ctx context.Context, now time.Duration) (time.Duration, error) {
+// be, unless the state changes. flows means that it has started or released a whole batch of lives.
+func (e *Expiry) step(ctx context.Context, now time.Duration) (idle time.Duration, flows bool, _ error) {
 	c, trash := e.config.Catalog, e.config.Trash
 	var nextTick time.Duration
 	var tallied bool
+	var unstarted []record.Dot
 	e.config.Group.Look(func(r kv.Reader) {
 		last := c.Trash.Elapsed(r)
 		nextTick, tallied = last+maxTick, c.Tallies.Tallied(r)
 		if due, waiting := c.Trash.NextTick(r, trash); waiting {
 			nextTick = min(nextTick, due, last+trash/8)
 		}
+		if nextTick <= now && kv.Format(r) >= 6 {
+			unstarted = c.Trash.Unstarted(r)
+		}
 	})
 	if nextTick <= now {
-		if _, err := e.commands.tick.Propose(ctx, e.config.Group, &now); err != nil {
-			return 0, err
+		if err := e.tick(ctx, unstarted); err != nil {
+			return 0, false, err
 		}
 	}
 	if !tallied {
 		if _, err := e.commands.tally.Propose(ctx, e.config.Group, &rpc.Empty{}); err != nil {
-			return 0, err
+			return 0, false, err
 		}
 	}
 	locksIdle, err := e.advanceLocks(ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	if found, err := e.releaseDue(ctx); found != noWork || !tallied || err != nil {
-		return 0, err
+	flows = c.Trash.FillsBatch(unstarted)
+	if found, err := e.releaseDue(ctx); found != noWork || flows || !tallied || err != nil {
+		return 0, flows || found == wholeBatch, err
 	}
-	return min(nextTick-now, locksIdle), nil
+	return min(nextTick-now, locksIdle), false, nil
+}
+
+// tick moves the catalog's clock on, and starts the trash periods of some lives.
+func (e *Expiry) tick(ctx context.Context, unstarted []record.Dot) error {
+	now, err := e.config.Clock.Now()
+	if err != nil {
+		return err
+	}
+	if len(unstarted) == 0 {
+		_, err := e.commands.tick.Propose(ctx, e.config.Group, &now.Running)
+		return err
+	}
+	return consensus.InParts(ctx, e.config.Group, starting, unstarted, func(ctx context.Context, part []record.Dot) error {
+		_, err := e.commands.start.Propose(ctx, e.config.Group, &startRequest{Now: now.Running, Lives: part})
+		return err
+	})
 }
 
 // workload is how much there was to release or tidy.
@@ -100,9 +131,8 @@ const (
 	noWork  workload = iota
 	oneStep          // which has done it all
 	backlog
+	wholeBatch // a backlog of which a whole batch has been released
 )
-
-var releasing = &consensus.Bulk{Least: 32, Most: 1000}
 
 // releaseDue releases a batch of what is due, and tidies a little.
 func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
@@ -139,15 +169,31 @@ func (e *Expiry) releaseDue(ctx context.Context) (workload, error) {
 		_, err = e.commands.restate.Propose(ctx, e.config.Group, &successors)
 	}
 	if untidy && err == nil { // Steady expiry must not hold up a checkpoint, or the end of a rebuild.
-		_, err = e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
+		err = e.tidy(ctx)
 	}
 	switch {
-	case untidy || len(orphans)+len(floor)+len(successors) > 0 || c.Trash.FillsBatch(due):
+	case len(orphans)+len(floor) == 0 && c.Trash.FillsBatch(due):
+		return wholeBatch, err
+	case untidy || len(orphans)+len(floor)+len(successors) > 0:
 		return backlog, err
 	case len(due) > 0:
 		return oneStep, err
 	}
 	return noWork, err
+}
+
+// tidySteps is how many steps of tidying follow one look at the trash.
+const tidySteps = 10
+
+func (e *Expiry) tidy(ctx context.Context) (err error) {
+	for i, untidy := 0, true; i < tidySteps && untidy && err == nil; i++ {
+		err = tidying.Step(ctx, e.config.Group, func(ctx context.Context, _ int) (int, error) {
+			_, err := e.commands.tidy.Propose(ctx, e.config.Group, &rpc.Empty{})
+			return 1, err
+		})
+		e.config.Group.Look(func(r kv.Reader) { untidy = e.config.Catalog.Log.Untidy(r) })
+	}
+	return err
 }
 
 // ReleaseNow fetches the latest from the sites that can be reached, releases
@@ -171,7 +217,7 @@ func (e *Expiry) ReleaseNow(ctx context.Context, withOthers bool) (_ []api.Holdb
 			return err
 		})
 		if behind {
-			deadline, behind = time.Now().Add(settleTime), found == backlog
+			deadline, behind = time.Now().Add(settleTime), found >= backlog
 		}
 		switch {
 		case err != nil:

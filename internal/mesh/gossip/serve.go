@@ -24,7 +24,7 @@ const (
 	maxGrace = time.Second
 )
 
-// A batch of over freshBytes is part of a backlog, which is bulk work. Its items are the bytes of its records.
+// A batch of over freshBytes is part of a backlog, which is bulk work. Its items are those of ledger.Step.Work.
 const freshBytes = 8 << 10
 
 var backlog = &consensus.Bulk{Least: freshBytes, Most: 32 << 10}
@@ -75,7 +75,7 @@ func (g *Gossip) take(ctx context.Context, batch ledger.Batch) (*Reply, error) {
 		return intake.Reply(), nil
 	}
 	receive := g.receiveBacklog
-	if sizeOf(batch.Steps) <= freshBytes {
+	if workOf(batch.Steps) <= freshBytes {
 		receive = g.receiveFresh
 	}
 	patience, giveUp := time.NewTimer(grace), time.NewTimer(maxGrace)
@@ -145,7 +145,7 @@ func (g *Gossip) receiveBacklog(ctx context.Context, intake *Intake) (problem st
 	return problem, err
 }
 
-// receivePart proposes the next part of a batch, if one is ready, and returns the bytes of its records.
+// receivePart proposes the next part of a batch, if one is ready, and returns its work.
 func (g *Gossip) receivePart(ctx context.Context, intake *Intake) (size int, problem string, err error) {
 	var part *ledger.Batch
 	if g.config.Group.Look(func(r kv.Reader) { part = intake.Next(r) }); part == nil {
@@ -161,7 +161,7 @@ func (g *Gossip) receivePart(ctx context.Context, intake *Intake) (size int, pro
 		return 0, "", err
 	}
 	intake.Stored += result.stored
-	return sizeOf(part.Steps), result.problem, nil
+	return workOf(part.Steps), result.problem, nil
 }
 
 // sizeOf returns the bytes of some steps' records.
@@ -172,13 +172,20 @@ func sizeOf(steps []ledger.Step) (size int) {
 	return size
 }
 
+func workOf(steps []ledger.Step) (work int) {
+	for i := range steps {
+		work += steps[i].Work()
+	}
+	return work
+}
+
 // Intake is a batch on its way into the receiver's catalog. It does no I/O.
 type Intake struct {
 	// Forgotten, unless nil, must be learnt before the batch that Next returned is received.
 	Forgotten *rebuild.Summary
 	// Stored counts the records that proved to be new when they were received.
 	Stored int
-	// Most, unless it is zero, is the bytes of records after which Next ends a part.
+	// Most, unless it is zero, is the work after which Next ends a part.
 	Most int
 
 	mesh members.Mesh
@@ -222,7 +229,7 @@ func (in *Intake) Next(r kv.Reader) (part *ledger.Batch) {
 func (in *Intake) nextPart(r kv.Reader) *ledger.Batch {
 	end := 0
 	for size := 0; end < len(in.rest.Steps) && (in.Most == 0 || size < in.Most); end++ {
-		size += len(in.rest.Steps[end].Record)
+		size += in.rest.Steps[end].Work()
 	}
 	sifted := ledger.Sift(members.KeyOf, r, in.rest.Steps[:end])
 	in.Forgotten = rebuild.Forgotten(in.mesh, r, sifted)

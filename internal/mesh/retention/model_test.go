@@ -163,7 +163,8 @@ func (m *model) apply() {
 	m.must(err)
 	jobs := p.planJobs(p.covering(modelDataset), p.byJob(slices.Collect(s.Snapshots.Dataset(s.Disk, "web", "d")))...)
 	going := slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired() || c.kept() })
-	m.must(s.Lives.Thin(s.Disk, thinningOf(going, ledger.Vector(s.Disk))))
+	_, err = s.Lives.Thin(s.Disk, thinningOf(going, ledger.Vector(s.Disk)))
+	m.must(err)
 	var went []*fact
 	for _, f := range m.made {
 		if e, _ := s.Snapshots.Lookup(s.Disk, f.id); !f.gone && e.Expired() {

@@ -71,8 +71,14 @@ func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	}
 }
 
-func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, rpc.Empty] {
-	return consensus.Change("catalog.displace.2", func(tx kv.Tx, t *catalog.Thinning) error { return c.Lives.Thin(tx, *t) })
+func thinCommand(c *catalog.Catalog) consensus.Command[catalog.Thinning, record.Vector] {
+	return consensus.Command[catalog.Thinning, record.Vector]{
+		Kind: "catalog.displace.2",
+		Apply: func(tx kv.Tx, _ consensus.Position, t *catalog.Thinning) (*record.Vector, error) {
+			knew, err := c.Lives.Thin(tx, *t)
+			return &knew, err
+		},
+	}
 }
 
 // page is about how many snapshots are judged under one view of the state.
@@ -124,12 +130,16 @@ func (t *Retention) thin(ctx context.Context, req *api.PlanRequest, over dataset
 		return resp, err
 	}
 	return resp, consensus.InParts(ctx, t.config.Group, thinning, due.going, func(ctx context.Context, part []*candidate) error {
-		_, err := thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, new(thinningOf(part, due.knew)))
+		recorded, err := thinCommand(t.config.Catalog).Propose(ctx, t.config.Group, new(thinningOf(part, due.knew)))
+		if err == nil {
+			due.knew = *recorded
+		}
 		return err
 	})
 }
 
-var thinning = &consensus.Bulk{Least: 16, Most: page}
+// thinning paces the expiries of a policy. Each entry has a whole vector, so none is very small.
+var thinning = &consensus.Bulk{Least: 100, Most: 200}
 
 // expiries are the snapshots that a plan lets go, in order, and the records that it knew.
 type expiries struct {
@@ -191,7 +201,9 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			}
 		}
 		slices.Reverse(going) // The oldest go first, so that no batch counts on a snapshot of an earlier one.
-		due = expiries{going, ledger.Vector(r)}
+		if len(going) > 0 {
+			due = expiries{going, ledger.Vector(r)}
+		}
 	})
 	return resp, due, err
 }

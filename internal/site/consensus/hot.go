@@ -132,7 +132,7 @@ func (t tx) Get(key []byte) ([]byte, bool) {
 		row, known = t.hot.get(key, t.before)
 	}
 	if !known {
-		value, exists := t.reader.Get(key)
+		value, exists := reader{t.disk.db}.Get(key) // The batch has nothing of it.
 		row = hotRow{value: value[:len(value):len(value)], exists: exists, since: t.before}
 		t.hot.put(string(key), row)
 	}

@@ -72,6 +72,17 @@ type limits struct {
 	events uint64
 }
 
+// maxStep is the most lives that one entry changes of its own accord, from format 6 on. Each takes up to 0.3 ms, and commits wait meanwhile.
+const maxStep = 100
+
+// step returns how many lives one entry may change of its own accord.
+func (c *rules) step(r kv.Reader) int {
+	if kv.Format(r) < 6 {
+		return c.limits.batch
+	}
+	return min(c.limits.batch, maxStep)
+}
+
 // Pins reports whether a backup, restore or transfer at this site builds on a snapshot. It must read nothing but r.
 type Pins func(r kv.Reader, id record.ID) bool
 

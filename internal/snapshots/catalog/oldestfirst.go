@@ -14,11 +14,11 @@ type lifeName struct {
 	born record.Dot
 }
 
-// ancestorsFirst returns a batch of lives that are ready: candidates, and before each the ready lives of its ancestors.
+// ancestorsFirst returns so many lives at most that are ready: candidates, and before each the ready lives of its ancestors.
 //
 // The indexes hold lives log by log. Where sites build on each other's snapshots, freeing in that order
 // has bypass link each snapshot of the other logs to its elders, which dropImpliedLinks must then undo.
-func (c *rules) ancestorsFirst(r kv.Reader, candidates iter.Seq2[*stored, *life], ready func(*stored, *life) bool) (batch []lifeName) {
+func (c *rules) ancestorsFirst(r kv.Reader, most int, candidates iter.Seq2[*stored, *life], ready func(*stored, *life) bool) (batch []lifeName) {
 	seen, deepest := map[record.Dot]bool{}, c.limits.batch // A stretch from the middle of a history will do, if it spans all logs.
 	if kv.Format(r) < 5 {
 		deepest = 0
@@ -32,7 +32,7 @@ func (c *rules) ancestorsFirst(r kv.Reader, candidates iter.Seq2[*stored, *life]
 			return
 		}
 		for _, id := range s.Up {
-			if depth == deepest || len(batch) == c.limits.batch {
+			if depth == deepest || len(batch) == most {
 				break
 			}
 			if ancestor := load(r, id); ancestor != nil {
@@ -41,12 +41,12 @@ func (c *rules) ancestorsFirst(r kv.Reader, candidates iter.Seq2[*stored, *life]
 				}
 			}
 		}
-		if len(batch) < c.limits.batch {
+		if len(batch) < most {
 			batch = append(batch, lifeName{s.id, l.Born})
 		}
 	}
 	for s, l := range candidates {
-		if visit(s, l, 0); len(batch) == c.limits.batch {
+		if visit(s, l, 0); len(batch) == most {
 			break
 		}
 	}

@@ -29,11 +29,17 @@ func (tr *Trash) Elapsed(r kv.Reader) time.Duration { return duration(table.Load
 
 // Tick moves Elapsed forward to now, and starts the trash period of a batch of
 // the expiries that have arrived since the last tick.
-func (tr *Trash) Tick(tx kv.Tx, now time.Duration) {
+func (tr *Trash) Tick(tx kv.Tx, now time.Duration) { tr.Start(tx, now, tr.toStart(tx, tr.step(tx))) }
+
+// Unstarted returns a batch of the lives whose trash period has yet to start, for Start to take in this order.
+func (tr *Trash) Unstarted(r kv.Reader) []record.Dot { return tr.toStart(r, tr.limits.batch) }
+
+// Start is Tick for some lives that Unstarted returned before now. It passes over those that have started or gone since.
+func (tr *Trash) Start(tx kv.Tx, now time.Duration, lives []record.Dot) {
 	u := tr.log.begin(tx)
 	u.State.Elapsed = max(u.State.Elapsed, nanos(now), 1)
-	for _, born := range tr.toStart(tx) {
-		u.changeLife(born, func(_ *stored, l *life) { l.Since = u.State.Elapsed })
+	for _, born := range lives {
+		u.changeLife(born, func(_ *stored, l *life) { l.Since = cmp.Or(l.Since, u.State.Elapsed) })
 	}
 	for id, since := range guests(tx) {
 		if since == 0 {
@@ -43,9 +49,9 @@ func (tr *Trash) Tick(tx kv.Tx, now time.Duration) {
 	u.finish()
 }
 
-// toStart returns a batch of the lives whose trash period has yet to start. None comes before a life
+// toStart returns so many of the lives whose trash period has yet to start. None comes before a life
 // that it has displaced, so a successor's period is the older only if its expiry arrived first. Orphaned goes by that.
-func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
+func (tr *Trash) toStart(r kv.Reader, most int) (lives []record.Dot) {
 	seen := map[record.Dot]bool{}
 	var visit func(id record.ID, born record.Dot)
 	visit = func(id record.ID, born record.Dot) {
@@ -54,7 +60,7 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 		}
 		seen[born] = true
 		for old := range displacedBy(r, id) {
-			if tr.old.Unordered || len(lives) == tr.limits.batch {
+			if tr.old.Unordered || len(lives) == most {
 				break
 			}
 			for _, l := range old.Lives {
@@ -63,7 +69,7 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 				}
 			}
 		}
-		if len(lives) < tr.limits.batch {
+		if len(lives) < most {
 			lives = append(lives, born)
 		}
 	}
@@ -71,7 +77,7 @@ func (tr *Trash) toStart(r kv.Reader) (lives []record.Dot) {
 		_, waits := r.Get(table.TrashIndex.Key().Number(0).Dot(l.Born))
 		return waits
 	}
-	for _, l := range tr.ancestorsFirst(r, livesIn(r, table.TrashIndex.Key().Number(0).All(r)), fresh) {
+	for _, l := range tr.ancestorsFirst(r, most, livesIn(r, table.TrashIndex.Key().Number(0).All(r)), fresh) {
 		visit(l.id, l.born)
 	}
 	return lives
@@ -132,7 +138,7 @@ func (tr *Trash) Due(r kv.Reader, trash time.Duration) []record.Dot {
 	isDue := func(s *stored, l *life) bool {
 		return l.expired() && !l.releasedBy(tr.Site) && tr.holdback(view, &now, s, l, trash) == ""
 	}
-	for _, l := range tr.ancestorsFirst(r, served(r, trash), isDue) {
+	for _, l := range tr.ancestorsFirst(r, tr.limits.batch, served(r, trash), isDue) {
 		due = append(due, l.born)
 	}
 	return due
@@ -320,10 +326,10 @@ func (u *update) reap() {
 		u.Reap = nil
 		return
 	}
-	from := u.Reap
-	rows := table.Take(u.tx.Scan(from, kv.PrefixEnd(table.ReleasedIndex.Key())), u.limits.batch)
+	from, most := u.Reap, u.step(u.tx)
+	rows := table.Take(u.tx.Scan(from, kv.PrefixEnd(table.ReleasedIndex.Key())), most)
 	u.Reap = nil
-	if len(rows) == u.limits.batch {
+	if len(rows) == most {
 		u.Reap = table.After(rows[len(rows)-1].Key)
 	}
 	// A snapshot's releases may date from before a rollback that took its successors. It is then Stranded.
@@ -332,8 +338,8 @@ func (u *update) reap() {
 	}
 	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
 	view := u.viewer(u.tx)
-	batch := u.ancestorsFirst(u.tx, livesIn(u.tx, each(rows)), func(s *stored, l *life) bool { return oneByOne || u.released(l) && !stranded(view, s) })
-	if !oneByOne && len(batch) == u.limits.batch { // Ancestors may have taken the place of some rows.
+	batch := u.ancestorsFirst(u.tx, most, livesIn(u.tx, each(rows)), func(s *stored, l *life) bool { return oneByOne || u.released(l) && !stranded(view, s) })
+	if !oneByOne && len(batch) == most { // Ancestors may have taken the place of some rows.
 		u.Reap = from
 	}
 	for _, released := range batch {

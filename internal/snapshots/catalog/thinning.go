@@ -27,22 +27,24 @@ type Thinning struct {
 //
 // At one site, the later is refused as Overtaken. For two sites, one that takes over from another records that as a
 // change of the policies. Whatever the other has expired without knowing of it is then judged again, before it is released.
-func (lv *Lives) Thin(tx kv.Tx, t Thinning) error {
+//
+// It returns the Knew that it has recorded, which the later parts of the same decision must have.
+func (lv *Lives) Thin(tx kv.Tx, t Thinning) (record.Vector, error) {
 	for _, id := range t.Kept {
 		if s := load(tx, id); s == nil || s.expired() {
-			return rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
+			return nil, rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
 		}
 	}
 	log := kv.Encode(table.LoadState(tx).Log)
 	if last, _ := settings.Get(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
 		current := !missesChange(tx, t.Knew)
 		if err := settings.SetKnowing(lv.log, tx, thinnerTopic, "", log, ledger.Vector(tx)); err != nil {
-			return err
+			return nil, err
 		}
 		if current { // This change is no reason to judge these expiries again.
 			t.Knew = ledger.Vector(tx)
 		}
 	}
 	lv.DisplaceKnowing(tx, t.Knew, t.Displaced)
-	return nil
+	return t.Knew, nil
 }

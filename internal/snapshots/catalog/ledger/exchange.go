@@ -69,6 +69,21 @@ type Step struct {
 	Record record.Signed
 	// verified means that the receiver has checked the signature.
 	verified bool
+	work     int
+}
+
+// lifeWork is what it costs to expire or free a life, in the bytes of commits that cost as much.
+const lifeWork = 300
+
+// Work estimates what it costs to apply the step, in bytes of commits. A release names a life in a dozen bytes.
+func (s *Step) Work() int {
+	if s.work == 0 {
+		s.work = len(s.Record)
+		if r, err := s.Record.Decode(); err == nil {
+			s.work += lifeWork * (len(r.Body.Release) + len(r.Body.Expire))
+		}
+	}
+	return s.work
 }
 
 // Peer is what a sender knows of a receiver.
