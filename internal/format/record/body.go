@@ -37,6 +37,8 @@ type Body struct {
 	Lacks []Span `cbor:"22,keyasint,omitzero" format:"5"`
 	// Repeats is a Setting or Event record that another site Lacks. It keeps its author and its clock.
 	Repeats Signed `cbor:"23,keyasint,omitzero" format:"5"`
+	// SeenMore is a Seen record of a synced log that leaves out what has not changed.
+	SeenMore *SeenMore `cbor:"24,keyasint,omitzero" format:"6"`
 
 	// Added may accompany Commit.
 	Added *Added `cbor:"16,keyasint,omitempty"`
@@ -74,7 +76,7 @@ type Revive struct {
 	Hold bool
 }
 
-// Seen acknowledges everything that the site holds. It is the first record of
+// Seen acknowledges everything that the site holds. It or a SeenMore is the first record of
 // every log, and it closes the site's other logs that Vector mentions.
 type Seen struct {
 	_      struct{} `cbor:",toarray"`
@@ -82,6 +84,15 @@ type Seen struct {
 	// Synced says that every member has acknowledged this log, so that the site
 	// has learnt whatever they held of its older ones.
 	Synced bool
+}
+
+// SeenMore stands for a Seen record that is Synced, and whose vector is that of Since, raised by Grown.
+// A whole vector names a log for every election that any site has had.
+type SeenMore struct {
+	_ struct{} `cbor:",toarray"`
+	// Since is the site's last Seen or SeenMore record. A site that has passed over that one passes over this one too.
+	Since Dot
+	Grown Vector
 }
 
 // Site is how to reach a site and check its records.

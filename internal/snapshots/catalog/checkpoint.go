@@ -198,8 +198,9 @@ func (u *update) matters(r *record.Record) bool {
 		})
 	case b.Verdicts != nil:
 		return slices.ContainsFunc(b.Verdicts, func(j record.Judgement) bool { return load(u.tx, j.ID) != nil })
-	case b.Seen != nil:
-		return members.IsLastAck(u.tx, r)
+	case b.Seen != nil, b.SeenMore != nil:
+		// Each member has answered the checkpoint with a whole Seen. The last word of a retired site may build on its earlier ones.
+		return members.IsLastAck(u.tx, r) || kv.Format(u.tx) >= 6 && u.retired(r.Site)
 	case b.Setting != nil:
 		return settings.InEffect(u.tx, r)
 	case b.Event != nil:

@@ -31,6 +31,7 @@ func (lg *Log) Open(tx kv.Tx, nonce [16]byte) {
 	u := lg.begin(tx)
 	u.Synced = false
 	u.openLog(nonce[:])
+	u.appendSeen()
 	u.finish()
 }
 
@@ -41,13 +42,14 @@ func (lg *Log) Open(tx kv.Tx, nonce [16]byte) {
 func (lg *Log) Continue(tx kv.Tx, term uint64) {
 	u := lg.begin(tx)
 	seed := sha256.Sum256(table.Heads.Key().Log(u.Log).Number(term))
+	last := u.Log
 	u.openLog(seed[:])
+	u.appendSeenMore(last)
 	u.finish()
 }
 
 func (u *update) openLog(random []byte) {
 	u.Log, u.History.Writing = ledger.UnusedLog(u.tx, random), nil
-	u.appendSeen()
 }
 
 // Receive takes a batch's records, as far as it holds what they must come
@@ -110,15 +112,31 @@ func (u *update) appendSeen() {
 		return // It would close the log of the site's present machines.
 	}
 	u.append(record.Body{Seen: &record.Seen{Vector: ledger.Vector(u.tx), Synced: u.Synced}})
-	u.acknowledge = false
+	u.acknowledge, u.elected = false, false
+}
+
+// appendSeenMore is appendSeen for an election. If it can, it names only the logs that have grown since the last acknowledgement in a log of this site.
+func (u *update) appendSeenMore(log record.Log) {
+	last, open := kv.Load[members.Ack](u.tx, table.Acks.Key().Log(log))
+	arrival := ledger.Arrival(u.tx, last.At)
+	if !open || !last.Seen.Synced || arrival == 0 || !u.Synced || formats.BetweenSites(u.tx) < 6 || ledger.Superseded(u.tx) {
+		u.appendSeen()
+		return
+	}
+	u.append(record.Body{SeenMore: &record.SeenMore{Since: last.At, Grown: ledger.Grown(u.tx, &u.State, arrival-1)}})
+	u.elected = false
 }
 
 // store adds a record to its log, and applies it.
 func (u *update) store(a *ledger.Accepted) {
 	ledger.Store(u.tx, &u.State, a)
-	if r := a.Record; r.At.Log != u.Log && (a.OpensLog() && !u.mayAcknowledgeLater(r) || r.Site == u.Site) {
-		// Another site waits to be admitted, or this one has learnt what it said before.
+	switch r := a.Record; {
+	case r.At.Log == u.Log:
+	case r.Site == u.Site, a.OpensLog() && !u.beginsSynced(r):
+		// This site has learnt what it said before, or another waits to be admitted.
 		u.acknowledge = true
+	case a.OpensLog() && !rebuild.LacksHistory(u.tx): // A history has a log for every election. They are acknowledged at its end.
+		u.elected = true
 	}
 	if a.FollowsGap() {
 		u.noteGap(a.Record.At.Log)
@@ -126,10 +144,9 @@ func (u *update) store(a *ledger.Accepted) {
 	u.apply(a.Record)
 }
 
-// mayAcknowledgeLater reports whether the first record of a log can wait for the end of this site's replay. A history
-// has a log for every election, and each acknowledgement names them all. A log that was synced from its start waits for nobody.
-func (u *update) mayAcknowledgeLater(first *record.Record) bool {
-	return first.Body.Seen != nil && first.Body.Seen.Synced && kv.Format(u.tx) >= 6 && rebuild.LacksHistory(u.tx)
+// beginsSynced reports whether the first record of a log shows that the log waits for nobody. Before format 6 none is taken to.
+func (u *update) beginsSynced(first *record.Record) bool {
+	return kv.Format(u.tx) >= 6 && (first.Body.SeenMore != nil || first.Body.Seen != nil && first.Body.Seen.Synced)
 }
 
 // apply makes the tables reflect a record. It cannot fail: a record that makes
@@ -154,8 +171,12 @@ func (u *update) apply(r *record.Record) {
 	case b.Release != nil:
 		u.applyRelease(r)
 	case b.Seen != nil:
-		members.ApplySeen(u.tx, &u.State, r)
+		members.ApplySeen(u.tx, r)
 		u.startDatedTerms() // Every log begins with such a record.
+		u.reconsider()
+	case b.SeenMore != nil:
+		members.ApplySeenMore(u.tx, r)
+		u.startDatedTerms()
 		u.reconsider()
 	case b.Introduce != nil:
 		if members.ApplyIntroduce(u.tx, r) {

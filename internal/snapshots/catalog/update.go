@@ -17,6 +17,8 @@ type update struct {
 	tx kv.Tx
 	// acknowledge is set when the other sites need a Seen record from this one.
 	acknowledge bool
+	// elected is set when they need one only because another site has a new leader. A SeenMore will do.
+	elected bool
 	// restate holds the snapshots of which this site must say again whether it lists them.
 	restate []record.ID
 	// revived holds those whose verdicts it must repeat.
@@ -44,7 +46,7 @@ func (u *update) finish() {
 	u.restateListings()
 	u.restateVerdicts()
 	if rebuild.NoteReplay(u.tx) {
-		u.acknowledge = u.acknowledge || kv.Format(u.tx) >= 6 // See mayAcknowledgeLater.
+		u.acknowledge = u.acknowledge || kv.Format(u.tx) >= 6 // It has put off acknowledging the logs of the history.
 		u.reconsider()
 		u.giveOwedLocks()
 	}
@@ -54,6 +56,8 @@ func (u *update) finish() {
 	u.noteSync()
 	if u.acknowledge {
 		u.appendSeen()
+	} else if u.elected {
+		u.appendSeenMore(u.Log)
 	}
 	u.admit()
 	if len(u.History.Spanned) > 0 && kv.Format(u.tx) >= 6 {

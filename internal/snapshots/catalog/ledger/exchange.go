@@ -43,9 +43,7 @@ func ProgressSince(r kv.Reader, since Cursor) Progress {
 	if since.Log != s.Log {
 		since.Version = 0
 	}
-	for log, head := range grownSince(r, &s, since.Version) {
-		p.Have[log] = head.Seq
-	}
+	p.Have = Grown(r, &s, since.Version)
 	return p
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -20,23 +19,39 @@ func noteGrowth(r kv.Reader, s *table.State, a *Accepted) {
 		if kv.Format(r) < 6 {
 			return
 		}
-		heads := Heads(r)
-		recent.Logs, recent.PassedOver = slices.Sorted(maps.Keys(heads)), passedOver(heads, s.Arrived)
+		recent.Since, recent.PassedOver = s.Arrived, passedOver(Heads(r), s.Arrived)
 	}
 	recent.PassedOver += a.Record.At.Seq - a.after.Seq - 1
-	if log := a.Record.At.Log; len(recent.Logs) > maxRecent || !slices.Contains(recent.Logs, log) {
-		recent.Logs = append(slices.DeleteFunc(recent.Logs, func(other record.Log) bool {
-			head := HeadOf(r, other)
-			if head.Closed && other != log {
-				recent.Since = max(recent.Since, head.Arrival)
-			}
-			return head.Closed || other == log
-		}), log)
+	at := slices.Index(recent.Logs, a.Record.At.Log)
+	if at >= 0 && s.Arrived%lingers != 0 {
+		return
 	}
+	var kept []record.Log
+	for i, log := range recent.Logs {
+		head := HeadOf(r, log)
+		if i == at {
+			continue
+		}
+		if head.Closed && head.Arrival+lingers < s.Arrived || len(recent.Logs)-i >= maxRecent {
+			recent.Since = max(recent.Since, head.Arrival)
+		} else {
+			kept = append(kept, log)
+		}
+	}
+	recent.Logs = append(kept, a.Record.At.Log)
 }
 
-// maxRecent is the length at which closed logs leave Recent.Logs, even if no other log enters it.
-const maxRecent = 64
+// A closed log lingers in Recent.Logs for so many records, so that the links have followed its last ones. There are maxRecent at most.
+const lingers, maxRecent = 64, 32
+
+// Grown returns how much the site holds of the logs that have grown since a Version, and s may be ahead of the stored State.
+func Grown(r kv.Reader, s *table.State, version uint64) record.Vector {
+	grown := record.Vector{}
+	for log, head := range grownSince(r, s, version) {
+		grown[log] = head.Seq
+	}
+	return grown
+}
 
 // grownSince yields the heads of the logs that have grown since a Version.
 func grownSince(r kv.Reader, s *table.State, version uint64) iter.Seq2[record.Log, Head] {

@@ -82,15 +82,10 @@ func Store(tx kv.Tx, s *table.State, a *Accepted) {
 		&Head{Site: r.Site, Seq: r.At.Seq, Hash: a.signed.Hash(), Arrival: s.Arrived, Closed: a.after.Closed})
 }
 
-// Close marks the logs that a Seen record shows its site to have left, and returns them.
-func Close(tx kv.Tx, s *table.State, r *record.Record) (closed []record.Log) {
-	open := s.Recent.Logs
-	if !s.Recent.Kept() {
-		open = SortedLogs(r.Body.Seen.Vector)
-	}
-	for _, log := range open {
-		_, seen := r.Body.Seen.Vector[log]
-		if head := HeadOf(tx, log); seen && log != r.At.Log && head.Site == r.Site && !head.Closed {
+// Close marks the logs that a record's site has left, by what it has seen, and returns them.
+func Close(tx kv.Tx, r *record.Record, seen record.Vector) (closed []record.Log) {
+	for _, log := range SortedLogs(seen) {
+		if head := HeadOf(tx, log); log != r.At.Log && head.Site == r.Site && !head.Closed {
 			head.Closed = true
 			kv.Store(tx, table.Heads.Key().Log(log), &head)
 			closed = append(closed, log)

@@ -152,9 +152,28 @@ func (a *Agreement) MayPromise(r kv.Reader, log record.Log, synced bool, excused
 }
 
 // ApplySeen makes the tables reflect a Seen record.
-func ApplySeen(tx kv.Tx, s *table.State, r *record.Record) {
+func ApplySeen(tx kv.Tx, r *record.Record) {
+	seen := *r.Body.Seen
+	if kv.Format(tx) < 6 {
+		acknowledge(tx, r, seen.Vector, Ack{Seen: seen})
+	} else {
+		acknowledge(tx, r, seen.Vector, Ack{Seen: record.Seen{Synced: seen.Synced}, vector: table.Pack(seen.Vector)})
+	}
+}
+
+// ApplySeenMore makes the tables reflect a SeenMore record. Without the record that it builds on it has no effect,
+// as if a checkpoint had dropped it too. The site that wrote it answers each checkpoint and each rollback with a whole Seen.
+func ApplySeenMore(tx kv.Tx, r *record.Record) {
+	more := r.Body.SeenMore
+	if base, open := AckOf(tx, more.Since.Log); open && base.At == more.Since && base.Site == r.Site {
+		acknowledge(tx, r, more.Grown, Ack{Seen: record.Seen{Synced: true}, vector: base.vector.Raised(base.Seen.Vector).Raised(more.Grown)})
+	}
+}
+
+// acknowledge stores a record's Ack, and closes its site's other logs that it names.
+func acknowledge(tx kv.Tx, r *record.Record, named record.Vector, ack Ack) {
 	apart := kv.Format(tx) >= 6
-	for _, log := range ledger.Close(tx, s, r) {
+	for _, log := range ledger.Close(tx, r, named) {
 		if tx.Delete(table.Acks.Key().Log(log)); apart {
 			tx.Delete(table.AckVectors.Key().Log(log))
 		}
@@ -162,12 +181,10 @@ func ApplySeen(tx kv.Tx, s *table.State, r *record.Record) {
 	if ledger.HeadOf(tx, r.At.Log).Closed {
 		return
 	}
-	ack := Ack{Site: r.Site, At: r.At, Seen: *r.Body.Seen}
-	if apart {
-		tx.Set(table.AckVectors.Key().Log(r.At.Log), table.Pack(ack.Seen.Vector))
-		ack.Seen.Vector = nil
+	ack.Site, ack.At = r.Site, r.At
+	if kv.Store(tx, table.Acks.Key().Log(r.At.Log), &ack); apart {
+		tx.Set(table.AckVectors.Key().Log(r.At.Log), ack.vector)
 	}
-	kv.Store(tx, table.Acks.Key().Log(r.At.Log), &ack)
 }
 
 // IsLastAck reports whether a Seen record is the last of a log that is not closed.

@@ -39,7 +39,7 @@ type State struct {
 
 // Recent spares readers the logs that were closed long ago.
 type Recent struct {
-	// Logs has every log that is not closed, and every log that has grown since State.Arrived was Since.
+	// Logs has every log that has grown since State.Arrived was Since.
 	Logs  []record.Log
 	Since uint64
 	// PassedOver counts the records that the site's vector covers, and that it never got.
