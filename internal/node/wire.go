@@ -158,7 +158,7 @@ func (n *node) wire() error {
 	sites := &membership.Service{Group: group, Repair: upkeep, Mesh: cat.Mesh, Credentials: creds, VetAround: reporter.VetAround}
 	sites.Serve(mux)
 	morning := report.New(report.Config{
-		Catalog: cat, Group: group, Gossip: links, Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux, Credentials: creds,
+		Catalog: cat, Group: group, Gossip: links, Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: parts.Detector.AwaitAll, Status: reporter, Mux: mux,
 		StoredBytes: func() uint64 { return chunks.Table.Summary().Bytes }, FloorGrowth: parts.Retention.FloorGrowth, Buckets: buckets.All, Failed: hosts.Failed,
 	})
 	n.run(morning.Run)

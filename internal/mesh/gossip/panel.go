@@ -93,7 +93,7 @@ func pollSite[Req, Resp any](ctx context.Context, p *Panel, site members.Member,
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	client, nodes := p.way(site)
+	client, nodes := p.Way(site)
 	replies := make(chan *Resp, len(nodes))
 	for asked, failed := 0, 0; failed < len(nodes); {
 		if asked < len(nodes) {
@@ -105,7 +105,7 @@ func pollSite[Req, Resp any](ctx context.Context, p *Panel, site members.Member,
 					replies <- nil
 					return
 				}
-				p.prefer(site.Name, addr)
+				p.Prefer(site.Name, addr)
 				replies <- reply
 			})
 		}
@@ -123,8 +123,8 @@ func pollSite[Req, Resp any](ctx context.Context, p *Panel, site members.Member,
 	return nil
 }
 
-// way returns the client for a site, and its nodes in the order in which to ask them.
-func (p *Panel) way(site members.Member) (*rpc.Client, []string) {
+// Way returns the client for a site, and its nodes in the order in which to ask them.
+func (p *Panel) Way(site members.Member) (*rpc.Client, []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.seats[site.Name]
@@ -137,7 +137,8 @@ func (p *Panel) way(site members.Member) (*rpc.Client, []string) {
 	return s.client, slices.Concat(site.Nodes[first:], site.Nodes[:first])
 }
 
-func (p *Panel) prefer(site, addr string) {
+// Prefer notes the node of a site that has answered, after a call of Way.
+func (p *Panel) Prefer(site, addr string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.seats[site].answered = addr

@@ -52,7 +52,7 @@ func serve(tb testing.TB, extra func(*catalog.Catalog) consensus.AnyCommand, sit
 			meter := usage.New(usage.Config{Space: space, Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux, Client: n.Client})
 			n.Go(meter.Run)
 			morning := report.New(report.Config{StoredBytes: func() uint64 { return 0 }, FloorGrowth: func(context.Context) (uint64, error) { return 0, nil },
-				Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds})
+				Fleet: &meter.Fleet, Unsaved: meter.Unsaved, AwaitVerdicts: func(context.Context) {}, Catalog: s.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux})
 			if s.Catalog.Site == sites[0] {
 				m.morning, m.meter = morning, meter
 			}

@@ -20,7 +20,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
-	"github.com/meshvault/meshvault/internal/trust"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -28,11 +28,10 @@ import (
 type Config struct {
 	Catalog *catalog.Catalog
 	// Group must know Commands.
-	Group       *consensus.Group
-	Gossip      *gossip.Gossip
-	Status      *status.Reporter
-	Mux         *rpc.Mux
-	Credentials *trust.Credentials
+	Group  *consensus.Group
+	Gossip *gossip.Gossip
+	Status *status.Reporter
+	Mux    *rpc.Mux
 	// Fleet is the one that the node's usage.Service has, or nil for one of the report's own.
 	Fleet *usage.Fleet
 	// Unsaved returns what each host's unfinished and freed backups have added.
@@ -54,6 +53,7 @@ type Service struct {
 	Config
 
 	figures figures
+	panel   *gossip.Panel
 	// survey is the last that was finished.
 	survey atomic.Pointer[survey]
 }
@@ -75,6 +75,7 @@ func Commands(cat *catalog.Catalog) []consensus.AnyCommand {
 // New serves the report on config.Mux.
 func New(config Config) *Service {
 	s := &Service{Config: config, figures: figures{cat: config.Catalog, fleet: cmp.Or(config.Fleet, new(usage.Fleet))}}
+	s.panel = s.Gossip.NewPanel()
 	api.Report.Handle(s.Mux, gossip.WithCatalog(s.Gossip, s.report))
 	api.Expect.Handle(s.Mux, gossip.Changing(s.Gossip, func(ctx context.Context, e *api.Expectation) (*rpc.Empty, error) {
 		return expectCommand(s.Catalog.Log).Propose(ctx, s.Group, &expecting{*e, gossip.TryOf(ctx)})
@@ -110,6 +111,9 @@ func (s *Service) Conditions(ctx context.Context, maxAge time.Duration) Conditio
 // surveySites asks the sites how they are, and finds out whose copies count.
 func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions) {
 	found := survey{asked: time.Now()}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(s.catchUp) // The answers take a round trip or more, and the hosts are judged next.
 	reports := s.askSites(ctx, sitePatience)
 	counted := s.counted(ctx, reports)
 	for _, site := range reports {
@@ -124,6 +128,17 @@ func (s *Service) surveySites(ctx context.Context) ([]api.SiteReport, Conditions
 		s.survey.Store(&found)
 	}
 	return reports, found.Conditions
+}
+
+// catchUp reads what the figures lack.
+func (s *Service) catchUp() {
+	s.Group.Look(func(r kv.Reader) {
+		if !rebuild.IsReplaying(r) {
+			s.figures.mu.Lock()
+			defer s.figures.mu.Unlock()
+			s.figures.update(r, clock.Now().UTC(), 0)
+		}
+	})
 }
 
 func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostReport) {
@@ -141,6 +156,7 @@ func (s *Service) judge(ctx context.Context, sites Conditions) (hosts *api.HostR
 
 // Run keeps the figures nearly up to date, and does the leader's work whenever this node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	defer s.panel.Close()
 	var leading sync.WaitGroup
 	defer leading.Wait()
 	leading.Go(func() { s.noteSizes(ctx) })
@@ -151,8 +167,9 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.ReportResponse, error) {
-	s.AwaitVerdicts(ctx)
-	resp, retired := s.Report(ctx), false
+	var judged sync.WaitGroup
+	judged.Go(func() { s.AwaitVerdicts(ctx) })
+	resp, retired := s.reportAfter(ctx, judged.Wait), false
 	s.Group.Look(func(r kv.Reader) { retired = s.Catalog.Mesh.LeftBehind(r) })
 	if retired { // It counts its own copies, and the members do not.
 		return nil, rpc.Errorf(rpc.Retired, "site %s is retired, so it can't report on the mesh: ask a member", s.Catalog.Site)
@@ -165,7 +182,13 @@ func (s *Service) report(ctx context.Context, req *api.ReportRequest) (*api.Repo
 
 // Report asks the sites how they are, and then judges the hosts.
 func (s *Service) Report(ctx context.Context) *api.ReportResponse {
+	return s.reportAfter(ctx, func() {})
+}
+
+// reportAfter calls await between the two.
+func (s *Service) reportAfter(ctx context.Context, await func()) *api.ReportResponse {
 	reports, sites := s.surveySites(ctx)
+	await()
 	resp := &api.ReportResponse{Site: s.Catalog.Site, Sites: reports}
 	for i := range resp.Sites {
 		site := &resp.Sites[i]

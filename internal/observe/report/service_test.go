@@ -38,7 +38,7 @@ func TestHostsAndTheReportAgreeInEachStateOfASite(t *testing.T) {
 			})
 			reporter.Serve(n.Mux)
 			service := New(Config{
-				Catalog: site.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux, Credentials: n.Creds,
+				Catalog: site.Catalog, Group: n.Group, Gossip: g, Status: reporter, Mux: n.Mux,
 				Unsaved: func(context.Context) (map[string]usage.Unlisted, error) { return map[string]usage.Unlisted{}, nil },
 			})
 			if site.Catalog.Site == "a" {

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 )
 
@@ -20,6 +21,8 @@ const (
 	sitePatience = 5 * time.Second
 	// nextNodeAfter is how long one node is waited for before another is asked as well.
 	nextNodeAfter = time.Second
+	// backlog is about as many records as a site applies in half a second.
+	backlog = 2000
 )
 
 var askStatus = rpc.Method[rpc.Empty, api.SiteStatus]{Path: "/report/1/status", Allow: rpc.MeshNodes, MaxBytes: 64}
@@ -64,34 +67,52 @@ func (s *Service) counted(ctx context.Context, reports []api.SiteReport) gossip.
 			unsure = append(unsure, site.Name)
 		}
 	}
-	maps.Copy(counted, s.Gossip.Confirm(ctx, unsure, sitePatience))
+	maps.Copy(counted, s.Gossip.Confirm(ctx, s.withoutBacklog(ctx, unsure), sitePatience))
 	return counted
+}
+
+// withoutBacklog leaves out the sites of which this one lacks so many records that a report should not wait for them.
+func (s *Service) withoutBacklog(ctx context.Context, sites []string) []string {
+	if len(sites) == 0 {
+		return nil
+	}
+	contacts, _ := s.Gossip.LeaderContacts(ctx) // Without them, every site is asked.
+	s.Group.Look(func(r kv.Reader) {
+		sites = slices.DeleteFunc(sites, func(site string) bool {
+			return slices.ContainsFunc(contacts, func(c gossip.Contact) bool { return c.Site == site && ledger.Short(r, c.Ahead) > backlog })
+		})
+	})
+	return sites
 }
 
 // ask returns the first status from a node that has a leader, or else any status.
 func (s *Service) ask(ctx context.Context, site members.Member, patience time.Duration) api.SiteReport {
-	client := rpc.NewClient(s.Credentials, rpc.Options{Site: site.Name})
-	defer client.Close()
+	client, nodes := s.panel.Way(site) // A handshake across the world takes most of a second.
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 
-	answers := make(chan *api.SiteStatus, len(site.Nodes))
+	type answer struct {
+		addr   string
+		status *api.SiteStatus
+	}
+	answers := make(chan answer, len(nodes))
 	report := api.SiteReport{Name: site.Name, Error: "no answer"}
-	for asked, answered := 0, 0; answered < len(site.Nodes); {
-		if asked < len(site.Nodes) {
-			addr := site.Nodes[asked]
+	for asked, answered := 0, 0; answered < len(nodes); {
+		if asked < len(nodes) {
+			addr := nodes[asked]
 			asked++
 			go func() {
 				status, _ := askStatus.Call(ctx, client, addr, nil) // Another node may answer.
-				answers <- status
+				answers <- answer{addr, status}
 			}()
 		}
 		select {
-		case status := <-answers:
+		case a := <-answers:
 			answered++
-			if status != nil {
-				report.Status, report.Error = status, ""
-				if status.Leader != "" {
+			if a.status != nil {
+				report.Status, report.Error = a.status, ""
+				if a.status.Leader != "" {
+					s.panel.Prefer(site.Name, a.addr)
 					return report
 				}
 			}
