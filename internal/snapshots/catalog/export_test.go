@@ -115,7 +115,9 @@ func (c *Catalog) ExactTallies(r kv.Reader) bool {
 }
 
 // Checkpointed reports whether the site has a complete checkpoint.
-func Checkpointed(r kv.Reader) bool { return len(table.LoadState(r).History.Spanned) > 0 }
+func Checkpointed(r kv.Reader) bool {
+	return len(table.LoadState(r).History.Spanned) > 0 || !isEmpty(r, table.Spanned.Key())
+}
 
 // SetBatch changes how many lives one step deals with.
 func (c *Catalog) SetBatch(lives int) { c.Log.limits.batch = lives }

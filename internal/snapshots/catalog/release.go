@@ -334,7 +334,7 @@ func (u *update) reap() {
 	}
 	// A snapshot's releases may date from before a rollback that took its successors. It is then Stranded.
 	stranded := func(view *viewer, s *stored) bool {
-		return !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.replaced(s)
+		return !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.plainlyReplaced(s) && !view.replaced(s)
 	}
 	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
 	view := u.viewer(u.tx)

@@ -123,6 +123,16 @@ func (v *viewer) replaced(s *stored) bool {
 	return v.meeting(s, func(n need) answer { return v.replacementAlong(s, n) }).found()
 }
 
+// plainlyReplaced is replaced for the usual case, which the short cuts answer without a walk along the whole chain:
+// that ends in a snapshot which is visible here, or which only an operator has expired.
+func (v *viewer) plainlyReplaced(s *stored) bool {
+	if kv.Format(v.r) < 6 {
+		return false
+	}
+	end := v.descendant(v.chainEnd(s.id).id)
+	return end != nil && (end.visible() || end.expired() && len(end.policySuccessors()) == 0)
+}
+
 func (v *viewer) replacementAlong(s *stored, n need) answer {
 	if !s.expired() {
 		return v.nearest(s, n, forOffered)
