@@ -140,12 +140,13 @@ func Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
 	for n, size := 0, 0; n < maxBatchRecords && size < maxBatchBytes && len(tails) > 0; {
 		t := tails[0]
 		if tails = tails[1:]; t.record != nil {
-			if peer.Hears == nil || !peer.Hears(t.site) {
+			switch {
+			case peer.Hears == nil || !peer.Hears(t.site):
 				batch.Steps, assumed = append(batch.Steps, Step{After: assumed, Record: t.record}), nil
 				size += len(t.record)
-			} else if assumed == nil {
+			case assumed == nil:
 				assumed = record.Vector{t.log: t.seq}
-			} else {
+			default:
 				assumed[t.log] = t.seq
 			}
 			n, expected[t.log], t.after = n+1, t.seq, t.seq

@@ -38,7 +38,8 @@ func noteGrowth(r kv.Reader, s *table.State, a *Accepted) {
 			kept = append(kept, log)
 		}
 	}
-	recent.Logs = append(kept, a.Record.At.Log)
+	kept = append(kept, a.Record.At.Log)
+	recent.Logs = kept
 }
 
 // A closed log lingers in Recent.Logs for so many records, so that the links have followed its last ones. There are maxRecent at most.
