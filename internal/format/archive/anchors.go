@@ -9,6 +9,8 @@ const (
 	// One place in anchorSpacing is an anchor.
 	anchorBits    = 12
 	anchorSpacing = 1 << anchorBits
+	// drift is by how much the distance between two anchors may change, if they still lie alike.
+	drift = 8 * anchorSpacing
 	// sparseAnchors is how many are kept of several steps whose points have been dropped.
 	sparseAnchors = 1024
 )
@@ -51,36 +53,45 @@ func thin(anchors []anchor) []anchor {
 	return slices.Clone(anchors[:min(len(anchors), sparseAnchors)])
 }
 
-// Hit is an anchor that a file's content has at Now, and its old version's only at Old.
+// Hit is an anchor that a file's content has at Now, and its old version's at Old.
 type Hit struct {
 	_        struct{} `cbor:",toarray"`
 	Now, Old int64
 }
 
-// hits returns, in their order, those of the anchors that the old steps have once.
-func hits(anchors []anchor, old []step) (found []Hit) {
-	const unseen, repeated = -1, -2
-	places := make(map[uint64]int64, len(anchors))
+// hits returns, in their order, those of the anchors that the old steps have. Of several places it takes
+// the one that best goes on from the hits before, which at first are expected shift bytes later in the old version.
+func hits(anchors []anchor, old []step, shift int64) (found []Hit) {
+	const commonPhrase = 32
+	places := make(map[uint64][]int64, len(anchors))
 	var filter [1 << 16]bool // spares most look-ups
 	for _, a := range anchors {
-		places[a.hash], filter[uint16(a.hash>>24)] = unseen, true
+		places[a.hash], filter[uint16(a.hash>>24)] = nil, true
 	}
 	for _, s := range old {
 		for _, a := range s.anchors {
 			if !filter[uint16(a.hash>>24)] {
 				continue
 			}
-			if at, ok := places[a.hash]; ok && at == unseen {
-				places[a.hash] = a.at
-			} else if ok {
-				places[a.hash] = repeated
+			if at, ok := places[a.hash]; ok && len(at) < commonPhrase {
+				places[a.hash] = append(at, a.at)
 			}
 		}
 	}
+	last := shift
 	for _, a := range anchors {
-		if at := places[a.hash]; at >= 0 {
-			found = append(found, Hit{Now: a.at, Old: at})
+		at := places[a.hash]
+		if len(at) == 0 || len(at) == commonPhrase {
+			continue
 		}
+		off := func(old, shift int64) int64 { return max(old-a.at-shift, a.at+shift-old) }
+		best := slices.MinFunc(at, func(x, y int64) int {
+			return cmp.Compare(min(off(x, shift), off(x, last)+drift), min(off(y, shift), off(y, last)+drift))
+		})
+		if off(best, last) < drift { // Two in a row agree.
+			shift = best - a.at
+		}
+		found, last = append(found, Hit{Now: a.at, Old: best}), best-a.at
 	}
 	return found
 }
@@ -103,8 +114,8 @@ func streaks(hits []Hit, within interval) (found []streak) {
 		}
 		latest := found[max(0, len(found)-recent):]
 		i := slices.IndexFunc(latest, func(s streak) bool {
-			drift := h.Old - s.old.to - (h.Now - s.now.to)
-			return h.Old > s.old.to && max(drift, -drift) < 8*anchorSpacing && h.Now-s.now.to < 64*anchorSpacing
+			moved := h.Old - s.old.to - (h.Now - s.now.to)
+			return h.Old > s.old.to && max(moved, -moved) < drift && h.Now-s.now.to < 64*anchorSpacing
 		})
 		if i < 0 {
 			found = append(found, streak{interval{h.Now, h.Now}, interval{h.Old, h.Old}, 1})

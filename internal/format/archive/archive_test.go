@@ -167,6 +167,15 @@ func FuzzDecode(f *testing.F) {
 	var opener Opener
 	seed := opener.Encode(f.Context(), Source{store, store}, Order{Spans: []Span{{File: file, Size: file.Size, Old: []File{old}}}, Wanted: map[chunk.Name]bool{extents[0].Name: true}})
 	f.Add(seed.Head, seed.Steps, seed.Literals)
+	for _, pack := range []func([]byte) []byte{func(b []byte) []byte { return goZstd(b) }, func(b []byte) []byte { return zipped(zipped(b)) }} {
+		old, _ := save(store, pack(rows(20_000, 0)))
+		file, extents := save(store, pack(rows(20_000, 20)))
+		order := Order{Spans: []Span{{File: file, Size: file.Size, Old: []File{old}}}, Wanted: map[chunk.Name]bool{extents[0].Name: true}, Encoders: zstandard.Encoders()}
+		if seed = opener.Encode(f.Context(), Source{store, store}, order); len(seed.Head) == 0 {
+			f.Fatal("a seed was not opened")
+		}
+		f.Add(seed.Head, seed.Steps, seed.Literals)
+	}
 	f.Fuzz(func(t *testing.T, head, steps, literals []byte) {
 		opened := Opened{Head: head}
 		opened.Steps, opened.Literals = steps, literals

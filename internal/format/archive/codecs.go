@@ -89,8 +89,8 @@ func boundsOf(l deflate.Layout) bounds {
 	return deflateBounds
 }
 
-// Zstd is the layout of zstd files. Package deflate has the others.
-const Zstd = deflate.LZ4 + 1
+// Zstd is the layout of zstd files.
+const Zstd = deflate.Zstd
 
 // Sniff returns the layout of a file that begins with head.
 func Sniff(head []byte) deflate.Layout {
@@ -103,10 +103,29 @@ func Sniff(head []byte) deflate.Layout {
 // Opens reports whether a file that begins with head is of a kind that can be opened.
 func Opens(head []byte) bool { return Sniff(head) != deflate.Plain }
 
+// LooksPacked reports whether a chunk's bytes are spread as evenly as compressed ones. In a tar archive only such chunks are worth opening.
+func LooksPacked(data []byte) bool {
+	const sample = 8 << 10
+	if len(data) < sample {
+		return false
+	}
+	var counts [256]int
+	for _, b := range data[len(data)/2-sample/2:][:sample] {
+		counts[b]++
+	}
+	sum := 0
+	for _, n := range counts {
+		sum += n * n
+	}
+	return sum < 4*sample*sample/256 // Noise has a quarter of that, and a jar with its names about half.
+}
+
 // codecs has one of each kind, which reuses its memory from piece to piece.
 type codecs struct {
 	deflate deflateCodec
 	zstd    zstdCodec
+	// inner has the streams within the content of either.
+	inner deflate.Piece
 }
 
 func (c *codecs) of(l deflate.Layout) codec {
@@ -116,7 +135,7 @@ func (c *codecs) of(l deflate.Layout) codec {
 	return &c.deflate
 }
 
-func (c *codecs) weight() int { return c.deflate.weight() + c.zstd.weight() }
+func (c *codecs) weight() int { return c.deflate.weight() + c.zstd.weight() + 2*cap(c.inner.Content) }
 
 // deflateCodec also has plain files and LZ4. Its recipes depend on no encoder.
 type deflateCodec struct{ deflate.Piece }

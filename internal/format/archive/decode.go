@@ -9,11 +9,12 @@ import (
 	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/delta"
 	"github.com/meshvault/meshvault/internal/format/fields"
+	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/zstandard"
 )
 
-// otherCodec stands where a piece's size would, and is past any of package deflate. The piece's layout follows.
-const otherCodec = 1 << 24
+// These stand where a piece's size would, and are past any of package deflate. The piece's layout follows.
+const otherCodec, nestedCodec = 1 << 24, 1<<24 + 1
 
 type decoder struct {
 	*workspace
@@ -28,13 +29,16 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source, encoders func() []
 	d.head.Rest, d.steps.Rest, d.literals.Rest = o.Head, o.Steps, o.Literals
 	var run []byte
 	for plain := 0; d.head.More(); {
-		layout, size := deflate.Scattered, d.head.AtMost(otherCodec)
-		if size == otherCodec {
-			layout, d.encoders = deflate.Layout(d.head.AtMost(int(Zstd))), encoders()
-			size = d.head.AtMost(zstdBounds.maxBytes)
+		layout, size := deflate.Scattered, d.head.AtMost(nestedCodec)
+		nested := size == nestedCodec
+		if size >= otherCodec {
+			layout, size = deflate.Layout(d.head.AtMost(int(deflate.Clustered))), d.head.AtMost(zstdBounds.maxBytes)
+		}
+		if layout == Zstd {
+			d.encoders = encoders()
 		}
 		if d.head.Require(size <= boundsOf(layout).maxBytes); size > 0 && !d.head.Bad {
-			if run, err = d.addPiece(ctx, run, layout, size); err != nil {
+			if run, err = d.addPiece(ctx, run, layout, nested, size); err != nil {
 				return nil, err
 			}
 			d.head.Require(len(run) <= maxPlain+deflateBounds.maxBytes)
@@ -59,8 +63,11 @@ func (o Opened) Decode(ctx context.Context, src chunk.Source, encoders func() []
 }
 
 // addPiece appends the bytes of the next piece, which has that size, to run.
-func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layout, size int) ([]byte, error) {
+func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layout, nested bool, size int) ([]byte, error) {
 	bounds := boundsOf(layout)
+	if nested {
+		bounds = bounds.nested()
+	}
 	skip, length := d.head.AtMost(size), d.head.AtMost(bounds.maxContent)
 	d.base = d.base[:0]
 	d.guide.Reset()
@@ -70,7 +77,7 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layou
 		if count == 0 || d.head.Bad {
 			break
 		}
-		if err := d.addStretch(ctx, count, bounds.baseContent); err != nil {
+		if err := d.addStretch(ctx, count, bounds.baseContent, nested); err != nil {
 			return nil, err
 		}
 	}
@@ -91,7 +98,12 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layou
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	d.guide.Copies = copies
-	made, err := d.piece.of(layout).remake(ctx, &d.kitchen, recipe, d.content, size)
+	var made []byte
+	if nested {
+		made, err = d.remakeNested(ctx, d.piece.of(layout), boundsOf(layout), recipe, d.content, size)
+	} else {
+		made, err = d.piece.of(layout).remake(ctx, &d.kitchen, recipe, d.content, size)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -104,15 +116,17 @@ func (d *decoder) addPiece(ctx context.Context, run []byte, layout deflate.Layou
 }
 
 // addStretch appends to d.base the content of a stretch that lies in so many chunks, and has at most that much content.
-func (d *decoder) addStretch(ctx context.Context, count, most int) (err error) {
+func (d *decoder) addStretch(ctx context.Context, count, most int, nested bool) (err error) {
 	maxStretchBytes := most + most/64 + 4*chunk.MaxSize + deflate.MaxMargin
 	r := &d.head
-	names := make([]chunk.Name, count)
-	for i := range names {
-		names[i] = r.Name()
+	extents := make([]manifest.Span, count)
+	for i := range extents {
+		if extents[i].Name = r.Name(); extents[i].Hole() {
+			extents[i].Size = uint64(r.AtMost(chunk.MaxSize))
+		}
 	}
 	skip := r.AtMost(chunk.MaxSize)
-	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(Zstd)))}
+	from := deflate.Point{Layout: deflate.Layout(r.AtMost(int(deflate.Clustered)))}
 	if inside := r.AtMost(8); inside > 0 {
 		from.Inside, from.Bit = true, inside-1
 	}
@@ -122,9 +136,9 @@ func (d *decoder) addStretch(ctx context.Context, count, most int) (err error) {
 	if r.Bad {
 		return nil
 	}
-	if d.data, err = join(ctx, d.src, d.data[:0], names, maxStretchBytes); err != nil {
+	if d.data, err = join(ctx, d.src, d.data[:0], extents, maxStretchBytes); err != nil {
 		return err
 	}
-	d.extendBase(d.data[min(skip, len(d.data)):], from, limits)
+	d.extendBase(d.data[min(skip, len(d.data)):], from, limits, nested, most)
 	return nil
 }

@@ -27,6 +27,8 @@ type Order struct {
 	Wanted map[chunk.Name]bool
 	// Thorough also opens the new stretches of a file that resembles its old version elsewhere. They gain only under the strong coder.
 	Thorough bool
+	// Basic keeps to what release 0.5 can decode.
+	Basic bool
 	// Encoders are those of zstd that the receiver has too. Without any, no file of that format is opened, nor used as a base.
 	Encoders []zstandard.Encoder
 }
@@ -53,7 +55,7 @@ func (o *Opener) Encode(ctx context.Context, src Source, order Order) Opened {
 			e.route, _ = o.Survey(ctx, src, span)
 		}
 		zstd := e.route.From.Layout == Zstd || len(e.route.Points) > 0 && e.route.Points[0].Layout == Zstd
-		if e.route.From.Layout == deflate.Plain || zstd && len(order.Encoders) == 0 {
+		if e.route.From.Layout == deflate.Plain || zstd && len(order.Encoders) == 0 || e.route.From.Layout == deflate.Clustered && order.Basic {
 			continue
 		}
 		var run []manifest.Span
@@ -171,60 +173,86 @@ func (e *encoder) bytesFor(from deflate.Point, content int) int {
 
 // addPiece adds the piece that was opened from data at a point, but for its first skip bytes. Of the rest, at most wanted are needed.
 func (e *encoder) addPiece(ctx context.Context, data []byte, from deflate.Point, skip, wanted int) error {
-	piece := e.piece.of(from.Layout)
+	piece, bounds, before := e.piece.of(from.Layout), boundsOf(from.Layout), e.out
 	content, size := piece.opened()
-	if from.Layout == Zstd {
+	patch, cost, err := e.addPatch(ctx, from, skip, content, false)
+	if err != nil {
+		return err
+	}
+	inner := &e.piece.inner
+	nested := !e.Basic && len(patch.Literals) > len(content)/nestedFrom && len(e.base) > 0 && mayNest(content) &&
+		openInner(inner, content, bounds.nested().maxContent-deflate.MaxExcess, true) && len(inner.Content) > len(content)+len(content)/16
+	if nested {
+		e.out = before
+		if patch, cost, err = e.addPatch(ctx, from, skip, inner.Content, true); err != nil {
+			return err
+		}
+	}
+	// An LZ4 block spans several segments, each of which carries all of its new content.
+	needed := min(wanted, size-skip)
+	if cost > needed*7/8 && (!e.Thorough || !e.route.Related) || from.Layout == Zstd && cost > needed*9/8 ||
+		from.Layout == deflate.LZ4 && len(patch.Literals) > needed {
+		return errUnlike
+	}
+	e.number(len(patch.Steps), len(patch.Literals))
+	e.out.Steps = append(e.out.Steps, patch.Steps...)
+	e.out.Literals = append(e.out.Literals, patch.Literals...)
+	var recipe []byte
+	if nested {
+		recipe, err = e.nestedRecipe(ctx, inner, piece, data)
+	} else {
+		recipe, err = piece.recipe(ctx, &e.kitchen, data)
+	}
+	e.number(len(recipe))
+	e.out.Head = append(e.out.Head, recipe...)
+	const sizes = 1 << 20 // of the chunks, which follow
+	if max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
+		return errFull
+	}
+	return err
+}
+
+// addPatch begins a piece with its sizes and its base. It returns the patch that makes content of that, and about what this will cost on the link.
+func (e *encoder) addPatch(ctx context.Context, from deflate.Point, skip int, content []byte, nested bool) (patch delta.Patch, cost int, err error) {
+	outer, size := e.piece.of(from.Layout).opened()
+	bounds := boundsOf(from.Layout)
+	switch {
+	case nested:
+		e.number(nestedCodec, int(from.Layout))
+		bounds = bounds.nested()
+		e.work += len(content)
+	case from.Layout == Zstd:
 		e.number(otherCodec, int(from.Layout))
 	}
 	e.number(size, skip, len(content))
 	e.base = e.base[:0]
 	e.guide.Reset()
-	windows := -len(e.out.Literals)
-	start := from.Content - int64(len(from.Window))
-	if err := e.addBase(ctx, interval{start, start + int64(len(content))}, boundsOf(from.Layout).baseContent); err != nil && !errors.Is(err, ErrMissing) {
-		return err
+	start, windows := from.Content-int64(len(from.Window)), -len(e.out.Literals)
+	if err := e.addBase(ctx, interval{start, start + int64(len(outer))}, bounds.baseContent, nested); err != nil && !errors.Is(err, ErrMissing) {
+		return patch, 0, err
 	}
 	e.number(0)
 	if windows += len(e.out.Literals); from.Layout != Zstd {
 		windows = 0 // They are mostly zeros.
 	}
 	if err := e.spend(ctx, len(e.base)); err != nil {
-		return err
+		return patch, 0, err
 	}
-	anyway := e.Thorough && e.route.Related
-	if len(e.base) == 0 && !anyway {
-		return errUnlike
+	if len(e.base) == 0 && (!e.Thorough || !e.route.Related) {
+		return patch, 0, errUnlike
 	}
 	var base delta.Bases
 	base.Add(e.base)
 	e.patch.Reset(&base)
 	e.patch.Add(content, func(_, _, _ int) {})
-	patch := e.patch.Patch()
-	// The literals should compress as the content did. An LZ4 block spans several segments, each of which carries all of its new content.
-	needed := int64(min(wanted, size-skip))
-	cost := int64(len(patch.Literals)+windows) * int64(size) / int64(max(len(content), 1))
-	if !anyway && cost > needed*7/8 || from.Layout == Zstd && cost > needed*9/8 ||
-		from.Layout == deflate.LZ4 && int64(len(patch.Literals)) > needed {
-		return errUnlike
-	}
+	patch = e.patch.Patch()
 	e.guide.Copies, _ = patch.Apply(content, &base) // It changes no byte, and finds the copies that the receiver will.
-	recipe, err := piece.recipe(ctx, &e.kitchen, data)
-	if err != nil {
-		return err
-	}
-	e.number(len(patch.Steps), len(patch.Literals), len(recipe))
-	e.out.Head = append(e.out.Head, recipe...)
-	e.out.Steps = append(e.out.Steps, patch.Steps...)
-	e.out.Literals = append(e.out.Literals, patch.Literals...)
-	const sizes = 1 << 20 // of the chunks, which follow
-	if max(len(e.out.Head)+sizes, len(e.out.Steps), len(e.out.Literals)) > MaxStream {
-		return errFull
-	}
-	return nil
+	// The literals should compress as the content did.
+	return patch, int(int64(len(patch.Literals)+windows) * int64(size) / int64(max(len(content), 1))), nil
 }
 
 // addBase gathers in e.base the old content that a stretch of the new resembles, and says where that is.
-func (e *encoder) addBase(ctx context.Context, within interval, most int) error {
+func (e *encoder) addBase(ctx context.Context, within interval, most int, nested bool) error {
 	points := e.route.Points
 	if len(points) == 0 {
 		return nil
@@ -260,24 +288,31 @@ func (e *encoder) addBase(ctx context.Context, within interval, most int) error 
 		if err != nil {
 			return err
 		}
-		e.extendBase(data, from, limits)
+		e.extendBase(data, from, limits, nested, most)
 		e.addStretch(old, from, limits, r.extents)
 	}
 	return nil
 }
 
-// extendBase opens a stretch of an old file, and appends it to the base. Both ends do that alike.
-func (w *workspace) extendBase(data []byte, from deflate.Point, limits deflate.Limits) {
+// extendBase opens a stretch of an old file, and appends it to the base, which may have about that much. Both ends do that alike.
+func (w *workspace) extendBase(data []byte, from deflate.Point, limits deflate.Limits, nested bool, most int) {
 	old := w.old.of(from.Layout)
 	old.open(data, from, limits, asBase)
 	content, _ := old.opened()
-	if from.Layout == Zstd { // Its window is whole, and the piece's own lies about there.
-		w.base = append(w.base, content...)
-		w.guide.Skip(len(content))
-		return
+	if from.Layout != Zstd { // Only its window is whole. The piece's own lies about there.
+		content = content[len(from.Window):]
 	}
-	w.base = append(w.base, content[len(from.Window):]...)
-	w.guide.Add(&w.old.deflate.Piece)
+	switch {
+	case nested:
+		openInner(&w.old.inner, content, max(most-len(w.base), 0), true)
+		content = w.old.inner.Content
+		w.guide.Add(&w.old.inner)
+	case from.Layout == Zstd:
+		w.guide.Skip(len(content))
+	default:
+		w.guide.Add(&w.old.deflate.Piece)
+	}
+	w.base = append(w.base, content...)
 }
 
 // addStretch tells the receiver how to open what old holds, which lies in some of these extents.
@@ -289,7 +324,9 @@ func (e *encoder) addStretch(old codec, from deflate.Point, limits deflate.Limit
 	}
 	e.number(len(extents))
 	for _, x := range extents {
-		e.out.Head = append(e.out.Head, x.Name[:]...)
+		if e.out.Head = append(e.out.Head, x.Name[:]...); x.Hole() {
+			e.number(int(x.Size))
+		}
 	}
 	inside := 0
 	if from.Inside {

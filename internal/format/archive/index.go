@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,10 @@ type index struct {
 	weight, room atomic.Int64
 	// layout is one more than the file's, once that is known.
 	layout atomic.Int32
+	// mixed says that it is a tar archive that does not begin with streams, and may have none.
+	mixed atomic.Bool
+	// asked is the bytes of all the spans that have been surveyed.
+	asked atomic.Int64
 
 	// steps ascend. The last is as far as the file has been read, and is never whole.
 	steps  []step
@@ -77,10 +82,18 @@ func (x *index) sniff(ctx context.Context, src Source) (deflate.Layout, error) {
 	if x.layout.Load() == 0 {
 		r := reader{Source: src, file: x.file}
 		head, err := r.read(ctx, 0, 1)
+		if size := deflate.HeadSize(head); size > len(head) {
+			head, err = r.read(ctx, 0, size)
+		}
 		if err != nil {
 			return 0, err
 		}
-		x.layout.Store(1 + int32(Sniff(head)))
+		layout := Sniff(head)
+		if layout == deflate.Plain && deflate.IsTar(head) {
+			layout = deflate.Scattered
+			x.mixed.Store(true)
+		}
+		x.layout.Store(1 + int32(layout))
 	}
 	return deflate.Layout(x.layout.Load() - 1), nil
 }
@@ -191,7 +204,13 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 		next.anchors = slices.DeleteFunc(slices.Clone(x.steps[i].anchors), func(a anchor) bool { return a.at < next.Content })
 		x.steps = slices.Insert(x.steps, i+1, next)
 	}
-	x.steps[i].whole, x.steps[i].anchors = true, anchorsIn(content[len(from.Window):], from.Content)
+	content = content[len(from.Window):]
+	anchors := anchorsIn(content, from.Content)
+	if within := anchorsWithin(&scratch.inner, content, from.Content); len(within) > 0 {
+		anchors = slices.Concat(anchors, within)
+		slices.SortFunc(anchors, func(a, b anchor) int { return cmp.Compare(a.at, b.at) })
+	}
+	x.steps[i].whole, x.steps[i].anchors = true, anchors
 	return nil
 }
 

@@ -127,7 +127,10 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 	for i, span := range spans {
 		if len(span.Old) > 0 {
 			sniffing.Go(func() (err error) {
-				layouts[i], err = o.index(span.File).sniff(ctx, src)
+				x := o.index(span.File)
+				if layouts[i], err = x.sniff(ctx, src); err == nil && x.mixed.Load() && !isPacked(ctx, src, span) {
+					layouts[i] = deflate.Plain
+				}
 				return err
 			})
 		}
@@ -141,6 +144,13 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 	return found
 }
 
+// isPacked reports whether the chunk in the middle of a span looks compressed.
+func isPacked(ctx context.Context, src Source, span Span) bool {
+	r := reader{Source: src, file: span.File}
+	_, err := r.read(ctx, int64(span.Offset+span.Size/2), 1)
+	return err == nil && LooksPacked(r.data)
+}
+
 // Stride returns how many bytes of a file one segment should have, or zero for as many as of any other, and whether it seems to be of zstd.
 // Each segment of an opened file costs some content before it in both versions, so fewer are better, while there are enough for all processors.
 func (o *Opener) Stride(ctx context.Context, src Source, file *manifest.Entry, old File) (stride int, zstd bool) {
@@ -151,17 +161,20 @@ func (o *Opener) Stride(ctx context.Context, src Source, file *manifest.Entry, o
 	case extension == ".zst" || extension == ".tzst":
 		layout = Zstd
 	case file.Size >= 1<<20 && extension == "" || (File{Size: file.Size}).Long(): // A look costs a disk's seek.
-		layout, _ = o.index(old).sniff(ctx, src)
+		x := o.index(old)
+		if layout, _ = x.sniff(ctx, src); x.mixed.Load() {
+			layout = deflate.Plain
+		}
 	}
 	switch {
 	case layout == Zstd && file.Size < 256<<10:
 		return 0, true
 	case layout == Zstd:
 		return int(file.Size/(file.Size/zstdStride+1) + 1), true
-	case layout == deflate.Plain || file.Size < 2*leastSegments<<20:
+	case layout == deflate.Plain:
 		return 0, false
 	}
-	return int(min(file.Size/leastSegments, uint64(deflateBounds.pieceBytes*7/8))), false
+	return int(min(max(file.Size/leastSegments, 1<<20), uint64(deflateBounds.pieceBytes*7/8))), false
 }
 
 // Prefetch returns src with the small files of the spans in memory, and their old versions.

@@ -11,29 +11,38 @@ import (
 // Source is where files are read from.
 type Source struct{ Nodes, Data chunk.Source }
 
-// extents returns those that hold the bytes from one offset to another. A file with holes there is not opened.
+// extents returns those that hold the bytes from one offset to another. A hole comes in parts, none longer than a chunk.
 func (s Source) extents(ctx context.Context, f File, from, to int64) (spans []manifest.Span, err error) {
 	for span, err := range manifest.Extents(ctx, s.Nodes, f.entry(), uint64(from), uint64(to)) {
 		if err != nil {
 			return nil, err
 		}
-		if span.Hole() {
-			return nil, ErrMissing
+		if !span.Hole() {
+			spans = append(spans, span)
+			continue
 		}
-		spans = append(spans, span)
+		for at := max(from, int64(span.Offset)); at < min(to, end(span)); at += chunk.MaxSize {
+			spans = append(spans, manifest.Span{Offset: uint64(at), Extent: manifest.Extent{Size: uint64(min(chunk.MaxSize, end(span)-at))}})
+		}
 	}
 	return spans, nil
 }
 
-// join appends the named chunks to data, which may grow to limit bytes.
-func join(ctx context.Context, src chunk.Source, data []byte, names []chunk.Name, limit int) ([]byte, error) {
+// join appends the chunks and holes to data, which may grow to limit bytes. Only a hole needs its Size.
+func join(ctx context.Context, src chunk.Source, data []byte, extents []manifest.Span, limit int) ([]byte, error) {
 	const batch = 64
-	for names := range slices.Chunk(names, batch) {
-		found, err := src.Get(ctx, names)
+	for extents := range slices.Chunk(extents, batch) {
+		found, err := src.Get(ctx, names(extents))
 		if err != nil {
 			return nil, err
 		}
-		for _, part := range found {
+		for _, x := range extents {
+			var part []byte
+			if x.Hole() {
+				part = zeros[:min(x.Size, chunk.MaxSize)]
+			} else {
+				part, found = found[0], found[1:]
+			}
 			if part == nil || len(data)+len(part) > limit {
 				return nil, ErrMissing
 			}
@@ -42,6 +51,8 @@ func join(ctx context.Context, src chunk.Source, data []byte, names []chunk.Name
 	}
 	return data, nil
 }
+
+var zeros [chunk.MaxSize]byte
 
 // reader reads a file forwards, and keeps what it has read beyond the place last asked for.
 type reader struct {
@@ -69,7 +80,7 @@ func (r *reader) read(ctx context.Context, offset int64, size int) ([]byte, erro
 	if to := min(offset+int64(size), int64(r.file.Size)); next < to {
 		more, err := r.Source.extents(ctx, r.file, next, to)
 		if err == nil {
-			r.data, err = join(ctx, r.Data, r.data, names(more), size+2*chunk.MaxSize)
+			r.data, err = join(ctx, r.Data, r.data, more, size+2*chunk.MaxSize)
 		}
 		r.extents = append(r.extents, more...)
 		if err != nil {
@@ -92,10 +103,11 @@ func (r *reader) holds(offset int64, size int) bool {
 
 func end(span manifest.Span) int64 { return int64(span.Offset + span.Size) }
 
-func names(spans []manifest.Span) []chunk.Name {
-	all := make([]chunk.Name, len(spans))
-	for i, span := range spans {
-		all[i] = span.Name
+func names(spans []manifest.Span) (all []chunk.Name) {
+	for _, span := range spans {
+		if !span.Hole() {
+			all = append(all, span.Name)
+		}
 	}
 	return all
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/deflate"
@@ -16,6 +17,9 @@ const (
 	lookBehind, lookAhead = 1 << 20, 16 << 20
 	// maxLikeness is how many places of a file are remembered with their old ones. Each site that fetches it is at one.
 	maxLikeness = 64
+	// A file is read up to freeBytes, and readPerByte bytes further for each that was asked for. So
+	// a small change far into a long file goes as it is, since reaching it would cost more than it saves.
+	freeBytes, readPerByte = 256 << 20, 32
 	// maxRouteBytes bounds the windows of a route's points.
 	maxRouteBytes = 24 << 20
 )
@@ -49,6 +53,9 @@ func (o *Opener) survey(ctx context.Context, src Source, span Span) (route Route
 	x := o.index(span.File)
 	if route.From.Layout, err = x.sniff(ctx, src); err != nil || route.From.Layout == deflate.Plain || len(span.Old) == 0 {
 		return Route{}, err
+	}
+	if !x.isWorthReaching(ctx, span) {
+		return Route{}, nil
 	}
 	if route.Old, err = o.chooseOld(ctx, src, x, span.Old); err != nil {
 		return route, err
@@ -88,6 +95,11 @@ func (o *Opener) survey(ctx context.Context, src Source, span Span) (route Route
 	return route, err
 }
 
+func (x *index) isWorthReaching(ctx context.Context, span Span) bool {
+	asked := x.asked.Add(int64(min(span.Size, maxPlain)))
+	return span.Offset <= uint64(freeBytes+readPerByte*asked) || span.Offset <= uint64(x.frontier(ctx).Offset)
+}
+
 func anchorsOf(steps []step) (all []anchor) {
 	for _, s := range steps {
 		all = append(all, s.anchors...)
@@ -114,7 +126,7 @@ func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates
 	}
 	for _, f := range candidates {
 		theirs, _, _ := o.index(f).stepAt(ctx, src, target{}, true) // One that can't be read gets no votes.
-		if votes := len(hits(head.anchors, []step{theirs})); votes > most {
+		if votes := len(hits(head.anchors, []step{theirs}, 0)); votes > most {
 			best, most = f, votes
 		}
 	}
@@ -162,16 +174,18 @@ func (x *index) find(ctx context.Context, src Source, anchors []anchor, within i
 			return
 		}
 		if steps, err = x.known(ctx); err == nil { // What can't be read is not found.
-			found = hits(anchors, steps)
+			found = hits(anchors, steps, shift)
 		}
 	}
-	if x.file.Long() {
-		if look(shift); err != nil || 2*len(found) >= len(anchors) {
-			return found, err
-		}
+	// Much may have been deleted or moved. Reading all of a shorter file finds that, and of a longer one half as far again.
+	enough, far := len(anchors)*7/8, int64(math.MaxInt64)
+	if x.file.Size > freeBytes {
+		enough, far = len(anchors)/2, within.to+within.to/2+lookAhead
 	}
-	// Much may have been deleted or moved. Reading half as far again finds that, and reads no part more than once.
-	if far := within.to + within.to/2 + lookAhead; x.frontier(ctx) < far {
+	if look(shift); err != nil || len(found) >= enough {
+		return found, err
+	}
+	if x.frontier(ctx).Content < far {
 		_, _, _ = x.stepAt(ctx, src, target{far, true}, false)
 	}
 	if look(shift); err != nil || 2*len(found) >= len(anchors) {
@@ -184,16 +198,16 @@ func (x *index) find(ctx context.Context, src Source, anchors []anchor, within i
 	return found, err
 }
 
-// frontier returns how much of the content has been read.
-func (x *index) frontier(ctx context.Context) int64 {
+// frontier returns how far the file has been read.
+func (x *index) frontier(ctx context.Context) (p deflate.Point) {
 	if x.lock(ctx) != nil {
-		return 0
+		return p
 	}
 	defer x.unlock()
 	if len(x.steps) == 0 {
-		return 0
+		return p
 	}
-	return x.steps[len(x.steps)-1].Content
+	return x.steps[len(x.steps)-1].Point
 }
 
 // agreed returns a shift, other than the one that was tried, on which two hits in a row agree.

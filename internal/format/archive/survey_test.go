@@ -72,7 +72,7 @@ func TestABombIsReadNoFurtherThanItsSizeAllows(t *testing.T) {
 	file, _ := save(store, bytes.Repeat(gzipped(make([]byte, 8<<20)), 500))
 	var opener Opener
 	route, err := opener.Survey(t.Context(), Source{store, store}, Span{File: file, Offset: file.Size - 100, Size: 100, Old: []File{file}})
-	if read := opener.index(file).frontier(t.Context()); err != nil || len(route.Points) > 0 || read > 600<<20 {
+	if read := opener.index(file).frontier(t.Context()).Content; err != nil || len(route.Points) > 0 || read > 600<<20 {
 		t.Errorf("%d bytes were made of %d, and give %d points: %v", read, file.Size, len(route.Points), err)
 	}
 }

@@ -25,7 +25,7 @@ func (c *chooser) choose(r, trial *recipe, tokens []token) int {
 	c.pause = 2*c.pause + min(len(tokens), sampleTokens)
 	c.rest = c.pause
 	best, exact := trial.try(r, c.model, tokens, 1<<30)
-	for m, tried := 0, c.model; m < len(models) && !exact; m++ {
+	for m, tried := 0, c.model; m < clusterModel && !exact; m++ {
 		if m == tried {
 			continue
 		}

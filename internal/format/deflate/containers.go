@@ -18,6 +18,10 @@ const (
 	Framed
 	// LZ4 files have blocks of that format in place of streams.
 	LZ4
+	// Zstd files are for package zstandard.
+	Zstd
+	// Clustered streams are those of a qcow2 image.
+	Clustered
 )
 
 // probeSize is how much content Sniff looks at.
@@ -27,23 +31,39 @@ const probeSize = 64 << 10
 // file is of a kind that holds deflate streams, and those seem to compress.
 func Sniff(head []byte) Layout {
 	begins := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }
-	const tarMagic, pgVersion, pgMethod = 257, 6, 11
+	const pgVersion, pgMethod = 6, 11
 	switch {
 	case isFastLZ4(head):
 		return LZ4
+	case isCompressedQcow(head):
+		return Clustered
+	case isCompressedVMDK(head):
+		return Scattered
 	case begins("PGDMP") && len(head) > pgMethod+1:
 		// From version 1.15 a byte names the method, and before that a signed number gives zlib's level.
 		if head[pgVersion] >= 15 && head[pgMethod] == 1 || head[pgVersion] < 15 && head[pgMethod+1] != 0 {
 			return Framed
 		}
-	case begins("\x1f\x8b\x08"), begins("PK\x03\x04"), begins("%PDF-"), len(head) > tarMagic && bytes.HasPrefix(head[tarMagic:], []byte("ustar")):
-		var p Piece
-		p.Open(head, Point{Layout: Scattered}, Limits{Until: len(head), Content: probeSize})
-		if len(p.Content) > p.Size+p.Size/8 || p.cutShort {
+	case begins("\x1f\x8b\x08"), begins("PK\x03\x04"), begins("%PDF-"), IsTar(head):
+		// What hardly compresses may be compressed files, as in a war.
+		var outer, inner Piece
+		if outer.expands(head) || !bytes.HasPrefix(head, outer.Content) && inner.expands(outer.Content) {
 			return Scattered
 		}
 	}
 	return Plain
+}
+
+// expands opens the beginning of data, and reports whether its streams seem to compress.
+func (p *Piece) expands(data []byte) bool {
+	p.Open(data, Point{Layout: Scattered}, Limits{Until: len(data), Content: probeSize})
+	return len(p.Content) > p.Size+p.Size/8 || p.cutShort
+}
+
+// IsTar reports whether a file that begins with head is a tar archive. Any of its members may be compressed.
+func IsTar(head []byte) bool {
+	const magic = 257
+	return len(head) > magic && bytes.HasPrefix(head[magic:], []byte("ustar"))
 }
 
 // Defeats returns the name of the compression or encryption with which a file begins, if it is

@@ -3,6 +3,7 @@ package deflate
 import (
 	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
 	"encoding/binary"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -194,6 +196,24 @@ func FuzzRoundTrip(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file []byte, until uint16) {
 		roundTrip(t, file, max(Scattered, Sniff(file)), Limits{Until: 16 + int(until), Content: 1 << 20})
+	})
+}
+
+func FuzzImages(f *testing.F) {
+	var stream bytes.Buffer
+	w, _ := flate.NewWriter(&stream, 6)
+	_, _ = w.Write(rows(1, 600))
+	_ = w.Close()
+	head := make([]byte, 128)
+	copy(head, qcowMagic)
+	head[7], head[23], head[47], head[110], head[111] = 3, clusterBits, 104, 2, 0
+	f.Add(head, slices.Concat(stream.Bytes(), stream.Bytes(), []byte("rest")), uint16(100))
+	f.Add([]byte("KDMV\x03\x00\x00\x00\x01\x00\x03\x00"), stream.Bytes(), uint16(9))
+	f.Fuzz(func(t *testing.T, head, clusters []byte, until uint16) {
+		file := slices.Concat(head, make([]byte, clusterSize-len(head)%clusterSize), clusters)
+		Sniff(file)
+		roundTrip(t, clusters, Clustered, Limits{Until: 16 + int(until), Content: 1 << 20})
+		roundTrip(t, file, Clustered, Limits{Until: clusterSize/2 + int(until), Content: 1 << 20})
 	})
 }
 

@@ -84,6 +84,8 @@ type follower struct {
 	copies, start, end, shift int
 	// The token with the index next begins at old.
 	next, old int
+	// short is that of the model in use.
+	short bool
 }
 
 // guess returns the token that the old version had at the place at, moved to suit the new content.
@@ -118,7 +120,7 @@ func (f *follower) moved(t token, at int) (_ token, ok bool) {
 	for i := f.copies - 2; i >= max(0, f.copies-lookBack); i-- {
 		if c := f.Copies[i]; source >= int(c.From) && source+t.length() < int(c.From+c.N) {
 			distance := at - (source - int(c.From) + int(c.At))
-			return match(t.length(), distance), distance <= zlibMaxDistance && (t.length() > minMatch || distance <= tooFar)
+			return match(t.length(), distance), distance <= model{short: f.short}.reach() && (t.length() > minMatch || distance <= tooFar)
 		}
 	}
 	return literal, false

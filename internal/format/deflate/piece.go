@@ -29,7 +29,7 @@ type Point struct {
 	Inside bool
 	Bit    int
 	Window []byte
-	// Frame is how many bytes are left before the next header, in a Framed stream, plus one.
+	// Frame is how many bytes are left before the next header, in a Framed stream, plus one. In a Clustered file it is how many of the cluster lie before.
 	Frame int
 }
 
@@ -89,8 +89,14 @@ func (p *Piece) Open(data []byte, from Point, limits Limits) {
 	for wasted, scanned := 0, p.at>>3; !open && !full(); {
 		end := min(until, p.at>>3+limits.Content-(len(p.content)-p.window))
 		scanned = min(end, max(scanned, p.at>>3))
-		header, start, ok := nextStream(data[scanned:], end-scanned)
-		if from.Layout == Plain || !ok || wasted > maxBlockContent {
+		var header, start int
+		var ok bool
+		if from.Layout == Clustered {
+			header, start, ok = p.nextCluster(scanned, end-scanned)
+		} else if from.Layout != Plain {
+			header, start, ok = nextStream(data[scanned:], end-scanned)
+		}
+		if !ok || wasted > maxBlockContent {
 			p.between(end)
 			break
 		}
@@ -182,12 +188,25 @@ func (p *Piece) BeforeContent(offset int64) Point {
 	return p.point(p.marks[i-1])
 }
 
+// Place returns about where in the piece the content at an offset comes from, and whether that is within a stream.
+func (p *Piece) Place(content int) (offset int, inside bool) {
+	i := sort.Search(len(p.marks), func(i int) bool { return p.marks[i].content > content })
+	if i == 0 || i == len(p.marks) {
+		return 0, false
+	}
+	before, after := p.marks[i-1], p.marks[i]
+	return (before.bit + int(int64(after.bit-before.bit)*int64(content-before.content)/int64(after.content-before.content))) >> 3, before.history >= 0
+}
+
 func (p *Piece) point(m mark) Point {
 	at := m.bit >> 3
 	point := Point{Layout: p.from.Layout, Offset: p.from.Offset + int64(p.fileOffset(at)), Content: p.from.Content + int64(m.content-p.window), Frame: m.frame}
 	if m.history >= 0 {
 		point.Inside, point.Bit = true, m.bit&7
 		point.Window = append([]byte(nil), p.Content[max(m.history, m.content-WindowSize):m.content]...)
+	}
+	if point.Layout == Clustered {
+		point.Frame = (p.from.Frame + at) % clusterSize
 	}
 	if end := p.from.Frame - 1; point.Layout == Framed {
 		if n := framesBefore(p.frames, at); n > 0 {

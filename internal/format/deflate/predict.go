@@ -16,6 +16,8 @@ type model struct {
 	// model never looks, and leaves the inside of a match that is longer than lazy out of its table.
 	lazy   int
 	greedy bool
+	// short says that the window is of shortWindow bytes.
+	short bool
 }
 
 type hashKind uint8
@@ -41,10 +43,22 @@ var models = [...]model{
 	{chain: 1024, good: 32, nice: 258, lazy: 128},         // 8
 	{hash: wideHash, chain: 128, good: 8, nice: 128, lazy: 16},
 	{hash: wideHash, chain: 4096, good: 32, nice: 258, lazy: 258},
-	{hash: fourHash, chain: 128, nice: 128, lazy: 16},               // Go 6
-	{hash: fourHash, chain: 4096, nice: 258, lazy: 258},             // Go 9
-	{hash: fourHash, chain: 1, nice: 258, lazy: 258, greedy: true},  // near many fast encoders
-	{hash: fourHash, chain: 16, nice: 258, lazy: 258, greedy: true}, // near those with two tables
+	{hash: fourHash, chain: 128, nice: 128, lazy: 16},                       // Go 6
+	{hash: fourHash, chain: 4096, nice: 258, lazy: 258},                     // Go 9
+	{hash: fourHash, chain: 1, nice: 258, lazy: 258, greedy: true},          // near many fast encoders
+	{hash: fourHash, chain: 16, nice: 258, lazy: 258, greedy: true},         // near those with two tables
+	{hash: wideHash, chain: 128, good: 8, nice: 128, lazy: 16, short: true}, // QEMU
+}
+
+// Only a Clustered file is tried with the last model, since release 0.5 lacks it.
+const clusterModel, shortWindow = len(models) - 1, 4096
+
+// reach returns how far back the model looks, if it is one of zlib.
+func (m model) reach() int {
+	if m.short {
+		return zlibMaxDistance - WindowSize + shortWindow
+	}
+	return zlibMaxDistance
 }
 
 const (
@@ -178,7 +192,7 @@ func (p *predictor) follow(t token) {
 
 // search returns the best match at at that is longer than beat, among the places from first back.
 func (p *predictor) search(at, first, beat int) token {
-	s := search{at: at, first: first, chain: p.chain, floor: max(p.start, at-zlibMaxDistance), best: max(beat, p.shortest()-1)}
+	s := search{at: at, first: first, chain: p.chain, floor: max(p.start, at-p.reach()), best: max(beat, p.shortest()-1)}
 	switch {
 	case p.hash == fourHash:
 		s.floor = max(p.start, at-WindowSize)

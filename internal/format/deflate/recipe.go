@@ -65,7 +65,10 @@ func (c *Codec) Recipe(p *Piece, guide *Guide) []byte {
 	r.restart(newWriter(), guide)
 	r.allowance = guide.allowance(len(p.Content))
 	r.number(&r.general, p.window)
-	chooser := chooser{model: c.model}
+	chooser := chooser{model: c.model % clusterModel}
+	if p.from.Layout == Clustered {
+		chooser.model = clusterModel
+	}
 	at := p.window
 	for _, part := range p.parts {
 		r.part(&part)
@@ -186,7 +189,7 @@ func (r *recipe) block(p *part, model, limit int) bool {
 	steady := !models[model].greedy || models[model].hash == fourHash
 	guided := r.bit(&r.isGuided, r.allowance > 0 && steady && r.guide.suits(r.at, p.tokens))
 	if model != r.lastModel || guided != r.guided {
-		r.lastModel, r.guided = model, guided
+		r.lastModel, r.guided, r.guide.short = model, guided, models[model].short
 		r.reset(models[model], r.at)
 	}
 	end := r.at

@@ -117,10 +117,12 @@ func (b *Builder) Add(name chunk.Name, size int, like []chunk.Name) {
 	}
 }
 
-// Place notes where in its file a chunk lies. A file's chunks must come in order.
-func (b *Builder) Place(item manifest.Item, zstd bool) {
+// Place notes where in its file a chunk lies. A file's chunks must come in order. With tight, no span has a long gap.
+func (b *Builder) Place(item manifest.Item, tight, zstd bool) {
+	const longGap = 1 << 20
 	b.segment.Zstd = b.segment.Zstd || zstd
-	if item.File != b.file {
+	last := len(b.segment.Spans) - 1
+	if item.File != b.file || tight && item.Offset > b.segment.Spans[last].Offset+b.segment.Spans[last].Size+longGap {
 		span := archive.Span{File: archive.FileOf(item.File.Content), Offset: item.Offset}
 		for _, old := range item.File.Old {
 			span.Old = append(span.Old, archive.FileOf(old.Content))

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/upload"
@@ -137,11 +138,13 @@ func (c *content) add(pieces []upload.Piece, chunks []chunk.Chunk, last bool) []
 		c.packing = packingOf(chunks[0].Data, c.expected)
 	}
 	for _, ch := range chunks {
+		c.see(c.size, ch.Data)
 		c.size += uint64(len(ch.Data))
 		if like, held := c.append(extentOf(ch)); !held || c.folder.lost[ch.Name] {
 			// A small new file would gain too little to be held back for.
 			compressed := c.compressed && (len(like) > 0 || !last || len(chunks) > 1 || c.size >= 2*chunk.MinCut)
 			related := len(like) > 0 && !c.aligner.Adrift()
+			compressed = compressed || c.tar && len(like) > 0 && !related && archive.LooksPacked(ch.Data)
 			piece := upload.Piece{Chunk: ch, Like: like, Guessed: c.aligner.Adrift(), Compressed: compressed}
 			if related && !compressed && c.oldPath != nil {
 				from, to := c.aligner.Span()

@@ -150,14 +150,14 @@ func (c *diffCutter) add(item manifest.Item, held bool) []want {
 		}
 		c.file, c.stride, c.zstd = item.File, stride, zstd
 	}
-	if c.stride > 0 && !item.Node && !item.Edited {
+	if c.stride > 0 && !item.Node && !item.Edited && c.trust == 0 {
 		item.Like = nil // Compressed bytes are unlike their old ones.
 	}
 	size := c.expected(item)
 	add := func(b *segment.Builder) {
 		b.Add(item.Name, size, item.Like)
 		if !item.Node && archive.MayOpen(item.File.Entry) {
-			b.Place(item, c.zstd)
+			b.Place(item, c.stride > 0, c.zstd)
 		}
 	}
 	add(&c.all)

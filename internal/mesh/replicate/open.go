@@ -79,6 +79,7 @@ func (r *Replicator) bodyFor(ctx context.Context, req *segmentRequest) (*body, e
 // encodeOpened makes the body of a segment with as many of its chunks as it can in their opened form, however long that takes.
 func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *segmentRequest) (*body, error) {
 	order := archive.Order{Spans: s.Spans, Routes: map[int]archive.Route{}, Wanted: map[chunk.Name]bool{}, Thorough: req.Effort.Has(segment.Strong)}
+	order.Basic = req.Awaits == nil
 	for i, span := range s.Spans {
 		// This may wait for a whole file to be read, and so must hold nothing that other segments need.
 		if span.File.Long() || slices.ContainsFunc(span.Old, archive.File.Long) {
