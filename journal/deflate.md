@@ -62,6 +62,8 @@ Nights at `--scale 0.25 --spindles shards --cold-flash`, one run each, with the 
 
 ## Getting at the middle of a file
 
+[A later entry](opening.md) spreads this work over nodes, and ends the 15 s.
+
 A piece needs the 32 KiB before it, in the new file and in the old, and only reading from the beginning gives that.
 
 | Option | |

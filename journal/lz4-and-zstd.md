@@ -25,4 +25,4 @@ Linked blocks are not opened, since the search's table goes on from the file's b
 ## zstd is not
 
 Two versions of the program, and one with and without threads, wrote three different files. Making them again needs a model of each version's search, block splitting and choice of tables.
-A piece would also need 2 MiB of the content before it, where deflate needs 32 KiB. The gain would be that of gzip, and I did not build it.
+A piece would also need 2 MiB of the content before it, where deflate needs 32 KiB. The gain would be that of gzip, and I did not build it. [A later entry](opening.md) opens it with the real encoder.

@@ -17,6 +17,8 @@ const (
 	stepsPerFile, leastStep, largestStep, contentPerByte = 256, 256 << 10, 2 << 20, 4
 	// readAhead is the least of a file that is read at once.
 	readAhead = 2 << 20
+	// usualMargin is how much beyond a step is read at first.
+	usualMargin = 6 << 20
 	// A file is read no further once it has given anyContent, and mostContentPerByte times its size besides.
 	anyContent, mostContentPerByte = 256 << 20, 64
 )
@@ -178,26 +180,32 @@ func (x *index) read(ctx context.Context, src Source, i int) error {
 	}
 	defer func() { scratches.Put(scratch, scratch.weight()) }()
 	p := scratch.of(from.Layout)
-	need := size + p.margin(from.Layout, toIndex)
-	if from.Offset > 0 && !x.reader.holds(from.Offset, need) {
-		need += readAhead - size
+	var next step
+	// A job of zstd seldom takes all the margin that it may.
+	for _, margin := range slices.Compact([]int{min(usualMargin, p.margin(from.Layout, toIndex)), p.margin(from.Layout, toIndex)}) {
+		need := size + margin
+		if from.Offset > 0 && !x.reader.holds(from.Offset, need) {
+			need += readAhead - size
+		}
+		x.reader.Source, x.reader.file = src, x.file
+		data, err := x.reader.read(ctx, from.Offset, need)
+		x.reader.Source = Source{}
+		if err != nil {
+			return err
+		}
+		p.open(data, from, deflate.Limits{Until: size, Content: contentPerByte * size}, toIndex)
+		if next.Point = p.end(); !isLost(next.Point) || uint64(from.Offset)+uint64(len(data)) >= x.file.Size {
+			break
+		}
 	}
-	x.reader.Source, x.reader.file = src, x.file
-	data, err := x.reader.read(ctx, from.Offset, need)
-	x.reader.Source = Source{}
-	if err != nil {
-		return err
-	}
-	p.open(data, from, deflate.Limits{Until: size, Content: contentPerByte * size}, toIndex)
 	content, _ := p.opened()
-	next := step{Point: p.end()}
 	if next.Offset <= from.Offset {
 		return ErrCorrupt
 	}
-	if next.Layout == Zstd && next.Frame == lostFrame {
+	if isLost(next.Point) {
 		next.Offset = max(next.Offset, int64(x.file.Size))
 	}
-	if uint64(next.Offset) >= x.file.Size {
+	if uint64(next.Offset) >= x.file.Size || int64(cap(x.reader.data)) > max(x.room.Load(), 2*usualMargin) {
 		x.reader = reader{}
 	}
 	if i == len(x.steps)-1 || next.Offset < x.steps[i+1].Offset {

@@ -136,9 +136,9 @@ func (o *Opener) Compressed(ctx context.Context, src Source, spans []Span) (foun
 		}
 	}
 	_ = sniffing.Wait()
-	for i, layout := range layouts {
-		if layout != deflate.Plain {
-			found = append(found, spans[i])
+	for i, span := range spans {
+		if layouts[i] != deflate.Plain {
+			found = append(found, span)
 		}
 	}
 	return found

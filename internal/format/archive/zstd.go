@@ -21,9 +21,11 @@ type zstdCodec struct {
 // A point's Frame is zero between frames, lostFrame where no more can be opened, and else twice the window's logarithm, plus one for a checksum.
 const lostFrame = 1
 
+func isLost(p deflate.Point) bool { return p.Layout == Zstd && p.Frame == lostFrame }
+
 func (c *zstdCodec) open(data []byte, from deflate.Point, limits deflate.Limits, why purpose) {
 	c.Open(data, zstandard.Point{
-		Offset: from.Offset, Content: from.Content, Inside: from.Inside, History: from.Window, Lost: from.Frame == lostFrame,
+		Offset: from.Offset, Content: from.Content, Inside: from.Inside, History: from.Window, Lost: isLost(from),
 		Frame: zstandard.Frame{WindowLog: from.Frame / 2, Checksum: from.Frame%2 == 1},
 	}, zstandard.Limits{
 		Until: limits.Until, Content: limits.Content,

@@ -47,6 +47,7 @@ func TestZstdTakesLittleMoreThanTheChange(t *testing.T) {
 		size, chunks int
 	}{
 		"jobs in several segments": {program("zstd", "-q"), 36 << 20, 100},
+		"jobs of over 6 MiB":       {program("zstd", "-q", "-9"), 40 << 20, 150},
 		"short jobs, on 3 threads": {program("zstd", "-q", "-1", "-T3"), 12 << 20, 30},
 		"a file of whole jobs":     {file("-2"), 8 << 20, 250},
 		"a small file":             {file("-3"), 200 << 10, 250},
