@@ -13,6 +13,8 @@ import (
 // commandLine is what cobra forgets of the arguments: each flag as it was given, in order.
 type commandLine struct {
 	flags []givenFlag
+	// argsBefore counts, for each flag, the other arguments before it.
+	argsBefore []int
 	// mixed says that a flag, or "--", comes after another argument.
 	mixed bool
 }
@@ -37,7 +39,7 @@ func readCommandLine(root *cobra.Command, args []string) (line commandLine, err 
 		if earlier, repeated := values[flag.Name]; repeated && earlier != value && !takesMany(flag) {
 			err = fmt.Errorf("--%s takes one value, but was given both %.100q and %.100q", flag.Name, earlier, value)
 		}
-		values[flag.Name] = value
+		values[flag.Name], line.argsBefore = value, append(line.argsBefore, set.NArg())
 		line.flags, line.mixed = append(line.flags, givenFlag{flag.Name, value}), line.mixed || set.NArg() > 0
 		return nil
 	})
@@ -46,6 +48,16 @@ func readCommandLine(root *cobra.Command, args []string) (line commandLine, err 
 		err = errCommandNeedsDashes
 	}
 	return line, err
+}
+
+// flagBefore returns the name of the last flag before the argument with this index, or "".
+func (line commandLine) flagBefore(arg int) (name string) {
+	for i, flag := range line.flags {
+		if line.argsBefore[i] <= arg {
+			name = flag.name
+		}
+	}
+	return name
 }
 
 func takesMany(flag *pflag.Flag) bool {

@@ -37,7 +37,7 @@ func setJobCommand(a *app) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "set NAME --host PATTERN... --path PATH... [--daily WINDOW | --every DURATION]",
-		Short: "Set a job, or replace the one with that name", Args: cobra.ExactArgs(1),
+		Short: "Set a job, or replace the one with that name", Args: cobra.MinimumNArgs(1),
 		Long: `Set a job, or replace the whole of the one with that name. It saves into the dataset NAME.
 With no schedule it runs only when "meshvault job run" asks.
 
@@ -47,6 +47,13 @@ It gets no arguments. A job never saves a recovery kit, a profile or a node's ke
   meshvault job set db --host 'db-*' --from-hook postgresql-dump --stdin-filename all.sql --every 6h`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			job.Name, job.Every = args[0], time.Duration(every)
+			for i := 1; i < len(args); i++ {
+				list := map[string]*[]string{"host": &job.Hosts, "path": &job.Paths}[a.line.flagBefore(i)]
+				if list == nil {
+					return fmt.Errorf("%.100q follows neither --host nor --path; does a pattern lack its quotes?", args[i])
+				}
+				*list = append(*list, args[i])
+			}
 			if cmd.Flags().Changed("every") && every == 0 {
 				job.Every = -1 // It would pass for no schedule.
 			}

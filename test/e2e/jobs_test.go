@@ -146,10 +146,12 @@ func TestJobsFromTheCentre(t *testing.T) {
 
 	set := []string{"job", "set", "files", "--host", "web-*", "--path", w.source}
 	w.contains(string(w.run(a, append(set, "--dry-run")...)), `"reaches":["web-1","web-2"]`)
+	w.contains(string(w.run(a, "job", "set", "two", "--host", "web-1", "db-1", "--path", "/a", "/b", "--dry-run")), `"reaches":["db-1","web-1"]`, `"paths":["/a","/b"]`)
 	for said, bad := range map[string][]string{
 		"not an absolute path": {"--path", "srv"}, "not a window": {"--daily", "25:00-04:00"}, "not a time zone": {"--daily", "01:00-04:00", "--zone", "Mars"},
 		"not a hook": {"--before", "/bin/sh"}, "no arguments": {"--after", "rm -rf"}, "malformed": {"--exclude", "[a"}, "not a host's name": {"--host", "[web"},
 		"between 1s": {"--every", "0s"}, "in one job": {"--from-hook", "dump", "--stdin-filename", "x"}, "working folder": {"--exclude", "./x"},
+		"lack its quotes": {"--exclude", "a.tmp", "b.tmp"},
 	} {
 		w.refused(a, said, slices.Concat(set, bad)...)
 	}

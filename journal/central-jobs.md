@@ -1,0 +1,60 @@
+# Jobs from the centre
+
+## The problem
+
+A trial as a backup administrator ranked this first among the things that block a rollout. To change an exclude for a third of the fleet was an edit on each host. Nothing started a host's backup or listed the hosts, and a failed script showed "exit status 5" without its reason.
+The aims were for 12,000 agents: a change in a minute, a requested run in 10 s, and while idle 5% of a core at a node and 20 MB on a host.
+
+## How an agent hears of news
+
+| Option | Cost at one site of three nodes | Outcome |
+|---|---|---|
+| Ask every 5 s | 800 calls a second at each node. At the 0.45 ms that a poll was then measured to take, 36% of a core (computed) | Not built |
+| An ordinary call that waits | Its heartbeats, four a second, are 16,000 writes a second at each node (computed), and it holds a turn of the node's budget | Not built |
+| A call without heartbeats or a turn (`Method.Parks`), held for 15 to 20 s | 10.5 to 11.7% of a core | The first version: "Set jobs at the centre, run them by an agent, and list runs and hosts" |
+| The same, held for longer the more agents a node has | See the figures below | Chosen |
+
+I had guessed 0.06 ms for a poll. A profile showed 43% of the node's time in looking up the caller's credential, which I did twice a poll. The second look now happens only when the answer has a job in it.
+That and the longer hold were measured only together, at 5.6%. By the profile, the first saves 19% and the second half of the rest.
+
+Without heartbeats, the hold is also how long an agent takes to notice a paused node. So the node chooses it: 10 s up to 800 agents, and 45 s from 3,600. A node that is killed or has lost its leader sends its agents away at once, or after 5 s.
+A requested run therefore starts within 10 s only if the agent's node is not paused.
+
+## Reconnecting
+
+At first an agent tried a further node every 2 s. A handshake costs a node about 1.5 ms, so in a crowd every agent greeted every node. The first contact of 12,000 took 91 s in two runs of three, and 16 s in the other.
+The benchmark's process may have 20,000 descriptors, and I suspect that the extra connections used those up; I did not confirm it.
+Now a node that has accepted the connection is given 9 to 12 s more before another of its site is tried, and agents that have lost a node spread their return over a fifth of their hold.
+
+## Figures
+
+FIGURES
+
+## What an agent believes
+
+A site may be behind, empty or rolled back. If its word were final, failing over to it would delete a job, and the host would skip its night. So each change has a revision, and a site says nothing about a job of which the agent has a later one.
+The revision is one more than the site knows, and at least the time in milliseconds. A plain counter would leave agents deaf after a site was lost with changes that it had not passed on.
+It is a setting of its own. Inside the job, the same change made on both sides of a cut would count as a dispute.
+
+The site gives only a rank among the job's hosts. The agent turns that into a time, which no rank can move out of the window. Starts are at most 3 s apart, so that ten hosts do not take two hours.
+The order, by usual bytes, has **not** been measured against random starts.
+
+## Requests and runs are not in the catalog
+
+A request to run a job could have been a setting, which gossip would carry. But it would start a backup days later when a cut ends, unless clocks were trusted. So it goes to every node, and waits there for 30 s.
+
+The catalog drops a failure once the job succeeds, so `runs --failed --since 30d` would have been empty. Keeping them there would send every site a history that only people read. Each site keeps its hosts' last 32 in its own state instead.
+A backup without an agent is running while the pin that its begin opened is open. That needs no message. A call of its own for progress would have made a host take every node of the previous release for failed.
+
+## A process for each run
+
+The agent then has 5.6 MB of memory of its own, and a backup that crashes or runs out of memory does not take it along. Its resident size reads 34 MB, since the kernel also counts 29 MB of the program's file, of which the idle agent touches under 2 MB.
+`madvise` could make that figure smaller, and would free nothing, so it is not used.
+The run ends when its standard input does. A signal from the agent would have been the second one after Ctrl-C, which kills a backup before its hook after.
+
+## Credentials
+
+Names and places do not show what a file is, so a central job looks into each small file that it is about to save, for a key beside a certificate of a mesh. It has a cache of its own: with a shared one, it would take a profile over from the host's own backup unread.
+It reads no device, since a raw disk holds the same files.
+
+A central job's identity is a fixed prefix and a hash of its name, in the field that otherwise has the hash of the paths. So retention, the detector and the choice of a base needed no change. Only `Abridged`, which compared that hash with the paths, needed a note.
