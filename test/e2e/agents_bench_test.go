@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -124,9 +125,18 @@ func BenchmarkAgents(b *testing.B) {
 	timed("s/runs", func() { w.runs(site) })
 	timed("s/report", func() { w.run(site, "report") })
 
-	kill(site.Nodes...)
-	w.heal(site)
-	timed("s/reconnect-and-change", func() { w.run(site, set...); reached(&changes, 3*n) })
+	// While a site has no leader, each agent keeps a connection to each node, and this process has all their descriptors.
+	var descriptors unix.Rlimit
+	w.check(unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors))
+	if descriptors.Cur > uint64(len(site.Nodes)*n+1000) {
+		kill(site.Nodes...)
+		w.heal(site)
+		timed("s/change-after-a-restart", func() { w.run(site, set...); reached(&changes, 3*n) })
+	} else {
+		kill(w.leader(site))
+		timed("s/change-without-the-leader", func() { w.run(site, set...); reached(&changes, 3*n) })
+		w.heal(site)
+	}
 	time.Sleep(10 * time.Second)
 	idle("%core/idle-after")
 	b.ReportMetric(float64(alone.Usage().PeakMemory)/1e6, "MB/agent")
