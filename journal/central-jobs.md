@@ -28,7 +28,22 @@ Now a node that has accepted the connection is given 9 to 12 s more before anoth
 
 ## Figures
 
-FIGURES
+`BenchmarkAgents` in `test/e2e` connects 12,000 agents, each with its own credential, connection and state, to one site of three nodes. They share a process, and their runs save nothing.
+All ran on seven cores of a machine with a load of 150 to 300 on 32, so the times are upper bounds, and CPU costs are inflated by cold caches.
+
+| | Two runs |
+|---|---|
+| All connect at once, and have their job | 22 s, 11 s |
+| A change reaches all | 14 s, 2.7 s |
+| The same, just after the leader is killed | 9 s (one run) |
+| `job run` starts one | 0.07 s, 0.08 s |
+| `host list` | 0.35 s, 0.27 s |
+| The busiest node, with the agents idle | 4.7%, 5.3% of a core |
+| The same, after the killed node is back and the other two have all the agents | 6.2% (one run) |
+| The busiest node, without agents | 4.4%, 4.7%. That was just after the enrolments, so it is no idle figure to subtract |
+| A node's peak memory | About 470 MB, and 195 MB without agents |
+
+A restart of the whole site took 12 s with the first version. With the last it could not be measured: while there is no leader each agent keeps a connection to each node, which passed the benchmark's 20,000 descriptors. The leader also changed once in that run.
 
 ## What an agent believes
 
