@@ -205,12 +205,16 @@ func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
 	return &Intake{mesh: mesh, rest: batch, fresh: map[string]bool{}, offered: len(batch.Steps)}
 }
 
+// verifyAhead is how few records a batch must wait for to have its signatures checked meanwhile. One that
+// is further back may be refused for lack of time and sent again, or its records may come from another site.
+const verifyAhead = 256
+
 // Ready reports whether the site holds all that the next step must come after.
 func (in *Intake) Ready(r kv.Reader) bool {
 	if in.misdirected = ledger.Now(r).Log != in.rest.To; !in.Blocked() {
 		return false
 	}
-	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 && !in.verified {
+	if in.short = ledger.Short(r, in.rest.Steps[0].After); in.short > 0 && in.short <= verifyAhead && !in.verified {
 		ledger.Verify(members.KeyOf, r, in.rest.Steps)
 		in.verified = true
 	}
