@@ -21,7 +21,7 @@ import (
 //   - It never waits over longestRest for those two, so a busy site slows it but can't stop it.
 const (
 	partCost     = 8 * time.Millisecond
-	mostPartCost = 64 * time.Millisecond
+	mostPartCost = 100 * time.Millisecond
 	longestRest  = 100 * time.Millisecond
 	// An applier is behind from when a committed entry has waited behindAfter for it, until none has waited over a tick.
 	behindAfter = 100 * time.Millisecond
@@ -37,25 +37,38 @@ type Bulk struct {
 // Step calls propose, which should make an entry of at most so many items, and returns how many it had.
 // Whatever it proposes under its context waits for the turn of bulk work.
 func (b *Bulk) Step(ctx context.Context, g *Group, propose func(ctx context.Context, most int) (items int, err error)) error {
-	size, spent := b.Least, &spending{}
-	if last, ok := g.bulk.sizes.Load(b); ok {
-		size = last.(int) //nolint:forcetypeassert // Only this method stores them.
-	}
-	items, err := propose(context.WithValue(ctx, bulkKey{}, spent), size)
+	var spent spending
+	items, err := propose(context.WithValue(ctx, bulkKey{}, &spent), g.bulk.size(b))
 	if err == nil && items > 0 {
-		g.bulk.sizes.Store(b, b.resize(size, items, spent))
+		g.bulk.learn(b, items, &spent)
 	}
 	return err
 }
 
-// resize returns the size of the next entry, after one that had room for size items. It shrinks at once and grows by steps, since items differ.
-func (b *Bulk) resize(size, items int, spent *spending) int {
-	cost, allowed := max(spent.cost.Load(), 1), min(max(int64(partCost), spent.allowed.Load()), int64(mostPartCost))
-	fitting := int(int64(items) * allowed / cost)
-	if cost <= allowed {
-		fitting = max(size, min(fitting, items+items/4+1))
+// recentParts has sums over the last entries of a Bulk, in which each counts a quarter less than the next.
+// One entry's time says little, since a busy machine may stop the applier for longer than the work takes.
+type recentParts struct{ entries, items, cost, allowed float64 }
+
+// size returns the items of the next entry. It at most doubles, since items differ.
+func (l *bulkLane) size(b *Bulk) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r, known := l.recent[b]
+	if !known {
+		return b.Least
 	}
-	return max(b.Least, min(fitting, b.Most))
+	allowed := min(max(r.allowed/r.entries, float64(partCost)), float64(mostPartCost))
+	return max(b.Least, int(min(r.items*allowed/max(r.cost, 1), 2*r.items/r.entries, float64(b.Most))))
+}
+
+func (l *bulkLane) learn(b *Bulk, items int, spent *spending) {
+	const kept = 0.75
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := l.recent[b]
+	l.recent[b] = recentParts{
+		kept*r.entries + 1, kept*r.items + float64(items), kept*r.cost + float64(spent.cost.Load()), kept*r.allowed + float64(spent.allowed.Load()),
+	}
 }
 
 // InParts calls propose for one part of the items after another, each as a Step. It stops at the first error.
@@ -80,12 +93,13 @@ type spending struct{ cost, allowed atomic.Int64 }
 type bulkLane struct {
 	// turn holds a token while a bulk entry rests or is under way.
 	turn chan struct{}
-	// sizes has the next size for each *Bulk.
-	sizes sync.Map
 	// busy sums the nanoseconds of all entries that were applied.
 	busy atomic.Int64
 	// restEnds, unless nil, is when the applier has had its rest.
 	restEnds atomic.Pointer[time.Time]
+
+	mu     sync.Mutex
+	recent map[*Bulk]recentParts
 }
 
 // note takes the time that an entry has just taken to apply. Only the applier calls it.

@@ -147,7 +147,7 @@ func Open(cfg Config) (*Group, error) {
 		return nil, fmt.Errorf("open the site's state in %s: %w", cfg.Dir, err)
 	}
 	g := &Group{cfg: cfg, disk: d, entries: entries, changing: make(chan struct{}, 1)}
-	g.activity.began, g.bulk.turn = time.Now(), make(chan struct{}, 1)
+	g.activity.began, g.bulk.turn, g.bulk.recent = time.Now(), make(chan struct{}, 1), map[*Bulk]recentParts{}
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.state = &machine{
 		disk: d, commands: commands, onColdStart: cfg.OnColdStart, onNewLeader: cfg.OnNewLeader,
