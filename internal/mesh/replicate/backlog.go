@@ -83,7 +83,7 @@ func (b *backlog) readNewest() {
 		})
 		b.give(newest)
 	}
-	b.unread = append(buckets, others...)
+	b.unread = slices.Concat(buckets, others)
 }
 
 func (b *backlog) appendNewest(r kv.Reader, entries []catalog.Entry, name catalog.DatasetName, through uint64) []catalog.Entry {

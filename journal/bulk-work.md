@@ -1,0 +1,87 @@
+# Commits pass bulk work
+
+## The problem
+
+Every node applies its site's log in order, on one thread. Whatever came in a burst went into that log as fast as it could be proposed, in entries of 1,024 items, and commits queued behind it.
+On the night of a site's return, commits took 33 s there and 23 s elsewhere, against about 1 s, and leaders fell ([four-writing-sites](four-writing-sites.md)). Beside a collection, a small backup took 16 times as long.
+The leader's bound on its backlog counts entries, and one entry may take 0.1 ms or a third of a second.
+
+## The design
+
+Bulk work waits outside the log, at the node that proposes it. Nothing is stored, and no entry has changed, so it needs no format.
+
+| Rule | Why |
+|---|---|
+| An entry is sized to take the applier about 8 ms, from the measured time of the last few of its kind | A commit is about five entries, and each may wait for one |
+| Where the log is slower than that, an entry may take as long as the applier idled while the last was on its way, and a quarter of what others took. At most 100 ms | With one entry at a time, throughput would otherwise follow the log's latency |
+| A node has one under way | So the backlog's cost is bounded |
+| After any entry of 2 ms or more, bulk work rests for half as long | Every node applies every entry, so this shares the applier among all nodes' bulk work without a message |
+| It waits while any current node has had an entry waiting for 100 ms. Nodes say that in their probes | The slowest node sets the pace |
+| It rests for at most 100 ms | Records of other sites must arrive at a busy site too |
+
+It carries batches of over 8 KB of records, condemnations, pardons, verdicts on packs, drops, swept garbage, bad shards, a policy's expiries, and releases.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A large batch waits until the leader has applied the last | Tried before, for records alone. Commit p99 fell from 2.5–5.6 s to 1.1–1.5 s, and p50 rose from 0.08 to 0.2 s |
+| The leader holds bulk proposals back | Not built. A node's proposals are numbered, and one that is overtaken never applies. A busy node's bulk work would starve, unless the envelope got a second sequence and a format |
+| The leader hands out turns | Not built. It adds a call to each entry, and knows nothing of a slow follower |
+| Tonight's records ahead of the missed ones | Not built. Releases, checkpoints and claims all rely on a site's holding all that a record's author held |
+
+## In virtual time
+
+`TestCommitsPassBulkWork` has eight workers with 9.6 s of work, at 0.3 ms an item. No write takes over 20 ms, or 40 when all three nodes propose, or 500 at a node that is four times slower. There is no election.
+In `TestCommitsPassABacklogOfRecords`, three sites send a fourth 1.2 s of records. They arrived in 1.8 to 2.1 s, and the longest commit took 12 to 17 ms (three runs).
+
+## A return
+
+3,000 hosts that keep three snapshots, and a cut of twelve nights: the far site lacked 27,000 snapshots, and the others 9,000.
+
+```sh
+scale fill --kit cut --hosts 3000 --keep 3 --changing 2
+scale measure --speed 720 --kit cut --acts night,cut
+scale measure --speed 360 --days 0 --from cut --kit run --acts return
+```
+
+**Each column is one run, on eight shared cores of a machine whose load was 100 to 290 on 32, and differed between runs.** The applier took up to 35 ms for what needs a few. So these runs show which stalls have gone, and can't show whether a target is met.
+The ordinary night ran at a load of about 50: its commit p99 was 0.19 s at the far site and 0.24 s elsewhere, and its copy p99 0.5 s.
+
+| | Before | 1. Small entries | 2. They grow with latency | 3. Batches take turns | 4. Averages, late checks |
+|---|---|---|---|---|---|
+| Load, about | 130 | 110 | 130 | 170 | 230 |
+| Commit p50; p99 at the far site, s | 2.9; 60 | 0.55; 2.9 | 0.42; 1.8 | 0.70; 2.6 | 0.98; 6.2 |
+| The same elsewhere | 1.7; 23 | 0.39; 1.7 | 0.69; 6.2 | 1.0; 5.7 | 1.8; 10 |
+| A fresh copy's p99, s | 30 | 12 | 16 | 13 | 20 |
+| Changes of leader | 2 | 0 | 0 | 0 | 0 |
+| Snapshots that the far site knew after 120 s, of 48,000 | 34,200 | 29,500 | 25,000 | 22,900 | 27,600 |
+| It lists one of tonight's, s | 159 | Over 148 | Over 152 | Over 186 | Over 204 |
+
+It knew about 18,750 by itself. Steps 2 to 4 also have the [window of pending snapshots](pending-window.md).
+
+**What went wrong.**
+
+- One small entry at a time is bound by latency. A turn took 170 ms for 5 KB: 35 of rest, 60 with the applier idle, 30 of other entries and 35 of its own.
+- Letting entries grow did nothing at first. They shrank at once after a slow entry and grew by quarters, so noise kept them at their least size. Averaging the last few and checking signatures later together doubled the catalog's pace from step 3.
+- Three sites send a returning one the same records. Their batches took parts in turn, and each part was sifted before its wait, so most were duplicates by then. A node now takes one batch of a backlog at a time. In virtual time the backlog comes at the full share. On the loaded machine I could not see the gain.
+- A batch that is refused for lack of time comes again, and its signatures were checked each time that it waited. That took 2.2 s of a node's CPU in 12 s, and its applier 0.5. They are now checked when the batch's turn is near.
+
+## Beside a collection
+
+`go test ./internal/snapshots/collect -run - -bench BesideA -benchtime 1x` drops 12,000 packs on three nodes in memory. One run each on that machine, before step 4:
+
+| | `gc`, s | A small backup's p50 alone, ms | During the drops | Over the whole collection |
+|---|---|---|---|---|
+| Before | 1.5 | 5.4 | 39.6 (7.3x) | 19.3 (3.5x) |
+| Paced | 4.4 | 14.1 | 20.9 (1.5x) | 18.8 (1.3x) |
+
+The machine was busier in the second run, which flatters its ratios.
+
+## What is left
+
+- **A returning site still reads the missed records before tonight's, and now more slowly.** At 0.4 ms each and two thirds of the applier, Halvard's 108,000 take 65 s at best, against a target of 30. That needs a cheaper record, or an exception to the causal order.
+- A healthy site's fresh record comes after all that it has taken of the returning site's backlog. A site that takes that backlog more slowly gets the fresh one that much later. The returning site could keep its links level, at the price of its own first off-site copies.
+- Some steps take 1,000 items whoever proposes them: starting trash periods, freeing, and trimming. One record of release 0.5 may also name 1,000 snapshots.
+- A drop takes two to three times as long, and so is more often overtaken by a new pending snapshot. The parts that were dropped stay dropped.
+- The first entry of a leader's first expiry counts as a change of the policies, so the other parts of that page are judged again before their release.
