@@ -39,9 +39,8 @@ func (in *Service) Commit(ctx context.Context, req *api.CommitRequest, approve f
 	if err := cmp.Or(checkBackup(req.Host, req.Dataset, req.Key, req.Time), checkLabels(req)); err != nil {
 		return nil, err
 	}
-	if len(req.Receipts) > 0 { // Here and at the other sites, the backup's shards leave flash while the commit is checked and logged.
+	if len(req.Receipts) > 0 { // An unchanged host has sent the other sites nothing.
 		in.Replicator.Ending(req.Key)
-		go in.Store.Copies.Prepare(ctx)
 	}
 	for tries := 1; ; tries++ {
 		outcome, err := in.tryCommit(ctx, req, approve)

@@ -40,13 +40,14 @@ func (e *ending) note(now time.Time, backup record.Key) {
 func (d *director) prepareEnding(now time.Time) {
 	for backup, heard := range d.ending {
 		t := d.queue.AwaitsCommit(backup)
-		if t == nil && now.Sub(heard) < endingFor { // The word may have overtaken its offers.
+		if now.Sub(heard) > endingFor || d.queue.Drain() > endingFor { // In a long night, a moment gains nothing and costs seeks.
+			delete(d.ending, backup)
+			continue
+		}
+		if t == nil || d.Store.Copies.Busy() { // The word may have overtaken its offers, and the site's own commits go first.
 			continue
 		}
 		delete(d.ending, backup)
-		if t == nil || d.queue.Drain() > endingFor { // In a long night, a moment gains nothing and costs seeks.
-			continue
-		}
 		arriving := d.claims.demand(t)
 		d.wg.Go(func() {
 			if awaitAttempts(d.ctx, arriving) {

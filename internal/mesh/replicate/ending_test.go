@@ -24,7 +24,7 @@ func TestWordOfACommitMovesItsChunksToTheDisksAndListsNothing(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		var prepared atomic.Int64
 		b.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
-			if call.Path == "/store/state/prepare" {
+			if call.Path == "/store/state/destage" {
 				prepared.Add(1)
 			}
 			return handle()
@@ -40,8 +40,8 @@ func TestWordOfACommitMovesItsChunksToTheDisksAndListsNothing(t *testing.T) {
 			t.Fatal("the pack of a running backup was written unasked")
 		}
 		a.Follower().Replicator.Ending(snap.Key)
-		if time.Sleep(100 * time.Millisecond); !durable() || prepared.Load() != 1 {
-			t.Errorf("the chunks are durable: %v; they were moved from flash %d times", durable(), prepared.Load())
+		if time.Sleep(100 * time.Millisecond); !durable() || prepared.Load() != int64(len(b.Nodes)) {
+			t.Errorf("the chunks are durable: %v; %d nodes moved them from flash", durable(), prepared.Load())
 		}
 		if r := report(t, b); r.Fresh+r.Backlog > 0 {
 			t.Error("the word made a snapshot pending")

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
@@ -42,8 +41,6 @@ const (
 // rounds are those that this node leads. One runs at a time, for all who were waiting when it began.
 type rounds struct {
 	slowToDestage, slowToSave roster.Laggards
-	// preparing counts the moves from flash that run ahead of a round.
-	preparing atomic.Int32
 
 	mu sync.Mutex
 	// running is the present round, or nil.

@@ -75,7 +75,6 @@ func New(cfg Config) *Copies {
 	saveMethod.Handle(cfg.Mux, func(ctx context.Context, at *consensus.Position) (*rpc.Empty, error) {
 		return &rpc.Empty{}, c.own.save(ctx, *at)
 	})
-	prepareMethod.Handle(cfg.Mux, c.prepare)
 	discardMethod.Handle(cfg.Mux, c.discard)
 	AwaitDisks.Handle(cfg.Mux, c.awaitDisks)
 	return c
