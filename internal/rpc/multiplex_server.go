@@ -29,6 +29,8 @@ type Sending struct {
 	RoundTrip time.Duration
 	// Resent is the bytes that it has sent again since a Pacer was last told.
 	Resent int64
+	// Unsent, unless it is nil, tells at any later time how many bytes wait in its socket.
+	Unsent func() int
 }
 
 type multiplexedKey struct{}

@@ -50,9 +50,18 @@ func sendingOf(c net.Conn) (s Sending) {
 	control(c, func(socket uintptr) {
 		if info, ok := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO); ok {
 			s = Sending{RoundTrip: time.Duration(info.Rtt) * time.Microsecond, Resent: int64(info.Bytes_retrans)}
+			s.Unsent = func() int { return unsentOf(c) }
 		}
 	})
 	return s
+}
+
+func unsentOf(c net.Conn) (bytes int) {
+	control(c, func(socket uintptr) {
+		info, _ := tcpOption[unix.TCPInfo](socket, unix.TCP_INFO)
+		bytes = int(info.Notsent_bytes)
+	})
+	return bytes
 }
 
 func socketDelivery(socket uintptr) Delivery {

@@ -110,13 +110,8 @@ func (l *Link) RoundTrip() time.Duration {
 	return l.path.least.roundTrip
 }
 
-// Pacer returns what a large reply to the other site must pass through. One that is no part of a backlog is only counted.
-func (l *Link) Pacer(backlog bool) rpc.Pacer {
-	if backlog {
-		return l.pacer
-	}
-	return counter{l.pacer}
-}
+// Pacer returns what a large reply to the other site must pass through. One that is no part of a backlog keeps half of a shared link.
+func (l *Link) Pacer(backlog bool) rpc.Pacer { return lane{l.pacer, backlog} }
 
 // partner is the node of the other site that this one talks to.
 type partner struct {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// While a backlog is being sent, and for pacerLife after, the queue is probed every queueProbeEvery.
+	// While a backlog is being sent or replies meet a queue, and for pacerLife after, the queue is probed every queueProbeEvery.
 	queueProbeEvery, pacerLife = 75 * time.Millisecond, 10 * time.Second
 	// On a link whose probes are slow, so many would take a good part of it.
 	slowProbeEvery = time.Second
@@ -22,64 +22,96 @@ const (
 	leastSlice           = 16 << 10
 )
 
-// pacer is the rpc.Pacer of the backlog that one node sends to one site.
+// pacer holds back the large replies that one node sends to one site.
 type pacer struct {
-	limiter      *rate.Limiter
+	// all keeps them to their half of a shared link, and backlog has some of them make way.
+	all, backlog *rate.Limiter
+	// pause is locked while nothing may leave. metering says that pauses are being made, so that replies must leave in slices.
+	pause    sync.RWMutex
+	metering atomic.Bool
+	// sent counts them all. A limit that was found from a backlog's bytes alone would hold a small one to a crawl.
 	sent, resent atomic.Int64
-	// roundTrip is the latest that Admit was given.
-	roundTrip atomic.Int64
-	// used says that a backlog is being sent.
-	used chan struct{}
+	// conn is the latest that Admit was given.
+	conn atomic.Pointer[rpc.Sending]
+	// used says that replies are being sent, and usedByBacklog that some are a backlog's.
+	used          chan struct{}
+	usedByBacklog atomic.Bool
 }
 
 func newPacer() *pacer {
-	return &pacer{limiter: rate.NewLimiter(rate.Inf, leastSlice), used: make(chan struct{}, 1)}
+	p := &pacer{all: rate.NewLimiter(rate.Inf, leastSlice), backlog: rate.NewLimiter(rate.Inf, leastSlice), used: make(chan struct{}, 1)}
+	p.conn.Store(&rpc.Sending{})
+	return p
+}
+
+// lane is the rpc.Pacer of tonight's replies, or of a backlog's.
+type lane struct {
+	*pacer
+	yields bool
 }
 
 // Admit implements rpc.Pacer.
-func (p *pacer) Admit(ctx context.Context, size int, conn rpc.Sending) (int, error) {
+func (p lane) Admit(ctx context.Context, size int, conn rpc.Sending) (int, error) {
+	p.conn.Store(&conn)
+	p.resent.Add(conn.Resent)
+	if p.yields {
+		p.usedByBacklog.Store(true)
+	}
 	wait.Wake(p.used)
-	if limit := p.limiter.Limit(); limit != rate.Inf {
+	if p.metering.Load() && p.all.Limit() == rate.Inf {
+		size = min(size, 4*leastSlice)
+	}
+	if p.yields {
+		size = take(ctx, p.backlog, size)
+	}
+	size = take(ctx, p.all, size)
+	p.pause.RLock()
+	defer p.pause.RUnlock()
+	p.sent.Add(int64(size))
+	return size, ctx.Err()
+}
+
+// take waits until a limiter lets some of size bytes pass, or ctx ends, and returns how many.
+func take(ctx context.Context, limiter *rate.Limiter, size int) int {
+	if limit := limiter.Limit(); limit != rate.Inf {
 		size = min(size, max(leastSlice, int(float64(limit)*sliceTime.Seconds())))
 		// Unlike WaitN, this can't fail when the limit falls meanwhile.
-		if slot := p.limiter.ReserveN(time.Now(), size); slot.OK() && slot.Delay() > 0 && !wait.Sleep(ctx, slot.Delay()) {
-			return 0, ctx.Err()
+		if slot := limiter.ReserveN(time.Now(), size); slot.OK() && slot.Delay() > 0 {
+			wait.Sleep(ctx, slot.Delay())
 		}
 	}
-	return counter{p}.Admit(ctx, size, conn)
+	return size
 }
 
-// counter is an rpc.Pacer that holds nothing back. The limit is found from all that is
-// sent, or a backlog that had been a small part of that would be held to a crawl.
-type counter struct{ pacer *pacer }
-
-// Admit implements rpc.Pacer.
-func (c counter) Admit(_ context.Context, size int, conn rpc.Sending) (int, error) {
-	c.pacer.roundTrip.Store(int64(conn.RoundTrip))
-	c.pacer.resent.Add(conn.Resent)
-	c.pacer.sent.Add(int64(size))
-	return size, nil
-}
-
-// setLimit takes bytes a second, or zero for none.
-func (p *pacer) setLimit(limit float64) {
+// setLimit takes bytes a second, or zero for none, and the time on which replies may catch up.
+func setLimit(limiter *rate.Limiter, limit float64, burst time.Duration) {
 	if limit == 0 {
-		p.limiter.SetLimit(rate.Inf)
+		limiter.SetLimit(rate.Inf)
 		return
 	}
-	p.limiter.SetBurst(max(2*leastSlice, int(limit*burstTime.Seconds())))
-	p.limiter.SetLimit(rate.Limit(max(limit, leastSlice)))
+	limiter.SetBurst(max(2*leastSlice, int(limit*burst.Seconds())))
+	limiter.SetLimit(rate.Limit(max(limit, leastSlice)))
 }
 
-// followQueue sets the pacer's limit whenever it is in use, until ctx ends.
+// needsProbes reports whether a backlog has been sent since the last call, or the link has a queue that others may be making.
+func (l *Link) needsProbes() bool {
+	trip := l.RoundTrip()
+	return l.pacer.usedByBacklog.Swap(false) || trip > 0 && l.pacer.conn.Load().RoundTrip > trip+max(trip/targetShare, leastTarget)
+}
+
+// followQueue sets the pacer's limits whenever it is in use, until ctx ends.
 func (l *Link) followQueue(ctx context.Context, wg *sync.WaitGroup) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.pacer.used:
+		}
+		if l.needsProbes() {
 			l.yieldWhileUsed(ctx, wg)
-			l.pacer.setLimit(0)
+			l.pacer.metering.Store(false)
+			setLimit(l.pacer.all, 0, 0)
+			setLimit(l.pacer.backlog, 0, 0)
 		}
 	}
 }
@@ -91,7 +123,8 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 	defer tick.Stop()
 	var y yielder
 	var probed time.Time
-	samples := make(chan sample)
+	var half halver
+	samples, dips := make(chan sample), make(chan dip)
 	for used := time.Now(); time.Since(used) < pacerLife; {
 		select {
 		case <-ctx.Done():
@@ -99,7 +132,9 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 		case <-tick.C:
 			select {
 			case <-l.pacer.used:
-				used = time.Now()
+				if l.needsProbes() {
+					used = time.Now()
+				}
 			default:
 			}
 			if time.Since(probed) >= slowProbeEvery || l.slowness() < 2 {
@@ -111,11 +146,19 @@ func (l *Link) yieldWhileUsed(ctx context.Context, wg *sync.WaitGroup) {
 			l.path.add(s)
 			queueing, roundTrip := l.path.queueing(s), l.path.least.roundTrip
 			l.mu.Unlock()
-			if kernels := time.Duration(l.pacer.roundTrip.Load()); kernels > 0 {
+			if kernels := l.pacer.conn.Load().RoundTrip; kernels > 0 {
 				queueing = min(queueing, max(0, kernels-roundTrip))
 			}
-			limit := y.update(reading{time.Now(), queueing, l.pacer.sent.Load(), l.pacer.resent.Load()}, roundTrip)
-			l.pacer.setLimit(limit)
+			now := reading{time.Now(), queueing, l.pacer.sent.Load(), l.pacer.resent.Load()}
+			limit := y.update(now, roundTrip)
+			setLimit(l.pacer.backlog, limit, burstTime)
+			setLimit(l.pacer.all, half.limit(limit), halfBurst)
+			l.pacer.metering.Store(limit > 0)
+			if length := half.due(now, roundTrip, limit > 0); length > 0 {
+				wg.Go(func() { l.dip(ctx, length, dips) })
+			}
+		case d := <-dips:
+			half.add(d)
 		}
 	}
 }
