@@ -17,14 +17,14 @@ const (
 	// ownShare is of the payload that the link can carry.
 	ownShare = 0.52
 	// A sender that has had aloneShare of the link has made the queue itself.
-	aloneShare = 0.9
+	aloneShare = 0.95
 	// A dip lasts dipShare of the queue's time, so that the queue does not run out, and needs a queue of leastDipQueue.
 	dipShare, leastDipQueue = 0.7, 15 * time.Millisecond
 	// The first firstDips are dipSteps apart, and no limit is set on fewer. BBR takes long to recover from
 	// many, and a link's rate seldom changes, so the others are lateDipSteps apart. The last dipMemory count.
-	firstDips, dipSteps, lateDipSteps, dipMemory = 7, 6, 100, 15
+	firstDips, dipSteps, lateDipSteps, dipMemory = 7, 6, 200, 11
 	// BBR's share wanders, so it is held to half only on average, over halfBurst. A stricter cap would leave it with far less.
-	halfBurst = 4 * time.Second
+	halfBurst = 8 * time.Second
 	// A dip is given up if the socket has not emptied within drainTime. It is asked every drainEvery.
 	drainTime, drainEvery = 2 * time.Second, 2 * time.Millisecond
 )
@@ -49,12 +49,13 @@ func (h *halver) due(now reading, roundTrip time.Duration, shared bool) time.Dur
 		h.last = now
 		return 0
 	}
-	steps := time.Duration(dipSteps)
+	step := max(roundTrip, leastStep)
+	apart := dipSteps * step
 	if len(h.costs) >= firstDips {
-		steps = lateDipSteps
+		apart = lateDipSteps * step
 	}
 	since := now.at.Sub(h.last.at)
-	if h.pending || since < steps*max(roundTrip, leastStep) || now.queueing < max(roundTrip/targetShare, leastDipQueue) {
+	if h.pending || since < apart || now.queueing < max(roundTrip/targetShare, leastDipQueue) {
 		return 0
 	}
 	h.rate, h.last, h.pending = float64(now.sent-h.last.sent)/since.Seconds(), now, true

@@ -50,7 +50,7 @@ func TestNothingHoldsTonightBackUntilTheLinkIsKnownToBeShared(t *testing.T) {
 	if h.capacity = 10e6; h.limit(0) != 0 || h.limit(9e6) != 9e6 || h.limit(1e6) != ownShare*10e6 {
 		t.Errorf("the limits are %g without a queue, %g beside little and %g beside much", h.limit(0), h.limit(9e6), h.limit(1e6))
 	}
-	if h.rate = 9.5e6; h.limit(1e6) != 0 {
+	if h.rate = 9.8e6; h.limit(1e6) != 0 {
 		t.Error("it makes way for its own queue")
 	}
 }
