@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// While other sites make snapshots, a drop waits for the WAN. So emptied packs gather for dropEvery, or up to mostEmptied.
-	dropEvery, mostEmptied = time.Minute, 1 << 14
+	// While other sites make snapshots, a drop waits for the WAN. So emptied packs gather for dropEvery, or up to mostEmptied, whose drop fits in longestPause.
+	dropEvery, mostEmptied = time.Minute, 1 << 12
 	// longestPause bounds how long the site takes no records from other sites, for the sake of one drop.
 	longestPause = 10 * time.Second
 )
