@@ -50,18 +50,28 @@ func (t *task) walk(ctx context.Context, o walkOrder) (result *walkResult, err e
 	result = &walkResult{}
 	source, layout := t.Store.nodes(o.Sites)
 	w := &treewalk.Walker{Source: source, Memo: t.session.memo, Pass: o.Pass, Pacer: t.session.pacer}
-	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
-		was, err := t.raise(ctx, treewalk.Names(refs), o.Mark)
+	var visited []manifest.Ref // A small tree has few at each level, and each raise is a round of calls.
+	w.Flush = func(ctx context.Context) error {
+		was, err := t.raise(ctx, treewalk.Names(visited), o.Mark)
 		for i, m := range was {
 			if m == unmarked {
-				result.Fresh += refs[i].Size
+				result.Fresh += visited[i].Size
 			}
 		}
+		visited = visited[:0]
+		return err
+	}
+	w.Visit = func(ctx context.Context, refs []manifest.Ref) (map[chunk.Name]bool, error) {
+		if visited = append(visited, refs...); len(visited) < markBatch {
+			return nil, nil
+		}
+		return nil, w.Flush(ctx)
+	}
+	if result.Broken, err = o.follow(ctx, w, layout); err != nil {
 		return nil, err
 	}
-	result.Broken, err = o.follow(ctx, w, layout)
 	result.Unheard = source.Unheard()
-	return result, err
+	return result, w.Flush(ctx)
 }
 
 // follow has a walker visit the order's trees, and returns those that lack part of their manifest.

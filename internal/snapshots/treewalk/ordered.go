@@ -42,6 +42,9 @@ func (w *Walker) InDiskOrder(ctx context.Context, layout Layout, trees []chunk.N
 		}
 		found = slices.Concat(below...)
 	}
+	if err := w.flush(ctx); err != nil {
+		return false, err
+	}
 	for name := range o.seen { // Only now is any of them known to be whole.
 		w.Memo.put(memoKey{name, true}, whole)
 	}

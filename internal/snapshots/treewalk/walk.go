@@ -26,6 +26,8 @@ type Walker struct {
 	// Visit is given nodes, each with its length as Size, and the data that they
 	// refer to. It returns those that are missing.
 	Visit func(context.Context, []manifest.Ref) (map[chunk.Name]bool, error)
+	// Flush, if set, finishes what Visit has put off. No node is remembered before that, and the caller flushes last.
+	Flush func(context.Context) error
 	// Pacer is nil for a walk that gives way to nothing.
 	Pacer *pace.Pacer
 	// Read counts the bytes of the nodes.
@@ -63,6 +65,9 @@ func (w *Walker) enter(ctx context.Context, batch []chunk.Name, broken map[chunk
 	if err != nil {
 		return err
 	}
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
 	for i, name := range batch {
 		v := whole
 		if broken[name] || slices.ContainsFunc(below[i], func(n chunk.Name) bool { return brokenBelow[n] }) {
@@ -71,6 +76,13 @@ func (w *Walker) enter(ctx context.Context, batch []chunk.Name, broken map[chunk
 		w.Memo.put(memoKey{name, true}, v)
 	}
 	return nil
+}
+
+func (w *Walker) flush(ctx context.Context) error {
+	if w.Flush == nil {
+		return nil
+	}
+	return w.Flush(ctx)
 }
 
 // open reads a batch of nodes and visits their data. It returns the nodes below each.
