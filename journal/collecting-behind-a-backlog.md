@@ -10,7 +10,7 @@ After a cut of twelve nights, [the healthy sites collected again after 6 days an
 **Fetch the manifests ahead of the data.** The leader keeps a list of wanted manifests and works it off on 64 lanes, whether or not a collection still waits. Each is fetched and marked as its difference from the one before.
 An automatic collection waits for as long as any arrive. If it stops, it keeps its marks and goes on when the last has come.
 
-**Let a commit name what it reuses from outside its parent.** A pending snapshot is then covered by its parent's marks and that list. The commit "Try covering a pending snapshot by a list of what it reuses" (RIVAL) has it.
+**Let a commit name what it reuses from outside its parent.** A pending snapshot is then covered by its parent's marks and that list. The commit "Try covering a pending snapshot by a list of what it reuses" (8d5261fd) has it.
 It makes the list at the committing site and marks with it. I did not carry the list in a record or use it in the sweep, since its test had already decided the matter:
 
 | Chunks of a pending snapshot that the collecting site has, 8 of each | Left with the list | Left with the manifest |

@@ -35,6 +35,7 @@ A candidate takes 24 bytes, where I had aimed at 16. The sweep reads its queue 2
 | Through the leader | 5 GB | 13 MB | 408 GB | 130 MB |
 | Packs that one collection empties | 524,288 | Any | 524,288 | Any |
 
-WEIGHBENCH
+`BenchmarkWeighing` has 900,000 entries in 4,000 packs, on six nodes in one process. In one run on a loaded machine, ranges took 339 ns an entry and the old way 256.
+So a store that needed only one pass weighs about a third slower. The gain is in memory, and from the second pass on.
 
 No run has had millions of packs. The leader still reads every pack's key once, to cut the ranges, and each node decodes its own rows three times.

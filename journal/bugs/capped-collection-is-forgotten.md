@@ -11,3 +11,5 @@
 **Test.** `TestACollectionThatMeetsItsCapSaysSoAndTheNextLeaderGoesOn`.
 
 **Cost.** None.
+
+The cap has since [been lifted](../weighing-in-ranges.md), and its test went with it.
