@@ -46,10 +46,10 @@ type packRange struct {
 	*tallies
 	claims claims
 	// A call may be delivered twice. So taken has the parcels that have come, and each step that posts any is taken once.
-	taken            map[uint64]bool
-	scanned, claimed sync.Once
-	result           *tallied
-	err              error
+	taken             map[uint64]bool
+	scanned, claimed  sync.Once
+	result            *tallied
+	scanErr, claimErr error
 }
 
 type rangeOrder struct {
@@ -110,9 +110,9 @@ func (t *task) postEntries(ctx context.Context, o scanOrder) (*tallied, error) {
 		return nil, err
 	}
 	own.scanned.Do(func() {
-		own.result, own.err = t.scan(ctx, o.Partitions, own.Terms.Last, func() counter { return t.newPost(&own.weighing) })
+		own.result, own.scanErr = t.scan(ctx, o.Partitions, own.Terms.Last, func() counter { return t.newPost(&own.weighing) })
 	})
-	return own.result, own.err
+	return own.result, own.scanErr
 }
 
 func (t *task) postClaims(ctx context.Context, id uint64) (*rpc.Empty, error) {
@@ -129,9 +129,9 @@ func (t *task) postClaims(ctx context.Context, id uint64) (*rpc.Empty, error) {
 				p.claim(ctx, c)
 			}
 		}
-		own.err = p.flush(ctx)
+		own.claimErr = p.flush(ctx)
 	})
-	return nil, own.err
+	return nil, own.claimErr
 }
 
 // weighRows shows some of a range's packs to visit, from last down. It returns where to go on, or zero at the end.
