@@ -70,6 +70,21 @@ A piece carries its job's beginning, and 256 KiB of the old file's history. By a
 **A wrong guess:** that the images' remaining bytes were anchors which the old image has twice, and which were dropped for that. Keeping them gave about 3.4 MB offline, without the link's overhead. But most of that was one span whose old files lay beyond what the survey had read.
 Reading all of an old version of up to 256 MiB took that span from 1.95 MB to 0.26.
 
+## Fresh data
+
+All of the above is seed 1. On seed 2:
+
+| Packing | MB | Plain | Times |
+|---|---|---|---|
+| Dump: pigz; zstd 1.5.4; 1.5.7 | 1.19; 1.18; 1.18 | 1.45 | 0.8 |
+| qcow2 | 2.19 | 2.25 to 2.34 | 1.0 |
+| VMDK, two runs | 3.16 and 3.32 | The same | **1.35 and 1.5** |
+| A war | 0.26 | 0.18 | **1.4** |
+| Logs, zstd | 2.96, and then 1.61 | 1.58 | 1.9, and then 1.0 |
+
+The logs showed what keeping repeated anchors had broken. A namesake's first step of 8 MiB had more common phrases than the true old version's of 256 KiB, and was chosen. Now only anchors in streaks vote, of equal beginnings. So that row is no longer fresh.
+I did not find out why VMDK takes more than qcow2.
+
 Files without an old version are no longer opened. That had cost 46 s of processor time to save 4 MB of layers.
 
 ## Not done

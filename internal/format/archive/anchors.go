@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -126,6 +127,14 @@ func streaks(hits []Hit, within interval) (found []streak) {
 		found = append(slices.Delete(found, len(found)-len(latest)+i, len(found)-len(latest)+i+1), s)
 	}
 	return slices.DeleteFunc(found, func(s streak) bool { return s.anchors < 3 })
+}
+
+// inStreaks counts the hits that are more than common phrases.
+func inStreaks(hits []Hit) (n int) {
+	for _, s := range streaks(hits, interval{0, math.MaxInt64}) {
+		n += s.anchors
+	}
+	return n
 }
 
 // resembled returns, in order, the stretches of an old file's content that a stretch of the new resembles.

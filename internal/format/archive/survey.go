@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/meshvault/meshvault/internal/format/deflate"
 )
@@ -126,7 +127,7 @@ func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates
 	}
 	for _, f := range candidates {
 		theirs, _, _ := o.index(f).stepAt(ctx, src, target{}, true) // One that can't be read gets no votes.
-		if votes := len(hits(head.anchors, []step{theirs}, 0)); votes > most {
+		if votes := inStreaks(hits(opening(head).anchors, []step{opening(theirs)}, 0)); votes > most {
 			best, most = f, votes
 		}
 	}
@@ -136,6 +137,12 @@ func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates
 	defer x.unlock()
 	x.old = best.Key()
 	return best, nil
+}
+
+// opening returns a file's first step with the anchors of only as much content as that of any layout has.
+func opening(first step) step {
+	first.anchors = first.anchors[:sort.Search(len(first.anchors), func(i int) bool { return first.anchors[i].at >= leastStep })]
+	return first
 }
 
 // expect returns how much later than in the file the old version should have the content at that offset.
@@ -182,13 +189,13 @@ func (x *index) find(ctx context.Context, src Source, anchors []anchor, within i
 	if x.file.Size > freeBytes {
 		enough, far = len(anchors)/2, within.to+within.to/2+lookAhead
 	}
-	if look(shift); err != nil || len(found) >= enough {
+	if look(shift); err != nil || inStreaks(found) >= enough {
 		return found, err
 	}
 	if x.frontier(ctx).Content < far {
 		_, _, _ = x.stepAt(ctx, src, target{far, true}, false)
 	}
-	if look(shift); err != nil || 2*len(found) >= len(anchors) {
+	if look(shift); err != nil || 2*inStreaks(found) >= len(anchors) {
 		return found, err
 	}
 	// Far from what was asked for lately, the index has only one anchor of many.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
+	"github.com/meshvault/meshvault/internal/sample"
 )
 
 // counted is a source that counts the bytes that it gives.
@@ -74,5 +76,19 @@ func TestABombIsReadNoFurtherThanItsSizeAllows(t *testing.T) {
 	route, err := opener.Survey(t.Context(), Source{store, store}, Span{File: file, Offset: file.Size - 100, Size: 100, Old: []File{file}})
 	if read := opener.index(file).frontier(t.Context()).Content; err != nil || len(route.Points) > 0 || read > 600<<20 {
 		t.Errorf("%d bytes were made of %d, and give %d points: %v", read, file.Size, len(route.Points), err)
+	}
+}
+
+func TestCommonPhrasesDoNotMakeANamesakeTheOldVersion(t *testing.T) {
+	log := func(seed uint64) (b []byte) {
+		phrases, rng := sample.Text(9, 4<<20), rand.New(rand.NewPCG(seed, 0))
+		for len(b) < 6<<20 {
+			b = append(b, phrases[256*rng.IntN(len(phrases)/256):][:256]...)
+		}
+		return b
+	}
+	file := goZstd(log(1))
+	if sent, _ := send(t, file, [][]byte{goZstd(log(2)), log(1)}, 250, false); sent > len(file)/50 {
+		t.Errorf("a rotated log of %d bytes took %d", len(file), sent)
 	}
 }
