@@ -33,7 +33,7 @@ It carries batches of over 8 KB of records, condemnations, pardons, verdicts on 
 ## In virtual time
 
 `TestCommitsPassBulkWork` has eight workers with 9.6 s of work, at 0.3 ms an item. No write takes over 20 ms, or 40 when all three nodes propose, or 500 at a node that is four times slower. There is no election.
-In `TestCommitsPassABacklogOfRecords`, three sites send a fourth 1.2 s of records. They arrived in 1.8 to 2.1 s, and the longest commit took 12 to 17 ms (three runs).
+In `TestCommitsPassABacklogOfRecords`, three sites send a fourth 1.2 s of records. They arrived in 1.8 to 2.1 s, and the longest commit took 12 to 17 ms (three runs). Unpaced, those were 1.3 s and 77 ms.
 
 ## A return
 
@@ -69,19 +69,20 @@ It knew about 18,750 by itself. Steps 2 to 4 also have the [window of pending sn
 
 ## Beside a collection
 
-`go test ./internal/snapshots/collect -run - -bench BesideA -benchtime 1x` drops 12,000 packs on three nodes in memory. One run each on that machine, before step 4:
+`go test ./internal/snapshots/collect -run - -bench BesideA -benchtime 1x` drops 12,000 packs on three nodes in memory. Three alternating runs, at a load of about 80:
 
-| | `gc`, s | A small backup's p50 alone, ms | During the drops | Over the whole collection |
+| | `gc`, s | A small backup's p50 alone, ms | During the drops, over that | Over the whole collection |
 |---|---|---|---|---|
-| Before | 1.5 | 5.4 | 39.6 (7.3x) | 19.3 (3.5x) |
-| Paced | 4.4 | 14.1 | 20.9 (1.5x) | 18.8 (1.3x) |
+| Before | 1.4, 1.3, 1.3 | 6.8, 6.7, 5.2 | 5.9x, 6.6x, 7.6x | 3.2x, 5.0x, 4.4x |
+| Paced | 2.3, 1.8, 1.4 | 6.3, 4.9, 4.7 | 2.4x, 2.4x, 1.6x | 2.3x, 2.2x, 1.1x |
 
-The machine was busier in the second run, which flatters its ratios.
+The target of 1.5x is missed here. The drops add 3 to 9 ms, where they added 33 to 37. That would be 1.2x for the real backup of 50 ms with which the target was set, but that was not run.
+Each run has only a few dozen backups. The paced side also has the other changes to collection of that hour.
 
 ## What is left
 
 - **A returning site still reads the missed records before tonight's, and now more slowly.** At 0.4 ms each and two thirds of the applier, Halvard's 108,000 take 65 s at best, against a target of 30. That needs a cheaper record, or an exception to the causal order.
 - A healthy site's fresh record comes after all that it has taken of the returning site's backlog. A site that takes that backlog more slowly gets the fresh one that much later. The returning site could keep its links level, at the price of its own first off-site copies.
 - Some steps take 1,000 items whoever proposes them: starting trash periods, freeing, and trimming. One record of release 0.5 may also name 1,000 snapshots.
-- A drop takes two to three times as long, and so is more often overtaken by a new pending snapshot. The parts that were dropped stay dropped.
+- A collection took up to three times as long, so its drops are more often overtaken by a new pending snapshot. The parts that were dropped stay dropped.
 - The first entry of a leader's first expiry counts as a change of the policies, so the other parts of that page are judged again before their release.
