@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -100,6 +101,6 @@ func (a *answers) note(now time.Time, reply *Reply, ahead record.Vector, arrived
 }
 
 func (g *Gossip) hasRecords(of record.Vector) (has bool) {
-	g.config.Group.Look(func(r kv.Reader) { has = ledger.Short(r, of) == 0 })
+	g.config.Group.Look(func(r kv.Reader) { has = ledger.Holds(r, maps.All(of)) })
 	return has
 }

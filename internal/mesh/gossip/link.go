@@ -144,6 +144,12 @@ func (l *Link) follow(r kv.Reader) record.Vector {
 	return l.have
 }
 
+// lacked returns the entries of a vector that this site does not hold, or nil.
+func (l *Link) lacked(r kv.Reader, of record.Vector) record.Vector {
+	l.unfold(of)
+	return of.Beyond(l.follow(r))
+}
+
 // fold sets aside the logs in which there is nothing to send or await. The site's present log stays, for Contact.Has.
 func (l *Link) fold() {
 	before := len(l.have)

@@ -327,7 +327,7 @@ func (p *peer) heard(done result) {
 	has := maps.Clone(p.link.confirmed)
 	has.Merge(done.reply.Progress.Have)
 	var ahead record.Vector
-	p.config.Group.Look(func(r kv.Reader) { ahead = ledger.Lacked(r, has) })
+	p.config.Group.Look(func(r kv.Reader) { ahead = p.link.lacked(r, has) })
 	level := p.replies.note(time.Now(), done.reply, ahead, p.hasRecords)
 	p.updateContact(p.name, func(c *Contact, now time.Time) {
 		if !c.Up {

@@ -91,15 +91,6 @@ func Short(r kv.Reader, of record.Vector) (records uint64) {
 	return records
 }
 
-// Lacked returns the entries of a vector that this site does not hold, or nil.
-func Lacked(r kv.Reader, of record.Vector) record.Vector {
-	have := record.Vector{}
-	for log := range of {
-		have[log] = HeadOf(r, log).Seq
-	}
-	return of.Beyond(have)
-}
-
 // Holds reports whether this site holds so much of each log.
 func Holds(r kv.Reader, of iter.Seq2[record.Log, uint64]) bool {
 	for log, seq := range of {
