@@ -1,6 +1,6 @@
 # Where the time of the real night goes
 
-This is release 0.5 (0cc2512b) in [the real night](../docs/dev/real-night.md), before any work on its speed. Each column is one run at seed 1, unless it says otherwise. Every run restored 240 snapshots, and all equalled their sources.
+This is release 0.5 (0cc2512b) in [the real night](../docs/dev/real-night.md), before any work on its speed. [Tonight's share](tonights-share.md) has since removed the first obstacle. Each column is one run at seed 1, unless it says otherwise. Every run restored 240 snapshots, and all equalled their sources.
 
 **The size.** The largest that one machine runs has Halvard's four sites and its hours, a thousandth of its WAN bytes and link rates, a hundredth of its hosts and half of its nodes.
 It has a 25,000th of its edits, and three nights of history where Halvard has a year. So it says nothing of what grows with the store or with the count of hosts.

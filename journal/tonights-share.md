@@ -1,0 +1,68 @@
+# Tonight's share of a shared link
+
+## The problem
+
+Any queue of ten seconds counted as a backlog, and a backlog [makes way](changing-links.md#making-way). A real night's queue is hours long, so all of it made way.
+Beside eight CUBIC flows it kept 18 to 27% of the links, and nine virtual hours took 1.65 times their bound.
+
+Reading the code showed a second cause, which no benchmark reaches. A snapshot also counted as missed if the leader had not heard its offers. A new leader has heard none.
+And a site takes no offers once 4 million names wait, which at Halvard is 256 GB, or the first hour of the farthest site's night.
+
+## What is a backlog
+
+| Option | Verdict |
+|---|---|
+| A longer time than ten seconds | No time is right for both a small firm and Halvard |
+| Whatever was not offered | It has the second cause |
+| Whatever was made while the link was down | Not built. A cut of an hour would make an eighth of the night give way, and a new leader knows nothing of it |
+| Only superseded snapshots | Not built. After twelve nights, each job's newest needs most of the backlog's bytes |
+| **Superseded snapshots, and what a snapshot lacks beyond its offers if it is a day old or builds on one that was missed** | Chosen. A new leader can tell it from the catalog |
+
+## Half
+
+Without any limit, BBR takes what it takes. I first saw the flows keep 44 to 50% in five runs, and nearly left it at that. In the sixth they kept 40%, and a router with a short queue left them 23%.
+
+A sender that always shares a link never sees its rate. But while it sends nothing, the link's queue falls by its own share of a second in each second. So it empties its socket, and pauses for
+most of the queue's time between two probes. Its rate over that share is the link's. Links of 5.4, 10.8 and 40 Mbit/s showed 5.2 to 5.4, 9.5 to 10.2 and 38 Mbit/s of payload.
+Tonight's data then makes way as a backlog does, but only down to half of that.
+
+| Not built | Why |
+|---|---|
+| Half of the highest rate so far | That was itself measured while sharing |
+| Trains of packets | BBR paces them, and a process can't time their arrival |
+| Behave as eight CUBIC flows | It fits only the benchmark |
+
+These are `night --real 2m --scale 0.1 --nodes 3 --cubic 8` on real TCP, on six cores of a machine with a load of 100 to 270. Each figure is one run with 120 restores compared, but for the first try.
+Alone, the night took 61 and 62 s without the limit and 62 s with it, and 68 s at seed 1 in the build before these changes. The limit was tuned on these seeds. Its run at seed 2 sent 6% more bytes, which I did not trace.
+
+| | Seconds | The flows' share |
+|---|---|---|
+| 0cc2512b, at seeds 2 and 3 | 219, 217 | 73%, 73% |
+| Only a real backlog makes way, at seeds 1 to 3 | 117, 99, 114 | 49%, **40%**, 48% |
+| That, with a pause every second or three and a strict limit, at seed 2 | **192** | 69% |
+| Seven pauses and then one in 100 round trips; the limit holds over 4 s. Seeds 2 to 4 | 124, 130, **139** | 52%, 54%, 57% |
+| **Then one in 200; it holds over 8 s.** Seeds 2 to 4 | **111, 117, 120** | **45%, 49%, 50%** |
+
+**The first try measured the link well and lost it.** BBR's share wanders. A strict limit cuts off its highs, each pause lowers its estimate, and it climbs back only slowly. It sank to 30%, far below the limit.
+I did not separate the two causes.
+
+Nine virtual hours at `--scale 0.7` took 8.76 h, or **1.01 times their bound,** with the first change alone. The flows had 50%, and 240 restores were equal. The model gives BBR exactly half, so it says nothing of the limit.
+
+### Other conditions
+
+Two sites with `exports`, one run each. The backlogs ran before the last change of the limit.
+
+| | Without the limit | With it |
+|---|---|---|
+| The flows' share with a queue of a quarter of the round trip | 23% | **15%**. The first try left them 24%, and 47% once it took the median |
+| Three flows on 10 Mbit/s, with the limit over 4 s | 41% | 43% |
+| One flow; 32 flows | 23%; 69% | Not run |
+| Eight flows beside a backlog of six nights | 76%, 71% | 73% |
+| Beside twelve nights of `archives`, whose newest need all of them | 68% | Not run |
+
+## What is left
+
+- **The limit fails where the router's queue is short.** The last two builds left the flows 18% and 15% there, which is no better than none. Probably the pauses begin too seldom, or the sender takes the queue for its own. I did not trace it.
+- Beside 32 flows BBR wins only 31%. More connections would claim the rest.
+- The limit needs the kernel's count of unsent bytes, and one connection. Without Linux there is none.
+- Nothing was run above 50 Mbit/s with the limit, or for longer than a few minutes.
