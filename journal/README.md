@@ -74,7 +74,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [collection](collection.md) | Marks that fit, and a walk that can stop anywhere |
 | [steady-collection](steady-collection.md) | A stored queue, a mark in disk order, and garbage against copying |
 | [unsettled](unsettled.md) | What a site does while its disks take nothing |
-| [slow-collections](slow-collections.md) | Why `gc` can take over a minute under faults |
+| [slow-collections](slow-collections.md) | Why `gc` was slow under faults, and the waits that went |
 | [late-snapshots](late-snapshots.md) | How a sweep keeps what later snapshots need, and still ends |
 | [collection-goes-on](collection-goes-on.md) | Collecting beside open backups, and without nodes that are down or lag |
 | [upkeep](upkeep.md) | Upkeep on a site that is never quiet |
@@ -87,6 +87,13 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [inherited-writes](inherited-writes.md) | Syncing what a killed process has left |
 | [confirm-what-is-recorded](confirm-what-is-recorded.md) | `disk add` waits for its move, and deletes have a reserve |
 | [late-requests](late-requests.md) | A request says what it had seen |
+| [lost-disk](lost-disk.md) | Claims that name the nodes on which they do not rely |
+| [hot-bases](hot-bases.md) | Storing hot chunks whole once, and what a night of them costs the spindles |
+| [moving-shards](moving-shards.md) | A move copies its shard, and lost packs are left unread |
+| [three-down](three-down.md) | Where hosts go with three nodes or a rack down, and what is repaired first |
+| [bulk-work](bulk-work.md) | Small, paced entries for bulk work, which commits pass |
+| [collecting-behind-a-backlog](collecting-behind-a-backlog.md) | Manifests ahead of their data, against lists of what a commit reuses |
+| [weighing-in-ranges](weighing-in-ranges.md) | One pass over the index, and no cap on a collection |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
@@ -96,7 +103,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [deflate](deflate.md) | Seeing through gzip |
 | [coders](coders.md) | Spending processors on the wire |
 | [spare-processors](spare-processors.md) | Savings follow the links' queue |
-| [lz4-and-zstd](lz4-and-zstd.md) | Dumps in LZ4 are opened, and those in zstd are not |
+| [lz4-and-zstd](lz4-and-zstd.md) | Opening LZ4, and why zstd first stayed closed |
 | [at-rest](at-rest.md) | Which versions to store whole |
 | [scheduling](scheduling.md) | Which segment goes over which link |
 | [long-nights](long-nights.md) | Replication for long nights and backlogs |
@@ -117,6 +124,13 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [detector](detector.md) | One detector after the commit, against the old heuristics |
 | [imported-history](imported-history.md) | Where imported history goes in a dataset |
 | [policy-locks](policy-locks.md) | Which backups a locking policy covers |
+| [tonights-share](tonights-share.md) | What a backlog is, and how a sender finds half of a shared link |
+| [savings-from-the-start](savings-from-the-start.md) | Savings from a night's first second |
+| [settling-at-once](settling-at-once.md) | Both sites move a backup to their disks at once |
+| [night-constants](night-constants.md) | Every time and count on the night's path, at Halvard's size |
+| [opening](opening.md) | Long files on all nodes, zstd by the real encoder, and streams within containers |
+| [pending-window](pending-window.md) | A leader holds a window of the backlog |
+| [aged-catalog](aged-catalog.md) | Thousands of elections, a mass expiry's pace, and the report during a return |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
@@ -127,6 +141,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [seeding](seeding.md) | Shipping disks |
 | [archives](archives.md) | Archives, and reading a site's disks with no node |
 | [one-release-back](one-release-back.md) | A release runs beside the one before it |
+| [central-jobs](central-jobs.md) | Polls without heartbeats, revisions against sites that are behind, and where runs are kept |
 | **Buckets** | |
 | [s3-protocol](s3-protocol.md) | The S3 protocol layer, and what real clients made of it |
 | [s3-door](s3-door.md) | How S3 shares the port, and its certificates, keys and quotas |
