@@ -159,10 +159,13 @@ func (h *hardware) awaitOthers(ctx context.Context, site int) {
 }
 
 // pauseHost stops a command in the middle of its work.
-func (h *hardware) pauseHost(ctx context.Context, site int) {
+func (h *hardware) pauseHost(ctx context.Context, site int) (arguments string, struck bool) {
 	h.aim(ctx, site)
 	if running := h.sites[site].commands; len(running) > 0 {
-		defer running[rand.N(len(running))].stop()()
+		command := running[rand.N(len(running))]
+		defer command.stop()()
 		wait.Sleep(ctx, aWhile())
+		arguments = strings.Join(command.args, " ")
 	}
+	return arguments, true
 }

@@ -174,7 +174,7 @@ type Event struct {
 
 	Fault  string `json:"fault,omitempty"`
 	Effect Effect `json:"effect,omitempty"`
-	// Target is the node, or the site at the far end of a link.
+	// Target is the node, the site at the far end of a link, or the arguments of a paused command.
 	Target string `json:"target,omitempty"`
 	// The fault was certainly in force from Struck until Undone.
 	Struck time.Duration `json:"struck,omitempty"`

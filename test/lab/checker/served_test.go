@@ -1,0 +1,37 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOnlyItsOwnServersLongPauseExcusesAReadOfAForgottenDisk(t *testing.T) {
+	for _, c := range []struct {
+		name, paused       string
+		beyondTrash        time.Duration
+		forgotten, excused bool
+	}{
+		{"past the trash period", "image serve left:/disk", time.Second, true, true},
+		{"within the trash period", "image serve left:/disk", -time.Second, true, false},
+		{"not forgotten", "image serve left:/disk", time.Second, false, false},
+		{"another server", "image serve right:/disk", time.Second, true, false},
+		{"a node", "a-1", time.Second, true, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := honest()
+			s.during("read", Event{Kind: ReadDisk, Site: "a", ID: "left", Exit: 1}, func() {
+				if c.forgotten {
+					s.add("", Event{Kind: Forget, Site: "a", ID: "left"})
+				}
+				s.add("pause", Event{Kind: Fault, Site: "a", Effect: Stalled, Target: c.paused})
+				s.now = s.at("pause").Start + serverLease + *s.Trash + c.beyondTrash
+				s.at("pause").End = s.now
+			})
+			broken := slices.ContainsFunc(Judge(s.History).Violations, func(v Violation) bool { return v.Promise == Served })
+			if broken == c.excused {
+				t.Errorf("a violation was found: %v", broken)
+			}
+		})
+	}
+}
