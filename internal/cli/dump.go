@@ -61,7 +61,7 @@ func (r *dumpRun) run(ctx context.Context, arg, at string) error {
 	if e.Carried != nil { // What a stream replaces can't be known.
 		return fmt.Errorf("nothing was written: %s; name the snapshot of that time, or restore it into an empty folder", browse.DescribeCarry(e.Carried))
 	}
-	defer s.Pin(ctx, e)()
+	defer s.Begin(ctx, e)()
 	displaced := r.displacedAt(ctx, s, path.Join(s.Folder, at), e)
 	if e.Type != manifest.Dir {
 		if displaced != nil {

@@ -99,7 +99,7 @@ It reads the target, and fetches and writes only what differs. If it is interrup
 		if err != nil {
 			return err
 		}
-		defer s.Pin(cmd.Context(), image.Entry)()
+		defer s.Begin(cmd.Context(), image.Entry)()
 		if !cmd.Flags().Changed("offset") {
 			if target.Offset, err = image.OffsetIn(target.Name); err != nil {
 				return err

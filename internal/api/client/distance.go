@@ -65,8 +65,11 @@ func (s *Site) noteRate(rate uint64) {
 }
 
 // Widen opens about as many connections as there will be calls at once, as soon
-// as the first one shows the site to be distant. It doesn't wait.
+// as the first one shows the site to be distant. It doesn't wait, and only the first call counts.
 func (s *Site) Widen(ctx context.Context, calls int) {
+	if s.widened.Swap(true) {
+		return
+	}
 	go func() {
 		for deadline := time.Now().Add(s.Timing.FirstContact); !s.rpc.Connected(); {
 			if time.Now().After(deadline) || !wait.Sleep(ctx, distant/4) {

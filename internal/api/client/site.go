@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -75,6 +76,7 @@ type Site struct {
 	rpc *rpc.Client
 	// unsettled has the addresses that gave no answer to a change which another node has answered.
 	unsettled sync.Map
+	widened   atomic.Bool
 
 	mu    sync.Mutex
 	nodes []*node

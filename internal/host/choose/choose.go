@@ -37,8 +37,6 @@ type Chooser struct {
 	// AsStored leaves a bucket's snapshot its own tree, for a caller that copies it.
 	AsStored bool
 
-	// widened are the sites to which connections have been opened for that.
-	widened []string
 	// said has the remarks on its choices so far, since several paths may lead to one snapshot.
 	said []string
 }
@@ -142,10 +140,9 @@ func (c *Chooser) chooseByID(ctx context.Context, prefix, folder string, among a
 	return found, err
 }
 
-// Widen opens the connections for reading much from a distant site, once.
+// Widen opens the connections for reading much from a distant site.
 func (c *Chooser) Widen(ctx context.Context, site *client.Site) {
-	if c.Much && !slices.Contains(c.widened, site.Name) {
-		c.widened = append(c.widened, site.Name)
+	if c.Much {
 		site.Widen(ctx, fetch.Width+2) // The pin takes one too.
 	}
 }

@@ -25,9 +25,16 @@ type Chosen struct {
 	Src chunk.Source
 	// Sites are Site and those others.
 	Sites []*client.Site
+	// Links may be replaced before the first read, by those that other restores use too.
+	Links *fetch.Links
+	// reader is what Src comes to in the end.
+	reader *fetch.Sites
 	// nodesTo fetches the nodes on the way to a path from Site, in one round trip.
 	nodesTo func(ctx context.Context, path string, depth manifest.Depth) chunk.Map
 }
+
+// worthAllLinks is the size of a snapshot from which the other sites are contacted while the manifest is on its way.
+const worthAllLinks = 16 << 20
 
 // NoSuchPathError says that a snapshot lacks a path.
 type NoSuchPathError struct{ error }
@@ -41,13 +48,17 @@ func Open(info api.SnapshotInfo, folder string, sites []*client.Site, warn func(
 	nodesTo := func(ctx context.Context, path string, depth manifest.Depth) chunk.Map {
 		return fetch.Ahead(ctx, sites[0], info.ID, path, depth)
 	}
-	return &Chosen{info, folder, sites[0], fetch.NewSites(sources, warn), sites, nodesTo}
+	reader := fetch.NewSites(sources, warn)
+	return &Chosen{info, folder, sites[0], reader, sites, new(fetch.Links), reader, nodesTo}
 }
 
 // Lookup returns the entry at a path below s.Folder. depth says what the caller
 // will read next.
 func (s *Chosen) Lookup(ctx context.Context, below string, depth manifest.Depth) (*manifest.Entry, error) {
 	full := path.Join(s.Folder, below)
+	if depth == manifest.DepthExtents && s.Snapshot.Bytes > worthAllLinks {
+		s.Links.Greet(ctx, s.Sites)
+	}
 	if full != "/" || depth > manifest.DepthEntry {
 		s.Src = s.ahead(ctx, full, depth)
 	}
@@ -67,9 +78,26 @@ func (s *Chosen) ahead(ctx context.Context, path string, depth manifest.Depth) c
 	return fetch.Chain{s.nodesTo(ctx, path, depth), s.Src}
 }
 
-// Prepare tells the first site of chunks that are about to be read.
+// Prepare tells the site that will be asked for them of chunks that are about to be read.
+// If several sites share the work, none can be told which will be its own.
 func (s *Chosen) Prepare(ctx context.Context, names []chunk.Name) fetch.Holders {
-	return fetch.Prepare(ctx, s.Site, s.ID, names)
+	if i := s.reader.Home(); i >= 0 {
+		return fetch.Prepare(ctx, s.Sites[i], s.ID, names)
+	}
+	return nil
+}
+
+// ReadFrom names the sites that have supplied chunks, or else Site.
+func (s *Chosen) ReadFrom() (names []string) {
+	for i, site := range s.Sites {
+		if s.reader.Served(i) {
+			names = append(names, site.Name)
+		}
+	}
+	if names == nil {
+		return []string{s.Site.Name}
+	}
+	return names
 }
 
 // SourcePaths returns the sources that a record lists.
@@ -89,13 +117,14 @@ func (s *Chosen) Sources(ctx context.Context) ([]string, error) {
 	return manifest.Sources(ctx, s.Src, s.Snapshot.Root, paths[0])
 }
 
-// Pin keeps the snapshot from being collected while e is read, until release is
-// called. Reading doesn't wait for it, and goes on without it.
-func (s *Chosen) Pin(ctx context.Context, e *manifest.Entry) (release func()) {
+// Begin prepares for reading all of e, until release is called. Across the WAN, Src then reads from all sites at once.
+// The snapshot is pinned so that it is not collected. Reading doesn't wait for the pin, and goes on without it.
+func (s *Chosen) Begin(ctx context.Context, e *manifest.Entry) (release func()) {
 	if e.Tree.IsZero() {
 		return func() {} // One request reads it all, sooner than a pin would hold.
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	s.reader.Stripe(ctx, s.Links, s.Sites, s.Snapshot.Root)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

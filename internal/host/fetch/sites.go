@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api/client"
@@ -19,6 +21,10 @@ import (
 type Sites struct {
 	sources []chunk.Source
 	warn    func(error)
+	// striped, if it is set, is asked first.
+	striped atomic.Pointer[stripe]
+	// served says that the source has answered a read.
+	served []atomic.Bool
 
 	mu sync.Mutex
 	// outcomes has each source's last. One that failed is given up.
@@ -30,11 +36,18 @@ type Sites struct {
 // NewSites reads from sources, the first of which is known to list the
 // snapshot. warn hears of each that is given up, or fails a read.
 func NewSites(sources []chunk.Source, warn func(error)) *Sites {
-	return &Sites{sources: sources, warn: warn, outcomes: make([]outcome, len(sources)), warned: make([]bool, len(sources))}
+	return &Sites{sources: sources, warn: warn, served: make([]atomic.Bool, len(sources)), outcomes: make([]outcome, len(sources)), warned: make([]bool, len(sources))}
 }
 
 // Get implements chunk.Source. It fails only if no site is left that answers.
 func (s *Sites) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	if st := s.striped.Load(); st != nil {
+		return Chain{st, sourceFunc(s.inTurn)}.Get(ctx, names)
+	}
+	return s.inTurn(ctx, names)
+}
+
+func (s *Sites) inTurn(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	n, answered := len(s.sources), false
 	own := make([]outcome, n)
 	// The second time round is for the sites that were given up, and may have come back.
@@ -57,6 +70,9 @@ func (s *Sites) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	return data, err
 }
 
+// Served reports whether a source has answered any read.
+func (s *Sites) Served(source int) bool { return s.served[source].Load() }
+
 // outcome is how and when a request to a source ended. It is zero if there was none.
 type outcome struct {
 	err error
@@ -75,7 +91,10 @@ func worthAnother(own, last outcome, answered bool) bool {
 // costs no other. Its errors are those that no other request would escape.
 func (s *Sites) ask(ctx context.Context, i int, names []chunk.Name) ([][]byte, error) {
 	data, err := s.sources[i].Get(ctx, names)
-	if code := rpc.CodeOf(err); err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnreachable) || code == rpc.Denied || code == rpc.NotFound || code == rpc.DisksAway {
+	if err == nil {
+		s.served[i].Store(true)
+	}
+	if code := rpc.CodeOf(err); err == nil || ctx.Err() != nil || errors.Is(err, client.ErrUnreachable) || code == rpc.Denied || code == rpc.NotFound || code == rpc.DisksAway || code == rpc.Retired {
 		return data, err
 	}
 	if len(names) <= 1 {
@@ -103,10 +122,12 @@ func (s *Sites) last(i int) outcome {
 func (s *Sites) note(i int, o outcome) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if o.err != nil && s.outcomes[i].err == nil && i+1 < len(s.sources) {
+	// Only the first site was said to list the snapshot.
+	news := o.err != nil && s.outcomes[i].err == nil && (i == 0 || rpc.CodeOf(o.err) != rpc.NotFound)
+	s.outcomes[i] = o
+	if news && slices.ContainsFunc(s.outcomes, func(o outcome) bool { return o.err == nil }) {
 		s.warn(fmt.Errorf("%w; trying the next site", o.err))
 	}
-	s.outcomes[i] = o
 }
 
 // Chain is a source that asks each of its sources for what those before it lack.

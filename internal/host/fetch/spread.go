@@ -49,20 +49,25 @@ func spread(src chunk.Source, distant func() bool) chunk.Source {
 		} else if parts == nil {
 			return src.Get(ctx, names)
 		}
-		data := make([][]byte, len(names))
-		var group errgroup.Group
-		for _, p := range parts {
-			group.Go(func() error {
-				got, err := src.Get(client.Preferring(ctx, p.node), p.names)
-				for i, bytes := range got {
-					data[p.places[i]] = bytes
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return nil, err
-		}
-		return data, nil
+		return inParts(len(names), parts, func(p *part) ([][]byte, error) { return src.Get(client.Preferring(ctx, p.node), p.names) })
 	})
+}
+
+// inParts gets the parts of a request for so many names, all at once.
+func inParts(names int, parts []*part, get func(*part) ([][]byte, error)) ([][]byte, error) {
+	data := make([][]byte, names)
+	var group errgroup.Group
+	for _, p := range parts {
+		group.Go(func() error {
+			got, err := get(p)
+			for i, bytes := range got {
+				data[p.places[i]] = bytes
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return data, nil
 }

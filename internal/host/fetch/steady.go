@@ -21,15 +21,7 @@ import (
 // It waits while every site is away. Until lifetime ends it also asks the sites that were given up
 // for the snapshot's root, so that reads return to them.
 func (s *Sites) Steady(lifetime context.Context, root chunk.Name) chunk.Source {
-	for i, src := range s.sources {
-		go func() {
-			for wait.Sleep(lifetime, failover.StaleAfter) {
-				if s.last(i).err != nil && Announce(lifetime, src, root) == nil {
-					s.note(i, outcome{at: time.Now()})
-				}
-			}
-		}()
-	}
+	s.revive(lifetime, root, failover.StaleAfter)
 	var waiting atomic.Bool
 	return sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		for {
@@ -46,6 +38,19 @@ func (s *Sites) Steady(lifetime context.Context, root chunk.Name) chunk.Source {
 			}
 		}
 	})
+}
+
+// revive asks the sites that were given up for the snapshot's root after each pause, until lifetime ends.
+func (s *Sites) revive(lifetime context.Context, root chunk.Name, pause time.Duration) {
+	for i, src := range s.sources {
+		go func() {
+			for wait.Sleep(lifetime, pause) {
+				if s.last(i).err != nil && Announce(lifetime, src, root) == nil {
+					s.note(i, outcome{at: time.Now()})
+				}
+			}
+		}()
+	}
 }
 
 // anyAway reports whether a site was given up that may come back with the snapshot.

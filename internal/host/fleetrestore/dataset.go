@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
@@ -182,7 +183,8 @@ func layers(jobs []*locatedJob, held []*heldSnapshot) (all []*restore.Layer) {
 func (d *datasetRestore) writeBetween(ctx context.Context, job *locatedJob, older, newer []*restore.Layer) error {
 	began, s := time.Now(), choose.Open(*job.info, "/", job.sites, d.warn)
 	opts := restore.Options{Target: job.out.Target, Overwrite: restore.Always, Delete: d.Delete, TrustMounts: d.TrustMounts}
-	d.Fleet.Widen(ctx, s.Site)
+	s.Links = &d.links
+	s.Site.Widen(ctx, fetch.Width+d.Parallel) // Each pin takes one too.
 	root, err := s.Lookup(ctx, "", manifest.DepthExtents)
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/host/choose"
+	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/host/latest"
 	"github.com/meshvault/meshvault/internal/host/restore"
 	"github.com/meshvault/meshvault/internal/text"
@@ -47,6 +48,7 @@ type Restore struct {
 	// Write restores one snapshot from its root.
 	Write func(context.Context, *choose.Chosen, *manifest.Entry, restore.Options) (restore.Result, error)
 
+	links       fetch.Links
 	done        atomic.Int64
 	missedNewer atomic.Bool
 	// asOf is the time by which a snapshot's age is judged. goesBack says that the operator chose it.

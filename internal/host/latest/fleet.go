@@ -15,7 +15,6 @@ import (
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/glob"
-	"github.com/meshvault/meshvault/internal/host/fetch"
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
@@ -40,7 +39,6 @@ type Fleet struct {
 	// sites leaves out those that were unreachable, or each host would wait for them again.
 	sites       []*client.Site
 	unreachable []string
-	widened     map[*client.Site]bool
 	warn        func(error)
 }
 
@@ -51,7 +49,7 @@ func FindFleet(ctx context.Context, sites []*client.Site, others Others, among a
 			return nil, err
 		}
 	}
-	f := &Fleet{among: among, hosts: hosts, sites: sites, unreachable: []string{}, widened: map[*client.Site]bool{}, warn: warn}
+	f := &Fleet{among: among, hosts: hosts, sites: sites, unreachable: []string{}, warn: warn}
 	if len(hosts) == 1 {
 		among.HostPattern = hosts[0]
 	}
@@ -312,21 +310,7 @@ func (f *Fleet) locate(ctx context.Context, job *api.SnapshotInfo, req api.Lates
 	if missed == nil && best.Rebuilding != "" {
 		f.warn(fmt.Errorf("%s may have a newer snapshot, since %s", req.Host, best.Rebuilding))
 	}
-	// Those that have it come first, and among them the near ones, in the profile's order.
-	cost := func(r *reply) (cost int) {
-		has := r.LatestResponse != nil && r.Listed != nil && r.Listed.ID == best.Listed.ID
-		for i, drawback := range []bool{!r.site.Near(), r.site.Distant(), !has} {
-			if drawback {
-				cost += 1 << i
-			}
-		}
-		return cost
-	}
-	slices.SortStableFunc(all, func(a, b *reply) int { return cmp.Compare(cost(a), cost(b)) })
-	for i, r := range all {
-		sites[i] = r.site
-	}
-	return best.Listed, sites, missed, nil
+	return best.Listed, all.nearestWith(best.Listed.ID), missed, nil
 }
 
 // drop stops asking a site, unless it is the last.
@@ -345,15 +329,4 @@ func (f *Fleet) Unreachable() []string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.unreachable
-}
-
-// Widen opens the connections for reading much from a distant site, once.
-func (f *Fleet) Widen(ctx context.Context, site *client.Site) {
-	f.mu.Lock()
-	done := f.widened[site]
-	f.widened[site] = true
-	f.mu.Unlock()
-	if !done {
-		site.Widen(ctx, fetch.Width+2)
-	}
 }

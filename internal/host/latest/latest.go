@@ -43,7 +43,7 @@ type Others func(asked []*client.Site) []*client.Site
 // NoOthers keeps to the sites that were given.
 func NoOthers([]*client.Site) []*client.Site { return nil }
 
-// Find returns the newest snapshot, and the sites with one that has it first. It refuses if the request could mean several histories. It tells
+// Find returns the newest snapshot, and the sites with the nearest that has it first. It refuses if the request could mean several histories. It tells
 // notify what it chose and any warnings. With chosenSite, the user has named the only site.
 func Find(ctx context.Context, sites []*client.Site, others Others, req api.LatestRequest, chosenSite bool, notify func(string, ...any)) (*api.SnapshotInfo, []*client.Site, error) {
 	all := pollUntilAgreed(ctx, sites, req)
@@ -62,8 +62,20 @@ func Find(ctx context.Context, sites []*client.Site, others Others, req api.Late
 		return nil, nil, err
 	}
 	all.explain(best, notify)
-	i := slices.Index(sites, best.site)
-	return best.Listed, slices.Concat(sites[i:], sites[:i]), nil
+	return best.Listed, all.nearestWith(best.Listed.ID), nil
+}
+
+// nearestWith returns the sites that list a snapshot, and then the others. Among those the nearest come first, and else the order stays.
+func (all replies) nearestWith(id record.ID) []*client.Site {
+	sites, cost := make([]*client.Site, len(all)), map[*client.Site]time.Duration{}
+	for i, r := range all {
+		sites[i], cost[r.site] = r.site, r.site.Distance()
+		if r.LatestResponse == nil || r.Listed == nil || r.Listed.ID != id {
+			cost[r.site] += time.Hour
+		}
+	}
+	slices.SortStableFunc(sites, func(a, b *client.Site) int { return cmp.Compare(cost[a], cost[b]) })
+	return sites
 }
 
 func pollUntilAgreed(ctx context.Context, sites []*client.Site, req api.LatestRequest) replies {

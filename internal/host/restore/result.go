@@ -7,9 +7,11 @@ import (
 
 // Result is what a command reports of one restore.
 type Result struct {
-	ID     record.ID `json:"id"`
-	Site   string    `json:"site"`
-	DryRun bool      `json:"dry_run"`
+	ID   record.ID `json:"id"`
+	Site string    `json:"site"`
+	// ReadFrom are the sites that supplied the content. Site is the one at which the snapshot was found.
+	ReadFrom []string `json:"read_from,omitempty"`
+	DryRun   bool     `json:"dry_run"`
 	Summary
 	Verified bool    `json:"verified"`
 	Seconds  float64 `json:"seconds"`
