@@ -202,7 +202,7 @@ func checkReplaceable(path string, role trust.Role, name string) error {
 }
 
 // adopt makes a profile from a site's answer. It keeps the old profile's sites
-// and their order, except that first moves up, and adds those that are new.
+// and their order, except that first moves up, adds those that are new and drops those that are retired.
 func adopt(old *config.Profile, key trust.Key, resp *api.IssueResponse, first string) (*config.Profile, error) {
 	credentials, err := old.Credentials.Adopt(key, resp.Chain)
 	if err != nil {
@@ -212,6 +212,11 @@ func adopt(old *config.Profile, key trust.Key, resp *api.IssueResponse, first st
 	for _, site := range resp.Sites {
 		if !site.Retired {
 			profile.Learn(config.Site{Name: site.Name, Nodes: site.Nodes})
+		}
+	}
+	for _, site := range resp.Sites {
+		if site.Retired && len(profile.Sites) > 1 {
+			profile.Sites = slices.DeleteFunc(profile.Sites, func(s config.Site) bool { return s.Name == site.Name })
 		}
 	}
 	profile.Prefer(first)

@@ -87,6 +87,9 @@ func (s *Chosen) Prepare(ctx context.Context, names []chunk.Name) fetch.Holders 
 	return nil
 }
 
+// Spread reports whether Src now reads from several sites at once.
+func (s *Chosen) Spread() bool { return s.reader != nil && s.reader.Home() < 0 }
+
 // ReadFrom names the sites that have supplied chunks, or else Site.
 func (s *Chosen) ReadFrom() (names []string) {
 	for i, site := range s.Sites {

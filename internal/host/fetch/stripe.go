@@ -33,10 +33,14 @@ type stripe struct {
 // Stripe has s use all links at once, until lifetime ends. sites are those of its sources, and root is the snapshot's.
 func (s *Sites) Stripe(lifetime context.Context, links *Links, sites []*client.Site, root chunk.Name) {
 	if len(sites) > 1 {
-		s.striped.Store(&stripe{s, &links.mu, links.to(sites), lifetime})
-		context.AfterFunc(lifetime, func() { s.striped.Store(nil) })
-		s.revive(lifetime, root, reviveAfter)
+		s.stripeOver(lifetime, links, links.to(sites), root)
 	}
+}
+
+func (s *Sites) stripeOver(lifetime context.Context, all *Links, links []*link, root chunk.Name) {
+	s.striped.Store(&stripe{s, &all.mu, links, lifetime})
+	context.AfterFunc(lifetime, func() { s.striped.Store(nil) })
+	s.revive(lifetime, root, reviveAfter)
 }
 
 // Home returns the index of the site that gets all requests for now, or -1 if they are spread.

@@ -48,6 +48,7 @@ type Restore struct {
 	// Write restores one snapshot from its root.
 	Write func(context.Context, *choose.Chosen, *manifest.Entry, restore.Options) (restore.Result, error)
 
+	stock       *restore.Stock
 	links       fetch.Links
 	done        atomic.Int64
 	missedNewer atomic.Bool
@@ -71,6 +72,8 @@ type Outcome struct {
 // Run returns an outcome for every job, and for what was asked for and has no snapshot. It fails only if ctx ends.
 func (r *Restore) Run(ctx context.Context) ([]Outcome, error) {
 	r.asOf, r.goesBack = cmp.Or(r.Among.Before, time.Now()), !r.Among.Before.IsZero() || r.Fleet.LastGood
+	r.stock = restore.NewStock()
+	defer r.stock.Close()
 	outcomes := make([][]Outcome, len(r.Fleet.Jobs))
 	var group errgroup.Group
 	group.SetLimit(r.Parallel)

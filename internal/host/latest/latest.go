@@ -127,6 +127,7 @@ func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, 
 		case r := <-arrived:
 			all[slices.Index(sites, r.site)] = r
 			waiting--
+			late = late || all.lackOnlyRetired()
 			if patience == nil && r.err == nil {
 				patience = time.After(stragglerPatience)
 			}
@@ -135,6 +136,32 @@ func pollFor(ctx context.Context, sites []*client.Site, req *api.LatestRequest, 
 		}
 	}
 	return all
+}
+
+// lackOnlyRetired reports whether all sites that have yet to answer have left the mesh.
+func (all replies) lackOnlyRetired() bool {
+	return !slices.ContainsFunc(all, func(r *reply) bool { return r.LatestResponse == nil && r.err == nil && !all.callRetired(r.site) })
+}
+
+func (all replies) callRetired(site *client.Site) bool {
+	var witnesses []*client.Site
+	for _, r := range all.answered() {
+		witnesses = append(witnesses, r.site)
+	}
+	return isRetired(site, witnesses)
+}
+
+// isRetired reports whether some of the witnesses have called a site retired, and none a member. Profiles still name such a site.
+func isRetired(site *client.Site, witnesses []*client.Site) (retired bool) {
+	for _, witness := range witnesses {
+		for _, named := range witness.Mesh() {
+			if named.Name == site.Name && !named.Retired {
+				return false
+			}
+			retired = retired || named.Name == site.Name
+		}
+	}
+	return retired
 }
 
 // awaitsBetter reports whether the answers so far can't settle the question, and one to come may.
@@ -275,6 +302,7 @@ func (all replies) explain(best *reply, notify func(string, ...any)) {
 	}
 	for _, r := range all {
 		switch {
+		case r.LatestResponse == nil && all.callRetired(r.site):
 		case r.LatestResponse == nil:
 			notify("warning: site %s may have a newer one: %v", r.site.Name, cmp.Or(r.err, errors.New("it did not answer")))
 		case r.Rebuilding != "" && r == best:

@@ -60,3 +60,21 @@ func TestAnAnswerWithThePathBeatsANewerOneWithout(t *testing.T) {
 		t.Errorf("it found %+v, %v", best, err)
 	}
 }
+
+func TestARetiredSiteIsNeitherAwaitedNorWarnedOf(t *testing.T) {
+	for name, c := range map[string]struct {
+		aSays, bSays bool
+		ignored      bool
+	}{"both call it retired": {true, true, true}, "one has taken it back": {true, false, false}, "it is a member": {false, false, false}} {
+		answer := func(site string, retired bool) *reply {
+			r := &reply{site: &client.Site{Name: site}, LatestResponse: &api.LatestResponse{Listed: &api.SnapshotInfo{}}}
+			r.site.SetMesh([]api.SiteNodes{{Name: "gone", Retired: retired}})
+			return r
+		}
+		all, warned := replies{answer("a", c.aSays), answer("b", c.bSays), {site: &client.Site{Name: "gone"}}}, false
+		all.explain(all[0], func(format string, _ ...any) { warned = warned || strings.Contains(format, "may have a newer") })
+		if warned == c.ignored || all.lackOnlyRetired() != c.ignored {
+			t.Errorf("%s: warned %v, and no longer waits %v", name, warned, all.lackOnlyRetired())
+		}
+	}
+}

@@ -42,6 +42,8 @@ type fileSystem struct {
 	path *manifest.Path
 	// flushesAll says that one flush covers every file. Otherwise each file and folder is synced by itself.
 	flushesAll bool
+	// quickUnnamed says that a new file is quicker without a temporary name.
+	quickUnnamed bool
 
 	entries atomic.Int64 // finished so far
 	// dirty says that the restore must end with a flush.
@@ -92,6 +94,9 @@ func (s *fileSystem) count() (covered bool) {
 	}
 	return s.dirty.Load()
 }
+
+// prefersUnnamed reports whether small files should begin without a name. Until a last flush is due, each would need a second sync for its link count.
+func (s *fileSystem) prefersUnnamed() bool { return s.quickUnnamed && s.dirty.Load() }
 
 // syncFolder has a finished folder reach the disk before the restore ends.
 func (s *fileSystem) syncFolder(dir *dirfs.Dir) error {
@@ -159,7 +164,7 @@ func (r *restorer) beginWriting(f *folder) error {
 	if err != nil {
 		return err
 	}
-	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll()}
+	f.on = &fileSystem{dir: dir, path: f.path, flushesAll: dir.FlushesAll(), quickUnnamed: dir.IsQuickUnnamed()}
 	f.on.dirty.Store(!f.on.flushesAll)
 	f.on.syncs.SetLimit(max(1, min(mostSyncs, dirfs.MaxOpen()/16)))
 	r.fileSystems[info.ID.Device] = f.on

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,8 +21,8 @@ var (
 )
 
 // compare returns the chunks of p that neither the temporary file nor the old
-// one has. An old file that can't be read simply has none.
-func (w *worker) compare(p piece) (lacking []patch) {
+// one has at their offset, with the data of those that the old one has at another. An old file that can't be read simply has none.
+func (w *worker) compare(ctx context.Context, p piece) (lacking []patch) {
 	it := p.item
 	var temp, old *os.File
 	if it.resumed {
@@ -47,6 +48,9 @@ func (w *worker) compare(p piece) (lacking []patch) {
 			differs = true
 			lacking = append(lacking, patch{Span: at})
 		}
+	}
+	if old != nil && !w.verifying {
+		w.findShifted(ctx, it, old, lacking)
 	}
 	it.mu.Lock()
 	defer it.mu.Unlock()
@@ -120,7 +124,7 @@ func (it *item) openTemp() (*os.File, error) {
 	}
 	// With one write at most, nobody opens the file again.
 	oneWrite := it.Size == 0 || len(it.Extents) == 1 && !it.Extents[0].Hole()
-	if oneWrite && (it.crowded || allUnnamed) && !it.exists && it.Flags == 0 {
+	if oneWrite && (it.crowded || it.in.on.prefersUnnamed()) && !it.exists && it.Flags == 0 {
 		// Making a name and renaming it would lock the folder twice, and for longer.
 		if f := dir.CreateUnnamed(); f != nil {
 			it.unnamed = true
@@ -249,7 +253,7 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 	}
 	var err error
 	if it.unnamed {
-		err = cmp.Or(dir.Adopt(f, it.Name), f.Close())
+		err = r.nameFile(it, f)
 	} else {
 		err = r.installFile(it, f)
 	}
@@ -257,6 +261,15 @@ func (r *restorer) placeFile(it *item, f *os.File) (Action, error) {
 		return Failed, err
 	}
 	return created(it.exists), it.inexact
+}
+
+// nameFile gives f its first name, and closes it. If another program has taken the name meanwhile, f replaces that file as any other would.
+func (r *restorer) nameFile(it *item, f *os.File) error {
+	err := it.in.dir.Adopt(f, it.Name)
+	if errors.Is(err, os.ErrExist) && it.in.dir.Adopt(f, it.temp) == nil {
+		return r.installFile(it, f)
+	}
+	return cmp.Or(err, f.Close())
 }
 
 // installFile closes f and installs it. A restore that can't see this one's

@@ -58,6 +58,8 @@ type item struct {
 	differs bool
 	// reusable are the stretches in which old is right and the temporary file is not.
 	reusable []span
+	// survey is nil until old has turned out to lack a chunk at its offset.
+	survey *survey
 	// begun means that the temporary file exists, with the identity tempID.
 	begun  bool
 	tempID dirfs.FileID

@@ -17,19 +17,17 @@ import (
 // Only fetchers of the workers hold file data at once. That makes 48 MiB, which covers
 // a round trip of 250 ms at 1 Gbit/s. The other workers may be waiting for the disk.
 const (
-	fetchers   = 24
-	workers    = 2 * fetchers
-	batchBytes = 2 << 20
-	batchItems = 512
+	fetchers = 24
+	// While several links share the work, each needs a queue of its own.
+	spreadFetchers = 40
+	workers        = 2 * fetchers
+	batchBytes     = 2 << 20
+	batchItems     = 512
 )
 
 // folderWriters is how many workers make names in one folder at once. The kernel
 // lets in one at a time, and more than a few only spin at its lock.
 const folderWriters = 6
-
-// allUnnamed has every new file of one chunk begin without a name, and not only those of a crowded folder. Small files then restore 15% sooner
-// on ext4, but take up to 43% longer on XFS. Turn it on once XFS has caught up. See journal/restore-speed.md.
-const allUnnamed = false
 
 // batch is consecutive work whose chunks come in one request.
 type batch struct {

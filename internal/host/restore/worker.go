@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -17,14 +19,20 @@ type worker struct {
 	batches *lead
 	// fetching is held along with file data.
 	fetching semaphore
+	// widen makes fetching admit spreadFetchers.
+	widen func()
 	// buf holds one chunk's worth of an existing file.
 	buf []byte
+	// claimed are the chunks of its batch that other workers take from it, until they are in the Stock.
+	claimed []*patch
 }
 
 // patch is a chunk to be written.
 type patch struct {
 	manifest.Span
 	data []byte
+	// fetched says that data came from a site.
+	fetched bool
 }
 
 // semaphore has an element for each holder. A nil one admits all.
@@ -38,6 +46,18 @@ func (s semaphore) acquire() (release func()) {
 	return func() { <-s }
 }
 
+// withhold takes n places until the first call of release.
+func (s semaphore) withhold(n int) (release func()) {
+	for range n {
+		s <- struct{}{}
+	}
+	return sync.OnceFunc(func() {
+		for range n {
+			<-s
+		}
+	})
+}
+
 // openItem is an item whose pieces are all done, with its temporary file if that is open.
 type openItem struct {
 	*item
@@ -47,6 +67,9 @@ type openItem struct {
 // run takes a batch only once it may fetch, so that the lead counts from the requests on their way.
 func (w *worker) run(ctx context.Context) {
 	for {
+		if w.Spread != nil && w.Spread() {
+			w.widen()
+		}
 		release := w.fetching.acquire()
 		b := w.batches.take()
 		if b == nil {
@@ -56,6 +79,7 @@ func (w *worker) run(ctx context.Context) {
 		waiting := w.writeBatch(ctx, b)
 		release()
 		w.finishBatch(ctx, b, waiting)
+		w.stockBatch(ctx, b)
 	}
 }
 
@@ -99,30 +123,18 @@ func (w *worker) writeBatch(ctx context.Context, b *batch) (waiting []openItem) 
 // gather returns, for each piece, the chunks of it that the target lacks.
 func (w *worker) gather(ctx context.Context, pieces []piece) [][]patch {
 	patches := make([][]patch, len(pieces))
-	var names []chunk.Name
-	var bytes uint64
+	var lacking []*patch
 	for i, p := range pieces {
 		if ctx.Err() == nil && w.examine(p.item) {
-			patches[i] = w.compare(p)
+			patches[i] = w.compare(ctx, p)
 		}
-		for _, x := range patches[i] {
-			names = append(names, x.Name)
-			bytes += x.Size
+		for j := range patches[i] {
+			lacking = append(lacking, &patches[i][j])
 		}
 	}
-	w.tally.fetched.Add(bytes)
-	if len(names) > 0 && !w.DryRun {
-		data, err := w.src.Get(ctx, names)
-		if err != nil {
-			w.abort(err)
-			return patches
-		}
-		w.batches.advance(ctx, bytes)
-		for _, ofPiece := range patches {
-			for i := range ofPiece {
-				ofPiece[i].data, data = data[0], data[1:]
-			}
-		}
+	if err := w.obtain(ctx, slices.DeleteFunc(lacking, func(p *patch) bool { return p.data != nil })); err != nil {
+		w.abort(err)
+		return patches
 	}
 	for _, p := range pieces {
 		w.tally.bytes.Add(p.end - p.start)
@@ -130,8 +142,35 @@ func (w *worker) gather(ctx context.Context, pieces []piece) [][]patch {
 	return patches
 }
 
+// fetch asks the sites for those patches that have no data.
+func (w *worker) fetch(ctx context.Context, patches []*patch) error {
+	names := make([]chunk.Name, 0, len(patches))
+	var bytes uint64
+	for _, p := range patches {
+		if p.data == nil {
+			names, bytes = append(names, p.Name), bytes+p.Size
+		}
+	}
+	w.tally.fetched.Add(bytes)
+	if len(names) == 0 || w.DryRun {
+		return nil
+	}
+	data, err := w.src.Get(ctx, names)
+	if err != nil {
+		return err
+	}
+	w.batches.advance(ctx, bytes)
+	for _, p := range patches {
+		if p.data == nil {
+			p.data, p.fetched, data = data[0], data[0] != nil, data[1:]
+		}
+	}
+	return nil
+}
+
 // finish places an item whose pieces are all done. f is its temporary file, or nil.
 func (w *worker) finish(ctx context.Context, it *item, f *os.File) {
+	it.survey.close()
 	action, err := w.place(ctx, it, f)
 	if (action == Restored || action == Updated) && it.Type == manifest.File && !w.DryRun {
 		it.in.disinherit(it.Entry)

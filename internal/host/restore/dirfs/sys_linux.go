@@ -62,6 +62,13 @@ func (d *Dir) CreateUnnamed() *os.File {
 	return f
 }
 
+// IsQuickUnnamed reports whether CreateUnnamed and Adopt are known to beat a rename, even in a folder with few writers.
+// On XFS they take up to 43% longer. See journal/restore-speed.md.
+func (d *Dir) IsQuickUnnamed() bool {
+	var st unix.Statfs_t
+	return unix.Fstatfs(d.fd, &st) == nil && (st.Type == unix.EXT4_SUPER_MAGIC || st.Type == unix.TMPFS_MAGIC)
+}
+
 // Adopt gives a file from CreateUnnamed a name that is free.
 func (d *Dir) Adopt(f *os.File, name string) error {
 	return call("link", func() error {

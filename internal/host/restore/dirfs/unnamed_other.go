@@ -10,6 +10,9 @@ import (
 // CreateUnnamed returns nil: only Linux has files that are in no directory.
 func (d *Dir) CreateUnnamed() *os.File { return nil }
 
+// IsQuickUnnamed is false, as there are none.
+func (d *Dir) IsQuickUnnamed() bool { return false }
+
 // Adopt fails, as there is nothing to adopt.
 func (d *Dir) Adopt(*os.File, string) error { return errors.ErrUnsupported }
 
