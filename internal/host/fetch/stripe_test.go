@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -85,7 +86,7 @@ func readStriped(t *testing.T, megabytes int, sites ...*farSite) (took time.Dura
 		readers.Go(func() {
 			for requests.Add(1) <= int64(megabytes*8e6/chunkBits/modelRequest) {
 				data, err := src.Get(ctx, names)
-				if err != nil || !slices.EqualFunc(data, names, func(d []byte, n chunk.Name) bool { return chunk.Sum(d) == n }) {
+				if err != nil || !slices.EqualFunc(data, names, func(d []byte, n chunk.Name) bool { return bytes.Equal(d, store[n]) }) {
 					t.Errorf("a read gave the wrong chunks, or %v", err)
 					return
 				}

@@ -119,13 +119,6 @@ func TestAPowerCutLeavesEachFileOldOrNew(t *testing.T) {
 	t.Run("with syncs", func(t *testing.T) { cutMidway(t, 0) })
 }
 
-// sourceFunc is a chunk.Source.
-type sourceFunc func(context.Context, []chunk.Name) ([][]byte, error)
-
-func (f sourceFunc) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	return f(ctx, names)
-}
-
 func cutMidway(t *testing.T, entries int64) {
 	f := newFixture(t)
 	cut, reboot := onXFS(t, f)

@@ -102,10 +102,7 @@ func (r *restorer) plan(ctx context.Context, top *folder, out *lead) error {
 }
 
 func (p *planner) walk(ctx context.Context, src chunk.Source, path string, e *manifest.Entry) error {
-	return manifest.Walk(ctx, src, path, e, p.choose, func(ev manifest.Event) error {
-		p.visit(ctx, ev)
-		return ctx.Err()
-	})
+	return walkAhead(ctx, src, path, e, p.choose, func(ev manifest.Event) { p.visit(ctx, ev) })
 }
 
 func (p *planner) visit(ctx context.Context, ev manifest.Event) {

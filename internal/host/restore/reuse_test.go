@@ -136,9 +136,10 @@ func TestAHostThatWasRestoredBeforeSuppliesTheNext(t *testing.T) {
 	}
 }
 
-type sourceOf func(context.Context, []chunk.Name) ([][]byte, error)
+// sourceFunc is a chunk.Source.
+type sourceFunc func(context.Context, []chunk.Name) ([][]byte, error)
 
-func (f sourceOf) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+func (f sourceFunc) Get(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 	return f(ctx, names)
 }
 
@@ -148,7 +149,7 @@ func TestAHostFetchesWhatAnotherFailedToGet(t *testing.T) {
 	hosts[0].load(mt.Tree{"/f": cut(shared)})
 	hosts[1].load(mt.Tree{"/f": cut(shared), "/g": cut(own)})
 	claimed, waiting := make(chan struct{}), make(chan struct{})
-	hosts[0].src = sourceOf(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	hosts[0].src = sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		if names[0] != chunk.Sum(shared) {
 			return hosts[0].store.Get(ctx, names)
 		}
@@ -156,7 +157,7 @@ func TestAHostFetchesWhatAnotherFailedToGet(t *testing.T) {
 		<-waiting
 		return nil, os.ErrDeadlineExceeded
 	})
-	hosts[1].src = sourceOf(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+	hosts[1].src = sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
 		if slices.Equal(names, []chunk.Name{chunk.Sum(own)}) {
 			close(waiting)
 		}
@@ -194,4 +195,20 @@ func TestPlacesOutgrowTheirMemory(t *testing.T) {
 			t.Errorf("with %s it kept %d", temp, found)
 		}
 	}
+}
+
+func TestASmallFileReplacesOneThatAppearsMeanwhile(t *testing.T) {
+	f, tree, last := newFixture(t), mt.Tree{}, fmt.Sprint("d/z", batchItems)
+	for i := range 2 * batchItems { // So the last begins without a name.
+		tree[fmt.Sprint("/d/", i)] = mt.File()
+	}
+	tree["/"+last] = mt.File("restored")
+	f.src = sourceFunc(func(ctx context.Context, names []chunk.Name) ([][]byte, error) {
+		if slices.Contains(names, chunk.Sum([]byte("restored"))) {
+			f.must(os.WriteFile(f.path(last), []byte("another"), 0o600))
+		}
+		return f.store.Get(ctx, names)
+	})
+	f.restore(tree)
+	f.expectContent(last, []byte("restored"))
 }
