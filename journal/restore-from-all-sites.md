@@ -1,0 +1,43 @@
+# A restore across the WAN reads from all sites
+
+## The problem
+
+A host whose site is lost read from the first site that answered, in its profile's order. On the standard links, 400 MB came to the fourth site in 20.7 s over one link of 200 Mbit/s,
+while its three links carry 800 Mbit/s. So 5 TB would take 58 hours, where the links allow 14. The first measurement also showed a fault that nobody had looked for: with an administrator's
+profile, a machine at a **healthy** fourth site restored across the WAN too (22.9 s), because the first site in the profile listed the snapshot.
+
+All figures are from [`test/restore-wan`](../docs/dev/lab.md#restores), which compares every restore with its source. They are single runs, on ten shared cores at a load of 35 to 90.
+
+## The design
+
+- **The host's own site gets everything while it serves.** It is any site under 30 ms. No other is contacted, unless the command had asked it anyway, as `latest` does.
+- **Otherwise each half of a batch goes to the link where it would arrive first.** That is a round trip, and the link's pace for each request that is ahead of it. The pace is measured: a request's
+  time beyond a round trip, over the requests that the link had. So all queues take equally long, and end together. An idle link gets one request however slow it was, since it may have improved.
+- **A request that takes twice as long as another site would need is made there too.** The first is not cancelled. It keeps further requests from a silent site until the client gives that up,
+  and it shows how slow a slow site is. So the stripe needs no rule of its own for silence.
+- **A site joins once it has answered a ping.** A dead one therefore never holds up a request. Each read names the snapshot, so each site authorizes and audits it as before. A small read contacts no further site.
+- **A site that is given up is asked again every 30 s,** so a long restore returns to the host's own site.
+- A site that answers with chunks missing counts as slow. Otherwise its quick refusals would win it every request.
+- The [lead](restore-speed.md) is off meanwhile, since each site would read ahead what the others will serve.
+
+A fixed split by the configured rates was not built: other restores and the sites' own copies share the links. An earlier experiment asked the site with the fewest requests under way.
+That gives each link the same bytes in flight, so a slow link's queue is longer than a fast one's by the ratio of their rates, and a silent site keeps its share.
+
+## What was tried
+
+800 MB, for which the links need 8.0 s. About 3.5 s of each run pass before the links are full.
+
+| | Seconds |
+|---|---|
+| 48 MiB in flight, and a link with an overdue request gets no more until that one ends | 16.3, 14.5, 17.9 |
+| It gets more as soon as any request ends | 15.1 |
+| And 80 MiB in flight, which is kept | 14.2 |
+| The same, with a request on one connection and not on two | 14.8 |
+| Whole batches on two connections; on one | 14.9; 14.8 |
+| 96 MiB | 14.6 |
+
+**A wrong guess: that 48 MiB would do,** since the three links hold only 20 MB. But a connection rests for a round trip after each reply, and needs two for a megabyte, so a request takes half a second even on an idle link.
+A trace showed the two slow links at half their rate. It also showed them empty for whole seconds, each time that one connection had met a loss and its request had become overdue.
+A modelled link has neither effect: there the first version was within 2% of the bound.
+
+RESULTS
