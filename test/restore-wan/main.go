@@ -26,7 +26,6 @@ const sites = 4
 type bench struct {
 	programs, work, cases string
 	home, rounds, hosts   int
-	nodes                 int
 	size                  int64
 	seed                  uint64
 
@@ -40,7 +39,6 @@ func main() {
 	flag.StringVar(&b.work, "work", "/dev/shm", "folder for the nodes, the source and the targets")
 	flag.StringVar(&b.cases, "cases", "home,lost,silent,shifted,hosts", "what to time, with commas")
 	flag.IntVar(&b.home, "home", 3, "the site at which the host stands, from 0")
-	flag.IntVar(&b.nodes, "nodes", 3, "nodes of each site")
 	flag.IntVar(&b.rounds, "rounds", 1, "restores by each program")
 	flag.IntVar(&b.hosts, "hosts", 6, "equal hosts")
 	flag.Int64Var(&b.size, "size", 400, "megabytes of noise on each host")
@@ -61,7 +59,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.network.Close()
-	if b.mesh, err = mesh.Start(ctx, mesh.Config{Program: programs[0], Dir: b.work, Network: b.network, Nodes: b.nodes}); err != nil {
+	if b.mesh, err = mesh.Start(ctx, mesh.Config{Program: programs[0], Dir: b.work, Network: b.network}); err != nil {
 		return err
 	}
 	defer b.mesh.Close()
