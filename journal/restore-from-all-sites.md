@@ -39,5 +39,3 @@ That gives each link the same bytes in flight, so a slow link's queue is longer 
 **A wrong guess: that 48 MiB would do,** since the three links hold only 20 MB. But a connection rests for a round trip after each reply, and needs two for a megabyte, so a request takes half a second even on an idle link.
 A trace showed the two slow links at half their rate. It also showed them empty for whole seconds, each time that one connection had met a loss and its request had become overdue.
 A modelled link has neither effect: there the first version was within 2% of the bound.
-
-RESULTS

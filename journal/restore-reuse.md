@@ -34,5 +34,3 @@ It costs a further read of the old file, so it is left out where it is unlikely 
 is over 16 times the new one. Chunks that are found are written to the temporary file like fetched ones, so the old file stays whole until the rename.
 
 Files that were renamed or moved in the target are not found. That would need a read of all that the snapshot lacks, before `--delete` removes it.
-
-RESULTS
