@@ -39,7 +39,7 @@ func (f *figures) sortFailures() (standing map[catalog.DatasetName][]api.Failure
 // withFailures adds the finding to the rows, and a row for each failure that has none.
 func (j *judge) withFailures(rows []api.DatasetReport, standing map[catalog.DatasetName][]api.Failure) []api.DatasetReport {
 	for name := range standing {
-		if j.revoked(name.Host) || j.expected.of(name.Host, name.Dataset).Never {
+		if j.revoked(name.Host) || j.writtenOff(name) {
 			delete(standing, name)
 		}
 	}

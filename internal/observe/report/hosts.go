@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/buckets/across"
@@ -43,6 +44,7 @@ type judge struct {
 	elapsed   time.Duration
 	placed    members.Placement
 	expected  expectations
+	book      *jobs.Book
 	// enrolled holds the hosts that have had a credential: false if each of those
 	// has been revoked by itself. One that went with its node or issuer leaves a host that should be backing up.
 	enrolled map[string]bool

@@ -13,7 +13,6 @@ import (
 // central judges datasets by the central jobs, which say what is due unless an expectation does.
 type central struct {
 	*judge
-	book      *jobs.Book
 	snapshots *catalog.Snapshots
 	r         kv.Reader
 	// hosts are enrolled and not revoked, in order.
@@ -24,7 +23,8 @@ func (f *figures) central(j *judge, r kv.Reader) *central {
 	if jobs.Changes.Moved(r, &f.jobsMark) || f.jobs == nil {
 		f.jobs = jobs.Load(r)
 	}
-	c := &central{judge: j, book: f.jobs, snapshots: f.cat.Snapshots, r: r}
+	j.book = f.jobs
+	c := &central{judge: j, snapshots: f.cat.Snapshots, r: r}
 	for host, active := range j.enrolled {
 		if active && c.book.InUse() {
 			c.hosts = append(c.hosts, host)
@@ -34,12 +34,29 @@ func (f *figures) central(j *judge, r kv.Reader) *central {
 	return c
 }
 
+// expectation passes over one that has written off a central job by its name, as when that was removed, once the job is due again.
+func (j *judge) expectation(name catalog.DatasetName, first api.Expectation) api.Expectation {
+	writesOff := func(e api.Expectation) bool { return e.Never && e.Datasets == name.Dataset }
+	if !writesOff(first) {
+		return first
+	} else if job := j.book.Job(name.Host, name.Dataset); job == nil || job.Period() == 0 || job.Paused {
+		return first
+	}
+	return slices.DeleteFunc(slices.Clone(j.expected), writesOff).of(name.Host, name.Dataset)
+}
+
+// writtenOff reports whether nothing is expected of a dataset.
+func (j *judge) writtenOff(name catalog.DatasetName) bool {
+	return j.expectation(name, j.expected.of(name.Host, name.Dataset)).Never
+}
+
 func madeCentrally(e *catalog.Entry) bool { return e.Snapshot.Job().Central() }
 
 // findings returns those that a dataset has for its central job.
 func (c *central) findings(name catalog.DatasetName, d *digest) []api.Finding {
+	expected := c.expectation(name, d.expected)
 	switch job := c.book.Job(name.Host, name.Dataset); {
-	case d.expected.Never:
+	case expected.Never:
 	case job == nil && len(d.snapshots) > 0 && madeCentrally(d.snapshots[0]):
 		return []api.Finding{api.JobRemoved}
 	case job == nil:
@@ -47,8 +64,8 @@ func (c *central) findings(name catalog.DatasetName, d *digest) []api.Finding {
 		return []api.Finding{api.JobPaused}
 	default:
 		within := job.LateAfter()
-		if d.expected.Hosts != "" { // An operator has said otherwise.
-			within = d.expected.Within
+		if expected.Hosts != "" { // An operator has said otherwise.
+			within = expected.Within
 		}
 		if within > 0 && !c.ranWithin(name, d, within) {
 			return []api.Finding{api.Late}
@@ -75,7 +92,7 @@ func (c *central) neverRan(seen map[catalog.DatasetName]bool) (rows []api.Datase
 	for _, host := range c.hosts {
 		for _, name := range c.book.Names() {
 			dataset := catalog.DatasetName{Host: host, Dataset: name}
-			if job := c.book.Job(host, name); job != nil && job.Period() > 0 && !seen[dataset] && !c.expected.of(host, name).Never {
+			if job := c.book.Job(host, name); job != nil && job.Period() > 0 && !seen[dataset] && !c.writtenOff(dataset) {
 				row := api.DatasetReport{Host: host, Dataset: name, Findings: []api.Finding{api.NeverSeen}}
 				if job.Paused {
 					row.Findings = gravestFirst(append(row.Findings, api.JobPaused))

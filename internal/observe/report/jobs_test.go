@@ -50,6 +50,23 @@ func TestJobsSayWhatIsDue(t *testing.T) {
 	s.shows("hourly[late] weekly[late] stray[never_seen no_job] asked[] night-1[] night-2[] night-3[] night-4[] timer[]")
 }
 
+func TestAJobThatWasWrittenOffIsDueWhenItIsSetAgain(t *testing.T) {
+	s := newSite(t, "a")
+	job := jobOf("files", "web-*", timetable.Schedule{Daily: "01:00-04:00"})
+	s.edit(jobs.Set, job, 30*day)
+	for _, host := range []string{"web-1", "web-2"} {
+		s.enroll(host, host)
+		s.ran(host, "files", 20*day)
+	}
+	s.edit(jobs.Remove, job, 20*day)
+	s.check(s.expect(api.Expectation{Hosts: "web-*", Datasets: "files", Never: true}))
+	s.shows("web-1[] web-2[]")
+	s.edit(jobs.Set, job, 10*day)
+	s.shows("web-1[late] web-2[late]")
+	s.check(s.expect(api.Expectation{Hosts: "web-2", Datasets: "*", Never: true}))
+	s.shows("web-1[late] web-2[]")
+}
+
 func TestJobsThatSaveLessAreShown(t *testing.T) {
 	s := newSite(t, "a")
 	wide := jobOf("files", "web-*", timetable.Schedule{Daily: "01:00-04:00"})
