@@ -73,3 +73,15 @@ Names and places do not show what a file is, so a central job looks into each sm
 It reads no device, since a raw disk holds the same files.
 
 A central job's identity is a fixed prefix and a hash of its name, in the field that otherwise has the hash of the paths. So retention, the detector and the choice of a base needed no change. Only `Abridged`, which compared that hash with the paths, needed a note.
+
+## Runs that hang
+
+| Option | Why not |
+|---|---|
+| A limit on a run's length | A first backup may rightly take days |
+| Stop a run when its next turn is due | A nightly hook would keep a file system frozen for 24 hours, and a job with `--every 1m` could have no hook of two minutes |
+| The agent watches its runs | A run outlives an agent that is killed, and holds the job's lock |
+| An option | Whoever had not thought of it would still miss every night |
+
+So a run's process watches its own counts. The limit is four turns of the schedule, from one hour to eight: a hook before and a hook after that both hang then end within a day. These options were reasoned about, and not built.
+The counts that `runs` shows would not do. They have the larger of the bytes passed and the bytes read, which stands still while one large, known file is read after many unchanged ones.

@@ -62,14 +62,12 @@ func (a *app) runAgent(ctx context.Context, hooks string) error {
 	if err := errors.Join(unknownSite, noDir, noProgram, noHooks); err != nil {
 		return err
 	}
-	claim, err := agent.Claim(dir)
+	release, err := agent.Claim(dir, a.profilePath)
 	if err != nil {
 		return err
 	}
-	defer claim.Close()
-	// It waits, and the work is in other processes.
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(25)
+	defer release()
+	becomeSmall()
 	var renewing sync.WaitGroup
 	defer renewing.Wait()
 	renewing.Go(func() { a.keepRenewing(ctx) })
@@ -80,6 +78,12 @@ func (a *app) runAgent(ctx context.Context, hooks string) error {
 		Printf: a.messages.Printf,
 	})
 	return nil
+}
+
+// becomeSmall suits a process that waits, and whose work is in others.
+func becomeSmall() {
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(25)
 }
 
 // afresh returns an app that has yet to read the profile.

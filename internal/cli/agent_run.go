@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,16 +35,19 @@ func agentRunCommand(a *app) *cobra.Command {
 			in, out := a.stdin, a.stdout
 			a.stdin, a.stdout, a.purpose.Command = strings.NewReader(""), io.Discard, "backup"
 			var counts atomic.Pointer[backup.Counts]
-			progress := func() (p api.RunProgress) {
-				if c := counts.Load(); c != nil {
-					p = api.RunProgress{Files: c.Files.Load(), Bytes: max(c.Bytes.Load(), c.Read.Load()), Sent: c.Sent.Load()}
-				}
-				return p
-			}
-			return agent.Serve(cmd.Context(), in, out, progress, func(ctx context.Context, central *api.CentralJob) agent.Outcome {
-				job := &backupJob{began: time.Now()}
-				job.progress = &counts
-				return a.runCentral(ctx, job, central, hooks)
+			return agent.Serve(cmd.Context(), in, out, agent.Work{
+				Progress: func() (p api.RunProgress, steps uint64) {
+					if c := counts.Load(); c != nil {
+						p = api.RunProgress{Files: c.Files.Load(), Bytes: max(c.Bytes.Load(), c.Read.Load()), Sent: c.Sent.Load()}
+						steps = p.Files + p.Sent + c.Bytes.Load() + c.Read.Load()
+					}
+					return p, steps
+				},
+				Backup: func(ctx context.Context, central *api.CentralJob, patience time.Duration) agent.Outcome {
+					job := &backupJob{began: time.Now()}
+					job.progress = &counts
+					return a.runCentral(ctx, job, central, hooks, patience)
+				},
 			})
 		},
 	}
@@ -51,7 +56,7 @@ func agentRunCommand(a *app) *cobra.Command {
 }
 
 // runCentral runs a central job as a config file's is run.
-func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.CentralJob, hooks string) agent.Outcome {
+func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.CentralJob, hooks string, patience time.Duration) agent.Outcome {
 	job.transcript = jobs.NewTranscript()
 	defer job.transcript.Close()
 	err := job.follow(central, hooks)
@@ -59,7 +64,10 @@ func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.Centr
 		err = jobs.WithCause(api.CauseConfig, err)
 		a.reportFailure(ctx, job, err)
 	} else {
-		err = a.runOf(job).Do(ctx)
+		run := a.runOf(job)
+		run.AfterLimit = patience
+		run.ReportFailure = func(ctx context.Context, err error) { a.reportFailure(ctx, job, job.withInterruption(ctx, err)) }
+		err = job.withInterruption(ctx, run.Do(ctx))
 	}
 	switch {
 	case err == nil:
@@ -70,6 +78,25 @@ func (a *app) runCentral(ctx context.Context, job *backupJob, central *api.Centr
 	cause := causeOf(ctx, &job.backupFlags, err)
 	again := cause == api.CauseInterrupted || cause == api.CauseRefused || cause == api.CauseOther
 	return agent.Outcome{State: api.RunFailed, Snapshot: job.saved, Message: err.Error(), Again: again && job.saved.IsZero() && rpc.CodeOf(err) != rpc.Invalid}
+}
+
+// withInterruption adds to the error of a run that has saved nothing why it was interrupted. A hook knows only of a signal.
+func (j *backupJob) withInterruption(ctx context.Context, err error) error {
+	if why := context.Cause(ctx); err != nil && why != nil && j.saved.IsZero() && !errors.Is(err, why) {
+		return fmt.Errorf("%w: %w", why, err)
+	}
+	return err
+}
+
+// startsWithCRLF reports whether a script's first line, which names its interpreter, ends as on Windows.
+func startsWithCRLF(program string) bool {
+	file, err := os.Open(program)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	line, _ := bufio.NewReader(file).ReadSlice('\n')
+	return bytes.HasPrefix(line, []byte("#!")) && bytes.HasSuffix(line, []byte("\r\n"))
 }
 
 // follow gives a job the options of a central one, and the defaults of all others.
@@ -88,6 +115,8 @@ func (j *backupJob) follow(central *api.CentralJob, hooks string) error {
 		program, err := exec.LookPath(filepath.Join(hooks, name))
 		if err != nil {
 			missing = append(missing, fmt.Errorf("the hook %s is not installed on this host as a program in %s: %w", name, hooks, errors.Unwrap(err)))
+		} else if startsWithCRLF(program) {
+			missing = append(missing, fmt.Errorf("the hook %s can't start, since its lines end as on Windows: convert it with dos2unix", name))
 		}
 		return jobs.Hook{program}
 	}

@@ -16,6 +16,8 @@ import (
 const (
 	// pollGrace is how long an agent counts as connected after its poll was due to end.
 	pollGrace = 10 * time.Second
+	// hangUpGrace is the same after it has broken a poll off. It does that when it has news, and so does its death.
+	hangUpGrace = 3 * time.Second
 	// pollsPerSecond is about the most that idle agents are to send to one node.
 	pollsPerSecond = 80
 	// maxPolls bounds a host's waiting polls. Clones and restarted agents each have one.
@@ -50,6 +52,9 @@ type host struct {
 	polls         []*parked
 	asks          []ask
 	begun         []begun
+	// ahead sums up the revisions that its agent has had since aheadSince, if this site lacks one of them.
+	ahead      uint64
+	aheadSince time.Time
 	// failures counts those since hour.
 	failures int
 	hour     time.Time
@@ -123,7 +128,7 @@ func (b *board) wakeAll() {
 }
 
 // park notes a poll. It ends the same agent's earlier one, and the host's oldest if there are too many.
-func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func()) {
+func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(hungUp bool)) {
 	p = &parked{instance: req.Instance, wake: make(chan struct{}, 1)}
 	b.with(name, func(h *host) {
 		h.saw(req.Version)
@@ -139,10 +144,12 @@ func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(
 		}
 		h.polls = append(h.polls, p)
 	})
-	return p, func() {
+	return p, func(hungUp bool) {
 		b.with(name, func(h *host) {
 			h.polls = slices.DeleteFunc(h.polls, func(other *parked) bool { return other == p })
-			b.waitingPolls--
+			if b.waitingPolls--; hungUp && !p.replaced && len(h.polls) == 0 && time.Until(h.until) > hangUpGrace {
+				h.until = time.Now().Add(hangUpGrace)
+			}
 		})
 	}
 }

@@ -59,6 +59,9 @@ type Service struct {
 	refusal atomic.Pointer[error]
 	// polled wakes Run when there is a first agent to follow the jobs for.
 	polled chan struct{}
+	// level is a time at which no site had a record that this node lacks now. behind wakes the loop that finds a later one.
+	level  atomic.Pointer[time.Time]
+	behind chan struct{}
 
 	mu       sync.Mutex
 	book     *jobs.Book
@@ -70,7 +73,7 @@ type Service struct {
 
 // New serves the calls on config.Mux.
 func New(config Config) *Service {
-	s := &Service{Config: config, polled: make(chan struct{}, 1), clients: map[string]*rpc.Client{}}
+	s := &Service{Config: config, polled: make(chan struct{}, 1), behind: make(chan struct{}, 1), clients: map[string]*rpc.Client{}}
 	s.board.init()
 	api.Poll.Handle(s.Mux, s.poll)
 	api.SetJob.Handle(s.Mux, gossip.Changing(s.Gossip, gossip.WithCatalog(s.Gossip, func(ctx context.Context, req *api.SetJobRequest) (*rpc.Empty, error) {
@@ -176,6 +179,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.closeClients()
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
+	upkeep.Go(func() { s.drawLevel(ctx) })
 	upkeep.Go(func() {
 		for wait.Sleep(ctx, upkeepEvery) {
 			s.keepSightings(ctx)

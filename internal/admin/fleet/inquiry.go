@@ -88,11 +88,15 @@ func together(n int, ask func(i int) (name string, heard *hearsay)) (all hearsay
 	return all
 }
 
+func (s *Service) otherSites(r kv.Reader) []members.Member {
+	sites := s.Catalog.Mesh.Members(r) //nolint:forbidigo // An agent may poll any site.
+	return slices.DeleteFunc(sites, func(m members.Member) bool { return m.Name == s.Catalog.Site || m.Retired || len(m.Nodes) == 0 })
+}
+
 // askMesh asks every node of every site.
 func (s *Service) askMesh(ctx context.Context, q inquiry) hearsay {
 	var sites []members.Member
-	s.Group.Look(func(r kv.Reader) { sites = s.Catalog.Mesh.Members(r) }) //nolint:forbidigo // An agent may poll any site.
-	sites = slices.DeleteFunc(sites, func(m members.Member) bool { return m.Name == s.Catalog.Site || m.Retired || len(m.Nodes) == 0 })
+	s.Group.Look(func(r kv.Reader) { sites = s.otherSites(r) })
 	ctx, cancel := context.WithTimeout(ctx, sitePatience)
 	defer cancel()
 	return together(len(sites)+1, func(i int) (string, *hearsay) {

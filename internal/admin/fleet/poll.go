@@ -30,19 +30,20 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 		s.current()
 	}
 	p, unpark := s.board.park(name, req)
-	defer unpark()
+	defer func() { unpark(ctx.Err() != nil) }()
 	over := time.NewTimer(min(req.Hold, api.LongestPoll))
 	defer over.Stop()
 	for last := req.Hold <= 0; ; {
 		if refusal := s.refusal.Load(); refusal != nil {
 			return nil, *refusal
 		}
+		level := s.level.Load()
 		book, asks, replaced := s.board.waiting(name, p)
 		if replaced || req.Leaving {
 			return &api.PollResponse{}, nil
 		}
 		resp := &api.PollResponse{Asks: asksFor(book, name, req, asks)}
-		if resp.Changed, resp.Dropped = book.News(name, req.Jobs); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
+		if resp.Changed, resp.Dropped = book.News(name, s.counted(book, level, name, req.Jobs)); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
 			return resp, s.complete(ctx, book, req, resp)
 		}
 		select {

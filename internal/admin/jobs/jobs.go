@@ -2,7 +2,7 @@
 //
 //   - Of two changes that sites made while they were apart, both stay in force until a later one replaces them. A host then saves what either names.
 //   - Each change raises the job's revision. A site tells an agent nothing about a job of which the agent has a later revision,
-//     so one that is behind, empty or rolled back can neither take a job away nor bring an old one back.
+//     so one that is behind, empty or rolled back can neither take a job away nor bring an old one back. Package fleet finds the revisions that were lost.
 package jobs
 
 import (

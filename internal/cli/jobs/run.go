@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/cli/exit"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/host/script"
 )
 
@@ -23,6 +24,8 @@ const LeaderName = "lead-after"
 type Run struct {
 	Job
 	DryRun, Quiet bool
+	// AfterLimit, unless zero, is how long the command after may take.
+	AfterLimit time.Duration
 
 	// Save makes the snapshot, and returns its ID unless this is a dry run. started is when the command before began, if there is one.
 	Save func(ctx context.Context, started time.Time) (id string, err error)
@@ -129,7 +132,16 @@ func (r Run) runAfter(ctx context.Context, snapshot string) error {
 	r.AwaitSettled(ctx)
 	out, done := script.Unbreakable(r.Output)
 	defer done()
-	return script.RunThrough(r.hookCommand(r.After, snapshot, out), LeaderName)
+	limit, cancel := context.WithoutCancel(ctx), func() {}
+	if r.AfterLimit > 0 {
+		limit, cancel = context.WithTimeout(limit, r.AfterLimit)
+	}
+	defer cancel()
+	err := script.RunThrough(limit, r.hookCommand(r.After, snapshot, out), LeaderName)
+	if err != nil && limit.Err() != nil {
+		return fmt.Errorf("it was stopped after %v", config.Duration(r.AfterLimit))
+	}
+	return err
 }
 
 // hookCommand returns a command that runs in the config file's folder.

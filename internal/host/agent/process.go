@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,21 +10,27 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/filelock"
+	"github.com/meshvault/meshvault/internal/host/script"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // A run's process reads an order from its standard input, and writes notes to its standard output, all in JSON. When its
 // input ends, as it does if the agent is killed, it is interrupted. After an upgrade it is of a later release than the agent.
 
+// lastSteps is how long a run needs to end its hooks and tell a site, and its process to end.
+const lastSteps = time.Minute
+
 type order struct {
 	Job api.AgentJob
 	// Dir is the agent's.
 	Dir string
+	// Patience, unless zero, takes the place of patienceFor.
+	Patience time.Duration `json:",omitzero"`
 }
 
 type note struct {
@@ -36,9 +43,10 @@ func InProcess(command []string, dir string, stderr io.Writer) func(context.Cont
 	return func(ctx context.Context, job api.AgentJob, progress func(api.RunProgress)) Outcome {
 		cmd := exec.Command(command[0], command[1:]...)
 		cmd.Stderr, cmd.WaitDelay = stderr, time.Second
-		outcome, err := follow(ctx, cmd, order{job, dir}, progress)
+		script.Detach(cmd) // At a terminal its hooks could not be stopped.
+		outcome, err := follow(ctx, cmd, order{Job: job, Dir: dir}, progress)
 		if outcome == nil {
-			return Outcome{State: api.RunFailed, Message: fmt.Sprintf("the backup's process ended without a result: %v", err), Again: true, Untold: true}
+			return unfinished("the backup's process ended without a result: %v", err)
 		}
 		return *outcome
 	}
@@ -58,16 +66,37 @@ func follow(ctx context.Context, cmd *exec.Cmd, o order, progress func(api.RunPr
 	}
 	_ = json.NewEncoder(in).Encode(o) // Wait says why the process does not read.
 	defer context.AfterFunc(ctx, func() { _ = in.Close() })()
-	for notes, n := json.NewDecoder(out), new(note); notes.Decode(n) == nil; outcome = n.Outcome {
+	for notes, n := json.NewDecoder(out), new(note); outcome == nil && notes.Decode(n) == nil; outcome = n.Outcome {
 		progress(n.Progress)
 	}
-	return outcome, cmd.Wait()
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	select {
+	case err = <-ended:
+	case <-time.After(lastSteps): // The kernel keeps a process that waits for a dead disk.
+	}
+	return outcome, err
 }
 
 var errAgentStopped = errors.New("the agent is stopping")
 
-// Serve is a run's process. It waits until no other has the job, as one may that has outlived its agent.
-func Serve(ctx context.Context, in io.Reader, out io.Writer, progress func() api.RunProgress, backup func(context.Context, *api.CentralJob) Outcome) error {
+// Work is a run as its process sees it.
+type Work struct {
+	// Backup makes the run. The hook after, which the end of ctx does not stop, may take as long as patience.
+	Backup func(ctx context.Context, job *api.CentralJob, patience time.Duration) Outcome
+	// Progress also returns a number that changes whenever the backup gets further.
+	Progress func() (_ api.RunProgress, steps uint64)
+}
+
+// patienceFor returns how long a run may make no progress. Twice that is less than a day, so a run that hangs costs no second night.
+func patienceFor(job *api.CentralJob) time.Duration {
+	const least, most, turns = time.Hour, 8 * time.Hour, 4
+	return min(max(turns*cmp.Or(job.Every, most), least), most)
+}
+
+// Serve is a run's process, which must end once this returns. It waits until no other has the job, as one may that has outlived its agent.
+// For the same reason it is the process, and not the agent, that stops a run which hangs.
+func Serve(ctx context.Context, in io.Reader, out io.Writer, work Work) error {
 	var o order
 	if err := json.NewDecoder(in).Decode(&o); err != nil {
 		return fmt.Errorf("only the agent starts this: %w", err)
@@ -82,27 +111,44 @@ func Serve(ctx context.Context, in io.Reader, out io.Writer, progress func() api
 		_, _ = io.Copy(io.Discard, in)
 		stop(errAgentStopped)
 	}()
-	unlock := lockJob(ctx, filepath.Join(o.Dir, "running"), job.Name)
-	defer unlock()
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	notes, done := json.NewEncoder(out), make(chan struct{})
-	var telling sync.WaitGroup
-	telling.Go(func() {
-		for tick := time.Tick(time.Second); ; {
-			select {
-			case <-done:
-				return
-			case <-tick:
-				_ = notes.Encode(note{Progress: progress()}) // If the agent has gone, the input says so.
-			}
+	patience, ended := cmp.Or(o.Patience, patienceFor(job)), make(chan Outcome, 1)
+	go func() {
+		unlock := lockJob(ctx, filepath.Join(o.Dir, "running"), job.Name)
+		defer unlock()
+		if ctx.Err() != nil {
+			ended <- unfinished("the job's last run has not ended: %v", context.Cause(ctx))
+		} else {
+			ended <- work.Backup(ctx, job, patience)
 		}
-	})
-	outcome := backup(ctx, job)
-	close(done)
-	telling.Wait()
-	return notes.Encode(note{progress(), &outcome})
+	}()
+	stuck := fmt.Errorf("the run was stopped after %v without progress", config.Duration(patience))
+	notes, tick, moved, stepsThen := json.NewEncoder(out), time.Tick(time.Second), time.Now(), uint64(0)
+	for {
+		var n note
+		select {
+		case outcome := <-ended:
+			n.Outcome = &outcome
+		case <-tick:
+		}
+		var steps uint64
+		switch n.Progress, steps = work.Progress(); {
+		case n.Outcome != nil:
+		case steps != stepsThen:
+			moved, stepsThen = time.Now(), steps
+		case time.Since(moved) > 2*patience+lastSteps:
+			n.Outcome = new(unfinished("%v, and did not end, so its hook after may not have run; does a file system hang?", stuck))
+		case time.Since(moved) > patience:
+			stop(stuck)
+		}
+		if err := notes.Encode(n); n.Outcome != nil { // Until then, the input says if the agent has gone.
+			return err
+		}
+	}
+}
+
+// unfinished is the outcome of a run that could not tell a site what became of it.
+func unfinished(format string, args ...any) Outcome {
+	return Outcome{State: api.RunFailed, Message: fmt.Sprintf(format, args...), Again: true, Untold: true}
 }
 
 // lockJob goes on without the lock if its file can't be made, as on a full disk.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -68,21 +67,39 @@ func Parse(sent api.AgentJob) (*api.CentralJob, error) {
 	return job, job.Check()
 }
 
-// Claim makes an agent's folder, and keeps other agents out of it until the result is closed.
-func Claim(dir string) (io.Closer, error) {
+// Claim makes an agent's folder, and until release keeps other agents from it and from the host's profile.
+func Claim(dir, profile string) (release func(), _ error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("the agent needs a folder for its state; set XDG_STATE_HOME: %w", err)
 	}
-	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o600)
+	state, err := lock(filepath.Join(dir, lockFile))
+	if errors.Is(err, filelock.ErrLocked) {
+		return nil, fmt.Errorf("another agent is running with the state in %s", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	// One that is started by hand beside the service has another folder. The profile's own may be read-only.
+	if target, err := filepath.EvalSymlinks(profile); err == nil {
+		profile = target
+	}
+	beside, err := lock(profile + "." + lockFile)
+	release = func() { _, _ = state.Close(), beside.Close() }
+	if errors.Is(err, filelock.ErrLocked) {
+		release()
+		return nil, fmt.Errorf("another agent is running with the profile %s", profile)
+	}
+	return release, nil
+}
+
+func lock(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := filelock.Try(lock); errors.Is(err, filelock.ErrLocked) {
-		return nil, errors.Join(fmt.Errorf("another agent is running with the state in %s", dir), lock.Close())
-	} else if err != nil {
-		return nil, errors.Join(err, lock.Close())
+	if err := filelock.Try(file); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return lock, nil
+	return file, nil
 }
 
 func loadState(dir string, printf func(string, ...any)) *state {

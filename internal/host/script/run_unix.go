@@ -24,39 +24,47 @@ func RunToEnd(ctx context.Context, cmd *exec.Cmd) error {
 		// In a process group of its own it could not ask for a password. Here Ctrl-C reaches all of it.
 		return cmd.Run()
 	}
-	wait, err := start(ctx, cmd, true)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return run(ctx, cmd)
+}
+
+// RunThrough runs a command in a session of its own, which no interruption of this program reaches. Away from a terminal, it ends with limit.
+// leader are the arguments that make this program call Lead with those that follow.
+func RunThrough(limit context.Context, cmd *exec.Cmd, leader ...string) error {
+	if attached, _ := terminal(); attached && cmd.Err == nil {
+		if started, err := runAtTerminal(cmd, leader); started {
+			return err
+		}
+	}
+	Detach(cmd)
+	return run(limit, cmd)
+}
+
+// Detach gives a command that has yet to start a session of its own, without a terminal.
+func Detach(cmd *exec.Cmd) { cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} }
+
+func run(ctx context.Context, cmd *exec.Cmd) error {
+	wait, err := start(ctx, cmd)
 	if err != nil {
 		return err
 	}
 	return wait()
 }
 
-// RunThrough runs a command in a session of its own, which no interruption of this program reaches.
-// leader are the arguments that make this program call Lead with those that follow.
-func RunThrough(cmd *exec.Cmd, leader ...string) error {
-	if attached, _ := terminal(); attached && cmd.Err == nil {
-		if started, err := runAtTerminal(cmd, leader); started {
-			return err
-		}
-	}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	return cmd.Run()
-}
-
 // Start starts a command that ends with ctx, as does all that it has started. wait waits for all of those then.
 // At a terminal only the command itself is ended. It stays in the shell's job there, so that fg lets it ask for a password.
 func Start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 	attached, _ := terminal()
-	return start(ctx, cmd, !attached)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: !attached}
+	return start(ctx, cmd)
 }
 
-func start(ctx context.Context, cmd *exec.Cmd, ownGroup bool) (wait func() error, err error) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: ownGroup}
+func start(ctx context.Context, cmd *exec.Cmd) (wait func() error, err error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
 	send := func(signal syscall.Signal) (gone bool) {
-		if cmd.SysProcAttr.Setpgid {
+		if cmd.SysProcAttr.Setpgid || cmd.SysProcAttr.Setsid {
 			return errors.Is(syscall.Kill(-cmd.Process.Pid, signal), syscall.ESRCH)
 		}
 		return errors.Is(cmd.Process.Signal(signal), os.ErrProcessDone)

@@ -10,10 +10,19 @@ import (
 // RunToEnd runs a command, and waits for it even if ctx ends. Ctrl-C reaches all that it has started.
 func RunToEnd(_ context.Context, cmd *exec.Cmd) error { return cmd.Run() }
 
-// RunThrough runs a command that Ctrl-C does not reach.
-func RunThrough(cmd *exec.Cmd, _ ...string) error {
+// Detach keeps Ctrl-C from a command that has yet to start.
+func Detach(cmd *exec.Cmd) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{CreationFlags: syscall.CREATE_NEW_PROCESS_GROUP}
-	return cmd.Run()
+}
+
+// RunThrough runs a command that Ctrl-C does not reach. It is killed when limit ends.
+func RunThrough(limit context.Context, cmd *exec.Cmd, _ ...string) error {
+	Detach(cmd)
+	wait, err := Start(limit, cmd)
+	if err != nil {
+		return err
+	}
+	return wait()
 }
 
 // Start starts a command that is killed when ctx ends.

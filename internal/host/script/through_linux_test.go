@@ -120,7 +120,7 @@ func (c throughCase) job(t *testing.T) {
 	deadline, cancel := context.WithTimeout(ctx, 5*time.Minute) // Only a failing test waits for it.
 	defer cancel()
 	context.AfterFunc(deadline, func() { _ = input.Close() })
-	if err := RunThrough(cmd, leadInTest); (err != nil) != c.fails {
+	if err := RunThrough(context.Background(), cmd, leadInTest); (err != nil) != c.fails {
 		t.Errorf("the script ends with %v", err)
 	}
 	if c.interrupted {

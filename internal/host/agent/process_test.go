@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+)
+
+func TestOnlyARunWithoutProgressIsStopped(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		every, moves   time.Duration
+		ignoresTheStop bool
+		want           time.Duration
+	}{
+		{name: "nightly", want: 8 * time.Hour},
+		{name: "frequent", every: time.Minute, want: time.Hour},
+		{name: "hourly", every: time.Hour, want: 4 * time.Hour},
+		{name: "long", every: time.Minute, moves: 5 * time.Hour, want: 6 * time.Hour},
+		{name: "deaf", every: time.Minute, ignoresTheStop: true, want: 2*time.Hour + lastSteps},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			fields := map[string]any{}
+			if c.every > 0 {
+				fields["Daily"], fields["Every"] = "", c.every
+			}
+			in, agent := io.Pipe()
+			defer agent.Close()
+			go func() { _ = json.NewEncoder(agent).Encode(order{Job: sent(t, 1, fields), Dir: t.TempDir()}) }()
+			var out bytes.Buffer
+			began := time.Now()
+			err := Serve(t.Context(), in, &out, Work{
+				Progress: func() (api.RunProgress, uint64) { return api.RunProgress{}, uint64(min(time.Since(began), c.moves)) },
+				Backup: func(ctx context.Context, _ *api.CentralJob, _ time.Duration) Outcome {
+					if <-ctx.Done(); c.ignoresTheStop {
+						<-t.Context().Done()
+					}
+					return Outcome{State: api.RunFailed, Message: context.Cause(ctx).Error()}
+				},
+			})
+			if took := time.Since(began); err != nil || (took-c.want).Abs() > 2*time.Second || !strings.Contains(out.String(), "without progress") {
+				t.Errorf("the %s run ended after %v, and not %v: %v", c.name, took, c.want, err)
+			}
+		})
+	}
+}
