@@ -43,6 +43,7 @@ func profiles() []profile {
 		{"power", 0, power},
 		{"locks", 0, locks},
 		{"failures", 0, failures},
+		{"agents", 0, agents},
 		{"images", 0, images},
 		{"forks", 0, forks},
 		{"successors", 0, successors},
@@ -245,6 +246,14 @@ func failures(d dice, p *Plan) {
 	p.Hosts, p.Operations, p.Moves = 1, []string{drill.Failures}, []string{"status"}
 	p.Faults = d.some(30, "kill", "empty-disk", "power-cut-site", "roll-back", "destroy-site")
 	p.Disturbances = d.some(40, "cut-site", "cut-node", "crash", "overtake", "lag", "late-messages")
+}
+
+// agents has hosts run central jobs that are changed at sites which are apart, crash, or lose those changes.
+func agents(d dice, p *Plan) {
+	small(d, p, pick(d, 1, 2, 2, 3))
+	p.Hosts, p.Slowness, p.Operations, p.Moves = 1, pick(d, 1, 2), []string{drill.Agents}, []string{"status"}
+	p.Faults = append(d.some(30, "kill", "kill-site", "empty-disk", "power-cut-site", "destroy-site", "cut"), "roll-back")
+	p.Disturbances = d.some(40, "cut-site", "cut-node", "crash", "freeze", "overtake", "lag", "late-messages")
 }
 
 // membership is expiry while sites are added, retired and taken back.

@@ -10,7 +10,7 @@ import (
 
 // A plan drops what its world can't have, so a misspelt name would go unnoticed.
 func TestProfilesNameOnlyWhatExistsAndLeaveNothingOut(t *testing.T) {
-	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Archives, drill.Failures, drill.Images, drill.Locks})
+	known := slices.Concat(Faults(), drill.Operations(), drill.OptInOperations(), []string{drill.Agents, drill.Archives, drill.Failures, drill.Images, drill.Locks})
 	used := map[string]bool{}
 	for seed := range uint64(200) {
 		for _, profile := range profiles() {

@@ -88,6 +88,7 @@ func Judge(h History) Verdict {
 	j.checkUsage()
 	j.checkLocks()
 	j.checkFailures()
+	j.checkAgents()
 	j.checkBuckets()
 	slices.SortFunc(j.verdict.Violations, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Detail, b.Detail))

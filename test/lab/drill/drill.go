@@ -110,12 +110,18 @@ func Run(ctx context.Context, cfg Config, lab mesh.Config) (Result, error) {
 		if err != nil {
 			return err
 		}
-		if err := w.run(ctx, slices.Concat(s.lanes(), bucket.actors(), repositories.actors(), w.archivists(m.Kit))...); err != nil {
+		agents, err := w.startAgents(ctx, len(m.Sites)-lab.Unborn)
+		defer agents.stop()
+		if err != nil {
+			return err
+		}
+		if err := w.run(ctx, slices.Concat(agents.actors(), s.lanes(), bucket.actors(), repositories.actors(), w.archivists(m.Kit))...); err != nil {
 			return err
 		}
 		if err := s.finish(ctx); err != nil {
 			return err
 		}
+		agents.verify(ctx)
 		bucket.check(ctx)
 		if err := w.verify(ctx, true); err != nil {
 			return err
@@ -225,6 +231,7 @@ const (
 	repositoryStreams
 	objectStreams
 	diskStreams
+	agentStreams
 )
 
 func (c Config) stream(n int) *rand.Rand { return rand.New(rand.NewPCG(c.Seed, uint64(n))) }

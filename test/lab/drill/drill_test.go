@@ -23,6 +23,12 @@ func TestShortDrill(t *testing.T) {
 	}
 }
 
+func TestAgents(t *testing.T) {
+	if result, _ := shortDrill(t, append(Operations(), Agents), []string{"kill", "pause", "kill-site"}, "isolate"); result.Tested[checker.Due] == 0 {
+		t.Errorf("the drill has judged no agent:\n%v", result)
+	}
+}
+
 func TestFaultsOfBuckets(t *testing.T) {
 	for fault, promise := range map[string]checker.Promise{WriteApart: checker.BucketApart, LoseBacklog: checker.BucketPrefix} {
 		t.Run(fault, func(t *testing.T) {

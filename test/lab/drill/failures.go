@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,24 +49,36 @@ func (c *client) report(ctx context.Context, site, host string) []string {
 	return c.do(ctx, request{
 		Event: checker.Event{Kind: checker.Report, Site: site, Host: host}, args: []string{"report"},
 		parse: func(e *checker.Event, out proc.Result) error {
-			var reply struct {
-				Incomplete string
-				Datasets   []struct {
-					Host, Dataset string
-					Findings      []string
+			findings, err := findingsOf(out, host)
+			for _, dataset := range slices.Sorted(maps.Keys(findings)) {
+				if slices.Contains(findings[dataset], "failed") {
+					e.Listed = append(e.Listed, dataset)
 				}
 			}
-			if err := decode(out, &reply); err != nil || reply.Incomplete != "" {
-				return errors.Join(err, errors.New(reply.Incomplete))
-			}
-			for _, row := range reply.Datasets {
-				if row.Host == host && slices.Contains(row.Findings, "failed") {
-					e.Listed = append(e.Listed, row.Dataset)
-				}
-			}
-			return nil
+			return err
 		},
 	}).Listed
+}
+
+// findingsOf returns what a complete report says of a host, by dataset.
+func findingsOf(out proc.Result, host string) (map[string][]string, error) {
+	var reply struct {
+		Incomplete string
+		Datasets   []struct {
+			Host, Dataset string
+			Findings      []string
+		}
+	}
+	if err := decode(out, &reply); err != nil || reply.Incomplete != "" {
+		return nil, errors.Join(err, errors.New(reply.Incomplete))
+	}
+	findings := map[string][]string{}
+	for _, row := range reply.Datasets {
+		if row.Host == host {
+			findings[row.Dataset] = append(findings[row.Dataset], row.Findings...)
+		}
+	}
+	return findings, nil
 }
 
 // reportFailed asks a site about each host whose job was made to fail.
