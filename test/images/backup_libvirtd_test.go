@@ -162,3 +162,26 @@ func floppy(h *vmHost) {
 		}
 	}
 }
+
+func centralJobUnderLibvirt(h *vmHost) {
+	d := h.newDomain("qcow2")
+	d.playAgent()
+	d.virsh("start", "web")
+	agent, err := h.home.Place.Start(h.home.Command(append(slices.Clone(h.env), "XDG_STATE_HOME="+h.path("state")), "agent"))
+	h.must(err)
+	defer agent.Kill()
+	harness.Exits(h.T, 0, h.home, nil, "job", "set", "vm", "--host", h.name, "--libvirt", "web")
+	for night := range 2 {
+		d.day()
+		var runs []struct {
+			Snapshot string
+			Progress struct{ Bytes int }
+		}
+		h.must(json.Unmarshal(harness.Exits(h.T, 0, h.home, nil, "job", "run", "vm", "--host", h.name, "--wait").LastLine(), &runs))
+		harness.Eventually(h.T, "the copy", func() bool { return len(ask[[]nightly](h.T, h.away, h.env, "snapshots")) > night })
+		h.holds(nightly{ID: runs[0].Snapshot}, "/vda.raw", d.disks[0].want)
+		if runs[0].Progress.Bytes == 0 || !d.isClean() {
+			h.Errorf("it shows no progress, or has not cleaned up: %+v", runs)
+		}
+	}
+}

@@ -55,6 +55,7 @@ func TestBackups(t *testing.T) {
 		"a view that breaks is not saved":      viewThatBreaks,
 		"a full scratch disk spares the guest": fullScratch,
 		"nights under libvirt":                 libvirtNights,
+		"a central job under libvirt":          centralJobUnderLibvirt,
 		"faults under libvirt":                 libvirtFaults,
 		"libvirtd goes away":                   libvirtdGoesAway,
 		"the job of another program":           jobOfAnotherProgram,
