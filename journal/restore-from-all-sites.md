@@ -39,3 +39,20 @@ That gives each link the same bytes in flight, so a slow link's queue is longer 
 **A wrong guess: that 48 MiB would do,** since the three links hold only 20 MB. But a connection rests for a round trip after each reply, and needs two for a megabyte, so a request takes half a second even on an idle link.
 A trace showed the two slow links at half their rate. It also showed them empty for whole seconds, each time that one connection had met a loss and its request had become overdue.
 A modelled link has neither effect: there the first version was within 2% of the bound.
+
+At a load of 430 to 530, with 700 MB, three further ideas were lost in the noise, and none was committed. The kept version took 13.9 and 18.1 s there.
+Favouring the long links by three or five round trips gave 13.3 to 13.7 s. Taking two round trips or more for a request's base time gave 14.2 to 19.6 s.
+The traces still show the long links short of requests for seconds at a time: the pace of a link with few requests is overestimated, and so it gets few. That is the place to look next.
+
+## Results
+
+400 MB. The runs after the change were at a load of 310 to 480.
+
+| | Before | After | The links' bound |
+|---|---|---|---|
+| At a healthy site that is last in the profile | 22.9 s, and 416 MB over the WAN | 3.2 s, and under 0.2 MB | |
+| That site is dead | 20.7 s | 9.8 s | 4.0 s |
+| And the quickest link is cut after 2 s | 24.3 s, on a link that was not cut | 15.4 s | 8.0 s |
+
+**The aim of 1.3 times the bound is missed at these sizes:** 2.45 at 400 MB, and 1.78 at 800 MB. The first data is asked for after 2.3 s, which go to connecting, finding the snapshot and its manifest, and slow start takes
+over a second more. From then on the run of 800 MB carried about 80 MB/s, or 1.25 times the bound. The manual's time for 5 TB is computed from that rate. No long restore was timed.

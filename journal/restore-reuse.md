@@ -34,3 +34,14 @@ It costs a further read of the old file, so it is left out where it is unlikely 
 is over 16 times the new one. Chunks that are found are written to the temporary file like fetched ones, so the old file stays whole until the rename.
 
 Files that were renamed or moved in the target are not found. That would need a read of all that the snapshot lacks, before `--delete` removes it.
+
+## Results
+
+Single runs with the host's own site dead, at a load of up to 480. The gain in time includes that of [reading from all sites](restore-from-all-sites.md).
+
+| Over the WAN | Before | After |
+|---|---|---|
+| Six equal hosts of 60 MB | 375 MB in 22.3 s | 68 MB in 6.6 s |
+| 400 MB onto itself, with one byte inserted | 416 MB in 22.4 s | 1.1 MB in 5.5 s, with the manifest and the handshakes |
+
+What the table and the further read cost at the host's own site was not measured.

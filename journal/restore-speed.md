@@ -70,6 +70,23 @@ Between the disk and the socket a byte is still copied up to six times, which wa
 That is the switch `allUnnamed`. It stays off because of XFS: on four busy cores, 100,000 files took 5.7 and 5.3 s there against 4.0 and 4.6, while ext4 went from 4.9 and 4.3 s to 4.1 and 3.7.
 [The file system's own floor](durable-restores.md#a-restores-wait-follows-its-own-size) was 2.5 s on ext4, so on those cores no program could be twelve times as fast as restic.
 
+## Small files again
+
+A profile of 200,000 files into tmpfs put 32% of the host's time into giving files their names: the rename, and the checks that no other restore has taken the temporary name.
+So the switch `allUnnamed` is gone. On ext4 and tmpfs every new file of one chunk now begins without a name, once the restore is large enough to end with a flush. XFS keeps the rename.
+The content is still on the disk before the name is. Naming fell to 17% of the profile.
+
+The walk also runs ahead of the planner, by about 25,000 files. Before, the queue covered 8,000, and by my estimate the workers ran dry during each round of the manifest.
+
+| Two alternating runs, on ten cores at a load that rose past 300 | Before | After |
+|---|---|---|
+| The host's processor time, s | 11.6, 11.7 | 9.0, 10.6 |
+| Wall time, s | 15.2, 10.2 | 13.1, 10.5 |
+| Peak memory, MB | 222, 226 | 233, 231 |
+
+**That is far from twice the speed.** The wall times show only the load, so the gain of walking ahead is unmeasured, and neither restic nor 500,000 files were timed.
+What remains is spread thin: making the file 15%, expanding and hashing 16%, writing 8%, metadata 7%, the walk 5%, and Go's `os.File` 5%.
+
 ## What is left
 
 - The site's time for a gigabyte is 3.0 s or more, and the target is 1.8 s. Ingest was only profiled: system calls take 36%, AES 15%, checking the upload 17% and copies 8%.
