@@ -62,6 +62,7 @@ type director struct {
 	failures failures
 	rechecks recheckTimer
 	effort   effortState
+	seeks    seekLoad
 }
 
 // direct runs the director for one term.
