@@ -27,6 +27,7 @@ func (n *node) repairWith(fault func(volume string) error) error {
 	})
 	defer n.setFault(nil)
 	name, data := n.newShard(2 * upkeepSlice)
+	n.disks.all()[0].queue.served.Store(time.Now().UnixNano()) // A quiet spindle would take it in one.
 	err := n.Put(name, labelOf(data), data, Handling{Background: true, Gather: true})
 	if err == nil {
 		n.held[name] = data
@@ -85,7 +86,8 @@ func TestADiskThatFillsOrFailsBetweenSlicesRefusesTheShard(t *testing.T) {
 }
 
 func TestANewVolumeThatGoesBetweenSlicesIsWrittenAgain(t *testing.T) {
-	onOneSpindle(t, func(t *testing.T, n *node, _ *disk) {
+	onOneSpindle(t, func(t *testing.T, n *node, d *disk) {
+		d.queue.served.Store(time.Now().UnixNano()) // A quiet spindle would take it in one slice.
 		removed := false
 		n.setFault(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpFileWriteAt || removed {
