@@ -134,7 +134,7 @@ func TestABaseThatEachNightReadsStaysOnFlashAndOthersLeave(t *testing.T) {
 	expect(t, "reads on the first night", n.did(errorfs.OpFileReadAt), 2)
 	for range 12 {
 		n.forgetWindows()
-		n.put(300_000)
+		n.fill(1, 300_000)
 		for range 6 { // With the usual trailers, metadata would soon fill this small flash.
 			name, data := n.newShard(1 << 20)
 			check(t, errors.Join(n.Put(name, Label{Code: labelOf(data).Code, Trailer: 1<<20 - 100}, data, Handling{}), n.settle()))
