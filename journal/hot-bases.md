@@ -9,7 +9,7 @@ We priced such a night at 7.2 hours of Halvard's 24 spindles. A night of first e
 
 | Option | Evidence | |
 |---|---|---|
-| Rely on flash | What is read exactly goes there already. At Halvard flash holds two or three nights of reads and writes, and a hit does not renew it (computed). The runs below empty it | Helps, and is not enough |
+| Rely on flash | What is read exactly goes there already. At Halvard flash holds two or three nights of reads and writes, and a hit does not renew it (computed). The runs below empty it | Not enough until [it kept small things longer](#small-things-stay-on-flash) |
 | Store every second edit whole | Not built. Where edits fall at random, nothing is read together later. It would store about 1.7 times as much for those (computed) | |
 | Store a hot chunk whole every night | Not built. It saves the read of the patch, and stores ten times as much | |
 | **Store it whole once, if its base lies alone and its neighbours are edited again too** | Below | Chosen |
@@ -49,10 +49,35 @@ That is 2.2 and 3.3 hours. The spindles of the other run counted about 230 more 
 Halvard's hosts have 4,000 new chunks each, so their uploads are full.
 At `--scale 2`, with 150 edits a host, the four nights took 10.4, 13.6, 6.0 and 8.3 s. The last two stand for 2.6 and 3.6 hours, so the cost does fall as hosts grow. We did not run larger ones.
 
-## Not built: whole chunks in place of deltas
+## Small things stay on flash
 
-A first edit still costs each site a seek, which is 0.33 ms of all its spindles. Sending the chunk whole costs the far links 0.17 ms. If a night had only such edits, sending two thirds whole would cut 4.5 hours to about 1.7 (computed).
-It would also send about four times the bytes, and store whole chunks in place of patches, to shorten a night that already fits its window.
+An upload leaves after a second at most, so a host that finds its edits by reading a disk makes small packs at any size. Laying them out better would make it wait, or cost copies in place of parity.
 
-The signal for it exists. A leader stops fetching when 48 segments for each node wait to be unpacked, and the links are then idle. It could ask for the next sparse segment without bases.
-No benchmark reaches that state. The lab would need 10,000 scattered edits, or 33 GB, and the real night's spindles do a thousandth of their work. We did not want to add a rule that multiplies the bytes without having seen it run.
+These are the operations of a site's spindles for one edit, at the origin and at a receiver alike:
+
+| | First edit | Second | Later |
+|---|---|---|---|
+| The chunk that it replaces | One seek | Last night's patch, in a small pack | A patch, or the chunk that was stored whole, in a small pack |
+| That patch's base | | One seek | In a small pack |
+| Writing the new patch or chunk, and settling | Shared by all that a round settles | The same | The same |
+| The floor | [One seek](seeks-or-bytes.md) | None | None |
+
+From the second edit on, all that is read was on flash the night before. It left only because new data pushed it out, oldest first. Yet flash saves one seek for whatever it has, so a small thing is worth far more there than a large one.
+
+Exact reads and data shards of under 512 KiB now have volumes of their own on flash. The newest of those, up to a quarter of flash, are evicted after all else but metadata. What is read from the older half of them is written anew, so a base that every night needs never leaves.
+Halvard's 50 million bases and their patches are 1.3 to 3.5 TB, and a quarter of a site's flash is about 4.5 (computed).
+
+This is one run of the command above with `--loopback`, at a load of over 500. `--cold-flash` still backs up a whole flash of noise before each night. The earlier figures are from the table above, and not from a run in turn.
+
+| Night | Before: reads; MB; seconds | Now | Hours at Halvard, if 5.2 s stand for 4.5 |
+|---|---|---|---|
+| 1 | 617; 116; 5.5 | 668; 120; 5.9 | 4.8, now 5.1 |
+| 2 | 1,076; 91; 9.1 | 375; 71; 3.4 | 7.9, now **2.9** |
+| 3 | 489; 40; 4.1 | 232; 8; 1.9 | 3.5, now **1.6** |
+
+The third night's 232 reads are as many as we had put down to the file systems, which would not grow with the edits. We still did not trace them.
+The nights also made 420 to 511 writes with 305 to 371 flushes, which these hours leave out as before. That is more than the earlier runs made. We take it for more rounds of settling in a slower night, and did not confirm that.
+
+**Wrong guess: writing small shards straight into those volumes.** It would save a copy. But settling counts the bytes that have left flash, and relies on the oldest going first, which two open volumes would break. So the copy is made once the shard is on its disk.
+
+**What it costs.** A small shard is written to flash twice, and other data is cached for up to a quarter less time. Where flash is too small for a night's bases, nights cost what they did. So does the first edit of a chunk: see [seeks or bytes](seeks-or-bytes.md).

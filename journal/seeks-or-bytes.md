@@ -25,3 +25,17 @@ A segment is asked for without its lone bases if both of these hold:
 
 Bases that lie together are always kept, and a site without spindles never asks. A chunk that comes whole is also stored whole.
 
+## Built, and taken back
+
+It is the commit "Fetch chunks whole in place of deltas while the spindles would end the night". Tests show that the rule decides as above, and that a spared segment loses only its lone bases and restores right.
+"Read the bases of patches exactly when another site asks for them" goes with it, since the sender would otherwise read 4 MiB around each base that has left flash.
+
+**Its gain was never seen.** This night should be one that the spindles end. They are 20 times as slow, and the links are slowed until a whole chunk costs the far site's half of what its base costs three spindles:
+
+```sh
+meshvault-lab night --workload scattered --nodes 3 --spindles shards --spindle-size 65536 --flash-size 24 --spindle-slowdown 20 --rate 0.01 --verify sample
+```
+
+The machine's load was 450 to 600, and neither build got past its first backups in three minutes. A rule that multiplies the bytes should not run before that night, and one that the links end, have been timed. So both commits were taken back.
+
+The origin reads the bases of its own hosts' edits in any case. Hamburg has half of the hosts, so this rule alone can't bring it under 2.3 hours.

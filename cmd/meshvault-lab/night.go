@@ -93,7 +93,7 @@ func newNight(o *options) *cobra.Command {
 	f.Int64Var(&n.Disks.FlashMiB, "flash-size", 0, "leave each node about this many `MiB` of flash for shards (default: a twentieth of its spindle)")
 	f.IntVar(&n.Disks.Slowdown, "spindle-slowdown", 1, "make every spindle take this many `times` as long")
 	f.DurationVar(&n.Disks.Settle, "settle", 0, "count what spindles and nodes do for this long after the night, too")
-	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "push all file data out of the nodes' flash before each measurement")
+	f.BoolVar(&n.Disks.ColdFlash, "cold-flash", false, "back up enough noise to fill the nodes' flash before each measurement")
 	f.StringVar(&n.Profiles, "profiles", "", "write each node's profiles of the last night into this `folder`, for go tool pprof")
 	f.IntVar(&n.Disks.Restores, "time-restores", 0, "time cold restores of this many `hosts`, the largest of each kind first, at their own site and at the next")
 	return cmd
