@@ -59,7 +59,6 @@ func newRebuild(o *options) *cobra.Command {
 	f.BoolVar(&r.Drain, "drain", false, "drain the node, instead of destroying it")
 	f.BoolVar(&r.Kill, "kill", false, "kill and restart another node after a third of the rebuild")
 	f.IntVar(&r.Slow, "slow", 1, "slow the spindles by this `factor`, and multiply the rate by it, where cores are too few to keep them busy")
-	f.Int64Var(&r.LargestMiB, "largest-operation", 4, "a spindle seeks again within a request after this many `MiB`")
 	f.StringVar(&hostWork, "host-work", "", "put the hosts' files and the restores inside this `folder` (default: as --work)")
 	f.DurationVar(&timeout, "timeout", 15*time.Minute, "give up after this long")
 	return cmd

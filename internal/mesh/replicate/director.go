@@ -62,7 +62,6 @@ type director struct {
 	failures failures
 	rechecks recheckTimer
 	effort   effortState
-	seeks    seekLoad
 }
 
 // direct runs the director for one term.

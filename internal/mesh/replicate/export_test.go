@@ -213,10 +213,3 @@ func (r *Replicator) HasReadAll() bool {
 	defer d.mu.Unlock()
 	return !d.queue.Unread
 }
-
-// SpareSpindles overrules a leader whose spindles keep up, if the request is its order to fetch.
-func SpareSpindles(request any) {
-	if o, ok := request.(*fetchOrder); ok {
-		o.Spare = true
-	}
-}

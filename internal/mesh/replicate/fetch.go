@@ -47,15 +47,11 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	if o.Effort > segment.Quick && !o.Plain && o.From.Turn < maxOpenTries && whole.MayOpen() {
 		s.Spans, s.Zstd = whole.Spans, whole.Zstd
 	}
-	needed, held, lone := len(s.Names), len(s.Bases), loneBases(whole.Bases, presence[len(whole.Names):])
-	if o.Spare {
-		s.Bases = without(s.Bases, lone)
-	}
-	allBases, spared := len(s.Bases) == len(whole.Bases), held-len(s.Bases)
+	needed, allBases := len(s.Names), len(s.Bases) == len(whole.Bases)
 	switch {
 	case len(s.Names) == 0:
 		return &fetchResult{}, nil
-	case o.Offered && !nearlyAll(held, len(whole.Bases)) && !o.gainsLittle():
+	case o.Offered && !nearlyAll(len(s.Bases), len(whole.Bases)) && !o.gainsLittle():
 		return &fetchResult{}, nil // this site is behind, and a plan will find bases that it has
 	case allBases && !o.Plain && (o.Body != nil || o.From.Ticket != 0 || nearlyAll(len(s.Names), len(whole.Names))):
 		s.Names, s.Bases = whole.Names, whole.Bases
@@ -77,7 +73,6 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		b.memory = buffer.Share(reply.Lent[0])
 	}
 	result.Opened, result.Recoded, result.Needed = b.opened(), b.recoded(), nearlyAll(needed, len(s.Names))
-	result.Seeks, result.Spared = len(s.Bases)-len(without(s.Bases, lone)), spared
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
 	// What takes only a moment saves the leader a second call. If it fails, that call says why.
 	if o.Run != nil && b.isLight() && !result.Unpack.Surplus && r.Store.Writer.HasRoom(len(b.data)) {

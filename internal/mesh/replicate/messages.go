@@ -217,8 +217,6 @@ type fetchOrder struct {
 	Offered bool
 	// Awaits says that the leader understands a result that is Preparing.
 	Awaits bool `cbor:",omitzero"`
-	// Spare forbids deltas against bases that lie alone, since the spindles lag behind the links.
-	Spare bool `cbor:",omitzero"`
 	// Plain forbids deltas.
 	Plain  bool
 	Effort segment.Effort
@@ -244,9 +242,6 @@ type fetchResult struct {
 	Recoded bool
 	// Preparing says that nothing came, and that the other site will announce the segment.
 	Preparing bool `cbor:",omitzero"`
-	// Of the bases that lie alone, unpacking must read Seeks, and has been Spared the others.
-	Seeks  int `cbor:",omitzero"`
-	Spared int `cbor:",omitzero"`
 	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.
 	Unpack   *unpackOrder
 	Unpacked bool

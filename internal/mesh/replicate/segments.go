@@ -46,7 +46,6 @@ func (d *director) startFetch(f schedule.Fetch) {
 	d.noteWork(time.Now()) // The work may have come since the last tick.
 	order.Effort = d.effort.on(f.From.Site)
 	order.From.Ticket, order.From.PushRate = ticket(f.Ticket), d.pushRate(f.From.Site)
-	d.weighSeeks(f, order)
 	lookUp, alone := d.joinLookup(f, order), d.full
 	d.carry(f, func(ctx context.Context) {
 		began := time.Now()
@@ -94,7 +93,6 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	fetched, took := err == nil, time.Since(began)
 	d.mu.Lock()
 	delete(d.fetches, f.Segment)
-	seeks := d.seeks.landed(time.Now(), order, result)
 	if fetched && result.Preparing {
 		defer d.mu.Unlock()
 		d.claims.end(a)
@@ -134,7 +132,6 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
 	} else {
 		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline, "pushed", f.Ticket != 0,
-			"seeks", result.Seeks, "spared", result.Spared,
 			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
@@ -153,7 +150,6 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unpacking--
-	d.seeks.unpacked(time.Now(), seeks)
 	if brought && err == nil && !errand {
 		d.claims.staged(a)
 		if result.Relayable {

@@ -58,21 +58,6 @@ func (s *Scheduler) drain(c class) time.Duration { return TimeFor(s.owed(c), s.C
 // Owed returns the bytes that wait for a link or are on one.
 func (s *Scheduler) Owed() int64 { return s.owed(history) }
 
-// WaitingBases returns how many bases the segments name that have not started.
-func (s *Scheduler) WaitingBases() int { return s.waitingBases }
-
-// Enlarge says that a segment which has just started on a link will move some more bytes than expected.
-func (s *Scheduler) Enlarge(seg *Segment, bytes int) {
-	f := &seg.flight
-	f.size, f.late = f.size+bytes, f.late+2*TimeFor(int64(bytes), f.link.speed())
-	f.link.load += int64(bytes)
-	f.link.limit.spend(bytes)
-	s.inbound.spend(bytes)
-	if f.onCredit {
-		f.link.credit -= float64(bytes)
-	}
-}
-
 func (s *Scheduler) owed(c class) int64 {
 	bytes := s.waiting.upTo(c)
 	for _, l := range s.links {

@@ -92,8 +92,6 @@ type Scheduler struct {
 	unasked []*Segment
 	// waiting is the expected bytes of the segments that have not started.
 	waiting tally
-	// waitingBases is how many bases those name.
-	waitingBases int
 	// yield is that of the first segments of transfers.
 	yield yield
 	// inbound caps all links together.

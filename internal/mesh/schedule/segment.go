@@ -152,7 +152,6 @@ func (seg *Segment) charge(sign int) {
 func (s *Scheduler) queue(seg *Segment) {
 	seg.state, seg.class, seg.arrived = waiting, seg.Transfer.class, false
 	s.waiting[seg.class] += int64(seg.Size)
-	s.waitingBases += len(seg.Segment.Bases)
 	seg.Transfer.waiting += int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {
@@ -165,7 +164,6 @@ func (s *Scheduler) queue(seg *Segment) {
 func (s *Scheduler) unqueue(seg *Segment) {
 	seg.version++
 	s.waiting[seg.class] -= int64(seg.Size)
-	s.waitingBases -= len(seg.Segment.Bases)
 	seg.Transfer.waiting -= int64(seg.Size)
 	for _, from := range seg.sources {
 		if !from.Coming {

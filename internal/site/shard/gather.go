@@ -41,10 +41,9 @@ func (d *disk) writeInSlices(v *volume, parts [][]byte, offset int64) error {
 	joined, whole := bufferFor(d.env.native, lengthOf(parts))
 	defer buffer.Put(whole)
 	join(joined, parts)
-	for at := 0; at < len(joined); {
-		var slice []byte
+	for at := 0; at < len(joined); at += upkeepSlice {
+		slice := joined[at:min(at+upkeepSlice, len(joined))]
 		err := step(false, func(f vfs.File) error {
-			slice = joined[at:min(at+int(d.queue.slice()), len(joined))]
 			if at == 0 {
 				_ = f.Preallocate(offset, int64(len(joined))) // It only keeps the slices side by side.
 			}
@@ -53,7 +52,6 @@ func (d *disk) writeInSlices(v *volume, parts [][]byte, offset int64) error {
 		if err != nil {
 			return err
 		}
-		at += len(slice)
 	}
 	return step(true, func(vfs.File) error { return nil })
 }

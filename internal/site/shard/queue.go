@@ -27,8 +27,6 @@ const (
 	maxRead = 8 << 20
 	// A spindle reads for upkeep in slices of upkeepSlice, between which others go first. See journal/beside-a-rebuild.md.
 	upkeepSlice = 4 << 20
-	// One for which nobody has waited for quietAfter takes slices of quietSlice, and so seeks less. See journal/rebuild-limit.md.
-	quietSlice, quietAfter = 16 << 20, 2 * time.Second
 
 	// A spindle counts as busy for busyFor after it has served anyone who waits. It then does upkeep one
 	// operation at a time, and leaves readers, who tend to come back, as long again as they have used.
@@ -127,14 +125,6 @@ func (q *queue) noteServed(began time.Time) {
 }
 
 func (q *queue) busy() bool { return time.Since(time.Unix(0, q.served.Load())) < busyFor }
-
-// slice returns the most that upkeep may now move in one operation of a spindle.
-func (q *queue) slice() int64 {
-	if time.Since(time.Unix(0, q.served.Load())) > quietAfter {
-		return quietSlice
-	}
-	return upkeepSlice
-}
 
 // occupied reports whether any request waits or runs.
 func (q *queue) occupied() bool {
@@ -247,7 +237,7 @@ func (q *queue) take(first int, head *place) (batch []*request) {
 	}
 	sliced, limit := lead.background && q.slow(), max(lead.end(), lead.at.Offset+maxRead)
 	if sliced {
-		limit = lead.at.Offset + q.slice()
+		limit = lead.at.Offset + upkeepSlice
 	}
 	for *head = lead.at; last < len(q.waiting); last++ {
 		r := q.waiting[last]

@@ -94,7 +94,6 @@ func TestAReaderGoesBetweenTheSlicesOfUpkeepsLongRead(t *testing.T) {
 				t.Errorf("the read at %d is wrong, with the bad pages %v: %v", offset, r.bad, err)
 			}
 		}
-		q.served.Store(time.Now().Add(-busyFor).UnixNano()) // A quiet spindle takes longer slices.
 		var upkeep sync.WaitGroup
 		upkeep.Go(func() { read(0, shardSize, true, badPage) })
 		synctest.Wait()
@@ -109,16 +108,4 @@ func TestAReaderGoesBetweenTheSlicesOfUpkeepsLongRead(t *testing.T) {
 		}
 		time.Sleep(busyFor) // The workers end.
 	})
-}
-
-func TestAQuietSpindleReadsForUpkeepInLongerSlices(t *testing.T) {
-	for idle, want := range map[time.Duration]int{quietAfter / 2: upkeepSlice, 2 * quietAfter: quietSlice} {
-		synctest.Test(t, func(t *testing.T) {
-			q := &queue{spindle: true}
-			q.served.Store(time.Now().Add(-idle).UnixNano())
-			q.waiting = []*request{{ctx: t.Context(), buf: make([]byte, 2*quietSlice), background: true}}
-			batch, _ := q.next()
-			expect(t, "the slice", len(batch[0].buf), want)
-		})
-	}
 }

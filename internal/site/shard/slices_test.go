@@ -27,7 +27,6 @@ func (n *node) repairWith(fault func(volume string) error) error {
 	})
 	defer n.setFault(nil)
 	name, data := n.newShard(2 * upkeepSlice)
-	n.disks.all()[0].queue.served.Store(time.Now().UnixNano()) // A quiet spindle would take it in one.
 	err := n.Put(name, labelOf(data), data, Handling{Background: true, Gather: true})
 	if err == nil {
 		n.held[name] = data
@@ -86,8 +85,7 @@ func TestADiskThatFillsOrFailsBetweenSlicesRefusesTheShard(t *testing.T) {
 }
 
 func TestANewVolumeThatGoesBetweenSlicesIsWrittenAgain(t *testing.T) {
-	onOneSpindle(t, func(t *testing.T, n *node, d *disk) {
-		d.queue.served.Store(time.Now().UnixNano()) // A quiet spindle would take it in one slice.
+	onOneSpindle(t, func(t *testing.T, n *node, _ *disk) {
 		removed := false
 		n.setFault(func(op errorfs.Op) error {
 			if op.Kind != errorfs.OpFileWriteAt || removed {

@@ -11,7 +11,6 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/patch"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/stripe"
 	"github.com/meshvault/meshvault/internal/wait"
@@ -285,9 +284,6 @@ func (f *fetcher) deliver(ctx context.Context, frames []*frame) (missed []int, e
 	}
 	if err := f.use(blocks); err != nil {
 		return nil, err
-	}
-	if f.exactBases {
-		ctx = keeper.Exactly(ctx)
 	}
 	for batch := range slices.Chunk(patches, applyBatch) {
 		encoded := make([][]byte, len(batch))

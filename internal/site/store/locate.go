@@ -45,9 +45,8 @@ type Presence struct {
 	State State
 	// Size is the chunk's plain size, unless it is Absent.
 	Size uint32
-	// Pack holds the copy that State describes, in the frame at Offset.
-	Pack   packtable.Number
-	Offset uint32
+	// Pack holds the copy that State describes.
+	Pack packtable.Number
 }
 
 // Have reports how safely the site holds each chunk. The answer is exact as of
@@ -96,7 +95,7 @@ func (l located) judge(v *roster.View) []Presence {
 	for i, copies := range l.copies {
 		for _, c := range copies {
 			if state := states[c.Pack]; state > presence[i].State {
-				presence[i] = Presence{State: state, Size: c.Size, Pack: c.Pack, Offset: c.Frame.Offset}
+				presence[i] = Presence{State: state, Size: c.Size, Pack: c.Pack}
 			}
 		}
 	}

@@ -93,8 +93,6 @@ type reading struct {
 	sampled bool
 	// unhashed takes the index's word for the names of file data in an authenticated frame.
 	unhashed bool
-	// exactBases says that nobody will want what lies around the bases of patches.
-	exactBases bool
 	// raw leaves uncompressed what must be encoded anew.
 	raw bool
 	// beside, if set, is shown the other chunks of the blocks that are expanded for only some.
@@ -151,14 +149,13 @@ func distinct(names []chunk.Name) ([]chunk.Name, map[chunk.Name]int) {
 
 // GetBlocks returns encoded blocks that hold those of the chunks that Get would
 // find, each once, and no other chunk. A block that is wanted whole is returned
-// as it was stored, and is not even decompressed. The bases of patches are read exactly.
+// as it was stored, and is not even decompressed.
 func (rd *Reader) GetBlocks(ctx context.Context, names []chunk.Name) ([][]byte, error) {
-	rd.activity.noteBusy()
-	return rd.blocks(ctx, names, reading{sampled: true, exactBases: true})
+	return rd.LendBlocks(ctx, names, false, nil)
 }
 
-// LendBlocks is GetBlocks for a restore, which wants the rest of the bases' packs too, and for blocks that are valid until loan ends.
-// If raw, the chunks that must be encoded anew are not compressed, which would take longer than a LAN does.
+// LendBlocks is GetBlocks for blocks that are valid until loan ends. If raw, the chunks that
+// must be encoded anew are not compressed, which would take longer than a LAN does.
 func (rd *Reader) LendBlocks(ctx context.Context, names []chunk.Name, raw bool, loan *buffer.Loan) ([][]byte, error) {
 	rd.activity.noteBusy()
 	return rd.blocks(ctx, names, reading{sampled: true, raw: raw, loan: loan})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/cpu"
@@ -39,25 +38,6 @@ func noteCompany(frames []*frame) {
 		f.alone = others <= crowdFrames // That counts itself.
 		f.run = !f.alone && 2*wanted >= to-from
 	}
-}
-
-// Alone says which of the chunks that a site holds would lie alone in a read of them all.
-func Alone(presence []Presence) []bool {
-	order := slices.DeleteFunc(upTo(len(presence)), func(i int) bool { return presence[i].State == Absent })
-	slices.SortFunc(order, func(a, b int) int {
-		return cmp.Or(cmp.Compare(presence[a].Pack, presence[b].Pack), cmp.Compare(presence[a].Offset, presence[b].Offset))
-	})
-	alone := make([]bool, len(presence))
-	for at, i := range order {
-		own, near := presence[i], 0
-		for _, j := range order[max(at-crowdFrames, 0):min(at+crowdFrames+1, len(order))] {
-			if other := presence[j]; other.Pack == own.Pack && max(other.Offset, own.Offset)-min(other.Offset, own.Offset) < crowdReach {
-				near++
-			}
-		}
-		alone[i] = near <= crowdFrames // That counts itself.
-	}
-	return alone
 }
 
 // loneBases has the bases that a read has found lying alone, each with whether it lacks three spares.

@@ -141,15 +141,3 @@ func (s Space) TakesCopies(bytes uint64) error {
 	}
 	return nil
 }
-
-// Spindles returns how many spinning disks the nodes have that are up.
-func (c *Capacity) Spindles() (count int) {
-	for _, n := range c.roster.View().Nodes {
-		for _, d := range n.Report.Disks {
-			if n.Up && d.Spindle {
-				count++
-			}
-		}
-	}
-	return count
-}

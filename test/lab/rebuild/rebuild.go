@@ -38,10 +38,8 @@ type Options struct {
 	Drain    bool          // the node is drained, and not lost
 	Kill     bool          // another node is killed and restarted in mid-rebuild
 	// Slow has the spindles take that many times as long, so that few cores can keep them busy. Rates are multiplied by it.
-	Slow int
-	// LargestMiB is the most that a spindle moves in one operation.
-	LargestMiB int64
-	Progress   io.Writer
+	Slow     int
+	Progress io.Writer
 }
 
 type run struct {
@@ -55,8 +53,8 @@ type run struct {
 
 // Run fills a site, has it lose a node, and measures until it is healthy. It then restores every snapshot without two other nodes.
 func Run(ctx context.Context, o Options, cfg mesh.Config) (*Report, error) {
-	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 || o.LargestMiB < 0 || o.Baseline > longestBaseline {
-		return nil, fmt.Errorf("a rebuild needs at least 7 nodes, a positive --fill and --slow, no negative --hosts or --largest-operation, and a --baseline of at most %s", longestBaseline)
+	if cfg.Nodes < 7 || o.FillMiB < 1 || o.Hosts < 0 || o.Slow < 1 || o.Baseline > longestBaseline {
+		return nil, fmt.Errorf("a rebuild needs at least 7 nodes, a positive --fill and --slow, no negative --hosts, and a --baseline of at most %s", longestBaseline)
 	}
 	if o.Drain && (o.Replace || o.Kill) {
 		return nil, errors.New("--drain doesn't go with --replace or --kill")
@@ -155,7 +153,6 @@ func (r *run) sample(ctx context.Context, spindles int) (loads []float64) {
 func (r *run) pace(on bool) {
 	for _, n := range r.site.Nodes {
 		n.Spindle.Crawl(r.Slow)
-		n.Spindle.Cap(r.LargestMiB << 20)
 		n.Spindle.Pace(on)
 	}
 }

@@ -1,7 +1,6 @@
 package spindle
 
 import (
-	"cmp"
 	"sync"
 	"time"
 )
@@ -11,7 +10,7 @@ const (
 	Seek           = 8 * time.Millisecond
 	BytesPerSecond = 200e6
 
-	// largestOperation is the most that one operation moves unless Cap says otherwise, as on a virtual disk that is capped.
+	// largestOperation is the most that one operation moves, as on a virtual disk that is capped.
 	largestOperation = 4 << 20
 	// A loop device cuts a larger request at loopRequest, and FUSE cuts each of those again at piece.
 	loopRequest, piece = 1280 << 10, 1 << 20
@@ -48,7 +47,6 @@ type Arm struct {
 	done Work
 	// slowdown, if not zero, multiplies the time that all work takes.
 	slowdown int
-	largest  int64     // if not zero, takes the place of largestOperation
 	free     time.Time // when the work that it has been given will have ended
 
 	// The transfer that the next piece may continue.
@@ -64,8 +62,7 @@ func (a *Arm) Transfer(writing bool, offset, size int64) time.Time {
 	if writing != a.writing || offset != a.end || !wasCut {
 		a.size = 0
 	}
-	largest := cmp.Or(a.largest, largestOperation)
-	operationsFor := func(size int64) int64 { return (size + largest - 1) / largest }
+	operationsFor := func(size int64) int64 { return (size + largestOperation - 1) / largestOperation }
 	operations := operationsFor(a.size+size) - operationsFor(a.size)
 	a.writing, a.end, a.size = writing, offset+size, a.size+size
 	if writing {
@@ -96,13 +93,6 @@ func (a *Arm) Crawl(factor int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.slowdown = factor
-}
-
-// Cap sets the most bytes that one operation moves. Requests that come apart are still charged apart.
-func (a *Arm) Cap(bytes int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.largest = bytes
 }
 
 // Forget drops the work that has yet to end, which nobody has waited for.

@@ -101,9 +101,6 @@ func (s *Spindle) Pace(on bool) { s.image.paced.Store(on) }
 // Crawl makes a paced disk take that many times as long, as a dying one does. With 1 it is well again.
 func (s *Spindle) Crawl(factor int) { s.image.arm.Crawl(factor) }
 
-// Cap is Arm.Cap.
-func (s *Spindle) Cap(bytes int64) { s.image.arm.Cap(bytes) }
-
 // Work returns all that the disk has done.
 func (s *Spindle) Work() Work { return s.image.arm.Work() }
 
