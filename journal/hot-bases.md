@@ -75,6 +75,8 @@ This is one run of the command above with `--loopback`, at a load of over 500. `
 | 2 | 1,076; 91; 9.1 | 375; 71; 3.4 | 7.9, now **2.9** |
 | 3 | 489; 40; 4.1 | 232; 8; 1.9 | 3.5, now **1.6** |
 
+The first three nights each restored two snapshots right. The fourth gave no figures: at a load of 650, a site lost its leader during the restores.
+
 The third night's 232 reads are as many as we had put down to the file systems, which would not grow with the edits. We still did not trace them.
 The nights also made 420 to 511 writes with 305 to 371 flushes, which these hours leave out as before. That is more than the earlier runs made. We take it for more rounds of settling in a slower night, and did not confirm that.
 
