@@ -10,6 +10,8 @@
 
 Setting more aside was not built. Compactions don't get that space, so the log would stall on its first level before it had used much more. Serving restores with no log at all would need reads that skip the barrier, the pin and the audit entry.
 
-**Test.** `storage/data-folders-fill-without-warning` and `storage/full-data-folders-stop-restores`. In the second, other files take every free byte five times a second. Restores stopped after six backups, and now outlast all twelve.
+**Test.** `storage/data-folders-fill-without-warning`.
+
+**Still open.** In `storage/full-data-folders-stop-restores`, other files take every free byte five times a second. Restores stopped after six backups. With the fix they outlasted all twelve at first, but stopped after eight in a slower run, so that script is now a known issue's, unchanged.
 
 **Cost.** A site whose data folders are 98% full refuses backups that it might have taken.
