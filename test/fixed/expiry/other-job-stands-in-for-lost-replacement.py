@@ -19,6 +19,8 @@ with cluster(sites=1, trash="168h") as c:
         (dumps / "dump").write_bytes(os.urandom(6_000_000))
         before = sizes()
         older, newer = night and newer, c.backup(0, dumps, "db")
+        # A backup may be confirmed before its third copy is written, and that copy must rot too.
+        until("each node has the dump", lambda: sum(sizes().values()) - sum(before.values()) >= 6_000_000 * len(c.nodes), 60)
     after = sizes()
     if not CONTROL:
         c.backup(0, etc, "db")

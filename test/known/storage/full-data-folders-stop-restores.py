@@ -1,17 +1,17 @@
 """Other files keep every node's data folder full, while hosts go on backing up. Do restores work? CONTROL: the folders have room."""
 import sys; sys.dont_write_bytecode = True
 import shutil
+import subprocess
 import threading
 from disks import *
-
-MIB = 1 << 20
+from helpers import *
 
 with cluster(sites=1, start=False) as c:
     for node in c.nodes:
         flash = c.data(0, node)
         flash.mkdir(parents=True)
-        sh("mount", "-t", "tmpfs", "-o", "size=100m", "tmpfs", flash)
-        c.undo.callback(sh, "umount", flash)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=100m", "tmpfs", flash], check=True)
+        c.undo.callback(subprocess.call, ["umount", flash])
         c.options[0, node] = ["--disk", c.work / f"disk{node}"]
     c.start()
     tree = random_tree(c.work / "tree", files=4, size=100_000)
