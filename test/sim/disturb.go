@@ -31,7 +31,7 @@ func (h *hardware) commonDisturbances() []drill.Disturbance {
 		{Name: "starve", Effect: checker.Stalled, Run: atSite(h.starve)},
 		{Name: "hang", Effect: checker.Stalled, Lasting: true, Run: atSite(h.hang)},
 		{Name: "keep-pending", Effect: checker.Stalled, Lasting: true, Run: atSite(h.keepPending)},
-		{Name: "pause-host", Effect: checker.Stalled, Run: h.pauseHost},
+		{Name: "pause-host", Effect: checker.Stalled, Pause: h.pauseHost},
 		{Name: "crash", Effect: checker.NodeDown, Run: h.atNode(h.crash)},
 		{Name: "revoke-pins", Effect: checker.Stalled, Run: atSite(h.revokePins)},
 		{Name: "cut-site", Effect: checker.LinkCut, Run: atSite(h.cutSite)},

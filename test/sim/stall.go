@@ -159,13 +159,14 @@ func (h *hardware) awaitOthers(ctx context.Context, site int) {
 }
 
 // pauseHost stops a command in the middle of its work.
-func (h *hardware) pauseHost(ctx context.Context, site int) (arguments string, struck bool) {
+func (h *hardware) pauseHost(ctx context.Context, site int) (arguments string, lasted time.Duration) {
 	h.aim(ctx, site)
 	if running := h.sites[site].commands; len(running) > 0 {
 		command := running[rand.N(len(running))]
 		defer command.stop()()
+		began := time.Now()
 		wait.Sleep(ctx, aWhile())
-		arguments = strings.Join(command.args, " ")
+		return strings.Join(command.args, " "), time.Since(began)
 	}
-	return arguments, true
+	return "", 0
 }

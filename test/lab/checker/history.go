@@ -137,7 +137,7 @@ type Event struct {
 	WaitAll bool `json:"wait_all,omitempty"`
 	// Keep is how many of the latest snapshots a policy keeps.
 	Keep int `json:"keep,omitempty"`
-	// For is the length of a lock on snapshots.
+	// For is the length of a lock on snapshots, or of a command's pause.
 	For time.Duration `json:"for,omitempty"`
 
 	Exit  int    `json:"exit,omitempty"`

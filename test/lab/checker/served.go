@@ -38,7 +38,6 @@ func (j *judge) checkServed() {
 // No site can tell that from a server that was killed, whose snapshot must go.
 func (f *facts) sleptThroughTrash(read *Event, s *snapshot) bool {
 	return f.Trash != nil && slices.ContainsFunc(f.faults(anywhere, read, Stalled), func(pause *Event) bool {
-		end := min(pause.End, read.End)
-		return strings.Contains(pause.Target, "image serve "+read.ID) && end-pause.Start >= serverLease+*f.Trash && len(s.begun(Forget, end-*f.Trash)) > 0
+		return strings.Contains(pause.Target, "image serve "+read.ID) && pause.For >= serverLease+*f.Trash && len(s.begun(Forget, read.End-*f.Trash)) > 0
 	})
 }

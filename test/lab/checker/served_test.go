@@ -24,8 +24,8 @@ func TestOnlyItsOwnServersLongPauseExcusesAReadOfAForgottenDisk(t *testing.T) {
 				if c.forgotten {
 					s.add("", Event{Kind: Forget, Site: "a", ID: "left"})
 				}
-				s.add("pause", Event{Kind: Fault, Site: "a", Effect: Stalled, Target: c.paused})
-				s.now = s.at("pause").Start + serverLease + *s.Trash + c.beyondTrash
+				s.add("pause", Event{Kind: Fault, Site: "a", Effect: Stalled, Target: c.paused, For: serverLease + *s.Trash + c.beyondTrash})
+				s.now += 10 * (serverLease + *s.Trash) // The site is slow to heal, which excuses nothing.
 				s.at("pause").End = s.now
 			})
 			broken := slices.ContainsFunc(Judge(s.History).Violations, func(v Violation) bool { return v.Promise == Served })

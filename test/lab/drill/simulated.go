@@ -53,6 +53,8 @@ type Disturbance struct {
 	Lasting bool
 	// Run returns when the disturbance is over. It reports whether it struck, and the address of the node if it struck only one.
 	Run func(ctx context.Context, site int) (address string, struck bool)
+	// Pause takes the place of Run in one that holds up a host's command. It returns the command's arguments, and for how long it stood still.
+	Pause func(ctx context.Context, site int) (arguments string, lasted time.Duration)
 }
 
 // disturbers returns the actors that disturb this lane's site.
@@ -81,10 +83,15 @@ func (l *lane) disturber(rng *rand.Rand) actor {
 		e := checker.Event{Kind: checker.Fault, Fault: d.Name, Site: l.site.Name, Effect: d.Effect}
 		l.say("%s %s", d.Name, l.site.Name)
 		l.history.Begin(&e)
-		address, struck := d.Run(ctx, l.site.Index)
-		if e.Target = address; !struck {
+		struck := true
+		if d.Pause != nil {
+			e.Target, e.For = d.Pause(ctx, l.site.Index)
+		} else {
+			e.Target, struck = d.Run(ctx, l.site.Index)
+		}
+		if !struck {
 			e.Effect = ""
-		} else if node := l.nodeAt(address); node != nil {
+		} else if node := l.nodeAt(e.Target); node != nil {
 			e.Target = node.Name
 		}
 		// The next needn't wait for the site to heal.
