@@ -57,6 +57,7 @@ func newPackings(o *options) *cobra.Command {
 	f.StringSliceVar(&p.Workload.Corpus, "corpus", nil, "take real files from these `folders` (default: the Go toolchain and /usr)")
 	addShelfFlags(f, &p.Workload)
 	f.Float64Var(&p.Mbit, "mbit", 20, "the link's rate in the measured night")
+	f.BoolVar(&p.Steady, "steady", false, "give the link that rate in the earlier night too, so that the sites know it")
 	f.IntVar(&nodes, "nodes", 3, "nodes at each site")
 	f.IntVar(&p.Jobs, "jobs", 1, "measure this many packings at once, each on a mesh of its own")
 	f.DurationVar(&p.Timeout, "timeout", 30*time.Minute, "give up on a packing after this long")

@@ -28,6 +28,7 @@ type Options struct {
 	Only     []string        // names of packings; if there are none, all but the large ones
 	Large    bool            // adds the large ones to those
 	Mbit     float64         // of the link in the measured night
+	Steady   bool            // gives the link that rate in the earlier night too
 	Jobs     int             // how many packings are measured at once
 	Timeout  time.Duration   // for each
 	Progress io.Writer
@@ -130,6 +131,11 @@ func (t *trial) run(ctx context.Context, cfg mesh.Config) (err error) {
 	defer tool.Close()
 	t.product = tool.(*tools.Meshvault)
 	t.product.Poll = poll
+	if t.Steady {
+		if err := t.slow(cfg.Network); err != nil {
+			return err
+		}
+	}
 	if err := t.prepare(ctx, p, 0); err != nil {
 		return err
 	}
@@ -173,8 +179,12 @@ func (t *trial) send(ctx context.Context, p workload.Packing) (tools.Snapshot, e
 	return snapshot, t.product.Await(ctx, snapshot, 1)
 }
 
+func (t *trial) slow(network *links.Network) error {
+	return network.Change(func(_, _ int, s *links.Shape) { s.Mbit = t.Mbit })
+}
+
 func (t *trial) measure(ctx context.Context, network *links.Network) (tools.Snapshot, error) {
-	if err := network.Change(func(_, _ int, s *links.Shape) { s.Mbit = t.Mbit }); err != nil {
+	if err := t.slow(network); err != nil {
 		return tools.Snapshot{}, err
 	}
 	read := func() (c Cost) {
