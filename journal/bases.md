@@ -19,8 +19,9 @@ busy, so only bytes are given. Chunks that a site already has are never sent, wh
 I expected names to matter most, since a dump has a new date each night. But most dumps also keep their first chunk boundary, so that cheaper
 rule finds them, as it does rotated logs. Names still take 15% off the databases, for the dumps whose first boundary moved.
 
-## Not built
+## Not built at first
 
+[A later entry](bases-by-content.md) builds this.
 An index of sketches would find a base anywhere in the site, under any name and on any host. It would cost every chunk more index entries and every new
 chunk more lookups. Headers take 4% of the WAN figures, so on these nights the rules are within 2% and 13% of a tool that is told the true old version.
 What the lab lacks is a file that resembles only another host's, or one whose name and start both change. Those get no base today.

@@ -2,8 +2,11 @@ package content_test
 
 import (
 	"bytes"
+	"compress/gzip"
+	"context"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +16,9 @@ import (
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/meshtest"
+	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/sample"
 	"github.com/meshvault/meshvault/test/virtual"
@@ -112,6 +117,49 @@ func TestTonightsObjectIsADeltaOnLastNights(t *testing.T) {
 					t.Errorf("the first night added %d bytes; the second added %d, and sent %d", whole, added, moved)
 				}
 			})
+		})
+	}
+}
+
+func TestObjectsFindTheirBasesByContent(t *testing.T) {
+	table := func(seed int) []byte { return fmt.Appendf(nil, "%x", sample.Noise(seed, partSize/2)) }
+	gzipped := func(data []byte) []byte {
+		var b bytes.Buffer
+		w := gzip.NewWriter(&b)
+		_, _ = w.Write(data)
+		_ = w.Close()
+		return b.Bytes()
+	}
+	pages := slices.Collect(slices.Chunk(table(1), 8<<10))
+	slices.Reverse(pages)
+	for key, data := range map[string][]byte{
+		"wal/000000010000000000000007": slices.Concat(pages...),
+		"sent/for the board.gz":        gzipped(append([]byte("final"), table(3)...)),
+	} {
+		virtual.Run(t, key, func(t *testing.T) {
+			m, sites := start(t, meshtest.Options{Sites: 2})
+			a, b := &repository{site: sites[0]}, sites[1]
+			a.put("base/20270107T020003/16384", table(1))
+			for i, name := range []string{"crew", "fleet", "ports"} {
+				a.put("office/"+name+".gz", gzipped(table(2+i)))
+			}
+			b.AwaitListed(&a.head, 2)
+			m.Cut(a.Site.Site, b.Site.Site)
+			a.Intercept(func(_ context.Context, call rpc.Request, handle func() error) error {
+				if call.Path == "/v1/mesh/segment" { // As if the links had a queue.
+					reflect.ValueOf(call.Body).Elem().FieldByName("Effort").Set(reflect.ValueOf(segment.Open | segment.Strong))
+				}
+				return handle()
+			})
+			before := b.received()
+			ref, _ := a.put(key, data)
+			time.Sleep(time.Minute) // The offers lapse.
+			m.Heal()
+			b.AwaitListed(&a.head, 2)
+			b.expect(ref, 0, data)
+			if moved := b.received() - before; moved > partSize/20 {
+				t.Errorf("%d bytes crossed the link", moved)
+			}
 		})
 	}
 }

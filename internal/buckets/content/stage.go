@@ -73,7 +73,7 @@ type stream struct {
 	aligned chan struct{}
 	aligner *manifest.Aligner
 	builder *manifest.FileBuilder
-	// compressed says that the object has a base, and is of a kind that sites can open.
+	// compressed says that the object has a base or is large enough for other sites to seek one, and is of a kind that sites can open.
 	compressed bool
 }
 
@@ -98,7 +98,7 @@ func (st *stream) follow(src *Source) {
 		outline, _ = manifest.ReadOutline(st.ctx, nodes, old) // Without one, nodes travel whole.
 	}
 	st.aligner = manifest.AlignWithin(st.ctx, nodes, old, uint64(offsetIn(base.Object, src)), uint64(src.Size), baseReach)
-	st.builder, st.compressed = manifest.NewFileBuilder(outline, st.emit), old.Size > 0
+	st.builder, st.compressed = manifest.NewFileBuilder(outline, st.emit), old.Size > 0 || src.Size >= 2*chunk.MinCut
 }
 
 // offsetIn returns where a stream would begin in its base. A client cuts an object into parts as it did the last.

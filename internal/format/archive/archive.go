@@ -49,6 +49,7 @@ type Span struct {
 	File         File
 	Offset, Size uint64
 	// Old are files from which it may derive, the likeliest first. The receiver has them.
+	// An empty one at the end says that they are mere guesses.
 	Old []File
 }
 

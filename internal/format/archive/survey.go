@@ -21,6 +21,8 @@ const (
 	// A file is read up to freeBytes, and readPerByte bytes further for each that was asked for. So
 	// a small change far into a long file goes as it is, since reaching it would cost more than it saves.
 	freeBytes, readPerByte = 256 << 20, 32
+	// A guess at the old version must have a part in leastLike of the first anchors. One that lacks less than that ends the search.
+	leastLike = 8
 	// maxRouteBytes bounds the windows of a route's points.
 	maxRouteBytes = 24 << 20
 )
@@ -58,8 +60,8 @@ func (o *Opener) survey(ctx context.Context, src Source, span Span) (route Route
 	if !x.isWorthReaching(ctx, span) {
 		return Route{}, nil
 	}
-	if route.Old, err = o.chooseOld(ctx, src, x, span.Old); err != nil {
-		return route, err
+	if route.Old, err = o.chooseOld(ctx, src, x, span.Old); err != nil || route.Old.Size == 0 {
+		return Route{}, err
 	}
 	old := o.index(route.Old)
 	if route.Old.Size <= smallFile {
@@ -108,7 +110,7 @@ func anchorsOf(steps []step) (all []anchor) {
 	return all
 }
 
-// chooseOld returns the candidate whose beginning is most like the file's.
+// chooseOld returns the candidate whose beginning is most like the file's. Of mere guesses that may be the empty one.
 func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates []File) (File, error) {
 	best, most := candidates[0], 0
 	if len(candidates) == 1 {
@@ -125,9 +127,16 @@ func (o *Opener) chooseOld(ctx context.Context, src Source, x *index, candidates
 	if err != nil {
 		return best, err
 	}
+	anchors := opening(head).anchors
+	if last := candidates[len(candidates)-1]; last.Size == 0 {
+		best, most = last, len(anchors)/leastLike
+	}
 	for _, f := range candidates {
+		if f.Size == 0 || most > len(anchors)-len(anchors)/leastLike {
+			break
+		}
 		theirs, _, _ := o.index(f).stepAt(ctx, src, target{}, true) // One that can't be read gets no votes.
-		if votes := inStreaks(hits(opening(head).anchors, []step{opening(theirs)}, 0)); votes > most {
+		if votes := inStreaks(hits(anchors, []step{opening(theirs)}, 0)); votes > most {
 			best, most = f, votes
 		}
 	}

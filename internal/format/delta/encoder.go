@@ -8,6 +8,8 @@ import (
 const (
 	// minResume is the shortest copy worth a step when it needs no jump, and minJump when it does.
 	minResume, minJump = 6, 24
+	// minScatteredJump takes the place of minJump among scattered bases, which have many more phrases in common with anything.
+	minScatteredJump = 64
 	// settled is the length from which a copy is taken without looking for a better one.
 	settled = 64
 	// Matches are more than common phrases once they have covered certain bytes with jumps of at most nearJump.
@@ -31,6 +33,9 @@ const (
 // Most of a target lies in step with its bases, and is found by comparing the two. Only where that
 // fails are the bytes around the expected place indexed. A sparse index of all the rest finds what has moved.
 type Encoder struct {
+	// Scattered says that the bases are from many places, each for a small part of the targets. Reset clears it.
+	Scattered bool
+
 	bases     *Bases
 	near, far table
 	// indexed says which strips have been entered in near.
@@ -49,7 +54,7 @@ type Mark struct{ steps, literals, cursor int }
 
 // Reset starts an empty patch against bases, which must be under 4 GiB and have no skipped part.
 func (e *Encoder) Reset(bases *Bases) {
-	e.bases, e.cursor = bases, 0
+	e.bases, e.cursor, e.Scattered = bases, 0, false
 	e.patch = Patch{e.patch.Steps[:0], e.patch.Literals[:0]}
 	size := bases.Size()
 	e.indexed = append(e.indexed[:0], make([]bool, size/strip+1)...)
@@ -101,6 +106,10 @@ func (e *Encoder) search(target []byte) []match {
 	anchor := offset   // the same, as of the last long match
 	// misses counts the places tried since a match that was more than a common phrase, and inStep the bytes matched since a long jump.
 	misses, widenAt, inStep := 0, firstLook, 0
+	leastJump := minJump
+	if e.Scattered {
+		leastJump = minScatteredJump
+	}
 	for i := 0; i+window <= len(target); {
 		best := e.resume(target, i, offset)
 		if best.n < settled && anchor != offset {
@@ -110,7 +119,7 @@ func (e *Encoder) search(target []byte) []match {
 		}
 		if best.n < settled {
 			m := e.lookup(target, i)
-			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= minJump && misses < lostAfter) {
+			if m.end() > i+best.n+minResume && (m.n >= certain || m.n >= leastJump && misses < lostAfter) {
 				best = m
 			}
 		}

@@ -50,6 +50,30 @@ func (b *Body) Compressible() int {
 	return size
 }
 
+// EachNew shows the compressible bytes that the body spells out, since its bases lack them. It needs no base.
+func (b *Body) EachNew(show func([]byte)) error {
+	var loan buffer.Loan
+	defer loan.End()
+	plain, err := b.streams[literals].expand(&loan)
+	if err != nil {
+		return err
+	}
+	show(plain)
+	for encoded := range b.eachBlock {
+		if !compressed(encoded) {
+			continue
+		}
+		parts, err := block.Expand(encoded, &loan)
+		if err != nil {
+			return err
+		}
+		for _, data := range parts {
+			show(data)
+		}
+	}
+	return nil
+}
+
 func (b *Body) eachBlock(yield func([]byte) bool) {
 	for rest := b.blocks; len(rest) > 0; {
 		var encoded []byte

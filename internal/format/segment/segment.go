@@ -58,6 +58,8 @@ type Segment struct {
 	Spans []archive.Span `cbor:"3,keyasint,omitempty"`
 	// Zstd says that some of those files seem to be of that format, so that the site that asks should name its encoders.
 	Zstd bool `cbor:"4,keyasint,omitzero"`
+	// Borrowed says that the Bases may be another host's.
+	Borrowed bool `cbor:"5,keyasint,omitzero"`
 }
 
 // ID returns the segment's name.

@@ -193,6 +193,8 @@ type Snapshot struct {
 	Key record.Key
 	// Paths are the sources that its job names.
 	Paths [][]byte
+	// Bytes is the size that its record states.
+	Bytes uint64
 }
 
 // Build returns a snapshot of host "h" that no site has yet.
@@ -247,7 +249,7 @@ func (n *Node) Commit(ctx context.Context, s record.Snapshot, proof *gate.Proof,
 
 // Present asks the gate to commit a proven snapshot.
 func (s *Site) Present(snap *Snapshot, proof *gate.Proof) (err error) {
-	snap.ID, err = s.Lead().Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
+	snap.ID, err = s.Lead().Commit(s.tb.Context(), record.Snapshot{Host: snap.Host, Dataset: "d", Paths: snap.Paths, Bytes: snap.Bytes, Key: cmp.Or(snap.Key, record.NewKey())}, proof, record.Added{})
 	s.Lead().Detector.Committed(catalog.DatasetName{Host: snap.Host, Dataset: "d"})
 	return err
 }

@@ -21,6 +21,8 @@ const (
 type body struct {
 	segment segment.Segment
 	data    []byte
+	// found counts the last of the segment's Bases, which were found by content. They are no part of the ID under which it is asked for.
+	found int
 	// memory has data, unless it is nil.
 	memory *buffer.Shared
 }

@@ -71,6 +71,9 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 		if b.Uncompressed {
 			return expectedSize(b.Size()/2, like[b.Chunks[0].Name])
 		}
+		if b.IsLong() { // It is unlike its bases. Those that a search may find must fit into one body.
+			return max(len(b.Encoded), b.Size()/deltaDiscount)
+		}
 		if len(b.Encoded) >= b.Size() {
 			return len(b.Encoded) // what doesn't compress seldom resembles its base
 		}
@@ -107,6 +110,8 @@ func cutBlocks(blocks []block.Block, like map[chunk.Name][]chunk.Name, later boo
 // same segment, which is then encoded once and relayed.
 type diffCutter struct {
 	all, missing segment.Builder
+	// borrowed says that the bases are of another dataset.
+	borrowed bool
 	// trust is the bytes of chunks that are still taken for edits, since one has ended as an old one did.
 	trust int
 	// strideOf, unless nil, gives the stride of a file: the bytes of it that go into one segment, if it will be opened. It also tells files of zstd.
@@ -190,7 +195,9 @@ func (c *diffCutter) end() []want {
 	}
 	c.all, c.missing, c.passed = segment.Builder{}, segment.Builder{}, 0
 	if size := chosen.Size; size > 0 {
-		return []want{{chosen.Take(), size}}
+		s := chosen.Take()
+		s.Borrowed = c.borrowed
+		return []want{{s, size}}
 	}
 	return nil
 }

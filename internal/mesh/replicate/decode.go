@@ -127,6 +127,10 @@ func (b *body) bases(ctx context.Context, st decodingStore, parsed *segment.Body
 		if parsed.Uses(i) {
 			bases[i], found = found[0], found[1:]
 		}
+		if bases[i] != nil && (b.segment.Borrowed || i >= len(bases)-b.found) { // It may be another host's, so nothing that is stored may depend on it.
+			bases[i] = &patch.Chunk{Chunk: bases[i].Chunk}
+			bases[i].ForgetBases()
+		}
 	}
 	return bases, nil
 }

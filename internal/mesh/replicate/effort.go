@@ -158,7 +158,9 @@ func (d *director) noteFetch(now time.Time, f schedule.Fetch, r *fetchResult, to
 		use.slowed = d.queue.Link(f.From.Site).Carried(use.rate(), time.Duration(use.busy*float64(time.Second)))
 	}
 	rate := schedule.Tighter(use.rate(), schedule.Tighter(link.Cap, siteCap(*d.limits.Load(), d.site)))
-	if r.Recoded && !r.Opened {
+	if r.OnFound {
+		use.settle(schedule.TimeFor(int64(max(f.Size-r.Moved, 0)), rate) - waited)
+	} else if r.Recoded && !r.Opened {
 		use.settle(schedule.TimeFor(int64(r.Moved/recodedPerSaved), rate) - waited)
 	}
 }

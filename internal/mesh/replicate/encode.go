@@ -32,6 +32,7 @@ func (r *Replicator) encodeUpload(ctx context.Context, s segment.Segment, blocks
 	b = &body{segment: s}
 	laborious := len(s.Bases) > 0 || anyUncompressed(blocks)
 	err = r.withBases(ctx, s, blocks, laborious, false, func(bases []*patch.Chunk) {
+		r.rememberBases(bases)
 		var edited store.Condenser
 		var patched bool
 		if b.data, patched, stored = segment.EncodeUpload(blocks, bases, edited.Add); !patched && len(s.Bases) > 0 {
@@ -101,10 +102,19 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 			return &segmentReply{Preparing: true}, nil
 		}
 	}
-	if req.Effort.Has(segment.Strong) && b.couldShrink() {
+	if req.Held == nil && req.TakesFound {
+		if found := r.foundFor(ctx, b, req); len(found) > 0 {
+			b.memory.Release()
+			return &segmentReply{Found: found, Node: r.Group.Self().Addr}, nil
+		}
+	}
+	if b, err = r.onHeld(ctx, b, req); err != nil {
+		return nil, err
+	}
+	if req.Effort.Has(segment.Strong) && b.found == 0 && b.couldShrink() {
 		b = r.recode(ctx, b)
 	}
-	return &segmentReply{Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
+	return &segmentReply{OnFound: b.found > 0, Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil
 }
 
 // atHand returns nil, or a body whose memory it has retained.
@@ -163,7 +173,7 @@ func (r *Replicator) recoded(b *body) (*body, error) {
 	}
 	var data []byte
 	r.Store.CPU.Compute(cpu.Remote, cpu.MuchWork, func() { data, err = parsed.Recode() })
-	return &body{segment: b.segment, data: data}, err
+	return &body{segment: b.segment, data: data, found: b.found}, err
 }
 
 // encodeStored encodes a segment of what has been opened, and of the rest of its chunks from the site's store.

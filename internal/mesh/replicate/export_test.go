@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
@@ -212,4 +213,21 @@ func (r *Replicator) HasReadAll() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return !d.queue.Unread
+}
+
+// Remember indexes a backup's blocks, as its upload to this node would.
+func (r *Replicator) Remember(backup record.Key, blocks []block.Block) { r.remember(backup, blocks) }
+
+// SpendSeeks leaves the node none for found bases for a while.
+func (r *Replicator) SpendSeeks(while time.Duration) {
+	r.finder.mu.Lock()
+	defer r.finder.mu.Unlock()
+	r.finder.spent, r.finder.at = mostSeeks+while.Seconds()*seeksPerSecond, time.Now()
+}
+
+// AsOldRelease takes from a request for a segment what release 0.5 does not send.
+func AsOldRelease(call rpc.Request) {
+	if req, ok := call.Body.(*segmentRequest); ok {
+		req.TakesFound = false
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -32,7 +33,7 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 	if err != nil {
 		return nil, err
 	}
-	var s segment.Segment
+	s := segment.Segment{Borrowed: whole.Borrowed}
 	for i, name := range whole.Names {
 		if presence[i].State == store.Absent && (i >= len(o.Unneeded) || !o.Unneeded[i]) {
 			s.Names = append(s.Names, name)
@@ -69,8 +70,8 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		if reply.Preparing {
 			return &fetchResult{Preparing: true}, nil
 		}
-		b.data, result.Moved, result.OnLink = reply.Bytes(), len(reply.Bytes()), time.Since(began)-reply.Work
-		b.memory = buffer.Share(reply.Lent[0])
+		b = bodyOf(s, reply)
+		result.Moved, result.OnLink, result.OnFound = len(b.data)+b.found*chunk.NameSize, time.Since(began)-reply.Work, b.found > 0
 	}
 	result.Opened, result.Recoded, result.Needed = b.opened(), b.recoded(), nearlyAll(needed, len(s.Names))
 	result.Relayable = o.Body == nil && result.Unpack.ID == whole.ID()
@@ -84,6 +85,12 @@ func (r *Replicator) fetch(ctx context.Context, o *fetchOrder) (*fetchResult, er
 		r.bodies.put(result.Unpack.ID, b)
 	}
 	return result, nil
+}
+
+// bodyOf returns the body that a download of s has brought.
+func bodyOf(s segment.Segment, reply *segmentReply) *body {
+	s.Bases = slices.Concat(s.Bases, reply.Found)
+	return &body{segment: s, data: reply.Bytes(), found: len(reply.Found), memory: buffer.Share(reply.Lent[0])}
 }
 
 // presence returns what the site holds of the order's names and bases, except where Unneeded tells.

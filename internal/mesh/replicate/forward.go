@@ -16,8 +16,28 @@ import (
 // fewNames is how many times its names a body must weigh for them to be sent along in any case.
 const fewNames = 1024
 
-// download fetches the body of s, which is the ordered segment or a part of it.
+// download fetches the body of s, which is the ordered segment or a part of it. A reply that is OnFound has those bases in Found.
 func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segment) (*segmentReply, error) {
+	began := time.Now()
+	reply, err := r.ask(ctx, o, s, segmentRequest{TakesFound: !o.Plain})
+	if err != nil || len(reply.Found) == 0 {
+		return reply, err
+	}
+	found, again := reply.Found, *o
+	again.From.Node, again.From.Ready, again.From.Ticket = reply.Node, true, 0
+	held := r.held(ctx, found)
+	asking := time.Since(began)
+	if reply, err = r.ask(ctx, &again, s, segmentRequest{Held: held}); err != nil {
+		return nil, err
+	}
+	if reply.Work += asking; reply.OnFound {
+		reply.Found = found
+	}
+	return reply, nil
+}
+
+// ask completes a request for s, and makes it.
+func (r *Replicator) ask(ctx context.Context, o *fetchOrder, s segment.Segment, about segmentRequest) (*segmentReply, error) {
 	p, err := r.Peers.named(o.From.Site)
 	if err != nil {
 		return nil, err
@@ -27,7 +47,9 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	defer cancel()
 	// The first retry is made by the same gateway, which has turned from a node that failed it.
 	turn := o.From.Turn / 2
-	request := func(req segmentRequest) (reply *segmentReply, err error) {
+	request := func(id *segment.ID, whole *segment.Segment) (reply *segmentReply, err error) {
+		req := about
+		req.ID, req.Segment = id, whole
 		req.Effort, req.Node, req.Old, req.Snapshot = o.Effort, o.From.Node, o.Old, o.Snapshot
 		if o.Awaits && len(s.Spans) > 0 {
 			req.Awaits = &waiter{ID: o.Segment.ID()}
@@ -53,10 +75,10 @@ func (r *Replicator) download(ctx context.Context, o *fetchOrder, s segment.Segm
 	// If the body has left the holder's memory, its ID alone costs a round trip.
 	byID := o.From.Ready && (len(s.Names)+len(s.Bases))*chunk.NameSize > o.Size/fewNames
 	if byID {
-		reply, err = request(segmentRequest{ID: new(s.ID())})
+		reply, err = request(new(s.ID()), nil)
 	}
 	if !byID || rpc.CodeOf(err) == rpc.NotFound {
-		reply, err = request(segmentRequest{Segment: &s})
+		reply, err = request(nil, &s)
 	}
 	return reply, err
 }
@@ -88,8 +110,8 @@ func (r *Replicator) export(ctx context.Context, req *segmentRequest) (reply *se
 	} else if req.Segment != nil {
 		holder = r.anyNode(spreadOf(req.Segment.ID()))
 	}
-	if req.Awaits != nil {
-		req.Awaits.Site = rpc.Caller(ctx).Site
+	if req.Site = rpc.Caller(ctx).Site; req.Awaits != nil {
+		req.Awaits.Site = req.Site
 	}
 	here := holder.ID == r.Group.Self().ID
 	if !here {

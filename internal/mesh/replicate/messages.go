@@ -136,6 +136,12 @@ type segmentRequest struct {
 	Awaits *waiter `cbor:"8,keyasint,omitzero"`
 	// Encoders are those of zstd that the node has which will unpack the segment.
 	Encoders []zstandard.ID `cbor:"9,keyasint,omitzero"`
+	// TakesFound allows the answer that bases have been found by content. The sender looks for some if the Effort is Strong.
+	TakesFound bool `cbor:"10,keyasint,omitzero"`
+	// Held, unless nil, follows such an answer.
+	Held *heldBases `cbor:"12,keyasint,omitzero"`
+	// Site is the one that asks. The node that the request reaches fills it in.
+	Site string `cbor:"11,keyasint,omitzero"`
 	// pushed says that the sending site has made the request itself.
 	pushed bool
 }
@@ -147,11 +153,23 @@ type waiter struct {
 	ID   segment.ID `cbor:"2,keyasint"`
 }
 
+// heldBases says which of the bases that were found the asking site has.
+type heldBases struct {
+	// List is the hash of their names, and Bits has one for each.
+	List chunk.Name `cbor:"1,keyasint"`
+	Bits []byte     `cbor:"2,keyasint"`
+}
+
 type segmentReply struct {
 	// Work is how long the sender took to have the body ready.
 	Work time.Duration `cbor:"2,keyasint,omitempty"`
 	// Preparing says that there is no body yet.
 	Preparing bool `cbor:"3,keyasint,omitzero"`
+	// Found takes the place of the body. It names further bases, of which the Node must be told which the site holds.
+	Found []chunk.Name `cbor:"4,keyasint,omitzero"`
+	Node  string       `cbor:"5,keyasint,omitzero"`
+	// OnFound says that the body has those bases after the segment's own.
+	OnFound bool `cbor:"6,keyasint,omitzero"`
 	rpc.Bulk
 }
 
@@ -240,6 +258,8 @@ type fetchResult struct {
 	// Opened says that they were of compressed files, and Recoded that they have been through the strong coder.
 	Opened  bool
 	Recoded bool
+	// OnFound says that they were made from bases that were found by content.
+	OnFound bool `cbor:",omitzero"`
 	// Preparing says that nothing came, and that the other site will announce the segment.
 	Preparing bool `cbor:",omitzero"`
 	// Unpack is nil if nothing was needed. Unpacked says that it has been carried out already.
@@ -295,6 +315,8 @@ type settleOrder struct {
 	diff
 	// Bucket says that the tree is a bucket's.
 	Bucket bool `cbor:",omitempty"`
+	// Opens says that the site has compressed files opened, so that old versions are worth seeking for them.
+	Opens bool `cbor:",omitzero"`
 	// Candidates are roots of other datasets, of which one may stand in for Beside.
 	Candidates []chunk.Name
 	After      consensus.Position

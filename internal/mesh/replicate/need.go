@@ -203,7 +203,7 @@ func (d *director) trySegment(ctx context.Context, site string, w want, shares m
 		// A later turn has more patience with a holder that is slow to begin.
 		reply, err := d.download(ctx, &fetchOrder{want: w, From: source{Site: site, Turn: 2}, Patience: namedPatience}, b.segment)
 		if err == nil {
-			b.data, b.memory = reply.Bytes(), buffer.Share(reply.Lent[0])
+			b = bodyOf(b.segment, reply)
 		}
 		return len(b.data), err
 	})

@@ -65,6 +65,7 @@ func (b *objectBases) follow(file *manifest.Versions) {
 	key, _, _ := manifest.ParseKeyName(file.Name)
 	old := manifest.SimilarObject(b.ctx, b.nodes, b.root, key, file.Size)
 	if b.file, file.Name = file, key; old != nil { // The key's ending tells whether it is compressed.
+		old.Name, _, _ = manifest.ParseKeyName(old.Name)
 		file.Old = []*manifest.Entry{old}
 	}
 	b.next, b.end = iter.Pull(func(yield func(alignedExtent) bool) {

@@ -35,6 +35,7 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
 		wg.Go(func() { stored[i] = r.offer(ctx, o, part.blocks, parts) })
 	}
+	r.remember(backup, blocks)
 	wg.Wait()
 	return slices.Concat(stored...)
 }

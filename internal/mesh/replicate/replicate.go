@@ -8,7 +8,7 @@
 //
 // The package has three parts, and leaves every choice of order and link to package schedule:
 //
-//   - The sender, on every node: offer.go, offerlog.go, news.go, push.go, cut.go, encode.go and plan.go.
+//   - The sender, on every node: offer.go, offerlog.go, news.go, push.go, cut.go, encode.go, search.go and plan.go.
 //   - The receiver, on every node: settle.go finds what is missing, and fetch.go and decode.go store it.
 //   - The director, on the leader, which does what the scheduler decides through the receivers:
 //     director.go, follow.go, check.go, manifests.go, segments.go and claims.go. A new leader recomputes its state.
@@ -88,6 +88,7 @@ type Replicator struct {
 	givenEncoders  atomic.Pointer[[]zstandard.Encoder]
 	preparations   preparations
 	baseCandidates baseCandidates
+	finder         finder
 	// offers are those of the backups that run at this node.
 	offers offerLog
 	// plans and diffs are those that this node is making a page at a time, for other sites and for its own.
@@ -113,6 +114,8 @@ func New(c Config) *Replicator {
 		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
 	}
 	r.preparations.byID = map[segment.ID]*preparation{}
+	r.finder.index.Limit(indexBudget)
+	r.finder.found.Limit = foundBudget
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
 	tellNews.Handle(c.Mux, r.receiveNews)
@@ -122,6 +125,7 @@ func New(c Config) *Replicator {
 	doPush.Handle(c.Mux, r.acceptPush)
 	doExport.Handle(c.Mux, r.serveSegment)
 	doSurvey.Handle(c.Mux, r.survey)
+	doSamples.Handle(c.Mux, r.serveSamples)
 	doOpen.Handle(c.Mux, r.serveHere)
 	doImport.Handle(c.Mux, r.importSegment)
 	getPlan.Handle(c.Mux, r.servePlan)

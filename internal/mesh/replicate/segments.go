@@ -104,7 +104,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 	wasFull, origin, run := d.full && !f.Transfer.IsAdmitted(), f.Transfer.Origin(), d.runOf(f)
 	if fetched {
 		note := d.queue.Fetched
-		if result.Opened {
+		if result.Opened || result.OnFound {
 			note = d.queue.FetchedOpened
 		}
 		note(time.Now(), f.Segment, result.Moved, max(took-result.OnLink, 0))
@@ -132,7 +132,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
 	} else {
 		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline, "pushed", f.Ticket != 0,
-			"expected", f.Size, "moved", result.Moved, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
+			"expected", f.Size, "moved", result.Moved, "on_found", result.OnFound, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
 	relieved := brought && !result.Unpacked && wasFull && err == nil && d.hasRoom()

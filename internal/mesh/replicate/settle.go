@@ -33,7 +33,8 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 	defer stop()
 	objects := r.newObjectBases(ctx, o)
 	defer objects.stop()
-	cut := diffCutter{strideOf: func(file *manifest.Versions) (int, bool) { return r.strideOf(ctx, file) }}
+	cut := diffCutter{borrowed: len(o.Candidates) > 0, strideOf: func(file *manifest.Versions) (int, bool) { return r.strideOf(ctx, file) }}
+	proposer := r.newProposer()
 	var absent chunk.Name
 	page, names, seen := &settleResult{}, 0, 0
 	proof, err := r.Gate.Check(ctx, gate.Check{Root: o.Root, Base: o.Base, After: o.After, Found: func(item manifest.Item, held bool) error {
@@ -57,6 +58,9 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 			if len(item.File.Old) == 0 && beside.File != nil {
 				item.File.Old = beside.File.Old
 			}
+		}
+		if !held && !item.Node && o.Opens {
+			proposer.propose(ctx, item)
 		}
 		wants := cut.add(item, held)
 		for _, w := range wants {
