@@ -102,6 +102,7 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 			return &segmentReply{Preparing: true}, nil
 		}
 	}
+	began := time.Now()
 	if req.Held == nil && req.TakesFound {
 		if found := r.foundFor(ctx, b, req); len(found) > 0 {
 			b.memory.Release()
@@ -111,7 +112,7 @@ func (r *Replicator) serveHere(ctx context.Context, req *segmentRequest) (reply 
 	if b, err = r.onHeld(ctx, b, req); err != nil {
 		return nil, err
 	}
-	if req.Effort.Has(segment.Strong) && b.found == 0 && b.couldShrink() {
+	if late := time.Since(began) > foundWait/2; req.Effort.Has(segment.Strong) && b.found == 0 && !late && b.couldShrink() {
 		b = r.recode(ctx, b)
 	}
 	return &segmentReply{OnFound: b.found > 0, Bulk: rpc.Bulk{Parts: [][]byte{b.data}, Retained: b.memory}}, nil

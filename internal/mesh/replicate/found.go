@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
@@ -21,8 +22,12 @@ import (
 //	         ---Held---->           onHeld
 //	         <---body----
 
-// A body on found bases must be smaller by a part in leastSaved to be worth their seeks at the other sites.
-const leastSaved = 8
+const (
+	// A body on found bases must be smaller by a part in leastSaved to be worth their seeks at the other sites.
+	leastSaved = 8
+	// foundWait is how long a request waits for processors and disks on their account. Its link must not seem to have stalled.
+	foundWait = 2500 * time.Millisecond
+)
 
 var errSavesLittle = errors.New("the bases that were found save too little")
 
@@ -84,6 +89,8 @@ func (r *Replicator) onHeld(ctx context.Context, b *body, req *segmentRequest) (
 		return r.rebase(ctx, b, found, held, req)
 	}
 	better, err := r.shared(ctx, id, "found"+string(held.List[:])+string(held.Bits), func(ctx context.Context) (*body, error) {
+		ctx, cancel := context.WithTimeout(ctx, foundWait)
+		defer cancel()
 		better, err := r.rebase(ctx, b, found, held, req)
 		if errors.Is(err, errSavesLittle) {
 			r.finder.note(id, nil)
@@ -110,7 +117,13 @@ func (r *Replicator) rebase(ctx context.Context, b *body, found []chunk.Name, he
 	if err != nil || made.found == 0 || !req.Effort.Has(segment.Strong) || !made.couldShrink() {
 		return made, err
 	}
-	return r.recoded(made) // Little is left to code.
+	waiting, cancel := context.WithTimeout(ctx, foundWait)
+	defer cancel()
+	if r.recoders.Acquire(waiting, 1) != nil {
+		return made, nil //nolint:nilerr // It only costs bytes.
+	}
+	defer r.recoders.Release(1)
+	return r.recoded(made)
 }
 
 func (r *Replicator) encodeOnFound(ctx context.Context, b *body, found []chunk.Name, held *heldBases) (*body, error) {
@@ -126,6 +139,9 @@ func (r *Replicator) encodeOnFound(ctx context.Context, b *body, found []chunk.N
 	}
 	made := &body{segment: b.own()}
 	bases := append(patch.DataOf(old[:len(made.segment.Bases)]), r.readFound(ctx, found, held, &loan)...)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	var onFound bool
 	r.Store.CPU.Compute(cpu.Remote, cpu.MuchWork, func() {
 		var patched []chunk.Chunk
