@@ -110,15 +110,18 @@ func (b *body) decode(ctx context.Context, st decodingStore, processors *cpu.Sch
 	return blocks, nil
 }
 
-// bases reads those that the body uses. They are valid until loan ends.
-func (b *body) bases(ctx context.Context, st decodingStore, parsed *segment.Body, loan *buffer.Loan) ([]*patch.Chunk, error) {
-	var used []chunk.Name
+func (b *body) usedBases(parsed *segment.Body) (used []chunk.Name) {
 	for i, name := range b.segment.Bases {
 		if parsed.Uses(i) {
 			used = append(used, name)
 		}
 	}
-	found, err := st.GetBasesUnhashed(ctx, used, loan)
+	return used
+}
+
+// bases reads those that the body uses. They are valid until loan ends.
+func (b *body) bases(ctx context.Context, st decodingStore, parsed *segment.Body, loan *buffer.Loan) ([]*patch.Chunk, error) {
+	found, err := st.GetBasesUnhashed(ctx, b.usedBases(parsed), loan)
 	if err != nil {
 		return nil, err
 	}

@@ -138,7 +138,15 @@ func (r *Replicator) encodeOnFound(ctx context.Context, b *body, found []chunk.N
 		return nil, err
 	}
 	made := &body{segment: b.own()}
-	bases := append(patch.DataOf(old[:len(made.segment.Bases)]), r.readFound(ctx, found, held, &loan)...)
+	bases := patch.DataOf(old[:len(made.segment.Bases)])
+	for i, room := 0, mostFound-len(found); i < len(bases) && len(found) > 0; i++ {
+		if bases[i] != nil {
+			if room--; room < 0 {
+				bases[i] = nil
+			}
+		}
+	}
+	bases = append(bases, r.readFound(ctx, found, held, &loan)...)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

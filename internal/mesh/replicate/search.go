@@ -127,15 +127,16 @@ func (r *Replicator) search(ctx context.Context, b *body, site string) []chunk.N
 		err = parsed.EachNew(query.Add)
 		probes = query.Probes()
 	})
-	if err != nil {
+	if err != nil || len(probes) == 0 {
 		return nil
 	}
 	most, own := mostFound, map[chunk.Name]bool{}
 	for _, name := range b.segment.Names {
 		own[name] = true
 	}
-	for i, name := range b.segment.Bases {
-		if own[name] = true; parsed.Uses(i) {
+	if query.Size() < parsed.Work()/2 { // Otherwise its own bases have little but phrases, and may lose their room.
+		for _, name := range b.usedBases(parsed) {
+			own[name] = true
 			most--
 		}
 	}

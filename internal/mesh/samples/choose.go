@@ -60,7 +60,7 @@ func (q *Query) Choose(candidates []Candidate, most, perSeek int) (choice Choice
 	for _, c := range candidates {
 		fresh := cells(&c)
 		// One that mostly repeats an earlier one is another version of it.
-		if len(fresh) == 0 || 4*len(fresh) < len(c.Probes) || len(chosen) == most {
+		if len(fresh) == 0 || 4*len(fresh) < len(c.Probes) || len(chosen) >= most {
 			continue
 		}
 		for _, cell := range fresh {
