@@ -2,11 +2,14 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
@@ -89,18 +92,50 @@ func (d *disk) loadDigest() {
 	d.digests.add(current)
 }
 
-// writeDigest adds to the batch the digest of the state that it leads to.
-func (t tx) writeDigest(at Position) {
+// writeDigest adds to a batch the digest of the state that the tx leads to. keys are those that it has written, in order.
+func (t tx) writeDigest(batch *pebble.Batch, keys []string, at Position) {
 	next := digest{At: at, Sum: t.disk.digests.latest().Sum}
-	before := stateAt{reader: reader{t.disk.db}, hot: t.hot, at: t.before}
-	for key, row := range t.written {
-		if old, existed := before.Get([]byte(key)); existed {
-			next.Sum -= hashRow([]byte(key), old)
+	var unread []string
+	for _, key := range keys {
+		if old, known := t.hot.get([]byte(key), t.before); !known {
+			unread = append(unread, key)
+		} else if old.exists {
+			next.Sum -= hashRow([]byte(key), old.value)
 		}
-		if row.exists {
+		if row := t.written[key]; row.exists {
 			next.Sum += hashRow([]byte(key), row.value)
 		}
 	}
-	must(t.batch.Set([]byte(digestKey), kv.Encode(next), nil))
+	next.Sum -= t.disk.sumRows(unread)
+	must(batch.Set([]byte(digestKey), kv.Encode(next), nil))
 	t.disk.digests.add(next)
+}
+
+// Most rows that a large entry writes are new, and to prove that was a quarter of its time. So up
+// to mostSummers goroutines look them up, if each gets leastSummed. See journal/catching-up.md.
+const mostSummers, leastSummed = 4, 48
+
+// sumRows returns the sum of the hashes of those rows that exist.
+func (d *disk) sumRows(keys []string) uint64 {
+	var sum atomic.Uint64
+	add := func(keys []string) error {
+		for _, key := range keys {
+			value, closer, err := d.db.Get([]byte(key))
+			if err == nil {
+				sum.Add(hashRow([]byte(key), value))
+				err = closer.Close()
+			}
+			if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+				return err
+			}
+		}
+		return nil
+	}
+	var others errgroup.Group
+	for share := max(leastSummed, len(keys)/mostSummers); len(keys) >= 2*share; keys = keys[share:] {
+		some := keys[:share]
+		others.Go(func() error { return add(some) })
+	}
+	must(errors.Join(add(keys), others.Wait()))
+	return sum.Load()
 }

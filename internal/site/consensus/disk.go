@@ -170,34 +170,6 @@ func (r reader) scan(lo, hi []byte, first, next func(*pebble.Iterator) bool) ite
 	}
 }
 
-// tx is a kv.Tx over the replicated state.
-type tx struct {
-	reader
-	batch *pebble.Batch
-	disk  *disk
-	hot   *hotRows
-	// before is the position of the state that it started from.
-	before  Position
-	written map[string]hotRow
-	touched touchedTables
-}
-
-func (d *disk) begin(before Position) tx {
-	batch := d.db.NewIndexedBatch()
-	return tx{reader{batch}, batch, d, &d.hot, before, map[string]hotRow{}, touchedTables{map[string]bool{}, map[bounds]bool{}}}
-}
-
-// commit makes the writes the state at a position.
-func (t tx) commit(at Position) {
-	t.writeDigest(at)
-	for key, row := range t.written {
-		row.since = at
-		t.hot.put(key, row)
-	}
-	t.hot.tables.note(t.written, at)
-	commit(t.batch, pebble.NoSync)
-}
-
 func stateKey(key []byte) []byte {
 	if string(key) < stateStart || string(key) >= stateEnd {
 		panic(fmt.Sprintf("key %q is reserved", key))

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"iter"
 	"sync"
 
@@ -80,75 +79,4 @@ func (s stateAt) Get(key []byte) ([]byte, bool) {
 
 func (s stateAt) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 	return s.hot.tables.scan(s.reader, s.at, lo, hi)
-}
-
-// Scan implements kv.Reader.
-func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		rows := t.hot.tables.scan(t.reader, t.before, lo, hi)
-		if len(lo) <= tableBound && len(hi) <= tableBound && t.touched.within(bounds{string(lo), string(hi)}) {
-			rows = t.reader.Scan(lo, hi)
-		}
-		rows(yield)
-	}
-}
-
-// touchedTables knows which tables an entry has written to. An entry may write and scan thousands of times.
-type touchedTables struct {
-	// starts has the first tableBound bytes of each key, which decide whether a table holds it.
-	starts map[string]bool
-	// asked has the answer for each table that has been scanned.
-	asked map[bounds]bool
-}
-
-func (t touchedTables) note(key []byte) {
-	start := key[:min(len(key), tableBound)]
-	if t.starts[string(start)] {
-		return
-	}
-	t.starts[string(start)] = true
-	for b, touched := range t.asked {
-		if !touched && b.holds(string(start)) {
-			t.asked[b] = true
-		}
-	}
-}
-
-func (t touchedTables) within(b bounds) bool {
-	touched, asked := t.asked[b]
-	if !asked {
-		for start := range t.starts {
-			touched = touched || b.holds(start)
-		}
-		t.asked[b] = touched
-	}
-	return touched
-}
-
-// Get implements kv.Reader.
-func (t tx) Get(key []byte) ([]byte, bool) {
-	row, known := t.written[string(key)]
-	if !known {
-		row, known = t.hot.get(key, t.before)
-	}
-	if !known {
-		value, exists := reader{t.disk.db}.Get(key) // The batch has nothing of it.
-		row = hotRow{value: value[:len(value):len(value)], exists: exists, since: t.before}
-		t.hot.put(string(key), row)
-	}
-	return row.value, row.exists
-}
-
-// Set implements kv.Tx.
-func (t tx) Set(key, value []byte) {
-	must(t.batch.Set(stateKey(key), value, nil))
-	t.touched.note(key)
-	t.written[string(key)] = hotRow{value: bytes.Clone(value)[:len(value):len(value)], exists: true}
-}
-
-// Delete implements kv.Tx.
-func (t tx) Delete(key []byte) {
-	must(t.batch.Delete(stateKey(key), nil))
-	t.touched.note(key)
-	t.written[string(key)] = hotRow{}
 }

@@ -162,7 +162,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 				after.membership, o.err = m.changeMembership(t, before.membership, kv.Decode[change](e.body), o.index)
 				o.steps = before.membership.confChanges(after.membership)
 			} else if o.result, o.err = m.runCommand(t, e, o.index); o.err != nil {
-				must(t.batch.Close())
+				t.discard()
 				t = m.disk.begin(before.applied.Index)
 			}
 			if len(e.slots) > 0 { // A command that has failed counts too, since its operator takes the object to stay as it is.

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
+	d, err := openDisk(vfs.NewMem(), "state", 0, slog.New(slog.DiscardHandler), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.db.Close()
+	d.loadDigest()
+	random, model := rand.New(rand.NewPCG(1, 2)), kv.NewMemory()
+	key := func() []byte {
+		k := make([]byte, 1+random.IntN(6))
+		for i := range k {
+			k[i] = "abc"[random.IntN(3)]
+		}
+		return k
+	}
+	bound := func() []byte { return [][]byte{nil, key(), key(), key()}[random.IntN(4)] }
+	list := func(rows iter.Seq2[[]byte, []byte]) (all []string) {
+		for k, v := range rows {
+			all = append(all, string(k)+"="+string(v))
+		}
+		return all
+	}
+	for at := range Position(40) {
+		if at%4 == 0 { // The digest must then look the old rows up.
+			d.hot.clear()
+		}
+		tx := d.begin(at)
+		for range []int{3, 30, 1000}[at%3] {
+			k, v, lo, hi := key(), key(), bound(), bound()
+			switch n := random.IntN(20); {
+			case n == 0 && !slices.Equal(list(tx.Scan(lo, hi)), list(model.Scan(lo, hi))),
+				n == 1 && !slices.Equal(list(tx.ScanBack(lo, hi)), list(model.ScanBack(lo, hi))):
+				t.Fatalf("entry %d scans other rows from %q to %q", at, lo, hi)
+			case n < 6:
+				tx.Delete(k)
+				model.Delete(k)
+			default:
+				tx.Set(k, v)
+				model.Set(k, v)
+			}
+		}
+		tx.commit(at + 1)
+		if state := (reader{d.db}); !slices.Equal(list(state.Scan(nil, nil)), list(model.Scan(nil, nil))) || digestOf(state).Sum != d.digests.latest().Sum {
+			t.Fatalf("entry %d leaves other rows, or another digest", at)
+		}
+	}
+}
