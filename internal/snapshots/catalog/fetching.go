@@ -21,6 +21,7 @@ func (u *update) noteSync() {
 	if !rebuild.BeginFetching(u.Mesh, u.tx, &u.State) {
 		return
 	}
+	u.policies = nil
 	for _, revocation := range settings.Settle(u.tx) {
 		u.append(record.Body{Setting: &revocation})
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // A site that catches up passes over the records that its source has dropped, and reads the checkpoint that makes up
@@ -217,7 +216,7 @@ func (u *update) applyRepeats(signed record.Signed) {
 	switch r := u.repeated(signed); {
 	case r == nil:
 	case r.Body.Setting != nil:
-		settings.Apply(u.tx, r)
+		u.applySetting(r)
 		u.noteTerms(r) // It comes out of causal order, so the commits that are here may be later than it.
 	case !events.Kept(u.tx, r):
 		events.Apply(u.tx, r, u.limits.events)

@@ -17,15 +17,15 @@ import (
 // lateLock is policyLock for a commit of another site, as it is applied. Records arrive in causal order, so no
 // policy here was set in the knowledge of it. But one may have been set apart, and only the dates tell which was first.
 // If the site had acknowledged a change that shortens or removes a lock, no date can put the commit before that.
-func (u *update) lateLock(policies kv.Reader, s *record.Snapshot) time.Duration {
-	return longestOfPolicies(policies, func(policy settings.Change, apart []settings.Change) time.Duration {
+func (u *update) lateLock(p *policies, s *record.Snapshot) time.Duration {
+	return p.longest(func(policy settings.Change, apart []settings.Change) time.Duration {
 		if policy.CausalOnly {
 			return 0
 		}
-		valueThen := policy.ValueOn(policies, committedAt(s))
-		then, now := lockBy(valueThen, s), lockBy(policy.Value, s)
+		valueThen := policy.ValueOn(p.r, committedAt(s))
+		then, now := p.lockBy(valueThen, s), p.lockBy(policy.Value, s)
 		if now < then && slices.ContainsFunc(apart, func(c settings.Change) bool {
-			return lockBy(c.Value, s) < then && c.Knew(policies, valueThen) && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
+			return p.lockBy(c.Value, s) < then && c.Knew(p.r, valueThen) && len(u.agreement().LackingAmong([]string{s.Origin}, c.At)) == 0
 		}) {
 			return now
 		}
@@ -45,10 +45,10 @@ func (u *update) noteNewcomer(s *stored) {
 	came := newcomer{stored: s}
 	switch b := table.LoadRebuild(u.tx); {
 	case !b.Replaying():
-		came.lock = u.lateLock(u.tx, &s.snapshot)
+		came.lock = u.lateLock(u.presentPolicies(), &s.snapshot)
 	case b.RolledBack && kv.Format(u.tx) >= 5:
 		// A summary has brought settings early. Each view may lack the change that excuses the commit, and a wrong lock stays.
-		if owed := min(u.lateLock(settings.Recorded(u.tx), &s.snapshot), u.lateLock(u.tx, &s.snapshot)); u.lacksLock(s, owed) {
+		if owed := min(u.lateLock(readPolicies(settings.Recorded(u.tx)), &s.snapshot), u.lateLock(u.presentPolicies(), &s.snapshot)); u.lacksLock(s, owed) {
 			kv.Store(u.tx, table.OwedLocks.Key().ID(s.id), &owed)
 		}
 	}

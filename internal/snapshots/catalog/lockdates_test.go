@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/catalogtest"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
@@ -244,5 +245,24 @@ func TestAReplayLocksNothingThatTheSiteHadJudgedBeforeItsRollback(t *testing.T) 
 				t.Errorf("at %s the backup of %s is locked until %s", site.Catalog.Site, e.Snapshot.Host, e.LockedUntil)
 			}
 		}
+	}
+}
+
+func TestAPolicyCountsForTheCommitsBehindItInOneBatch(t *testing.T) {
+	a, b, maker, _ := lockers(t)
+	maker.commit("before")
+	b.Hear(b.Disk, maker.Site)
+	b.locksFor(10, -5)
+	id := maker.commit("behind")
+	b.Hear(b.Disk, maker.Site)
+
+	have := ledger.Vector(a.Disk)
+	batch, _ := ledger.Missing(b.Disk, ledger.Peer{Log: ledger.Now(a.Disk).Log, Confirmed: have, Expected: have})
+	batch.Steps = batch.Steps[:len(batch.Steps)-1] // The last is b's own lock.
+	if err := a.Log.Receive(a.Disk, batch); err != nil {
+		t.Fatal(err)
+	}
+	if until := a.entry(id).LockedUntil; !until.Equal(atHour(10)) {
+		t.Errorf("it is locked until %s", until)
 	}
 }

@@ -43,29 +43,60 @@ func CheckLockLength(r kv.Reader, length time.Duration) error {
 
 // policyLock returns for how long the policies lock a snapshot that this site commits, or zero.
 func policyLock(r kv.Reader, s *record.Snapshot) time.Duration {
-	return longestOfPolicies(r, func(policy settings.Change, _ []settings.Change) time.Duration { return lockBy(policy.Value, s) })
+	p := readPolicies(r)
+	return p.longest(func(policy settings.Change, _ []settings.Change) time.Duration { return p.lockBy(policy.Value, s) })
 }
 
-// longestOfPolicies returns the longest lock that any policy gives, cut to the LongestLock.
+// policies are a state's retention policies, read once for all the commits of a batch.
+type policies struct {
+	r       kv.Reader
+	changes [][]settings.Change
+	decoded map[string]*api.Policy
+}
+
+func readPolicies(r kv.Reader) *policies {
+	return &policies{r, settings.LastChanges(r, PolicyTopic), map[string]*api.Policy{}}
+}
+
+// presentPolicies returns the policies as the update has left them so far.
+func (u *update) presentPolicies() *policies {
+	if u.policies == nil {
+		u.policies = readPolicies(u.tx)
+	}
+	return u.policies
+}
+
+// applySetting is settings.Apply.
+func (u *update) applySetting(r *record.Record) bool {
+	u.policies = nil
+	return settings.Apply(u.tx, r)
+}
+
+// longest returns the longest lock that any policy gives, cut to the LongestLock.
 // A policy may ask for more if the two were set apart. lock gets each last change of a policy, and all of them.
-func longestOfPolicies(r kv.Reader, lock func(policy settings.Change, apart []settings.Change) time.Duration) (length time.Duration) {
-	for _, apart := range settings.LastChanges(r, PolicyTopic) {
+func (p *policies) longest(lock func(policy settings.Change, apart []settings.Change) time.Duration) (length time.Duration) {
+	for _, apart := range p.changes {
 		for _, policy := range apart {
 			length = max(length, lock(policy, apart))
 		}
 	}
-	if length == 0 || kv.Format(r) < 5 {
+	if length == 0 || kv.Format(p.r) < 5 {
 		return length
 	}
-	return min(length, LongestLock(r))
+	return min(length, LongestLock(p.r))
 }
 
-func lockBy(policy []byte, s *record.Snapshot) time.Duration {
-	p := decodePolicy(policy)
-	if s.Kind == record.KindSeal || !p.Covers(s.Host, s.Dataset) {
+// lockBy returns for how long any value of a policy locks a snapshot.
+func (p *policies) lockBy(value []byte, s *record.Snapshot) time.Duration {
+	policy := p.decoded[string(value)]
+	if policy == nil {
+		policy = decodePolicy(value)
+		p.decoded[string(value)] = policy
+	}
+	if s.Kind == record.KindSeal || policy.Lock() == 0 || !policy.Covers(s.Host, s.Dataset) {
 		return 0
 	}
-	return p.Lock()
+	return policy.Lock()
 }
 
 // decodePolicy returns a policy that locks nothing if the value is none.

@@ -151,7 +151,7 @@ func (u *update) coverNewcomer(s *stored, commit *record.Record) {
 }
 
 func (u *update) coverBy(t *lockTerm, s *stored) {
-	length := lockBy(t.Policy, &s.snapshot)
+	length := u.presentPolicies().lockBy(t.Policy, &s.snapshot)
 	if length > 0 {
 		length = min(length, LongestLock(u.tx))
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // Log signs this site's records, takes in those of other sites, and applies both. The other parts write through it.
@@ -190,7 +189,7 @@ func (u *update) apply(r *record.Record) {
 		}
 		u.noteRetirement(b.Knew)
 	case b.Setting != nil:
-		if settings.Apply(u.tx, r) && len(b.Knew) > 0 {
+		if u.applySetting(r) && len(b.Knew) > 0 {
 			u.noteChange(r)
 		}
 		if started := u.noteTerms(r); started != nil {

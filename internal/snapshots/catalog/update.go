@@ -31,6 +31,8 @@ type update struct {
 	freed []*record.Snapshot
 	// agreed caches what the sites have acknowledged. Records that change that clear it.
 	agreed *members.Agreement
+	// policies caches those. Whatever changes a setting clears it.
+	policies *policies
 }
 
 func (lg *Log) begin(tx kv.Tx) *update {
