@@ -44,6 +44,9 @@ func TestOldSnapshotsKeepTheirIDsAndFields(t *testing.T) {
 		if got.ID().String() != samples[name].id || fieldsOf(got) != fieldsOf(want) {
 			t.Errorf("%s: ID %s, fields %s", name, got.ID(), fieldsOf(got))
 		}
+		if host, dataset := record.DatasetOf(samples[name].encoded); host != want.Host || dataset != want.Dataset {
+			t.Errorf("%s: its dataset is read as %s of %s", name, dataset, host)
+		}
 		if v := got.OwnVerdict(); v.Pending() || !v.Shrunken() || v.Rewritten() != (i >= 1) || (v.Follows == 1e9) != (i >= 2) {
 			t.Errorf("%s: verdict %+v", name, v)
 		}

@@ -34,6 +34,9 @@ func TestASnapshotKeepsItsIDHoweverItTravels(t *testing.T) {
 	if err != nil || fieldsOf(decoded) != fieldsOf(snapshot) || decoded.ID() != snapshot.ID() {
 		t.Fatalf("decoded %+v, %v", decoded, err)
 	}
+	if host, dataset := record.DatasetOf(snapshot.Encode()); host != snapshot.Host || dataset != snapshot.Dataset {
+		t.Errorf("its dataset is read as %s of %s", dataset, host)
+	}
 	a := record.Snapshot{Time: snapshot.Time}
 	b := record.Snapshot{Time: snapshot.Time.In(time.FixedZone("", 3600)), Parents: []record.ID{}, Paths: [][]byte{}, Tags: []string{}}
 	if a.ID() != b.ID() {

@@ -134,6 +134,19 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 	}, nil
 }
 
+// DatasetOf returns the Host and the Dataset of a snapshot that DecodeSnapshot accepts, and decodes no more than it must.
+func DatasetOf(data []byte) (host, dataset string) {
+	var m struct {
+		Host    string `cbor:"1,keyasint"`
+		Dataset string `cbor:"2,keyasint"`
+	}
+	if !isOld(data) && cbor.Unmarshal(data, &m) == nil {
+		return m.Host, m.Dataset
+	}
+	s := must(DecodeSnapshot(data))
+	return s.Host, s.Dataset
+}
+
 // secondsOf and timeOf convert an optional time, which is kept to the second.
 func secondsOf(t time.Time) int64 {
 	if t.IsZero() {

@@ -24,10 +24,7 @@ var DatasetChanges = &follow.Topic[DatasetName]{
 		if table.Table(key[1]) == table.DatasetIndex { // Only this key names the dataset of a snapshot that is freed.
 			return datasetOf([]byte(key)), true
 		}
-		if s := load(r, table.LastID([]byte(key))); s != nil {
-			return DatasetName{s.snapshot.Host, s.snapshot.Dataset}, true
-		}
-		return DatasetName{}, false
+		return loadDataset(r, table.LastID([]byte(key)))
 	},
 }
 

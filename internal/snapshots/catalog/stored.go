@@ -137,6 +137,16 @@ func decodeStored(id record.ID, value []byte) *stored {
 	return &s
 }
 
+// loadDataset returns a snapshot's dataset, for a fraction of what load costs.
+func loadDataset(r kv.Reader, id record.ID) (name DatasetName, known bool) {
+	value, known := r.Get(table.Snapshots.Key().ID(id))
+	if known {
+		encoded, _ := kv.DecodeFirst[[]byte](value[1:]) // One byte opens the array of fields.
+		name.Host, name.Dataset = record.DatasetOf(encoded)
+	}
+	return name, known
+}
+
 // loadLife returns the snapshot that a life belongs to, or nil if the life is gone.
 func loadLife(r kv.Reader, born record.Dot) *stored {
 	if id, ok := r.Get(table.LifeIndex.Key().Dot(born)); ok {
