@@ -36,7 +36,7 @@ func (lg *Log) Tidy(tx kv.Tx) {
 	case lg.wantsReview(tx, &u.State):
 		u.review()
 	case lg.mayTrim(tx, &u.State):
-		ledger.Trim(tx, &u.State, lg.limits.batch, u.matters)
+		ledger.Trim(tx, &u.State, lg.step(tx), u.matters)
 	case lg.wantsCheckpoint(tx, &u.State):
 		u.History.Writing, u.History.Next = ledger.Vector(tx), record.Dot{}
 	}
