@@ -60,8 +60,12 @@ const (
 	// yieldFor is how long a link leaves such a peer to another site that is quicker, before it tries one batch again.
 	yieldFor = time.Second
 
+	// A link may have so many requests and bytes under way. It widens that up to maxWidth times, by about a batch for each
+	// one of a backlog that is taken within briskReply, since a long round trip would otherwise hold a quick peer back.
 	maxInFlight      = 32
 	maxBytesInFlight = 512 << 10
+	maxWidth         = 4
+	briskReply       = 750 * time.Millisecond
 )
 
 // Link decides what one site sends to another. It does no I/O, and is not safe
@@ -105,6 +109,8 @@ type Link struct {
 
 	inFlight, bytesInFlight int
 	lastSent, quietUntil    time.Time
+	// widened is the bytes that may be under way beyond maxBytesInFlight.
+	widened int
 
 	// lagging holds this site's position in the logs where the peer is ahead,
 	// and has not changed since laggingSince.
@@ -120,6 +126,7 @@ type Exchange struct {
 	Bytes int
 
 	attempt, size int
+	sent          time.Time
 }
 
 // NewLink returns the link from a site to a peer of which nothing is known.
@@ -184,7 +191,8 @@ func (l *Link) unfold(logs record.Vector) {
 func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	silence, pause := now.Sub(l.lastSent), time.Duration(l.inFlight)*spacing
 	switch {
-	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight, (l.at.Log == 0 || l.redundant) && l.inFlight > 0:
+	case l.inFlight >= maxInFlight+maxInFlight*l.widened/maxBytesInFlight, l.bytesInFlight >= maxBytesInFlight+l.widened,
+		(l.at.Log == 0 || l.redundant) && l.inFlight > 0:
 		return nil, heartbeat
 	case silence < pause && !l.backlog:
 		return nil, pause - silence
@@ -254,7 +262,7 @@ func (l *Link) probe() []ledger.Step {
 
 func (l *Link) send(now time.Time, request Request) *Exchange {
 	request.Since, request.Batch.To = l.at, l.at.Log
-	x := &Exchange{Request: request, attempt: l.attempt, size: sizeOf(request.Batch.Steps)}
+	x := &Exchange{Request: request, attempt: l.attempt, size: sizeOf(request.Batch.Steps), sent: now}
 	l.inFlight, l.bytesInFlight, l.lastSent = l.inFlight+1, l.bytesInFlight+x.size, now
 	x.Bytes = l.bytesInFlight
 	return x
@@ -301,6 +309,14 @@ func (l *Link) Done(r kv.Reader, now time.Time, x *Exchange, reply *Reply) {
 		l.takeBack()
 	}
 	l.redundant = reply.Redundant && l.relayAll && l.backlog
+	switch {
+	case !l.backlog || l.redundant:
+		l.widened = 0
+	case reply.Taken && now.Sub(x.sent) < briskReply:
+		l.widened = min(l.widened+x.size, (maxWidth-1)*maxBytesInFlight)
+	default:
+		l.widened = max(l.widened-x.size, 0)
+	}
 	if l.redundant {
 		l.quietUntil = now.Add(yieldFor)
 	} else if x.size > 0 {
@@ -341,7 +357,7 @@ func (l *Link) end(x *Exchange) {
 }
 
 func (l *Link) takeBack() {
-	l.expected, l.examined = maps.Clone(l.confirmed), 0
+	l.expected, l.examined, l.widened = maps.Clone(l.confirmed), 0, 0
 	l.attempt++
 }
 

@@ -14,15 +14,46 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
+// longLog returns the state of a site "a" that has written so many records.
+func longLog(t *testing.T, records int) kv.Reader {
 	c, state := catalog.New(members.Mesh{Site: "a"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), pin.Holds), kv.NewMemory()
 	c.Log.Open(state, [16]byte{1})
-	for i := range 2 * farBehind {
+	for i := range records {
 		if err := settings.Set(c.Log, state, "topic", fmt.Sprint(i), make([]byte, 200)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	link, now := NewLink(c.Site), time.Unix(1e9, 0)
+	return state
+}
+
+func TestALinkWidensOnlyWhileItsPeerIsQuick(t *testing.T) {
+	state, link, now := longLog(t, 24_000), NewLink("a"), time.Unix(1e9, 0)
+	// round answers all that the link will send at once after a delay, and returns its bytes.
+	round := func(delay time.Duration) (bytes int) {
+		var sent []*Exchange
+		for x, _ := link.Next(state, now); x != nil; x, _ = link.Next(state, now) {
+			sent, bytes = append(sent, x), x.Bytes
+		}
+		now = now.Add(delay)
+		for _, x := range sent {
+			link.Done(state, now, x, &Reply{Progress: ledger.Progress{At: ledger.Cursor{Log: 7}}, Taken: true})
+		}
+		return bytes
+	}
+	round(0) // The peer says that it has nothing.
+	const quick, slow = 250 * time.Millisecond, time.Second
+	for i, step := range []struct {
+		delay time.Duration
+		width int
+	}{{slow, 1}, {quick, 1}, {quick, 2}, {quick, maxWidth}, {slow, maxWidth}, {slow, 1}} {
+		if bytes := round(step.delay); bytes/maxBytesInFlight != step.width {
+			t.Fatalf("round %d had %d bytes under way, want %d times the least", i, bytes, step.width)
+		}
+	}
+}
+
+func TestALinkYieldsABacklogThatAnotherSiteSendsSooner(t *testing.T) {
+	state, link, now := longLog(t, 2*farBehind), NewLink("a"), time.Unix(1e9, 0)
 	// round answers all that the link will send at once, and returns how many requests that was.
 	round := func(redundant bool) int {
 		var sent []*Exchange

@@ -207,7 +207,7 @@ func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
 
 // verifyAhead is how few records a batch must wait for to have its signatures checked meanwhile. One that
 // is further back may be refused for lack of time and sent again, or its records may come from another site.
-const verifyAhead = 256
+const verifyAhead = 512
 
 // Ready reports whether the site holds all that the next step must come after.
 func (in *Intake) Ready(r kv.Reader) bool {

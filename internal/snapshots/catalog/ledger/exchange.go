@@ -67,7 +67,15 @@ type Step struct {
 	Record record.Signed
 	// verified means that the receiver has checked the signature.
 	verified bool
-	work     int
+	// decoded is nil until decode has been called, or if that failed.
+	decoded *record.Record
+}
+
+func (s *Step) decode() (_ *record.Record, err error) {
+	if s.decoded == nil {
+		s.decoded, err = s.Record.Decode()
+	}
+	return s.decoded, err
 }
 
 // lifeWork is what it costs to expire or free a life, in the bytes of commits that cost as much.
@@ -75,13 +83,11 @@ const lifeWork = 300
 
 // Work estimates what it costs to apply the step, in bytes of commits. A release names a life in a dozen bytes.
 func (s *Step) Work() int {
-	if s.work == 0 {
-		s.work = len(s.Record)
-		if r, err := s.Record.Decode(); err == nil {
-			s.work += lifeWork * (len(r.Body.Release) + len(r.Body.Expire))
-		}
+	work := len(s.Record)
+	if r, err := s.decode(); err == nil {
+		work += lifeWork * (len(r.Body.Release) + len(r.Body.Expire))
 	}
-	return s.work
+	return work
 }
 
 // Peer is what a sender knows of a receiver.
@@ -211,7 +217,7 @@ func signedByAuthor(keyOf Keys, r kv.Reader, signed record.Signed, decoded *reco
 // that wait for each other can do this side by side, and it is half of a record's cost.
 func Verify(keyOf Keys, r kv.Reader, steps []Step) {
 	for i, step := range steps {
-		if rec, err := step.Record.Decode(); err == nil && rec.At.Seq > HeadOf(r, rec.At.Log).Seq {
+		if rec, err := steps[i].decode(); err == nil && rec.At.Seq > HeadOf(r, rec.At.Log).Seq {
 			steps[i].verified = signedByAuthor(keyOf, r, step.Record, rec)
 		}
 	}
@@ -229,7 +235,7 @@ func Sift(keyOf Keys, r kv.Reader, steps []Step) Sifted {
 		if len(step.Record) == 0 {
 			continue
 		}
-		rec, err := step.Record.Decode()
+		rec, err := step.decode()
 		if err != nil {
 			sifted.Ready = append(sifted.Ready, step) // for Receive to refuse
 			break
