@@ -1,8 +1,11 @@
 package replicate
 
 import (
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
@@ -19,6 +22,8 @@ import (
 const (
 	// datasetsAtOnce is how many datasets' newest snapshots are read before the scheduler is given them.
 	datasetsAtOnce = 256
+	// mostCounters is how many datasets a new leader counts at once, at most.
+	mostCounters = 4
 	// Stale datasets are read for staleFor at a time. The rest after that is staleRestFactor times as long.
 	staleFor, staleRestFactor = 10 * time.Millisecond, 100
 )
@@ -49,7 +54,7 @@ func (d *director) followBacklog() {
 			b.read(name, true)
 		}
 		if len(b.unread) > 0 {
-			b.unread = b.readFor(followEvery, b.unread)
+			b.count()
 			continue
 		}
 		b.readStale()
@@ -135,6 +140,17 @@ func (b *backlog) read(name schedule.Dataset, withHistory bool) {
 	if len(lacked) > 0 {
 		wait.Wake(b.wake)
 	}
+}
+
+// count reads the next unread datasets, on some of the processors. Until all are read the night has no estimate.
+func (b *backlog) count() {
+	var reading errgroup.Group
+	reading.SetLimit(min(1+runtime.GOMAXPROCS(0)/4, mostCounters))
+	for began := time.Now(); len(b.unread) > 0 && time.Since(began) < followEvery; b.unread = b.unread[1:] {
+		name := b.unread[0]
+		reading.Go(func() error { b.read(name, false); return nil })
+	}
+	_ = reading.Wait()
 }
 
 // readFor reads datasets for about so long, and returns the rest.

@@ -32,13 +32,13 @@ func (d *director) followPending() {
 	for {
 		changed := d.Group.Changed()
 		var pending []schedule.Snapshot
-		through, window, skip := d.followed.Load(), int64(d.window), false
+		through, skip := d.followed.Load(), false
 		d.Group.Look(func(r kv.Reader) {
 			last := d.Catalog.Snapshots.LastPending(r)
 			if last <= through || rebuild.Halfway(r) {
 				return
 			}
-			if skip = min(int64(last-through), d.Catalog.Snapshots.Counts(r).Pending) > window; !skip {
+			if skip = d.overflows(r, through); !skip {
 				pending = d.describe(r, d.Catalog.Snapshots.Pending(r, through))
 			}
 			through = last
@@ -62,11 +62,16 @@ func (d *director) followPending() {
 	}
 }
 
+// overflows reports whether over a window of snapshots may have become pending after the one with that Seq.
+func (d *director) overflows(r kv.Reader, seq uint64) bool {
+	return min(int64(d.Catalog.Snapshots.LastPending(r)-seq), d.Catalog.Snapshots.Counts(r).Pending) > int64(d.window)
+}
+
 // describe returns snapshots that the site lacks, as the scheduler takes them.
 func (d *director) describe(r kv.Reader, entries iter.Seq[catalog.Entry]) (lacked []schedule.Snapshot) {
-	earlier := map[record.ID]bool{} // It says whether each is unexpired.
+	earlier := map[record.ID]*catalog.Entry{}
 	for e := range entries {
-		lacked, earlier[e.ID] = append(lacked, toFetch(&e)), e.Pending()
+		lacked, earlier[e.ID] = append(lacked, toFetch(&e)), &e
 		d.addCost(r, &e, &lacked[len(lacked)-1], earlier)
 	}
 	d.markAhead(r, lacked, earlier)
@@ -82,12 +87,12 @@ func toFetch(e *catalog.Entry) schedule.Snapshot {
 	}
 }
 
-// addCost fills in what depends on other rows than the snapshot's own. The site is known to fetch those in fetched.
-func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot, fetched map[record.ID]bool) {
+// addCost fills in what depends on other rows than the snapshot's own. The site fetches those in fetched.
+func (d *director) addCost(r kv.Reader, e *catalog.Entry, s *schedule.Snapshot, fetched map[record.ID]*catalog.Entry) {
 	cost := catalog.CostOf(r, e)
 	s.MadeAt, s.Cost, s.Unbounded = e.Snapshot.Origin, int64(min(cmp.Or(cost.WireBytes, cost.Bytes), 1<<50)), rebuild.IsUnderWay(r)
 	for _, id := range s.Parents {
-		if fetched[id] {
+		if fetched[id] != nil {
 			s.LacksParent = true
 			continue
 		}
@@ -146,11 +151,11 @@ func (d *director) followTrash() {
 
 // markAhead marks the snapshots of current jobs that are later than all that the site lists of those.
 // Every pending seal is marked, since a later one that the site lists was made apart, and lacks its writes.
-func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot, unexpired map[record.ID]bool) {
+func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot, entries map[record.ID]*catalog.Entry) {
 	datasets := map[schedule.Dataset]map[record.ID]*schedule.Snapshot{}
 	for i, s := range pending {
-		if s.Cumulative || !unexpired[s.ID] {
-			pending[i].Ahead = unexpired[s.ID]
+		if unexpired := entries[s.ID].Pending(); s.Cumulative || !unexpired {
+			pending[i].Ahead = unexpired
 			continue
 		}
 		if datasets[s.Dataset] == nil {
@@ -159,7 +164,7 @@ func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot, unexpired
 		datasets[s.Dataset][s.ID] = &pending[i]
 	}
 	for dataset, byID := range datasets {
-		kept := d.keptSince(r, dataset, byID)
+		kept := d.keptSince(r, dataset, byID, entries)
 		lacked := map[record.Job]bool{}
 		for _, e := range record.CurrentJobs(kept, func(e *catalog.Entry) *record.Snapshot { return &e.Snapshot }, time.Now()) {
 			lacked[e.Snapshot.Job()] = true
@@ -174,15 +179,20 @@ func (d *director) markAhead(r kv.Reader, pending []schedule.Snapshot, unexpired
 	}
 }
 
-// keptSince returns a dataset's unexpired snapshots, newest first, back to the earliest of some.
-func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[record.ID]*schedule.Snapshot) (kept []catalog.Entry) {
+// keptSince returns a dataset's unexpired snapshots, newest first, back to the earliest of some. It does not read again those in read.
+func (d *director) keptSince(r kv.Reader, dataset schedule.Dataset, some map[record.ID]*schedule.Snapshot, read map[record.ID]*catalog.Entry) (kept []catalog.Entry) {
 	left := len(some)
-	for e := range d.Catalog.Snapshots.Dataset(r, dataset.Host, dataset.Name) {
-		if some[e.ID] != nil {
+	for id := range d.Catalog.Snapshots.DatasetIDs(r, dataset.Host, dataset.Name) {
+		e := read[id]
+		if e == nil {
+			found, _ := d.Catalog.Snapshots.Lookup(r, id)
+			e = &found
+		}
+		if some[id] != nil {
 			left--
 		}
 		if !e.Expired() {
-			kept = append(kept, e)
+			kept = append(kept, *e)
 		}
 		if left == 0 || len(kept) == aheadSearch {
 			break

@@ -2,7 +2,9 @@ package replicate
 
 import (
 	"context"
+	"iter"
 	"maps"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -85,14 +88,11 @@ func (d *director) updateKeyLists(r kv.Reader, lists map[sealer]*keyList, seq ui
 		e, _ := d.Catalog.Snapshots.Lookup(r, l.seal)
 		return !e.Fetched()
 	})
-	if rebuild.IsReplaying(r) { // Most seals of the history are long gone.
+	if rebuild.IsReplaying(r) || rebuild.Halfway(r) { // Most seals of the history are long gone.
 		return seq
 	}
-	for e := range d.Catalog.Snapshots.Pending(r, seq) {
+	for e := range d.pendingSeals(r, seq) {
 		s := &e.Snapshot
-		if seq = e.Seq; s.Kind != record.KindSeal {
-			continue
-		}
 		by := sealer{s.Host, s.Dataset, s.Origin}
 		if l := lists[by]; l == nil {
 			lists[by] = &keyList{seal: e.ID, order: s.Order, due: time.Now().Add(keysAfter)}
@@ -100,5 +100,27 @@ func (d *director) updateKeyLists(r kv.Reader, lists map[sealer]*keyList, seq ui
 			l.seal, l.order = e.ID, s.Order
 		}
 	}
-	return seq
+	return d.Catalog.Snapshots.LastPending(r)
+}
+
+// pendingSeals yields the seals that have become pending after the snapshot with that Seq.
+// If very many snapshots have, as for a new leader during a backlog, it goes through the buckets instead.
+func (d *director) pendingSeals(r kv.Reader, seq uint64) iter.Seq[catalog.Entry] {
+	sources := []iter.Seq[catalog.Entry]{d.Catalog.Snapshots.Pending(r, seq)}
+	if d.overflows(r, seq) {
+		names, _ := d.Catalog.Buckets.Changed(r, 0)
+		sources = nil
+		for _, name := range names {
+			sources = append(sources, d.Catalog.Snapshots.Lacked(r, name.Host, record.SealsDataset(name.Bucket), math.MaxUint64))
+		}
+	}
+	return func(yield func(catalog.Entry) bool) {
+		for _, entries := range sources {
+			for e := range entries {
+				if e.Snapshot.Kind == record.KindSeal && e.Seq > seq && !yield(e) {
+					return
+				}
+			}
+		}
+	}
 }

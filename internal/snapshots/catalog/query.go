@@ -309,6 +309,18 @@ func (sn *Snapshots) Dataset(r kv.Reader, host, dataset string) iter.Seq[Entry] 
 	return sn.entries(r, s.backwards(r, table.DatasetIndex), s.pick)
 }
 
+// DatasetIDs yields the IDs of Dataset, and reads no snapshot.
+func (sn *Snapshots) DatasetIDs(r kv.Reader, host, dataset string) iter.Seq[record.ID] {
+	s := selection{host, dataset}
+	return func(yield func(record.ID) bool) {
+		for k, v := range s.backwards(r, table.DatasetIndex) {
+			if id, ok := s.pick(k, v); ok && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 // DatasetName names a dataset.
 type DatasetName struct{ Host, Dataset string }
 
