@@ -75,6 +75,8 @@ type Plan struct {
 	SyncTime time.Duration
 	// LongRepairs is point.LongRepairs.
 	LongRepairs bool
+	// Window is point.Window.
+	Window int
 	drill.Mix
 }
 
@@ -125,7 +127,7 @@ func (p Plan) possibleFaults() (names []string) {
 func Drill(seed uint64, o Options, log io.Writer) (Plan, drill.Result, error) {
 	p := choose(seed, o)
 	point.Plant(o.Planted)
-	point.LongRepairs = p.LongRepairs
+	point.LongRepairs, point.Window = p.LongRepairs, p.Window
 	fmt.Fprintln(log, "seed", seed, p)
 	topology := links.Standard(p.Sites).With(func(_, _ int, s *links.Shape) { s.Mbit = cmp.Or(p.LinkMbit, s.Mbit) })
 	w, lab, err := newWorld(topology, log)

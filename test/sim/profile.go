@@ -47,6 +47,7 @@ func profiles() []profile {
 		{"images", 0, images},
 		{"forks", 0, forks},
 		{"successors", 0, successors},
+		{"backlog", 0, backlog},
 	}
 }
 
@@ -139,6 +140,16 @@ func latecomers(d dice, p *Plan) {
 	p.Focus = []string{"collect"}
 	p.Operations, p.Moves = []string{"revive", "revive-elsewhere", "forget", "gc"}, []string{"status"}
 	p.Faults, p.Disturbances = d.some(10, "kill", "fill-site"), append(d.some(40, "pause-host", "late-messages", "overtake", "starve"), "lag", "keep-pending")
+}
+
+// backlog has sites fall behind by far more snapshots than their leaders hold at once, while those are forgotten and leaders change.
+func backlog(d dice, p *Plan) {
+	small(d, p, pick(d, 2, 2, 3))
+	p.Window, p.Hosts, p.Slowness, p.Disturbers = pick(d, 1, 1, 2), 2, 2, 2
+	p.Trash, p.Focus = d.trash(), []string{"replicate"}
+	p.Operations, p.Moves = append(d.some(50, "forget", "undelete", "gc", "move"), "restore"), []string{"status"}
+	p.Faults = append(d.some(25, "kill", "roll-back", "destroy-site"), "cut")
+	p.Disturbances = append(d.some(50, "overtake", "crash", "lag", "keep-pending"), "cut-site")
 }
 
 // reliance has backups reuse garbage and stand still, while collections pass them and nodes are away.

@@ -85,7 +85,7 @@ func (s *Scheduler) Rotate(now time.Time) (next []Dataset) {
 		s.retryLeftOut()
 	}
 	queued, ready := s.trim(now)
-	if ready >= s.Size/2 {
+	if 2*ready >= s.Size {
 		return nil
 	}
 	var waiting []Dataset

@@ -17,3 +17,6 @@ var (
 
 // LongRepairs has a site take any repair for a long one, as a store of real size would.
 var LongRepairs bool
+
+// Window takes the place of schedule.Window, unless it is zero.
+var Window int
