@@ -59,7 +59,8 @@ The runs with `--steady` had shared cores at a load of 370 to 550. Their process
 
 Only the "after" column had `--steady`, which by itself took the data files from 6.4 to 5.2. Offline the tar layers take 1.65 MB, and the log 7.3.
 **The log misses its aim of 9 MB on a mesh.** The segments that were searched shrank three to six times. Others went unsearched, and some lost room to last night's log, which their ordinary bodies used for phrases.
-Found bases now get that room, but this was not measured. Nor were a fresh seed, the fleets, zstd layers, spindles, and short nights on fast links, which pay only for indexing and for proposing files.
+Found bases now get that room. With that, on the fresh seed 2 and at a load over 400, the log took 19.8 MB, and zstd layers 1.67 where their plain content takes 1.45 and seed 1's had taken 9.9.
+So busy cores lose most of the log's gain, and whether idle ones reach the aim is not known. Not measured either: the fleets, spindles, and short nights on fast links, which pay only for indexing and for proposing files.
 
 **A surprise:** the first run took 19.6 MB for the log, because 12 MB were pushed or asked for before the sites knew that the lab had slowed their link fiftyfold. `--steady` now slows it a night earlier.
 **A fault:** on overloaded cores a request could wait for its found bases until its link counted as stalled. It now gets the ordinary body after 2.5 s.
