@@ -42,6 +42,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [clones](clones.md) | Telling a host from its clones |
 | [latest-of-many](latest-of-many.md) | What `latest` means among several hosts or datasets |
 | [deleted-sources](deleted-sources.md) | Telling a deleted source from another job's |
+| [restore-from-all-sites](restore-from-all-sites.md) | A restore across the WAN reads from all sites |
+| [restore-reuse](restore-reuse.md) | A restore fetches a chunk once |
 | **Inside a site** | |
 | [site-layout](site-layout.md) | Packs, shards and repair |
 | [spindles](spindles.md) | The roofline of cold disks, and how packs get full |
@@ -94,6 +96,8 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [bulk-work](bulk-work.md) | Small, paced entries for bulk work, which commits pass |
 | [collecting-behind-a-backlog](collecting-behind-a-backlog.md) | Manifests ahead of their data, against lists of what a commit reuses |
 | [weighing-in-ranges](weighing-in-ranges.md) | One pass over the index, and no cap on a collection |
+| [seeks-or-bytes](seeks-or-bytes.md) | The floor of first edits, and whole chunks in place of deltas |
+| [rebuild-limit](rebuild-limit.md) | A rebuild's limit on twelve spindles |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
@@ -131,6 +135,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [opening](opening.md) | Long files on all nodes, zstd by the real encoder, and streams within containers |
 | [pending-window](pending-window.md) | A leader holds a window of the backlog |
 | [aged-catalog](aged-catalog.md) | Thousands of elections, a mass expiry's pace, and the report during a return |
+| [bases-by-content](bases-by-content.md) | Samples of chunks, and old versions of renamed compressed files |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
