@@ -18,7 +18,7 @@ But lifting the cut alone would gain nothing, because upkeep itself reads and wr
 A gigabyte now takes 82 s of spindles: 45 to move bytes, 21 to seek for reads, 7 for writes and syncs, and 9 idle. For 180 MB/s it may take 61.
 An average of 2.9 MB fits runs of about two and a half neighbouring shards. Uncut, those would give about 157 MB/s, and 180 would also need nearly no idle time. All this is computed.
 
-The commit "Let a quiet spindle move 16 MiB at a time for upkeep" has longer slices for a disk on which nobody has waited for 2 s, and `meshvault-lab rebuild --largest-operation` to lift the cut.
+The commit 615161cb, "Let a quiet spindle move 16 MiB at a time for upkeep", has longer slices for a disk on which nobody has waited for 2 s, and `meshvault-lab rebuild --largest-operation` to lift the cut.
 **It was never measured,** since the machine's load was over 500, and so it was taken back. It costs the first reader of such a disk up to 0.2 s. A real disk does not seek between consecutive requests, so it should gain less there than in the model.
 
 Beside backups, each of a backup's four disk operations waits behind a slice of 29 ms. The lab's backups last 0.28 s, so 1.2x leaves them 14 ms for each, or slices of about 1 MB. The limit is then 95 MB/s, so with backups that short the two targets exclude each other.

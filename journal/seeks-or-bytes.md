@@ -27,8 +27,8 @@ Bases that lie together are always kept, and a site without spindles never asks.
 
 ## Built, and taken back
 
-It is the commit "Fetch chunks whole in place of deltas while the spindles would end the night". Tests show that the rule decides as above, and that a spared segment loses only its lone bases and restores right.
-"Read the bases of patches exactly when another site asks for them" goes with it, since the sender would otherwise read 4 MiB around each base that has left flash.
+It is the commit 622a2498, "Fetch chunks whole in place of deltas while the spindles would end the night". Tests show that the rule decides as above, and that a spared segment loses only its lone bases and restores right.
+d67a6051, "Read the bases of patches exactly when another site asks for them", goes with it, since the sender would otherwise read 4 MiB around each base that has left flash.
 
 **Its gain was never seen.** This night should be one that the spindles end. They are 20 times as slow, and the links are slowed until a whole chunk costs the far site's half of what its base costs three spindles:
 
