@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -63,7 +65,7 @@ type watchedConn struct {
 
 // watch returns what must be called before each write to a connection.
 func (l *lossWatch) watch(conn any, peer string) (beforeWrite func()) {
-	w := &watchedConn{conn: conn, peer: peer}
+	w := &watchedConn{conn: conn, peer: peer, timeouts: deliveryOf(conn).Timeouts} // Those of its dial have had their own watch.
 	return func() {
 		if w.written.Swap(true) {
 			return
@@ -97,4 +99,22 @@ func (m *Mux) Timeouts() (found []Timeout) {
 		}
 	}
 	return found
+}
+
+// ResetStuck ends the connections with a peer, by its address or name, on which packets are stuck, and reports no more of
+// their timeouts. It is for a link that has come back: the kernel would wait about as long again before its next try.
+func (m *Mux) ResetStuck(peer ...string) {
+	l := &m.losses
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for w := range l.active {
+		if !slices.Contains(peer, w.peer) || deliveryOf(w.conn).Stuck == 0 {
+			continue
+		}
+		delete(l.active, w)
+		if conn, connected := w.conn.(net.Conn); connected {
+			dropUnsentOnClose(conn)
+			_ = conn.Close()
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"net"
 	"slices"
 	"testing"
 )
@@ -32,5 +33,29 @@ func TestEachTimeoutIsReportedOnce(t *testing.T) {
 	}
 	if len(m.losses.active) > 0 {
 		t.Error("a connection with nothing on its way is still watched")
+	}
+}
+
+type fakeConn struct {
+	net.Conn
+	fakeKernel
+	closed bool
+}
+
+func (c *fakeConn) Close() error {
+	c.closed = true
+	return nil
+}
+
+func TestOnlyAPeersStuckConnectionsAreReset(t *testing.T) {
+	m, stuck := new(Mux), fakeKernel{Delivery{Pending: true, Resent: 5, Stuck: 5}}
+	m.Timeouts()
+	reset, flowing, others := &fakeConn{fakeKernel: stuck}, &fakeConn{fakeKernel: fakeKernel{Delivery{Pending: true}}}, &fakeConn{fakeKernel: stuck}
+	m.losses.watch(reset, "peer")()
+	m.losses.watch(flowing, "peer")()
+	m.losses.watch(others, "other")()
+	m.ResetStuck("peer")
+	if got := m.Timeouts(); !reset.closed || flowing.closed || others.closed || !slices.Equal(got, []Timeout{{"other", 5}}) {
+		t.Errorf("closed: %t, %t, %t; timeouts: %v", reset.closed, flowing.closed, others.closed, got)
 	}
 }

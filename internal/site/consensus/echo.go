@@ -46,6 +46,7 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 		if gaps = echoGaps; !answers {
 			continue
 		}
+		began := time.Now()
 		timed, cancel := context.WithTimeout(ctx, callTimeout)
 		accepts := p.client.Accepts(timed, addr)
 		cancel()
@@ -59,7 +60,7 @@ func (p *peers) echo(ctx context.Context, addr string, w *watch) {
 		p.mu.Lock()
 		if w.echoAwaited = (time.Time{}); accepts {
 			w.link.pass()
-		} else {
+		} else if began.After(w.returned) {
 			w.link.raise()
 		}
 		p.mu.Unlock()

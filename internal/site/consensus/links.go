@@ -11,6 +11,10 @@ const (
 	burst, burstTime = 3, 2 * time.Second
 	// Any timeout leaves it shaky for shakyTime. That is no fault, but a congested network has many such links.
 	shakyTime = 10 * time.Second
+	// Timeouts within afterOutage of a node's return are still those of its outage.
+	afterOutage = time.Second
+	// A link that fails again within flapTime of its return comes and goes, and is not forgiven.
+	flapTime = 2 * leastProbation
 )
 
 // timeouts are the times of the latest on a link, newest first.
@@ -45,11 +49,28 @@ func (p *peers) noteTimeouts(news []rpc.Timeout) {
 	defer p.mu.Unlock()
 	for _, t := range news {
 		for addr, w := range p.watches {
-			if (t.Peer == addr || t.Peer == w.word().Name) && (w.up() || w.spokeLately()) && (w.timeouts.add() || t.Stuck > 0) {
+			if (t.Peer == addr || t.Peer == w.word().Name) && (w.up() || w.spokeLately()) && time.Since(w.returned) > afterOutage && (w.timeouts.add() || t.Stuck > 0) {
 				w.link.raise()
 			}
 		}
 	}
+}
+
+// noteReturn must be called before a word of the node at addr is noted. If that ends an outage, the packets that were lost
+// say nothing of the link as it is now, just as those to a machine that was off. The caller holds mu.
+func (p *peers) noteReturn(addr string, w *watch) {
+	last := w.answered
+	if w.called.After(last) {
+		last = w.called
+	}
+	if w.up() || w.word().Run == 0 || time.Since(last) < callTimeout {
+		return
+	}
+	if w.link.since.After(last) && last.Sub(w.returned) > flapTime {
+		w.link, w.timeouts = suspicion{}, timeouts{}
+	}
+	w.returned = time.Now()
+	p.mux.ResetStuck(addr, w.word().Name)
 }
 
 // suspects returns the names of the nodes that are present and to which the link is suspect, in order, and those for which that persists.

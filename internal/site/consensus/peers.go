@@ -81,7 +81,7 @@ type hello struct {
 	Fences bool `cbor:"Disowns,omitempty"`
 	// Latest is the highest format that it reads, and Format the one that its site has on.
 	Latest, Format version.Format
-	// Stopping says that it has closed its port, and only finishes its own requests. To the others it is down.
+	// Stopping says that it takes no new clients, and only finishes its own requests. To the others it is down.
 	Stopping bool `cbor:",omitempty"`
 	// Diskless says that it has no working disk for shards.
 	Diskless bool `cbor:",omitempty"`
@@ -103,6 +103,7 @@ var helloMethod = rpc.Method[hello, hello]{Path: "/consensus/hello", Allow: rpc.
 // leader to join, compares logs, and knows who is up.
 type peers struct {
 	client *rpc.Client
+	mux    *rpc.Mux
 	self   func() hello
 	news   signal // fires when a node appears, vanishes or changes its stage
 	gap    atomic.Int64
@@ -144,6 +145,8 @@ type watch struct {
 	link     suspicion
 	examine  chan struct{}
 	timeouts timeouts
+	// returned is when the node was last heard again after an outage.
+	returned time.Time
 }
 
 func (w *watch) late() bool { return !w.due.IsZero() && time.Now().After(w.due) }
@@ -151,7 +154,7 @@ func (w *watch) up() bool   { return w.last.Run != 0 && !w.failed && !w.late() }
 
 func newPeers(cfg *Config, self func() hello, fences func(self, other *hello) bool, a *activity) *peers {
 	return &peers{
-		client: cfg.Client, self: self, fences: fences, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
+		client: cfg.Client, mux: cfg.Mux, self: self, fences: fences, activity: a, lateAfter: cmp.Or(cfg.LateAfter, time.Second),
 		watches: map[string]*watch{}, visits: map[string]time.Time{}, old: map[uint64]oldMachine{}, echoPatience: echoPatience,
 	}
 }
@@ -212,6 +215,9 @@ func (p *peers) probe(ctx context.Context, addr string, w *watch) {
 		p.mu.Lock()
 		if old {
 			p.noteOld(h)
+		}
+		if err == nil {
+			p.noteReturn(addr, w)
 		}
 		w.successor, err = successor, p.weighEchoes(w, err)
 		news := w.failed != (err != nil) || err == nil && (w.noticed || w.last.differs(h))
@@ -360,6 +366,7 @@ func (p *peers) serveHello(_ context.Context, h *hello) (*hello, error) {
 		p.news.fire()
 		return &self, nil
 	}
+	p.noteReturn(h.Addr, w)
 	w.said, w.called = *h, time.Now()
 	if w.last.differs(h) {
 		wait.Wake(w.again)

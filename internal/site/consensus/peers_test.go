@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/rpc"
 )
 
 func TestANodeIsDownWhileItsProbeIsOverdue(t *testing.T) {
@@ -33,6 +35,25 @@ func TestAFollowersClockGoesByWhatProbesSayOfItsLeader(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("%s: 16 beats made %d ticks, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyTheLossesOfOneWholeOutageAreForgiven(t *testing.T) {
+	ago := func(seconds time.Duration) time.Time { return time.Now().Add(-seconds * time.Second) }
+	for name, c := range map[string]struct {
+		answered, suspected, returned time.Time
+		forgiven                      bool
+	}{
+		"an outage":                    {ago(12), ago(11), time.Time{}, true},
+		"the second in a minute":       {ago(12), ago(11), ago(40), true},
+		"a link that comes and goes":   {ago(12), ago(11), ago(14), false},
+		"one that was suspect before":  {ago(12), ago(20), time.Time{}, false},
+		"one that loses a few packets": {ago(2), ago(1), time.Time{}, false},
+	} {
+		w := &watch{last: hello{Run: 1}, failed: true, answered: c.answered, returned: c.returned, link: suspicion{raised: true, since: c.suspected}}
+		if (&peers{mux: new(rpc.Mux)}).noteReturn("a", w); w.link.raised == c.forgiven {
+			t.Errorf("%s: the link is suspect: %t", name, w.link.raised)
 		}
 	}
 }
