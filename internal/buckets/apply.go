@@ -134,7 +134,7 @@ func (s *Store) submit(ctx context.Context, id bucket.ID, at position, orders []
 	} else if err := s.sending.share(ctx, id, c, weight(orders), maxWeight, func(calls []*call) {
 		ctx, cancel := context.WithTimeout(s.life, patience) // A client that leaves must not fail the others.
 		defer cancel()
-		s.send(ctx, id, calls)
+		s.send(s.unlessStranded(ctx), id, calls)
 	}); err != nil {
 		return nil, content.Explain(err)
 	}
@@ -195,6 +195,7 @@ func (s *Store) send(ctx context.Context, id bucket.ID, calls []*call) {
 		s.send(ctx, id, calls[half:])
 		return
 	}
+	err = s3err.OrCause(ctx, err)
 	for _, c := range calls {
 		if c.err = err; err == nil {
 			c.answers, answers = answers[:len(c.orders)], answers[len(c.orders):]

@@ -89,6 +89,7 @@ type arrivalKey struct{}
 
 // Expect implements bucket.Expecter. The leader is asked while the request's bytes are still being stored.
 func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context.Context, arrived func()) {
+	ctx = s.unlessStranded(ctx)
 	a := &arrival{answered: make(chan struct{})}
 	a.ask = sync.OnceFunc(func() {
 		go func() {

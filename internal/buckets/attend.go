@@ -53,6 +53,16 @@ func (s *Store) isLate(req *request) bool {
 	return req.Leeway > 0 && t != nil && t.ctx.Err() == nil && (req.Seen.Term != t.id || time.Since(t.began) > req.Seen.After+req.Leeway)
 }
 
+// unlessStranded returns a context that ends with ctx, which must end, or with a 503 once other nodes can serve and this one can't.
+// A write that ends so is one that its client has given up: it is withdrawn if there is still time, and else judged by its position.
+func (s *Store) unlessStranded(ctx context.Context) context.Context {
+	ctx, refuse := context.WithCancelCause(ctx)
+	s.Group.OnceStranded(ctx, func(why string) {
+		refuse(s3err.Rebuilding.Withf("This node cannot serve, so try another: %s", why))
+	})
+	return ctx
+}
+
 // hasLeft reports whether a call's client no longer waits for it.
 func (c *call) hasLeft() bool {
 	return rpc.HasLeft(c.client) || c.position.Number == 0 && !c.queued.IsZero() && time.Since(c.queued) > longestWait

@@ -116,7 +116,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, raw *http.Request) {
 		r.conn.start()
 		return
 	}
-	answer, known := errors.AsType[*s3err.Error](err)
+	answer, known := errors.AsType[*s3err.Error](s3err.OrCause(r.ctx, err))
 	if !known {
 		answer = s3err.InternalError
 		if r.ctx.Err() == nil {

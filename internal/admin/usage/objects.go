@@ -85,10 +85,28 @@ func (s *Service) ChargeObject(ctx context.Context, host, kind string, size int6
 	if failure != nil { // The rest of it has reused nothing.
 		o.Size = min(o.Size, o.Added)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin) // Hanging up must not save a client the charge.
-	defer cancel()
-	_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o)
-	return cmp.Or(failure, err)
+	return cmp.Or(failure, s.chargeStored(ctx, o))
+}
+
+// chargeStored outlasts ctx, since hanging up must not save a client the charge.
+// A node without a leader goes on with it in the background, so that its client hears that it must go elsewhere.
+func (s *Service) chargeStored(ctx context.Context, o *object) error {
+	charged := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawWithin)
+		defer cancel()
+		_, err := consensus.CallLeader(ctx, s.Group, s.Client, objectMethod, o)
+		charged <- err
+	}()
+	select {
+	case err := <-charged:
+		return err
+	case <-ctx.Done():
+	}
+	if _, led := s.Group.Leader(); !led {
+		return rpc.Errorf(rpc.Unavailable, "the site has no leader: %w", ctx.Err())
+	}
+	return <-charged
 }
 
 // ChargeRecords counts the bytes that some changes add to a bucket's own lists. If the optional

@@ -22,6 +22,8 @@ const (
 	lagEvery = 100 * time.Millisecond
 	// deputyPatience is the time that another node has to accept a connection.
 	deputyPatience = 3 * time.Second
+	// silentLooks is how often in a row a deputy must be found silent, which it is only a second after its last answer.
+	silentLooks = 10
 )
 
 func isRelayed(ctx context.Context) bool { return rpc.Caller(ctx).Role == trust.Node }
@@ -68,13 +70,32 @@ func (c attended) Write(p []byte) (int, error) {
 func (c Config) dialDeputy(ctx context.Context) net.Conn {
 	deputies := c.deputies()
 	for _, i := range rand.Perm(len(deputies)) {
+		deputy := deputies[i]
+		if !c.Group.Up(deputy.ID) {
+			continue
+		}
 		dialing, cancel := context.WithTimeout(ctx, deputyPatience)
-		to, err := c.Client.DialGuest(dialing, deputies[i].Addr)
+		dialing, stop := wait.Unless(dialing, lagEvery, func() bool { return !c.Group.Up(deputy.ID) })
+		to, err := c.Client.DialGuest(dialing, deputy.Addr)
+		stop()
 		if cancel(); err == nil {
+			go c.closeIfSilent(ctx, deputy, to)
 			return to
 		}
 	}
 	return nil
+}
+
+// closeIfSilent ends a relay whose deputy has stopped answering, until the request ends. One that is stopping still finishes it.
+func (c Config) closeIfSilent(ctx context.Context, deputy consensus.Member, to net.Conn) {
+	for looks := 0; wait.Sleep(ctx, lagEvery); {
+		if !c.Group.Silent(deputy) {
+			looks = 0
+		} else if looks++; looks == silentLooks {
+			_ = to.Close()
+			return
+		}
+	}
 }
 
 // deputies returns the other nodes that may be given work.

@@ -56,6 +56,7 @@ type Expecter interface {
 	// Expect returns the context for a request that may change a bucket. Call arrived once the client has sent all of it.
 	// Otherwise the request counts as arriving with its change.
 	// The key is that of the object which it changes, or empty. The caller ends ctx when the request has ended.
+	// The store may end the returned context early, with the client's answer as its cause.
 	Expect(ctx context.Context, id ID, key string) (_ context.Context, arrived func())
 }
 

@@ -2,6 +2,8 @@
 package s3err
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 )
@@ -81,3 +83,11 @@ var (
 	TooManyBuckets                    = &Error{http.StatusBadRequest, "TooManyBuckets", "An owner has at most 1,000 buckets."}
 	XAmzContentSHA256Mismatch         = &Error{http.StatusBadRequest, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256."}
 )
+
+// OrCause returns err, unless it is not nil and ctx has ended with an Error as its cause, which then explains it.
+func OrCause(ctx context.Context, err error) error {
+	if cause, ok := errors.AsType[*Error](context.Cause(ctx)); ok && err != nil {
+		return cause
+	}
+	return err
+}

@@ -94,3 +94,11 @@ func (g *Group) InReach() (addrs []string) {
 	}
 	return addrs
 }
+
+// Silent reports whether a probe of m has gone unanswered. Unlike one that refuses connections, it may end none of its own.
+func (g *Group) Silent(m Member) bool {
+	g.peers.mu.RLock()
+	defer g.peers.mu.RUnlock()
+	w := g.peers.watches[m.Addr]
+	return w != nil && w.late()
+}
