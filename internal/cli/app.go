@@ -58,6 +58,7 @@ func (a *app) close() {
 	}
 	for _, site := range a.opened {
 		failover.RememberNodes(a.loaded, site)
+		failover.RememberFailedNodes(a.loaded, site)
 	}
 	for _, c := range a.clients {
 		c.Close()
@@ -129,6 +130,9 @@ func (a *app) sitesBut(later func(config.Site) bool) ([]*client.Site, error) {
 		sites[i] = a.connect(site)
 		sites[i].Fallbacks = slices.Clip(sites[i+1:])
 	}
+	for i, site := range sites {
+		site.Others = slices.Concat(sites[i+1:], sites[:i])
+	}
 	last := sites[len(sites)-1]
 	last.Timing = last.Timing.LastResort()
 	return sites, nil
@@ -160,6 +164,7 @@ func (a *app) connect(to config.Site) *client.Site {
 	}
 	c := rpc.NewClient(a.loaded.Credentials, rpc.Options{Site: to.Name, Purpose: a.purpose})
 	site := client.New(to.Name, c, failover.KnownNodes(a.loaded, to))
+	site.Avoid(failover.FailedNodes(a.loaded, to.Name))
 	a.clients, a.opened = append(a.clients, c), append(a.opened, site)
 	return site
 }

@@ -14,6 +14,8 @@ type contact struct {
 	heard atomic.Int64
 	// roundTrip is the quickest that a connection has been accepted.
 	roundTrip atomic.Int64
+	// lastAccepted is when one last was, as heard is.
+	lastAccepted atomic.Int64
 	// mtu is that of the last connection's path, or zero.
 	mtu atomic.Uint32
 }
@@ -48,8 +50,15 @@ func (c *Client) LargestPacket(addr string) int {
 
 // Heard returns when bytes last arrived from addr on any connection, or zero if
 // none ever have. During a call a node that runs is heard at every Heartbeat.
-func (c *Client) Heard(addr string) time.Time {
-	if since := c.contact(addr).heard.Load(); since > 0 {
+func (c *Client) Heard(addr string) time.Time { return c.timeOf(&c.contact(addr).heard) }
+
+// Accepted returns when addr last accepted a connection, or zero if it never has. A paused node's kernel does.
+func (c *Client) Accepted(addr string) time.Time { return c.timeOf(&c.contact(addr).lastAccepted) }
+
+func (c *Client) stamp(at *atomic.Int64) { at.Store(int64(time.Since(c.made)) + 1) }
+
+func (c *Client) timeOf(at *atomic.Int64) time.Time {
+	if since := at.Load(); since > 0 {
 		return c.made.Add(time.Duration(since))
 	}
 	return time.Time{}
@@ -74,6 +83,8 @@ func (c *Client) Received(from ...string) (last time.Time) {
 
 // Trace follows one call. Its functions must not block.
 type Trace struct {
+	// Sent, if set, is called when the request goes onto a connection whose handshake has ended. A node that runs is then heard, however busy.
+	Sent func()
 	// Received is called when the node has the whole of a large request, with how long its
 	// bytes took. On a quick line that leaves out the time for which the node kept the call waiting.
 	// rate is the line's bytes a second by the kernel's measure, or zero.

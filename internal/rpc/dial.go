@@ -63,7 +63,7 @@ func (c *Client) handshake(ctx context.Context, addr string, tcp net.Conn) (*con
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	contact := c.contact(addr)
-	s := &socket{Conn: direct(tcp), onRead: func() { contact.heard.Store(int64(time.Since(c.made)) + 1) }}
+	s := &socket{Conn: direct(tcp), onRead: func() { c.stamp(&contact.heard) }}
 	s.patient = c.options.Quiet || c.options.Local != nil && !c.options.WAN
 	if c.options.WAN {
 		s.onWrite = govern(tcp, false)
@@ -141,6 +141,7 @@ func (c *Client) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 			took = min(took, least)
 		}
 		c.contact(addr).accepted(took)
+		c.stamp(&c.contact(addr).lastAccepted)
 		c.contact(addr).mtu.Store(deliveryOf(tcp).MTU)
 		c.connected.Store(true)
 	}

@@ -39,6 +39,9 @@ func (c *pooled) call(ctx context.Context, path string, request message, room ro
 		c.interrupted <- struct{}{}
 	})
 	trace := traceOf(ctx)
+	if trace != nil && trace.Sent != nil {
+		trace.Sent()
+	}
 	sent := c.send(path, request, trace)
 	answer, reports, err := c.awaitAnswer(trace, ctx.Err)
 	switch {

@@ -16,6 +16,8 @@ type attempt struct {
 	withdraw context.CancelFunc
 	// delivered says that the node has the whole of a large request, and unready what its last heartbeat said.
 	delivered, unready atomic.Bool
+	// sent says that the request is on a connection, and not waiting for a handshake.
+	sent atomic.Bool
 	// beaten says that a heartbeat has come. None does while the start of the request is being lost.
 	beaten atomic.Bool
 	// stalled belongs to the call's goroutine.
@@ -72,6 +74,7 @@ func (a *attempt) run(ctx context.Context) {
 
 func (a *attempt) trace() *rpc.Trace {
 	return &rpc.Trace{
+		Sent:      func() { a.sent.Store(true) },
 		Heartbeat: func(ready bool) { a.unready.Store(!ready); a.beaten.Store(true) },
 		Received: func(took time.Duration, rate uint64) {
 			a.call.site.noteRate(rate)

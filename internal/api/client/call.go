@@ -106,8 +106,17 @@ func (c *call) run(ctx context.Context) (any, error) {
 	bypassed := c.site.raceFallbacks(ctx)
 	next := time.NewTimer(0)
 	defer next.Stop()
+	var look <-chan time.Time
 	for {
+		if look == nil && !c.trouble.IsZero() && len(c.site.Others) > 0 {
+			look = time.After(c.site.Timing.Check)
+		}
 		select {
+		case <-look:
+			if err := c.site.silent(); err != nil {
+				return nil, c.site.unreachable(err)
+			}
+			look = nil
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-bypassed:
@@ -236,6 +245,7 @@ func (c *call) setback(e event) time.Duration {
 		c.trouble, limit = time.Time{}, busyPause
 	} else {
 		c.site.suspect(n, e.ended)
+		c.site.noteUnanswered(e.attempt.began, !e.ended && e.attempt.sent.Load())
 		if c.trouble.IsZero() {
 			c.trouble = time.Now()
 		}

@@ -44,6 +44,8 @@ type Timing struct {
 	// Outage is how long to try one whose nodes say that they can't serve, or have
 	// all gone. It covers an election.
 	Outage time.Duration
+	// Silence is how long to try one from which nothing comes, while another site answers.
+	Silence time.Duration
 	// Patience is how long to try any other, which covers a restart or a crowd.
 	Patience time.Duration
 }
@@ -52,7 +54,7 @@ type Timing struct {
 func DefaultTiming() Timing {
 	return Timing{
 		Check: 100 * time.Millisecond, Stall: time.Second, Avoid: 2 * time.Second,
-		FirstContact: 5 * time.Second, Outage: 4 * time.Second, Patience: 30 * time.Second,
+		FirstContact: 5 * time.Second, Outage: 4 * time.Second, Silence: 6 * time.Second, Patience: 30 * time.Second,
 	}
 }
 
@@ -72,6 +74,8 @@ type Site struct {
 	// Fallbacks may be set before the first call. They are the sites that the caller would try
 	// next. If one of them accepts connections while this one does not, calls fail early.
 	Fallbacks []*Site
+	// Others may be set before the first call. They are all the caller's other sites, of which one must answer before this one counts as silent.
+	Others []*Site
 
 	rpc *rpc.Client
 	// unsettled has the addresses that gave no answer to a change which another node has answered.
@@ -90,9 +94,13 @@ type Site struct {
 	answered bool
 	// lastReady is when a node last served a call or said that it could.
 	lastReady time.Time
+	// lastAsked is when a node was last pinged on behalf of another site.
+	lastAsked time.Time
 	// lag is the longest that a node has lately been silent and then gone on, and lagSeen is when.
 	lag     time.Duration
 	lagSeen time.Time
+	// quiet is the latest time in which calls went unanswered.
+	quiet quiet
 	// rate is the highest at which a large request has crossed the line, of so many.
 	rate     uint64
 	measured int
@@ -191,6 +199,29 @@ func (s *Site) SetLive(addrs []string) {
 	}
 }
 
+// Avoided returns the nodes that have let the client down. That says something of them only if another has served it.
+func (s *Site) Avoided() (addrs []string, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.nodes {
+		if !n.failed.IsZero() {
+			addrs = append(addrs, n.addr)
+		}
+	}
+	return addrs, !s.lastReady.IsZero() && len(addrs) < len(s.nodes)
+}
+
+// Avoid makes some nodes the last choice until they answer a ping, which the first call sends.
+func (s *Site) Avoid(addrs []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.nodes {
+		if slices.Contains(addrs, n.addr) {
+			n.failed = time.Now().Add(-2 * s.Timing.Avoid)
+		}
+	}
+}
+
 // pick returns the best node that is not busy, or nil, and counts a call on
 // it. Of the healthy nodes the preferred is best, and then the least loaded. After them comes the one that failed longest ago.
 func (s *Site) pick(preferred string, busy func(*node) bool) *node {
@@ -270,10 +301,15 @@ func (s *Site) stall(n *node) time.Duration {
 			limit = min(5*limit, s.Timing.Patience)
 		}
 	}
+	return limit + s.allowance() + 4*s.rpc.RoundTrip(n.addr)
+}
+
+// allowance returns the extra patience that silences which passed have earned. The caller holds s.mu.
+func (s *Site) allowance() time.Duration {
 	if time.Since(s.lagSeen) < lagMemory {
-		limit += 2 * s.lag
+		return 2 * s.lag
 	}
-	return limit + 4*s.rpc.RoundTrip(n.addr)
+	return 0
 }
 
 // noteSilence notes that a node went on with a call after that long without a sign of life.
@@ -302,8 +338,7 @@ func (s *Site) suspect(n *node, failed bool) {
 }
 
 // hopeless reports whether a call that has been in trouble for so long should
-// end, and why: what a node says is wrong, or else the call's last failure. Silence
-// alone gets the full Patience, since a site that is only crowded is silent too.
+// end, and why: what a node says is wrong, or else the call's last failure.
 func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -323,13 +358,16 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
+	if s.takesNoConnection() && problem == nil && s.answered && !refusesConnections(last) {
+		problem = s.quiet.reason(false)
+	}
 	switch {
 	case anyGone || !s.rpc.Connected():
 		problem = cmp.Or(problem, last)
 	case problem == nil:
 		problem = fmt.Errorf("%w; %w", last, ErrCrowded)
 	default:
-		problem = fmt.Errorf("%w%.0w", problem, ErrCrowded) // It is worth another try, but the node's own reason needs no guess beside it.
+		problem = fmt.Errorf("%w%.0w", problem, ErrCrowded) // It is worth another try, but a known reason needs no guess beside it.
 	}
 	return trouble > limit, problem
 }

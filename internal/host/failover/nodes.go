@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api/client"
 	"github.com/meshvault/meshvault/internal/config"
@@ -48,6 +49,26 @@ func RememberNodes(profile *config.Profile, site *client.Site) {
 	live, known := site.Live(), KnownNodes(profile, listed[0])
 	if slices.ContainsFunc(live, func(addr string) bool { return !slices.Contains(known, addr) }) {
 		remember(memoryFile(profile, "nodes", site.Name), strings.Join(live, "\n"))
+	}
+}
+
+// failureMemory is how long later commands avoid a node that let one down, unless it answers their pings.
+const failureMemory = time.Hour
+
+// FailedNodes returns the nodes of a site that have lately let a command down.
+func FailedNodes(profile *config.Profile, site string) []string {
+	path := memoryFile(profile, "failed", site)
+	if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()).Abs() > failureMemory {
+		return nil
+	}
+	text, _ := os.ReadFile(path)
+	return strings.Fields(string(text))
+}
+
+// RememberFailedNodes notes the nodes that this command has come to avoid, so that a silent one costs the host one delay.
+func RememberFailedNodes(profile *config.Profile, site *client.Site) {
+	if failed, known := site.Avoided(); known && !slices.Equal(failed, FailedNodes(profile, site.Name)) {
+		remember(memoryFile(profile, "failed", site.Name), strings.Join(failed, "\n"))
 	}
 }
 

@@ -26,7 +26,7 @@ func TestTheNetworkInMemoryBehavesAsTCP(t *testing.T) {
 		check(t, err)
 		_, err = m.Listen(t.Context(), addr)
 		expect("a second listener", err, syscall.EADDRINUSE)
-		client, err := m.dial(t.Context(), "tcp", addr)
+		client, err := m.Dial(t.Context(), "tcp", addr)
 		check(t, err)
 		server, err := listener.Accept()
 		check(t, err)
@@ -47,11 +47,11 @@ func TestTheNetworkInMemoryBehavesAsTCP(t *testing.T) {
 		_, err = client.Read(make([]byte, 1))
 		expect("a read after Close", err, net.ErrClosed)
 
-		unaccepted, err := m.dial(t.Context(), "tcp", addr)
+		unaccepted, err := m.Dial(t.Context(), "tcp", addr)
 		check(t, errors.Join(err, listener.Close()))
 		_, err = unaccepted.Read(make([]byte, 1))
 		expect("a connection that was never accepted", err, io.EOF)
-		_, err = m.dial(t.Context(), "tcp", addr)
+		_, err = m.Dial(t.Context(), "tcp", addr)
 		expect("a closed port", err, syscall.ECONNREFUSED)
 	})
 }

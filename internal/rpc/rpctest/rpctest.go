@@ -26,8 +26,8 @@ type Mesh struct {
 	ip string
 	// ports counts those that it has tried.
 	ports atomic.Int32
-	// dial is nil on loopback.
-	dial rpc.Dialer
+	// Dial is nil on loopback.
+	Dial rpc.Dialer
 	// Listen opens an address on the mesh's network.
 	Listen func(ctx context.Context, addr string) (net.Listener, error)
 }
@@ -45,7 +45,7 @@ func NewMesh(tb testing.TB) *Mesh {
 func NewMemoryMesh(tb testing.TB) *Mesh {
 	tb.Helper()
 	m, n := NewMesh(tb), &network{listeners: map[string]*listener{}}
-	m.Listen, m.dial = n.listen, n.dial
+	m.Listen, m.Dial = n.listen, n.dial
 	return m
 }
 
@@ -98,7 +98,7 @@ func (m *Mesh) Issue(id trust.Identity) *trust.Credentials {
 
 // Client returns a client for the given credentials.
 func (m *Mesh) Client(creds *trust.Credentials, options rpc.Options) *rpc.Client {
-	options.Dial = m.dial
+	options.Dial = m.Dial
 	client := rpc.NewClient(creds, options)
 	m.tb.Cleanup(client.Close)
 	return client
@@ -156,7 +156,7 @@ func (s *Server) start(listener net.Listener) {
 	s.mesh.tb.Helper()
 	s.Addr = listener.Addr().String()
 	s.Mux = rpc.NewMux(s.Creds, s.Addr, nil)
-	s.Mux.Dial = s.mesh.dial
+	s.Mux.Dial = s.mesh.Dial
 	s.Client = s.mesh.Client(s.Creds, rpc.Options{Site: s.Creds.Identity().Site, Local: s.Mux})
 	s.stop = serve(s.mesh.tb, s.Mux, listener)
 }
