@@ -18,7 +18,7 @@ I had guessed 0.06 ms for a poll. A profile showed 43% of the node's time in loo
 That and the longer hold were measured only together, at 5.6%. By the profile, the first saves 19% and the second half of the rest.
 
 Without heartbeats, the hold is also how long an agent takes to notice a paused node. So the node chooses it: 10 s up to 800 agents, and 45 s from 3,600. A node that is killed or has lost its leader sends its agents away at once, or after 5 s.
-A requested run therefore starts within 10 s only if the agent's node is not paused.
+A requested run therefore starts within 10 s only if the agent's node is not paused. [A heartbeat every two seconds](failed-nodes-and-clients.md#agents) has since ended that.
 
 ## Reconnecting
 

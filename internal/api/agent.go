@@ -12,9 +12,9 @@ import (
 var Poll = rpc.Method[PollRequest, PollResponse]{Path: "/v1/agent/poll", Allow: rpc.Hosts, MaxBytes: 512 << 10, Parks: true}
 
 const (
-	// ShortestPoll is the least that a node has an idle agent wait for, which is also how long the agent may take to notice that the node has paused.
+	// ShortestPoll is the least that a node has an idle agent wait for.
 	ShortestPoll = 10 * time.Second
-	// LongestPoll is the most, at a node with thousands of agents. Even then a change gets past a paused node in a minute.
+	// LongestPoll is the most, at a node with thousands of agents.
 	LongestPoll = 45 * time.Second
 	// AskLife is how long a request to run a job waits for an agent.
 	AskLife = 30 * time.Second

@@ -32,7 +32,7 @@ type Method[Req, Resp any] struct {
 	// Prompt calls never wait their turn. They must be small and return at once.
 	Prompt bool
 	// Parks says that the handler may wait long for news, and needs next to no memory meanwhile. The call
-	// then has no turn and gets no heartbeats, so its caller must set a deadline, and its handler a bound on such calls.
+	// then has no turn and only a ParkedHeartbeat, and its handler must set a bound on such calls.
 	Parks bool
 	// Borrows says that nothing refers to a request's bulk once the handler has
 	// returned, so its Memory can be used again.

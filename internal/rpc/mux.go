@@ -313,7 +313,7 @@ func (m *Mux) admitAndServe(ctx context.Context, r *route, c call, outcome *Outc
 		return err
 	}
 	if s, framed := c.stream.(*session); framed && r.parks {
-		s.setWorking(false)
+		s.park()
 		t.leave(0)
 	}
 	reply, err := m.serve(ctx, r, body, memory, &sent)

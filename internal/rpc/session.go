@@ -14,6 +14,8 @@ const (
 	// Nodes probe each other anyway, and get one only to show whether they have hung up.
 	Heartbeat     = 250 * time.Millisecond
 	nodeHeartbeat = time.Second
+	// ParkedHeartbeat is Heartbeat for a call that Parks, of which a node may have thousands.
+	ParkedHeartbeat = 2 * time.Second
 
 	// LargeRequest is the least size for which Trace.Received is called.
 	LargeRequest = 64 << 10
@@ -51,6 +53,7 @@ type session struct {
 	mu       sync.Mutex // keeps a heartbeat from following the answer
 	pulse    *time.Timer
 	working  bool
+	parked   bool
 }
 
 func (m *Mux) serveFrames(ctx context.Context, c *acceptedConn) {
@@ -160,12 +163,20 @@ func (s *session) timeTransfer(began time.Time, size int64) {
 func (s *session) setWorking(working bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.working = working
+	s.working, s.parked = working, false
 	if working {
 		s.pulse.Reset(s.interval)
 	} else {
 		s.pulse.Stop()
 	}
+}
+
+// park slows the heartbeats of the present call.
+func (s *session) park() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.parked = true
+	s.pulse.Reset(ParkedHeartbeat)
 }
 
 // beat sends a heartbeat. Nothing reads the connection during a call, so this
@@ -182,7 +193,9 @@ func (s *session) beat() {
 	}
 	if s.conn.writeFrame(kind, "", nil) != nil {
 		s.hangUp()
-		return
+	} else if s.parked {
+		s.pulse.Reset(ParkedHeartbeat)
+	} else {
+		s.pulse.Reset(s.interval)
 	}
-	s.pulse.Reset(s.interval)
 }

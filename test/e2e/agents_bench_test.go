@@ -125,6 +125,15 @@ func BenchmarkAgents(b *testing.B) {
 	timed("s/runs", func() { w.runs(site) })
 	timed("s/report", func() { w.run(site, "report") })
 
+	timed("s/runs-beside-a-paused-node", func() {
+		paused := w.leader(site)
+		paused.Pause()
+		defer paused.Resume()
+		w.run(site, "job", "run", "files", "--host", "web-*")
+		reached(&runs, 1+n)
+	})
+	w.heal(site)
+
 	// While a site has no leader, each agent keeps a connection to each node, and this process has all their descriptors.
 	var descriptors unix.Rlimit
 	w.check(unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors))

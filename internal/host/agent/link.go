@@ -25,6 +25,8 @@ const (
 	nextNodeAfter, firstNodes = 2 * time.Second, 3
 	// crowdPatience covers a handshake behind a whole fleet's. pollPatience is how late an answer may be afterwards.
 	crowdPatience, pollPatience = 30 * time.Second, 5 * time.Second
+	// silencePatience is how long a node that has a poll may send nothing. It lets a heartbeat be three seconds late.
+	silencePatience = rpc.ParkedHeartbeat + 3*time.Second
 	// crowdPause is how much longer a node that has accepted the connection is waited for, before another of its site is tried.
 	crowdPause = 12 * time.Second
 	// progressEvery is how often a site hears of a job that is running.
@@ -53,6 +55,8 @@ type link struct {
 type node struct {
 	site, addr string
 	client     *rpc.Client
+	// unanswered is when the first poll began since the node was last heard.
+	unanswered time.Time
 }
 
 func (l *link) close() {
@@ -83,7 +87,7 @@ func (a *agent) keepInTouch(ctx context.Context, tried func()) {
 			a.Printf("no site answers, so the jobs go on as they are: %v", err)
 		}
 		if err != nil {
-			wait.Sleep(ctx, rand.N(max(2*rest, a.link.hold/5))) // The hold grows with the crowd that has lost its node too.
+			wait.Sleep(ctx, rand.N(max(2*rest, a.link.hold/10))) // The hold grows with the crowd that has lost its node too.
 			rest = min(2*rest, longestRest)
 		}
 	}
@@ -178,7 +182,7 @@ func (a *agent) candidates(profile *config.Profile, last *node) ([]*node, error)
 			slices.Reverse(addrs)
 		}
 		for turn, addr := range addrs {
-			if n := (&node{site.Name, addr, l.clients[site.Name]}); turn < firstNodes {
+			if n := (&node{site: site.Name, addr: addr, client: l.clients[site.Name]}); turn < firstNodes {
 				first = append(first, n)
 			} else {
 				rest = append(rest, n)
@@ -188,7 +192,10 @@ func (a *agent) candidates(profile *config.Profile, last *node) ([]*node, error)
 	return slices.Concat(first, rest), nil
 }
 
-var errNews = errors.New("the agent has something new to say")
+var (
+	errNews   = errors.New("the agent has something new to say")
+	errSilent = errors.New("the node has stopped answering")
+)
 
 func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
 	for time.Now().Before(until) && wait.Sleep(ctx, leastPoll) {
@@ -209,26 +216,34 @@ func (a *agent) pollUntil(ctx context.Context, until time.Time) error {
 
 // poll fails with errNews if the request is out of date before the node has answered.
 func (a *agent) poll(ctx context.Context, req *api.PollRequest) (*api.PollResponse, error) {
-	deadline := time.Now().Add(req.Hold + pollPatience)
-	if heard := a.link.node.client.Heard(a.link.node.addr).Add(a.link.hold + 2*pollPatience); heard.Before(deadline) {
-		deadline = heard // Otherwise an agent that always has news would never notice a paused node.
-	}
-	ctx, stop := context.WithDeadline(ctx, deadline)
+	ctx, stop := context.WithTimeout(ctx, req.Hold+pollPatience)
 	defer stop()
 	ctx, interrupt := context.WithCancelCause(ctx)
+	// Silence counts across polls, or an agent that always has news would never notice a paused node.
+	n := a.link.node
+	if !n.unanswered.After(n.client.Heard(n.addr)) {
+		n.unanswered = time.Now()
+	}
 	listened := make(chan struct{})
 	go func() {
 		defer close(listened)
-		select {
-		case <-a.tell:
-			interrupt(errNews)
-		case <-ctx.Done():
+		for ctx.Err() == nil {
+			left := silencePatience - min(time.Since(n.unanswered), time.Since(n.client.Heard(n.addr)))
+			if left <= 0 {
+				interrupt(errSilent)
+			}
+			select {
+			case <-a.tell:
+				interrupt(errNews)
+			case <-time.After(left):
+			case <-ctx.Done():
+			}
 		}
 	}()
-	resp, err := api.Poll.Call(ctx, a.link.node.client, a.link.node.addr, req)
+	resp, err := api.Poll.Call(ctx, n.client, n.addr, req)
 	interrupt(nil)
-	if <-listened; err != nil && errors.Is(context.Cause(ctx), errNews) {
-		return nil, errNews
+	if <-listened; err != nil && (errors.Is(context.Cause(ctx), errNews) || errors.Is(context.Cause(ctx), errSilent)) {
+		return nil, context.Cause(ctx)
 	}
 	return resp, err
 }
