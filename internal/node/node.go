@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,6 +97,8 @@ type node struct {
 	group   *consensus.Group
 	// mapDamage is shard.Store.MapDamage.
 	mapDamage <-chan error
+	// balancerChecked is when a balancer last asked for its health, or nil.
+	balancerChecked atomic.Pointer[time.Time]
 
 	loops   []func(context.Context)
 	closers []func() error

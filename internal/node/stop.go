@@ -13,6 +13,9 @@ const (
 	resignTimeout = 300 * time.Millisecond
 	// drainTimeout bounds how long a stopping node goes on with S3 requests and downloads. systemd waits for 90 s.
 	drainTimeout = time.Minute
+	// A node that a balancer has checked within balancerMemory keeps its port open for up to openTimeout of that, so that the balancer
+	// lets it finish. The rest is for clients that dial the node itself, and would never stop coming.
+	balancerMemory, openTimeout = 5 * time.Second, 50 * time.Second
 	// leaveTimeout bounds how long a stopping node tries to tell another where its log ends.
 	leaveTimeout = 3 * time.Second
 )
@@ -32,6 +35,11 @@ func (n *node) handOver(ctx context.Context) {
 			}
 		}
 	})
+	if checked := n.balancerChecked.Load(); checked != nil && time.Since(*checked) < balancerMemory {
+		open, shut := context.WithTimeout(draining, openTimeout)
+		defer shut()
+		n.mux.DrainOpen(open)
+	}
 	n.mux.Drain(draining)
 }
 

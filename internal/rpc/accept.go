@@ -33,7 +33,9 @@ const (
 type acceptor struct {
 	mux   *Mux
 	serve func(*acceptedConn)
-	turns chan struct{} // holds an element for each handshake that is being computed
+	// turns holds an element for each handshake that is being computed. HTTP clients have
+	// their own, or a balancer would take a node for dead while it greets a crowd of hosts.
+	turns, httpTurns chan struct{}
 	// maxUnknown leaves the node half of its file descriptors.
 	maxUnknown int
 
@@ -76,7 +78,7 @@ func (c *acceptedConn) moveTo(holder trust.Fingerprint, limit int) {
 
 func newAcceptor(m *Mux, serve func(*acceptedConn)) *acceptor {
 	return &acceptor{
-		mux: m, serve: serve, turns: make(chan struct{}, handshakesAtOnce),
+		mux: m, serve: serve, turns: make(chan struct{}, handshakesAtOnce), httpTurns: make(chan struct{}, handshakesAtOnce),
 		maxUnknown: min(maxUnknown, descriptorLimit()/2), conns: map[trust.Fingerprint]*list.List{},
 	}
 }
@@ -127,10 +129,10 @@ func (a *acceptor) handshake(ctx context.Context, s *socket) (*acceptedConn, err
 	defer cancel()
 
 	// The turn lasts from when the peer's hello is whole until the answer is ready.
-	hasTurn := false
+	hasTurn, turns := false, a.turns
 	endTurn := func() {
 		if hasTurn {
-			<-a.turns
+			<-turns
 			hasTurn = false
 		}
 	}
@@ -138,8 +140,11 @@ func (a *acceptor) handshake(ctx context.Context, s *socket) (*acceptedConn, err
 	config := a.mux.creds.ServerTLS()
 	config.NextProtos = []string{frameProtocol, multiplexProtocol, "http/1.1"}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !isOwn(hello) {
+			turns = a.httpTurns
+		}
 		select {
-		case a.turns <- struct{}{}:
+		case turns <- struct{}{}:
 			hasTurn = true
 			a.mux.welcomeGuest(config, hello)
 			return config, nil

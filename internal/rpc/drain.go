@@ -15,8 +15,9 @@ const idleLinger = 4 * time.Second
 
 // drain watches all that may bring an HTTP request.
 type drain struct {
-	begun context.Context
-	begin context.CancelFunc
+	// begun ends when connections stop being kept alive, and shut when the port is to close.
+	begun, shut     context.Context
+	begin, shutPort context.CancelFunc
 
 	mu sync.Mutex
 	// open has each connection from when it is accepted until it ends or turns out to carry calls. Nil stands for the port.
@@ -31,6 +32,7 @@ type activity struct {
 func newDrain() *drain {
 	d := &drain{open: map[*socket]activity{}}
 	d.begun, d.begin = context.WithCancel(context.Background())
+	d.shut, d.shutPort = context.WithCancel(context.Background())
 	return d
 }
 
@@ -46,8 +48,8 @@ func (d *drain) watch(c *socket, state http.ConnState) {
 func (d *drain) quiet() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, a := range d.open {
-		if a.state == http.StateActive || time.Since(a.since) < idleLinger {
+	for c, a := range d.open {
+		if (c != nil || d.shut.Err() != nil) && (a.state == http.StateActive || time.Since(a.since) < idleLinger) {
 			return false
 		}
 	}
@@ -59,10 +61,17 @@ func (d *drain) quiet() bool {
 // not waited for, since their callers repeat them at another node.
 func (m *Mux) Drain(ctx context.Context) {
 	m.drain.begin()
+	m.drain.shutPort()
+	m.DrainOpen(ctx)
+}
+
+// DrainOpen may come before Drain, and leaves the port open. A balancer ends the connections of a node whose port has closed.
+func (m *Mux) DrainOpen(ctx context.Context) {
+	m.drain.begin()
 	for !m.drain.quiet() && ctx.Err() == nil {
 		wait.Sleep(ctx, 10*time.Millisecond)
 	}
 }
 
-// Stopping reports whether Drain has been called.
+// Stopping reports whether Drain or DrainOpen has been called.
 func (m *Mux) Stopping() bool { return m.drain.begun.Err() != nil }

@@ -94,13 +94,17 @@ func (m *Mux) isAstray(r *http.Request) bool {
 	return m.NoSuchPage != nil && pattern == "" && r.Method == http.MethodGet && strings.HasPrefix(r.Header.Get("Accept"), "text/html")
 }
 
+// isOwn reports whether a handshake is that of one of the mesh's own programs.
+func isOwn(hello *tls.ClientHelloInfo) bool {
+	return slices.ContainsFunc(hello.SupportedProtos, func(protocol string) bool {
+		return protocol == frameProtocol || protocol == multiplexProtocol || protocol == relayProtocol
+	})
+}
+
 // welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs
 // get neither its certificate nor TLS 1.2.
 func (m *Mux) welcomeGuest(config *tls.Config, hello *tls.ClientHelloInfo) {
-	own := func(protocol string) bool {
-		return protocol == frameProtocol || protocol == multiplexProtocol || protocol == relayProtocol
-	}
-	if slices.ContainsFunc(hello.SupportedProtos, own) || m.Guest == nil {
+	if isOwn(hello) || m.Guest == nil {
 		return
 	}
 	if certificate := m.Guest.Certificate(hello); certificate != nil {

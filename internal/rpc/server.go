@@ -55,7 +55,7 @@ func (m *Mux) Serve(ctx context.Context, listener net.Listener) error {
 	serving.Go(pages.run)
 	closeListener := sync.OnceValue(listener.Close) // A second Close would return before the first has freed the port.
 	context.AfterFunc(ctx, func() { _ = closeListener() })
-	defer context.AfterFunc(m.drain.begun, func() { _ = closeListener() })()
+	defer context.AfterFunc(m.drain.shut, func() { _ = closeListener() })()
 	err := newAcceptor(m, func(c *acceptedConn) {
 		control(c.socket.Conn, dropWhenSilent)
 		switch {

@@ -1,0 +1,66 @@
+# Clients get past a failed node, and a silent site
+
+## The problem
+
+A model that wrote none of the code recorded clients under faults at 0cc2512b. Nothing was lost, but five waits were far longer than the site's own recovery:
+
+- A PUT at a paused or silent node waited for the whole fault, since an S3 client knows one address.
+- PUTs that were under way at a node that was cut from its site waited 30 to 60 s for their 503.
+- A running backup stayed at a silent site for 30 s, and then called it overloaded.
+- While a node was silent, most small commands paid a second each, since each is a new process.
+- A node that had been cut off kept its site unhealthy for 12 to 23 s after the link returned.
+
+## A node says that it can't serve
+
+| Rule for ending a waiting write | Verdict |
+|---|---|
+| A shorter deadline | A busy site would refuse writes that it was about to confirm |
+| The node has had no leader for a second | In an election no node does better, so every client would spend a retry |
+| **It can't serve, and it is cut off from most voters or another node leads, at six looks 0.1 s apart** | Chosen. It ends a write only where another node may do better |
+
+Such a write is one that its client gave up, so [the rule for late requests](late-requests.md) covers it unchanged.
+
+I expected the request's context to end every wait. Two ignored it, on purpose: a request that several writes share, and the charge to the quota, which a client must not escape by hanging up.
+Only the test on virtual time showed the second, as one write of 21.7 s. A node without a leader now finishes the charge in the background.
+A node that relays also dialled nodes that it knew to be down, for 3 s each, and waited two minutes for one that paused.
+
+## One address
+
+| Option | Verdict |
+|---|---|
+| An address that moves between nodes | Needs one subnet and the right to change addresses, and sends all traffic to one node. Not built |
+| HAProxy ends TLS, and repeats requests | It needs a key, repeats only what fits its buffer, and hides from the node that a client has hung up. Not built |
+| **HAProxy passes TCP through, and ends a failed node's connections** | Chosen. The client's own retry costs up to a second more |
+
+Ending connections makes a false verdict costly, and most of the work was to avoid those.
+
+- `/healthz` waits for the leader. So a paused leader would fail the check at every node. `?balancer` asks nobody.
+- I took `timeout check` for the check's limit, and checked every 200 ms. But in HAProxy 2.6 the handshake must end within `inter`. On two starved cores all three nodes were marked down after 201 to 286 ms. It is now 600 ms, twice in a row.
+- HTTP's handshakes had to queue behind those of a crowd of hosts. They have their own queue now. I did not measure that by itself.
+- If all checks fail, unchecked copies of the servers take the clients.
+- A stopping node closed its port, which would have made HAProxy end the requests that the node stays to finish. One that a balancer checks now keeps the port open, and answers 404.
+- `option nolinger` drops a request that has yet to reach a silent node. Without a balancer such a request [can arrive late](late-requests.md#s3).
+
+RESULTS
+
+## A silent site
+
+| Evidence | Why it is not enough |
+|---|---|
+| No answer for some seconds | A crowd's handshakes take up to 30 s |
+| No connection is accepted | A paused site's kernels accept |
+| No byte from any node, and either no connection is accepted or a request on an open one has no heartbeat | The host's own line may be down, and every move starts the backup over |
+| **That for 6 s, and another site has answered a ping for the last 1.5 s of them** | Chosen |
+
+The limit grows by twice any silence that has lately passed, as a node's does. A host with one site waits as before, but the error names the cause.
+
+A node that lets a command down is now remembered in the host's cache for an hour. Later commands take it last, and ping it in the background.
+
+## A link that comes back
+
+The packets that a cut loses made the node's links suspect, as [a lossy link's](grey-failures.md) are. So it was set aside for 4 s after its return, and the connections that had been stuck lengthened that, since the kernel's next try came up to 12 s later.
+A node that has not been heard for 3 s and then is, now starts afresh, as one that restarts does: suspicion that began with the outage ends, and stuck connections are reset. A link that fails again within 8 s is not forgiven.
+
+## Agents
+
+A waiting poll had no heartbeats, so an agent noticed a paused node only when its hold of 10 to 45 s was over. It now has one every 2 s, and the agent leaves after 5 s without a byte. Agents spread their return over a tenth of their hold, in place of a fifth.
