@@ -191,11 +191,12 @@ func (s *session) beat() {
 	if !s.working {
 		return
 	}
-	if s.conn.writeFrame(kind, "", nil) != nil {
+	switch {
+	case s.conn.writeFrame(kind, "", nil) != nil:
 		s.hangUp()
-	} else if s.parked {
+	case s.parked:
 		s.pulse.Reset(ParkedHeartbeat)
-	} else {
+	default:
 		s.pulse.Reset(s.interval)
 	}
 }

@@ -40,7 +40,7 @@ func TestAFollowersClockGoesByWhatProbesSayOfItsLeader(t *testing.T) {
 }
 
 func TestOnlyTheLossesOfOneWholeOutageAreForgiven(t *testing.T) {
-	ago := func(seconds time.Duration) time.Time { return time.Now().Add(-seconds * time.Second) }
+	ago := func(seconds int) time.Time { return time.Now().Add(-time.Duration(seconds) * time.Second) }
 	for name, c := range map[string]struct {
 		answered, suspected, returned time.Time
 		forgiven                      bool
