@@ -41,7 +41,21 @@ Ending connections makes a false verdict costly, and most of the work was to avo
 - A stopping node closed its port, which would have made HAProxy end the requests that the node stays to finish. One that a balancer checks now keeps the port open, and answers 404.
 - `option nolinger` drops a request that has yet to reach a silent node. Without a balancer such a request [can arrive late](late-requests.md#s3).
 
-RESULTS
+`test/grey-failures/s3` has twelve boto3 clients write and read through the packaged configuration, at a site of three whose leader fails for 12 s. Each figure is one run.
+Three sites shared ten cores of a machine whose load rose from 150 to 430, and they held elections that no fault caused. So these are no measure of the design, and **the target of 3 s is not shown**.
+
+| The leader is | PUTs | Median | Slowest 1% | Longest | At 0cc2512b, without a balancer |
+|---|---|---|---|---|---|
+| Cut from its site | 477 | 0.28 s | 3.2 s | 3.6 s | 11.1 s, and 60 s in a longer cut |
+| Paused | 546 | 0.26 s | 5.1 s | 5.3 s | The whole fault |
+| Silent | 501 | 0.23 s | 10.8 s | 12.7 s | The whole fault |
+| Stopped cleanly, for 8 s | 418 | 0.26 s | 0.8 s | 1.4 s | |
+
+No request failed or waited for the fault's end, and every key held its last write. In the silent run a second election, after the node was back, took several seconds. I did not establish that it caused the slowest PUTs.
+HAProxy marked a node down four times for a 503 while no fault was on it, or after its fault. By the configuration, a PUT should take at most 1.9 s and the client's pause of up to 1 s.
+Without the 404, two of six downloads broke at a clean stop, and with it none.
+
+At a cut-off leader's own address, the longest wait for a 503 is 2.3 s, and 2.2 s for PUTs that begin after the cut (24 clients, one run each).
 
 ## A silent site
 
@@ -54,13 +68,21 @@ RESULTS
 
 The limit grows by twice any silence that has lately passed, as a node's does. A host with one site waits as before, but the error names the cause.
 
+A backup of 6 MB whose site fell silent was saved at the next site 8.0 s later. One whose link fell to 0.5 Mbit/s with a queue of 4 s stayed, and took 77 s. Each is one run. Restores share the code, and were not timed.
+
 A node that lets a command down is now remembered in the host's cache for an hour. Later commands take it last, and ping it in the background.
+With a silent leader, the median command of `test/grey-failures/run` fell from 1.03 s to 0.27 s, though the machine's load rose from 100 to 450.
 
 ## A link that comes back
 
 The packets that a cut loses made the node's links suspect, as [a lossy link's](grey-failures.md) are. So it was set aside for 4 s after its return, and the connections that had been stuck lengthened that, since the kernel's next try came up to 12 s later.
 A node that has not been heard for 3 s and then is, now starts afresh, as one that restarts does: suspicion that began with the outage ends, and stuck connections are reset. A link that fails again within 8 s is not forgiven.
 
+After a cut of 12 s the node is no longer set aside. The site was healthy 3.8 s later, against 8.7 s before. After total silence it was 6.9 s, against 6.1 s. The new runs had the load of 450, and health also waits for the repair of what was written meanwhile: beside S3 writes it took 9 to 16 s, also after a pause.
+So the 2 to 3 s of a restart are not shown. I did not measure the two changes apart.
+
 ## Agents
 
 A waiting poll had no heartbeats, so an agent noticed a paused node only when its hold of 10 to 45 s was over. It now has one every 2 s, and the agent leaves after 5 s without a byte. Agents spread their return over a tenth of their hold, in place of a fifth.
+
+This is not measured. By those figures a paused node costs its agents at most 7 to 9.5 s, and a node with 4,000 agents makes 2,000 more small writes a second. `BenchmarkAgents` has a step for it. An agent whose whole site is paused still needs longer.

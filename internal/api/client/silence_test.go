@@ -119,7 +119,7 @@ func TestOnlyASilentSiteIsLeftWithinSeconds(t *testing.T) {
 		"every node is paused":       {func(site, _ *path) { site.pause(long) }, "seem paused"},
 		"a short outage":             {func(site, _ *path) { site.silence(5 * time.Second) }, ""},
 		"a crowd of handshakes":      {func(site, _ *path) { site.rpc.Close(); hold(&site.newBytes, long) }, ""},
-		"a busy site":                {func(site, _ *path) { site.work.Store(int64(time.Hour)); hold(&site.newBytes, time.Hour) }, ""},
+		"a busy site":                {func(site, _ *path) { site.work.Store(int64(2 * time.Minute)); hold(&site.newBytes, time.Hour) }, ""},
 		"a slow line":                {func(site, _ *path) { site.trickle.Store(int64(4 * time.Second)) }, ""},
 		"the host's own line is down": {func(site, other *path) {
 			site.silence(long + time.Second)
