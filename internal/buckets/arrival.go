@@ -75,6 +75,7 @@ func (s *Store) servePosition(ctx context.Context, req *arrivals) (*positions, e
 
 // arrival is a request that will get a position.
 type arrival struct {
+	client context.Context //nolint:containedctx // It says whether the client has left.
 	// ask has the leader asked, unless it has been.
 	ask func()
 	// position and err are set before answered is closed.
@@ -89,8 +90,8 @@ type arrivalKey struct{}
 
 // Expect implements bucket.Expecter. The leader is asked while the request's bytes are still being stored.
 func (s *Store) Expect(ctx context.Context, id bucket.ID, key string) (_ context.Context, arrived func()) {
+	a := &arrival{client: ctx, answered: make(chan struct{})}
 	ctx = s.unlessStranded(ctx)
-	a := &arrival{answered: make(chan struct{})}
 	a.ask = sync.OnceFunc(func() {
 		go func() {
 			defer close(a.answered)

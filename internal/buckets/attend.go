@@ -65,6 +65,9 @@ func (s *Store) unlessStranded(ctx context.Context) context.Context {
 
 // hasLeft reports whether a call's client no longer waits for it.
 func (c *call) hasLeft() bool {
+	if a, expected := c.client.Value(arrivalKey{}).(*arrival); expected && rpc.HasLeft(a.client) {
+		return true
+	}
 	return rpc.HasLeft(c.client) || c.position.Number == 0 && !c.queued.IsZero() && time.Since(c.queued) > longestWait
 }
 
