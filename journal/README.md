@@ -98,6 +98,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [weighing-in-ranges](weighing-in-ranges.md) | One pass over the index, and no cap on a collection |
 | [seeks-or-bytes](seeks-or-bytes.md) | The floor of first edits, and whole chunks in place of deltas |
 | [rebuild-limit](rebuild-limit.md) | A rebuild's limit on twelve spindles |
+| [failed-nodes-and-clients](failed-nodes-and-clients.md) | How S3 clients, hosts and agents get past a failed node or a silent site |
 | **Between sites** | |
 | [catalog](catalog.md) | The sites' logs, their order, and how they are shortened |
 | [negotiation](negotiation.md) | How a site finds out what it lacks |
@@ -136,6 +137,7 @@ the design is sized for: four sites, 12,000 hosts and 180 TB of unique data.
 | [pending-window](pending-window.md) | A leader holds a window of the backlog |
 | [aged-catalog](aged-catalog.md) | Thousands of elections, a mass expiry's pace, and the report during a return |
 | [bases-by-content](bases-by-content.md) | Samples of chunks, and old versions of renamed compressed files |
+| [catching-up](catching-up.md) | What limits a returning site's reading of missed records |
 | **Operating** | |
 | [credentials](credentials.md) | Credentials that work at a site that is cut off |
 | [morning-check](morning-check.md) | One survey of all hosts, and a sign-in with no passwords |
