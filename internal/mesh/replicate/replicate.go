@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
@@ -81,9 +82,7 @@ type Replicator struct {
 	oldEncoders *semaphore.Weighted
 	// recoders bounds thorough encodings, which may only use idle processors.
 	recoders *semaphore.Weighted
-	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
-	openers, closers *semaphore.Weighted
-	opener           archive.Opener
+	opener   archive.Opener
 	// givenEncoders, unless nil, take the place of the machine's encoders of zstd.
 	givenEncoders  atomic.Pointer[[]zstandard.Encoder]
 	preparations   preparations
@@ -105,13 +104,17 @@ type Replicator struct {
 
 // New serves replication's calls on the node's Mux.
 func New(c Config) *Replicator {
-	cpus := int64(runtime.GOMAXPROCS(0))
+	cpus, memory := int64(runtime.GOMAXPROCS(0)), c.Mux.Memory
 	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
-		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
+		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(memory),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
-		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
+	}
+	r.opener.Memory, r.offers.memory, r.preparations.memory = memory, memory, memory
+	memory.OnShort(budget.Offers, r.offers.trim)
+	for _, use := range []budget.Use{budget.ShortIndexes, budget.LongIndexes} {
+		memory.OnShort(use, func() { r.opener.Trim(time.Now()) })
 	}
 	r.preparations.byID = map[segment.ID]*preparation{}
 	r.finder.index.Limit(indexBudget)
