@@ -3,6 +3,7 @@
 package keeper_test
 
 import (
+	"context"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -110,7 +111,8 @@ func BenchmarkLargeTable(b *testing.B) {
 	step("inventory", func() {
 		n, shards := s.Nodes[0], open()
 		n.Cleanup(func() { check(shards.Close()) })
-		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, FS: vfs.Default, Dir: dir, OrphanAge: time.Hour, Log: slog.Default()})
+		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, FS: vfs.Default, Dir: dir, OrphanAge: time.Hour, Log: slog.Default(),
+			Settle: func(context.Context, consensus.Position) error { return nil }, KeepStrays: func() bool { return false }})
 		n.Go(k.Run)
 		await(func() bool {
 			var r roster.Report
