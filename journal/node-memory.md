@@ -34,7 +34,20 @@ The floors are 464 MiB. With the marks, the filters and the databases that makes
 
 Two things needed care. Packs that wait to fill could hold all of the writer's floor for 30 s, so they are sent off when its line is starved. And `Method.Reserve` of other nodes' calls is not counted: a link has thousands of small segments in flight, each of which reserves 2 MiB and uses little, and they would have emptied the caches.
 
-@@MEASURED@@
+## What was measured
+
+One run, on a machine with a load of 500 on 32 cores, so only its bytes count. Two sites of three nodes were 200 Mbit/s apart. One node of each held 1,288 MiB of ballast that nobody had reserved, in place of a full-size node's marks, filters, cache and databases.
+At once, the first site served 24 backups and 24 restores of 25 MB, 64 S3 clients at that one node, four changed zstd dumps of about 80 MB plain, and a `gc`. All restores and objects were compared, and no request was refused.
+
+| Peak resident size, MB | With ballast | Less its cache | The other two nodes |
+|---|---|---|---|
+| The first site | 2,186 | **1,918** | 863; 1,100 |
+| The second, which made the dumps again | 2,140 | 1,872 | 395; 299 |
+
+`status`, asked about once a second, showed at most 1,743 of 1,856 MiB in use, and no request waiting at that moment.
+
+**Unmeasured:** the same run with the first design, a night's speed, agents' connections beside the rest, real marks of 512 MiB, the index of samples, and whether 200 MiB is right for a segment of zstd, whose program's memory is not in these figures.
+
 ## What is left
 
 - It is no hard limit. What is measured is seen one collection late, and a request that is larger than its floor overdraws the budget until the caches have made room.

@@ -17,7 +17,14 @@ The first step comes before the others. The copy runs beside the inventory.
 
 The bytes of rows, of the map and of the copy are as before. The hand-written decoders must follow the structs, so property tests compare them with the library's encoder.
 
-@@MEASURED@@
+## What was measured
+
+Before the change, at 12 million packs, opening the state took 24 s on one thread, and decoding the table for the inventory 82 s of processor time. A prototype of the decoder took 0.6 µs a row, against 5.1.
+
+**The changes themselves are unmeasured, and so is the aim.** `BenchmarkLargeTable` in `internal/site/keeper` times the three steps. Its runs were stopped, since the machine was overloaded. Its node holds a shard of one pack in twenty, so it understates the pass over the map.
+
+By calculation, on four cores the digest takes about 6 s and the table's rows 2 s. The copy is then likely the longest step, since one thread still reads all rows for it.
+
 ## Not built
 
 - **Going on with the last process's copy.** It would take the base off the path, and with it 2.5 GB of writing, which is 13 s of a spindle. But a file's nonces are its offsets, and a torn end may have used some. It needs a new kind of file that continues another.

@@ -11,7 +11,7 @@ const (
 var errMalformed = errors.New("kv: a value is malformed")
 
 // Cursor reads the items of an encoded value in order. It is for rows of which a start reads millions,
-// where it is ten times as fast as Decode.
+// for which Decode is too slow.
 // After a fault it returns zeros, and Err reports it.
 type Cursor struct {
 	rest   []byte
