@@ -127,7 +127,9 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 	defer listener.Close()
 	n := &node{cfg: cfg, dir: dir, reserve: reserve, log: log, mux: rpc.NewMux(cfg.Credentials, cfg.Addr, log)}
 	n.mux.Memory.Resize(budget.Node + spentCache(cfg))
-	defer buffer.WatchMemory(n.mux.Memory)()
+	if ownsHeap.Load() {
+		defer buffer.WatchMemory(n.mux.Memory)()
+	}
 	n.client = rpc.NewClient(cfg.Credentials, rpc.Options{Site: cfg.Site, Local: n.mux})
 	defer n.client.Close()
 	defer func() { err = errors.Join(err, n.close()) }()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
 	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
@@ -20,6 +21,9 @@ const (
 	leastProcessors = 4
 )
 
+// ownsHeap says that all of the process's heap is one node's, and counts against its budget.
+var ownsHeap atomic.Bool
+
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
 func TuneRuntime(cfg *config.Node) (release func()) {
@@ -30,6 +34,7 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.Node + garbageRoom + cfg.CacheSize)
+		ownsHeap.Store(true)
 	}
 	// Nodes that each take a whole machine for their own spend it on idle
 	// threads, collector workers and per-processor caches.
