@@ -102,7 +102,7 @@ var uses = [useCount]terms{
 	Segments:     {"transfers", cache, 16 * mib, 256 * mib, 0},
 	Prepared:     {"transfers", cache, 16 * mib, 128 * mib, 0},
 	Offers:       {"transfers", cache, 16 * mib, 256 * mib, 0}, // at most those of some 300 GB of changed chunks
-	Samples:      {"transfers", cache, 16 * mib, 256 * mib, 0},
+	Samples:      {"transfers", cache, 16 * mib, 192 * mib, 0}, // at most a million chunks, which is a night of a node of the largest sites
 	ShortIndexes: {"compressed_files", cache, 8 * mib, 96 * mib, 0},
 	LongIndexes:  {"compressed_files", cache, 8 * mib, 192 * mib, 0},
 	Trees:        {"restores", cache, 16 * mib, 320 * mib, 0},

@@ -117,7 +117,7 @@ func New(c Config) *Replicator {
 		memory.OnShort(use, func() { r.opener.Trim(time.Now()) })
 	}
 	r.preparations.byID = map[segment.ID]*preparation{}
-	r.finder.index.Limit(indexBudget)
+	r.fitSamples()
 	r.finder.found.Limit = foundBudget
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
@@ -171,6 +171,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.bodies.expire(time.Now())
 		r.preparations.expire(time.Now())
 		r.opener.Trim(time.Now())
+		r.fitSamples()
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))
 		r.retireOffers()
@@ -188,4 +189,9 @@ func directed[Req, Resp any](r *Replicator, method func(*director, *Req) (*Resp,
 		}
 		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
 	}
+}
+
+// fitSamples gives the index of samples the room that the node's budget has for it now.
+func (r *Replicator) fitSamples() {
+	r.Mux.Memory.Holds(budget.Samples, r.finder.index.Limit(r.Mux.Memory.Room(budget.Samples)))
 }
