@@ -17,7 +17,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/s3"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -225,9 +224,7 @@ func TestCopyMovesNoBytes(t *testing.T) {
 func pauseFirstWrite(t *testing.T, memory int64, code string, headers ...string) (site, func()) {
 	entered, resume := make(chan bool), make(chan bool)
 	s := newSite(t, func(s *site, c *s3.Config) {
-		if memory > 0 {
-			c.Memory = budget.Apart(memory, 0)
-		}
+		c.Memory = memory
 		s.store.onStage = func() error {
 			if s.store.staged.Load() == 1 {
 				entered <- true

@@ -42,11 +42,10 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 	to := other.To
 	defer to.Close()
 	defer context.AfterFunc(r.ctx, func() { _ = to.Close() })()
-	leave := h.admission.enter(owner, streamMemory)
-	if leave == nil {
+	if !h.admission.enter(owner, streamMemory) {
 		return s3err.Overloaded
 	}
-	defer leave()
+	defer h.admission.leave(owner, streamMemory)
 	raw.Header.Set(domainsHeader, strings.Join(h.Domains, " "))
 	raw.Header.Set(waitedHeader, time.Since(r.arrived).Round(time.Millisecond).String())
 	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
-	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3"
@@ -50,7 +49,7 @@ func Serve(c Config) error {
 	}
 	c.Mux.Guest = door{s3.NewHandler(s3.Config{
 		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
-		Memory: c.Mux.Memory.Line(budget.S3Requests), Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
+		Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
 	}), own}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
@@ -35,7 +34,6 @@ func TestOffersAreSentOnceUnlessTheyMayBeLostAndOnlyWhileThereIsRoom(t *testing.
 
 func TestTheOldestOffersAreDroppedBeyondTheBudget(t *testing.T) {
 	var log offerLog
-	offerBudget := int(budget.Offers.Most())
 	body := make([]byte, offerBudget/10)
 	for part := range 30 {
 		log.add(offer{Part: part, Body: body})

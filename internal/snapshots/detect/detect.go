@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -21,7 +20,6 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
-	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -46,17 +44,13 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// Nodes reads manifests, and Chunks file data.
 	Nodes, Chunks chunk.Source
-	// Busy, if set, reports whether hosts or other sites are using the store. The detector then keeps to upkeep's share, until a verdict is awaited.
-	Busy func() bool
-	Log  *slog.Logger
+	Log           *slog.Logger
 }
 
 // Detector is one node's part in judging snapshots.
 type Detector struct {
 	Config
 	wake chan struct{}
-	// awaiting counts the callers who wait for verdicts.
-	awaiting atomic.Int32
 
 	mu    sync.Mutex
 	tasks map[catalog.DatasetName]*task
@@ -76,13 +70,7 @@ type task struct {
 
 // New returns a detector, which does nothing until it is Run.
 func New(c Config) *Detector {
-	d := &Detector{Config: c, wake: make(chan struct{}, 1), tasks: map[catalog.DatasetName]*task{}}
-	if c.Busy != nil {
-		awaited := func() bool { return d.awaiting.Load() > 0 }
-		pacer := pace.NewComputePacer(func() bool { return !awaited() && c.Busy() })
-		d.Nodes, d.Chunks = pace.Source{From: c.Nodes, Pacer: pacer, Awaited: awaited}, pace.Source{From: c.Chunks, Pacer: pacer, Awaited: awaited}
-	}
-	return d
+	return &Detector{Config: c, wake: make(chan struct{}, 1), tasks: map[catalog.DatasetName]*task{}}
 }
 
 // Command records verdicts. The Raft group must know it.
@@ -244,8 +232,6 @@ func (d *Detector) AwaitAll(ctx context.Context) {
 func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]record.Verdict {
 	verdicts := map[record.ID]record.Verdict{}
 	timeout := time.After(maxWait)
-	d.awaiting.Add(1)
-	defer d.awaiting.Add(-1)
 	for {
 		changed := d.Group.Changed()
 		var waiting []catalog.DatasetName

@@ -1,4 +1,4 @@
-package budget
+package fair_test
 
 import (
 	"context"
@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/meshvault/meshvault/internal/rpc/fair"
 )
 
 func TestLateCallerWaitsATurnNotAQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := Apart(2, 1)
+		q := fair.New(2, 1000)
 		var mu sync.Mutex
 		var order []string
 		var calls sync.WaitGroup
@@ -43,8 +45,7 @@ func TestLateCallerWaitsATurnNotAQueue(t *testing.T) {
 
 func TestStalledCallerLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := Apart(100, 50)
-		q.maxWaiting = 10
+		q := fair.New(100, 10)
 		if _, err := q.Acquire(t.Context(), "stalled", 1000); err != nil {
 			t.Fatal(err)
 		}
@@ -52,7 +53,7 @@ func TestStalledCallerLeavesRoomForOthers(t *testing.T) {
 			go func() { _, _ = q.Acquire(t.Context(), "stalled", 1) }()
 		}
 		synctest.Wait()
-		if _, err := q.Acquire(t.Context(), "stalled", 1); !errors.Is(err, ErrFull) {
+		if _, err := q.Acquire(t.Context(), "stalled", 1); !errors.Is(err, fair.ErrFull) {
 			t.Errorf("a caller that fills its half of the line got %v", err)
 		}
 		if _, err := q.Acquire(t.Context(), "other", 1000); err != nil {
@@ -78,7 +79,7 @@ func TestBudgetHoldsAndEveryRequestEnds(t *testing.T) {
 		script := requests.Draw(rt, "requests")
 		var mu sync.Mutex
 		var faults []string
-		q, used := Apart(100, 50), int64(0)
+		q, used := fair.New(100, 1<<20), int64(0)
 		record := func(change int64, starved bool) {
 			mu.Lock()
 			defer mu.Unlock()
