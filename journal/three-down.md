@@ -43,7 +43,7 @@ These are from `TestRepairBeginsNoSpareThatWouldFillTheSite`, which runs the rea
 | 55%, three of twelve down | 3, 80% | 3, 80% |
 | 70% | 2, 92% | 2, 88% |
 | 76% | 1, 95% | 1, 83% |
-| 72%, one of four racks | 1, 95% | 2, 91% |
+| 72%, one of four racks | 1, 95% | 2, 87 to 90% |
 | 60%, two of six down | **0**, 95% | 1, 80% |
 
 - **A lower fixed limit,** such as 80%, was not built. It would have stopped sites half way that can finish, and a second spare for some packs leaves the site as a whole with one.

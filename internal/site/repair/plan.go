@@ -219,7 +219,8 @@ func (s *assessment) choose(shape packtable.Shape, kept []uint64, nodes []*roste
 	}
 	for kept, nodes = slices.Clone(kept), slices.Clone(nodes); len(chosen) < count && len(nodes) > 0; {
 		best := s.leastCrowding(kept, nodes)
-		most := aboutAsEmpty * s.fullness(best[0])
+		least := s.fullness(best[0])
+		most := least + (aboutAsEmpty-1)*max(min(least, 1-least), 0) // Nearly full nodes must also have about as much room.
 		best = slices.DeleteFunc(best, func(n *roster.Node) bool { return s.fullness(n) > most })
 		next := slices.MinFunc(best, func(a, b *roster.Node) int { return cmp.Compare(mix(seed^a.ID), mix(seed^b.ID)) })
 		chosen = append(chosen, next)
