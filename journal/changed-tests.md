@@ -309,3 +309,20 @@ A model that wrote none of these changes compared them with 0cc2512b.
 | The tests of open bugs | They no longer fail if their bug does not show. **They had also come to accept a worse bug:** a `gc` that keeps garbage and gives no reason, and a commit that reads more than all its data. Both fail again. CI now names those that did not show their bug, which it had not printed. |
 | The scripts of open bugs | Looser, on purpose: in CI not even a failed set-up fails. It is named on the step's last line. The scripts of fixed losses must all be right. |
 | The race steps | Stricter. They cover every package of `internal`. The tests that they newly leave out are in four packages that the detector did not run before. |
+
+## 10 January 2027: central jobs and the long night
+
+A model that wrote none of these changes read them, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The checker's rule `served` (d144b18b, aab1277a) | The excuse is the manual's, and is tested against four near misses. **It is still a little looser than the manual:** the `forget` need only begin a trash period before the read ends. So a snapshot that is forgotten after its server has woken can excuse the read. It should count from the pause's end. |
+| `storage/full-data-folders-stop-restores` (cef02492, b81dfef2) | **Looser, and said so.** The workload is the same, but an open bug's script can't fail CI. So it no longer guards the part that was fixed. |
+| The set-up of `expiry/other-job-stands-in-for-lost-replacement` | As strict. It waits until there are three copies to rot, and the verdict is unchanged. |
+| The race steps (d144b18b, b81dfef2) | Slightly looser. They leave out the long backups' tests and two more, which still run without the detector. `TestAFileFarLongerThanItsIndexFindsItsBases` replaces a test that the detector did run, and the test of a long backlog fetches manifests side by side. |
+| The imagined next release (18426666) | As strict. The same edit follows a line that has changed. |
+| `flood` in the tests of flash (c633afd9) | As strict, for the new rule that small shards stay longer. It writes as much, and checks the same bound. |
+| `TestARottenCopyOnFlashIsPassedOver` | As strict for large shards. **Its shard is no longer a small one,** so it does not rot the copy that flash now keeps of those. |
+| `TestWhatIsUnlikeIsOpenedOnlyOnRequest` (db5adc31) | As strict, for the new rule that a file without a base stays closed. It now demands that nothing is opened, in three cases. |
+| `TestAnIndexStaysSmallHoweverLongTheFile` | Stricter on size: its successor bounds the index's bytes and the reading, and demands that bases are found. **It only goes forwards,** so the check that a seek back into a thinned index lands within three steps is gone. |
+| `TestACollectionThatMeetsItsCapSaysSoAndTheNextLeaderGoesOn` (116c2857) | The cap is gone, and its successor demands that one collection frees all. **No test now shows that a new leader soon goes on with deferred work.** `schedule.resume` still does that, for packs that were left for lack of room too. Its one direct test has no deferred bytes, and the test of an interrupted backup collects every 100 ms anyway. |
