@@ -326,3 +326,5 @@ A model that wrote none of these changes read them, and ran nothing.
 | `TestWhatIsUnlikeIsOpenedOnlyOnRequest` (db5adc31) | As strict, for the new rule that a file without a base stays closed. It now demands that nothing is opened, in three cases. |
 | `TestAnIndexStaysSmallHoweverLongTheFile` | Stricter on size: its successor bounds the index's bytes and the reading, and demands that bases are found. **It only goes forwards,** so the check that a seek back into a thinned index lands within three steps is gone. |
 | `TestACollectionThatMeetsItsCapSaysSoAndTheNextLeaderGoesOn` (116c2857) | The cap is gone, and its successor demands that one collection frees all. **No test now shows that a new leader soon goes on with deferred work.** `schedule.resume` still does that, for packs that were left for lack of room too. Its one direct test has no deferred bytes, and the test of an interrupted backup collects every 100 ms anyway. |
+
+After that reading, `served` came to count from the pause's end, and the schedule's test gained a new leader with deferred work. Nobody else has read those two changes.

@@ -57,3 +57,8 @@ The third column shared its cores with other work. The last had 32 quiet ones, a
 4. **The hosts.** The last commit is at 3.74 hours, because a host that uploads for 50 minutes starts after 2.9. No gain at the sites can end this fleet's night sooner.
 
 Computing is not in the way at this size. The nodes used 416 to 487 s for the whole night, which is 29 to 34 core-hours a site at a thousand times the bytes, of 432 in nine hours. That leaves out nearly all of Halvard's edits.
+
+## Since then
+
+The table has not been made again. The first obstacle is gone: [tonight's data gets its share](tonights-share.md), and one virtual night beside other traffic took 1.01 times its limit.
+[Opening](opening.md) and [bases by content](bases-by-content.md) cut the bytes of single kinds, but no whole fleet has been run with them. The spindles are the next limit, since [first edits still cost 4.5 hours](seeks-or-bytes.md).

@@ -166,4 +166,13 @@ func TestSchedule(t *testing.T) {
 	if !s.due(begin.Add(timing.AfterFree), false) {
 		t.Error("a change of leader put off an overdue collection")
 	}
+
+	for _, deferred := range []uint64{0, 1} {
+		s = newSchedule(timing, begin)
+		s.resume(begin, &api.Collection{Time: time.Now(), DeferredBytes: deferred}, false, false)
+		s.observe(begin, quiet)
+		if due := s.due(begin.Add(timing.Retry), false); due != (deferred > 0) {
+			t.Errorf("with %d bytes deferred, a new leader soon collects: %v", deferred, due)
+		}
+	}
 }

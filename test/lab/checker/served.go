@@ -38,6 +38,6 @@ func (j *judge) checkServed() {
 // No site can tell that from a server that was killed, whose snapshot must go.
 func (f *facts) sleptThroughTrash(read *Event, s *snapshot) bool {
 	return f.Trash != nil && slices.ContainsFunc(f.faults(anywhere, read, Stalled), func(pause *Event) bool {
-		return strings.Contains(pause.Target, "image serve "+read.ID) && pause.For >= serverLease+*f.Trash && len(s.begun(Forget, read.End-*f.Trash)) > 0
+		return strings.Contains(pause.Target, "image serve "+read.ID) && pause.For >= serverLease+*f.Trash && len(s.begun(Forget, pause.Start+pause.For-*f.Trash)) > 0
 	})
 }

@@ -14,7 +14,7 @@ func TestOnlyItsOwnServersLongPauseExcusesAReadOfAForgottenDisk(t *testing.T) {
 	}{
 		{"past the trash period", "image serve left:/disk", time.Second, true, true},
 		{"within the trash period", "image serve left:/disk", -time.Second, true, false},
-		{"not forgotten", "image serve left:/disk", time.Second, false, false},
+		{"forgotten only afterwards", "image serve left:/disk", time.Second, false, false},
 		{"another server", "image serve right:/disk", time.Second, true, false},
 		{"a node", "a-1", time.Second, true, false},
 	} {
@@ -27,6 +27,8 @@ func TestOnlyItsOwnServersLongPauseExcusesAReadOfAForgottenDisk(t *testing.T) {
 				s.add("pause", Event{Kind: Fault, Site: "a", Effect: Stalled, Target: c.paused, For: serverLease + *s.Trash + c.beyondTrash})
 				s.now += 10 * (serverLease + *s.Trash) // The site is slow to heal, which excuses nothing.
 				s.at("pause").End = s.now
+				s.add("", Event{Kind: Forget, Site: "a", ID: "left"}) // One that comes after the pause excuses nothing either.
+				s.now += 10 * *s.Trash
 			})
 			broken := slices.ContainsFunc(Judge(s.History).Violations, func(v Violation) bool { return v.Promise == Served })
 			if broken == c.excused {
