@@ -65,7 +65,6 @@ const (
 	shards   content = iota
 	metadata         // excerpts of packs' manifest nodes and trailers
 	wasRead          // copies and excerpts of what was read from a disk
-	small            // the same, of small shards and of the bases of edits
 	contents
 )
 
