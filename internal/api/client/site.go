@@ -358,7 +358,8 @@ func (s *Site) hopeless(trouble time.Duration, last error) (end bool, problem er
 	case (allGone || problem != nil) && time.Since(s.lastReady) > s.Timing.Outage:
 		limit = min(limit, s.Timing.Outage)
 	}
-	if s.takesNoConnection() && problem == nil && s.answered && !refusesConnections(last) {
+	// The pause between two refusals is no silence, and must not hide their reason.
+	if s.takesNoConnection() && time.Since(s.quiet.since) >= s.Timing.Silence/2 && problem == nil && s.answered && !refusesConnections(last) {
 		problem = s.quiet.reason(false)
 	}
 	switch {

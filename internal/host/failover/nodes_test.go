@@ -19,9 +19,14 @@ func TestANodeThatLetACommandDownIsAvoidedUntilItAnswersAPing(t *testing.T) {
 	mesh := rpctest.NewMesh(t)
 	profile, which := &config.Profile{Credentials: mesh.Host("h")}, rpc.Method[rpc.Empty, string]{Path: "/which", Allow: rpc.Hosts}
 	good, bad := mesh.Serve("s", "s-1"), mesh.Serve("s", "s-2")
-	for _, n := range []*rpctest.Server{good, bad} {
+	serve := func(n *rpctest.Server) {
 		which.Handle(n.Mux, func(context.Context, *rpc.Empty) (*string, error) { return &n.Addr, nil })
+		api.Ping.Handle(n.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
+			return &api.PingResponse{Ready: true}, nil
+		})
 	}
+	serve(good)
+	serve(bad)
 	command := func() (site *client.Site, answered string) {
 		site = client.New("s", mesh.Client(profile.Credentials, rpc.Options{Site: "s"}), []string{good.Addr, bad.Addr})
 		site.Timing.Stall = time.Hour
@@ -40,10 +45,7 @@ func TestANodeThatLetACommandDownIsAvoidedUntilItAnswersAPing(t *testing.T) {
 	}
 
 	bad.Restart()
-	which.Handle(bad.Mux, func(context.Context, *rpc.Empty) (*string, error) { return &bad.Addr, nil })
-	api.Ping.Handle(bad.Mux, func(context.Context, *rpc.Empty) (*api.PingResponse, error) {
-		return &api.PingResponse{Ready: true}, nil
-	})
+	serve(bad)
 	second, answered := command()
 	if answered != good.Addr {
 		t.Error("the next command began at the node that had failed")
