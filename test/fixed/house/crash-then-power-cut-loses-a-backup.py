@@ -11,6 +11,10 @@ from case import *
 # the backup is confirmed. Seconds later the power goes. CONTROL: the kernel has written the disks back before the power goes.
 # The disks are ext4 with a long commit interval, which only stretches the usual 5 s (30 s on XFS) for a busy machine.
 
+# Any mount namespace that another test makes meanwhile would copy these mounts, and keep them alive.
+if "OWN_MOUNTS" not in os.environ:
+    os.execvpe("unshare", ["unshare", "--mount", sys.executable, *sys.argv], {**os.environ, "OWN_MOUNTS": "1"})
+
 
 def mount(folder: Path) -> None:
     subprocess.check_call(["mount", "-o", "loop,noatime,commit=600,noinit_itable", f"{folder}.img", folder])
@@ -66,7 +70,7 @@ with cluster(sites=1, start=False) as c:
             subprocess.check_call(["sync", "-f", disk])
         subprocess.check_call(["xfs_io", "-x", "-c", "shutdown", disk])
         subprocess.check_call(["umount", disk])
-        # Another mount namespace can still hold the dead file system, and a new mount would then be that one.
+        # While the dead file system is held, a new mount would be that one.
         until("the dead file system is gone", lambda: not subprocess.check_output(["losetup", "-j", f"{disk}.img"]), 120)
         mount(disk)
     c.start_site(0)
