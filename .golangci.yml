@@ -128,7 +128,7 @@ linters:
         s3:
           files: ["**/internal/s3/**"]
           list-mode: lax
-          allow: [github.com/meshvault/meshvault/internal/s3]
+          allow: [github.com/meshvault/meshvault/internal/s3, github.com/meshvault/meshvault/internal/budget]
           deny:
             - { pkg: github.com/meshvault/meshvault/, desc: the S3 protocol reaches storage only through bucket.Store }
         lab:

@@ -120,6 +120,18 @@ type NodeStatus struct {
 	LastScrub time.Time `json:"last_scrub,omitzero"`
 	// OldestUncheckedSeconds is the longest that a page of its disks can have gone unread while the node ran.
 	OldestUncheckedSeconds float64 `json:"oldest_unchecked_s"`
+	// Memory is nil if the node did not answer.
+	Memory *MemoryStatus `json:"memory,omitempty"`
+}
+
+// MemoryStatus describes a node's budget of memory, which includes its cache.
+type MemoryStatus struct {
+	BudgetBytes int64 `json:"budget_bytes"`
+	UsedBytes   int64 `json:"used_bytes"`
+	// Uses says what UsedBytes is for.
+	Uses map[string]int64 `json:"uses"`
+	// Waiting counts the requests that wait because the node is short of memory.
+	Waiting int `json:"waiting"`
 }
 
 // StorageStatus describes the site's packs.

@@ -5,43 +5,20 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
-	"sync/atomic"
+
+	"github.com/meshvault/meshvault/internal/budget"
 )
 
-// Each part of a node has a budget that is large enough for its own busiest
-// moment. Together they are more than the node may take, and few are ever full at
-// once. When many are, those that only buy speed shrink, and then they all fit.
-
-// shrinkFactor is by how much those budgets shrink.
-const shrinkFactor = 4
-
-// short says that the process is short of memory.
-var short atomic.Bool
-
-// Budget returns how much of a budget of memory may be used now.
-func Budget[N ~int | ~int64](full N) N {
-	if short.Load() {
-		return full / shrinkFactor
-	}
-	return full
-}
-
-// Cost returns what so many bytes count for now, against a budget that can't change.
-func Cost(bytes int64) int64 {
-	if short.Load() {
-		return bytes * shrinkFactor
-	}
-	return bytes
-}
-
-// WatchMemory shrinks the budgets once a collection finds more than high bytes in use, until one
-// finds less than three quarters of that. An idle process does no work for it.
-func WatchMemory(high uint64) (stop func()) {
+// WatchMemory tells a budget after each collection what the process has in use, and has the shelves reserve from it.
+// An idle process does no work for it.
+func WatchMemory(b *budget.Budget) (stop func()) {
+	shelfBudget.Store(b)
+	b.OnShort(budget.Buffers, trimShelves)
 	return afterCollections(func(live, _ uint64) {
-		if live > high || live < high/4*3 {
-			short.Store(live > high)
-		}
-	}, func() { short.Store(false) })
+		besides := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
+		metrics.Read(besides)
+		b.Measured(int64(live + besides[0].Value.Uint64()))
+	}, func() { shelfBudget.Store(nil) })
 }
 
 // PaceCollector lets the heap grow between collections by a few times what a collection has to scan, and by at least

@@ -3,24 +3,29 @@ package buffer
 import (
 	"runtime"
 	"testing"
+
+	"github.com/meshvault/meshvault/internal/budget"
 )
 
-func TestBudgetsShrinkWhileMemoryIsShort(t *testing.T) {
-	collectUntil := func(budget int) {
-		for Budget(100) != budget {
+func TestMemoryThatNobodyReservedTakesTheShelvesRoom(t *testing.T) {
+	const size, each = 256 << 20, 8 << 20
+	b := budget.New(size)
+	defer WatchMemory(b)()
+	collectUntil := func(done func() bool) {
+		for !done() {
 			runtime.GC()
 		}
 	}
-	var before runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&before)
-	high := 2*before.HeapAlloc + 64<<20
-	defer WatchMemory(high)()
-	held := make([]byte, high)
-	collectUntil(25)
-	if cost := Cost(10); cost != 40 {
-		t.Errorf("10 bytes cost %d", cost)
+	for range 8 {
+		Put(make([]byte, each))
 	}
-	runtime.KeepAlive(held)
-	collectUntil(100)
+	if held := b.Usage().Held["spare_buffers"]; held <= budget.Buffers.Floor() {
+		t.Fatalf("the shelves hold only %d bytes", held)
+	}
+	unreserved := make([]byte, size)
+	collectUntil(func() bool { return idle.Load() <= budget.Buffers.Floor() })
+	runtime.KeepAlive(unreserved)
+	collectUntil(func() bool { return b.Room(budget.Buffers) > 4*budget.Buffers.Floor() })
+	b.Resize(0)
+	trimShelves()
 }

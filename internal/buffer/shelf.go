@@ -5,16 +5,29 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/budget"
 )
 
-const (
-	// shelfLife is how long a Shelf keeps what nobody takes, and at most twice that.
-	shelfLife = 20 * time.Second
-	// maxIdle bounds the bytes on all of a process's shelves.
-	maxIdle = 256 << 20
+// shelfLife is how long a Shelf keeps what nobody takes, and at most twice that.
+const shelfLife = 20 * time.Second
+
+var (
+	// idle is the bytes on all of a process's shelves, which shelfBudget bounds.
+	idle        atomic.Int64
+	shelfBudget atomic.Pointer[budget.Budget]
 )
 
-var idle atomic.Int64
+func addIdle(bytes int64) { shelfBudget.Load().Holds(budget.Buffers, idle.Add(bytes)) }
+
+// trimShelves drops the largest buffers until the rest fit.
+func trimShelves() {
+	for class := len(shelves) - 1; class >= 0 && idle.Load() > shelfBudget.Load().Room(budget.Buffers); {
+		if _, ok := shelves[class].Take(); !ok {
+			class--
+		}
+	}
+}
 
 // Shelf keeps costly scratch values for reuse. Unlike a sync.Pool it hides none
 // from other processors, and drops none at a collection, of which a busy node has
@@ -47,10 +60,10 @@ func (s *Shelf[T]) Take() (value T, ok bool) {
 
 // Put adds a value of about that many bytes, to which nothing else refers.
 func (s *Shelf[T]) Put(value T, bytes int) {
-	if idle.Add(int64(bytes)) > Budget[int64](maxIdle) {
-		idle.Add(-int64(bytes))
+	if idle.Load()+int64(bytes) > shelfBudget.Load().Room(budget.Buffers) {
 		return
 	}
+	addIdle(int64(bytes))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.items = append(s.items, shelved[T]{value, int64(bytes)})
@@ -72,7 +85,7 @@ func (s *Shelf[T]) sweep() {
 
 func (s *Shelf[T]) remove(from, to int) {
 	for _, item := range s.items[from:to] {
-		idle.Add(-item.bytes)
+		addIdle(-item.bytes)
 	}
 	s.items = slices.Delete(s.items, from, to)
 }

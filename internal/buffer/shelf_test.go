@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/meshvault/meshvault/internal/budget"
 )
 
 func TestAShelfKeepsWhatIsInUseAndDropsTheRest(t *testing.T) {
@@ -28,7 +30,7 @@ func TestAShelfKeepsWhatIsInUseAndDropsTheRest(t *testing.T) {
 
 func TestAShelfRefusesWhatWouldPassTheBound(t *testing.T) {
 	var s Shelf[int]
-	s.Put(1, maxIdle+1)
+	s.Put(1, int(budget.Buffers.Most())+1)
 	if _, ok := s.Take(); ok {
 		t.Error("it was kept")
 	}

@@ -159,7 +159,7 @@ func statusNodes(out *bytes.Buffer, s *api.SiteStatus) {
 	if len(s.Nodes) == 0 {
 		return
 	}
-	table := ui.NewTable(out, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE", "VERSION")
+	table := ui.NewTable(out, "NODE", "ADDRESS", "STATE", "ROLE", "USED", "FREE", "VERSION", "MEMORY")
 	for _, n := range s.Nodes {
 		state, role := string(n.State), "learner"
 		if n.Drained {
@@ -172,10 +172,14 @@ func statusNodes(out *bytes.Buffer, s *api.SiteStatus) {
 		} else if n.Voter {
 			role = "voter"
 		}
+		memory := "-"
+		if m := n.Memory; m != nil {
+			memory = text.Bytes(m.UsedBytes) + " of " + text.Bytes(m.BudgetBytes)
+		}
 		if n.State == api.NodeUp {
-			table.Row(n.Name, n.Addr, state, role, text.Bytes(n.UsedBytes), text.Bytes(n.FreeBytes), cmp.Or(n.Version, "-"))
+			table.Row(n.Name, n.Addr, state, role, text.Bytes(n.UsedBytes), text.Bytes(n.FreeBytes), cmp.Or(n.Version, "-"), memory)
 		} else {
-			table.Row(n.Name, n.Addr, state, role, "-", "-", cmp.Or(n.Version, "-"))
+			table.Row(n.Name, n.Addr, state, role, "-", "-", cmp.Or(n.Version, "-"), memory)
 		}
 	}
 	_ = table.Flush()

@@ -12,11 +12,18 @@ import (
 // Origin says where blocks were backed up.
 type Origin bool
 
-// The origins: this site's own hosts, and other sites.
+// The origins: this site's own hosts, and other sites. Upkeep ranks with those.
 const (
 	Local  Origin = false
 	Remote Origin = true
 )
+
+func (o Origin) String() string {
+	if o == Local {
+		return "local"
+	}
+	return "remote"
+}
 
 // MuchWork is the plain bytes from which compressing or expanding them waits its turn.
 const MuchWork = 256 << 10

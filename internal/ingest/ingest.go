@@ -9,8 +9,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -56,8 +54,7 @@ type Meter interface {
 // Service takes in backups at one node.
 type Service struct {
 	Config
-	signer   signer
-	expanded *semaphore.Weighted
+	signer signer
 	// checking has a token for each commit that is being checked.
 	checking chan struct{}
 	// editTimes are of the uploads that have Edits, which take other work.
@@ -66,7 +63,7 @@ type Service struct {
 
 // New returns a node's Service.
 func New(c Config) *Service {
-	return &Service{Config: c, signer: c.Credentials.Secret("receipt"), expanded: semaphore.NewWeighted(maxExpanded), checking: make(chan struct{}, mostChecks)}
+	return &Service{Config: c, signer: c.Credentials.Secret("receipt"), checking: make(chan struct{}, mostChecks)}
 }
 
 // maxDateAhead allows for a date that was written in another time zone.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -41,10 +42,9 @@ func (in *Service) ownChunks(ctx context.Context, host string, base record.ID, e
 			own = append(own, name)
 		}
 	}
-	if err := in.expanded.Acquire(ctx, api.MaxBaseBytes); err != nil {
+	if release, err = in.Store.Memory.Line(budget.Expanding).Acquire(ctx, "", api.MaxBaseBytes); err != nil {
 		return nil, nil, err
 	}
-	release = func() { in.expanded.Release(api.MaxBaseBytes) }
 	const batch = 64
 	for size := 0; len(own) > 0 && size < api.MaxBaseBytes; own = own[min(batch, len(own)):] {
 		chunks, err := in.Store.Lenient.Get(keeper.Exactly(ctx), own[:min(batch, len(own))])

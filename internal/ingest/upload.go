@@ -9,6 +9,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/admin/usage"
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/block"
@@ -17,11 +18,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/store"
 )
 
-// maxExpanded bounds the bytes by which the uploads that a node works on have grown.
-// The others wait while they are still compressed.
-const maxExpanded = 4 * api.MaxUploadBytes
-
-// runGrowth is how much of that is worth a processor of its own.
+// runGrowth is how much growth of an upload is worth a processor of its own.
 const runGrowth = 2 << 20
 
 // Upload stores what is new to the site, and offers it to the others meanwhile. Its reply is
@@ -41,13 +38,14 @@ func (in *Service) Upload(ctx context.Context, req *api.UploadRequest) (*api.Upl
 	if err := in.Store.Writer.Pace(ctx); err != nil {
 		return nil, err
 	}
-	if err := in.expanded.Acquire(ctx, int64(growth)); err != nil {
+	release, err := in.Store.Memory.Line(budget.Expanding).Acquire(ctx, "", int64(growth)) // It waits while it is still compressed.
+	if err != nil {
 		return nil, err
 	}
 	var loan buffer.Loan
 	endExpansion := sync.OnceFunc(func() {
 		loan.End()
-		in.expanded.Release(int64(growth))
+		release()
 	})
 	defer endExpansion()
 	blocks, err := in.verifyUpload(req, growth, &loan)

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/budget"
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -124,6 +126,10 @@ func serve(ctx context.Context, cfg *config.Node, dir string, reserve *headroom.
 	}
 	defer listener.Close()
 	n := &node{cfg: cfg, dir: dir, reserve: reserve, log: log, mux: rpc.NewMux(cfg.Credentials, cfg.Addr, log)}
+	n.mux.Memory.Resize(budget.Node + spentCache(cfg))
+	if ownsHeap.Load() {
+		defer buffer.WatchMemory(n.mux.Memory)()
+	}
 	n.client = rpc.NewClient(cfg.Credentials, rpc.Options{Site: cfg.Site, Local: n.mux})
 	defer n.client.Close()
 	defer func() { err = errors.Join(err, n.close()) }()

@@ -5,22 +5,24 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/config"
 )
 
 const (
-	// memoryLimit is where the garbage collector starts working harder, to keep a
-	// node under 2 GB plus its cache.
-	memoryLimit = 1700 << 20
-	// memoryShort is the live heap, besides the cache, at which the budgets shrink. journal/node-memory.md adds them up.
-	memoryShort = 1200 << 20
+	// garbageRoom is what the heap may take beyond a full budget. The collector then works harder, to keep a node under 2 GB plus its cache.
+	garbageRoom = 200 << 20
 	// leastGarbage is what a small heap may take in between collections.
 	leastGarbage = 48 << 20
 	// leastProcessors lets a node that shares its machine still overlap its work.
 	leastProcessors = 4
 )
+
+// ownsHeap says that all of the process's heap is one node's, and counts against its budget.
+var ownsHeap atomic.Bool
 
 // TuneRuntime sets up the Go runtime of a process that runs one node, except
 // where the environment has already done so. Call release when the node has stopped.
@@ -30,20 +32,16 @@ func TuneRuntime(cfg *config.Node) (release func()) {
 	if os.Getenv("GOGC") == "" {
 		stopPacing = buffer.PaceCollector(leastGarbage)
 	}
-	stopWatching := func() {}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit + cfg.CacheSize)
-		stopWatching = buffer.WatchMemory(uint64(memoryShort + cfg.CacheSize))
+		debug.SetMemoryLimit(budget.Node + garbageRoom + cfg.CacheSize)
+		ownsHeap.Store(true)
 	}
 	// Nodes that each take a whole machine for their own spend it on idle
 	// threads, collector workers and per-processor caches.
 	if all, sharing := runtime.GOMAXPROCS(0), neighbours(cfg); sharing > 1 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(all, max(leastProcessors, (all+sharing-1)/sharing)))
 	}
-	return func() {
-		stopWatching()
-		stopPacing()
-	}
+	return stopPacing
 }
 
 // spentCache is how much of the cache may be filled. A large one lives in Go's heap, whose collector

@@ -123,7 +123,7 @@ func (n *node) wire() error {
 	n.run(guard.Run)
 	trail := audit.New(group, cat, mux, creds.Sealer(), chunks.Copies.Settle, log)
 	n.run(testrestore.New(testrestore.Config{Catalog: cat.Snapshots, Group: group, Gossip: links, Chunks: chunks.Lenient, Idle: chunks.Activity.Idle, Mux: mux, Log: log}).Run)
-	trees := new(nameset.Cache)
+	trees := nameset.NewCache(mux.Memory)
 	intake := ingest.New(ingest.Config{
 		Group: group, Store: chunks, Catalog: cat.Snapshots, Gate: parts.Gate, Replicator: replicator, Meter: meter, Credentials: creds, Trees: trees, Scratch: n.dir,
 	})

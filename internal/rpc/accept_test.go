@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
@@ -87,7 +88,7 @@ func TestCallersOnSlowLinesLeaveTheOthersTheirBudget(t *testing.T) {
 		const size = 16 << 20
 		n, upload := servePipes(t), Method[Bulk, Empty]{Path: "/upload", Allow: Hosts, MaxBytes: size}
 		upload.Handle(n.Mux, func(context.Context, *Bulk) (*Empty, error) { return nil, nil })
-		for i := range clientBudgets.receiving/size + 1 {
+		for i := range budget.Receiving.Most()/size + 1 {
 			c := n.connect(t, "slow-"+string(rune('a'+i)))
 			go func() { _, _ = io.Copy(io.Discard, c) }()
 			must(c.Write(frame{requestFrame, upload.Path, 1}.append(nil)))

@@ -5,42 +5,33 @@ import (
 	"errors"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
-	"github.com/meshvault/meshvault/internal/rpc/fair"
+	"github.com/meshvault/meshvault/internal/budget"
 )
 
 // A call holds memory in three stages, and waits its turn for each. They are
 // entered in order, so they can't deadlock.
 type stages struct {
-	receiving *fair.Queue // the request's bytes
-	working   *fair.Queue // the decoded request, and Method.Reserve
-	sending   *fair.Queue // the reply's bytes
+	receiving *budget.Line // the request's bytes
+	working   *budget.Line // the decoded request, and Method.Reserve
+	sending   *budget.Line // the reply's bytes
 	// light stands in for working, for calls that need little. Some of those last for hours,
 	// and a call that needs its caller's whole share would wait for them.
-	light *fair.Queue
+	light *budget.Line
 }
 
-// budgets holds the bytes of each stage.
-type budgets struct{ receiving, working, sending int64 }
+// callOverhead makes a line bound the number of calls too.
+const callOverhead = 16 << 10
 
-var (
-	clientBudgets = budgets{128 << 20, 256 << 20, 96 << 20}
-	// Callers across a WAN or on slow lines spend seconds where others spend milliseconds.
-	// A few dozen would hold all of a shared budget, and keep the node idle.
-	slowClientBudgets = budgets{96 << 20, 96 << 20, 32 << 20}
-	// Nodes have a set for each method, because serving one call often means making another,
-	// and a shared one could deadlock. What they use is bounded by the callers' own windows.
-	nodeBudgets = budgets{768 << 20, 1536 << 20, 512 << 20}
-)
+func clientStages(b *budget.Budget, receiving, working, sending, light budget.Use) *stages {
+	return &stages{b.Line(receiving), b.Line(working), b.Line(sending), b.Line(light)}
+}
 
-const (
-	callOverhead = 16 << 10 // so a budget bounds the number of calls too
-	maxWaiting   = 1 << 15
-)
-
-func newStages(b budgets) *stages {
-	queue := func(budget int64) *fair.Queue { return fair.New(budget, maxWaiting) }
-	return &stages{queue(b.receiving), queue(b.working), queue(b.sending), queue(b.working / 4)}
+// nodeStages returns those of one method for other nodes. Serving one call often means making another, so shared ones
+// could deadlock. The callers' own windows bound what they use, and these sizes only stop a node that has run wild.
+// The budget counts the bytes of requests and replies, but not Method.Reserve, which few of those calls use up.
+func nodeStages(b *budget.Budget) *stages {
+	const unit = 128 << 20
+	return &stages{b.NodeLine(6*unit, 3*unit), budget.Apart(12*unit, 6*unit), b.NodeLine(4*unit, 2*unit), budget.Apart(3*unit, 3*unit/2)}
 }
 
 // ticket is what one call holds of the budgets.
@@ -52,15 +43,15 @@ type ticket struct {
 }
 
 // enter waits for the call's turn in a stage.
-func (t *ticket) enter(ctx context.Context, stage *fair.Queue, cost int64) error {
+func (t *ticket) enter(ctx context.Context, stage *budget.Line, cost int64) error {
 	if t.prompt {
 		return nil
 	}
 	start := time.Now()
-	release, err := stage.Acquire(ctx, t.caller, buffer.Cost(cost))
+	release, err := stage.Acquire(ctx, t.caller, cost)
 	t.waited += time.Since(start)
 	switch {
-	case errors.Is(err, fair.ErrFull):
+	case errors.Is(err, budget.ErrFull):
 		return Errorf(Busy, "the node is busy: %w", err)
 	case err == nil:
 		t.releases = append(t.releases, release)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/trust"
 )
@@ -20,6 +21,9 @@ import (
 type Mux struct {
 	// Superseded is what each Pong says.
 	Superseded atomic.Bool
+
+	// Memory is the node's one budget, from which its calls and all its parts reserve.
+	Memory *budget.Budget
 
 	// Dial, if set, is how the node's own clients connect. Set it before making any.
 	Dial Dialer
@@ -77,10 +81,13 @@ func NewMux(creds *trust.Credentials, addr string, log *slog.Logger) *Mux {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
+	memory := budget.New(budget.Node)
 	m := &Mux{
 		creds: creds, self: creds.Identity(), site: creds.Identity().Site, addr: addr, log: log,
-		clients: newStages(clientBudgets), slowClients: newStages(slowClientBudgets),
-		pages: http.NewServeMux(), drain: newDrain(), routes: map[string]*route{},
+		Memory:      memory,
+		clients:     clientStages(memory, budget.Receiving, budget.Working, budget.Sending, budget.Light),
+		slowClients: clientStages(memory, budget.SlowReceiving, budget.SlowWorking, budget.SlowSending, budget.SlowLight),
+		pages:       http.NewServeMux(), drain: newDrain(), routes: map[string]*route{},
 		versionWarnings: rate.Sometimes{Interval: time.Minute},
 	}
 	started, window := time.Now(), Window()
@@ -96,7 +103,7 @@ func (m *Mux) add(r *route) {
 	if m.routes[r.path] != nil {
 		panic("rpc: two methods at " + r.path)
 	}
-	r.nodes = newStages(nodeBudgets)
+	r.nodes = nodeStages(m.Memory)
 	m.routes[r.path] = r
 }
 

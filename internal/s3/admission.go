@@ -1,6 +1,10 @@
 package s3
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/meshvault/meshvault/internal/budget"
+)
 
 // What a request is charged while it runs. A store bounds its own memory.
 const (
@@ -12,29 +16,30 @@ const (
 // admission bounds the memory of running requests. Beyond its first request, an owner
 // gets a quarter of what the others leave, so that a few which stall cannot take it all.
 type admission struct {
-	limit int64
+	line *budget.Line
 
 	mu      sync.Mutex
-	used    int64
 	byOwner map[string]int64
 }
 
-func (a *admission) enter(owner string, memory int64) bool {
+// enter returns nil if the request is refused.
+func (a *admission) enter(owner string, memory int64) (leave func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if own := a.byOwner[owner]; a.used+memory > a.limit || own > 0 && own+memory > (a.limit-a.used+own)/4 {
-		return false
+	if own := a.byOwner[owner]; own > 0 && own+memory > (a.line.Free()+own)/4 {
+		return nil
 	}
-	a.used += memory
+	release := a.line.TryAcquire("", memory)
+	if release == nil {
+		return nil
+	}
 	a.byOwner[owner] += memory
-	return true
-}
-
-func (a *admission) leave(owner string, memory int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.used -= memory
-	if a.byOwner[owner] -= memory; a.byOwner[owner] == 0 {
-		delete(a.byOwner, owner)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		release()
+		if a.byOwner[owner] -= memory; a.byOwner[owner] == 0 {
+			delete(a.byOwner, owner)
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/s3/sigv4"
@@ -48,8 +49,8 @@ type Config struct {
 	Domains []string
 	// Relayed, if set, reports whether the caller is another server with a Relay. The request is then read by that server's Domains.
 	Relayed func(ctx context.Context) bool
-	// Memory is how many bytes running requests may be charged in all, 1 GiB by default and at least 10 MiB. One owner may use a quarter.
-	Memory int64
+	// Memory is what running requests are charged to, at least 10 MiB. One owner may use a quarter. By default it belongs to no budget.
+	Memory *budget.Line
 	// IdleTimeout is how long a client may pause while it sends or receives a body, a minute by default.
 	IdleTimeout time.Duration
 	// KeepAlive is how long a client hears nothing during a slow change, 40 s by default.
@@ -74,7 +75,7 @@ func NewHandler(config Config) http.Handler {
 	if config.Observe == nil {
 		config.Observe = func(string, string) {}
 	}
-	return &handler{config, admission{limit: cmp.Or(config.Memory, 1<<30), byOwner: map[string]int64{}}}
+	return &handler{config, admission{line: cmp.Or(config.Memory, budget.Apart(budget.S3Requests.Most(), 0)), byOwner: map[string]int64{}}}
 }
 
 // request is one request and its response.
@@ -176,10 +177,11 @@ func (h *handler) serve(r *request, raw *http.Request) (err error) {
 		return err
 	}
 	r.operation = *op
-	if !h.admission.enter(key.Owner, op.memory) {
+	leave := h.admission.enter(key.Owner, op.memory)
+	if leave == nil {
 		return s3err.Overloaded
 	}
-	defer h.admission.leave(key.Owner, op.memory)
+	defer leave()
 	if store, ok := h.Store.(bucket.Expecter); ok && r.method != http.MethodGet && r.method != http.MethodHead {
 		if r.ctx, r.conn.onEnd = store.Expect(r.ctx, r.bucket, r.changedKey(op)); raw.ContentLength == 0 {
 			r.conn.onEnd()

@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/s3"
 	"github.com/meshvault/meshvault/internal/s3/bucket"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
@@ -224,7 +225,9 @@ func TestCopyMovesNoBytes(t *testing.T) {
 func pauseFirstWrite(t *testing.T, memory int64, code string, headers ...string) (site, func()) {
 	entered, resume := make(chan bool), make(chan bool)
 	s := newSite(t, func(s *site, c *s3.Config) {
-		c.Memory = memory
+		if memory > 0 {
+			c.Memory = budget.Apart(memory, 0)
+		}
 		s.store.onStage = func() error {
 			if s.store.staged.Load() == 1 {
 				entered <- true

@@ -42,10 +42,11 @@ func (h *handler) relay(r *request, raw *http.Request, owner string, other *Rela
 	to := other.To
 	defer to.Close()
 	defer context.AfterFunc(r.ctx, func() { _ = to.Close() })()
-	if !h.admission.enter(owner, streamMemory) {
+	leave := h.admission.enter(owner, streamMemory)
+	if leave == nil {
 		return s3err.Overloaded
 	}
-	defer h.admission.leave(owner, streamMemory)
+	defer leave()
 	raw.Header.Set(domainsHeader, strings.Join(h.Domains, " "))
 	raw.Header.Set(waitedHeader, time.Since(r.arrived).Round(time.Millisecond).String())
 	answer, err := r.forward(raw, patient{to, 2 * h.IdleTimeout}) //nolint:bodyclose // Closing the connection ends it.

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/ingest/padding"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/rpc"
-	"github.com/meshvault/meshvault/internal/rpc/fair"
 	"github.com/meshvault/meshvault/internal/s3/s3err"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/store"
@@ -59,7 +59,8 @@ type Store struct {
 func New(c Config) *Store {
 	return &Store{reserving: semaphore.NewWeighted(1),
 		group: c.Group, chunks: c.Store, gate: c.Gate, replicator: c.Replicator, pins: pins{wake: make(chan struct{}, 1)},
-		writing: newMemory(), reading: newMemory(),
+		writing: memory{c.Store.Memory.Line(budget.S3WritingAhead), c.Store.Memory.Line(budget.S3Writing)},
+		reading: memory{c.Store.Memory.Line(budget.S3ReadingAhead), c.Store.Memory.Line(budget.S3Reading)},
 	}
 }
 
@@ -119,7 +120,7 @@ func Explain(err error) error {
 		return s3err.Rebuilding.Withf("%v: %v", errMissing, err)
 	case code == rpc.Full:
 		return s3err.Full.Withf("%v", err)
-	case code == rpc.Busy || code == rpc.Unavailable || errors.Is(err, fair.ErrFull):
+	case code == rpc.Busy || code == rpc.Unavailable || errors.Is(err, budget.ErrFull):
 		return s3err.Overloaded.Withf("%v", err)
 	case code == rpc.Retired || code == rpc.Rebuilding || code == rpc.DisksAway || code == rpc.NodesDown:
 		return s3err.Rebuilding.Withf("%v", err)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/meshvault/meshvault/internal/buckets/content"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/config"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/s3"
@@ -49,7 +50,7 @@ func Serve(c Config) error {
 	}
 	c.Mux.Guest = door{s3.NewHandler(s3.Config{
 		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
-		Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
+		Memory: c.Mux.Memory.Line(budget.S3Requests), Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
 	}), own}
 	return nil
 }

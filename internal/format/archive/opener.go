@@ -10,20 +10,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/deflate"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
 
 const (
-	// An Opener gives shortBudget of memory to the indexes of short files, and keeps one that is not used for indexLife.
-	shortBudget = 96 << 20
-	indexLife   = 5 * time.Minute
-	// The indexes of long files share longBudget, but each has room for leastRoom, and at most for mostRoom.
+	// An Opener keeps the index of a short file for indexLife after its use, while the budget has room.
+	indexLife = 5 * time.Minute
+	// The indexes of long files share their part of the budget, but each has room for leastRoom, and at most for mostRoom.
 	// One is kept unused for as long as its file would take at keptRate, since losing it means reading the file again.
-	longBudget, leastRoom, mostRoom = 192 << 20, 4 << 20, 32 << 20
-	keptRate                        = 40e6
+	leastRoom, mostRoom = 4 << 20, 32 << 20
+	keptRate            = 40e6
 	// maxReaders is how many indexes grow at once. Each takes some 20 MB for that.
 	maxReaders = 6
 )
@@ -31,6 +30,9 @@ const (
 // Opener surveys files for sending. It remembers how far it has read each.
 // The zero value is ready, and safe for concurrent use.
 type Opener struct {
+	// Memory, if set, is what the indexes reserve from. Call Trim when it is short.
+	Memory *budget.Budget
+
 	mu      sync.Mutex
 	indexes map[chunk.Name]*keptIndex
 	readers chan struct{}
@@ -83,9 +85,12 @@ func (o *Opener) trim(now time.Time) {
 			long = append(long, kept)
 		}
 	}
+	weight := int64(0)
 	for _, kept := range long {
-		kept.fit(min(max(buffer.Budget(int64(longBudget))/int64(len(long)), leastRoom), cmp.Or(o.room, mostRoom)))
+		kept.fit(min(max(o.Memory.Room(budget.LongIndexes)/int64(len(long)), leastRoom), cmp.Or(o.room, mostRoom)))
+		weight += kept.weight.Load()
 	}
+	o.Memory.Holds(budget.LongIndexes, weight)
 	for life := indexLife; ; life /= 2 {
 		total := int64(0)
 		for key, kept := range o.indexes {
@@ -97,7 +102,8 @@ func (o *Opener) trim(now time.Time) {
 				total += kept.weight.Load()
 			}
 		}
-		if total <= buffer.Budget(int64(shortBudget)) || life == 0 {
+		if total <= o.Memory.Room(budget.ShortIndexes) || life == 0 {
+			o.Memory.Holds(budget.ShortIndexes, total)
 			return
 		}
 	}

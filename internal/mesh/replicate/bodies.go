@@ -5,17 +5,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/segment"
 )
 
-const (
-	// bodyBudget is the memory that a node gives to encoded segments.
-	bodyBudget = 256 << 20
-	// bodyLife is how long one is kept for other sites to fetch.
-	bodyLife = time.Minute
-)
+// bodyLife is how long an encoded segment is kept for other sites to fetch.
+const bodyLife = time.Minute
 
 // body is an encoded segment. It is immutable.
 type body struct {
@@ -60,10 +57,11 @@ func (b *body) suits(req *segmentRequest) bool {
 // bodies keeps the segments that this node lately encoded or received, so that
 // each is encoded once and relayed as it is. Losing one costs only time.
 type bodies struct {
-	mu     sync.Mutex
-	budget int
-	byID   map[segment.ID]*list.Element
-	byAge  list.List // of *kept, oldest first
+	memory *budget.Budget
+
+	mu    sync.Mutex
+	byID  map[segment.ID]*list.Element
+	byAge list.List // of *kept, oldest first
 	// used is the weight of all bodies, and unread of those that nobody has asked for yet.
 	used, unread int
 }
@@ -75,8 +73,14 @@ type kept struct {
 	read  bool
 }
 
-func newBodies(budget int) *bodies {
-	return &bodies{budget: budget, byID: map[segment.ID]*list.Element{}}
+func newBodies(memory *budget.Budget) *bodies {
+	c := &bodies{memory: memory, byID: map[segment.ID]*list.Element{}}
+	memory.OnShort(budget.Segments, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.trim()
+	})
+	return c
 }
 
 // put takes over the caller's use of the body's memory.
@@ -89,9 +93,14 @@ func (c *bodies) put(id segment.ID, b *body) {
 	c.byID[id] = c.byAge.PushBack(&kept{body: b, id: id, added: time.Now()})
 	c.used += b.weight()
 	c.unread += b.weight()
-	// Bodies that were already read go first: most sites have them by now.
+	c.trim()
+}
+
+// trim drops what does not fit. Bodies that were already read go first: most sites have them by now.
+func (c *bodies) trim() {
+	room := int(c.memory.Room(budget.Segments))
 	for _, onlyRead := range []bool{true, false} {
-		for e := c.byAge.Front(); e != nil && c.used > buffer.Budget(c.budget); {
+		for e := c.byAge.Front(); e != nil && c.used > room; {
 			next := e.Next()
 			if e.Value.(*kept).read || !onlyRead {
 				c.remove(e)
@@ -99,6 +108,7 @@ func (c *bodies) put(id segment.ID, b *body) {
 			e = next
 		}
 	}
+	c.memory.Holds(budget.Segments, int64(c.used))
 }
 
 // get returns nil, or a body whose memory it has retained for the caller.
@@ -130,7 +140,7 @@ func (c *bodies) drop(ids ...segment.ID) {
 
 // crowded reports that bodies are made faster than the links take them, so
 // that one made now would be dropped before it is asked for.
-func (c *bodies) crowded() bool { return c.waiting() > buffer.Budget(c.budget)*3/4 }
+func (c *bodies) crowded() bool { return int64(c.waiting()) > c.memory.Room(budget.Segments)*3/4 }
 
 // waiting returns the weight of the bodies that nobody has asked for yet.
 func (c *bodies) waiting() int {
@@ -151,6 +161,7 @@ func (c *bodies) remove(e *list.Element) {
 	k := c.byAge.Remove(e).(*kept)
 	delete(c.byID, k.id)
 	c.used -= k.weight()
+	c.memory.Holds(budget.Segments, int64(c.used))
 	if !k.read {
 		c.unread -= k.weight()
 	}

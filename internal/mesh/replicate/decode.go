@@ -5,8 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/archive"
@@ -25,18 +24,17 @@ func (r *Replicator) decode(ctx context.Context, b *body, loan *buffer.Loan) ([]
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	// A body that needs only hashing doesn't wait behind deltas, nor do those wait behind compressed files.
-	var turns *semaphore.Weighted
-	cost := int64(1)
 	if parsed.HasOpened() {
-		turns, cost = r.closers, openingCost(b.segment)
-	} else if len(b.segment.Bases) > 0 || parsed.Work() >= cpu.MuchWork {
-		turns = r.decoders
-	}
-	if turns != nil {
-		if err := turns.Acquire(ctx, cost); err != nil {
+		release, err := r.Mux.Memory.Line(budget.Closing).Acquire(ctx, "", openingCost(b.segment))
+		if err != nil {
 			return nil, err
 		}
-		defer turns.Release(cost)
+		defer release()
+	} else if len(b.segment.Bases) > 0 || parsed.Work() >= cpu.MuchWork {
+		if err := r.decoders.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer r.decoders.Release(1)
 	}
 	return b.decode(ctx, r.Store.Lenient, r.Store.CPU, r.zstdEncoders, loan)
 }

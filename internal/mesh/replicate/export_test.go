@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/block"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -31,8 +32,8 @@ func (r *Replicator) OccupyOldEncoders() (free func()) {
 
 // OccupyOpeners takes all of them until free is called.
 func (r *Replicator) OccupyOpeners() (free func()) {
-	_ = r.openers.Acquire(context.Background(), maxOpening)
-	return func() { r.openers.Release(maxOpening) }
+	free, _ = r.Mux.Memory.Line(budget.Opening).Acquire(context.Background(), "", budget.Opening.Most())
+	return free
 }
 
 // UseEncoders has the node run only those of zstd.

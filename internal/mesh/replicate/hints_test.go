@@ -20,7 +20,7 @@ func TestSmallEditsGoWholeOnlyWhileFastLinksKeepUp(t *testing.T) {
 	}{
 		{largestSegment, 0, false, 1}, {largestSegment, shortQueue, false, 2}, {segmentSize / 2, 0, false, 2}, {largestSegment, 0, true, 2},
 	} {
-		r, p := &Replicator{bodies: newBodies(bodyBudget)}, &peer{Link: &wan.Link{}}
+		r, p := &Replicator{bodies: newBodies(nil)}, &peer{Link: &wan.Link{}}
 		p.outbox.last = newsReply{MaxSegment: c.wanted, LinkBound: c.bound}
 		r.Peers = &Peers{bySite: map[string]*peer{"b": p}}
 		r.bodies.put(segment.ID{}, &body{data: make([]byte, c.waiting)})

@@ -7,21 +7,19 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
-const (
-	// offerBudget bounds the memory of a node's offers. It holds those of some 300 GB of changed
-	// chunks. Beyond it the oldest are dropped, and a site that had not taken them needs a plan.
-	offerBudget = 256 << 20
-	// offerGrace is how long offers outlast their backup, so that the last are still delivered.
-	offerGrace = 5 * time.Second
-)
+// offerGrace is how long offers outlast their backup, so that the last are still delivered.
+const offerGrace = 5 * time.Second
 
 // offerLog keeps the offers that a node has made until their backups have ended. So another site can
 // take them when it has room, or is in reach again, and take them again after it has changed its leader.
+// When it has no room, the oldest are dropped, and a site that had not taken them needs a plan.
 type offerLog struct {
+	memory *budget.Budget
+
 	mu     sync.Mutex
 	offers []loggedOffer // in the order of their numbers
 	next   uint64
@@ -43,10 +41,22 @@ func (l *offerLog) add(o offer) {
 	}
 	l.offers, l.seen[o.Backup] = append(l.offers, loggedOffer{o, l.next}), time.Now()
 	l.next++
-	for l.weight += o.weight(); l.weight > buffer.Budget(offerBudget); l.offers = l.offers[1:] {
+	l.weight += o.weight()
+	l.fit()
+}
+
+func (l *offerLog) trim() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fit()
+}
+
+func (l *offerLog) fit() {
+	for room := int(l.memory.Room(budget.Offers)); l.weight > room; l.offers = l.offers[1:] {
 		l.weight -= l.offers[0].weight()
 		l.offers[0] = loggedOffer{}
 	}
+	l.memory.Holds(budget.Offers, int64(l.weight))
 }
 
 // read returns about limit bytes of offers from that number on, and the number of the next.
@@ -92,4 +102,5 @@ func (l *offerLog) retire(now time.Time, running map[record.Key]bool) {
 		}
 		return !kept
 	})
+	l.fit()
 }

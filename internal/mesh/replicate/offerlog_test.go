@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/record"
 )
 
@@ -34,6 +35,7 @@ func TestOffersAreSentOnceUnlessTheyMayBeLostAndOnlyWhileThereIsRoom(t *testing.
 
 func TestTheOldestOffersAreDroppedBeyondTheBudget(t *testing.T) {
 	var log offerLog
+	offerBudget := int(budget.Offers.Most())
 	body := make([]byte, offerBudget/10)
 	for part := range 30 {
 		log.add(offer{Part: part, Body: body})

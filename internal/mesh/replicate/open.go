@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
@@ -20,9 +20,8 @@ import (
 //	gateway --export--> opening node --survey--> the file's node
 
 const (
-	// maxOpening is how many segments a node opens at once, and how many it makes again. Each takes some 50 MB.
-	// One of zstd counts for zstdCost of them.
-	maxOpening, zstdCost = 6, 3
+	// openingBytes is the memory for opening a segment or making it again, and zstdBytes that for one of zstd.
+	openingBytes, zstdBytes = 64 << 20, 200 << 20
 	// maxOpenTries is how often a segment may fail before it is asked for as it is.
 	maxOpenTries = 3
 	// A request waits openWait for its files, and is then told that they are being prepared. Release 0.5
@@ -92,11 +91,11 @@ func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *s
 	if len(req.Encoders) > 0 {
 		order.Encoders = slices.DeleteFunc(slices.Clone(r.zstdEncoders()), func(e zstandard.Encoder) bool { return !slices.Contains(req.Encoders, e.ID) })
 	}
-	cost := openingCost(s)
-	if err := r.openers.Acquire(ctx, cost); err != nil {
+	release, err := r.Mux.Memory.Line(budget.Opening).Acquire(ctx, "", openingCost(s))
+	if err != nil {
 		return nil, err
 	}
-	defer r.openers.Release(cost)
+	defer release()
 	opened := r.opener.Encode(ctx, archive.Prefetch(ctx, r.source(), s.Spans), order)
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -109,12 +108,11 @@ func (r *Replicator) encodeOpened(ctx context.Context, s segment.Segment, req *s
 	return r.recoded(b) // That costs little beside the opening.
 }
 
-// openingCost returns for how many of maxOpening a segment counts.
 func openingCost(s segment.Segment) int64 {
 	if s.Zstd {
-		return min(buffer.Cost(zstdCost), maxOpening)
+		return zstdBytes
 	}
-	return buffer.Cost(1)
+	return openingBytes
 }
 
 // zstdEncoders returns those that this node can run.

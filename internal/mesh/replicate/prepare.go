@@ -6,17 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 )
 
-// preparedBudget is the memory that a node gives to bodies that it has announced and that have yet to be fetched.
-const preparedBudget = 128 << 20
-
 // preparations are the bodies that a node makes, or keeps, for sites that will ask again.
 // No timer ends the work, as long as a site still asks. Losing one costs only time.
 type preparations struct {
+	memory *budget.Budget
+
 	mu   sync.Mutex
 	byID map[segment.ID]*preparation
 	// kept is the weight of the bodies.
@@ -46,7 +45,7 @@ func (r *Replicator) prepare(ctx context.Context, id segment.ID, w *waiter, pati
 		work, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		p = &preparation{cancel: cancel, done: make(chan struct{})}
 		all.byID[id] = p
-		if all.unfinished++; all.unfinished > maxOpening && w != nil {
+		if all.unfinished++; int64(all.unfinished)*openingBytes > budget.Opening.Most() && w != nil {
 			patience = 0 // It must queue, and waiting would only hold the link's window.
 		}
 		go func() {
@@ -93,8 +92,9 @@ func (r *Replicator) prepared(id segment.ID, p *preparation, b *body, err error)
 	if err == nil {
 		p.weight = b.weight()
 		all.kept += p.weight
+		all.memory.Holds(budget.Prepared, int64(all.kept))
 	}
-	if len(p.waiters) == 0 || all.kept > buffer.Budget(preparedBudget) {
+	if len(p.waiters) == 0 || int64(all.kept) > all.memory.Room(budget.Prepared) {
 		all.remove(id, p)
 	}
 	for _, w := range p.waiters {
@@ -129,6 +129,7 @@ func (all *preparations) remove(id segment.ID, p *preparation) {
 	if all.byID[id] == p {
 		p.cancel()
 		all.kept -= p.weight
+		all.memory.Holds(budget.Prepared, int64(all.kept))
 		delete(all.byID, id)
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
@@ -81,9 +82,7 @@ type Replicator struct {
 	oldEncoders *semaphore.Weighted
 	// recoders bounds thorough encodings, which may only use idle processors.
 	recoders *semaphore.Weighted
-	// openers bound the compressed files that are being opened for sending, and closers those that are being made again.
-	openers, closers *semaphore.Weighted
-	opener           archive.Opener
+	opener   archive.Opener
 	// givenEncoders, unless nil, take the place of the machine's encoders of zstd.
 	givenEncoders  atomic.Pointer[[]zstandard.Encoder]
 	preparations   preparations
@@ -105,16 +104,20 @@ type Replicator struct {
 
 // New serves replication's calls on the node's Mux.
 func New(c Config) *Replicator {
-	cpus := int64(runtime.GOMAXPROCS(0))
+	cpus, memory := int64(runtime.GOMAXPROCS(0)), c.Mux.Memory
 	coders := min(max(cpus/2, 3), 12) // Each expands its bases on several processors.
 	r := &Replicator{
-		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(bodyBudget),
+		Config: c, window: schedule.Window, site: c.Credentials.Identity().Site, bodies: newBodies(memory),
 		encoders: semaphore.NewWeighted(coders), decoders: semaphore.NewWeighted(coders), oldEncoders: semaphore.NewWeighted((coders + 1) / 2),
 		recoders: semaphore.NewWeighted(max(1, min(cpus/2, 8))),
-		openers:  semaphore.NewWeighted(maxOpening), closers: semaphore.NewWeighted(maxOpening),
+	}
+	r.opener.Memory, r.offers.memory, r.preparations.memory = memory, memory, memory
+	memory.OnShort(budget.Offers, r.offers.trim)
+	for _, use := range []budget.Use{budget.ShortIndexes, budget.LongIndexes} {
+		memory.OnShort(use, func() { r.opener.Trim(time.Now()) })
 	}
 	r.preparations.byID = map[segment.ID]*preparation{}
-	r.finder.index.Limit(indexBudget)
+	r.fitSamples()
 	r.finder.found.Limit = foundBudget
 	r.limits.Store(new([]api.Limit))
 	r.returned.Store(new(map[string]bool))
@@ -168,6 +171,7 @@ func (r *Replicator) Run(ctx context.Context) {
 		r.bodies.expire(time.Now())
 		r.preparations.expire(time.Now())
 		r.opener.Trim(time.Now())
+		r.fitSamples()
 		r.plans.expire(time.Now().Add(-walkLife))
 		r.diffs.expire(time.Now().Add(-walkLife))
 		r.retireOffers()
@@ -185,4 +189,9 @@ func directed[Req, Resp any](r *Replicator, method func(*director, *Req) (*Resp,
 		}
 		return nil, rpc.Errorf(rpc.Unavailable, "this node does not lead its site")
 	}
+}
+
+// fitSamples gives the index of samples the room that the node's budget has for it now.
+func (r *Replicator) fitSamples() {
+	r.Mux.Memory.Holds(budget.Samples, r.finder.index.Limit(r.Mux.Memory.Room(budget.Samples)))
 }

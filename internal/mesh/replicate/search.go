@@ -27,8 +27,6 @@ import (
 // A found base may be any host's. No host learns of it: the search is made for another site's request, long after
 // the upload was measured, and nothing is stored as a patch on it. journal/bases-by-content.md has the figures.
 const (
-	// indexBudget has room for a million chunks, which is a night of a node of the largest sites.
-	indexBudget = 192 << 20
 	// A body is searched if it has leastSought compressible bytes. What is found must cover a part in leastCovered of their plain form.
 	leastSought, leastCovered = 32 << 10, 8
 	// mostFound is about how many chunks fit into a body's bases.

@@ -118,7 +118,7 @@ func Open(cfg Config) (*Parts, error) {
 	}
 	p.Gate = gate.New(group, chunks, gate.Rules{Catalog: cat}, p.Gossip.Counted, p.Repair.AddSpares)
 	p.Meter = usage.New(usage.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Space: chunks.Capacity.Space, Have: chunks.Locator.Have, Mux: mux, Client: client})
-	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Log: log})
+	p.Detector = detect.New(detect.Config{Group: group, Catalog: cat, Nodes: chunks.Lenient.Nodes(), Chunks: chunks.Lenient, Busy: chunks.Activity.Busy, Log: log})
 	p.Retention = retention.New(retention.Config{
 		Catalog: cat, Group: group, Gossip: p.Gossip, Nodes: chunks.Lenient.Nodes(), AwaitVerdicts: p.Detector.AwaitAll, Mux: mux, Log: log,
 	})

@@ -96,6 +96,11 @@ func (g gauges) storage(s *api.SiteStatus) {
 			node.set("node_data_folder_bytes", "Size of the data folder's file system. It is zero if the node keeps its shards there too.", float64(n.DataFolderBytes))
 			node.set("node_data_folder_free_bytes", "Space left there, with that of the cache of shards.", float64(n.DataFolderFreeBytes))
 			node.set("node_oldest_unchecked_seconds", "The longest that a page of the node's disks can have gone unchecked.", n.OldestUncheckedSeconds)
+			if m := n.Memory; m != nil {
+				node.set("node_memory_budget_bytes", "The node's budget of memory, with its cache.", float64(m.BudgetBytes))
+				node.set("node_memory_used_bytes", "How much of that is in use.", float64(m.UsedBytes))
+				node.set("node_memory_waiting_requests", "Requests that wait because the node is short of memory.", float64(m.Waiting))
+			}
 			node.send(prometheus.CounterValue, "node_bad_shards_total", "Shards that the node found gone or rotten.", float64(n.BadShards))
 		}
 	}

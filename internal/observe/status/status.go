@@ -41,6 +41,7 @@ type Reporter struct {
 // Serve answers api.Status on mux.
 func (r *Reporter) Serve(mux *rpc.Mux) {
 	askVersion.Handle(mux, func(context.Context, *rpc.Empty) (*string, error) { return &r.Version, nil })
+	askMemory.Handle(mux, func(context.Context, *rpc.Empty) (*api.MemoryStatus, error) { return r.memory(), nil })
 	r.mux = mux
 	askRefusal.Handle(mux, r.refusal)
 	api.Status.Handle(mux, r.answer)
@@ -87,7 +88,7 @@ func (r *Reporter) Report(ctx context.Context) *api.SiteStatus {
 		sections = nil
 	}
 	r.describeNodes(s)
-	r.describeVersions(ctx, s)
+	r.askNodes(ctx, s)
 	for _, section := range sections {
 		if err := section(ctx, s); err != nil {
 			s.Problem("part of the status is missing: %v", err)

@@ -16,21 +16,22 @@ const versionPatience = 500 * time.Millisecond
 
 var askVersion = rpc.Method[rpc.Empty, string]{Path: "/status/version", Allow: rpc.SiteNodes, MaxBytes: 64, Prompt: true}
 
-// describeVersions asks each node that runs for its version.
-func (r *Reporter) describeVersions(ctx context.Context, s *api.SiteStatus) {
+// askNodes asks each node that runs for its version and its memory.
+func (r *Reporter) askNodes(ctx context.Context, s *api.SiteStatus) {
 	ctx, cancel := context.WithTimeout(ctx, versionPatience)
 	defer cancel()
 	var asking sync.WaitGroup
 	for i := range s.Nodes {
 		switch n := &s.Nodes[i]; {
 		case n.Name == s.AnsweredBy:
-			n.Version = r.Version
+			n.Version, n.Memory = r.Version, r.memory()
 		case n.State != api.NodeDown:
 			asking.Go(func() {
 				if version, err := askVersion.Call(ctx, r.Client, n.Addr, nil); err == nil {
 					n.Version = *version
 				}
 			})
+			asking.Go(func() { n.Memory, _ = askMemory.Call(ctx, r.Client, n.Addr, nil) }) // Release 0.5 does not know the call.
 		}
 	}
 	asking.Wait()

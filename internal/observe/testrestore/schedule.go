@@ -10,6 +10,7 @@ import (
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/keeper"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
@@ -85,7 +86,7 @@ func (t *Tester) testDue(ctx context.Context, every time.Duration) {
 			continue
 		}
 		began := time.Now()
-		if _, err := t.test(ctx, jobs, scheduledBytes/uint64(len(jobs))); err != nil && ctx.Err() == nil {
+		if _, err := t.test(keeper.InBackground(ctx), jobs, scheduledBytes/uint64(len(jobs))); err != nil && ctx.Err() == nil {
 			t.Log.Warn("a test restore could not be made", "snapshot", jobs[0].ID.Short(), "error", err)
 		}
 		rest := restRatio * time.Since(began)

@@ -30,7 +30,7 @@ func openFolder(cfg *Config) (*disk, *raftLog, error) {
 
 // proveWhole reads a whole database, and fails unless that is as it was at some moment. Pebble does not
 // promise so: it takes a rotten record of its manifest for a torn end, and replays its last writes on top of the hole.
-func proveWhole(db reader) (err error) {
+func proveWhole(files *pebble.DB) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			failure, ok := p.(diskError)
@@ -40,6 +40,7 @@ func proveWhole(db reader) (err error) {
 			err = failure.error
 		}
 	}()
+	db := reader{files}
 	db.Get([]byte(identityKey))
 	db.Get([]byte(pledgesKey))
 	truncated, _ := kv.Load[entryID](db, []byte(truncatedKey))
@@ -49,7 +50,7 @@ func proveWhole(db reader) (err error) {
 			return fmt.Errorf("its log lacks entry %d", last)
 		}
 	}
-	return digestOf(db).matchStored(db)
+	return digestOf(files).matchStored(db)
 }
 
 // asDamage marks an error that comes from what a database's files hold, or from the lack of one.

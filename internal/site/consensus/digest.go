@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -58,13 +61,50 @@ func hashRow(key, value []byte) uint64 {
 	return xxhash.Sum64(hashes[:])
 }
 
-// digestOf reads a whole state.
-func digestOf(state reader) digest {
-	d := digest{At: appliedOf(state).Index}
-	for key, value := range state.Scan(nil, nil) {
-		d.Sum += hashRow(key, value)
+// digestOf reads a whole state, on all processors. Nothing may write to it meanwhile.
+func digestOf(db *pebble.DB) digest {
+	var sum atomic.Uint64
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	cuts := stateCuts(db)
+	for i := range len(cuts) - 1 {
+		readers.Go(func() error {
+			part, err := sumRows(db, cuts[i], cuts[i+1])
+			sum.Add(part)
+			return err
+		})
 	}
-	return d
+	must(readers.Wait())
+	return digest{At: appliedOf(reader{db}).Index, Sum: sum.Load()}
+}
+
+// stateCuts returns ascending keys, from stateStart to stateEnd, that cut the state where its files begin.
+func stateCuts(db *pebble.DB) [][]byte {
+	levels, err := db.SSTables()
+	must(err)
+	cuts := [][]byte{[]byte(stateStart), []byte(stateEnd)}
+	for _, file := range slices.Concat(levels...) {
+		if first := file.Smallest.UserKey; string(first) > stateStart && string(first) < stateEnd {
+			cuts = append(cuts, first)
+		}
+	}
+	slices.SortFunc(cuts, bytes.Compare)
+	return slices.CompactFunc(cuts, bytes.Equal)
+}
+
+func sumRows(db *pebble.DB, lo, hi []byte) (sum uint64, err error) {
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		return 0, err
+	}
+	for ok := it.First(); ok; ok = it.NextPrefix() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return 0, errors.Join(err, it.Close())
+		}
+		sum += hashRow(it.Key(), value)
+	}
+	return sum, it.Close()
 }
 
 // storedDigest returns the digest that was written with a state. A state that has just been
@@ -86,7 +126,7 @@ func (d digest) matchStored(state reader) error {
 func (d *disk) loadDigest() {
 	current, stored := storedDigest(reader{d.db})
 	if !stored {
-		current = digestOf(reader{d.db})
+		current = digestOf(d.db)
 		must(d.db.Set([]byte(digestKey), kv.Encode(current), pebble.NoSync))
 	}
 	d.digests.add(current)

@@ -69,7 +69,7 @@ func openDisk(fs vfs.FS, dir string, extraCache int64, log *slog.Logger, damaged
 	if err != nil {
 		return nil, asDamage(err)
 	}
-	if err := proveWhole(reader{db}); err != nil {
+	if err := proveWhole(db); err != nil {
 		return nil, errors.Join(asDamage(err), db.Close())
 	}
 	proven.Store(true)

@@ -54,7 +54,7 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 			}
 		}
 		tx.commit(at + 1)
-		if state := (reader{d.db}); !slices.Equal(list(state.Scan(nil, nil)), list(model.Scan(nil, nil))) || digestOf(state).Sum != d.digests.latest().Sum {
+		if state := (reader{d.db}); !slices.Equal(list(state.Scan(nil, nil)), list(model.Scan(nil, nil))) || digestOf(d.db).Sum != d.digests.latest().Sum {
 			t.Fatalf("entry %d leaves other rows, or another digest", at)
 		}
 	}

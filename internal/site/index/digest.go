@@ -46,6 +46,16 @@ type digest struct {
 
 type digests [partition.Count]digest
 
+// size returns the bytes of the filters.
+func (ds *digests) size() (bytes int64) {
+	for p := range ds {
+		ds[p].mu.Lock()
+		bytes += int64(len(ds[p].filter)) * blockSize
+		ds[p].mu.Unlock()
+	}
+	return bytes
+}
+
 // note must be given each batch before it is committed.
 func (ds *digests) note(batch *pebble.Batch) {
 	for entries := batch.Reader(); ; {

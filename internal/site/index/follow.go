@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/index/partition"
@@ -282,20 +283,21 @@ func (x *Index) keepFilters(ctx context.Context) {
 		}
 		var names uint64
 		x.Group.Look(func(r kv.Reader) { names = packtable.Summarize(r).Chunks / partition.Count })
-		budget, busy := int(filterMemory+x.lentCache()), x.compactor.busy()
+		room, busy := int(budget.Filters.Most()+x.lentCache()), x.compactor.busy()
 		due := slices.DeleteFunc(slices.Clone(held), func(p int) bool {
 			x.digests[p].expect(int(names))
-			return busy && x.digests[p].widen(budget/len(held))
+			return busy && x.digests[p].widen(room/len(held))
 		})
 		for some := range slices.Chunk(due, renewAtOnce) {
 			if ctx.Err() != nil {
 				return
 			}
-			if err := x.digests.renew(x.db, &x.writing, len(held), budget, some...); err != nil {
+			if err := x.digests.renew(x.db, &x.writing, len(held), room, some...); err != nil {
 				x.Log.Debug("can't build a filter yet", "error", err)
 				break
 			}
 		}
+		x.Mux.Memory.Holds(budget.Filters, x.digests.size())
 	}
 }
 
@@ -312,7 +314,7 @@ func (x *Index) purge(ctx context.Context) error {
 			return
 		}
 		alive = make([]uint64, table.Last/64+1)
-		for p := range packtable.After(r, 0) {
+		for p := range packtable.Glance(r, 0, table.Last) {
 			alive[p.Number/64] |= 1 << (p.Number % 64)
 		}
 		for p := range packtable.Remains(r) { // Collection keeps their chunks if those are stored again.

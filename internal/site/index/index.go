@@ -107,9 +107,6 @@ func (x *Index) open() error {
 	return err
 }
 
-// filterMemory is what the filters may take besides lentCache: 10 bits a name at 270 million.
-const filterMemory = 320 << 20
-
 // lentCache is the part of a large cache that does more good as filters.
 func (x *Index) lentCache() int64 { return max(x.CacheSize-256<<20, 0) * 3 / 4 }
 

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/site/packtable"
@@ -82,7 +83,7 @@ func BenchmarkAccept(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			x := testIndex(b)
 			for p := range x.digests {
-				if err := x.digests.renew(x.db, &x.writing, len(x.digests), filterMemory, p); err != nil {
+				if err := x.digests.renew(x.db, &x.writing, len(x.digests), int(budget.Filters.Most()), p); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -3,9 +3,11 @@
 package keeper_test
 
 import (
+	"context"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"testing"
@@ -22,6 +24,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/packtable"
 	"github.com/meshvault/meshvault/internal/site/roster"
 	"github.com/meshvault/meshvault/internal/site/shard"
+	"github.com/meshvault/meshvault/internal/site/statefile"
 )
 
 // The node holds a shard of one pack in heldEvery. The other holders are made up.
@@ -46,9 +49,11 @@ func madeUp(n, node uint64) *packtable.Pack {
 
 var seed = consensus.Command[seeding, rpc.Empty]{Kind: "seed", Apply: func(tx kv.Tx, at consensus.Position, s *seeding) (*rpc.Empty, error) {
 	for n := s.First; n < s.First+seedBatch; n++ {
-		if _, err := packtable.Add.Apply(tx, at, madeUp(n, s.Node)); err != nil {
+		p, err := packtable.Add.Apply(tx, at, madeUp(n, s.Node))
+		if err != nil {
 			return nil, err
 		}
+		packtable.RecordUse(tx, &packtable.Use{Host: 1<<62 + n/20%12_000, Packs: []packtable.Number{p.Number}})
 	}
 	return &rpc.Empty{}, nil
 }}
@@ -106,12 +111,22 @@ func BenchmarkLargeTable(b *testing.B) {
 	step("inventory", func() {
 		n, shards := s.Nodes[0], open()
 		n.Cleanup(func() { check(shards.Close()) })
-		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, FS: vfs.Default, Dir: dir, OrphanAge: time.Hour, Log: slog.Default()})
+		k := keeper.New(keeper.Config{Group: n.Group, Mux: n.Mux, Shards: shards, FS: vfs.Default, Dir: dir, OrphanAge: time.Hour, Log: slog.Default(),
+			Settle: func(context.Context, consensus.Position) error { return nil }, KeepStrays: func() bool { return false }})
 		n.Go(k.Run)
 		await(func() bool {
 			var r roster.Report
 			k.Report(&r)
 			return r.Counted
+		})
+	})
+	step("copy the state to a disk", func() {
+		s.Nodes[0].Group.Look(func(r kv.Reader) {
+			now := func(_ bool, work func() error) error { return work() }
+			file, err := statefile.Create(vfs.Default, filepath.Join(dir, "copies"), [32]byte{}, now, nil, r.Scan(nil, nil))
+			check(err)
+			check(file.Append(nil, consensus.StampOf(r)))
+			b.Logf("the copy has %d MB", file.Written()/1e6)
 		})
 	})
 	use := func(node int) {

@@ -154,8 +154,8 @@ func (k *Keeper) digest(ctx context.Context, self uint64) (*digests, error) {
 		after, upTo := last*uint64(part)/tableParts, last*uint64(part+1)/tableParts
 		var found [shard.Buckets][]uint64
 		k.Group.Look(func(r kv.Reader) {
-			for p := range packtable.After(r, after) {
-				if p.Number > upTo || ctx.Err() != nil {
+			for p := range packtable.Glance(r, after, upTo) {
+				if ctx.Err() != nil {
 					return
 				}
 				if n, ok := heldBy(p, self); ok {

@@ -1,5 +1,5 @@
-// Package pace holds upkeep to a share of the processors while a site is busy. Collection, checks
-// and repair all use it. Their share of a disk is up to that disk's queue: see keeper.InBackground.
+// Package pace holds upkeep to a share of the processors while a site is busy. Collection, checks,
+// repair and the detector all use it. Their share of a disk is up to that disk's queue: see keeper.InBackground.
 package pace
 
 import (

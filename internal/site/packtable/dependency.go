@@ -72,22 +72,6 @@ func LastDependent(r kv.Reader, n Number) Number {
 	return 0
 }
 
-func (e *edit) store(p *Pack) {
-	row := kv.Encode(p)
-	if len(p.Dependencies) > 0 {
-		row = append(row, kv.Encode(p.Dependencies)...)
-	}
-	e.tx.Set(key(kindPack, p.Number), row)
-}
-
-func decodeRow(row []byte) *Pack {
-	p, rest := kv.DecodeFirst[*Pack](row)
-	if len(rest) > 0 {
-		p.Dependencies = kv.Decode[[]Dependency](rest)
-	}
-	return p
-}
-
 // LastDependents returns LastDependent for those of the packs from first to last that have any.
 func LastDependents(r kv.Reader, first, last Number) map[Number]Number {
 	found := map[Number]Number{}

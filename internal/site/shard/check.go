@@ -33,15 +33,20 @@ func (s *Store) List(bucket int) (sizes map[Name]uint32, away []Name, err error)
 		return nil, nil, ErrStarting
 	}
 	// A shard that is being converted is in the map before its file goes.
-	if sizes, err = s.legacy.list(bucket); err != nil {
+	old, err := s.legacy.list(bucket)
+	if err != nil {
 		return nil, nil, err
 	}
 	var mapped []resident
-	err = s.volumes.locations.inBucket(bucket, func(n Name, found *entry) {
-		if found.Dropped == 0 {
-			mapped = append(mapped, resident{n, found.Size, found.Home})
+	err = s.volumes.locations.inBucket(bucket, func(n Name, encoded []byte) error {
+		size, home, dropped, err := glanceAt(encoded)
+		if err == nil && !dropped {
+			mapped = append(mapped, resident{n, size, home})
 		}
+		return err
 	})
+	sizes = make(map[Name]uint32, len(old)+len(mapped))
+	maps.Copy(sizes, old)
 	for i := 0; i < len(mapped) && err == nil; i++ {
 		r := mapped[i]
 		if s.volumes.diskOf(r.at) == nil {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
 
@@ -16,8 +16,8 @@ const (
 	seekBytes = 1600 << 10
 	// A spindle guesses only while longQueue requests wait. Until then a quick answer matters more than its rate.
 	longQueue = 12
-	// Guesses that have not come true may amount to mostDebt bytes. Of those, forgivenRate a second are written off, which is 1% of the disk's time.
-	mostDebt, forgivenRate = 96 << 20, spindleRate / 100
+	// Guesses that have not come true may amount to debtEighths of the windows' memory. Of those, forgivenRate a second are written off, which is 1% of the disk's time.
+	debtEighths, forgivenRate = 3, spindleRate / 100
 )
 
 // debt is the bytes that a disk has read on a guess. A right guess pays back its bytes, and a seek's worth.
@@ -49,7 +49,7 @@ func (d *debts) beside(w *window) *debt {
 func (rd *reader) guessAround(d *disk, w *window) []*window {
 	ws, account, run := &rd.windows, d.debts.beside(w), []*window{w}
 	ws.mu.Lock()
-	solvent := account.add(0) < buffer.Budget[int64](mostDebt)
+	solvent := account.add(0) < rd.cfg.Memory.Room(budget.Windows)*debtEighths/8
 	ws.mu.Unlock()
 	if !solvent || d.queue.length() < longQueue {
 		return run

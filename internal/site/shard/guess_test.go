@@ -85,6 +85,9 @@ func TestWrongGuessesEndTheGuessing(t *testing.T) {
 	expect(t, "reads", n.readsToRestore(names), len(names))
 }
 
+// mostDebt is the bound while memory is plentiful.
+const mostDebt = 96 << 20
+
 func TestDebtIsForgivenSlowlyAndNothingIsSavedUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var d debt

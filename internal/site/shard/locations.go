@@ -212,19 +212,31 @@ func (m *locations) scan(lo, hi []byte, each func(k, value []byte) bool) error {
 	})
 }
 
-// inBucket calls each for the shards in one bucket.
-func (m *locations) inBucket(bucket int, each func(Name, *entry)) error {
+// inBucket calls each with the encoded entries of one bucket's shards, until it fails.
+func (m *locations) inBucket(bucket int, each func(n Name, encoded []byte) error) error {
 	const width = 256 / Buckets
-	var malformed error
+	var failure error
 	first := byte(bucket * width)
 	err := m.scan([]byte{keyName, first}, kv.PrefixEnd([]byte{keyName, first + width - 1}), func(k, value []byte) bool {
-		var found entry
-		if malformed = kv.Unmarshal(value, &found); malformed == nil {
-			each(nameAt(k[1:]), &found)
-		}
-		return malformed == nil
+		failure = each(nameAt(k[1:]), value)
+		return failure == nil
 	})
-	return errors.Join(err, malformed)
+	return errors.Join(err, failure)
+}
+
+// glanceAt reads from an encoded entry what an inventory needs.
+func glanceAt(encoded []byte) (size uint32, home place, dropped bool, err error) {
+	c := kv.NewCursor(encoded)
+	c.Fields(7)
+	size = c.Uint32()
+	c.Skip() // Label
+	c.Skip() // Metadata
+	c.Fields(2)
+	home = place{Volume: c.Uint64(), Offset: c.Int64()}
+	c.Skip() // Copy
+	c.Skip() // Excerpts
+	dropped = c.Int64() != 0
+	return size, home, dropped, c.Err()
 }
 
 // residents returns the live records of a volume, in order.

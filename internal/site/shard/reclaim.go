@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -73,10 +74,13 @@ func (s *Store) Resting(ctx context.Context, bucket int) (resting []Labelled, er
 	if err := s.awaitLoad(ctx); err != nil {
 		return nil, err
 	}
-	err = s.volumes.locations.inBucket(bucket, func(n Name, found *entry) {
-		if found.Dropped != 0 {
+	err = s.volumes.locations.inBucket(bucket, func(n Name, encoded []byte) error {
+		var found entry
+		err := kv.Unmarshal(encoded, &found)
+		if err == nil && found.Dropped != 0 {
 			resting = append(resting, Labelled{Name: n, Label: found.Label})
 		}
+		return err
 	})
 	return resting, err
 }

@@ -4,12 +4,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // A record that goes to flash also stays in memory, in an arena, while there is room.
 // The mover writes it from there, which saves it a read and a check of every byte.
-const arenaSize, mostArenas = 16 << 20, 6
+const arenaSize = 16 << 20
 
 // arena is memory that suits direct I/O, handed out from its start. staging.mu guards it.
 type arena struct {
@@ -25,6 +26,8 @@ type staged struct {
 }
 
 type staging struct {
+	memory *budget.Budget
+
 	mu sync.Mutex
 	// open is the arena that is being filled, and is one of its own users.
 	open   *arena
@@ -46,10 +49,11 @@ func (g *staging) stage(n Name, size int64, native bool) staged {
 	}
 	if g.open == nil || int64(len(g.open.free)) < size {
 		g.close()
-		if g.arenas == mostArenas {
+		if int64(g.arenas+1)*arenaSize > g.memory.Room(budget.Arenas) {
 			return staged{}
 		}
 		g.open, g.arenas = &arena{users: 1}, g.arenas+1
+		g.memory.Holds(budget.Arenas, int64(g.arenas)*arenaSize)
 		g.open.free, g.open.whole = bufferFor(native, capacity)
 	}
 	own := staged{record: g.open.free[:size:size], arena: g.open, since: time.Now()}
@@ -100,6 +104,7 @@ func (g *staging) leave(a *arena) {
 	a.users--
 	if a.users == 0 {
 		g.arenas--
+		g.memory.Holds(budget.Arenas, int64(g.arenas)*arenaSize)
 		buffer.Put(a.whole)
 	}
 }

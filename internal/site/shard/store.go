@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -40,7 +41,9 @@ type Config struct {
 	Capacity int64
 	// HoldMove lets a test keep the move from the data folder from going on by itself.
 	HoldMove func() bool
-	Log      *slog.Logger
+	// Memory is the node's budget.
+	Memory *budget.Budget
+	Log    *slog.Logger
 }
 
 // env is what all parts of a store are given. It has no state of theirs.
@@ -110,7 +113,7 @@ func Open(cfg Config) (*Store, error) {
 	volumes := &volumeSet{env: e, byID: map[uint64]*volume{}, altered: map[*volume]bool{}, noHoles: map[*disk]bool{}}
 	diskAt := func(path string) *disk { return newDisk(e, volumes, path) }
 	s := &Store{
-		env: e, volumes: volumes, disks: &diskSet{env: e}, staging: staging{held: map[Name]staged{}},
+		env: e, volumes: volumes, disks: &diskSet{env: e}, staging: staging{memory: cfg.Memory, held: map[Name]staged{}},
 		wake: make(chan struct{}, 1), wakeTidy: make(chan struct{}, 1), bringing: make(chan struct{}, 1), mapDamage: make(chan error, 1),
 	}
 	s.legacy = &legacyShards{env: e, disks: s.disks, volumes: volumes}
@@ -120,6 +123,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.flash.disk.flash = true
 	s.reader = &reader{env: e, volumes: volumes, flash: s.flash, legacy: s.legacy, windows: windows{held: map[place][]*window{}}}
+	cfg.Memory.OnShort(budget.Windows, s.reader.expireWindows)
 	s.scanner = &scanner{env: e, volumes: volumes, legacy: s.legacy, reader: s.reader}
 	s.reclaimer = &reclaimer{env: e, volumes: volumes, flash: s.flash, turn: make(chan struct{}, 1)}
 	s.Registry = &Registry{env: e, disks: s.disks, newDisk: diskAt, contents: s.scanner}

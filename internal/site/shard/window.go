@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/pack"
 )
@@ -18,9 +19,9 @@ const (
 	// throughout needs the rest next. With 1 it never does, which nearly doubles a database's night. See journal/exact-reads.md.
 	denseStride = 512 << 10
 	// Windows stay in memory for windowLife, as a night needs its bases several times. They go sooner
-	// once windowMemory is taken, or none has been used for windowLull. Those that were only
+	// once their memory is taken, or none has been used for windowLull. Those that were only
 	// sampled then go to flash. Those that a restore has used up don't.
-	windowLife, windowLull, windowMemory = time.Minute, 5 * time.Second, 256 << 20
+	windowLife, windowLull = time.Minute, 5 * time.Second
 )
 
 // window is part of a shard that a spindle has read, or is reading.
@@ -161,6 +162,7 @@ func (rd *reader) fill(d *disk, wanted *window, exact bool) {
 			ws.forget(w) // The next read tries the disk again.
 		} else {
 			ws.size += int64(cap(w.whole))
+			rd.cfg.Memory.Holds(budget.Windows, ws.size)
 		}
 		close(w.ready)
 	}
@@ -181,7 +183,7 @@ func (rd *reader) release(used ...*window) {
 		w.readers--
 		w.used = ws.used
 	}
-	crowded := ws.size > buffer.Budget[int64](windowMemory)
+	crowded := ws.size > rd.cfg.Memory.Room(budget.Windows)
 	ws.mu.Unlock()
 	if crowded {
 		rd.expireWindows()
@@ -202,7 +204,7 @@ func (rd *reader) expireWindows() {
 	}
 	slices.SortFunc(idle, func(a, b *window) int { return a.used.Compare(b.used) })
 	var expired []*window
-	room := buffer.Budget[int64](windowMemory) * 15 / 16 // The next few reads need not sort them all again.
+	room := rd.cfg.Memory.Room(budget.Windows) * 15 / 16 // The next few reads need not sort them all again.
 	for _, w := range idle {
 		if ws.size > room || time.Since(w.used) >= windowLife || time.Since(ws.used) >= windowLull {
 			ws.forget(w)
@@ -210,6 +212,7 @@ func (rd *reader) expireWindows() {
 			expired = append(expired, w)
 		}
 	}
+	rd.cfg.Memory.Holds(budget.Windows, ws.size)
 	ws.mu.Unlock()
 	for _, w := range expired {
 		if 2*w.taken < int64(w.part.Length) || w.part.Length < directFrom || w.content == metadata {

@@ -112,9 +112,10 @@ func nonceAt(offset int64) []byte {
 
 func roundUp(n int64) int64 { return (n + pageSize - 1) / pageSize * pageSize }
 
-// seal returns the pages that hold a frame at an offset.
-func (s sealer) seal(f frame, offset int64) []byte {
-	plain := snappy.Encode(nil, kv.Encode(f))
+func (f frame) compress() []byte { return snappy.Encode(nil, kv.Encode(f)) }
+
+// seal returns the pages that hold a compressed frame at an offset.
+func (s sealer) seal(plain []byte, offset int64) []byte {
 	length := len(plain) + s.aead.Overhead()
 	pages := make([]byte, roundUp(int64(headerSize+length)))
 	header := binary.BigEndian.AppendUint32(append(append(pages[:0], magic...), s.id[:]...), uint32(length))

@@ -1,6 +1,7 @@
 package statefile
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/site/vfsutil"
 )
@@ -17,6 +19,8 @@ import (
 const (
 	// baseRun is how much of a base one write and one sync carry.
 	baseRun = 16 << 20
+	// framesAhead is how many of its frames are made meanwhile.
+	framesAhead = 24
 	// A file is kept longer than its frames, by an eighth within these bounds. A write that
 	// lengthens no file needs no commit of the file system's journal, and so costs a spindle one seek.
 	leastAhead, mostAhead = 128 << 10, 1 << 20
@@ -53,23 +57,55 @@ func Create(fs vfs.FS, dir string, secret [32]byte, turn Turn, at *Position, row
 	var id fileID
 	_, _ = rand.Read(id[:]) // It never fails.
 	w := &Writer{fs: fs, path: fs.PathJoin(dir, hex.EncodeToString(id[:8])+suffix), sealer: newSealer(secret, id), turn: turn, at: at}
-	f, size := frame{Base: true, From: at}, 0
+	if err := w.addBase(rows); err != nil {
+		return nil, err
+	}
+	w.base = w.end + int64(len(w.pending)) // The first Append writes the rest.
+	return w, nil
+}
+
+// addBase reads, compresses and writes at the same time, since a site's first commit waits for it.
+func (w *Writer) addBase(rows iter.Seq2[[]byte, []byte]) (err error) {
+	compressed := make(chan chan []byte, framesAhead)
+	writing, failed := errgroup.WithContext(context.Background())
+	writing.Go(func() error {
+		for next := range compressed {
+			if len(w.pending) >= baseRun {
+				if err := w.turn(true, func() error { return w.flush(0) }); err != nil {
+					return err
+				}
+			}
+			w.addCompressed(<-next)
+		}
+		return nil
+	})
+	defer func() {
+		close(compressed)
+		err = writing.Wait()
+	}()
+	pass := func(f frame) bool {
+		result := make(chan []byte, 1)
+		select {
+		case compressed <- result:
+			go func() { result <- f.compress() }()
+			return true
+		case <-failed.Done():
+			return false
+		}
+	}
+	f, size := frame{Base: true, From: w.at}, 0
 	for key, value := range rows {
 		row := Row{Key: key, Value: value}
 		if f.Rows, size = append(f.Rows, row), size+row.Size(); size >= frameRows {
-			w.add(f)
-			f.Rows, size = f.Rows[:0], 0
-		}
-		if len(w.pending) >= baseRun {
-			if err := turn(true, func() error { return w.flush(0) }); err != nil {
-				return nil, err
+			if !pass(f) {
+				return nil
 			}
+			f.Rows, size = make([]Row, 0, len(f.Rows)*9/8), 0
 		}
 	}
-	f.EndsBase = at != nil
-	w.add(f) // The first Append writes the rest.
-	w.base = w.end + int64(len(w.pending))
-	return w, nil
+	f.EndsBase = w.at != nil
+	pass(f)
+	return nil
 }
 
 // Path returns the file's name from the first Append on.
@@ -103,7 +139,9 @@ func (w *Writer) Append(changes []Row, stamp Stamp) error {
 	})
 }
 
-func (w *Writer) add(f frame) {
+func (w *Writer) add(f frame) { w.addCompressed(f.compress()) }
+
+func (w *Writer) addCompressed(f []byte) {
 	w.pending = append(w.pending, w.sealer.seal(f, w.end+int64(len(w.pending)))...)
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/recent"
@@ -103,5 +102,5 @@ func (c *nodeCache) remember(ch chunk.Chunk) {
 	data := slices.Clone(ch.Data) // Many processors may be doing this at once.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.held.Put(ch.Name, data, buffer.Cost(int64(len(data))+entryCost))
+	c.held.Put(ch.Name, data, int64(len(data))+entryCost)
 }

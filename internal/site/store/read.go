@@ -104,7 +104,16 @@ type reading struct {
 	loan *buffer.Loan
 }
 
+// ranked returns the reading for a context. Upkeep waits for a processor behind the site's own hosts, as other sites' backups do.
+func (how reading) ranked(ctx context.Context) reading {
+	if keeper.IsBackground(ctx) {
+		how.from = cpu.Remote
+	}
+	return how
+}
+
 func (rd *Reader) read(ctx context.Context, names []chunk.Name, how reading) ([]*patch.Chunk, error) {
+	how = how.ranked(ctx)
 	unique, places := distinct(names)
 	read := make([]patch.Chunk, len(unique))
 	err := rd.fetch(ctx, unique, how, func(frames []*frame) error {
@@ -166,6 +175,7 @@ func (rd *Reader) blocksOf(ctx context.Context, names []chunk.Name) ([][]byte, e
 }
 
 func (rd *Reader) blocks(ctx context.Context, names []chunk.Name, how reading) (encoded [][]byte, err error) {
+	how = how.ranked(ctx)
 	names, _ = distinct(names)
 	err = rd.fetch(ctx, names, how, func(frames []*frame) error {
 		var partial []*frame
@@ -188,7 +198,7 @@ func (rd *Reader) blocks(ctx context.Context, names []chunk.Name, how reading) (
 func (rd *Reader) reencode(frames []*frame, names []chunk.Name, how reading) ([][]byte, error) {
 	runs := slices.Collect(slices.Chunk(frames, 8))
 	reencoded := make([][][]byte, len(runs))
-	err := rd.cpu.InParallel(cpu.Local, len(runs), plainSize(frames), func(i int) error {
+	err := rd.cpu.InParallel(how.from, len(runs), plainSize(frames), func(i int) error {
 		var loose []chunk.Chunk
 		build := block.Build
 		for _, f := range runs[i] {

@@ -7,8 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/block"
@@ -28,9 +27,6 @@ const (
 	// packPatches bounds the patches in a pack, and so the packs that it depends on.
 	packPatches = 1024
 
-	// maxStaged bounds the bytes that a node holds for packs, and maxOpen those of them that
-	// wait for their pack to fill. The rest are on their way, so room always comes.
-	maxStaged, maxOpen = 256 << 20, 128 << 20
 	// openFor is the longest that a pack waits to fill.
 	openFor = 30 * time.Second
 )
@@ -59,7 +55,9 @@ type Staged struct {
 type part struct {
 	blocks []pack.Block
 	shared *buffer.Shared
-	copied []byte
+	// release gives its memory back to the budget.
+	release func()
+	copied  []byte
 	// counted is what it adds to the bytes from other sites that are staged.
 	counted int64
 	load
@@ -134,7 +132,7 @@ type Writer struct {
 	written writeMeter
 	// copying is the bytes from other sites that are staged here.
 	copying  atomic.Int64
-	memory   *semaphore.Weighted
+	memory   *budget.Line
 	packSize int
 
 	mu sync.Mutex
@@ -161,7 +159,7 @@ func (w *Writer) Stage(ctx context.Context, run Run, blocks []block.Block, share
 	if err := w.admitCopies(ctx, run, blocks); err != nil {
 		return nil, err
 	}
-	return w.stage(ctx, blocks, shared, func(p *part) {
+	return w.stage(ctx, cpu.Remote, blocks, shared, func(p *part) {
 		p.position, p.counted = run.Position, int64(p.size)
 		w.copying.Add(p.counted)
 		w.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Remote)
@@ -170,20 +168,14 @@ func (w *Writer) Stage(ctx context.Context, run Run, blocks []block.Block, share
 
 // Append is Stage for blocks of a stream that one of the site's own hosts is sending.
 func (w *Writer) Append(ctx context.Context, run Run, blocks []block.Block) (*Staged, error) {
-	return w.stage(ctx, blocks, nil, func(p *part) {
+	return w.stage(ctx, cpu.Local, blocks, nil, func(p *part) {
 		p.position = run.Position
 		w.addToRun(openKey{run.ID, p.patches > 0}, p, cpu.Local)
 	})
 }
 
 // HasRoom reports whether Stage would probably take that many bytes without waiting.
-func (w *Writer) HasRoom(bytes int) bool {
-	if !w.memory.TryAcquire(2 * int64(bytes)) {
-		return false
-	}
-	w.memory.Release(2 * int64(bytes))
-	return true
-}
+func (w *Writer) HasRoom(bytes int) bool { return w.memory.Free() >= 2*int64(bytes) }
 
 // Flush sends the open packs of runs on their way. Small ones are joined.
 func (w *Writer) Flush(runs ...RunID) {
@@ -193,6 +185,7 @@ func (w *Writer) Flush(runs ...RunID) {
 		w.closeRun(openKey{run, false})
 		w.closeRun(openKey{run, true})
 	}
+	w.boundOpen()
 	w.dispatch()
 }
 
@@ -239,7 +232,7 @@ func (w *Writer) write(ctx context.Context, blocks []block.Block, how batch) err
 }
 
 func (w *Writer) submit(ctx context.Context, blocks []block.Block, shared *buffer.Shared, how batch) (*Staged, error) {
-	return w.stage(ctx, blocks, shared, func(p *part) {
+	return w.stage(ctx, how.from, blocks, shared, func(p *part) {
 		b := how
 		b.parts, b.load = []*part{p}, p.load
 		w.enqueue(&b)
@@ -247,7 +240,7 @@ func (w *Writer) submit(ctx context.Context, blocks []block.Block, shared *buffe
 }
 
 // stage cuts blocks into parts, and calls place for each under the writer's lock.
-func (w *Writer) stage(ctx context.Context, blocks []block.Block, shared *buffer.Shared, place func(*part)) (*Staged, error) {
+func (w *Writer) stage(ctx context.Context, from cpu.Origin, blocks []block.Block, shared *buffer.Shared, place func(*part)) (*Staged, error) {
 	w.activity.noteBusy()
 	if slices.ContainsFunc(blocks, func(b block.Block) bool { return patch.Is(b.Encoded) }) {
 		support, err := w.support(ctx, blocks) // now, while a patch's chunk is at hand
@@ -259,11 +252,12 @@ func (w *Writer) stage(ctx context.Context, blocks []block.Block, shared *buffer
 	staged := &Staged{writer: w}
 	for _, run := range w.split(blocks) {
 		size := pack.MaxSealedSize(run...)
-		if err := w.memory.Acquire(ctx, int64(size)); err != nil {
+		release, err := w.memory.Acquire(ctx, from.String(), int64(size))
+		if err != nil {
 			return nil, err
 		}
 		p := w.newPart(run, size, shared)
-		staged.parts = append(staged.parts, p)
+		p.release, staged.parts = release, append(staged.parts, p)
 		w.mu.Lock()
 		place(p)
 		w.dispatch()
@@ -306,7 +300,7 @@ func (w *Writer) finish(p *part, err error) {
 	p.shared.Release()
 	p.blocks, p.shared, p.copied, p.err = nil, nil, nil, err
 	w.copying.Add(-p.counted)
-	w.memory.Release(int64(p.size))
+	p.release()
 	close(p.done)
 }
 
@@ -328,7 +322,7 @@ func (w *Writer) split(blocks []block.Block) (runs [][]block.Block) {
 	return runs
 }
 
-// addToRun and closeRun need the writer's lock.
+// addToRun, boundOpen and closeRun need the writer's lock.
 func (w *Writer) addToRun(key openKey, p *part, from cpu.Origin) {
 	b := w.open[key]
 	if b == nil || !b.add(p.load, w.packSize) {
@@ -339,7 +333,16 @@ func (w *Writer) addToRun(key openKey, p *part, from cpu.Origin) {
 	}
 	b.parts = append(b.parts, p)
 	w.openSize += p.size
-	for w.openSize > maxOpen {
+	w.boundOpen()
+}
+
+// boundOpen sends off enough of the packs that wait to fill for room always to come, even if the writer has only its floor.
+func (w *Writer) boundOpen() {
+	most := budget.Packing.Most() / 2
+	if w.memory.Starved() {
+		most = budget.Packing.Floor() / 4
+	}
+	for int64(w.openSize) > most {
 		w.closeRun(w.largest())
 	}
 }

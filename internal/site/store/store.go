@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/cpu"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -72,6 +72,8 @@ type Config struct {
 type Chunks struct {
 	// CPU is shared by all that computes on chunks.
 	CPU *cpu.Scheduler
+	// Memory is the node's budget.
+	Memory *budget.Budget
 	// Copies says when a change of the site's state would outlast the data folders.
 	Copies      *statecopy.Copies
 	Activity    *Activity
@@ -120,7 +122,7 @@ func Open(cfg Config) (*Store, error) {
 	_, unused := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, "index"))
 	shards, err := shard.Open(shard.Config{
 		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Mounts: cfg.Mounts,
-		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, HoldMove: cfg.HoldMove, Log: cfg.Log,
+		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, HoldMove: cfg.HoldMove, Memory: cfg.Mux.Memory, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -162,7 +164,7 @@ func (cfg Config) nodeCacheSize() int64 { return cfg.CacheSize / 4 }
 // assemble builds the parts on the layers below them.
 func (s *Store) assemble(cfg Config) {
 	group, client, nodes, stripes, cache := s.Group, s.Client, s.Roster, s.Stripes, newNodeCache(cfg.nodeCacheSize())
-	s.CPU = cpu.NewScheduler()
+	s.CPU, s.Memory = cpu.NewScheduler(), cfg.Mux.Memory
 	s.Activity = &Activity{group: group, roster: nodes}
 	s.Table = &Table{group: group, stripes: stripes, log: s.Log}
 	s.Health = &Health{group: group, client: client, roster: nodes, table: s.Table}
@@ -182,8 +184,9 @@ func (s *Store) assemble(cfg Config) {
 	s.Prefetcher.life, s.Prefetcher.end = context.WithCancel(context.Background())
 	s.Writer = &Writer{
 		roster: nodes, stripes: stripes, index: s.Index, activity: s.Activity, capacity: s.Capacity, locator: s.Locator, reader: s.Lenient, nodes: cache,
-		memory: semaphore.NewWeighted(maxStaged), packSize: packSizeWithin(cfg.Capacity), open: map[openKey]*batch{},
+		memory: s.Memory.Line(budget.Packing), packSize: packSizeWithin(cfg.Capacity), open: map[openKey]*batch{},
 	}
+	s.Memory.OnShort(budget.Packing, func() { s.Writer.Flush() })
 	s.Writer.life, s.Writer.end = context.WithCancel(context.Background())
 
 	s.Reclaimer = &Reclaimer{group: group, client: client, roster: nodes, table: s.Table, health: s.Health, locator: s.Locator, reader: s.Lenient, writer: s.Writer, dataFolders: s.DataFolders}

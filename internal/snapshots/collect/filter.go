@@ -11,6 +11,7 @@ import (
 	"github.com/greatroar/blobloom"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -19,9 +20,7 @@ import (
 )
 
 const (
-	// nodeBits is the most that a node spends on marks, however large the store: 512 MiB.
-	nodeBits = 512 << 23
-	// While that allows, a name gets bitsPerName, and about one dead chunk in 10,000 is kept.
+	// While the budget allows, a name gets bitsPerName, and about one dead chunk in 10,000 is kept.
 	bitsPerName, mostHashes = 32, 6
 	// extraNames is room in each partition for names that are marked but not stored.
 	extraNames = 256
@@ -55,7 +54,7 @@ type filterShape struct {
 // shapeFor returns the filters for a store of that many names, of which a node holds at most share.
 func shapeFor(names uint64, share int, salt uint64) filterShape {
 	names = names/partition.Count + extraNames
-	size := min(names*bitsPerName, nodeBits/uint64(share))
+	size := min(names*bitsPerName, 8*uint64(budget.Collection.Most())/uint64(share))
 	hashes := math.Round(float64(size) / float64(names) * math.Ln2)
 	return filterShape{Salt: salt, Bits: uint(size), Hashes: uint(min(max(hashes, 1), mostHashes))}
 }
@@ -65,6 +64,8 @@ func shapeFor(names uint64, share int, salt uint64) filterShape {
 type marks struct {
 	filterShape
 	filters [partition.Count]filter
+	// reserve, if set, is told of the bytes of each filter before it is made.
+	reserve func(bytes int64)
 }
 
 type filter struct {
@@ -82,6 +83,9 @@ func (m *marks) raise(k key, to mark) (was mark) {
 	if f.bits == nil {
 		if to == unmarked {
 			return unmarked
+		}
+		if m.reserve != nil {
+			m.reserve(int64(m.Bits / 8))
 		}
 		f.bits = blobloom.New(uint64(m.Bits), int(m.Hashes)+1) // The first hash only picks the cache line.
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -39,6 +40,8 @@ type session struct {
 	// workerSet is as the orders gave it, with every worker lost that any of them called so.
 	workerSet *workerSet
 	progress  progress
+	// markBytes and tallyBytes are what it has reserved.
+	markBytes, tallyBytes int64
 }
 
 // progress is how far the marking has come. Every worker keeps it, for whoever leads next.
@@ -81,6 +84,8 @@ func (p *progress) add(more *progress) {
 
 // sessions holds a node's one session, if it has any.
 type sessions struct {
+	memory *budget.Budget
+
 	mu   sync.Mutex
 	open *session
 }
@@ -100,6 +105,7 @@ var (
 )
 
 func (c *Collector) serveSessions() {
+	c.sessions.memory = c.Mux.Memory
 	doOpen.Handle(c.Mux, c.openSession)
 	doTakeOver.Handle(c.Mux, c.sessions.takeOver)
 	doClose.Handle(c.Mux, func(_ context.Context, token *uint64) (*rpc.Empty, error) {
@@ -179,12 +185,12 @@ func (t *task) recall(context.Context, rpc.Empty) (*progress, error) {
 func newToken() uint64 { return rand.Uint64() | 1 }
 
 func (c *Collector) openSession(_ context.Context, shape *filterShape) (*uint64, error) {
-	s := &session{memo: treewalk.NewMemo(), pacer: c.Store.newPacer(), token: newToken(), used: time.Now(), progress: newProgress()}
+	token := newToken()
+	s := &session{memo: treewalk.NewMemo(), pacer: c.Store.newPacer(), token: token, used: time.Now(), progress: newProgress()}
 	s.marks.filterShape = *shape
-	c.sessions.mu.Lock()
-	defer c.sessions.mu.Unlock()
-	c.sessions.open = s
-	return new(s.token), nil
+	s.marks.reserve = func(bytes int64) { c.sessions.change(func() { s.markBytes += bytes }) }
+	c.sessions.change(func() { c.sessions.open = s })
+	return &token, nil
 }
 
 func (ss *sessions) takeOver(context.Context, *rpc.Empty) (*takeover, error) {
@@ -222,9 +228,21 @@ func (ss *sessions) isOpen() bool {
 }
 
 func (ss *sessions) drop(match func(*session) bool) {
+	ss.change(func() {
+		if ss.open != nil && match(ss.open) {
+			ss.open = nil
+		}
+	})
+}
+
+// change runs edit under the lock, and then has the budget hold what the open session has reserved.
+func (ss *sessions) change(edit func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.open != nil && match(ss.open) {
-		ss.open = nil
+	edit()
+	var bytes int64
+	if s := ss.open; s != nil {
+		bytes = s.markBytes + s.tallyBytes
 	}
+	ss.memory.Holds(budget.Collection, bytes)
 }

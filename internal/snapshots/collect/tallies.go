@@ -24,7 +24,10 @@ import (
 // reads its own partitions in order, beside their marks, and finds all copies of a chunk
 // next to each other. So weighing reads no pack, and looks nothing up.
 
-// tallies has a tally for each pack of a range, the newest first. Each takes about 37 bytes.
+// tallyBytes is about what a pack takes in tallies.
+const tallyBytes = 37
+
+// tallies has a tally for each pack of a range, the newest first.
 type tallies struct {
 	first, last packtable.Number
 	// groups finds a pack's tally, and is small enough for the processor's caches.
@@ -43,6 +46,7 @@ type packGroup struct {
 func (t *task) newTallies(first, last packtable.Number) (all *tallies) {
 	t.Group.View(func(r kv.Reader, _ consensus.Position) { all = talliesFor(packtable.NumbersDown(r, first, last)) })
 	all.first, all.last = first, last
+	t.sessions.change(func() { t.session.tallyBytes = int64(len(all.packs)) * tallyBytes })
 	return all
 }
 

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/format/chunk"
@@ -20,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/site/pace"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
@@ -44,13 +46,17 @@ type Config struct {
 	Catalog *catalog.Catalog
 	// Nodes reads manifests, and Chunks file data.
 	Nodes, Chunks chunk.Source
-	Log           *slog.Logger
+	// Busy, if set, reports whether hosts or other sites are using the store. The detector then keeps to upkeep's share, until a verdict is awaited.
+	Busy func() bool
+	Log  *slog.Logger
 }
 
 // Detector is one node's part in judging snapshots.
 type Detector struct {
 	Config
 	wake chan struct{}
+	// awaiting counts the callers who wait for verdicts.
+	awaiting atomic.Int32
 
 	mu    sync.Mutex
 	tasks map[catalog.DatasetName]*task
@@ -70,7 +76,13 @@ type task struct {
 
 // New returns a detector, which does nothing until it is Run.
 func New(c Config) *Detector {
-	return &Detector{Config: c, wake: make(chan struct{}, 1), tasks: map[catalog.DatasetName]*task{}}
+	d := &Detector{Config: c, wake: make(chan struct{}, 1), tasks: map[catalog.DatasetName]*task{}}
+	if c.Busy != nil {
+		awaited := func() bool { return d.awaiting.Load() > 0 }
+		pacer := pace.NewComputePacer(func() bool { return !awaited() && c.Busy() })
+		d.Nodes, d.Chunks = pace.Source{From: c.Nodes, Pacer: pacer, Awaited: awaited}, pace.Source{From: c.Chunks, Pacer: pacer, Awaited: awaited}
+	}
+	return d
 }
 
 // Command records verdicts. The Raft group must know it.
@@ -232,6 +244,8 @@ func (d *Detector) AwaitAll(ctx context.Context) {
 func (d *Detector) Await(ctx context.Context, ids ...record.ID) map[record.ID]record.Verdict {
 	verdicts := map[record.ID]record.Verdict{}
 	timeout := time.After(maxWait)
+	d.awaiting.Add(1)
+	defer d.awaiting.Add(-1)
 	for {
 		changed := d.Group.Changed()
 		var waiting []catalog.DatasetName

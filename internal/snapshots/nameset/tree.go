@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/meshvault/meshvault/internal/buffer"
+	"github.com/meshvault/meshvault/internal/budget"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -18,9 +18,9 @@ import (
 const (
 	// treeBatch is how many manifest nodes are opened at once.
 	treeBatch = 512
-	// treeBudget bounds the names that a node remembers for hosts' reads, beyond the tree in use.
-	treeBudget = 8 << 20
-	treeLife   = time.Minute
+	// nameBytes is about what a Tree takes for a name.
+	nameBytes = 40
+	treeLife  = time.Minute
 	// treeInMemory is how many names of file data a Tree holds, in some 20 MB, before it moves them to a file.
 	treeInMemory = 1 << 19
 )
@@ -180,9 +180,22 @@ func (r *Tree) open(ctx context.Context, names []chunk.Name) error {
 
 // Cache keeps a Tree for each of the trees that hosts are reading. The zero value is ready.
 type Cache struct {
+	memory *budget.Budget
+
 	mu     sync.Mutex
 	byRoot map[chunk.Name]*cachedTree
 	swept  time.Time
+}
+
+// NewCache returns a Cache that keeps to its room in a budget, but for the tree in use.
+func NewCache(memory *budget.Budget) *Cache {
+	c := &Cache{memory: memory}
+	memory.OnShort(budget.Trees, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.sweep(time.Now(), chunk.Name{})
+	})
+	return c
 }
 
 type cachedTree struct {
@@ -209,10 +222,12 @@ func (c *Cache) Of(nodes chunk.Source, root chunk.Name, dir string) *Tree {
 
 func (c *Cache) sweep(now time.Time, inUse chunk.Name) {
 	kept, total := map[chunk.Name]*cachedTree{}, int64(0)
+	room := c.memory.Room(budget.Trees)
 	for root, k := range c.byRoot {
-		if size := k.size.Load(); root == inUse || now.Sub(k.used) < treeLife && total+size <= buffer.Budget[int64](treeBudget) {
+		if size := k.size.Load() * nameBytes; root == inUse || now.Sub(k.used) < treeLife && total+size <= room {
 			kept[root], total = k, total+size
 		}
 	}
 	c.byRoot, c.swept = kept, now
+	c.memory.Holds(budget.Trees, total)
 }

@@ -1,4 +1,4 @@
-package fair_test
+package budget
 
 import (
 	"context"
@@ -11,13 +11,11 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
-
-	"github.com/meshvault/meshvault/internal/rpc/fair"
 )
 
 func TestLateCallerWaitsATurnNotAQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := fair.New(2, 1000)
+		q := Apart(2, 1)
 		var mu sync.Mutex
 		var order []string
 		var calls sync.WaitGroup
@@ -45,7 +43,8 @@ func TestLateCallerWaitsATurnNotAQueue(t *testing.T) {
 
 func TestStalledCallerLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := fair.New(100, 10)
+		q := Apart(100, 50)
+		q.maxWaiting = 10
 		if _, err := q.Acquire(t.Context(), "stalled", 1000); err != nil {
 			t.Fatal(err)
 		}
@@ -53,7 +52,7 @@ func TestStalledCallerLeavesRoomForOthers(t *testing.T) {
 			go func() { _, _ = q.Acquire(t.Context(), "stalled", 1) }()
 		}
 		synctest.Wait()
-		if _, err := q.Acquire(t.Context(), "stalled", 1); !errors.Is(err, fair.ErrFull) {
+		if _, err := q.Acquire(t.Context(), "stalled", 1); !errors.Is(err, ErrFull) {
 			t.Errorf("a caller that fills its half of the line got %v", err)
 		}
 		if _, err := q.Acquire(t.Context(), "other", 1000); err != nil {
@@ -79,7 +78,7 @@ func TestBudgetHoldsAndEveryRequestEnds(t *testing.T) {
 		script := requests.Draw(rt, "requests")
 		var mu sync.Mutex
 		var faults []string
-		q, used := fair.New(100, 1<<20), int64(0)
+		q, used := Apart(100, 50), int64(0)
 		record := func(change int64, starved bool) {
 			mu.Lock()
 			defer mu.Unlock()

@@ -1,0 +1,129 @@
+package budget
+
+// Node is the size of a node's budget, besides its cache. The rest of the node's 2 GB is for the program and for garbage.
+const Node = 1600 * mib
+
+const (
+	mib = 1 << 20
+	// hostsRoom is the part of the common memory that background work leaves to hosts.
+	hostsRoom = 128 * mib
+)
+
+// Use is one of the things for which a node takes much memory.
+type Use uint8
+
+// The uses. A call of a host or an operator passes through Receiving, then Working or Light, and then Sending.
+const (
+	Receiving Use = iota
+	Working
+	Light
+	Sending
+	SlowReceiving
+	SlowWorking
+	SlowLight
+	SlowSending
+	Expanding
+	Packing
+	S3Requests
+	S3Writing
+	S3WritingAhead
+	S3Reading
+	S3ReadingAhead
+	Opening
+	Closing
+	NodeCalls
+	Collection
+	Filters
+	Segments
+	Prepared
+	Offers
+	Samples
+	ShortIndexes
+	LongIndexes
+	Trees
+	Windows
+	Arenas
+	Buffers
+	useCount
+)
+
+type kind uint8
+
+const (
+	// Work waits in a Line. Hosts wait for the first kind.
+	foreground kind = iota
+	background
+	// What is fixed can neither wait nor be given up, so the others make room for it.
+	fixed
+	// A cache fills what the others leave, and can be given up.
+	cache
+)
+
+// terms are those on which a use gets memory.
+type terms struct {
+	// group is the name under which status shows it.
+	group string
+	kind  kind
+	// floor is set aside for the use. Beyond most, more memory would gain it nothing.
+	floor, most int64
+	// share, unless it is zero, is the most for one caller, who then also gets at most half of the floor.
+	share int64
+}
+
+// uses is in the order in which waiting work gets memory. TestTheFloorsFitBesideWhatIsFixed adds it up.
+var uses = [useCount]terms{
+	Receiving: {"calls", foreground, 24 * mib, 128 * mib, 64 * mib},
+	Working:   {"calls", foreground, 48 * mib, 256 * mib, 128 * mib},
+	Light:     {"calls", foreground, 16 * mib, 64 * mib, 32 * mib},
+	Sending:   {"calls", foreground, 16 * mib, 96 * mib, 48 * mib},
+	// Callers across a WAN or on slow lines spend seconds where others spend milliseconds.
+	// A few dozen would hold all of a shared line, and keep the node idle.
+	SlowReceiving: {"calls", foreground, 12 * mib, 96 * mib, 48 * mib},
+	SlowWorking:   {"calls", foreground, 16 * mib, 96 * mib, 48 * mib},
+	SlowLight:     {"calls", foreground, 4 * mib, 24 * mib, 12 * mib},
+	SlowSending:   {"calls", foreground, 8 * mib, 32 * mib, 16 * mib},
+
+	Expanding: {"ingest", foreground, 16 * mib, 64 * mib, 0},          // the bytes by which uploads have grown
+	Packing:   {"ingest", foreground, 64 * mib, 256 * mib, 256 * mib}, // packs that are being filled and written
+
+	S3Requests:     {"s3", foreground, 16 * mib, 1024 * mib, 0},
+	S3Writing:      {"s3", foreground, 8 * mib, 128 * mib, 4 * mib},
+	S3WritingAhead: {"s3", background, 0, 128 * mib, 0},
+	S3Reading:      {"s3", foreground, 8 * mib, 128 * mib, 4 * mib},
+	S3ReadingAhead: {"s3", background, 0, 128 * mib, 0},
+
+	Opening: {"compressed_files", background, 32 * mib, 400 * mib, 0}, // segments that are opened for sending
+	Closing: {"compressed_files", background, 32 * mib, 400 * mib, 0}, // and those that are made again
+
+	NodeCalls:  {"node_calls", fixed, 0, 0, 0},
+	Collection: {"collection", fixed, 0, 512 * mib, 0},    // Its marks keep to that, and its tallies come on top.
+	Filters:    {"index_filters", fixed, 0, 320 * mib, 0}, // 10 bits a name at 270 million. A large cache adds to that.
+
+	Segments:     {"transfers", cache, 16 * mib, 256 * mib, 0},
+	Prepared:     {"transfers", cache, 16 * mib, 128 * mib, 0},
+	Offers:       {"transfers", cache, 16 * mib, 256 * mib, 0}, // at most those of some 300 GB of changed chunks
+	Samples:      {"transfers", cache, 16 * mib, 192 * mib, 0}, // at most a million chunks, which is a night of a node of the largest sites
+	ShortIndexes: {"compressed_files", cache, 8 * mib, 96 * mib, 0},
+	LongIndexes:  {"compressed_files", cache, 8 * mib, 192 * mib, 0},
+	Trees:        {"restores", cache, 16 * mib, 320 * mib, 0},
+	Windows:      {"disks", cache, 16 * mib, 256 * mib, 0},
+	Arenas:       {"disks", cache, 16 * mib, 96 * mib, 0},
+	Buffers:      {"spare_buffers", cache, 16 * mib, 256 * mib, 0},
+}
+
+// Floor returns the bytes that the use has whatever the others take.
+func (u Use) Floor() int64 { return uses[u].floor }
+
+// Most returns the bytes that the use has while memory is plentiful.
+func (u Use) Most() int64 { return uses[u].most }
+
+// floors adds up the floors of all uses and of the caches. cacheRange is what the caches would take beyond theirs.
+var floors, cacheFloors, cacheRange = func() (all, caches, beyond int64) {
+	for _, u := range uses {
+		all += u.floor
+		if u.kind == cache {
+			caches, beyond = caches+u.floor, beyond+u.most-u.floor
+		}
+	}
+	return all, caches, beyond
+}()
