@@ -33,7 +33,7 @@ type PollRequest struct {
 	Hold time.Duration
 	// Leaving says that the agent is stopping.
 	Leaving bool `cbor:",omitzero"`
-	// Jobs are those that it has, without their Encoded.
+	// Jobs are those that it has, without their Encoded, and those that it has dropped lately.
 	Jobs []AgentJob
 	// Asks are those that it has taken lately.
 	Asks []record.Key `cbor:",omitzero"`
@@ -46,7 +46,7 @@ type AgentJob struct {
 	Name string
 	// Revision grows with each change of the job. A site says nothing about a job of which it lacks the agent's revision.
 	Revision uint64
-	// Sum tells apart the states that sites have reached while they were apart.
+	// Sum tells apart the states that sites have reached while they were apart. It is zero for a job that the host is not to run.
 	Sum uint64
 	// Encoded is a CentralJob in CBOR, so that an agent can refuse one with a field that it does not know.
 	Encoded []byte `cbor:",omitzero"`
@@ -66,8 +66,7 @@ type AgentRun struct {
 // PollResponse has what has changed for an agent.
 type PollResponse struct {
 	// Changed are new to it, and Dropped no longer apply to its host.
-	Changed []AgentJob `cbor:",omitzero"`
-	Dropped []string   `cbor:",omitzero"`
+	Changed, Dropped []AgentJob `cbor:",omitzero"`
 	// Places has the host's turn in each job.
 	Places map[string]timetable.Place `cbor:",omitzero"`
 	Asks   []Ask                      `cbor:",omitzero"`

@@ -56,6 +56,8 @@ type Run struct {
 	Snapshot record.ID   `json:"snapshot"`
 	Message  string      `json:"message"`
 	Progress RunProgress `json:"progress,omitzero" cbor:",omitzero"`
+	// Agent tells apart the runs that one Ask has started on the copies of a host.
+	Agent record.Key `json:"-" cbor:",omitzero"`
 }
 
 // HideNames implements redact.Namer.

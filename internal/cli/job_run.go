@@ -51,17 +51,25 @@ already, it starts again when that run has ended. An agent that does not connect
 	return cmd
 }
 
-// awaitRuns prints one run for each host, once that has ended or its agent has been silent for too long.
+// awaitedRun is a run, and when its agent last told of it.
+type awaitedRun struct {
+	api.Run
+	heard time.Time
+}
+
+// awaitRuns prints one run for each agent of each host, once that has ended or its agent has been silent for too long.
 func (a *app) awaitRuns(ctx context.Context, ask api.Ask, hosts []string) (err error) {
 	if a.shared, err = a.sites(); err != nil {
 		return err
 	}
-	began, runs, heard := time.Now(), map[string]api.Run{}, map[string]time.Time{}
-	ended := func(host string) bool { return !runs[host].Ended.IsZero() }
-	for _, host := range hosts {
-		runs[host], heard[host] = api.Run{Host: host, Dataset: ask.Job, Started: began}, began
+	began, runs := time.Now(), map[string][]awaitedRun{}
+	for _, host := range hosts { // The first agent that is heard from takes this one's place.
+		runs[host] = []awaitedRun{{api.Run{Host: host, Dataset: ask.Job, Started: began}, began}}
 	}
-	for open := slices.Clone(hosts); len(open) > 0; open = slices.DeleteFunc(open, ended) {
+	ended := func(host string) bool {
+		return !slices.ContainsFunc(runs[host], func(run awaitedRun) bool { return run.Ended.IsZero() })
+	}
+	for open := hosts; len(open) > 0; open = slices.DeleteFunc(slices.Clone(hosts), ended) {
 		if !wait.Sleep(ctx, min(max(time.Since(began)/10, 100*time.Millisecond), 2*time.Second)) {
 			return context.Cause(ctx)
 		}
@@ -71,32 +79,40 @@ func (a *app) awaitRuns(ctx context.Context, ask api.Ask, hosts []string) (err e
 			return fmt.Errorf("the runs go on, but can't be followed: %w", err)
 		}
 		for _, run := range resp.Runs {
-			if _, awaited := runs[run.Host]; awaited && run.Dataset == ask.Job && !ended(run.Host) {
-				runs[run.Host], heard[run.Host] = run, time.Now()
+			known := runs[run.Host]
+			switch i := slices.IndexFunc(known, func(old awaitedRun) bool { return old.Agent == run.Agent || old.Agent.IsZero() }); {
+			case known == nil || run.Dataset != ask.Job:
+			case i < 0:
+				runs[run.Host] = append(known, awaitedRun{run, time.Now()})
+			case known[i].Ended.IsZero():
+				known[i] = awaitedRun{run, time.Now()}
 			}
 		}
 		for _, host := range open {
-			if run := runs[host]; !ended(host) && asked.Sub(heard[host]) > silencePatience {
-				run.Message = "its agent was not heard from"
-				if run.State == api.RunRunning {
-					run.Message += " since the run began, so that may still go on"
+			for i := range runs[host] {
+				if run := &runs[host][i]; run.Ended.IsZero() && asked.Sub(run.heard) > silencePatience {
+					run.Message = "its agent was not heard from"
+					if run.State == api.RunRunning {
+						run.Message += " since the run began, so that may still go on"
+					}
+					run.State, run.Ended = api.RunFailed, time.Now()
 				}
-				run.State, run.Ended = api.RunFailed, time.Now()
-				runs[host] = run
 			}
 		}
 	}
 	var all []api.Run
 	var failed []string
 	for _, host := range hosts {
-		if all = append(all, runs[host]); runs[host].State == api.RunFailed {
-			failed = append(failed, host)
+		for _, run := range runs[host] {
+			if all = append(all, run.Run); run.State == api.RunFailed {
+				failed = append(failed, host)
+			}
 		}
 	}
 	if err := a.printRuns(all); err != nil || len(failed) == 0 {
 		return err
 	}
-	return fmt.Errorf("of %s, job %s failed on %s", text.Count(len(hosts), "host"), ask.Job, nameHosts(failed, false))
+	return fmt.Errorf("of %s, job %s failed on %s", text.Count(len(hosts), "host"), ask.Job, nameHosts(slices.Compact(failed), false))
 }
 
 func (a *app) warnUnheard(names []string) {

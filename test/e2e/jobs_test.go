@@ -284,6 +284,47 @@ func TestAnAgentLeavesANodeThatHasPaused(t *testing.T) {
 	host.await("job files saved", 1)
 }
 
+func TestASiteThatIsBehindGivesNoRemovedJobBack(t *testing.T) {
+	w := start(t, 2, 3)
+	a, b := w.Sites[0], w.Sites[1]
+	host := w.enrolAgent(a, "web")
+	w.put("letter", "dear")
+	w.run(a, "job", "set", "old", "--host", "web", "--path", w.source)
+	host.await("job old is set", 1)
+	w.eventually("the job to arrive", func() bool { return strings.Contains(string(w.run(b, "job", "list")), `"name":"old"`) })
+	kill(b.Nodes...)
+	w.run(a, "job", "remove", "old")
+	host.await("job old is removed", 1)
+	host.stop()
+	kill(a.Nodes...)
+	w.heal(b)
+	w.run(b, "job", "set", "new", "--host", "web", "--path", w.source)
+	host.start()
+	w.runJob(0, b, "new", "web")
+	w.lacks(host.read("log"), "job old is set")
+}
+
+func TestAJobIsAwaitedOnEachCopyOfAHost(t *testing.T) {
+	w := start(t, 1, 3)
+	site := w.Sites[0]
+	original, clone := w.enrolAgent(site, "web"), &agent{w: w, name: "web", dir: t.TempDir()}
+	w.check(os.WriteFile(clone.path("host.profile"), []byte(original.read("host.profile")), 0o600))
+	w.check(os.Mkdir(clone.path("hooks"), 0o700))
+	clone.start()
+	w.put("letter", "dear")
+	w.run(site, "job", "set", "files", "--host", "web", "--path", w.source, "--before", "prepare")
+	original.await("job files is set", 1)
+	clone.await("job files is set", 1)
+	// The one that fails ends first, and then last.
+	for _, hooks := range [][2]string{{"exit 1", "sleep 3"}, {"true", "sleep 3; exit 1"}} {
+		original.hook("prepare", hooks[0])
+		clone.hook("prepare", hooks[1])
+		if runs := w.runJob(1, site, "files", "web"); len(runs) != 2 || runs[0].State == runs[1].State {
+			t.Errorf("with the hooks %q the runs are %+v", hooks, runs)
+		}
+	}
+}
+
 func TestRunsOfAHostWithoutAnAgent(t *testing.T) {
 	w := start(t, 2, 3)
 	a, b := w.Sites[0], w.Sites[1]

@@ -20,7 +20,7 @@ const (
 	hangUpGrace = 3 * time.Second
 	// pollsPerSecond is about the most that idle agents are to send to one node.
 	pollsPerSecond = 80
-	// maxPolls bounds a host's waiting polls. Clones and restarted agents each have one.
+	// maxPolls bounds a host's waiting polls, and its agents. Clones and restarted agents each have one.
 	maxPolls = 4
 	// maxBegun bounds the backups of a host that are shown as running.
 	maxBegun = 64
@@ -46,12 +46,11 @@ type host struct {
 	// seen is when its own credential was last used here, and kept what the site has stored of that.
 	seen, kept time.Time
 	version    string
-	// polled is when the last poll arrived, and runs what it said. The agent counts as connected before until.
-	polled, until time.Time
-	runs          []api.AgentRun
-	polls         []*parked
-	asks          []ask
-	begun         []begun
+	// agents have polled here lately, the last at the end.
+	agents []*agent
+	polls  []*parked
+	asks   []ask
+	begun  []begun
 	// ahead sums up the revisions that its agent has had since aheadSince, if this site lacks one of them.
 	ahead      uint64
 	aheadSince time.Time
@@ -60,10 +59,18 @@ type host struct {
 	hour     time.Time
 }
 
+// agent is what one process has said in its last poll.
+type agent struct {
+	instance record.Key
+	// It counts as connected before until.
+	polled, until time.Time
+	runs          []api.AgentRun
+}
+
 // parked is a poll that waits.
 type parked struct {
-	instance record.Key
-	wake     chan struct{}
+	*agent
+	wake chan struct{}
 	// replaced means that it is to end with no news.
 	replaced bool
 }
@@ -129,13 +136,15 @@ func (b *board) wakeAll() {
 
 // park notes a poll. It ends the same agent's earlier one, and the host's oldest if there are too many.
 func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(hungUp bool)) {
-	p = &parked{instance: req.Instance, wake: make(chan struct{}, 1)}
+	p = &parked{agent: &agent{instance: req.Instance, runs: req.Runs}, wake: make(chan struct{}, 1)}
 	b.with(name, func(h *host) {
 		h.saw(req.Version)
-		h.polled, h.until, h.runs = h.seen, h.seen.Add(min(max(req.Hold, 0), api.LongestPoll)+pollGrace), req.Runs
+		p.polled, p.until = h.seen, h.seen.Add(min(max(req.Hold, 0), api.LongestPoll)+pollGrace)
 		if b.waitingPolls++; req.Leaving {
-			h.until = h.seen
+			p.until = h.seen
 		}
+		h.agents = slices.DeleteFunc(h.agents, func(old *agent) bool { return old.instance == p.instance })
+		h.agents = append(h.agents[max(0, len(h.agents)+1-maxPolls):], p.agent)
 		for i, old := range h.polls {
 			if old.instance == p.instance || i <= len(h.polls)-maxPolls {
 				old.replaced = true
@@ -147,10 +156,19 @@ func (b *board) park(name string, req *api.PollRequest) (p *parked, unpark func(
 	return p, func(hungUp bool) {
 		b.with(name, func(h *host) {
 			h.polls = slices.DeleteFunc(h.polls, func(other *parked) bool { return other == p })
-			if b.waitingPolls--; hungUp && !p.replaced && len(h.polls) == 0 && time.Until(h.until) > hangUpGrace {
-				h.until = time.Now().Add(hangUpGrace)
+			if b.waitingPolls--; hungUp && time.Until(p.until) > hangUpGrace {
+				p.until = time.Now().Add(hangUpGrace)
 			}
 		})
+	}
+}
+
+// handOut counts asks as an agent's runs until its next poll, so that a quicker copy of its host does not seem to be the only one.
+func (b *board) handOut(p *parked, asks []api.Ask) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, a := range asks {
+		p.runs = append(slices.Clip(p.runs), api.AgentRun{Job: a.Job, State: api.RunRunning, Age: time.Until(p.polled), Queued: []record.Key{a.Key}})
 	}
 }
 
@@ -203,9 +221,7 @@ func (b *board) forget(r kv.Reader) {
 		h.asks = slices.DeleteFunc(h.asks, over)
 		b.asking += len(h.asks)
 		h.begun = slices.DeleteFunc(h.begun, func(backup begun) bool { return time.Since(backup.at) > pin.Lease && !pin.IsOpen(r, backup.key) })
-		if time.Since(h.until) > api.AskLife {
-			h.runs = nil
-		}
+		h.agents = slices.DeleteFunc(h.agents, func(a *agent) bool { return time.Since(a.until) > api.AskLife })
 		if len(h.asks)+len(h.begun)+len(h.polls) == 0 && time.Since(h.seen) > 2*keepEvery && time.Since(h.hour) > time.Hour {
 			delete(b.hosts, name)
 		}

@@ -61,11 +61,23 @@ type hearsay struct {
 // sighting is what one node knows of a host. Ages are counted back from the answer.
 type sighting struct {
 	Host, Version string
-	// Seen and Polled are negative if they never were.
-	Seen, Polled time.Duration
-	Connected    bool
-	// Runs are the agent's, and Begun the backups that began at the node.
-	Runs, Begun []api.AgentRun `cbor:",omitzero"`
+	// Seen is negative if it never was.
+	Seen time.Duration
+	// Agents has several if the host was copied, or its agent restarted.
+	Agents []agentSighting `cbor:",omitzero"`
+	// Begun are the backups that began at the node.
+	Begun []api.AgentRun `cbor:",omitzero"`
+}
+
+type agentSighting struct {
+	Instance  record.Key
+	Polled    time.Duration
+	Connected bool
+	Runs      []api.AgentRun `cbor:",omitzero"`
+}
+
+func (seen sighting) connected() bool {
+	return slices.ContainsFunc(seen.Agents, func(a agentSighting) bool { return a.Connected })
 }
 
 // together calls each of n askers at once, and joins what they hear.
@@ -161,7 +173,7 @@ func (s *Service) askSite(ctx context.Context, q *inquiry) *hearsay {
 				break
 			} else if matches(string(key[len(sightingPrefix):])) {
 				seen := kv.Decode[lastSeen](value)
-				heard.Hosts = append(heard.Hosts, sighting{Host: seen.Host, Version: seen.Version, Seen: max(0, now.Sub(seen.Time)), Polled: -1})
+				heard.Hosts = append(heard.Hosts, sighting{Host: seen.Host, Version: seen.Version, Seen: max(0, now.Sub(seen.Time))})
 			}
 		}
 	})
@@ -192,24 +204,22 @@ func (s *Service) answerAlone(ctx context.Context, q *inquiry) (*hearsay, error)
 }
 
 func (h *host) sighting(r kv.Reader, name string, q *inquiry) sighting {
-	age := func(t time.Time) time.Duration {
-		if t.IsZero() {
-			return -1
-		}
-		return time.Since(t)
+	seen := sighting{Host: name, Version: h.version, Seen: -1}
+	if !h.seen.IsZero() {
+		seen.Seen = time.Since(h.seen)
 	}
-	seen := sighting{Host: name, Version: h.version, Seen: age(h.seen), Polled: age(h.polled), Connected: time.Now().Before(h.until)}
-	if !q.Runs {
-		return seen
-	}
-	for _, run := range h.runs {
-		if wanted(run, q.Ask.Key) && (seen.Connected || run.State != api.RunRunning) {
-			run.Age += seen.Polled
-			seen.Runs = append(seen.Runs, run)
+	for _, a := range h.agents {
+		told := agentSighting{Instance: a.instance, Polled: time.Since(a.polled), Connected: time.Now().Before(a.until)}
+		for _, run := range a.runs {
+			if q.Runs && wanted(run, q.Ask.Key) && (told.Connected || run.State != api.RunRunning) {
+				run.Age += told.Polled
+				told.Runs = append(told.Runs, run)
+			}
 		}
+		seen.Agents = append(seen.Agents, told)
 	}
 	for _, backup := range h.begun {
-		if q.Ask.Key.IsZero() && pin.IsOpen(r, backup.key) {
+		if q.Runs && q.Ask.Key.IsZero() && pin.IsOpen(r, backup.key) {
 			seen.Begun = append(seen.Begun, api.AgentRun{Job: backup.dataset, State: api.RunRunning, Age: time.Since(backup.at)})
 		}
 	}
@@ -220,14 +230,14 @@ func wanted(run api.AgentRun, ask record.Key) bool {
 	return ask.IsZero() || slices.Contains(run.Asks, ask) || slices.Contains(run.Queued, ask)
 }
 
-// latest joins the sightings of each host. Of its agent, only the last poll counts.
+// latest joins the sightings of each host. Of each agent, only the last poll counts.
 func (h hearsay) latest() map[string]sighting {
 	newer := func(a, b time.Duration) bool { return a >= 0 && (b < 0 || a < b) }
 	all := make(map[string]sighting, len(h.Hosts))
 	for _, next := range h.Hosts {
 		seen, known := all[next.Host]
 		if !known {
-			seen = sighting{Host: next.Host, Seen: -1, Polled: -1}
+			seen = sighting{Host: next.Host, Seen: -1}
 		}
 		if next.Version != "" && (seen.Version == "" || newer(next.Seen, seen.Seen)) {
 			seen.Version = next.Version
@@ -235,8 +245,12 @@ func (h hearsay) latest() map[string]sighting {
 		if newer(next.Seen, seen.Seen) {
 			seen.Seen = next.Seen
 		}
-		if newer(next.Polled, seen.Polled) {
-			seen.Polled, seen.Connected, seen.Runs = next.Polled, next.Connected, next.Runs
+		for _, a := range next.Agents {
+			if i := slices.IndexFunc(seen.Agents, func(old agentSighting) bool { return old.Instance == a.Instance }); i < 0 {
+				seen.Agents = append(seen.Agents, a)
+			} else if a.Polled < seen.Agents[i].Polled {
+				seen.Agents[i] = a
+			}
 		}
 		seen.Begun = append(seen.Begun, next.Begun...)
 		all[next.Host] = seen

@@ -44,6 +44,7 @@ func (s *Service) poll(ctx context.Context, req *api.PollRequest) (*api.PollResp
 		}
 		resp := &api.PollResponse{Asks: asksFor(book, name, req, asks)}
 		if resp.Changed, resp.Dropped = book.News(name, s.counted(book, level, name, req.Jobs)); last || len(resp.Changed)+len(resp.Dropped)+len(resp.Asks) > 0 {
+			s.board.handOut(p, resp.Asks)
 			return resp, s.complete(ctx, book, req, resp)
 		}
 		select {
@@ -126,7 +127,7 @@ func (s *Service) runJob(ctx context.Context, req *api.RunJobRequest) (*api.RunJ
 	}
 	heard := s.askMesh(ctx, inquiry{Hosts: req.Hosts, Ask: req.Ask, Revision: book.Revision(req.Job), Post: true})
 	latest := heard.latest()
-	absent := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return latest[host].Connected })
+	absent := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return latest[host].connected() })
 	return &api.RunJobResponse{Hosts: hosts, Absent: absent, Unheard: heard.Unheard}, nil
 }
 

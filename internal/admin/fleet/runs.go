@@ -64,16 +64,23 @@ func (s *Service) Runs(ctx context.Context, req *api.RunsRequest) (*api.RunsResp
 	return resp, nil
 }
 
-// runs returns those that are running, one for each dataset, and if they were asked for also those that have ended.
+// runs returns those that are running, one for each agent and dataset, and if they were asked for also those that have ended.
 func (seen *sighting) runs(now time.Time, ended bool) (runs []api.Run) {
-	shown := map[string]bool{}
-	for _, r := range slices.Concat(seen.Runs, seen.Begun) {
-		run := api.Run{Host: seen.Host, Dataset: r.Job, State: r.State, Started: now.Add(-r.Age), Snapshot: r.Snapshot, Message: r.Message, Progress: r.Progress}
-		if r.State == api.RunRunning && !shown[r.Job] {
-			shown[r.Job], runs = true, append(runs, run)
-		} else if r.State != api.RunRunning && ended {
-			run.Ended = run.Started.Add(r.Took)
-			runs = append(runs, run)
+	// An agent's run is also a backup that has begun, so those come last, and stand for any agent.
+	for _, a := range append(seen.Agents, agentSighting{Runs: seen.Begun}) {
+		for _, r := range a.Runs {
+			run := api.Run{
+				Host: seen.Host, Dataset: r.Job, State: r.State, Started: now.Add(-r.Age), Snapshot: r.Snapshot, Message: r.Message, Progress: r.Progress, Agent: a.Instance,
+			}
+			same := func(shown api.Run) bool {
+				return shown.State == api.RunRunning && shown.Dataset == r.Job && (shown.Agent == a.Instance || a.Instance.IsZero())
+			}
+			if r.State == api.RunRunning && !slices.ContainsFunc(runs, same) {
+				runs = append(runs, run)
+			} else if r.State != api.RunRunning && ended {
+				run.Ended = run.Started.Add(r.Took)
+				runs = append(runs, run)
+			}
 		}
 	}
 	return runs
@@ -200,7 +207,7 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 		h := hosts[name]
 		h.Name, h.LastSeen, h.Jobs = name, h.LastBackup, []string{}
 		if seen, known := latest[name]; known && seen.Seen >= 0 {
-			h.Version, h.Agent = seen.Version, seen.Connected && !h.Retired
+			h.Version, h.Agent = seen.Version, seen.connected() && !h.Retired
 			h.LastSeen = slices.MaxFunc([]time.Time{h.LastBackup, now.Add(-seen.Seen)}, time.Time.Compare)
 		}
 		for _, j := range book.Of(name) {

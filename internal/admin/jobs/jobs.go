@@ -101,7 +101,7 @@ func Load(r kv.Reader) *Book {
 func forAgent(j api.CentralJob, revision uint64) api.AgentJob {
 	j.Hosts = []string{"*"}
 	encoded := kv.Encode(j)
-	return api.AgentJob{Name: j.Name, Revision: revision, Sum: xxhash.Sum64(encoded), Encoded: encoded}
+	return api.AgentJob{Name: j.Name, Revision: revision, Sum: max(1, xxhash.Sum64(encoded)), Encoded: encoded}
 }
 
 // Names returns those of the jobs, in order. The caller must not change them.
@@ -205,7 +205,7 @@ func without(a, b []string) []string {
 }
 
 // News returns what an agent with some jobs must take, and what it must drop.
-func (b *Book) News(host string, held []api.AgentJob) (changed []api.AgentJob, dropped []string) {
+func (b *Book) News(host string, held []api.AgentJob) (changed, dropped []api.AgentJob) {
 	has := make(map[string]api.AgentJob, len(held))
 	for _, j := range held {
 		has[j.Name] = j
@@ -220,8 +220,8 @@ func (b *Book) News(host string, held []api.AgentJob) (changed []api.AgentJob, d
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(has)) {
-		if b.jobs[name] != nil && b.Revision(name) >= has[name].Revision {
-			dropped = append(dropped, name)
+		if old := has[name]; old.Sum != 0 && b.jobs[name] != nil && b.Revision(name) >= old.Revision {
+			dropped = append(dropped, api.AgentJob{Name: name, Revision: b.Revision(name)})
 		}
 	}
 	return changed, dropped

@@ -105,22 +105,24 @@ func TestASiteThatIsBehindTellsAnAgentNothing(t *testing.T) {
 	says := func(s *site, held []api.AgentJob, want string) []api.AgentJob {
 		t.Helper()
 		changed, dropped := jobs.Load(s.tx).News("web-1", held)
-		if got := fmt.Sprint(len(changed), dropped); got != want {
+		if got := fmt.Sprint(len(changed), len(dropped)); got != want {
 			t.Fatalf("site %s says %s, want %s", s.Site, got, want)
 		}
-		return changed
+		return append(changed, dropped...)
 	}
 	a.edit(jobs.Set, files("/etc"))
-	says(b, says(a, nil, "1 []"), "0 []")
+	says(b, says(a, nil, "1 0"), "0 0")
 	meet(a, b)
 	b.edit(jobs.Set, files("/srv"))
-	held := says(b, says(a, nil, "1 []"), "1 []")
-	says(a, held, "0 []")
+	held := says(b, says(a, nil, "1 0"), "1 0")
+	says(a, held, "0 0")
 	b.edit(jobs.Remove, files())
-	says(b, held, "0 [files]")
+	held = says(b, held, "0 1")
+	says(b, held, "0 0")
+	says(a, held, "0 0")
 	meet(a, b)
 	a.edit(jobs.Set, files("/home"))
-	says(b, says(a, nil, "1 []"), "0 []")
+	says(b, says(a, nil, "1 0"), "0 0")
 }
 
 func TestALateRequestUndoesNothing(t *testing.T) {

@@ -158,8 +158,12 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r.State, r.Snapshot, r.Message, r.ended = outcome.State, outcome.Snapshot, api.FailureMessage(outcome.Message), time.Now()
-	switch job := a.state.Jobs[order.Name]; {
-	case job == nil:
+	job := a.state.Jobs[order.Name]
+	if job == nil {
+		return
+	}
+	job.refused = nil // The run's outcome has replaced the refusal at the site. The site now sends that version again.
+	switch {
 	case outcome.Again:
 		pause := min(max(2*a.retries[order.Name].pause, firstRetry), longestRetry)
 		if job.parsed != nil && job.parsed.Every > 0 {
@@ -178,7 +182,7 @@ func (a *agent) do(ctx context.Context, order api.AgentJob, r *run, began time.T
 func (a *agent) describe() *api.PollRequest {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: a.link.hold, Asks: a.state.recentAsks()}
+	req := &api.PollRequest{Instance: a.link.instance, Version: a.Version, Hold: a.link.hold, Asks: a.state.recentAsks(), Jobs: slices.Clone(a.state.Dropped)}
 	for _, job := range a.state.Jobs {
 		req.Jobs = append(req.Jobs, job.held())
 	}
@@ -217,11 +221,11 @@ func (a *agent) takeJobs(resp *api.PollResponse) (refused map[string]error) {
 			a.Printf("job %s is set", sent.Name)
 		}
 	}
-	for _, name := range resp.Dropped {
-		a.Printf("job %s is removed", name)
-		delete(a.state.Jobs, name)
-		delete(a.asked, name)
-		delete(a.retries, name)
+	for _, job := range resp.Dropped {
+		a.Printf("job %s is removed", job.Name)
+		a.state.drop(job)
+		delete(a.asked, job.Name)
+		delete(a.retries, job.Name)
 	}
 	for name, place := range resp.Places {
 		if job := a.state.Jobs[name]; job != nil {

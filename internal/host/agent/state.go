@@ -24,11 +24,15 @@ const (
 	stateFile, lockFile = "state.json", "agent.lock"
 	// setBack is how far a clock must have gone back for the times that it gave to be thrown away.
 	setBack = time.Hour
+	// maxDropped bounds state.Dropped.
+	maxDropped = 64
 )
 
 // state is what outlasts the agent's process.
 type state struct {
 	Jobs map[string]*keptJob
+	// Dropped has the revisions at which jobs were taken away, so that a site that is behind does not give them back.
+	Dropped []api.AgentJob
 	// Asks were taken lately, and may still be waiting at some node.
 	Asks []takenAsk
 
@@ -47,7 +51,7 @@ type keptJob struct {
 	Since, Last time.Time
 	Place       timetable.Place
 
-	// parsed is nil if every version has been refused. refused is then, or also, the last that was. A new process looks at it again.
+	// parsed is nil if every version has been refused. refused is then, or also, the last that was. A new process looks at it again, and so does the end of each run.
 	parsed  *api.CentralJob
 	refused *api.AgentJob
 }
@@ -143,6 +147,7 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 	if job == nil {
 		job = &keptJob{AgentJob: api.AgentJob{Name: sent.Name}, Since: now}
 		s.Jobs[sent.Name] = job
+		s.Dropped = slices.DeleteFunc(s.Dropped, func(old api.AgentJob) bool { return old.Name == sent.Name })
 	}
 	parsed, err := Parse(sent)
 	if err != nil {
@@ -155,6 +160,14 @@ func (s *state) set(sent api.AgentJob, now time.Time) error {
 	}
 	job.AgentJob, job.parsed, job.refused = sent, parsed, nil
 	return nil
+}
+
+// drop takes a job away.
+func (s *state) drop(job api.AgentJob) {
+	if s.Jobs[job.Name] != nil {
+		delete(s.Jobs, job.Name)
+		s.Dropped = append(s.Dropped[max(0, len(s.Dropped)+1-maxDropped):], api.AgentJob{Name: job.Name, Revision: job.Revision})
+	}
 }
 
 // held names the last version that a site has sent.
