@@ -157,3 +157,21 @@ func TestRestoreTakesWhatOneSiteHasLostFromAnother(t *testing.T) {
 		t.Error("the restore differs")
 	}
 }
+
+func TestARootThatMayOnlyChangeOwnersRestoresEveryFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give files away")
+	}
+	w := start(t, 1, 3)
+	w.shell(`for n in $(seq 2000); do echo $n > $n; done; chmod 600 *; chown 1234:1234 *`)
+	site, target := w.Sites[0], t.TempDir()
+	restore := site.Command(nil, "restore", w.save(site)+":"+w.source, "--target", target)
+	limited := exec.Command("setpriv", append([]string{"--bounding-set", "-fowner,-dac_override,-dac_read_search"}, restore.Args...)...)
+	limited.Env = restore.Env
+	result, err := site.Place.Run(w.ctx, limited)
+	w.check(err)
+	if result.Exit == 0 {
+		t.Error("it can't set the files' times, but exited 0")
+	}
+	w.shell(`diff -r . "$1"`, target)
+}

@@ -55,7 +55,7 @@ func (d *Dir) Pin(name string) *os.File {
 // CreateUnnamed makes a file that is in no directory until Adopt names it, or
 // returns nil if the system can't.
 func (d *Dir) CreateUnnamed() *os.File {
-	if !hasProc() {
+	if !hasProc() || !mayAdopt() {
 		return nil
 	}
 	f, _ := d.OpenFile(".", os.O_WRONLY|unix.O_TMPFILE)
@@ -79,6 +79,13 @@ func (d *Dir) Adopt(f *os.File, name string) error {
 		return unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", f.Fd()), d.fd, name, unix.AT_SYMLINK_FOLLOW)
 	})
 }
+
+// mayAdopt is false for a process that may give a file away, and then lacks the right to link it.
+var mayAdopt = sync.OnceValue(func() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_CHOWN|1<<unix.CAP_FOWNER) != 1<<unix.CAP_CHOWN
+})
 
 // hasProc is false in some rescue systems and containers.
 var hasProc = sync.OnceValue(func() bool { return unix.Access("/proc/self/fd", unix.X_OK) == nil })
