@@ -45,6 +45,8 @@ type Replication struct {
 	// Fresh and Backlog count the snapshots that the site knows of and can't restore yet.
 	Fresh   int `json:"fresh_snapshots"`
 	Backlog int `json:"backlog_snapshots"`
+	// Seals are those of them that carry writes to buckets. They are not told apart in a long backlog.
+	Seals int `json:"bucket_seals" cbor:"bucket_seals,omitzero"`
 	// WaitedSeconds is the longest that the leader has known of one of them.
 	WaitedSeconds float64 `json:"waited_s"`
 	// QueuedBytes is the expected size on the wire of what is known to be missing.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/text"
 )
 
 // The calls behind the morning check.
@@ -108,6 +109,8 @@ type HostReport struct {
 	Counts map[Finding]int `json:"counts"`
 	// Failures groups the datasets with the finding Failed, the cause with the most hosts first.
 	Failures []FailureGroup `json:"failures"`
+	// Absences are the sites that are away or full, and leave some host short of copies.
+	Absences []Absence `json:"absences" cbor:"absences,omitzero"`
 	// Jobs are the central jobs that are paused, or were removed or narrowed in the last week.
 	Jobs []JobNotice `json:"jobs" cbor:"jobs,omitzero"`
 	// Uncovered are the enrolled hosts that no central job covers, once the mesh has had one. They may back up by themselves.
@@ -116,6 +119,27 @@ type HostReport struct {
 	Largest []HostUsage `json:"largest"`
 	// Datasets are in order of their gravest finding, and then of name.
 	Datasets []DatasetReport `json:"datasets"`
+}
+
+// Absence says once what a site that is away or full means for the hosts.
+type Absence struct {
+	Site string `json:"site"`
+	Full bool   `json:"full"`
+	// Hosts counts those that are short of copies for it, and OneSite those of them that have only one in reach.
+	Hosts   int `json:"hosts"`
+	OneSite int `json:"hosts_at_one_site"`
+}
+
+// Words returns it as a sentence.
+func (a Absence) Words() string {
+	why, gravest := "away", ""
+	if a.Full {
+		why = "full"
+	}
+	if a.OneSite > 0 {
+		gravest = fmt.Sprintf(", and %d with only one", a.OneSite)
+	}
+	return fmt.Sprintf("Site %s is %s, which leaves %s short of copies%s.", a.Site, why, text.Count(a.Hosts, "host"), gravest)
 }
 
 // DatasetReport describes a dataset by the current snapshot with the gravest finding,
@@ -136,6 +160,8 @@ type DatasetReport struct {
 	LastGood []record.ID `cbor:",omitzero" json:"last_good,omitempty"`
 	// Revoked means that each of the host's credentials has been. It still becomes late, unless it is expected never.
 	Revoked bool `json:"revoked,omitempty"`
+	// ByAbsence means that the report's Absences explain all of its findings.
+	ByAbsence bool `cbor:",omitzero" json:"only_by_absence,omitempty"`
 	// Sites list the snapshot and are in contact. Away listed it when they last were.
 	Sites       []string   `json:"sites,omitempty"`
 	Away        []string   `json:"sites_out_of_contact,omitempty"`

@@ -22,13 +22,17 @@ import (
 	"github.com/meshvault/meshvault/internal/text"
 )
 
+// Without --all, the report names so many datasets, and so many failed ones for each cause.
+const reportRows, reportFailed = 20, 5
+
 func reportCommand(a *app) *cobra.Command {
 	var req api.ReportRequest
 	cmd := &cobra.Command{
 		Use:   "report",
-		Short: "The morning check: hosts that need a look, and every site and link",
+		Short: "The morning check: hosts that need a look, and every site",
 		Long: `Show the hosts whose newest backup failed or is late, partial, torn, shrunken, rewritten, suspect or
-short of copies, those never seen or cloned, and the state of every site and link.
+short of copies, those never seen or cloned, and the state of every site. Failures come first. A site
+that is away or full is one line, and long lists are cut short: --all and --json have every row.
 
 A backup is late after 26 hours, unless its job or "meshvault expect" says otherwise. The exit
 code is 0 whatever the report says: scripts should read "counts" and "sites_with_findings" from --json.
@@ -44,19 +48,19 @@ A site that is rebuilding refuses it until it has the catalog of another.`,
 			}
 			var out bytes.Buffer
 			reportVerdict(&out, r)
+			reportFailures(&out, &r.HostReport, req.All)
+			reportDatasets(&out, &r.HostReport, req.All)
+			reportJobs(&out, &r.HostReport)
 			reportSites(&out, r.Sites)
 			reportNights(&out, report.Nights(r.Sites))
-			reportLinks(&out, report.Links(r.Sites))
+			reportLinks(&out, r.Sites, req.All)
 			reportBuckets(&out, r.Sites)
 			reportLargest(&out, r.Largest)
-			reportJobs(&out, &r.HostReport)
-			reportDatasets(&out, r.Datasets)
-			reportFailures(&out, &r.HostReport)
 			_, err = out.WriteTo(a.stdout)
 			return err
 		},
 	}
-	cmd.Flags().BoolVar(&req.All, "all", false, "also list the datasets that are fine")
+	cmd.Flags().BoolVar(&req.All, "all", false, "list every dataset, failure and link")
 	return cmd
 }
 
@@ -73,6 +77,9 @@ func reportVerdict(out *bytes.Buffer, r *api.ReportResponse) {
 		}
 	}
 	statusLine(out, "%s, as %s sees them: %s.", text.Count(r.Hosts, "host"), r.Site, cmp.Or(strings.Join(counts, ", "), "nothing to look at"))
+	for _, absence := range r.Absences {
+		statusLine(out, "%s", absence.Words())
+	}
 }
 
 func reportSites(out *bytes.Buffer, sites []api.SiteReport) {
@@ -105,7 +112,12 @@ func reportSites(out *bytes.Buffer, sites []api.SiteReport) {
 	}
 }
 
-func reportLinks(out *bytes.Buffer, links []report.Link) {
+// reportLinks shows all links, or else those between answering sites that are down or capped.
+func reportLinks(out *bytes.Buffer, sites []api.SiteReport, all bool) {
+	links := slices.DeleteFunc(report.Links(sites), func(link report.Link) bool {
+		silent := func(s api.SiteReport) bool { return s.Status == nil && (s.Name == link.From || s.Name == link.To) }
+		return !all && (link.Up && link.Limit == 0 || slices.ContainsFunc(sites, silent))
+	})
 	if len(links) == 0 {
 		return
 	}
@@ -129,7 +141,11 @@ func reportLinks(out *bytes.Buffer, links []report.Link) {
 	_ = table.Flush()
 }
 
-func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
+func reportDatasets(out *bytes.Buffer, r *api.HostReport, all bool) {
+	rows, more := r.Datasets, 0
+	if !all {
+		rows, more = report.Gravest(r, reportRows)
+	}
 	if len(rows) == 0 {
 		return
 	}
@@ -151,6 +167,9 @@ func reportDatasets(out *bytes.Buffer, rows []api.DatasetReport) {
 		}
 	}
 	_ = table.Flush()
+	if more > 0 {
+		statusLine(out, "... and %d more, which --all lists.", more)
+	}
 }
 
 func reportJobs(out *bytes.Buffer, r *api.HostReport) {
@@ -177,17 +196,25 @@ func reportNights(out *bytes.Buffer, nights []api.SiteNight) {
 	_ = table.Flush()
 }
 
-func reportFailures(out *bytes.Buffer, r *api.HostReport) {
+func reportFailures(out *bytes.Buffer, r *api.HostReport, all bool) {
 	for _, group := range r.Failures {
 		out.WriteString("\n")
 		statusLine(out, "Failed (%s): %s", group.Cause.Words(), text.Count(group.Hosts, "host"))
+		failed := 0
 		for _, row := range r.Datasets {
-			for _, f := range row.FailuresBy(group.Cause) {
+			failures := row.FailuresBy(group.Cause)
+			if failed += min(1, len(failures)); failed > reportFailed && !all {
+				continue
+			}
+			for _, f := range failures {
 				statusLine(out, "  %s  %s: %s", text.Time(f.Time), path.Join(row.Host, row.Dataset), f.Message)
 			}
 			if why := row.WhyFailed(); why != "" && row.Failures[0].Cause == group.Cause {
 				statusLine(out, "    %s", why)
 			}
+		}
+		if failed > reportFailed && !all {
+			statusLine(out, "  ... and %d more, which --all lists.", failed-reportFailed)
 		}
 	}
 }

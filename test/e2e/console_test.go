@@ -185,6 +185,15 @@ func TestConsoleAccess(t *testing.T) {
 	})
 }
 
+func TestSigningInAsSomeoneElseEndsTheFirstSession(t *testing.T) {
+	w := start(t, 1, 3)
+	node, browser := w.Sites[0].Nodes[0], w.signIn(w.Profile)
+	first := browser.client.Jar.Cookies(&url.URL{Scheme: "https", Host: node.Address})[0].String()
+	w.contains(browser.ask(http.StatusOK, http.MethodPost, w.link(w.grant("operator", "add", "vera", "--role", "viewer"))), "viewer vera")
+	w.visitor(w.Profile, false).ask(http.StatusUnauthorized, http.MethodGet, at(node, "/"), "Cookie", first)
+	w.contains(browser.ask(http.StatusOK, http.MethodPost, at(node, "/logout")), "for site "+w.Sites[0].Name+" alone")
+}
+
 func TestTheSignInFormMayBeSentTwice(t *testing.T) {
 	w := start(t, 1, 3)
 	link, browser := w.link(w.Profile), w.visitor(w.Profile, false)
@@ -255,7 +264,11 @@ func TestReportAndMetrics(t *testing.T) {
 	w.say(0, "expect", "n*", "--never")
 	shows("web[late one_site]")
 	text, _ := w.say(0, "report")
-	w.contains(text, "1 late, 1 one site only", "site "+there.Name+": no answer", "unknown")
+	w.contains(text, "1 late, 1 one site only", "site "+there.Name+": no answer", "unknown", "Site "+there.Name+" is away, which leaves 1 host short of copies, and 1 with only one.")
+	if strings.Contains(text, "ROUND TRIP") {
+		t.Errorf("the dead site's links are listed too:\n%s", text)
+	}
+	text, _ = w.say(0, "report", "--all")
 	if !regexp.MustCompile(here.Name + ` +` + there.Name + ` +DOWN +\S+ \S+ +unknown`).MatchString(text) {
 		t.Errorf("the link into the dead site is missing:\n%s", text)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -70,7 +71,13 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	var pending int
 	full, replaying := d.isFull(), false
 	d.Group.Look(func(r kv.Reader) {
-		pending = int(d.Catalog.Snapshots.Counts(r).Pending)
+		if pending = int(d.Catalog.Snapshots.Counts(r).Pending); pending <= sortedPending {
+			for e := range d.Catalog.Snapshots.Pending(r, 0) {
+				if e.Snapshot.Kind == record.KindSeal {
+					report.Seals++
+				}
+			}
+		}
 		if replaying = rebuild.IsReplaying(r); full { // It asks for no file lists, so its queue says little of what it lacks.
 			unplanned = d.addedByPending(r)
 		}
@@ -103,6 +110,9 @@ func (d *director) report(ctx context.Context) *api.Replication {
 	}
 	return report
 }
+
+// sortedPending is the most pending snapshots that a report reads, to tell buckets' seals from backups.
+const sortedPending = 500
 
 // nightPoints is about the most points of a night's history that a report has.
 const nightPoints = 100

@@ -97,6 +97,9 @@ func (i item) Old() string {
 	return browse.DescribeCarry(i.Carried)
 }
 
+// Dated is false for an entry of which the backup could not even read the time, such as a missing source.
+func (i item) Dated() bool { return i.Omitted == "" || i.ModTime.Time().Unix() != 0 }
+
 // Permissions returns the mode as ls writes it, without the type.
 func (i item) Permissions() string {
 	letters := []byte(i.FileMode().Perm().String()[1:])

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"strconv"
@@ -123,9 +124,20 @@ func (c *console) dataset(v *visit) error {
 // InContact reports whether a site's copies count.
 func (p datasetPage) InContact(site string) bool { return !slices.Contains(p.Away, site) }
 
+// InReach reports whether any of the sites can hand a snapshot over.
+func (p datasetPage) InReach(sites []string) bool { return slices.ContainsFunc(sites, p.InContact) }
+
 type historyRow struct {
 	*catalog.Entry
 	Graph graphRow
+}
+
+// Paths returns the backup's sources, unless they are hidden from the reader.
+func (row historyRow) Paths() string {
+	if row.Snapshot.NamesHidden() {
+		return ""
+	}
+	return string(bytes.Join(row.Snapshot.Paths, []byte(", ")))
 }
 
 // lanes draws a history as a graph, a row at a time and newest first. Each lane

@@ -39,8 +39,7 @@ func (c *console) overview(v *visit) error {
 		return c.outline(v)
 	}
 	p := overviewPage{ReportResponse: c.Report.Report(v.Context())}
-	p.Worst = report.Gravest(&p.HostReport, overviewRows)
-	p.More = len(report.Troubled(&p.HostReport)) - len(p.Worst)
+	p.Worst, p.More = report.Gravest(&p.HostReport, overviewRows)
 	p.Links = report.Links(p.Sites)
 	p.Map = drawMap(p.Sites, p.Links)
 	p.Nights = drawNights(p.Sites, p.Time)

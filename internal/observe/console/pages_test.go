@@ -3,10 +3,13 @@ package console
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/format/manifest"
+	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/observe/report"
+	"github.com/meshvault/meshvault/internal/redact"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/text"
 )
@@ -82,5 +85,33 @@ func TestASitesBacklogIsShownOnce(t *testing.T) {
 	}
 	if n := strings.Count(html.String(), text.Bytes(backlog)); n != 1 {
 		t.Errorf("the backlog is shown %d times:\n%s", n, &html)
+	}
+}
+
+func TestPagesSayWhatIsSo(t *testing.T) {
+	pending := historyRow{Entry: &catalog.Entry{State: catalog.StatePending, Sites: []string{"b"}, Snapshot: record.Snapshot{
+		Time: time.Date(2027, 1, 2, 3, 4, 56, 0, time.UTC), Paths: [][]byte{[]byte("/srv/<a>"), []byte("/etc")},
+	}}}
+	missing := folderPage{place: place{entry: &manifest.Entry{}}, Rows: []item{{Entry: &manifest.Entry{Name: "gone", Omitted: "no such file"}}}}
+	for _, c := range []struct {
+		page        string
+		data        any
+		says, never string
+	}{
+		{"dataset", datasetPage{Rows: []historyRow{pending}, Away: []string{"b"}}, "out of reach", "on its way"},
+		{"dataset", datasetPage{Rows: []historyRow{pending}}, "on its way", "out of reach"},
+		{"dataset", datasetPage{Rows: []historyRow{pending}}, "03:04:56", "ends before"},
+		{"dataset", datasetPage{Rows: []historyRow{pending}}, "/srv/&lt;a&gt;, /etc", "<a>"},
+		{"dataset", redact.Names(datasetPage{Rows: []historyRow{pending}}), "03:04:56", "/srv"},
+		{"browse", missing, "not read", "1970"},
+		{"hosts", hostsPage{pager: pager{Page: 9}, Hosts: &api.HostReport{}, Matches: 3}, "ends before page 9", "No host matches"},
+	} {
+		var html strings.Builder
+		if err := parseTemplates()[c.page].Execute(&html, frame{Data: c.data}); err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(html.String(), c.says) || strings.Contains(html.String(), c.never) {
+			t.Errorf("the %s page must say %q, and not %q:\n%s", c.page, c.says, c.never, &html)
+		}
 	}
 }

@@ -43,6 +43,7 @@ func parseTemplates() templates {
 		"count":    text.Count[uint64],
 		"sum":      func(a, b int64) int64 { return a + b },
 		"utc":      func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
+		"seconds":  func(t time.Time) string { return t.UTC().Format(time.DateTime) },
 		"ago":      func(t time.Time) string { return humanize.RelTime(t, clock.Now(), "ago", "from now") },
 		"elapsed":  text.Elapsed,
 		"findings": api.Findings,

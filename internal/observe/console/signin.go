@@ -56,6 +56,9 @@ func (c *console) login(v *visit) error {
 	} else if c.justOpened(session) {
 		_, err = c.holder(session, false)
 	}
+	if earlier := c.session(v); err == nil && earlier != "" && earlier != session { // The browser is about to lose that cookie, and could never sign out of it.
+		err = c.recordEnd(v.Context(), digestOf(earlier))
+	}
 	if err != nil {
 		return err
 	}
@@ -97,7 +100,7 @@ func (c *console) logout(v *visit) error {
 	}
 	http.SetCookie(v.w, c.cookie("", -time.Second))
 	v.user, v.stale = trust.Identity{}, false
-	return c.render(v, http.StatusOK, "notice", "Signed out", outcome)
+	return c.render(v, http.StatusOK, "notice", "Signed out", outcome+". That is for site "+c.Catalog.Site+" alone: sign out of any other site's console too")
 }
 
 func (c *console) recordEnd(ctx context.Context, session digest) error {

@@ -114,6 +114,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()
 	hosts := summarize(j.withFailures(rows, standing), now)
+	hosts.Absences = j.absences(hosts.Datasets)
 	hosts.Largest, hosts.Jobs, hosts.Uncovered = largest, central.book.Notices(central.hosts, now), uncovered
 	return hosts
 }
@@ -261,13 +262,17 @@ func Troubled(hosts *api.HostReport) []api.DatasetReport {
 	return rows
 }
 
-// Gravest returns up to n of the troubled datasets, gravest first. Each finding
-// gets a turn, so that many hosts with one don't hide the few with another.
-func Gravest(hosts *api.HostReport, n int) []api.DatasetReport {
+// Gravest returns up to n of the troubled datasets that no absence explains, gravest first, and how many more there are.
+// Each finding gets a turn, so that many hosts with one don't hide the few with another.
+func Gravest(hosts *api.HostReport, n int) (rows []api.DatasetReport, more int) {
 	type candidate struct{ index, turn int }
 	troubled, turns := Troubled(hosts), map[api.Finding]int{}
 	var candidates []candidate
 	for i, row := range troubled {
+		if row.ByAbsence {
+			continue
+		}
+		more++
 		if f := row.Findings[0]; turns[f] < n {
 			candidates = append(candidates, candidate{i, turns[f]})
 			turns[f]++
@@ -276,9 +281,8 @@ func Gravest(hosts *api.HostReport, n int) []api.DatasetReport {
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.turn, b.turn) })
 	candidates = candidates[:min(n, len(candidates))]
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.index, b.index) })
-	var rows []api.DatasetReport
 	for _, c := range candidates {
 		rows = append(rows, troubled[c.index])
 	}
-	return rows
+	return rows, more - len(rows)
 }

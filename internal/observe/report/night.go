@@ -59,8 +59,14 @@ func DescribeNight(n api.SiteNight, now time.Time) string {
 	case !night.Since.IsZero():
 		say("%s since %s", text.Bytes(night.ArrivedBytes), at(night.Since))
 	}
-	if lacking > 0 {
-		say("%s to go", text.Count(lacking, "snapshot"))
+	switch snapshots := text.Count(lacking-r.Seals, "snapshot"); {
+	case lacking == 0:
+	case r.Seals == 0:
+		say("%s to go", snapshots)
+	case r.Seals < lacking:
+		say("%s and some writes to buckets to go", snapshots)
+	default:
+		say("some writes to buckets to go")
 	}
 	switch left := time.Duration(r.ETASeconds * float64(time.Second)); {
 	case lacking > 0 && n.Full:

@@ -227,7 +227,8 @@ func TestManyHostsWithOneFindingHideNoOther(t *testing.T) {
 	s.commit("partial", 0, record.Snapshot{Omitted: 1})
 	s.commit("late", 2*day, record.Snapshot{})
 	got := ""
-	for _, row := range Gravest(s.kept.judge(s.tx, morning, Conditions{}), 4) {
+	rows, _ := Gravest(s.kept.judge(s.tx, morning, Conditions{}), 4)
+	for _, row := range rows {
 		got += row.Host + " "
 	}
 	if got != "shrunken-0 shrunken-1 late partial " {
