@@ -24,18 +24,15 @@ import (
 	"github.com/meshvault/meshvault/internal/miniature"
 	"github.com/meshvault/meshvault/internal/node/datapath"
 	"github.com/meshvault/meshvault/internal/observe/console"
-	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/observe/metrics"
 	"github.com/meshvault/meshvault/internal/observe/report"
 	"github.com/meshvault/meshvault/internal/observe/status"
 	"github.com/meshvault/meshvault/internal/observe/testrestore"
 	"github.com/meshvault/meshvault/internal/site/consensus"
 	"github.com/meshvault/meshvault/internal/site/headroom"
-	"github.com/meshvault/meshvault/internal/site/pin"
 	"github.com/meshvault/meshvault/internal/site/shard"
 	"github.com/meshvault/meshvault/internal/site/statefile"
 	"github.com/meshvault/meshvault/internal/site/store"
-	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/collect"
 	"github.com/meshvault/meshvault/internal/snapshots/nameset"
@@ -52,7 +49,7 @@ func (n *node) wire() error {
 	cfg, creds, log, mux := n.cfg, n.cfg.Credentials, n.log, n.mux
 
 	// The site's state, and the rules that may change it.
-	cat := catalog.New(configuredMesh(cfg), creds.SiteKey(), pin.Holds, failures.RemoveEndedBy)
+	cat := newCatalog(cfg)
 	register := access.Register{Catalog: cat}
 	group, err := consensus.Open(datapath.WithRules(consensus.Config{
 		Self: consensus.Peer{Name: cfg.Name, Addr: cfg.Addr}, Rack: cfg.Rack, Founders: peersOf(cfg.Nodes), LastMembers: peersOf(cfg.LastRun().Members), Installation: cfg.Installation,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/api/client"
+	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/host/upload"
@@ -28,6 +29,9 @@ var (
 	// errWrongBase ends the run, since a snapshot that was confirmed is gone or hidden.
 	errWrongBase = errors.New("the site does not offer the host's last snapshot as its base")
 )
+
+// wholeHost is the paths of every backup.
+var wholeHost = [][]byte{[]byte("/")}
 
 // persist tries until it succeeds.
 func persist(ctx context.Context, try func() error) error {
@@ -92,7 +96,7 @@ type backup struct {
 
 // beginBackup counts in uploaded the chunks that the site confirms.
 func beginBackup(ctx context.Context, site *client.Site, host, dataset string, uploaded *atomic.Int64) (*backup, error) {
-	request := &api.CommitRequest{Host: host, Dataset: dataset, Key: record.NewKey(), Paths: [][]byte{[]byte("/")}}
+	request := &api.CommitRequest{Host: host, Dataset: dataset, Key: record.NewKey(), Paths: wholeHost}
 	begun, err := client.Call(ctx, site, api.Begin, &api.BeginRequest{Host: host, Dataset: dataset, Key: request.Key, Job: record.JobOf(request.Paths), Afresh: true})
 	if err != nil {
 		return nil, err
@@ -119,17 +123,21 @@ func beginBackup(ctx context.Context, site *client.Site, host, dataset string, u
 
 // finish makes the root of some entries, and waits until the site has every chunk.
 func (b *backup) finish(entries ...*manifest.Entry) (err error) {
-	root := manifest.NewDirBuilder(nil, func(n manifest.Node) error {
+	b.request.Root, err = buildRoot(entries, func(n manifest.Node) error {
 		b.AddNode(upload.Piece{Chunk: n.Chunk})
 		return nil
 	})
-	for _, e := range entries {
-		err = errors.Join(err, root.Add(e))
-	}
-	if err == nil {
-		b.request.Root, err = root.Finish()
-	}
 	return errors.Join(err, b.Finish(b.request))
+}
+
+func buildRoot(entries []*manifest.Entry, emit manifest.Emit) (chunk.Name, error) {
+	root := manifest.NewDirBuilder(nil, emit)
+	for _, e := range entries {
+		if err := root.Add(e); err != nil {
+			return chunk.Name{}, err
+		}
+	}
+	return root.Finish()
 }
 
 func (b *backup) commit(ctx context.Context, tag string) error {

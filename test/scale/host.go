@@ -81,15 +81,11 @@ func (h *host) backUp(ctx context.Context, site *client.Site, step int, linger f
 	if err := h.replay(step); err != nil {
 		return 0, err
 	}
-	entries := []*manifest.Entry{{Name: "own"}, {Name: "shared"}}
-	for i, f := range h.folders {
-		entries[i].Type, entries[i].Mode = manifest.Dir, 0o755
-		if entries[i].Content, err = f.advance(b); err != nil {
-			return 0, err
-		}
-		b.request.Files += uint64(f.files())
+	entries, files, err := advanceAll(h.folders, [2]sink{b, b})
+	if err != nil {
+		return 0, err
 	}
-	b.request.Bytes = b.request.Files * fileChunks * miniature.ChunkSize
+	b.request.Files, b.request.Bytes = files, files*fileChunks*miniature.ChunkSize
 	if err := b.finish(entries...); err != nil {
 		return 0, err
 	}
@@ -99,6 +95,19 @@ func (h *host) backUp(ctx context.Context, site *client.Site, step int, linger f
 		h.newest = b.saved.ID
 	}
 	return time.Since(began), err
+}
+
+// advanceAll takes the next step of a host's folders, each into its sink. It returns the entries of the snapshot's root.
+func advanceAll(folders [2]*folder, sinks [2]sink) (entries []*manifest.Entry, files uint64, err error) {
+	entries = []*manifest.Entry{{Name: "own"}, {Name: "shared"}}
+	for i, f := range folders {
+		entries[i].Type, entries[i].Mode = manifest.Dir, 0o755
+		if entries[i].Content, err = f.advance(sinks[i]); err != nil {
+			return nil, 0, err
+		}
+		files += uint64(f.files())
+	}
+	return entries, files, nil
 }
 
 // live counts the chunks of the snapshots that the policy keeps, so that a sum over all hosts has each once.

@@ -57,6 +57,8 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 		switch args[0] {
 		case "init":
 			return initCommand(ctx, flags, args[1:])
+		case "age":
+			return ageCommand(ctx, flags, args[1:])
 		case "play":
 			return playCommand(ctx, out, flags, args[1:])
 		case "stop":
@@ -89,6 +91,13 @@ func (o *options) addPlaces(flags *flag.FlagSet) {
 	flags.StringVar(&o.kit, "kit", "", "the `folder` that init wrote")
 	flags.StringVar(&o.work, "work", "", "the `folder` for the nodes' data and logs (default: inside the kit)")
 	flags.IntVar(&o.only, "machine", -1, "be only the machine with this `index`, from 0, and leave its node running")
+}
+
+func (o *options) addDisks(flags *flag.FlagSet) {
+	flags.Func("disk", "a `folder` for shards, which are otherwise under --work; may be repeated", func(folder string) error {
+		o.disks = append(o.disks, folder)
+		return nil
+	})
 }
 
 // machines returns those that this process is to be.
@@ -129,10 +138,7 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	flags.IntVar(&o.killSite, "kill-site", -1, "kill every node of the first site in the middle of this `night`")
 	flags.DurationVar(&o.down, "down", 10*time.Second, "how long killed nodes stay down")
 	flags.Var(&o.away, "away", "the `nights`, such as 56-67, in which the second site is down")
-	flags.Func("disk", "a `folder` for shards, which are otherwise under --work; may be repeated", func(folder string) error {
-		o.disks = append(o.disks, folder)
-		return nil
-	})
+	o.addDisks(flags)
 	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
 	flags.BoolVar(&o.overlap, "overlap", false, "start gc after each expiry, and the next night as its sweep begins")
 	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")

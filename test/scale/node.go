@@ -67,6 +67,13 @@ func (n *node) configure(kit string) error {
 
 func (n *node) path(name string) string { return filepath.Join(n.dir, name) }
 
+func (n *node) diskFolders(o *options) (folders []string) {
+	for _, disk := range o.disks {
+		folders = append(folders, filepath.Join(disk, n.name))
+	}
+	return folders
+}
+
 // pid returns zero unless the node runs.
 func (n *node) pid() int {
 	text, _ := os.ReadFile(n.path("pid")) // It may never have run.
@@ -98,8 +105,8 @@ func (n *node) start(day time.Duration, o *options) error {
 	}
 	defer log.Close()
 	cmd := meshvault(o.program, day, "serve", "--config", n.path("config/node.toml"), "--data", n.path("data"))
-	for _, disk := range o.disks {
-		cmd.Args = append(cmd.Args, "--disk", filepath.Join(disk, n.name))
+	for _, disk := range n.diskFolders(o) {
+		cmd.Args = append(cmd.Args, "--disk", disk)
 	}
 	cmd.Env = append(cmd.Env, "MESHVAULT_PPROF="+n.dir)
 	cmd.Stdout, cmd.Stderr = log, log

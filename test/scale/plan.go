@@ -100,15 +100,16 @@ const (
 // folders returns a host's own folder, and the one that it shares with its family.
 func (p *plan) folders(host int) [2]*folder {
 	size, churn := skew(host, math.Phi), skew(host, math.Sqrt2)
-	families := max(p.Hosts/familySize, 1)
 	return [2]*folder{
 		newFolder(host, float64(p.Own)*size, float64(p.Change)*size*churn, p.past),
-		newFolder(p.Hosts+slowHosts+host%families, float64(p.Shared), float64(p.Shared)*sharedChange, past{Still: p.Still}),
+		newFolder(p.Hosts+slowHosts+host%p.families(), float64(p.Shared), float64(p.Shared)*sharedChange, past{Still: p.Still}),
 	}
 }
 
 // headsFamily reports whether a host is the one for which its shared folder is counted.
-func (p *plan) headsFamily(host int) bool { return host < max(p.Hosts/familySize, 1) }
+func (p *plan) headsFamily(host int) bool { return host < p.families() }
+
+func (p *plan) families() int { return max(p.Hosts/familySize, 1) }
 
 // skew returns factors that are log-normal over the hosts, with a mean of 1. The largest of 12,000 is about 15.
 // Steps of an irrational size cover the distribution evenly, so that a few hosts have that mean too.
@@ -151,17 +152,8 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) error 
 	if *second < 0 || p.Fill < 0 || p.Fill >= p.Keep {
 		return errors.New("init needs --fill below --keep, and no negative count")
 	}
-	if *pattern == "" {
-		if p.Addresses, err = proc.Places(nil, 1)[0].FreeAddresses(p.Nodes + *second); err != nil {
-			return err
-		}
-	} else if !strings.Contains(*pattern, "%d") {
-		if p.Addresses = strings.Split(*pattern, ","); len(p.Addresses) != p.Nodes+*second {
-			return fmt.Errorf("--addresses lists %d machines of %d", len(p.Addresses), p.Nodes+*second)
-		}
-	}
-	for i := len(p.Addresses); i < p.Nodes+*second; i++ {
-		p.Addresses = append(p.Addresses, fmt.Sprintf(*pattern, i))
+	if p.Addresses, err = addressesFrom(*pattern, p.Nodes+*second); err != nil {
+		return err
 	}
 	return p.writeKit(ctx, kit)
 }

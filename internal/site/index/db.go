@@ -46,9 +46,7 @@ type state struct {
 // Pebble charges its memtables to the cache, so that is made larger by them.
 const memTables, memTableSize = 3, 32 << 20
 
-// openDB opens the database. It has no write-ahead log: what a crash loses is
-// read again from the packs. corrupt is called if a file fails its checksums, or is on a bad sector.
-func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt func(error)) (*pebble.DB, state, error) {
+func optionsFor(fs vfs.FS, cacheSize int64, log *slog.Logger, corrupt func(error)) *pebble.Options {
 	byName := *pebble.DefaultComparer
 	byName.Name = "meshvault.index.1"
 	byName.Split = func(key []byte) int { return min(len(key), prefixSize) }
@@ -73,7 +71,13 @@ func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt fu
 		FilterPolicy: bloom.FilterPolicy(10),
 	}
 	options.Levels[1].FilterPolicy = pebble.NoFilterPolicy
-	db, err := pebble.Open(dir, options)
+	return options
+}
+
+// openDB opens the database. It has no write-ahead log: what a crash loses is
+// read again from the packs. corrupt is called if a file fails its checksums, or is on a bad sector.
+func openDB(fs vfs.FS, dir string, cacheSize int64, log *slog.Logger, corrupt func(error)) (*pebble.DB, state, error) {
+	db, err := pebble.Open(dir, optionsFor(fs, cacheSize, log, corrupt))
 	if err != nil {
 		return nil, state{}, err
 	}
