@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/wait"
 )
 
 // crowd is the hosts of one machine.
@@ -79,7 +80,11 @@ func (m *machine) backUp(ctx context.Context, night int) (*tally, error) {
 	})
 	var mu sync.Mutex
 	turns, firsts := make(chan struct{}, m.atOnce), make(chan struct{}, m.firsts)
+	began := time.Now()
 	for i, h := range m.crowd.hosts {
+		if night > m.Fill {
+			wait.Sleep(ctx, m.night*time.Duration(i)/time.Duration(len(m.crowd.hosts))-time.Since(began))
+		}
 		if turns <- struct{}{}; i == len(m.crowd.hosts)/3 {
 			close(peak)
 		}

@@ -61,6 +61,8 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 			return ageCommand(ctx, flags, args[1:])
 		case "play":
 			return playCommand(ctx, out, flags, args[1:])
+		case "probe":
+			return probeCommand(ctx, out, flags, args[1:])
 		case "stop":
 			return stopCommand(flags, args[1:])
 		case "fill":
@@ -81,7 +83,7 @@ type options struct {
 	// only is the one machine to play, or negative for all.
 	only                  int
 	until, atOnce, firsts int
-	day, down             time.Duration
+	day, night, down      time.Duration
 	killNode, killSite    int
 	away                  nights
 	gc, overlap, json     bool
@@ -140,7 +142,8 @@ func playCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	flags.Var(&o.away, "away", "the `nights`, such as 56-67, in which the second site is down")
 	o.addDisks(flags)
 	flags.BoolVar(&o.gc, "gc", false, "run gc each day and wait for it, beside the site's own schedule")
-	flags.BoolVar(&o.overlap, "overlap", false, "start gc after each expiry, and the next night as its sweep begins")
+	flags.BoolVar(&o.overlap, "overlap", false, "run gc from the start of each night that follows an expiry, and end the day when it has ended")
+	flags.DurationVar(&o.night, "night", 0, "the time over which the backups of a night begin")
 	flags.BoolVar(&o.json, "json", false, "report each night as a line of JSON")
 	if err := flags.Parse(args); err != nil {
 		return err

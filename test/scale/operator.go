@@ -25,8 +25,8 @@ type operator struct {
 	before api.StorageStatus
 	began  time.Time
 	report *report
-	// sweep is the status that first showed the sweep which this night runs beside, or nil.
-	sweep *api.SiteStatus
+	// collected yields the end of the collection beside which this night runs. It is nil if there is none.
+	collected chan error
 }
 
 func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*operator, error) {
@@ -48,7 +48,16 @@ func newOperator(ctx context.Context, m *machine, out io.Writer, night int) (*op
 func (o *operator) openNight(ctx context.Context, night int) error {
 	err := o.post(ctx, topicOf(night, "start"), night)
 	o.began, o.report = time.Now(), &report{Night: night, Seconds: map[string]float64{}}
+	if o.collected = nil; o.overlap && night > o.Keep {
+		collected := make(chan error, 1)
+		go func() { collected <- o.collect(ctx) }()
+		o.collected = collected
+	}
 	return err
+}
+
+func (o *operator) collect(ctx context.Context) error {
+	return persist(ctx, func() error { return o.run(ctx, 0, "gc") })
 }
 
 // timed notes how long some work took.
@@ -80,7 +89,7 @@ func (o *operator) spendDay(ctx context.Context) error {
 		err = o.timed("policy apply", func() error { return persist(ctx, func() error { return o.run(ctx, 0, "policy", "apply") }) })
 	}
 	if err == nil && o.gc {
-		err = o.timed("gc", func() error { return persist(ctx, func() error { return o.run(ctx, 0, "gc") }) })
+		err = o.timed("gc", func() error { return o.collect(ctx) })
 	}
 	if err == nil && (night >= o.Keep || night%10 == 0 || night == o.until) {
 		o.report.violate(o.timePages(ctx, 0, o.report.Seconds))
@@ -93,8 +102,8 @@ func (o *operator) spendDay(ctx context.Context) error {
 			return err
 		}))
 	}
-	if err == nil && o.overlap && night >= o.Keep {
-		err = o.collectUntilSweep(ctx)
+	if err == nil && o.collected != nil {
+		err = <-o.collected
 	}
 	if err != nil {
 		return err

@@ -149,8 +149,8 @@ func initCommand(ctx context.Context, flags *flag.FlagSet, args []string) error 
 	if err != nil {
 		return err
 	}
-	if *second < 0 || p.Fill < 0 || p.Fill >= p.Keep {
-		return errors.New("init needs --fill below --keep, and no negative count")
+	if *second < 0 || p.Fill < 0 || p.Fill > p.Keep {
+		return errors.New("init needs --fill of at most --keep, and no negative count")
 	}
 	if p.Addresses, err = addressesFrom(*pattern, p.Nodes+*second); err != nil {
 		return err

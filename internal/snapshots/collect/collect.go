@@ -76,6 +76,7 @@ type Collector struct {
 	Store    storage
 	sessions sessions
 	laggards laggards
+	finishes finishes
 	// term is nil unless this node leads.
 	term atomic.Pointer[term]
 	// sweeping says that the collection which this node leads has chosen packs to empty, or its sweep has begun on them.

@@ -95,6 +95,9 @@ func callUnless[Req, Resp any](ctx context.Context, c *Collector, lags func() bo
 		return true
 	})
 	defer stop()
+	if m.Path != doNote.Path { // All get those, whether or not they work.
+		defer c.finishes.note(to.Name)
+	}
 	return consensus.CallMember(ctx, c.Group, c.Client, to, m, req)
 }
 

@@ -22,7 +22,7 @@ const mostShown = 100
 
 // collect runs a collection and records its outcome. It is automatic unless operators wait.
 func (t *term) collect(ctx context.Context, plan *schedule, waiting []request) outcome {
-	began, watch, asked := time.Now(), newStopwatch(t.reached, waiting), len(waiting) > 0
+	began, watch, asked := time.Now(), t.newStopwatch(waiting), len(waiting) > 0
 	left, err := t.findGarbage(ctx, plan, watch, asked)
 	report := t.marked
 	t.markEnded = time.Now()
@@ -129,7 +129,7 @@ func (t *term) sweepQueue(ctx context.Context, watch *stopwatch, report *api.Col
 // sweepAgain goes on with the queue that a collection has left, and adds what it frees to that collection's report.
 func (t *term) sweepAgain(ctx context.Context, plan *schedule) outcome {
 	last := cmp.Or(t.Last(), &api.Collection{Time: clock.Now(), WaitingFor: []string{}})
-	report, watch := *last, &stopwatch{reached: t.reached}
+	report, watch := *last, t.newStopwatch(nil)
 	err := t.sweepQueue(ctx, watch, &report)
 	t.Group.Look(func(r kv.Reader) { plan.swept(time.Now(), isQueued(r)) })
 	if ctx.Err() == nil && watch.current != "" { // Otherwise no pack was ready.

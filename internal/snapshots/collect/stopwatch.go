@@ -21,10 +21,12 @@ type stopwatch struct {
 	waited, lastWaited time.Duration
 	// reached is that of the Collector.
 	reached func(context.Context, step)
+	// ended, if set, is told of each step that has ended.
+	ended func(s step, began time.Time)
 }
 
-func newStopwatch(reached func(context.Context, step), waiting []request) *stopwatch {
-	w := &stopwatch{reached: reached}
+func (c *Collector) newStopwatch(waiting []request) *stopwatch {
+	w := &stopwatch{reached: c.reached, ended: func(s step, began time.Time) { c.finishes.report(c.Log, s, began) }}
 	for i, r := range waiting {
 		waited := max(clock.Now().Sub(r.since), 0)
 		if w.waited = max(w.waited, waited); i == 0 || waited < w.lastWaited {
@@ -43,6 +45,9 @@ func (w *stopwatch) turnTo(next step) (ended step) {
 		w.spent = map[step]time.Duration{}
 	} else {
 		w.spent[w.current] += time.Since(w.since)
+		if w.ended != nil {
+			w.ended(w.current, w.since)
+		}
 	}
 	ended, w.current, w.since = w.current, next, time.Now()
 	return ended
