@@ -71,7 +71,7 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 			return measureCommand(ctx, out, flags, args[1:])
 		}
 	}
-	return errors.New("usage: scale init|play|stop|fill|measure [--help]")
+	return errors.New("usage: scale init|age|play|probe|stop|fill|measure [--help]")
 }
 
 // options are those that may differ from one phase of a run to the next.

@@ -73,7 +73,7 @@ func TestLife(t *testing.T) {
 	}
 }
 
-// TestFilledLife plays nights beside sweeps, on a history that was filled host by host.
+// TestFilledLife plays nights beside collections, on a history that was filled host by host.
 func TestFilledLife(t *testing.T) {
 	reports := play(t,
 		"init --machines 3 --hosts 12 --own 4000 --shared 500 --change 200 --keep 5 --fill 4 --still 3-4 --wear 0.5",
@@ -86,6 +86,25 @@ func TestFilledLife(t *testing.T) {
 	filled, last := reports[0], reports[3]
 	if int64(last.Stored) < last.Live || last.Live > filled.Live*9/10 || int64(last.Stored) > last.Live*13/10 {
 		t.Errorf("the wear should have become garbage, and been collected:\n%v%v", filled, last)
+	}
+}
+
+// TestAgedLife plays nights beside collections, on a history that was written offline. Seven nodes have a third parity shard.
+func TestAgedLife(t *testing.T) {
+	disk := " --disk " + t.TempDir()
+	reports := play(t,
+		"init --machines 7 --hosts 12 --own 4000 --shared 500 --change 200 --keep 5 --fill 5 --still 4-5 --wear 0.5",
+		"age"+disk,
+		"play --json --day 1s --until 7 --overlap"+disk)
+	if len(reports) != 3 || reports[0].Night != 5 {
+		t.Fatalf("want nights 5 to 7, got %v", reports)
+	}
+	aged, last := reports[0], reports[2]
+	if aged.Uploaded > 10_000 || aged.Stored < 12*4000 || aged.Restored == 0 || len(aged.Problems) > 0 {
+		t.Errorf("the history should have been whole without the hosts:\n%v", aged)
+	}
+	if int64(last.Stored) < last.Live || float64(last.Stored)/float64(last.Live) > 1.3 {
+		t.Errorf("the wear should have been collected:\n%v%v", aged, last)
 	}
 }
 
