@@ -53,6 +53,9 @@ func (m *mesh) ordinaryDay(ctx context.Context) error {
 	}
 	m.figures.note("fetched_far_mb", float64(m.NightBytes)/1e6)
 	m.notePages(ctx)
+	if m.Apart { // Its nodes keep real days, so they do nothing in a short one.
+		n.began = time.Time{}
+	}
 	if err := m.endDay(ctx, n); err != nil {
 		return err
 	}
@@ -71,14 +74,15 @@ func (m *mesh) endDay(ctx context.Context, n *night) error {
 	if err := m.applyPolicy(ctx); err != nil {
 		return err
 	}
-	wait.Sleep(ctx, m.day-time.Since(n.began))
+	wait.Sleep(ctx, time.Until(n.began.Add(m.day)))
 	return context.Cause(ctx)
 }
 
 // cutOff cuts the far site's links, and plays the nights of the cut as fast as the sites take them.
 func (m *mesh) cutOff(ctx context.Context) error {
-	m.network.Partition(farSite)
-	m.Cut = true
+	if err := m.setCut(ctx, true); err != nil {
+		return err
+	}
 	for range m.set.cutNights {
 		if err := m.rush(ctx); err != nil {
 			return err
@@ -153,8 +157,10 @@ func (m *mesh) bringBack(ctx context.Context) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	var watchers errgroup.Group
-	m.network.Heal()
-	m.Cut, c.healed = false, time.Now()
+	if err := m.setCut(ctx, false); err != nil {
+		return err
+	}
+	c.healed = time.Now()
 	for site := range writingSites {
 		watchers.Go(func() error { return c.watch(watching, site) })
 	}
@@ -205,6 +211,9 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 			c.mu.Lock()
 			c.expiring = time.Now()
 			c.mu.Unlock()
+			for site := 0; site < writingSites && c.Apart; site++ {
+				watchers.Go(func() error { return c.collectDaily(watching, site) })
+			}
 		}
 		if err := c.endDay(ctx, n); err != nil {
 			return err
@@ -217,6 +226,17 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 		c.figures.noteRatio(name)
 	}
 	return nil
+}
+
+// collectDaily stands in for the schedule of nodes that keep real days. It runs gc until ctx ends.
+func (c *comeback) collectDaily(ctx context.Context, site int) error {
+	for due := time.Now().Add(c.day / 10); wait.Sleep(ctx, time.Until(due)); { // The expiry comes first.
+		due = time.Now().Add(c.day)
+		log.Printf("gc begins at %s", siteNames[site])
+		err := c.run(ctx, site, "gc")
+		log.Printf("gc has ended at %s, with the error %v", siteNames[site], err)
+	}
+	return ctx.Err()
 }
 
 // mark sets a time to now, unless it is set.

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
@@ -20,25 +22,32 @@ func fillCommand(ctx context.Context, out io.Writer, flags *flag.FlagSet, args [
 	flags.IntVar(&p.Nodes, "nodes", leastNodes, "nodes of each site")
 	s.addCommon(flags)
 	changing := flags.Int("changing", 15, "how many `nights` have new data; they come first, so that expiry leaves garbage from the start")
-	within := flags.Duration("within", forever, "begin no night after this long, and keep only as many snapshots as there are by then")
+	flags.Float64Var(&p.Wear, "wear", 0, "the `share` of each host that night 1 also replaces, in scattered edits")
+	flags.Float64Var(&p.Turnover, "turnover", 0.25, "the largest `share` of a host that changes in a night")
+	addresses := flags.String("addresses", "", "all nodes' addresses, site by site and between commas; fill then only writes the kit")
 	if s.kit, err = p.parse(flags, args); err != nil {
 		return err
 	}
-	if p.Hosts < writingSites || p.Nodes < leastNodes || min(s.atOnce, *changing) < 1 {
-		return fmt.Errorf("fill needs at least %d hosts and %d nodes, and positive counts", writingSites, leastNodes)
+	if p.Hosts < writingSites || p.Nodes < leastNodes || min(s.atOnce, *changing) < 1 || !(p.Turnover > 0 && p.Turnover <= 0.9) {
+		return fmt.Errorf("fill needs at least %d hosts and %d nodes, positive counts, and a --turnover of at most 0.9", writingSites, leastNodes)
 	}
 	for site := range writingSites {
 		p.Addresses = append(p.Addresses, p.addressesAt(site)...)
+	}
+	if p.Apart = *addresses != ""; p.Apart {
+		if p.Addresses = strings.Split(*addresses, ","); len(p.Addresses) != writingSites*p.Nodes {
+			return fmt.Errorf("--addresses lists %d machines of %d", len(p.Addresses), writingSites*p.Nodes)
+		}
 	}
 	p.Still = nights{*changing, p.Keep}
 	if err := p.writeKit(ctx, s.kit); err != nil {
 		return err
 	}
-	if err := writeJSON(filepath.Join(s.kit, "state.json"), state{}); err != nil {
+	if err := writeJSON(filepath.Join(s.kit, "state.json"), state{}); err != nil || p.Apart {
 		return err
 	}
 	return runMesh(ctx, out, s, func(ctx context.Context, m *mesh) error {
-		return m.perform(ctx, act{name: "fill", play: func(m *mesh, ctx context.Context) error { return m.fill(ctx, *within) }})
+		return m.perform(ctx, fillAct)
 	})
 }
 
@@ -50,14 +59,23 @@ func (p *plan) addressesAt(site int) (addresses []string) {
 	return addresses
 }
 
+var fillAct = act{name: "fill", play: (*mesh).fill}
+
 // fill plays as many nights as the policy keeps.
-func (m *mesh) fill(ctx context.Context, within time.Duration) error {
-	for began := time.Now(); m.Nights < m.Keep && (m.Nights == 0 || time.Since(began) < within); {
+func (m *mesh) fill(ctx context.Context) error {
+	if m.Nights > m.Keep {
+		return errors.New("the mesh is filled already")
+	}
+	// An interrupted fill must finish its night.
+	for began, first := time.Now(), m.Nights; m.Nights < m.Keep && (m.Nights == first || time.Since(began) < m.set.within); {
 		if err := m.rush(ctx); err != nil {
 			return err
 		}
 	}
 	m.Keep, m.Still.End = m.Nights, m.Nights
+	for _, h := range slices.Concat(m.hosts[:]...) {
+		h.folders[0].Still, h.folders[1].Still = m.Still, m.Still
+	}
 	if err := errors.Join(m.settle(ctx), m.setPolicy(ctx)); err != nil {
 		return err
 	}

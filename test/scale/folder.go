@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -92,7 +93,7 @@ func (f *folder) mutate(step int) []int {
 	if f.Still.has(step) {
 		return nil
 	}
-	for left := min(int(f.change+random.Float64()), len(f.versions)/4); left > 0; {
+	for left := min(int(f.change+random.Float64()), int(float64(len(f.versions))*cmp.Or(f.Turnover, 0.25))); left > 0; {
 		file, first, end := random.IntN(f.files()), 0, fileRuns
 		if random.Float64() < hotShare {
 			file /= 10

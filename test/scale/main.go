@@ -3,7 +3,7 @@
 // Scale plays the life of a large store on real nodes: a first backup of every host, then
 // night after night of changes, expiry and collection. Chunks are eight bytes long, so
 // that a real firm's counts fit on few disks. The commands init and play run one writing site on
-// any number of machines, and fill and measure run four on one. docs/dev/scale.md says how.
+// any number of machines, and fill and measure run four. docs/dev/scale.md says how.
 package main
 
 import (
@@ -69,9 +69,13 @@ func command(ctx context.Context, out io.Writer, args ...string) error {
 			return fillCommand(ctx, out, flags, args[1:])
 		case "measure":
 			return measureCommand(ctx, out, flags, args[1:])
+		case "node":
+			return nodeCommand(ctx, flags, args[1:])
+		case "table":
+			return tableCommand(out, flags, args[1:])
 		}
 	}
-	return errors.New("usage: scale init|age|play|probe|stop|fill|measure [--help]")
+	return errors.New("usage: scale init|age|play|probe|stop|fill|measure|node|table [--help]")
 }
 
 // options are those that may differ from one phase of a run to the next.

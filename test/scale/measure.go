@@ -25,19 +25,23 @@ type act struct {
 	shortDays bool
 	// duringCut says that the act needs a cut. The others can't have one.
 	duringCut bool
+	// signals says that the act signals nodes, which it can't if they are apart.
+	signals bool
 }
 
 var acts = []act{
+	fillAct,
 	{name: "night", play: (*mesh).ordinaryDay, shortDays: true},
 	{name: "cut", play: (*mesh).cutOff, shortDays: true},
 	{name: "return", play: (*mesh).bringBack, shortDays: true, duringCut: true},
-	{name: "elections", play: (*mesh).age},
+	{name: "elections", play: (*mesh).age, signals: true},
 	{name: "expire", play: (*mesh).expireMany},
-	{name: "join", play: (*mesh).join},
+	{name: "join", play: (*mesh).join, signals: true},
 }
 
 func (s *settings) addCommon(flags *flag.FlagSet) {
 	flags.IntVar(&s.atOnce, "at-once", 100, "the most backups that a site has at a time")
+	flags.DurationVar(&s.within, "within", forever, "begin no night of the fill after this long, and keep only as many snapshots as there are by then")
 	flags.StringVar(&s.program, "program", "", "another commit's build of this `program`, for the nodes and the commands")
 }
 
@@ -104,6 +108,9 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 	if m.Cut != a.duringCut {
 		return errors.New("the act return must follow the act cut, and no other may")
 	}
+	if m.Apart && a.signals {
+		return errors.New("that act needs all nodes on this machine")
+	}
 	day := realDay
 	if a.shortDays {
 		day = m.scaled(realDay)
@@ -117,7 +124,7 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 			return err
 		}
 	}
-	if a.shortDays && !m.ShortDays {
+	if a.shortDays && !m.ShortDays && !m.Apart {
 		if err := m.collect(ctx); err != nil {
 			return err
 		}
@@ -132,6 +139,10 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 	if err := a.play(m, ctx); err != nil {
 		return err
 	}
+	if m.figures.note("all_s", time.Since(began).Seconds()); m.Apart { // The command table has the nodes' figures.
+		m.log(event{Phase: &phase{Name: a.name, Began: unixSeconds(began)}})
+		return m.saveFolders()
+	}
 	changes := make([]int, len(m.nodes))
 	for site := range m.nodes {
 		changes[site] = m.electionsAt(site) - before[site]
@@ -141,7 +152,6 @@ func (m *mesh) perform(ctx context.Context, a act) (err error) {
 	m.figures.note("peak_memory_mb", float64(m.peakMemory())/1e6)
 	m.figures.note("node_cpu_s", m.cpu()-nodeCPU)
 	m.figures.note("own_cpu_s", cpuOf(os.Getpid())-ownCPU)
-	m.figures.note("all_s", time.Since(began).Seconds())
 	return nil
 }
 

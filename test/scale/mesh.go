@@ -36,8 +36,8 @@ type settings struct {
 	options
 	// speed is the multiple of the real rate at which nights and days pass.
 	speed float64
-	// limit bounds each wait whose length is a figure.
-	limit                                     time.Duration
+	// limit bounds each wait whose length is a figure, and within the fill.
+	limit, within                             time.Duration
 	cutNights, mostDays, elections, oldNights int
 	capped                                    bool
 }
@@ -54,7 +54,7 @@ type state struct {
 	NightBytes int64
 }
 
-// mesh is all sites' nodes and hosts, on shaped links in one machine.
+// mesh is all sites' nodes and hosts, on shaped links in one machine. If the plan says so, the nodes are apart from it.
 type mesh struct {
 	*administrator
 	set *settings
@@ -78,10 +78,12 @@ func runMesh(ctx context.Context, out io.Writer, s *settings, work func(context.
 	if p.Writers == 0 {
 		return errors.New("that kit is for play, since init wrote it")
 	}
-	if p.network, err = links.New(links.Config{Topology: links.Standard(len(siteNames))}); err != nil {
-		return err
+	if !p.Apart {
+		if p.network, err = links.New(links.Config{Topology: links.Standard(len(siteNames))}); err != nil {
+			return err
+		}
+		defer p.network.Close()
 	}
-	defer p.network.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	s.work, s.only = filepath.Join(s.kit, "work"), -1
@@ -93,15 +95,24 @@ func runMesh(ctx context.Context, out io.Writer, s *settings, work func(context.
 	if err := readJSON(filepath.Join(s.kit, "state.json"), &m.state); err != nil {
 		return err
 	}
-	if m.Cut {
+	if m.Cut && !m.Apart {
 		p.network.Partition(farSite)
 	}
 	if err := errors.Join(m.addSites(ctx), m.enrol()); err != nil {
 		return err
 	}
+	var recorders sync.WaitGroup
+	if m.Apart {
+		recorders.Go(func() { m.recordHosts(ctx) })
+		for site := range writingSites {
+			recorders.Go(func() { m.record(ctx, site) })
+		}
+	}
 	if err = work(ctx, m); ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	fail(nil)
+	recorders.Wait()
 	m.stop()
 	return errors.Join(err, m.violations, m.save(), m.figures.print(out))
 }
@@ -145,10 +156,17 @@ func (m *mesh) enrol() error {
 	for number := range m.Hosts {
 		h, site := &host{plan: m.plan, number: number, saved: m.Nights}, (number/families+number%families)%writingSites
 		m.hosts[site] = append(m.hosts[site], h)
-		replays.Go(func() (err error) {
-			h.credentials, err = issue(homes[site].Credentials, hostName(number))
-			return errors.Join(err, h.replay(h.saved))
-		})
+	}
+	if err := m.resumeFolders(); err != nil {
+		return err
+	}
+	for site, hosts := range m.hosts {
+		for _, h := range hosts {
+			replays.Go(func() (err error) {
+				h.credentials, err = issue(homes[site].Credentials, hostName(h.number))
+				return errors.Join(err, h.replay(h.saved))
+			})
+		}
 	}
 	return replays.Wait()
 }
@@ -162,13 +180,16 @@ func eachSite(ctx context.Context, count int, work func(ctx context.Context, sit
 	return group.Wait()
 }
 
-// start runs all nodes with days of that length, and waits until the writing sites are healthy.
+// start runs all nodes with days of that length, and waits until the writing sites are healthy. Nodes that are apart keep real days.
 func (m *mesh) start(ctx context.Context, day time.Duration) error {
 	if day != m.day {
 		m.stop()
 	}
 	m.day = day
 	for _, n := range slices.Concat(m.nodes...) {
+		if m.Apart {
+			break
+		}
 		if err := n.start(day, m.options); err != nil {
 			return err
 		}

@@ -4,15 +4,22 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/meshvault/meshvault/test/harness"
 	"github.com/meshvault/meshvault/test/lab/links"
+	"github.com/meshvault/meshvault/test/lab/proc"
 )
 
 // measure runs a command on a mesh, and returns the figures on its last line.
@@ -58,6 +65,40 @@ func TestMesh(t *testing.T) {
 	} {
 		if !holds {
 			t.Errorf("it is not true that %s", claim)
+		}
+	}
+}
+
+// TestMeshApart has the command node run each node, as on machines of their own, and the hosts go on from their saved folders.
+func TestMeshApart(t *testing.T) {
+	kit, work := t.TempDir(), t.TempDir()
+	addresses, err := proc.Places(nil, 1)[0].FreeAddresses(writingSites * leastNodes)
+	harness.Check(t, err)
+	harness.Check(t, command(t.Context(), io.Discard, "fill", "--kit", kit, "--hosts", "12", "--keep", "3", "--change", "64", "--addresses", strings.Join(addresses, ",")))
+	ctx, stop := context.WithCancel(t.Context())
+	var nodes errgroup.Group
+	t.Cleanup(func() {
+		stop()
+		harness.Check(t, nodes.Wait())
+	})
+	table := []string{"table", filepath.Join(kit, "timeline.jsonl")}
+	for i := range addresses {
+		samples := filepath.Join(work, fmt.Sprint("samples-", i))
+		table = append(table, samples)
+		nodes.Go(func() error {
+			return command(ctx, io.Discard, "node", "--kit", kit, "--work", work, "--machine", strconv.Itoa(i), "--samples", samples)
+		})
+	}
+	fill := measure(t, "measure --acts fill --within 1ns --kit", kit)
+	night := measure(t, "measure --acts night --speed 3000 --kit", kit)
+	if fill["fill.snapshots"] != 12 || night["night.restored_chunks"] == 0 {
+		t.Errorf("the fill made %v snapshots, and %v chunks were restored after the night", fill["fill.snapshots"], night["night.restored_chunks"])
+	}
+	var out strings.Builder
+	harness.Check(t, command(t.Context(), &out, table...))
+	for _, want := range []string{"night 1: ", "hosts had committed", "nodes had finished", "busiest singapore-"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("the table lacks %q:\n%s", want, &out)
 		}
 	}
 }

@@ -35,12 +35,14 @@ type night struct {
 	// tallies are by site, and copies has the times from a commit until another site lists it.
 	tallies [writingSites]tally
 	copies  histogram
-	probes  errgroup.Group
+	// committed has the times from the night's start until each host had its backup.
+	committed histogram
+	probes    errgroup.Group
 }
 
 // play returns when the last backup is confirmed.
 func (n *night) play(ctx context.Context) error {
-	n.began = time.Now()
+	n.began, n.committed = time.Now(), histogram{}
 	cpu := n.cpu()
 	if err := eachSite(ctx, writingSites, n.playSite); err != nil {
 		return fmt.Errorf("night %d: %w", n.Nights, err)
@@ -51,6 +53,14 @@ func (n *night) play(ctx context.Context) error {
 		if t.Failed > 0 {
 			n.violations = errors.Join(n.violations, fmt.Errorf("night %d: %d backups failed at %s, such as %s", n.Nights, t.Failed, siteNames[site], t.LastError))
 		}
+	}
+	if n.Apart {
+		commits := n.commitsAt(writingSites)
+		n.log(event{Phase: &phase{
+			Name: fmt.Sprintf("night %d", n.Nights), Began: unixSeconds(n.began),
+			Committed: []float64{n.committed.quantile(0.5), n.committed.quantile(0.9), n.took.Seconds()},
+			Commits:   []float64{commits.quantile(0.5), commits.quantile(0.99)},
+		}})
 	}
 	n.Nights++
 	return n.save()
@@ -80,6 +90,9 @@ func (n *night) backUp(ctx context.Context, site int, h *host, followed bool) er
 		took, err := h.backUp(ctx, connection, n.Nights, func() {})
 		n.mu.Lock()
 		defer n.mu.Unlock()
+		if err == nil {
+			n.committed.add(time.Since(n.began))
+		}
 		return n.tallies[site].count(h, n.Nights, took, err)
 	})
 	if err == nil && followed && n.follow != nil {
@@ -118,18 +131,23 @@ func (m *mesh) heldNight(ctx context.Context) *night {
 	return n
 }
 
+// commitsAt returns the commits' times at the first count sites.
+func (n *night) commitsAt(count int) histogram {
+	all := histogram{}
+	for _, t := range n.tallies[:count] {
+		for class, commits := range t.Commits {
+			all[class] += commits
+		}
+	}
+	return all
+}
+
 // noteFigures waits for the copies that are being timed, and notes the night's times.
 func (n *night) noteFigures() error {
 	if err := n.probes.Wait(); err != nil {
 		return err
 	}
-	elsewhere := histogram{}
-	for _, t := range n.tallies[:farSite] {
-		for class, count := range t.Commits {
-			elsewhere[class] += count
-		}
-	}
-	f, far := n.figures, n.tallies[farSite].Commits
+	f, far, elsewhere := n.figures, n.tallies[farSite].Commits, n.commitsAt(farSite)
 	f.note("backups_s", n.took.Seconds())
 	f.note("commit_p50_far_s", far.quantile(0.5))
 	f.note("commit_p99_far_s", far.quantile(0.99))

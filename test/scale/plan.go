@@ -31,7 +31,9 @@ type plan struct {
 	Nodes     int
 	// Writers is how many sites of Nodes nodes have hosts. If it is zero, only the first has, and any further nodes form a second.
 	Writers int
-	Hosts   int
+	// Apart says that those sites' nodes have machines of their own, where the command node runs them.
+	Apart bool
+	Hosts int
 	// These are means for a host, in chunks.
 	Own, Shared, Change int
 	Keep                int
@@ -52,6 +54,8 @@ type past struct {
 	// Wear is the share of each host's own runs that night 1 also replaces, at random. Once
 	// night 0 has expired, they stand for the scattered garbage that years of collections leave.
 	Wear float64
+	// Turnover is the largest share of a host's own runs that one night replaces. Zero means a quarter.
+	Turnover float64
 }
 
 // firstStep returns the first of the backups that each host makes in a night.
