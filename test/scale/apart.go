@@ -87,12 +87,13 @@ func (m *mesh) recordHosts(ctx context.Context) {
 }
 
 // setCut cuts or heals the far site's links. If the mesh is apart, that is up to whoever has its network, and setCut waits for it.
-func (m *mesh) setCut(ctx context.Context, cut bool) (err error) {
+func (m *mesh) setCut(ctx context.Context, cut bool) error {
 	switch {
 	case m.Apart:
 		log.Printf("waiting until %s has %s", siteNames[farSite], map[bool]string{true: "no links: cut them now", false: "its links: heal them now"}[cut])
-		for status := (*api.SiteStatus)(nil); ; {
-			if status, err = m.status(ctx, farSite); err != nil {
+		for {
+			status, err := m.status(ctx, farSite)
+			if err != nil {
 				return err
 			}
 			if slices.ContainsFunc(status.Peers, func(p api.PeerStatus) bool { return p.InContact }) != cut {

@@ -185,7 +185,9 @@ func (m *mesh) start(ctx context.Context, day time.Duration) error {
 	if day != m.day {
 		m.stop()
 	}
-	m.day = day
+	if m.day = day; m.Apart && m.Nights > 0 { // Repairs may go on for a long time.
+		return nil
+	}
 	for _, n := range slices.Concat(m.nodes...) {
 		if m.Apart {
 			break
