@@ -204,7 +204,7 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 		c.live.Store(c.mesh.live())
 		if c.set.mostDays == 0 {
 			wait.Nap(ctx, c.set.limit, probing.Done())
-			break
+			return c.noteFirst(first)
 		}
 		if day == 0 {
 			c.notePages(ctx)
@@ -218,7 +218,17 @@ func (c *comeback) playDays(ctx, watching context.Context, watchers *errgroup.Gr
 		if err := c.endDay(ctx, n); err != nil {
 			return err
 		}
+		if day == 0 {
+			if err := c.noteFirst(first); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+// noteFirst notes the figures of the night of the return.
+func (c *comeback) noteFirst(first *night) error {
 	if err := first.noteFigures(); err != nil {
 		return err
 	}

@@ -34,6 +34,7 @@ var acts = []act{
 	{name: "night", play: (*mesh).ordinaryDay, shortDays: true},
 	{name: "cut", play: (*mesh).cutOff, shortDays: true},
 	{name: "return", play: (*mesh).bringBack, shortDays: true, duringCut: true},
+	{name: "check", play: (*mesh).check},
 	{name: "elections", play: (*mesh).age, signals: true},
 	{name: "expire", play: (*mesh).expireMany},
 	{name: "join", play: (*mesh).join, signals: true},

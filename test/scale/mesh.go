@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	writingSites, farSite, newSite = 4, 3, 4
 	// leastNodes is how many a site needs to change its leader.
 	leastNodes = 3
+	// checkedHosts are restored at each site by the act check.
+	checkedHosts = 100
 	// Halvard's backups are spread over realNight.
 	realNight, realDay = 9 * time.Hour, 24 * time.Hour
 )
@@ -334,6 +337,25 @@ func (m *mesh) compareRestores(ctx context.Context, behind bool) error {
 		return err
 	})
 	m.figures.note("restored_chunks", float64(sum(chunks)))
+	return err
+}
+
+// check compares more hosts than the other acts do. Like every act, it begins once all sites have caught up.
+func (m *mesh) check(ctx context.Context) error {
+	var chunks atomic.Int64
+	err := eachSite(ctx, len(m.nodes), func(ctx context.Context, site int) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(8)
+		for _, h := range m.sample(m.Nights-1, min(m.Hosts, checkedHosts)) {
+			group.Go(func() error {
+				compared, err := h.check(ctx, site, false)
+				chunks.Add(int64(compared))
+				return err
+			})
+		}
+		return group.Wait()
+	})
+	m.figures.note("restored_chunks", float64(chunks.Load()))
 	return err
 }
 

@@ -90,9 +90,9 @@ func TestMeshApart(t *testing.T) {
 		})
 	}
 	fill := measure(t, "measure --acts fill --within 1ns --kit", kit)
-	night := measure(t, "measure --acts night --speed 3000 --kit", kit)
-	if fill["fill.snapshots"] != 12 || night["night.restored_chunks"] == 0 {
-		t.Errorf("the fill made %v snapshots, and %v chunks were restored after the night", fill["fill.snapshots"], night["night.restored_chunks"])
+	night := measure(t, "measure --acts night,check --speed 3000 --kit", kit)
+	if fill["fill.snapshots"] != 12 || night["check.restored_chunks"] <= night["night.restored_chunks"] {
+		t.Errorf("the fill made %v snapshots, and %v chunks were restored after the night", fill["fill.snapshots"], night["check.restored_chunks"])
 	}
 	var out strings.Builder
 	harness.Check(t, command(t.Context(), &out, table...))
