@@ -10,11 +10,11 @@ import (
 	"github.com/meshvault/meshvault/internal/rpc"
 )
 
-// The calls that manage retention policies, which hold at every site.
+// The calls that manage retention policies, which hold at every site. The recovery kit calls as one of the site's nodes.
 var (
 	ListPolicies  = rpc.Method[rpc.Empty, Policies]{Path: "/v1/policy/list", Allow: rpc.Operators, MaxBytes: smallMessage}
-	SetPolicy     = rpc.Method[SetPolicyRequest, rpc.Empty]{Path: "/v1/policy/set", Allow: rpc.Admins, MaxBytes: smallMessage}
-	RemovePolicy  = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/remove", Allow: rpc.Admins, MaxBytes: smallMessage}
+	SetPolicy     = rpc.Method[SetPolicyRequest, rpc.Empty]{Path: "/v1/policy/set", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage}
+	RemovePolicy  = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/remove", Allow: rpc.Admins | rpc.SiteNodes, MaxBytes: smallMessage}
 	SetPolicyZone = rpc.Method[PolicyName, rpc.Empty]{Path: "/v1/policy/zone", Allow: rpc.MeshAdmins, MaxBytes: smallMessage}
 	// PlanPolicies says what ApplyPolicies would do, and why.
 	PlanPolicies  = rpc.Method[PlanRequest, PlanResponse]{Path: "/v1/policy/plan", Allow: rpc.Operators, MaxBytes: smallMessage}
@@ -85,10 +85,19 @@ type Policy struct {
 	Tags [][]string `json:"keep_tags,omitempty"`
 	// LockSeconds is for how long each new snapshot is locked. A policy that has only this expires nothing.
 	LockSeconds uint32 `json:"lock_s,omitempty"`
+	// DeleteAfterSeconds is the age at which every snapshot expires, whatever else keeps it but a hold or a lock.
+	DeleteAfterSeconds uint32 `json:"delete_after_s,omitempty" cbor:"delete_after_s,omitzero"`
+	// WithKit says that the recovery kit has set that limit. Otherwise the floor wins.
+	WithKit bool `json:"with_kit,omitempty" cbor:"with_kit,omitzero"`
 }
 
 // Lock returns LockSeconds as a duration.
 func (p *Policy) Lock() time.Duration { return time.Duration(p.LockSeconds) * time.Second }
+
+// DeleteAfter returns DeleteAfterSeconds as a duration.
+func (p *Policy) DeleteAfter() time.Duration {
+	return time.Duration(p.DeleteAfterSeconds) * time.Second
+}
 
 // Covers reports whether the policy's patterns match a dataset.
 func (p *Policy) Covers(host, dataset string) bool {
@@ -137,6 +146,8 @@ type PlanRequest struct {
 	// With and Without plan as if a policy had been set or removed.
 	With    *SetPolicyRequest `json:",omitempty"`
 	Without string            `json:",omitempty"`
+	// Retiring plans for those hosts alone, as if they were retired now and their time had then run out.
+	Retiring *Retirement `json:",omitempty" cbor:",omitzero"`
 	// After is empty, or the Next of the page before.
 	After [2]string `json:",omitzero"`
 }
@@ -148,6 +159,8 @@ type PlanResponse struct {
 	Next     [2]string
 	// Floor is for the datasets of this page. Only PlanPolicies gives it.
 	Floor FloorCost
+	// ExpiringBytes estimates what only the expiring snapshots of this page hold. Only PlanPolicies gives it.
+	ExpiringBytes uint64 `cbor:",omitzero"`
 }
 
 // FloorCost is what the floor keeps beyond the policies: now, and once the jobs have gone on

@@ -133,7 +133,8 @@ type Host struct {
 	Agent      bool      `json:"agent"`
 	LastSeen   time.Time `json:"last_seen"`
 	LastBackup time.Time `json:"last_backup"`
-	// Retired means that each of its credentials is revoked.
+	// Revoked means that each of its credentials is, and Retired that it was retired and has not been enrolled since.
+	Revoked bool `json:"revoked"`
 	Retired bool `json:"retired"`
 	// Jobs are the central jobs that cover it.
 	Jobs []string `json:"jobs"`

@@ -28,7 +28,7 @@ every site. It renews itself as long as it is used. With --site, that site comes
 A new profile for an old name gives access to that host's snapshots. The old profile
 stays valid. To end it, run "meshvault credential revoke host NAME" first, or revoke it
 afterwards with --key, since the name then covers the new profile too.`
-	return groupCommand("host", "Give a host its credential, and list the hosts", add, hostListCommand(a))
+	return groupCommand("host", "Give a host its credential, list the hosts, and retire them", add, hostListCommand(a), hostRetireCommand(a))
 }
 
 func tokenCommand(a *app) *cobra.Command {

@@ -37,18 +37,20 @@ the floor: see "meshvault policy floor --help".`,
 func policySetCommand(a *app) *cobra.Command {
 	req := api.SetPolicyRequest{Policy: api.Policy{Keep: map[api.Period]int{}, Within: map[api.Period]string{}}}
 	var dryRun bool
+	var kitDir string
 	cmd := &cobra.Command{
 		Use:   "set NAME --host PATTERN --keep-...",
 		Short: "Add a policy, or replace the one of that name",
 		Example: `  meshvault policy set fleet --host '*' --keep-daily 14 --keep-monthly 12 --dry-run
-  meshvault policy set dumps --host 'db-*' --dataset postgres --keep-within 2d --keep-within-daily 3m`,
+  meshvault policy set dumps --host 'db-*' --dataset postgres --keep-within 2d --keep-within-daily 3m
+  meshvault policy set hr --host 'hr-*' --delete-after 90d --kit KIT`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			req.Policy.Name = args[0]
+			req.Policy.Name, req.Policy.WithKit = args[0], kitDir != "" && req.Policy.DeleteAfterSeconds > 0
 			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, api.PlanRequest{With: &req})
 			}
-			if err := changeSetting(cmd.Context(), a, api.SetPolicy, req); err != nil {
+			if err := changeSettingWithKit(cmd.Context(), a, kitDir, api.SetPolicy, req); err != nil {
 				return err
 			}
 			if lock := req.Policy.Lock(); lock > 0 {
@@ -92,6 +94,15 @@ func policySetCommand(a *app) *cobra.Command {
 		p.LockSeconds = uint32(math.Ceil(length.Seconds()))
 		return err
 	})
+	flags.Func("delete-after", "expire every snapshot of this `age`, such as 7y or 90d, unless it is held or locked; without --kit the floor's stay", func(value string) error {
+		length, err := parseLimit(value)
+		if err == nil && length == 0 {
+			return errors.New("an age limit is more than 0s")
+		}
+		p.DeleteAfterSeconds = uint32(math.Ceil(length.Seconds()))
+		return err
+	})
+	flags.StringVar(&kitDir, "kit", "", kitEndsHelp)
 	flags.BoolVarP(&dryRun, "dry-run", "n", false, "set nothing, and show what would be kept and why")
 	flags.BoolVar(&req.Force, "force", false, "accept a pattern or tag that matches nothing yet")
 	return cmd
@@ -161,11 +172,18 @@ func describeRules(p *api.Policy) string {
 	if p.LockSeconds > 0 {
 		flags = append(flags, "--lock", config.Duration(p.Lock()).String())
 	}
+	if p.DeleteAfterSeconds > 0 {
+		flags = append(flags, "--delete-after", config.Duration(p.DeleteAfter()).String())
+	}
+	if p.WithKit {
+		flags = append(flags, "--kit")
+	}
 	return strings.Join(flags, " ")
 }
 
 func policyRemoveCommand(a *app) *cobra.Command {
 	var dryRun bool
+	var kitDir string
 	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Remove a policy",
@@ -176,13 +194,14 @@ whatever only this policy kept will expire: --dry-run shows it.`,
 			if dryRun {
 				return runPlan(cmd.Context(), a, api.PlanPolicies, api.PlanRequest{Without: args[0]})
 			}
-			if err := changeSetting(cmd.Context(), a, api.RemovePolicy, api.PolicyName{Name: args[0]}); err != nil {
+			if err := changeSettingWithKit(cmd.Context(), a, kitDir, api.RemovePolicy, api.PolicyName{Name: args[0]}); err != nil {
 				return err
 			}
 			return a.result(map[string]string{"removed": args[0]}, "Removed policy %s.", args[0])
 		},
 	}
 	cmd.Flags().BoolVarP(&dryRun, "dry-run", "n", false, "remove nothing, and show what the other policies would keep and why")
+	cmd.Flags().StringVar(&kitDir, "kit", "", "the recovery kit's `folder`, if the policy holds back a shorter age limit that the kit has set")
 	return cmd
 }
 
@@ -231,8 +250,9 @@ type planReport struct {
 	Kept      int           `json:"kept"`
 	Expired   int           `json:"expired"`
 	Snapshots []api.Verdict `json:"snapshots"`
-	// Floor is set in a dry run.
-	Floor *api.FloorCost `json:"floor,omitempty"`
+	// Floor and ExpiringBytes are set in a dry run.
+	Floor         *api.FloorCost `json:"floor,omitempty"`
+	ExpiringBytes uint64         `json:"expiring_bytes,omitempty"`
 }
 
 // runPlan plans or applies the policies page by page. Text is printed as it comes.
@@ -246,6 +266,7 @@ func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api
 				return err
 			}
 			floor.Add(page.Floor)
+			report.ExpiringBytes += page.ExpiringBytes
 			if err := report.add(a, page.Verdicts); err != nil {
 				return err
 			}
@@ -257,16 +278,20 @@ func runPlan(ctx context.Context, a *app, method rpc.Method[api.PlanRequest, api
 	if report.DryRun {
 		report.Floor = &floor
 	}
+	would := fmt.Sprintf("Would keep %s and expire %d.", text.Count(report.Kept, "snapshot"), report.Expired)
+	if report.ExpiringBytes > 0 {
+		would += " That would free up to about " + text.Bytes(report.ExpiringBytes) + "."
+	}
 	switch {
 	case err != nil:
 		return err
-	case report.Kept == 0:
+	case report.Kept+report.Expired == 0:
 		return a.result(report, "No policy covers any of these snapshots, so none expires.")
 	case floor.EventualSnapshots > 0:
-		return a.result(report, "Would keep %s and expire %d. The floor keeps %d of them, which take up to about %s. In a year it would keep about %d, and take up to about %s.",
-			text.Count(report.Kept, "snapshot"), report.Expired, floor.Snapshots, text.Bytes(floor.Bytes), floor.EventualSnapshots, text.Bytes(floor.EventualBytes))
+		return a.result(report, "%s The floor keeps %d, which take up to about %s. In a year it would keep about %d, and take up to about %s.",
+			would, floor.Snapshots, text.Bytes(floor.Bytes), floor.EventualSnapshots, text.Bytes(floor.EventualBytes))
 	case report.DryRun:
-		return a.result(report, "Would keep %s and expire %d.", text.Count(report.Kept, "snapshot"), report.Expired)
+		return a.result(report, "%s", would)
 	}
 	return a.result(report, "Kept %s and put %d in the trash.", text.Count(report.Kept, "snapshot"), report.Expired)
 }

@@ -68,8 +68,11 @@ func switchFloor(ctx context.Context, a *app, kitDir string, rule api.FloorRule)
 	return changeSettingWithKit(ctx, a, kitDir, api.TurnFloorOff, req)
 }
 
-// changeSettingWithKit is changeSetting for a call that takes a site's own credentials.
+// changeSettingWithKit is changeSetting with a site's own credentials, unless kitDir is empty.
 func changeSettingWithKit[Req any, P api.Changing[Req]](ctx context.Context, a *app, kitDir string, method rpc.Method[Req, rpc.Empty], req Req) error {
+	if kitDir == "" {
+		return changeSetting[Req, P](ctx, a, method, req)
+	}
 	k, err := a.openKit(kitDir)
 	if err != nil {
 		return err

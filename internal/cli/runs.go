@@ -128,9 +128,12 @@ func (a *app) printHosts(hosts []api.Host) error {
 	table := ui.NewTable(a.stdout, "HOST", "VERSION", "AGENT", "LAST SEEN", "LAST BACKUP", "JOBS")
 	for _, h := range hosts {
 		agent := "-"
-		if h.Retired {
+		switch {
+		case h.Retired:
 			agent = "retired"
-		} else if h.Agent {
+		case h.Revoked:
+			agent = "revoked"
+		case h.Agent:
 			agent = "connected"
 		}
 		table.Row(h.Name, cmp.Or(h.Version, "-"), agent, orNever(h.LastSeen), orNever(h.LastBackup), cmp.Or(strings.Join(h.Jobs, " "), "-"))

@@ -31,10 +31,10 @@ type listedRun struct {
 }
 
 type listedHost struct {
-	Host, Version  string
-	Agent, Retired bool
-	LastSeen       time.Time `json:"last_seen"`
-	LastBackup     time.Time `json:"last_backup"`
+	Host, Version           string
+	Agent, Revoked, Retired bool
+	LastSeen                time.Time `json:"last_seen"`
+	LastBackup              time.Time `json:"last_backup"`
 }
 
 // enrolAgent gives a host a profile with the site first, and starts its agent.
@@ -417,7 +417,7 @@ func TestAnAgentKeepsItsJobsAndItsNights(t *testing.T) {
 
 	// A revoked host is told nothing more.
 	w.run(a, "credential", "revoke", "host", "web")
-	w.eventually("the revocation to arrive", func() bool { return w.hosts(b)["web"].Retired })
+	w.eventually("the revocation to arrive", func() bool { return w.hosts(b)["web"].Revoked })
 	w.run(a, "job", "set", "secret", "--host", "*", "--path", w.source)
 	host.await("revoked", 1)
 	w.lacks(host.read("log"), "secret")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/site/follow"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
@@ -46,4 +47,15 @@ func (e *Enrolled) Hosts(reg Register, r kv.Reader) map[string]bool {
 		Stale: func(string, bool) bool { return revoked },
 	})
 	return e.hosts.Values
+}
+
+// Enrolment is a retention.Register.
+func (reg Register) Enrolment(r kv.Reader, host string) retention.Enrolment {
+	e := retention.Enrolment{ByAdmin: reg.used(r, host)}
+	for _, role := range hostRoles {
+		for c := range reg.Credentials(r, role, host, "") {
+			e.Keys, e.Valid = append(e.Keys, c.Key), e.Valid || !reg.RevokedItself(r, c)
+		}
+	}
+	return e
 }

@@ -8,10 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/meshvault/meshvault/internal/admin/access"
 	"github.com/meshvault/meshvault/internal/admin/jobs"
 	"github.com/meshvault/meshvault/internal/api"
 	"github.com/meshvault/meshvault/internal/clock"
 	"github.com/meshvault/meshvault/internal/glob"
+	"github.com/meshvault/meshvault/internal/mesh/retention"
 	"github.com/meshvault/meshvault/internal/observe/failures"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
@@ -186,7 +188,7 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 	hosts := map[string]api.Host{}
 	s.eachEnrolled(func(host string, active bool) {
 		if matches(host) {
-			hosts[host] = api.Host{Retired: !active}
+			hosts[host] = api.Host{Revoked: !active}
 		}
 	})
 	s.Group.Look(func(r kv.Reader) {
@@ -201,13 +203,19 @@ func (s *Service) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsR
 			hosts[name.Host] = h
 			return true
 		})
+		for name, date := range retention.Retired(r, access.Register{Catalog: s.Catalog}.Enrolment) {
+			if h, listed := hosts[name]; listed {
+				h.Retired = h.Revoked || !h.LastBackup.After(date) // An administrator needs no credential to use the name again.
+				hosts[name] = h
+			}
+		}
 	})
 	resp, book, latest := &api.HostsResponse{Unheard: heard.Unheard}, s.current(), heard.latest()
 	for _, name := range slices.Sorted(maps.Keys(hosts)) {
 		h := hosts[name]
 		h.Name, h.LastSeen, h.Jobs = name, h.LastBackup, []string{}
 		if seen, known := latest[name]; known && seen.Seen >= 0 {
-			h.Version, h.Agent = seen.Version, seen.connected() && !h.Retired
+			h.Version, h.Agent = seen.Version, seen.connected() && !h.Revoked
 			h.LastSeen = slices.MaxFunc([]time.Time{h.LastBackup, now.Add(-seen.Seen)}, time.Time.Compare)
 		}
 		for _, j := range book.Of(name) {

@@ -63,8 +63,10 @@ type Added struct {
 type Expiry struct {
 	Life Dot `cbor:"1,keyasint"`
 	// Successor is the descendant that a retention policy keeps instead. It is
-	// zero if an operator forgot the snapshot.
+	// zero if an operator forgot the snapshot, or if it is Aged.
 	Successor ID `cbor:"2,keyasint,omitzero"`
+	// Aged says that an age limit or a host's retirement has ended the snapshot, so that it needs no successor.
+	Aged bool `cbor:"3,keyasint,omitzero" format:"6"`
 }
 
 // Revive gives a snapshot a new life, which no earlier or concurrent expiry

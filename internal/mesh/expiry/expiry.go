@@ -56,6 +56,7 @@ func New(config Config) *Expiry {
 	e := &Expiry{config: config, commands: newCommands(config.Catalog)}
 	e.serveSnapshots()
 	e.serveSites()
+	tickNow.Handle(config.Mux, e.serveTick)
 	return e
 }
 

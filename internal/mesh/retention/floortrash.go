@@ -19,6 +19,12 @@ func FloorNeeds(c *catalog.Catalog, r kv.Reader, due []record.Dot, trash time.Du
 		return nil
 	}
 	floor, p := storedFloor(r), &planner{now: clock.Now(), jobs: &oldJobs{}}
+	if all, err := stored(r); err == nil {
+		for _, source := range all.Policies {
+			p.policies = append(p.policies, &policy{Policy: source})
+		}
+		p.removed, p.elapsed = all.AlsoRemoved, c.Trash.Elapsed(r)
+	}
 	datasets := map[catalog.DatasetName]map[record.ID]bool{}
 	for _, born := range due {
 		e, stay := c.Trash.Stay(r, born)
@@ -29,11 +35,17 @@ func FloorNeeds(c *catalog.Catalog, r kv.Reader, due []record.Dot, trash time.Du
 		if datasets[name] == nil {
 			datasets[name] = p.floorWithForgotten(slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)))
 		}
-		if datasets[name][e.ID] {
+		if datasets[name][e.ID] && !p.endedByKit(r, name, &e) {
 			needed = append(needed, born)
 		}
 	}
 	return needed
+}
+
+// endedByKit reports whether a snapshot is past a limit that the floor yields to.
+func (p *planner) endedByKit(r kv.Reader, name catalog.DatasetName, e *catalog.Entry) bool {
+	left, last := new(p.limitsOf(r, name)).left(e, p.now, p.elapsed)
+	return last != nil && left <= 0 && last.kit
 }
 
 // floorWithForgotten returns the forgotten snapshots of a dataset that the floor needs, besides all that have not expired.

@@ -25,7 +25,7 @@ const (
 	rotation = 10
 )
 
-var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic, catalog.FullTopic)
+var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic, retirementTopic, catalog.FullTopic)
 
 // datasets yields the datasets that a plan is for, in order, after one that is zero at first.
 type datasets func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName]
@@ -42,12 +42,13 @@ type progress struct {
 	rotated catalog.DatasetName
 }
 
-// advance moves on to r, and returns the datasets to judge, or nil. A new leader, policy or member makes that all of them.
-func (p *progress) advance(c *catalog.Catalog, r kv.Reader) datasets {
-	if ledger.Version(r) == p.version {
+// advance moves on to r, and returns the datasets to judge, with the aging ones, or nil. A new leader, policy or member makes that all of them.
+func (p *progress) advance(c *catalog.Catalog, r kv.Reader, aging ...catalog.DatasetName) datasets {
+	if ledger.Version(r) == p.version && len(aging) == 0 {
 		return nil
 	}
 	names, all, mark := catalog.DatasetChanges.Since(r, p.datasets)
+	names = slices.Concat(names, aging)
 	p.version, p.datasets = ledger.Version(r), mark
 	if policies, members := policyChanges.Moved(r, &p.policies), catalog.MemberChanges.Moved(r, &p.members); all || policies || members {
 		return c.Snapshots.Datasets
@@ -82,20 +83,30 @@ func (t *Retention) lead(ctx context.Context) {
 	doubts.Go(func() { t.resolveDoubts(ctx) })
 
 	c := t.config.Catalog
+	var noted follow.Mark
 	for pause, done := minPause, (progress{}); wait.Sleep(ctx, pause); {
+		mark, moved := noted, false
+		t.config.Group.Look(func(r kv.Reader) { moved = policyChanges.Moved(r, &mark) })
+		if moved && t.noteRetirements(ctx) == nil {
+			noted = mark
+		}
 		var due datasets
-		next := done
+		next, aging := done, t.alarms.due()
 		t.config.Group.Look(func(r kv.Reader) {
 			if keepers := c.Mesh.Placement(r).AllKeepers(); len(keepers) > 0 && keepers[0] == c.Site && t.mayApply(r) == nil {
-				due = next.advance(c, r)
+				due = next.advance(c, r, aging...)
 			}
 		})
 		if due == nil {
 			continue
 		}
+		if len(aging) > 0 {
+			t.tick(ctx)
+		}
 		began := time.Now()
 		if err := t.pass(ctx, due); err == nil {
 			done = next
+			t.alarms.drop(aging, began)
 		} else if ctx.Err() == nil {
 			t.config.Log.Warn("retention policies were not applied", "error", err)
 		}

@@ -35,6 +35,12 @@ type planner struct {
 	jobs *oldJobs
 	// unread are the datasets that jobs could not answer for.
 	unread [][]catalog.Entry
+	// register and retiring, which may be nil, are for limitsOf.
+	register Register
+	retiring *api.Retirement
+	// limits are those of the dataset that is being planned. In soonest, unless that is zero, another of its snapshots may pass them.
+	limits  limits
+	soonest time.Duration
 	// eventual remembers the results of eventualGaps.
 	eventual map[string][]time.Duration
 }
@@ -56,7 +62,11 @@ type candidate struct {
 	// counts means that every site with room lists it, and that it is neither pending nor expired.
 	counts bool
 
-	// It stays if it has reasons, and otherwise gives way to its successor.
+	// past is the last of its limits, if it is past them all. If it also ends, it needs no successor, and the floor does not keep it.
+	past *limit
+	ends bool
+
+	// It stays if it has reasons, and otherwise ends or gives way to its successor.
 	reasons   []string
 	successor *candidate
 	// floor means that only the floor keeps it.
@@ -73,7 +83,7 @@ func (c *candidate) keep(reason string) {
 	}
 }
 
-// decision is what becomes of an unexpired snapshot. It is kept if successor is zero.
+// decision is what becomes of an unexpired snapshot. One that goes without a successor is past its limits.
 type decision struct {
 	api.Verdict
 	successor record.ID
@@ -88,7 +98,9 @@ func (p *planner) plan(policies []*policy, entries []catalog.Entry) []decision {
 // planJobs gives each snapshot of some jobs of a dataset either reasons to stay or a successor.
 func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*candidate) {
 	for _, series := range members {
-		jobs = append(jobs, p.examine(series))
+		examined := p.examine(series)
+		p.markLimits(examined)
+		jobs = append(jobs, examined)
 	}
 	keepLastGood(jobs)
 	for _, series := range jobs {
@@ -97,7 +109,13 @@ func (p *planner) planJobs(policies []*policy, members ...[]member) (jobs [][]*c
 		keepMarked(series)
 		line := succession{}
 		for _, c := range series {
-			if !c.Expired() {
+			if c.ends {
+				c.reasons = nil
+				p.keepProtected(c)
+			} else if !c.Expired() {
+				if len(policies) == 0 && c.past == nil {
+					c.keep("no policy thins it")
+				}
 				p.findSuccessor(c, line)
 			}
 			line.add(c, c.counts && c.kept())
@@ -168,7 +186,7 @@ func (p *planner) missing(e *catalog.Entry) []string {
 // those that it keeps of one grade.
 func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade flaws) {
 	because := func(c dated, rule string) {
-		if c.grade() == grade {
+		if c.grade() == grade && c.past == nil {
 			c.keep(policy.Name + ": " + strings.TrimSpace(rule))
 		}
 	}
@@ -201,8 +219,8 @@ func (p *planner) keep(policy *policy, all []*candidate, series []dated, grade f
 	}
 }
 
-// findSuccessor finds the snapshot that c gives way to, or else the reason why it stays. Its descendants must be in the line.
-func (p *planner) findSuccessor(c *candidate, line succession) {
+// keepProtected keeps a snapshot for the reasons that even a limit respects.
+func (p *planner) keepProtected(c *candidate) {
 	if c.Held {
 		c.keep("held")
 	}
@@ -212,6 +230,11 @@ func (p *planner) findSuccessor(c *candidate, line succession) {
 	if c.Undeleted != 0 && p.elapsed-c.Undeleted < reprieve {
 		c.keep("undeleted in the last 7 days")
 	}
+}
+
+// findSuccessor finds the snapshot that c gives way to, or else the reason why it stays. Its descendants must be in the line.
+func (p *planner) findSuccessor(c *candidate, line succession) {
+	p.keepProtected(c)
 	if missing := p.missing(&c.Entry); len(missing) > 0 {
 		c.keep("not yet at " + strings.Join(missing, ", "))
 	}
@@ -235,8 +258,13 @@ func (p *planner) decisions(jobs [][]*candidate) (all []decision) {
 			continue
 		}
 		d := decision{Verdict: api.Verdict{Brief: api.BriefOf(c.ID, &c.Snapshot), Keep: c.kept(), Reasons: c.reasons}}
-		if !d.Keep {
+		if !d.Keep && !c.ends {
 			d.successor, d.Reasons = c.successor.ID, []string{"gives way to " + c.successor.ID.Short()}
+		}
+		if c.past != nil && d.Keep && !c.ends {
+			d.Reasons = slices.Concat(d.Reasons, []string{"past its limit (" + c.past.label + "), which was set without the recovery kit"})
+		} else if c.past != nil && !d.Keep {
+			d.Reasons = append(d.Reasons, c.past.label)
 		}
 		d.Reasons = slices.Concat(d.Reasons, c.remarks(p.zones[0]))
 		all = append(all, d)

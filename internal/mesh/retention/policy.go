@@ -56,7 +56,10 @@ func compile(p api.Policy) (*policy, error) {
 		}
 		compiled.within[period] = length
 	}
-	if onlyLocks := p.LockSeconds > 0 && len(p.Tags) == 0; !compiled.thins() && !onlyLocks {
+	if p.WithKit && p.DeleteAfterSeconds == 0 {
+		return invalid("policy %s has no age limit for the recovery kit to allow", p.Name)
+	}
+	if hasOtherUse := (p.LockSeconds > 0 || p.DeleteAfterSeconds > 0) && len(p.Tags) == 0; !compiled.thins() && !hasOtherUse {
 		return invalid("policy %s would expire nearly everything: give it a rule by count or age, such as --keep-daily 7", p.Name)
 	}
 	return compiled, nil

@@ -62,7 +62,7 @@ func replacements(series []member, added map[record.ID]uint64) (found []replacem
 		switch e := &series[j].Entry; {
 		case !e.Expired() && !e.Lost():
 			kept = append(kept, j)
-		case e.Listed() && !e.Released && !e.Forgotten && e.Snapshot.Kind != record.KindSeal:
+		case e.Listed() && !e.Released && !e.Forgotten && !e.Aged && e.Snapshot.Kind != record.KindSeal:
 			for _, i := range slices.Backward(kept) {
 				if catalog.Objection(&series[i].Entry, e) == "" {
 					waiting[i] = append(waiting[i], j)

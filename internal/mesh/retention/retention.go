@@ -4,7 +4,7 @@
 // A policy counts only snapshots that every site with room lists, and lets one give way
 // only to a descendant that it keeps, so no policy can empty a dataset. The
 // expiry names that successor, and the catalog holds each site to it.
-// No policy thins a dataset below the floor, which floor.go defines.
+// No policy thins a dataset below the floor, which floor.go defines. Only an age limit, in limits.go, is an exception.
 package retention
 
 import (
@@ -38,14 +38,18 @@ type Config struct {
 	Nodes chunk.Source
 	// AwaitVerdicts, if set, waits a few seconds at most for the verdicts that are pending.
 	AwaitVerdicts func(context.Context)
-	Mux           *rpc.Mux
-	Log           *slog.Logger
+	// Tick, if set, is expiry.Expiry.Tick.
+	Tick     func(context.Context) error
+	Register Register
+	Mux      *rpc.Mux
+	Log      *slog.Logger
 }
 
 // Retention is one node's part.
 type Retention struct {
 	config Config
 	jobs   oldJobs
+	alarms alarms
 }
 
 // New serves operators on config.Mux. Run applies the policies.
@@ -59,6 +63,7 @@ func New(config Config) *Retention {
 	api.TurnFloorOn.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOn)))
 	api.TurnFloorOff.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.turnFloorOff)))
 	api.SetLongestLock.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.setLongestLock)))
+	api.RetireHosts.Handle(config.Mux, gossip.Changing(config.Gossip, gossip.WithCatalog(config.Gossip, t.retire)))
 	api.PlanPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.preview)))
 	api.ApplyPolicies.Handle(config.Mux, gossip.WithCatalog(config.Gossip, t.afterVerdicts(t.apply)))
 	return t
@@ -67,7 +72,7 @@ func New(config Config) *Retention {
 // Commands returns what the site's Raft group must know to apply.
 func Commands(c *catalog.Catalog) []consensus.AnyCommand {
 	return []consensus.AnyCommand{
-		thinCommand(c), resolveCommand(c),
+		thinCommand(c), resolveCommand(c), retireCommand(c),
 	}
 }
 
@@ -86,14 +91,29 @@ const page = 2000
 
 type planHandler = func(context.Context, *api.PlanRequest) (*api.PlanResponse, error)
 
-// afterVerdicts lets a plan that is asked for just after a backup count that backup.
+// afterVerdicts lets a plan that is asked for just after a backup count that backup, and one with a limit go by the exact time.
 func (t *Retention) afterVerdicts(handle planHandler) planHandler {
 	return func(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
 		if t.config.AwaitVerdicts != nil && req.After == [2]string{} {
 			t.config.AwaitVerdicts(ctx)
 		}
+		if req.After == [2]string{} && t.hasLimits(req) {
+			t.tick(ctx)
+		}
 		return handle(ctx, req)
 	}
+}
+
+func (t *Retention) hasLimits(req *api.PlanRequest) (has bool) {
+	t.config.Group.Look(func(r kv.Reader) {
+		all, err := stored(r)
+		has = err == nil && slices.ContainsFunc(all.Policies, func(p api.Policy) bool { return p.DeleteAfterSeconds > 0 })
+		for range kv.Prefix(r, []byte(heardPrefix)) {
+			has = true
+			break
+		}
+	})
+	return has || req.With != nil && req.With.Policy.DeleteAfterSeconds > 0
 }
 
 func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
@@ -102,7 +122,7 @@ func (t *Retention) preview(ctx context.Context, req *api.PlanRequest) (*api.Pla
 }
 
 func (t *Retention) apply(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
-	if req.With != nil || req.Without != "" {
+	if req.With != nil || req.Without != "" || req.Retiring != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "only the policies that have been set can be applied")
 	}
 	return t.applyTo(ctx, req, t.config.Catalog.Snapshots.Datasets)
@@ -178,11 +198,17 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 			if req.Host != "" && name.Host != req.Host {
 				break
 			}
+			if req.Dataset != "" && name.Dataset != req.Dataset || p.leavesOut(name.Host) {
+				continue
+			}
 			covering := p.covering(name)
-			if len(covering) == 0 || req.Dataset != "" && name.Dataset != req.Dataset {
+			if p.limits, p.soonest = p.limitsOf(r, name), 0; len(covering) == 0 && p.limits.none() {
 				continue
 			}
 			jobs := p.planJobs(covering, p.byJob(slices.Collect(c.Snapshots.Dataset(r, name.Host, name.Dataset)))...)
+			if !withCost {
+				t.alarms.set(name, p.soonest)
+			}
 			for _, d := range p.decisions(jobs) {
 				resp.Verdicts = append(resp.Verdicts, d.Verdict)
 			}
@@ -190,9 +216,7 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 				if added[name.Host] == nil {
 					added[name.Host] = addedBy(r, name.Host)
 				}
-				for _, series := range jobs {
-					resp.Floor.Add(p.floorCost(covering, series, added[name.Host]))
-				}
+				p.addCosts(resp, covering, jobs, added[name.Host])
 			}
 			going = append(going, slices.DeleteFunc(slices.Concat(jobs...), func(c *candidate) bool { return c.Expired() || c.kept() })...)
 			if len(resp.Verdicts) >= page {
@@ -208,9 +232,23 @@ func (t *Retention) plan(ctx context.Context, req *api.PlanRequest, over dataset
 	return resp, due, err
 }
 
+// addCosts adds what the floor keeps of a dataset's planned jobs, and what their expiries free.
+func (p *planner) addCosts(resp *api.PlanResponse, covering []*policy, jobs [][]*candidate, added map[record.ID]uint64) {
+	for _, series := range jobs {
+		if len(covering) > 0 {
+			resp.Floor.Add(p.floorCost(covering, series, added))
+		}
+		resp.ExpiringBytes += expiringBytes(series, added)
+	}
+}
+
 func thinningOf(going []*candidate, knew record.Vector) catalog.Thinning {
 	t := catalog.Thinning{Knew: knew}
 	for _, c := range going {
+		if c.ends {
+			t.Ended = append(t.Ended, c.ID)
+			continue
+		}
 		t.Displaced = append(t.Displaced, catalog.Displacement{ID: c.ID, Successor: c.successor.ID})
 		t.Kept = append(t.Kept, c.neighbours...)
 	}

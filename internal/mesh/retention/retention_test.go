@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"testing"
@@ -32,9 +33,14 @@ func startSites(t *testing.T, run bool) *gossiptest.Mesh {
 			return slices.Concat(expiry.Commands(c), retention.Commands(c), upgrade.Commands(c))
 		},
 		Setup: func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
-			n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
+			trash := expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
+			n.Go(trash.Run)
 			n.Go(upgrade.Service{Group: n.Group, Catalog: s.Catalog, Log: slog.New(slog.DiscardHandler)}.Run)
-			policies := retention.New(retention.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux})
+			policies := retention.New(retention.Config{
+				Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux,
+				Tick:     func(ctx context.Context) error { return trash.Tick(ctx, n.Client) },
+				Register: func(kv.Reader, string) retention.Enrolment { return retention.Enrolment{} },
+			})
 			if run {
 				n.Go(policies.Run)
 			}

@@ -82,13 +82,12 @@ func (p *planner) rejudge(c *catalog.Catalog, r kv.Reader, name catalog.DatasetN
 		}
 	}
 	expires := map[record.ID]bool{}
-	if covering := p.covering(name); len(covering) > 0 {
-		for _, v := range p.plan(covering, entries) {
-			expires[v.ID] = !v.Keep
-		}
+	p.limits = p.limitsOf(r, name)
+	for _, v := range p.plan(p.covering(name), entries) {
+		expires[v.ID] = !v.Keep && (v.successor.IsZero() || c.Retrials.HasSuccessor(r, v.ID))
 	}
 	for _, id := range slices.Backward(doubted) { // Ancestors go first, for a site that has freed them all and must link them again.
-		if expires[id] && c.Retrials.HasSuccessor(r, id) {
+		if expires[id] {
 			retrial.Upheld = append(retrial.Upheld, id)
 		} else {
 			retrial.Kept = append(retrial.Kept, id)

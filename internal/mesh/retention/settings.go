@@ -70,6 +70,11 @@ func (t *Retention) planner(r kv.Reader, req *api.PlanRequest, now time.Time) (*
 		return nil, err
 	}
 	p := &planner{placed: t.config.Catalog.Mesh.Placement(r), floor: all.Floor, now: now, elapsed: t.config.Catalog.Trash.Elapsed(r)}
+	if p.register = t.config.Register; req.Retiring != nil {
+		if err := p.asIfRetired(r, req.Retiring); err != nil {
+			return nil, err
+		}
+	}
 	p.upgrading = !detect.MayReopen(r)
 	p.full = slices.DeleteFunc(p.placed.AllKeepers(), func(site string) bool { return !catalog.IsFull(r, site) })
 	for _, name := range append([]string{all.Zone}, all.OtherZones...) {
@@ -112,6 +117,9 @@ func (t *Retention) vet(r kv.Reader, req *api.SetPolicyRequest) error {
 	p, err := compile(req.Policy)
 	if err == nil && p.LockSeconds > 0 {
 		err = catalog.CheckLockLength(r, p.Lock())
+	}
+	if err == nil && p.DeleteAfterSeconds > 0 {
+		err = checkLimit(r, p.DeleteAfter(), p.WithKit)
 	}
 	if err != nil || req.Force {
 		return err
@@ -159,7 +167,15 @@ func (t *Retention) list(ctx context.Context, _ *rpc.Empty) (all *api.Policies, 
 }
 
 func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Empty, error) {
-	if err := t.config.Group.Read(ctx, func(r kv.Reader) error { return t.vet(r, req) }); err != nil {
+	if err := checkKit(ctx, req.Policy.WithKit); err != nil {
+		return nil, err
+	}
+	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
+		if err := t.vet(r, req); err != nil || byKit(ctx) {
+			return err
+		}
+		return t.checkUncovering(r, req.Policy.Name, &req.Policy)
+	}); err != nil {
 		return nil, err
 	}
 	value, err := json.Marshal(req.Policy)
@@ -170,7 +186,12 @@ func (t *Retention) set(ctx context.Context, req *api.SetPolicyRequest) (*rpc.Em
 }
 
 func (t *Retention) remove(ctx context.Context, req *api.PolicyName) (*rpc.Empty, error) {
-	if err := t.config.Group.Read(ctx, func(r kv.Reader) error { return t.exists(r, req.Name) }); err != nil {
+	if err := t.config.Group.Read(ctx, func(r kv.Reader) error {
+		if err := t.exists(r, req.Name); err != nil || byKit(ctx) {
+			return err
+		}
+		return t.checkUncovering(r, req.Name, nil)
+	}); err != nil {
 		return nil, err
 	}
 	return t.assign(ctx, req.Name, nil)

@@ -113,7 +113,7 @@ func (f *figures) judge(r kv.Reader, now time.Time, sites Conditions) *api.HostR
 	rows = append(rows, j.neverSeen(seen)...)
 	uncovered := central.uncovered(rows)
 	standing, _ := f.sortFailures()
-	hosts := summarize(j.withFailures(rows, standing), now)
+	hosts := summarize(f.excuseRetired(r, j.withFailures(rows, standing)), now)
 	hosts.Absences = j.absences(hosts.Datasets)
 	hosts.Largest, hosts.Jobs, hosts.Uncovered = largest, central.book.Notices(central.hosts, now), uncovered
 	return hosts

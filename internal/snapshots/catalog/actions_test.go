@@ -95,6 +95,17 @@ func (w *world) forget(s *site, id record.ID) {
 	})
 }
 
+// end expires a snapshot as an age limit does. Like displace, it records no knowledge, since nobody here resolves doubts.
+func (w *world) end(s *site, id record.ID) {
+	w.apply(s, func(tx kv.Tx) {
+		s.Lives.EndKnowing(tx, nil, []record.ID{id})
+		if e, _ := s.Snapshots.Lookup(tx, id); e.Expired() {
+			w.note(s, "end", id.Short())
+			w.expired[id] = true
+		}
+	})
+}
+
 // displace expires a snapshot in favour of its child.
 func (w *world) displace(s *site, id, child record.ID) {
 	w.apply(s, func(tx kv.Tx) {
@@ -261,7 +272,13 @@ var everyday = []action{
 		}
 	}},
 	{300, func(w *world, s *site) { w.fetch(s, 0.7) }},
-	{150, onSnapshot(manualHost, func(w *world, s *site, e catalog.Entry) { w.forget(s, e.ID) })},
+	{150, onSnapshot(manualHost, func(w *world, s *site, e catalog.Entry) {
+		if e.ID[0]%3 == 0 && !e.Expired() {
+			w.end(s, e.ID)
+		} else {
+			w.forget(s, e.ID)
+		}
+	})},
 	{200, onSnapshot(policyHost, func(w *world, s *site, e catalog.Entry) {
 		if parent, ok := pick(w, e.Ancestors); ok {
 			w.displace(s, parent, e.ID)

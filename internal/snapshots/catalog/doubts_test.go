@@ -21,6 +21,10 @@ func expireFor(at *site, id, successor record.ID) {
 	at.Lives.DisplaceKnowing(at.disk, ledger.Vector(at.disk), []catalog.Displacement{{ID: id, Successor: successor}})
 }
 
+func endByAge(at *site, id record.ID) {
+	at.Lives.EndKnowing(at.disk, ledger.Vector(at.disk), []record.ID{id})
+}
+
 func TestAnExpiryIsInDoubtOnlyIfItAndAChangeWereMadeApart(t *testing.T) {
 	for name, c := range map[string]struct {
 		// tell has site a expire the snapshot.
@@ -42,6 +46,17 @@ func TestAnExpiryIsInDoubtOnlyIfItAndAChangeWereMadeApart(t *testing.T) {
 			s.talk(s.a, s.b)
 			changePolicy(t, s.b)
 			s.forget(s.b, next)
+		}, false},
+		"a limit ends it, and a policy is changed apart": {func(t *testing.T, s *story, _ record.ID) { changePolicy(t, s.b); endByAge(s.a, s.id) }, true},
+		"a limit ends it at two sites": {func(t *testing.T, s *story, _ record.ID) {
+			changePolicy(t, s.b)
+			endByAge(s.b, s.id)
+			endByAge(s.a, s.id)
+		}, true},
+		"a limit ends it, and it is forgotten as well": {func(t *testing.T, s *story, _ record.ID) {
+			changePolicy(t, s.b)
+			endByAge(s.a, s.id)
+			s.forget(s.c, s.id)
 		}, false},
 		"it is forgotten as well": {func(t *testing.T, s *story, next record.ID) {
 			changePolicy(t, s.b)

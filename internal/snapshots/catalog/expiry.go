@@ -102,14 +102,17 @@ func (u *update) applyExpire(r *record.Record) {
 			if !s.expired() {
 				u.defendCovers(s, r)
 			}
+			byLimit := e.Aged && (aged(u.tx, s, l) || !slices.Contains(l.Successors, record.ID{})) // An operator's word stands, whichever came first.
 			l.Successors = with(l.Successors, e.Successor)
-			if e.Successor.IsZero() {
+			if e.Successor.IsZero() && !e.Aged {
 				u.dropPolicyExpiry(s, e.Life)
 			}
 			switch {
 			case len(r.Body.Knew) == 0:
 			case e.Successor.IsZero():
-				u.noteForget(r, s, e.Life)
+				if u.noteForget(r, s, e.Life); byLimit {
+					u.notePolicyExpiry(r, s, e)
+				}
 			case !slices.Contains(l.Successors, record.ID{}):
 				u.notePolicyExpiry(r, s, e)
 			}

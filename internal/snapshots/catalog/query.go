@@ -36,7 +36,8 @@ type Entry struct {
 	Released bool
 	Held     bool
 	// Forgotten means in the trash because an operator has put it there.
-	Forgotten bool
+	// Aged means the same of an age limit. Neither waits for a successor.
+	Forgotten, Aged bool
 	// LockedUntil is the date of its lock, for as long as that is in force at this site, and otherwise zero.
 	LockedUntil time.Time
 	// Undeletable means in the trash, where some member can still undelete it.
@@ -174,7 +175,12 @@ func (v *viewer) entry(s *stored) Entry {
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted), LockedUntil: lockedUntil(v.r, s.id),
 	}
 	e.Sites, e.Holders = v.holders(s)
-	e.Forgotten = s.expired() && slices.ContainsFunc(s.Lives, func(l life) bool { return !l.Abandoned && slices.Contains(l.Successors, record.ID{}) })
+	for i := range s.Lives {
+		if l := &s.Lives[i]; !l.Abandoned && slices.Contains(l.Successors, record.ID{}) && s.expired() {
+			byLimit := aged(v.r, s, l)
+			e.Aged, e.Forgotten = e.Aged || byLimit, e.Forgotten || !byLimit
+		}
+	}
 	e.Undeletable = s.trashed() && v.undeletable(s)
 	// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
 	offers := func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) }

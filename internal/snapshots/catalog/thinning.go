@@ -19,6 +19,8 @@ type Thinning struct {
 	// Knew are the records that the policy has gone by.
 	Knew      record.Vector
 	Displaced []Displacement
+	// Ended are past an age limit.
+	Ended []record.ID `cbor:",omitzero" format:"6"`
 	// Kept are the snapshots that it counts on.
 	Kept []record.ID
 }
@@ -46,5 +48,6 @@ func (lv *Lives) Thin(tx kv.Tx, t Thinning) (record.Vector, error) {
 		}
 	}
 	lv.DisplaceKnowing(tx, t.Knew, t.Displaced)
+	lv.EndKnowing(tx, t.Knew, t.Ended)
 	return t.Knew, nil
 }

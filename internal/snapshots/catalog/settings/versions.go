@@ -156,8 +156,21 @@ func Assigned(r kv.Reader, topic string) []Versions {
 	return slices.DeleteFunc(everAssigned(r, topic), func(v Versions) bool { return len(v.Values) == 0 })
 }
 
+// ValuesOf returns the Values of one setting, without reading the rest of its topic.
+func ValuesOf(r kv.Reader, topic, name string) [][]byte {
+	for _, v := range assignedUnder(r, topic, name, name+versionSeparator) {
+		if v.Name == name {
+			return v.Values
+		}
+	}
+	return nil
+}
+
 // everAssigned includes the settings that have been removed.
-func everAssigned(r kv.Reader, topic string) (all []Versions) {
+func everAssigned(r kv.Reader, topic string) []Versions { return assignedUnder(r, topic, "", "") }
+
+// assignedUnder reads the plain settings and the versions whose keys have these prefixes.
+func assignedUnder(r kv.Reader, topic, plainPrefix, versionPrefix string) (all []Versions) {
 	byName := map[string]Versions{}
 	add := func(name string, one version, at record.Dot) {
 		v := byName[name]
@@ -169,13 +182,13 @@ func everAssigned(r kv.Reader, topic string) (all []Versions) {
 		}
 		byName[name] = v
 	}
-	for _, value := range kv.Prefix(r, settingKey(topic, "")) {
+	for _, value := range kv.Prefix(r, settingKey(topic, plainPrefix)) {
 		plain := kv.Decode[Stamped](value)
 		if _, counts := unreplaced(r, topic, plain); counts {
 			add(plain.Key, version{Value: plain.Value}, plain.Stamp.At)
 		}
 	}
-	for _, value := range kv.Prefix(r, settingKey(versionsTopic, versionKey(topic, ""))) {
+	for _, value := range kv.Prefix(r, settingKey(versionsTopic, versionKey(topic, versionPrefix))) {
 		var one version
 		setting := kv.Decode[Stamped](value)
 		if _, name := splitVersionKey(setting.Key); len(setting.Value) > 0 && kv.Unmarshal(setting.Value, &one) == nil && !replaced(r, setting.Key) {

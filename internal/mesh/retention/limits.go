@@ -1,0 +1,176 @@
+package retention
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/config"
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/formats"
+)
+
+// A limit ends snapshots by age: a policy's counts from each snapshot, and a retirement's from that.
+//
+// Without the recovery kit it only takes away a snapshot's reasons to stay, so the snapshot must still give way to
+// a successor, and the floor holds. With the kit, or with the floor off, it needs no successor. journal/age-limits.md has the argument.
+
+// shortestWithoutKit is the floor's reach. A shorter limit would promise what the floor then prevents.
+const shortestWithoutKit = 365 * day
+
+// limit is one policy's or one retirement's.
+type limit struct {
+	// label names it in a reason.
+	label  string
+	length time.Duration
+	kit    bool
+	// date and heard, by the calendar and by the site's running time, are when a retirement's began.
+	date  time.Time
+	heard time.Duration
+}
+
+// limits are those of one dataset.
+type limits struct {
+	policies, retirements []limit
+	// retired reports whether the retirements cover a snapshot.
+	retired func(*record.Snapshot) bool
+}
+
+func (l *limits) none() bool { return len(l.policies)+len(l.retirements) == 0 }
+
+// committed returns the latest date that a snapshot's record gives.
+func committed(s *record.Snapshot) time.Time { return later(s.Time, s.ImportedAt) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// left returns how long a snapshot has until it is past all of its limits, and the limit that it passes last, or nil.
+// The dates and the site's running time must both say so: a clock may be wrong, and an old snapshot may only just have arrived.
+func (l *limits) left(e *catalog.Entry, now time.Time, elapsed time.Duration) (longest time.Duration, last *limit) {
+	all := l.policies
+	if len(l.retirements) > 0 && l.retired(&e.Snapshot) {
+		all = slices.Concat(all, l.retirements)
+	}
+	for i, one := range all {
+		age := min(now.Sub(later(committed(&e.Snapshot), one.date)), elapsed-max(e.Arrived, one.heard))
+		if left := one.length - max(age, -api.MaxLock); last == nil || left > longest || left == longest && !one.kit {
+			longest, last = left, &all[i]
+		}
+	}
+	return longest, last
+}
+
+// limitsOf returns a dataset's limits. If the versions of a policy disagree on whether it has one there, none is ever reached.
+func (p *planner) limitsOf(r kv.Reader, name catalog.DatasetName) (found limits) {
+	limiting := func(one *policy) bool { return one.DeleteAfterSeconds > 0 && one.Covers(name.Host, name.Dataset) }
+	for _, one := range p.policies {
+		if !limiting(one) {
+			continue
+		}
+		if slices.Contains(p.removed, one.Name) || slices.ContainsFunc(p.policies, func(other *policy) bool { return other.Name == one.Name && !limiting(other) }) {
+			return limits{}
+		}
+		label := fmt.Sprintf("%s: delete after %s", one.Name, config.Duration(one.DeleteAfter()))
+		found.policies = append(found.policies, limit{label: label, length: one.DeleteAfter(), kit: one.WithKit})
+	}
+	if !record.IsSealsDataset(name.Dataset) {
+		found.retirements, found.retired = p.retirementsOf(r, name.Host)
+	}
+	return found
+}
+
+// markLimits finds the snapshots of a series that are past their limits, and notes when the next will be.
+func (p *planner) markLimits(series []*candidate) {
+	for _, c := range series {
+		left, last := p.limits.left(&c.Entry, p.now, p.elapsed)
+		if last == nil || c.Expired() {
+			continue
+		}
+		if left <= 0 {
+			c.past, c.ends = last, last.kit || !floorIsOn(p.floor, c.Snapshot.Host)
+			left = p.protectedFor(c)
+			c.counts = c.counts && (left > 0 || !c.ends) // What is about to go can stand in for nothing.
+		}
+		if left > 0 && (p.soonest == 0 || left < p.soonest) {
+			p.soonest = left
+		}
+	}
+}
+
+// protectedFor returns for how long at least a hold, a lock or an undelete keeps a snapshot, or zero.
+func (p *planner) protectedFor(c *candidate) (left time.Duration) {
+	if c.Held {
+		return math.MaxInt64
+	}
+	if !c.LockedUntil.IsZero() {
+		left = max(c.LockedUntil.Sub(p.now), 1)
+	}
+	if c.Undeleted != 0 {
+		left = max(left, reprieve-(p.elapsed-c.Undeleted))
+	}
+	return left
+}
+
+// checkLimit refuses a limit that the floor would overrule, or that some site would not understand.
+func checkLimit(r kv.Reader, length time.Duration, kit bool) error {
+	switch {
+	case length < 0 || length > api.MaxLock:
+		return rpc.Errorf(rpc.Invalid, "snapshots can be kept for 0s to 100y")
+	case length < shortestWithoutKit && !kit:
+		return rpc.Errorf(rpc.Invalid, "the floor keeps some snapshots for a year, so a limit of %s takes the recovery kit: add --kit KIT", config.Duration(length))
+	case formats.BetweenSites(r) < 6:
+		return rpc.Errorf(rpc.Conflict, "snapshots can end by age only once every node of every site is upgraded: see `meshvault status`")
+	}
+	return nil
+}
+
+// checkUncovering refuses to replace a policy, or with a nil next to remove it, if that would let a shorter limit
+// of the recovery kit end some dataset's snapshots sooner. Otherwise a stolen profile could get below the floor.
+func (t *Retention) checkUncovering(r kv.Reader, name string, next *api.Policy) error {
+	all, err := stored(r)
+	if err != nil {
+		return nil //nolint:nilerr // A policy of a newer version can only be removed, and until then nothing expires.
+	}
+	for _, old := range all.Policies {
+		for _, short := range all.Policies {
+			if old.Name != name || short.Name == name || !short.WithKit || short.DeleteAfterSeconds > old.DeleteAfterSeconds {
+				continue
+			}
+			for d := range t.config.Catalog.Snapshots.Datasets(r, catalog.DatasetName{}) {
+				if stays := next != nil && next.DeleteAfterSeconds >= old.DeleteAfterSeconds && next.Covers(d.Host, d.Dataset); !stays &&
+					old.Covers(d.Host, d.Dataset) && short.Covers(d.Host, d.Dataset) {
+					return rpc.Errorf(rpc.Denied, "policy %s keeps policy %s from ending the snapshots of %s/%s after %s, so this change takes the recovery kit: add --kit KIT",
+						name, short.Name, d.Host, d.Dataset, config.Duration(short.DeleteAfter()))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// expiringBytes estimates what a planned series' expiring snapshots hold alone. added has what each backup stored.
+func expiringBytes(series []*candidate, added map[record.ID]uint64) (sum uint64) {
+	var next *member
+	for _, c := range series {
+		switch {
+		case c.Expired():
+			continue
+		case c.kept():
+		case next == nil:
+			sum += uint64(bytesOf(c.Snapshot.Bytes))
+		default:
+			sum += uint64(holdsAlone(&c.member, next, added))
+		}
+		next = &c.member
+	}
+	return sum
+}
