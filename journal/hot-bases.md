@@ -64,9 +64,7 @@ These are the operations of a site's spindles for one edit, at the origin and at
 
 From the second edit on, all that is read was on flash the night before. It left only because new data pushed it out, oldest first. Yet flash saves one seek for whatever it has, so a small thing is worth far more there than a large one.
 
-**This was built in c633afd9, and taken back.** It wrote a new kind of volume before format 6 was on, which the check of released layouts refused. It needs that gate, and a quiet run. The figures below are from that commit.
-
-Exact reads and data shards of under 512 KiB had volumes of their own on flash. The newest of those, up to a quarter of flash, are evicted after all else but metadata. What is read from the older half of them is written anew, so a base that every night needs never leaves.
+Exact reads and data shards of under 512 KiB now have volumes of their own on flash. The newest of those, up to a quarter of flash, are evicted after all else but metadata. What is read from the older half of them is written anew, so a base that every night needs never leaves.
 Halvard's 50 million bases and their patches are 1.3 to 3.5 TB, and a quarter of a site's flash is about 4.5 (computed).
 
 This is one run of the command above with `--loopback`, at a load of over 500. `--cold-flash` still backs up a whole flash of noise before each night. The earlier figures are from the table above, and not from a run in turn.

@@ -133,7 +133,7 @@ func newDisk(e *env, volumes *volumeSet, path string) *disk {
 	d.queue.read, d.queue.wake = d.read, make(chan struct{}, 1)
 	d.queue.spindle = path != e.defaultDisk()
 	for c := range contents {
-		d.appenders[c] = appender{disk: d, content: c, turn: make(chan struct{}, 1)}
+		d.appenders[c] = appender{disk: d, content: content(c), turn: make(chan struct{}, 1)}
 	}
 	d.repairs = appender{disk: d, content: shards, gathers: true, turn: make(chan struct{}, 1)}
 	return d

@@ -90,7 +90,7 @@ func (e *edit) cache(found *entry, part *pack.Range, at place) {
 		return
 	}
 	found.Excerpts = slices.DeleteFunc(found.Excerpts, func(c cached) bool { return !e.volumes.caches(c.At) })
-	found.Excerpts = append(found.Excerpts, cached{Part: *part, At: at})
+	found.Excerpts = slices.Insert(found.Excerpts, 0, cached{Part: *part, At: at}) // Reads take the first that fits.
 	e.countCached(at, int64(part.Length))
 }
 

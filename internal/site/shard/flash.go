@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -33,6 +32,8 @@ type flashTier struct {
 	caching atomic.Int64
 	// apart says that no disk is on the data folder's device.
 	apart atomic.Bool
+	// renewBefore is when the newest of the small volumes was made that will soon lose their place, in Unix nanoseconds.
+	renewBefore atomic.Int64
 }
 
 // resize works out how much of the data folder the flash tier may take: the
@@ -116,38 +117,6 @@ func (t *flashTier) takes(size int64) bool {
 	return free >= 0
 }
 
-// evictions returns the volumes that must leave flash to keep its margin free,
-// the oldest first. Metadata goes last while it takes under half. The caller holds t.volumes.mu.
-func (t *flashTier) evictions() []*volume {
-	var idle []*volume
-	var used, kept int64
-	for _, v := range t.volumes.byID {
-		if !v.Flash || v.disk == nil {
-			continue
-		}
-		used += v.Length
-		if v.Content == metadata {
-			kept += v.Length
-		}
-		if v.spent() {
-			idle = append(idle, v)
-		}
-	}
-	limit := t.disk.limit.Load()
-	rank := func(v *volume) int {
-		if v.Content == metadata && kept < limit/2 {
-			return 1
-		}
-		return 0
-	}
-	slices.SortFunc(idle, func(a, b *volume) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.Created, b.Created)) })
-	count := 0
-	for ; count < len(idle) && used > limit-t.margin(); count++ {
-		used -= idle[count].Length
-	}
-	return idle[:count]
-}
-
 // liveCopies returns an entry without the copy and the excerpts that have lapsed.
 func (vs *volumeSet) liveCopies(found *entry) *entry {
 	if found.Copy == nil && len(found.Excerpts) == 0 {
@@ -181,8 +150,11 @@ type cacheable struct {
 
 // cache has a copy of some bytes kept on flash as r, if that is not too busy.
 func (t *flashTier) cache(r *record, c content, data []byte) {
+	if c == small && (t.cfg.Format == nil || t.cfg.Format() < 6) {
+		c = wasRead
+	}
 	size, margin := int64(len(data)), int64(0)
-	if c == wasRead { // It must leave room for the shards that hosts wait for.
+	if c != metadata { // It must leave room for the shards that hosts wait for.
 		margin = t.caching.Load() + t.margin()/2
 	}
 	if t.caching.Load() > cacheBacklogBytes || !t.takes(size+margin) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"sync"
 	"testing"
 
@@ -8,20 +9,29 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/meshvault/meshvault/internal/format/pack"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 // startTiered starts a node whose flash may hold 8 MB.
-func startTiered(t *testing.T) *node {
+func startTiered(t *testing.T) *node { return startTieredAt(t, version.Latest) }
+
+func startTieredAt(t *testing.T, on version.Format) *node {
 	t.Parallel()
 	fs := vfs.NewMem()
 	check(t, fs.MkdirAll("/data", 0o700))
-	return startWith(t, Config{FS: fs, Dir: "/data", Disks: []string{"/disks/a"}, Capacity: 160e6})
+	return startWith(t, Config{FS: fs, Dir: "/data", Disks: []string{"/disks/a"}, Capacity: 160e6, Format: func() version.Format { return on }})
 }
 
-// flood stores enough to push all else out of flash, and checks its bound meanwhile.
+// flood stores enough to push all else out of flash.
 func (n *node) flood() {
-	for range 12 {
-		n.put(1 << 20)
+	n.fill(7, smallBelow-PageSize)
+	n.fill(9, 1<<20)
+}
+
+// fill stores some shards, and checks the bound of flash meanwhile.
+func (n *node) fill(count, size int) {
+	for range count {
+		n.put(size)
 		if size := n.flash.sizeOf("/data"); size > 8e6 {
 			n.t.Fatalf("the data folder holds %d bytes", size)
 		}
@@ -73,7 +83,7 @@ func TestScatteredReadsOfAShardCostOneSeekAndThenNone(t *testing.T) {
 
 func TestARottenCopyOnFlashIsPassedOver(t *testing.T) {
 	n := startTiered(t)
-	name := n.put(200_000)
+	name := n.put(smallBelow)
 	path, offset := n.locate(name)
 	check(t, n.settle())
 	n.rewrite(path, func(file []byte) []byte { file[offset]++; return file })
@@ -104,4 +114,48 @@ func TestATrailerThatHasLeftFlashIsReadWithoutItsPacksData(t *testing.T) {
 		expect(t, "the window", section[0].part, pack.Range{Offset: 810_000, Length: 90_000})
 	}
 	expect(t, "windows", len(n.reader.windows.held), 1)
+}
+
+func TestTheBaseOfAnEditAndASmallShardOutlastNewData(t *testing.T) {
+	n := startTiered(t)
+	old := n.put(4 * denseStride)
+	n.flood()
+	base, patches := pack.Range{Offset: 100_000, Length: 30_000}, n.put(40_000)
+	expect(t, "the bytes are right", n.readsExactly(old, base), true)
+	n.forgetWindows()
+	n.fill(12, 1<<20)
+	expect(t, "the bytes are right", n.readsExactly(old, base) && n.readsExactly(patches, pack.Range{Length: 4000}), true)
+	expect(t, "reads", n.did(errorfs.OpFileReadAt), 0)
+}
+
+func TestFormat5HasNoVolumeForSmallContent(t *testing.T) {
+	n := startTieredAt(t, 5)
+	n.put(40_000)
+	n.flood()
+	n.volumes.mu.Lock()
+	defer n.volumes.mu.Unlock()
+	for _, v := range n.volumes.byID {
+		expect(t, "a volume is for small content", v.Content == small, false)
+	}
+}
+
+func TestABaseThatEachNightReadsStaysOnFlashAndOthersLeave(t *testing.T) {
+	n := startTiered(t)
+	old := n.put(4 * denseStride)
+	n.flood()
+	hot, cold := pack.Range{Offset: 100_000, Length: 30_000}, pack.Range{Offset: 1_500_000, Length: 30_000}
+	expect(t, "the bytes are right", n.readsExactly(old, hot, cold), true)
+	expect(t, "reads on the first night", n.did(errorfs.OpFileReadAt), 2)
+	for range 12 {
+		n.forgetWindows()
+		n.fill(1, 300_000)
+		for range 6 { // With the usual trailers, metadata would soon fill this small flash.
+			name, data := n.newShard(1 << 20)
+			check(t, errors.Join(n.Put(name, Label{Code: labelOf(data).Code, Trailer: 1<<20 - 100}, data, Handling{}), n.settle()))
+		}
+		expect(t, "the bytes are right", n.readsExactly(old, hot), true)
+		expect(t, "reads for the hot base", n.did(errorfs.OpFileReadAt), 0)
+	}
+	expect(t, "the bytes are right", n.readsExactly(old, cold), true)
+	expect(t, "reads for the other", n.did(errorfs.OpFileReadAt), 1)
 }

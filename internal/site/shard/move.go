@@ -234,6 +234,9 @@ func (m *mover) move(ctx context.Context, run []load, d *disk, urgent bool) erro
 	}
 	for _, r := range records {
 		s.flash.cacheMetadata(r.header, r.parts[0][dataOffset(r.size):])
+		if r.replaces != nil && s.volumes.diskOf(*r.replaces) == s.flash.disk {
+			s.flash.cacheSmall(r.header, r.parts[0])
+		}
 	}
 	return m.removeMovedLegacy(run)
 }

@@ -91,10 +91,15 @@ func (rd *reader) readPiece(ctx context.Context, h header, piece piece, p priori
 	} else if !ok {
 		x, err = rd.fetchInTurn(ctx, d, piece.volume, need, p.background, p.background || need.size() >= directFrom)
 	}
-	if err == nil {
-		into.take(x, piece)
+	if err != nil {
+		return err
 	}
-	return err
+	if p.exact && d.flash && len(x.bad) == 0 && rd.flash.fades(piece.volume) {
+		part := pack.Range{Offset: piece.ranges[0].Offset, Length: uint32(need.size())}
+		rd.flash.cache(&record{header: header{name: h.name}, part: &part}, small, x.cut(need.from, need.size()))
+	}
+	into.take(x, piece)
+	return nil
 }
 
 // excerptsMatch reports whether a shard's excerpts are what its bytes say.

@@ -248,7 +248,7 @@ func (rd *reader) readWhole(ctx context.Context, w Want, found *entry, p priorit
 		rd.volumes.forgetCopies(w.Name, false) // That may be why the reader wants it all.
 	}
 	if x.sought && reading.Good() && !p.background && !p.checking && w.Size < directFrom {
-		rd.flash.cache(&record{header: found.header(w.Name), cacheOnly: true}, wasRead, x.data)
+		rd.flash.cache(&record{header: found.header(w.Name), cacheOnly: true}, contentOf(w.Size, p.exact), x.data)
 	}
 	return reading
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/meshvault/meshvault/internal/budget"
+	"github.com/meshvault/meshvault/internal/version"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	Capacity int64
 	// HoldMove lets a test keep the move from the data folder from going on by itself.
 	HoldMove func() bool
+	// Format, if set, returns the format that the site has on.
+	Format func() version.Format
 	// Memory is the node's budget.
 	Memory *budget.Budget
 	Log    *slog.Logger

@@ -65,8 +65,10 @@ const (
 	shards   content = iota
 	metadata         // excerpts of packs' manifest nodes and trailers
 	wasRead          // copies and excerpts of what was read from a disk
-	contents
+	small            // the same, of small shards and of the bases of edits; from format 6 on
 )
+
+const contents = int(small) + 1
 
 type alteration uint8
 

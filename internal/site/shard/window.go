@@ -117,15 +117,16 @@ func (rd *reader) openWindows(d *disk, h header, p piece, exact bool) []*window 
 
 // windowFor returns the part of a shard to read for a piece. frames counts those wanted of its section lately.
 func windowFor(h header, p piece, exact bool, frames int) (pack.Range, content) {
-	from, kind := p.section()*sectionSize, wasRead
+	from := p.section() * sectionSize
 	end := min(from+sectionSize, h.size)
 	switch m := h.metadataPart(); {
 	case m.Length > 0 && m.Offset <= p.ranges[0].Offset: // Flash is meant to have all metadata.
-		from, kind = max(from, m.Offset), metadata
+		from = max(from, m.Offset)
+		return pack.Range{Offset: from, Length: end - from}, metadata
 	case exact && int64(frames)*denseStride < int64(end-from):
 		from, end = uint32(p.span().from), uint32(p.span().to)
 	}
-	return pack.Range{Offset: from, Length: end - from}, kind
+	return pack.Range{Offset: from, Length: end - from}, contentOf(end-from, exact)
 }
 
 // forget takes a window out of held. The caller holds ws.mu.

@@ -122,7 +122,7 @@ func Open(cfg Config) (*Store, error) {
 	_, unused := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, "index"))
 	shards, err := shard.Open(shard.Config{
 		FS: cfg.FS, MapFS: cfg.MapFS, Dir: cfg.Dir, Disks: cfg.Disks, Mounts: cfg.Mounts,
-		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, HoldMove: cfg.HoldMove, Memory: cfg.Mux.Memory, Log: cfg.Log,
+		Owner: cfg.Owner, Used: unused == nil, Capacity: cfg.Capacity, HoldMove: cfg.HoldMove, Format: cfg.Group.Format, Memory: cfg.Mux.Memory, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
