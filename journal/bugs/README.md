@@ -1,7 +1,7 @@
 # What the bugs taught
 
 This folder is an archive, with a file for each bug: how it showed, its cause, the fix and its test. A file describes the code of its day, and later designs have replaced many of the fixes.
-[Known issues](../../docs/known-issues.md) lists the bugs that are open. These are the mistakes that kept coming back.
+[The index](by-package.md) has them by package, and [Known issues](../../docs/known-issues.md) lists the bugs that are open. These are the mistakes that kept coming back.
 
 **Away is not absent.** An unmounted disk looks like an empty one, and a failed read like a lost chunk. Collection [freed the trash](gc-frees-trash-while-disks-are-away.md) on such a read,
 and an upgraded site [deleted its shards](upgrade-on-unmounted-flash-deletes-shards.md). Code that deletes needs proof, and "unknown" must be an answer of its own.
