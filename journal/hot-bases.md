@@ -64,21 +64,20 @@ These are the operations of a site's spindles for one edit, at the origin and at
 
 From the second edit on, all that is read was on flash the night before. It left only because new data pushed it out, oldest first. Yet flash saves one seek for whatever it has, so a small thing is worth far more there than a large one.
 
-Exact reads and data shards of under 512 KiB now have volumes of their own on flash. The newest of those, up to a quarter of flash, are evicted after all else but metadata. What is read from the older half of them is written anew, so a base that every night needs never leaves.
+Exact reads and data shards of under 512 KiB now have volumes of their own on flash, once format 6 is on. The first version, c633afd9, wrote them earlier, and the check of released layouts refused it. The newest of those, up to a quarter of flash, are evicted after all else but metadata. What is read from the older half of them is written anew, so a base that every night needs never leaves.
 Halvard's 50 million bases and their patches are 1.3 to 3.5 TB, and a quarter of a site's flash is about 4.5 (computed).
 
-This is one run of the command above with `--loopback`, at a load of over 500. `--cold-flash` still backs up a whole flash of noise before each night. The earlier figures are from the table above, and not from a run in turn.
+These are one run each of the command above, with `--loopback` and a new seed, 4417, on ten shared cores at a load of 110 to 200. `--cold-flash` still backs up a whole flash of noise before each night. All 20 restores were equal to their sources.
 
-| Night | Before: reads; MB; seconds | Now | Hours at Halvard, if 5.2 s stand for 4.5 |
+| Night | Without: reads; MB; seconds | With | Hours at Halvard, if 5.2 s stand for 4.5 |
 |---|---|---|---|
-| 1 | 617; 116; 5.5 | 668; 120; 5.9 | 4.8, now 5.1 |
-| 2 | 1,076; 91; 9.1 | 375; 71; 3.4 | 7.9, now **2.9** |
-| 3 | 489; 40; 4.1 | 232; 8; 1.9 | 3.5, now **1.6** |
+| 1 | 623; 128; 5.6 | 583; 114; 5.2 | 4.9, now 4.5 |
+| 2 | 896; 105; 7.7 | 444; 68; 3.9 | 6.7, now **3.4** |
+| 3 | 437; 43; 3.7 | 236; 12; 1.9 | 3.2, now **1.7** |
+| 4 | 593; 35; 4.9 | 340; 19; 2.8 | 4.3, now **2.4** |
 
-The first three nights each restored two snapshots right. The fourth gave no figures: at a load of 650, a site lost its leader during the restores.
-
-The third night's 232 reads are as many as we had put down to the file systems, which would not grow with the edits. We still did not trace them.
-The nights also made 420 to 511 writes with 305 to 371 flushes, which these hours leave out as before. That is more than the earlier runs made. We take it for more rounds of settling in a slower night, and did not confirm that.
+So the target of 3 hours is met from a chunk's third edit on. An earlier run, on the seed that we tuned on, gave 2.9 and 1.6 hours for the second and third nights.
+The third night's reads are as many as we had put down to the file systems, which would not grow with the edits. We still did not trace them. The nights also made 140 to 335 writes in either build, which these hours leave out.
 
 **Wrong guess: writing small shards straight into those volumes.** It would save a copy. But settling counts the bytes that have left flash, and relies on the oldest going first, which two open volumes would break. So the copy is made once the shard is on its disk.
 
