@@ -186,7 +186,7 @@ func (s *Store) admit(owner string, waiting []*decision) map[trust.Fingerprint]e
 	refusals := map[trust.Fingerprint]error{"": nil}
 	for o := range ordersOf(waiting) {
 		if _, judged := refusals[o.By]; !judged {
-			refusals[o.By] = content.ExplainAdmission(s.Mux.AdmitGuest(trust.Identity{Role: trust.BucketKey, Name: owner, Key: o.By}))
+			refusals[o.By] = content.ExplainAdmission(s.Mux.AdmitDoor(trust.Identity{Role: trust.BucketKey, Name: owner, Key: o.By}))
 		}
 	}
 	return refusals

@@ -48,7 +48,7 @@ type acceptedConn struct {
 	conn
 	peer     trust.Identity
 	protocol string
-	oldTLS   bool // It is only for the Guest.
+	oldTLS   bool // It is only for the Door.
 	acceptor *acceptor
 
 	mu     sync.Mutex
@@ -146,7 +146,7 @@ func (a *acceptor) handshake(ctx context.Context, s *socket) (*acceptedConn, err
 		select {
 		case turns <- struct{}{}:
 			hasTurn = true
-			a.mux.welcomeGuest(config, hello)
+			a.mux.welcomeDoor(config, hello)
 			return config, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()

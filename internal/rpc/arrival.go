@@ -45,7 +45,7 @@ func (a *arrival) waited() time.Duration {
 	return a.held + time.Since(a.at)
 }
 
-// Waited returns how long the Guest's request has been at this machine. The first on a connection counts the handshake too.
+// Waited returns how long the Door's request has been at this machine. The first on a connection counts the handshake too.
 func Waited(ctx context.Context) time.Duration {
 	if c, ok := ctx.Value(connKey{}).(*acceptedConn); ok {
 		return c.socket.arrival.waited()

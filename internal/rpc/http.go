@@ -10,13 +10,13 @@ import (
 // maxPageBytes bounds the body of a request for a page.
 const maxPageBytes = 64 << 10
 
-// serveHTTP serves pages, and the requests of a Guest.
+// serveHTTP serves pages, and the requests of a Door.
 func (m *Mux) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if m.Stopping() {
 		w.Header().Set("Connection", "close")
 	}
-	if m.isForGuest(r) {
-		m.Guest.ServeHTTP(w, r)
+	if m.isForDoor(r) {
+		m.Door.ServeHTTP(w, r)
 	} else {
 		m.servePage(w, r, Caller(r.Context()))
 	}

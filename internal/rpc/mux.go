@@ -27,9 +27,9 @@ type Mux struct {
 
 	// Dial, if set, is how the node's own clients connect. Set it before making any.
 	Dial Dialer
-	// Guest, if set, shares the port. Set it before Serve.
-	Guest Guest
-	// NoSuchPage, if set, answers a browser that asks for no page, and that the Guest does not claim. Set it before Serve.
+	// Door, if set, shares the port. Set it before Serve.
+	Door Door
+	// NoSuchPage, if set, answers a browser that asks for no page, and that the Door does not claim. Set it before Serve.
 	NoSuchPage http.Handler
 
 	creds *trust.Credentials
@@ -120,7 +120,7 @@ func (m *Mux) Guard(check func(trust.Identity) error) {
 }
 
 // Screen sets a check that every call of a host or an operator must pass before its handler runs.
-// A request of the Guest has the empty path.
+// A request of the Door has the empty path.
 func (m *Mux) Screen(check func(path string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -31,7 +31,7 @@ func TestAnAcceptedConnectionCanUseTheBufferThatItIsGiven(t *testing.T) {
 }
 
 // Linux counts a closed window as silence, so the limit is also how long a client may pause in a download.
-func TestAGuestsUserMayPauseForOverAMinute(t *testing.T) {
+func TestADoorsUserMayPauseForOverAMinute(t *testing.T) {
 	listener := must(Listen(t.Context(), "127.0.0.1:0"))
 	defer listener.Close()
 	dialled := must(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))

@@ -76,7 +76,7 @@ func (c Config) dialDeputy(ctx context.Context) net.Conn {
 		}
 		dialing, cancel := context.WithTimeout(ctx, deputyPatience)
 		dialing, stop := wait.Unless(dialing, lagEvery, func() bool { return !c.Group.Up(deputy.ID) })
-		to, err := c.Client.DialGuest(dialing, deputy.Addr)
+		to, err := c.Client.DialDoor(dialing, deputy.Addr)
 		stop()
 		if cancel(); err == nil {
 			go c.closeIfSilent(ctx, deputy, to)

@@ -36,7 +36,7 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// door is an rpc.Guest.
+// door is an rpc.Door.
 type door struct {
 	http.Handler
 	own *ownCertificate // nil unless the operator has one
@@ -48,7 +48,7 @@ func Serve(c Config) error {
 	if err != nil {
 		return err
 	}
-	c.Mux.Guest = door{s3.NewHandler(s3.Config{
+	c.Mux.Door = door{s3.NewHandler(s3.Config{
 		Store: c.Store, Keys: c.key, Authorize: c.authorize, Recheck: c.admit, Domains: c.Node.S3.Domains, Relayed: isRelayed,
 		Memory: c.Mux.Memory.Line(budget.S3Requests), Waited: rpc.Waited, Observe: c.Observe, Log: c.Log,
 	}), own}
@@ -87,5 +87,5 @@ func (c Config) authorize(ctx context.Context, accessKey, host string) (context.
 }
 
 func (c Config) admit(ctx context.Context) error {
-	return content.ExplainAdmission(c.Mux.AdmitGuest(rpc.Caller(ctx)))
+	return content.ExplainAdmission(c.Mux.AdmitDoor(rpc.Caller(ctx)))
 }

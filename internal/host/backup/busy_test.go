@@ -15,7 +15,7 @@ import (
 	"github.com/meshvault/meshvault/internal/host/backup"
 )
 
-// inEachPass calls step in the walk and in each sweep, after the folders before "m" and ahead of those after it,
+// inEachPass calls step in the walk and in each second look, after the folders before "m" and ahead of those after it,
 // until step returns false. Files in "m" that are older than the backup make that possible, by one rename each.
 func (h *host) inEachPass(step func(pass int) bool) {
 	h.adjust = (*backup.Backup).UseOneWorker
@@ -68,7 +68,7 @@ func TestAFileThatStopsMovingIsSavedWithoutAMark(t *testing.T) {
 }
 
 // The folders look the same in all these cases as they would after a file that is never where the backup looks.
-func TestChangesDuringTheLastSweepMarkTheSnapshotWithoutAnAlarm(t *testing.T) {
+func TestChangesDuringTheLastSecondLookMarkTheSnapshotWithoutAnAlarm(t *testing.T) {
 	for name, change := range map[string]func(h *host, staged string){
 		"an upload":       func(h *host, staged string) { h.must(os.Rename(staged, h.path("z/"+filepath.Base(staged)))) },
 		"a newer version": func(h *host, staged string) { h.must(os.Rename(staged, h.path("z/other"))) },
@@ -109,7 +109,7 @@ func TestAFileThatIsRotatedOntoAUsedNameAndChangesAgainIsSaved(t *testing.T) {
 		return pass < 2
 	})
 	h.must(os.Mkdir(h.path("y"), 0o755))
-	h.duringSweep("y/trigger of the walk", "y", func() {}, func() {
+	h.duringSecondLook("y/trigger of the walk", "y", func() {}, func() {
 		h.rename("z/log", "n/last")
 		h.rename("z/next", "z/log")
 	})
@@ -164,11 +164,11 @@ func (h *host) expectBusy(result *backup.Result, folder string) {
 	}
 }
 
-func TestAFileThatEvadesTheWalkAndOneSweepIsSaved(t *testing.T) {
+func TestAFileThatEvadesTheWalkAndOneSecondLookIsSaved(t *testing.T) {
 	h := newHost(t)
 	h.sh("mkdir a; put y/other; put z/job work")
 	h.adjust = (*backup.Backup).UseOneWorker
-	h.duringSweep("y/other", "a", func() { h.rename("z/job", "y/job") }, func() { h.rename("y/job", "a/job") })
+	h.duringSecondLook("y/other", "a", func() { h.rename("z/job", "y/job") }, func() { h.rename("y/job", "a/job") })
 	h.afterReading("y/early", func() { time.Sleep(2 * tick) }) // The file that arrives in "a" is then a new one.
 	h.write("y/early")
 	h.saveWith(0, 0)
@@ -219,7 +219,7 @@ func playLiveServer(h *host) {
 func TestFilesThatAreRewrittenOnADiskWithoutBirthTimesRaiseNoAlarm(t *testing.T) {
 	withHost(t, "state files", func(h *host) {
 		h.mountDisk("", "ext4 -I 128")
-		// A name that is won in one sweep is saved in the next, so the names take turns.
+		// A name that is won in one second look is saved in the next, so the names take turns.
 		rewrite := func(pass int) bool {
 			h.sh(fmt.Sprintf("for i in 0 1 2 3 4; do put z/tmp state; mv z/tmp z/%d$i; done", pass%2))
 			return true

@@ -82,7 +82,7 @@ func TestAFolderInWhichSomethingMovesAgainIsPartial(t *testing.T) {
 	h := newHost(t)
 	h.write("a", noise(1, 10))
 	h.write("z/thesis", noise(2, 10))
-	h.duringSweep("a", "", func() { h.rename("z", "y") }, func() { h.rename("y", "x") })
+	h.duringSecondLook("a", "", func() { h.rename("z", "y") }, func() { h.rename("y", "x") })
 	if h.save(); !h.entry("").Partial {
 		t.Errorf("a restore with --delete would remove what %+v lacks", h.entry(""))
 	}

@@ -15,8 +15,8 @@ import (
 )
 
 // A name has room for one file, and nothing tells whether the one that had it was deleted or has moved. So when a
-// sweep finds a newcomer under a saved name, the earlier entry goes into the snapshot's folder of displaced entries.
-// That folder is built from the bottom up, along with the folders that the sweep amends, so it takes no memory for its size.
+// second look finds a newcomer under a saved name, the earlier entry goes into the snapshot's folder of displaced entries.
+// That folder is built from the bottom up, along with the folders that the second look amends, so it takes no memory for its size.
 
 const (
 	// maxNamedDisplaced bounds the displaced paths that a backup names.
@@ -26,7 +26,7 @@ const (
 )
 
 // generations builds the displaced entries of one folder. Each name that is added again goes into the next generation.
-// That happens if a folder loses its name in the same sweep as something inside it.
+// That happens if a folder loses its name in the same second look as something inside it.
 type generations struct {
 	*pass
 	builders []*manifest.DirBuilder
@@ -93,7 +93,7 @@ func (m *merger) displace(loser, winner *saved, was *manifest.Entry) {
 	}
 }
 
-// addDisplaced puts the generations of all sweeps into root.
+// addDisplaced puts the generations of all second looks into root.
 func (p *pass) addDisplaced(root *saved, trees []chunk.Name) error {
 	builder := manifest.NewDirBuilder(nil, p.send)
 	digits := len(strconv.Itoa(len(trees)))
@@ -131,7 +131,7 @@ func (p *pass) uncount(e *manifest.Entry, record cache.Ref, was *manifest.Entry)
 		}
 	case e.Type == manifest.Dir:
 		decrement(&c.Folders)
-		written, err := p.draft.Written() // This sweep may have saved or amended the folder.
+		written, err := p.draft.Written() // This second look may have saved or amended the folder.
 		if err != nil {
 			return
 		}

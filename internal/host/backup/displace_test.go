@@ -24,7 +24,7 @@ func TestEachFileThatHasHadANameIsInAGenerationOfItsOwn(t *testing.T) {
 	h.inEachPass(func(pass int) bool {
 		if pass < 3 {
 			h.rename(fmt.Sprint("../", pass+1), "a/f")
-			h.sh("put z/lock; rm z/lock") // The sweep has yet to look there, so another follows.
+			h.sh("put z/lock; rm z/lock") // The second look has yet to look there, so another follows.
 		}
 		return pass < 3
 	})
@@ -46,11 +46,11 @@ func TestAFileThatIsReplacedAllNightIsReadTwice(t *testing.T) {
 	h.expectDisplaced("1/a/state=first")
 }
 
-func TestAFolderThatLosesItsNameInTheSameSweepAsAFileInItKeepsBoth(t *testing.T) {
+func TestAFolderThatLosesItsNameInTheSameSecondLookAsAFileInItKeepsBoth(t *testing.T) {
 	h := newHost(t)
 	h.adjust = (*backup.Backup).UseOneWorker
 	h.sh("put a/d/f first; put m/trigger; put ../file third")
-	h.duringSweep("m/trigger", "a/d", func() { h.sh("put a/new; put a/d/tmp second; mv a/d/tmp a/d/f") }, func() { h.sh("mv a/d ../gone; mv ../file a/d") })
+	h.duringSecondLook("m/trigger", "a/d", func() { h.sh("put a/new; put a/d/tmp second; mv a/d/tmp a/d/f") }, func() { h.sh("mv a/d ../gone; mv ../file a/d") })
 	h.saveWith(0, 0)
 	h.expectFiles("a/d=third a/new=")
 	h.expectDisplaced("1/a/d/f=first 2/a/d/arrival= 2/a/d/f=second")

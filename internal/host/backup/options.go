@@ -147,7 +147,7 @@ type Counts struct {
 	Renumbered atomic.Uint64
 	upload.Counters
 
-	// BusyFolders are some of the folders that changed during the last sweep, in order. They are set when the pass ends.
+	// BusyFolders are some of the folders that changed during the last second look, in order. They are set when the pass ends.
 	BusyFolders []string
 
 	baseFiles uint64

@@ -51,7 +51,7 @@ func (t *task) savePlace(at *target) {
 	}
 }
 
-// leadsToImage reports whether a stream, a disk or a device may be stored below p, which may be nil. A sweep must not read those again.
+// leadsToImage reports whether a stream, a disk or a device may be stored below p, which may be nil. A second look must not read those again.
 func (p *place) leadsToImage() bool {
 	if p == nil {
 		return false

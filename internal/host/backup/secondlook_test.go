@@ -89,7 +89,7 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; sed -i 1amore a/dump", []string{"first"}},
 		"the same with folders": {
 			"put a/now/f first; put z/next/f second", "mv a/now ../outside; mv z/next a/now", []string{"first"}},
-		"the same, and the missed folder has a further file, and another sweep follows": {
+		"the same, and the missed folder has a further file, and another second look follows": {
 			"put a/now/f first; put z/next/f second; put z/next/g; put b/1; put z/1", "mv a/now ../outside; mv z/next a/now; mv z/1 b", []string{"first"}},
 		"a missed file takes the name of one that has left and been deleted": {
 			"put a/dump first; put z/next second", "mv a/dump ../outside; mv z/next a/dump; rm ../outside", []string{"second"}},
@@ -114,7 +114,7 @@ func TestTheSecondLookKeepsWhatWasSavedAndAddsWhatWasMissed(t *testing.T) {
 			"rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; cp -p z/old a/d/2; put a/d/3", []string{"one", "two", "three"}},
 		"the same, with only new files": {
 			"put a/d/1 one; put a/d/2 two", "rm -r a/d; put a/d/tmp new; sleep .05; mv a/d/tmp a/d/1; put a/d/2 new", []string{"one", "two"}},
-		"the same, with a further file, and another sweep follows": {
+		"the same, with a further file, and another second look follows": {
 			"put a/d/1 one; put z/old copy; put b/1; put z/1", "rm -r a/d; put a/d/2; cp -p z/old a/d/1; mv z/1 b", []string{"one"}},
 		"a log moves to another disk, and a missed file takes its name": {
 			"put a/log day; put z/next older", "cp -p a/log ../outside; rm a/log; mv z/next a/log", []string{"older"}},
@@ -239,7 +239,7 @@ func TestAFileWhoseSavedFolderGivesWayIsSavedUnderItsNewName(t *testing.T) {
 			h := newHost(t)
 			h.adjust = (*backup.Backup).UseOneWorker
 			h.sh("put a/file work; put b/file other; put m/trigger; put z/missed late")
-			h.duringSweep("m/trigger", "a", func() { h.sh("mv z/missed ../outside") }, func() { h.sh(rest + "; mv a/file b/file; rm -r a; mv ../outside a") })
+			h.duringSecondLook("m/trigger", "a", func() { h.sh("mv z/missed ../outside") }, func() { h.sh(rest + "; mv a/file b/file; rm -r a; mv ../outside a") })
 			h.saveWith(0, 0)
 			h.expectFiles(files)
 			h.expectSomewhere([]byte("other"))

@@ -14,7 +14,7 @@ func (f *folder) describeTop(at *target) {
 	switch now := f.describeNow(at, f.dir); {
 	case now != nil && f.topEntry != nil:
 		narrow(f.topEntry, &now.Entry)
-	case now != nil && f.sweep == nil:
+	case now != nil && f.secondLook == nil:
 		if f.topEntry = &now.Entry; !f.Time.IsZero() {
 			now.User, now.Group = "", ""
 		}

@@ -52,7 +52,7 @@ func (f *folder) accountForNotFound() (omitted string) {
 	return text.Count(len(remain), "name") + " that it lists could not be found"
 }
 
-// stillListed returns those of names that the folder has, other than for a file that came during the pass, which the sweep saves.
+// stillListed returns those of names that the folder has, other than for a file that came during the pass, which the second look saves.
 func (f *folder) stillListed(names map[string]bool) map[string]bool {
 	listed := map[string]bool{}
 	err := f.dir.EachName(func(name string) {

@@ -11,23 +11,23 @@ import (
 	"github.com/meshvault/meshvault/internal/trust"
 )
 
-// maxPerGuestUser bounds the connections of one user of the Guest. One more closes the oldest.
-const maxPerGuestUser = 1 << 11
+// maxPerDoorUser bounds the connections of one user of the Door. One more closes the oldest.
+const maxPerDoorUser = 1 << 11
 
-// Guest is a protocol over HTTP that shares the node's port, and authenticates its own users.
+// Door is a protocol over HTTP that shares the node's port, and authenticates its own users.
 // It gets the requests that it claims, that no page matches or that come over TLS 1.2, with their paths uncleaned and their bodies unbounded.
-type Guest interface {
+type Door interface {
 	http.Handler
 	Claims(*http.Request) bool
 	// Certificate returns the certificate for an HTTP client, or nil for the node's own.
 	Certificate(*tls.ClientHelloInfo) *tls.Certificate
 }
 
-// relayProtocol marks a connection on which a node passes on a request for the Guest. No server chooses it.
+// relayProtocol marks a connection on which a node passes on a request for the Door. No server chooses it.
 const relayProtocol = "meshvault-relay"
 
-// DialGuest opens a connection for HTTP to another node.
-func (c *Client) DialGuest(ctx context.Context, addr string) (net.Conn, error) {
+// DialDoor opens a connection for HTTP to another node.
+func (c *Client) DialDoor(ctx context.Context, addr string) (net.Conn, error) {
 	tcp, err := c.dialTCP(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -49,12 +49,12 @@ func (c *Client) DialGuest(ctx context.Context, addr string) (net.Conn, error) {
 
 type connKey struct{}
 
-// Authenticated tells the port whom the Guest has found behind a request. The connection then counts
+// Authenticated tells the port whom the Door has found behind a request. The connection then counts
 // against that user, so that strangers cannot crowd it out. The user may also pause in reading for as long as
-// the Guest allows, up to idleTimeout.
+// the Door allows, up to idleTimeout.
 func Authenticated(ctx context.Context, user string) {
 	if c, ok := ctx.Value(connKey{}).(*acceptedConn); ok {
-		c.moveTo(trust.Fingerprint("guest "+user), maxPerGuestUser)
+		c.moveTo(trust.Fingerprint("door "+user), maxPerDoorUser)
 		control(c.socket.Conn, func(socket uintptr) { dropAfter(socket, idleTimeout) })
 	}
 }
@@ -69,19 +69,19 @@ func HasLeft(ctx context.Context) bool {
 	return ctx.Err() != nil || ok && hungUp(c.socket.Conn)
 }
 
-// AdmitGuest holds a user of the Guest to the Guard and the Screen, as the Mux does every caller.
-func (m *Mux) AdmitGuest(user trust.Identity) error {
+// AdmitDoor holds a user of the Door to the Guard and the Screen, as the Mux does every caller.
+func (m *Mux) AdmitDoor(user trust.Identity) error {
 	if err := m.Vet(user); err != nil {
 		return err
 	}
 	return m.screened(user, "")
 }
 
-func (m *Mux) isForGuest(r *http.Request) bool {
-	if m.Guest == nil {
+func (m *Mux) isForDoor(r *http.Request) bool {
+	if m.Door == nil {
 		return false
 	}
-	if c, ok := r.Context().Value(connKey{}).(*acceptedConn); ok && c.oldTLS || m.Guest.Claims(r) {
+	if c, ok := r.Context().Value(connKey{}).(*acceptedConn); ok && c.oldTLS || m.Door.Claims(r) {
 		return true
 	}
 	_, pattern := m.pages.Handler(r)
@@ -101,13 +101,13 @@ func isOwn(hello *tls.ClientHelloInfo) bool {
 	})
 }
 
-// welcomeGuest adapts a handshake to a client that may be the Guest's. The mesh's own programs
+// welcomeDoor adapts a handshake to a client that may be the Door's. The mesh's own programs
 // get neither its certificate nor TLS 1.2.
-func (m *Mux) welcomeGuest(config *tls.Config, hello *tls.ClientHelloInfo) {
-	if isOwn(hello) || m.Guest == nil {
+func (m *Mux) welcomeDoor(config *tls.Config, hello *tls.ClientHelloInfo) {
+	if isOwn(hello) || m.Door == nil {
 		return
 	}
-	if certificate := m.Guest.Certificate(hello); certificate != nil {
+	if certificate := m.Door.Certificate(hello); certificate != nil {
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate, nil }
 	}
 	if !slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {

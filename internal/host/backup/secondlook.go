@@ -13,21 +13,21 @@ import (
 	"github.com/meshvault/meshvault/internal/host/scan"
 )
 
-// A walk misses what moves from a place that it has yet to reach to one that it has passed. So a sweep follows,
+// A walk misses what moves from a place that it has yet to reach to one that it has passed. So a second look follows,
 // which lists again each folder that may have changed, and adds what the snapshot lacks. It drops nothing that was read.
-// What moved during the walk is found by the sweep, and what first moves during the sweep was saved by the walk.
-// While folders go on changing, a few more sweeps follow.
+// What moved during the walk is found by the second look, and what first moves during the second look was saved by the walk.
+// While folders go on changing, a few more second looks follow.
 //
-// The sweep reads what the walk saw from the draft of the cache, so its memory does not grow with the host.
+// The second look reads what the walk saw from the draft of the cache, so its memory does not grow with the host.
 
-// sweptPages of a folder's items are looked at side by side.
-const sweptPages = 16
+// revisitedPages of a folder's items are looked at side by side.
+const revisitedPages = 16
 
-// maxSweeps bounds the sweeps that look for missed files, since a busy host may never be still.
-const maxSweeps = 4
+// maxSecondLooks bounds the second looks, since a busy host may never be still.
+const maxSecondLooks = 4
 
-// sweep is the state of one sweep.
-type sweep struct {
+// secondLook is the state of one second look.
+type secondLook struct {
 	// number counts from 1.
 	number int
 	began  time.Time
@@ -40,29 +40,29 @@ type sweep struct {
 	unsettled folderSample
 }
 
-// sweepRoot brings root, which the walk has saved, up to date.
-func (p *pass) sweepRoot(root *saved) {
-	p.spill.open() // Its folder may lie in a source, and must not change during a sweep.
+// lookAgainAtRoot brings root, which the walk has saved, up to date.
+func (p *pass) lookAgainAtRoot(root *saved) {
+	p.spill.open() // Its folder may lie in a source, and must not change during a second look.
 	var displaced []chunk.Name
 	for number, more := 1, true; more && p.ctx.Err() == nil; number++ {
 		if number > 1 || p.changedDisks.hasOtherThan(0) {
-			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this sweep.
+			time.Sleep(scan.Tick) // The changes so far must not look as if they were made during this second look.
 		}
 		state, err := p.draft.Written()
 		if err != nil {
-			p.reportUnswept(manifest.NewPath("/"), cacheUnreadable(err))
+			p.reportUnseen(manifest.NewPath("/"), cacheUnreadable(err))
 			break
 		}
-		p.sweep = &sweep{number: number, began: time.Now(), saved: state, passedOver: passedOver{why: map[string]error{}}}
+		p.secondLook = &secondLook{number: number, began: time.Now(), saved: state, passedOver: passedOver{why: map[string]error{}}}
 		item, top := root.item(), p.newRoot()
 		at := &target{dir: scan.Top(), name: top.place.path, follow: true, place: top.place}
-		if u := top.sweepFolder(at, &item); u != nil {
+		if u := top.lookAgainAtFolder(at, &item); u != nil {
 			root.Tree, root.record, root.note = u.Tree, u.Record, u.Note
 			displaced = append(displaced, u.Displaced...)
 		}
-		more = p.endSweep()
+		more = p.endSecondLook()
 	}
-	if p.sweep != nil {
+	if p.secondLook != nil {
 		p.reportPassedOver()
 		p.reportBusy()
 	}
@@ -73,21 +73,21 @@ func (p *pass) sweepRoot(root *saved) {
 	}
 }
 
-// endSweep reports whether another sweep must follow.
-func (p *pass) endSweep() (more bool) {
-	s := p.sweep
+// endSecondLook reports whether another second look must follow.
+func (p *pass) endSecondLook() (more bool) {
+	s := p.secondLook
 	if s.number == 1 && !s.unsettled.isEmpty() && s.busy.isEmpty() {
-		time.Sleep(scan.CoarseTick) // The next sweep can then tell whether the source is quiet.
+		time.Sleep(scan.CoarseTick) // The next second look can then tell whether the source is quiet.
 		return true
 	}
-	return s.number < maxSweeps && p.isBusy()
+	return s.number < maxSecondLooks && p.isBusy()
 }
 
-// sweepFolder sweeps f, which is found at at and was saved as item. It returns nil if f stays as it is.
-func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
+// lookAgainAtFolder brings f up to date, which is found at at and was saved as item. It returns nil if f stays as it is.
+func (f *folder) lookAgainAtFolder(at *target, item *cache.Item) *folderUpdate {
 	n := noteOf(item)
 	// A move between disks may overwrite a file in place, which changes no folder on this disk. If the walk missed the original, that is over by now.
-	f.watchesAll = n.listed && f.sweep.number == 1 && f.changedDisks.hasOtherThan(n.disk)
+	f.watchesAll = n.listed && f.secondLook.number == 1 && f.changedDisks.hasOtherThan(n.disk)
 	n.watchesInside = n.watchesInside || f.watchesAll
 	changed := n.listed && f.reopen(at, item, &n)
 	if f.dir != nil {
@@ -96,7 +96,7 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	found := &findings{}
 	found.names.spill, found.folders.spill = &f.spill, &f.spill
 	if n.watchesInside {
-		f.sweepWatched(item.Folder, !changed || f.marked, found)
+		f.lookAgainAtWatched(item.Folder, !changed || f.marked, found)
 	}
 	switch {
 	case !n.listed && n.byPath && at.name != "":
@@ -122,20 +122,20 @@ func (f *folder) sweepFolder(at *target, item *cache.Item) *folderUpdate {
 	return u
 }
 
-// findings are what a sweep has to put into one folder, in order of name.
+// findings are what a second look has to put into one folder, in order of name.
 type findings struct {
 	// names are those to save.
 	names   queue[[]string]
 	folders queue[[]*folderUpdate]
 }
 
-// sweepWatched sweeps the subfolders in f's record and, with files, looks at the watched files.
-func (f *folder) sweepWatched(record cache.Ref, files bool, found *findings) {
-	pages, err := f.sweep.saved.Pages(record)
+// lookAgainAtWatched looks at the subfolders in f's record and, with files, at the watched files.
+func (f *folder) lookAgainAtWatched(record cache.Ref, files bool, found *findings) {
+	pages, err := f.secondLook.saved.Pages(record)
 	if err != nil {
 		f.passOver(cacheUnreadable(err))
 	}
-	width := sweptPages
+	width := revisitedPages
 	if f.path.Depth() > usualDepth { // Every open level holds its results.
 		width = 1
 	}
@@ -143,9 +143,9 @@ func (f *folder) sweepWatched(record cache.Ref, files bool, found *findings) {
 		names, folders := make([][]string, len(group)), make([][]*folderUpdate, len(group))
 		var work sync.WaitGroup
 		for i, page := range group[1:] {
-			f.fork(&work, func() { names[i+1], folders[i+1] = f.sweepPage(page, files) })
+			f.fork(&work, func() { names[i+1], folders[i+1] = f.lookAgainAtPage(page, files) })
 		}
-		names[0], folders[0] = f.sweepPage(group[0], files)
+		names[0], folders[0] = f.lookAgainAtPage(group[0], files)
 		work.Wait()
 		pushAny(&found.names, slices.Concat(names...))
 		pushAny(&found.folders, slices.Concat(folders...))
@@ -158,8 +158,8 @@ func pushAny[T any](q *queue[[]T], batch []T) {
 	}
 }
 
-func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates []*folderUpdate) {
-	items, err := f.sweep.saved.Page(page)
+func (f *folder) lookAgainAtPage(page cache.Ref, files bool) (names []string, updates []*folderUpdate) {
+	items, err := f.secondLook.saved.Page(page)
 	if err != nil {
 		f.passOver(cacheUnreadable(err))
 	}
@@ -183,18 +183,18 @@ func (f *folder) sweepPage(page cache.Ref, files bool) (names []string, updates 
 		if at.dir == nil {
 			continue
 		}
-		sweepChild := func() {
+		lookAgainAtChild := func() {
 			child := f.newChild(item.Name, at)
 			child.marked = f.marked && at.source() == nil
-			updates[i] = child.sweepFolder(at, item)
+			updates[i] = child.lookAgainAtFolder(at, item)
 			if n.listed && at.info.ID() != item.ID {
 				f.subfolderLeft.Store(true)
 			}
 		}
 		if n.watchesInside || n.version == 0 {
-			f.fork(&work, sweepChild)
+			f.fork(&work, lookAgainAtChild)
 		} else {
-			sweepChild() // That is most likely one stat.
+			lookAgainAtChild() // That is most likely one stat.
 		}
 	}
 	work.Wait()
@@ -223,9 +223,9 @@ func (f *folder) locate(name string, n *note) *target {
 
 // listAgain compares the names that f has now with its record.
 func (f *folder) listAgain(record cache.Ref, found *findings) {
-	items := f.sweep.saved.Folder(record)
+	items := f.secondLook.saved.Folder(record)
 	defer items.Close()
-	list := f.lister.List(f.dir, f.sweep.began)
+	list := f.lister.List(f.dir, f.secondLook.began)
 	list.Add(f.place.childNames())
 	for list.More() && f.ctx.Err() == nil {
 		names := list.Next(stretchLength)
@@ -278,8 +278,8 @@ func (f *folder) needsSaving(name string, item *cache.Item) bool {
 			return false
 		}
 		f.noteMove(at)
-		// Later sweeps pass over a file that was made during the backup, so one that is replaced all night is read only twice.
-		return f.sweep.number == 1 || at.info.Type == manifest.Dir || !f.isNew(&at.info)
+		// Later second looks pass over a file that was made during the backup, so one that is replaced all night is read only twice.
+		return f.secondLook.number == 1 || at.info.Type == manifest.Dir || !f.isNew(&at.info)
 	}
 	// A move between disks copies the file, gives the copy the original's time, and deletes the original.
 	if f.watchesAll && f.wasOverwrittenByOlder(at, item, &n) {
@@ -314,7 +314,7 @@ func (f *folder) holdsAnother(at *target, item *cache.Item, n *note) bool {
 	}
 	if item.Note == "" || kind.ShowsRenames() && !f.IgnoreInode {
 		// Without a birth time, a new file may have the number of the one that it has replaced.
-		return renumbered || at.info.BirthTime == manifest.Time{} && !at.info.Settled(f.began) && f.sweep.number == 1 &&
+		return renumbered || at.info.BirthTime == manifest.Time{} && !at.info.Settled(f.began) && f.secondLook.number == 1 &&
 			at.info.Type == manifest.File && item.Stamp != f.stamp(at, &manifest.Entry{}) && f.affordsReadingAgain(&at.info)
 	}
 	// Here an inode may change by itself, or stay with the name. So an edit can look the same.

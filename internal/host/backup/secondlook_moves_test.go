@@ -36,11 +36,11 @@ func withShare(t *testing.T, flags uintptr) *host {
 // during runs change once, when the file name has been read. The later entries of its folder wait for that.
 func (h *host) during(name string, change func()) { h.afterReading(name, sync.OnceFunc(change)) }
 
-// duringSweep runs walk once the walk has read the file trigger, and sweep when the
-// sweep has listed the folder dir, but not yet the folders above that.
-func (h *host) duringSweep(trigger, dir string, walk, sweep func()) {
+// duringSecondLook runs walk once the walk has read the file trigger, and secondLook when the
+// second look has listed the folder dir, but not yet the folders above that.
+func (h *host) duringSecondLook(trigger, dir string, walk, secondLook func()) {
 	h.during(trigger, func() { h.write(dir + "/arrival"); walk() })
-	h.during(dir+"/arrival", sweep)
+	h.during(dir+"/arrival", secondLook)
 }
 
 // expectSomewhere checks that a file of the snapshot begins with data. It may be displaced.
@@ -76,7 +76,7 @@ func TestAFileThatIsEditedAfterAMoveBetweenDisksIsSaved(t *testing.T) {
 	}
 }
 
-func TestTheSweepReadsOnlyWhatTheSnapshotLacks(t *testing.T) {
+func TestTheSecondLookReadsOnlyWhatTheSnapshotLacks(t *testing.T) {
 	for name, prepare := range map[string]func(h *host){
 		"cache":            func(*host) {},
 		"no cache":         func(h *host) { h.options.Cache = nil },
@@ -101,7 +101,7 @@ func TestTheSweepReadsOnlyWhatTheSnapshotLacks(t *testing.T) {
 	}
 }
 
-func TestTheNextBackupKnowsWhatTheSweepAdded(t *testing.T) {
+func TestTheNextBackupKnowsWhatTheSecondLookAdded(t *testing.T) {
 	h := newHost(t)
 	h.write("deep/a", noise(1, 10))
 	h.write("deep/z/thesis", noise(2, 10))
@@ -152,23 +152,23 @@ func TestANameThatHoldsAnotherFileIsReadAgain(t *testing.T) {
 	}
 }
 
-func TestTheSweepRemovesNothing(t *testing.T) {
+func TestTheSecondLookRemovesNothing(t *testing.T) {
 	h := newHost(t)
-	h.write("b", []byte("moves during the sweep"))
+	h.write("b", []byte("moves during the second look"))
 	h.write("c", []byte("is deleted"))
 	h.write("d/trigger")
-	h.duringSweep("d/trigger", "d", func() { h.must(os.Remove(h.path("c"))) }, func() { h.rename("b", "d/b") })
+	h.duringSecondLook("d/trigger", "d", func() { h.must(os.Remove(h.path("c"))) }, func() { h.rename("b", "d/b") })
 	h.save()
 	h.expect("b c d d/arrival d/b d/trigger")
 }
 
-func TestAFileThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
+func TestAFileThatIsRotatedDuringTheSecondLookStaysInTheSnapshot(t *testing.T) {
 	for _, to := range []string{"old/new name", "old/trigger"} {
 		t.Run(to, func(t *testing.T) {
 			h := newHost(t)
 			h.write("log", []byte("yesterday"))
 			h.write("old/trigger")
-			h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
+			h.duringSecondLook("old/trigger", "old", func() { h.write("busy") }, func() {
 				h.rename("log", to)
 				h.rename("busy", "log")
 			})
@@ -178,13 +178,13 @@ func TestAFileThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
 	}
 }
 
-func TestAFolderThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
+func TestAFolderThatIsRotatedDuringTheSecondLookStaysInTheSnapshot(t *testing.T) {
 	h := newHost(t)
 	h.write("archive/trigger")
 	h.write("current/deep/ledger", []byte("yesterday"))
 	h.write("next/deep/ledger", []byte("today"))
 	h.adjust = (*backup.Backup).UseOneWorker
-	h.duringSweep("archive/trigger", "archive", func() {}, func() {
+	h.duringSecondLook("archive/trigger", "archive", func() {}, func() {
 		h.rename("current", "archive/last")
 		h.rename("next", "current")
 	})
@@ -193,7 +193,7 @@ func TestAFolderThatIsRotatedDuringTheSweepStaysInTheSnapshot(t *testing.T) {
 	h.expectSomewhere([]byte("today"))
 }
 
-func TestAFileThatIsMadeDuringTheSweepDropsNothing(t *testing.T) {
+func TestAFileThatIsMadeDuringTheSecondLookDropsNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		rotated, files string
 	}{
@@ -204,7 +204,7 @@ func TestAFileThatIsMadeDuringTheSweepDropsNothing(t *testing.T) {
 			h := newHost(t)
 			h.write("log", []byte("yesterday"))
 			h.write("old/trigger")
-			h.duringSweep("old/trigger", "old", func() { h.write("busy") }, func() {
+			h.duringSecondLook("old/trigger", "old", func() { h.write("busy") }, func() {
 				h.rename("log", c.rotated)
 				time.Sleep(tick)
 				h.write("log", []byte("today"))
@@ -230,7 +230,7 @@ func TestAnUnmountDuringTheBackupReplacesNothing(t *testing.T) {
 	h.expectSomewhere([]byte("on the disk"))
 }
 
-// Files move at random whenever the backup has read one, in the walk and in the sweep.
+// Files move at random whenever the backup has read one, in the walk and in the second look.
 func TestEveryFileThatMovesOnceIsSaved(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -266,7 +266,7 @@ func TestEveryFileThatMovesOnceIsSaved(t *testing.T) {
 	}
 }
 
-// Files and folders move once each, most of them during the sweep and onto a name that another has left.
+// Files and folders move once each, most of them during the second look and onto a name that another has left.
 func TestNothingIsLostInAChainOfRenames(t *testing.T) {
 	for seed := range seeds(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -282,9 +282,9 @@ func TestNothingIsLostInAChainOfRenames(t *testing.T) {
 				names = append(names, fmt.Sprintf("%s%s%d.", pick(folders...), pick("b", "k"), i))
 				h.write(names[i]+pick("", "/file", "/sub", "/sub/file"), []byte(names[i]))
 			}
-			unmoved, sweeping := names, false
+			unmoved, lookingAgain := names, false
 			h.options.Notify = func(e backup.Event) {
-				if sweeping = sweeping || e.Path == h.path("z/last"); !sweeping && random.IntN(10) > 0 {
+				if lookingAgain = lookingAgain || e.Path == h.path("z/last"); !lookingAgain && random.IntN(10) > 0 {
 					return
 				}
 				for range min(len(unmoved), 1+random.IntN(3)) {
