@@ -46,6 +46,8 @@ type SnapshotsRequest struct {
 	Buckets bool `cbor:",omitzero"`
 	// Paths lets the site leave out what lacks one of these sources. A viewer gets no paths, and so can't do that itself.
 	Paths []string `cbor:"Paths?,omitzero"`
+	// KeptBy, unless it is empty, leaves out the hosts that this site does not keep. A release that ignores it has no placement rules.
+	KeptBy string `cbor:"KeptBy?,omitzero"`
 }
 
 // SnapshotsResponse is one page. Next is empty on the last.

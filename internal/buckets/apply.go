@@ -107,7 +107,9 @@ func (s *Store) attach(ctx context.Context, id bucket.ID, o *order, data bucket.
 	if err != nil || len(spans) == 0 {
 		return nil, err
 	}
-	made, err := s.charge(ctx, id, "", 0, func(func(uint64) error) (*content.Held, uint64, error) { return s.content.Join(ctx, spans...) })
+	made, err := s.charge(ctx, id, "", 0, func(func(uint64) error) (*content.Held, uint64, error) {
+		return s.content.Join(ctx, id.Owner, spans...)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/meshvault/meshvault/internal/format/manifest"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/s3/bucket"
 )
 
 // nodeBytes is how much of a seal's manifest is gathered before it is stored.
@@ -22,7 +23,8 @@ type nodes struct {
 	store *Store
 	ctx   context.Context
 	// key is the seal's.
-	key record.Key
+	key   record.Key
+	owner string
 	// pinned keeps collection from what has been stored.
 	pinned *content.Held
 
@@ -31,8 +33,8 @@ type nodes struct {
 	size    int
 }
 
-func (s *Store) newNodes(ctx context.Context) *nodes {
-	return &nodes{Source: s.Chunks.Lenient.Nodes(), store: s, ctx: ctx, key: record.NewKey(), like: map[chunk.Name][]chunk.Name{}}
+func (s *Store) newNodes(ctx context.Context, id bucket.ID) *nodes {
+	return &nodes{Source: s.Chunks.Lenient.Nodes(), store: s, ctx: ctx, key: record.NewKey(), owner: id.Owner, like: map[chunk.Name][]chunk.Name{}}
 }
 
 func (n *nodes) close() {
@@ -66,7 +68,7 @@ func (n *nodes) Flush(ctx context.Context) error {
 			blocks = append(blocks, block.Build(one)...)
 		}
 	})
-	blocks = n.store.Replicator.Offer(ctx, n.key, blocks, n.like)
+	blocks = n.store.Replicator.Offer(ctx, n.owner, n.key, blocks, n.like)
 	n.waiting, n.like, n.size = nil, map[chunk.Name][]chunk.Name{}, 0
 	err := chunks.Writer.Write(ctx, blocks)
 	if rpc.CodeOf(err) == rpc.Full { // A delete frees nothing until it is sealed.

@@ -73,7 +73,7 @@ func (s *Store) round(ctx context.Context, id bucket.ID, choose Chooser, hold ti
 	}
 	var h journal.Head
 	s.Group.Look(func(r kv.Reader) { h = journal.Load(r, id) })
-	nodes := s.newNodes(ctx)
+	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
 	next, err := choose(ctx, h.Seal, h.State, nodes)
 	if err == nil {

@@ -124,7 +124,7 @@ func (s *Store) rescue(ctx context.Context, id bucket.ID, lost lostWrites) error
 			}
 		}
 	})
-	nodes := s.newNodes(ctx)
+	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
 	nodes.Source = s.Chunks.Conclusive.Nodes()
 	search := &tree.Rescue{Nodes: nodes, Whole: func(object *manifest.Entry) (bool, error) { return s.hasWhole(ctx, object) }}

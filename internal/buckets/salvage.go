@@ -25,7 +25,7 @@ func (s *Store) AcceptLoss(ctx context.Context, id bucket.ID) (before, after int
 		return 0, 0, err
 	}
 	defer release()
-	nodes := s.newNodes(ctx)
+	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
 	salvage := &tree.Salvage{Nodes: anywhere{nodes}, Lost: map[chunk.Name]bool{}}
 	var h journal.Head

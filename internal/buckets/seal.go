@@ -40,7 +40,7 @@ func (s *Store) seal(ctx context.Context, id bucket.ID, replaceLost bool) error 
 	if len(writes) == 0 && !replaceLost {
 		return nil
 	}
-	nodes := s.newNodes(ctx)
+	nodes := s.newNodes(ctx, id)
 	defer nodes.close()
 	next, err := tree.Apply(ctx, nodes, h.State, writes, nodes.Emit)
 	if err != nil {

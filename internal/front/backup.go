@@ -75,7 +75,11 @@ func (f *front) commit(ctx context.Context, req *api.CommitRequest) (*api.Commit
 func (f *front) renew(ctx context.Context, req *api.RenewRequest) (*api.RenewResponse, error) {
 	if !req.Snapshot.IsZero() {
 		e, err := f.listed(ctx, req.Snapshot)
-		if note := expiry.NoteGuest(f.Catalog); err == nil && req.Served && e.Expired() && f.Group.Format() >= note.Format {
+		mayGo := e.Expired()
+		if req.Served && !mayGo {
+			f.Group.Look(func(r kv.Reader) { mayGo = !f.Catalog.Snapshots.Keeps(r, e.Snapshot.Host) })
+		}
+		if note := expiry.NoteGuest(f.Catalog); err == nil && req.Served && mayGo && f.Group.Format() >= note.Format {
 			_, err = note.Propose(ctx, f.Group, &req.Snapshot)
 		}
 		if err != nil {

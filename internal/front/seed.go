@@ -37,12 +37,12 @@ func (f *front) seedTrash(ctx context.Context, req *api.SeedTrashRequest) (*api.
 func (f *front) seedOmitted(ctx context.Context, req *api.SeedOmittedRequest) (*api.Omitted, error) {
 	omitted := &api.Omitted{}
 	return omitted, f.Group.Read(ctx, func(r kv.Reader) error {
-		holders := map[string]bool{}
-		for _, lacking := range []iter.Seq[catalog.Entry]{f.Catalog.Snapshots.Pending(r, 0), f.Catalog.Trash.Elsewhere(r)} {
+		holders, keeps := map[string]bool{}, f.Catalog.Snapshots.Keeping(r, req.For)
+		for _, lacking := range []iter.Seq[catalog.Entry]{f.Catalog.Snapshots.Unlisted(r, 0), f.Catalog.Trash.Elsewhere(r)} {
 			for e := range lacking {
 				had := slices.Contains(e.Sites, req.For)
 				third := slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return site == req.For })
-				if len(third) == 0 || had && !req.All || e.Expired() && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
+				if len(third) == 0 || req.For != "" && !keeps(e.Snapshot.Host) || had && !req.All || e.Expired() && !f.Catalog.Snapshots.HasHad(r, req.For, e.ID) {
 					continue
 				}
 				omitted.Snapshots++

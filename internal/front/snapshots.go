@@ -54,8 +54,9 @@ func (f *front) snapshots(ctx context.Context, req *api.SnapshotsRequest) (*api.
 		if caveat := f.caveat(r).Rebuilding; req.Complete && caveat != "" {
 			return rpc.Errorf(rpc.Rebuilding, "%s", caveat)
 		}
+		keeps := f.Catalog.Snapshots.Keeping(r, req.KeptBy)
 		for e := range f.Catalog.Snapshots.Visible(r, host, req.Dataset, req.After) {
-			if !mayKnow(ctx, e) {
+			if !mayKnow(ctx, e) || req.KeptBy != "" && !keeps(e.Snapshot.Host) {
 				continue // the cursor is the caller's to choose
 			}
 			if e.Snapshot.OfBucket() && !req.Buckets && req.Dataset == "" || len(req.Paths) > 0 && !wanted.Matches(&e.Snapshot) {

@@ -89,11 +89,11 @@ func (in *Service) store(ctx context.Context, req *api.UploadRequest, bill *bill
 	var offering sync.WaitGroup
 	defer offering.Wait()
 	if !req.Local && len(ready) > 0 {
-		offering.Go(func() { in.Replicator.Offer(ctx, req.Key, ready, hintsOf(req), in.later(req, all, ready)...) })
+		offering.Go(func() { in.Replicator.Offer(ctx, req.Host, req.Key, ready, hintsOf(req), in.later(req, all, ready)...) })
 	}
 	var edits []block.Block
 	if len(raw) > 0 {
-		edits = in.Replicator.Offer(ctx, req.Key, raw, in.provenHints(ctx, req))
+		edits = in.Replicator.Offer(ctx, req.Host, req.Key, raw, in.provenHints(ctx, req))
 		if err := bill.add(ctx, usage.Upload{Backup: size.Backup, Added: uint64(encodedSize(edits)), Names: size.Names}); err != nil {
 			return nil, err
 		}

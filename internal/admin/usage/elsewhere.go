@@ -30,7 +30,7 @@ func (s *Service) holds(ctx context.Context, names *[]chunk.Name) (*[]bool, erro
 	return &held, err
 }
 
-// arrears is what a site has yet to fetch of a host's snapshots.
+// arrears is what a site lacks of a host's snapshots.
 type arrears struct {
 	// sites have some of the snapshots.
 	sites     []string
@@ -51,11 +51,11 @@ func (a *arrears) largestUnheard(answers map[string]*[]bool) (bytes uint64) {
 func (s *Service) arrears(host string) (a arrears) {
 	s.Group.Look(func(r kv.Reader) {
 		a.stage = rebuild.StatusOf(s.Catalog.Mesh, r).Stage
-		if a.stage == rebuild.Whole && s.Catalog.Snapshots.Counts(r).Pending == 0 || loadQuotas(r).of(host) == nil {
+		if counts := s.Catalog.Snapshots.Counts(r); a.stage == rebuild.Whole && counts.Pending+counts.Elsewhere == 0 || loadQuotas(r).of(host) == nil {
 			return
 		}
 		for e := range s.Catalog.Snapshots.Dataset(r, host, "") {
-			if e.Pending() && len(e.Sites) > 0 {
+			if (e.Pending() || e.State == catalog.StateElsewhere) && len(e.Sites) > 0 {
 				a.sites, a.snapshots = append(a.sites, e.Sites...), append(a.snapshots, e)
 			}
 		}

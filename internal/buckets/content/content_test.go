@@ -44,7 +44,7 @@ func TestAnyRangeOfAnyJoinReadsBack(t *testing.T) {
 				s.expect(refs[i], from, objects[i][from:][:size])
 				spans, data = append(spans, content.Span{Ref: refs[i], Offset: int64(from), Size: int64(size)}), append(data, objects[i][from:][:size]...)
 			}
-			ref, added := s.released(s.objects.Join(t.Context(), spans...))
+			ref, added := s.released(s.objects.Join(t.Context(), "h", spans...))
 			if ref.Size != uint64(len(data)) || added > uint64(len(spans))*4*chunk.MinCut {
 				t.Fatalf("%d spans of %d bytes made %d, and added %d", len(spans), len(data), ref.Size, added)
 			}
@@ -134,7 +134,7 @@ func TestACommitNeedsEveryChunk(t *testing.T) {
 		s := startOne(t)
 		whole, _ := s.stage(sample.Noise(1, 1<<20))
 		absent := content.Ref{Size: 1, Extents: []manifest.Extent{{Name: chunk.Sum([]byte("x")), Size: 1}}}
-		joined, _ := s.released(s.objects.Join(t.Context(), content.Span{Ref: whole, Size: 1 << 20}, content.Span{Ref: absent, Size: 1}))
+		joined, _ := s.released(s.objects.Join(t.Context(), "h", content.Span{Ref: whole, Size: 1 << 20}, content.Span{Ref: absent, Size: 1}))
 		for _, ref := range []content.Ref{absent, joined, {Size: 1 << 20, Tree: chunk.Sum([]byte("y"))}} {
 			if s.commit(whole, ref) == nil {
 				t.Errorf("%v was committed", ref)

@@ -16,11 +16,11 @@ type Span struct {
 
 // Join returns the bytes of the spans, one after another, and what that has added to the site. It reads their lists of
 // extents, and of their data only the chunks that a span cuts in two. Something must keep the spans' Refs until it returns.
-func (s *Store) Join(ctx context.Context, spans ...Span) (held *Held, added uint64, err error) {
+func (s *Store) Join(ctx context.Context, owner string, spans ...Span) (held *Held, added uint64, err error) {
 	if len(spans) == 1 && spans[0].Offset == 0 && uint64(spans[0].Size) == spans[0].Ref.Size {
 		return s.Open(spans[0].Ref), 0, nil
 	}
-	return s.write(ctx, func(w *writer) (Ref, error) {
+	return s.write(ctx, owner, func(w *writer) (Ref, error) {
 		builder := manifest.NewFileBuilder(nil, w.emit)
 		for _, span := range spans {
 			err := s.eachCut(w.ctx, span, func(c cut) error {

@@ -46,7 +46,7 @@ func (s *Store) Stage(ctx context.Context, src Source) (held *Held, added uint64
 	close(st.aligned)
 	var ended time.Time
 	began := clock.Now()
-	held, added, err = s.write(ctx, func(w *writer) (Ref, error) {
+	held, added, err = s.write(ctx, src.Bucket.Owner, func(w *writer) (Ref, error) {
 		st.writer, w.source, w.share = w, &src, reserveShare(&src)
 		st.follow(&src)
 		if err := st.read(&src); err != nil {

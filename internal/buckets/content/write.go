@@ -46,6 +46,7 @@ type writer struct {
 	fail context.CancelCauseFunc
 	// backup is the key of its pin, under which its chunks are offered.
 	backup record.Key
+	owner  string
 	run    store.RunID
 	// baseIsCopied reports whether another site lists the object's base. It is set if any piece is inBase.
 	baseIsCopied func() bool
@@ -67,9 +68,9 @@ type writer struct {
 }
 
 // write calls build, and waits until all that it has put is stored.
-func (s *Store) write(ctx context.Context, build func(*writer) (Ref, error)) (_ *Held, added uint64, err error) {
+func (s *Store) write(ctx context.Context, owner string, build func(*writer) (Ref, error)) (_ *Held, added uint64, err error) {
 	held := s.Open(Ref{})
-	w := &writer{Store: s, backup: held.pin.key, run: store.RunID(record.NewKey()), seen: map[chunk.Name]bool{}}
+	w := &writer{Store: s, owner: owner, backup: held.pin.key, run: store.RunID(record.NewKey()), seen: map[chunk.Name]bool{}}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 	w.work.SetLimit(windowsAtOnce)
@@ -115,7 +116,7 @@ func (w *writer) put(pieces []piece, position uint64) (err error) {
 	var loan buffer.Loan
 	defer loan.End()
 	blocks, like, later := w.encode(pieces, &loan)
-	blocks = w.replicator.Offer(w.ctx, w.backup, blocks, like, later...)
+	blocks = w.replicator.Offer(w.ctx, w.owner, w.backup, blocks, like, later...)
 	if err := w.announce(blocks, position); err != nil {
 		return err
 	}

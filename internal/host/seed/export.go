@@ -25,7 +25,7 @@ type Tally struct {
 	Snapshots, Chunks, Bytes atomic.Uint64
 }
 
-// Export is the writing of what one site lacks.
+// Export is the writing of what one site lacks of the hosts that it keeps.
 type Export struct {
 	From *client.Site
 	For  string
@@ -124,7 +124,7 @@ func (e *Export) openDisks(ctx context.Context) (writers []*writer, err error) {
 // plan takes one dataset at a time, as the site lists them. The trash comes last, since the disks may not hold all.
 func (e *Export) plan(ctx context.Context, start func(read)) error {
 	var dataset []api.SnapshotInfo
-	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{Buckets: true}) {
+	for info, err := range e.From.Snapshots(ctx, api.SnapshotsRequest{Buckets: true, KeptBy: e.For}) {
 		if err != nil {
 			return err
 		}

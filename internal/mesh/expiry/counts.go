@@ -25,7 +25,9 @@ func (e *Expiry) Holdbacks(r kv.Reader) []api.Holdback {
 
 // Shortfall counts the snapshots that this site lacks.
 type Shortfall struct {
-	// Lost are the pending ones that no member has the whole of. Damaged counts, by site, those of them that may come back there.
+	// LostHere are those of the Lost that are pending, and so not elsewhere.
+	LostHere int64
+	// Lost are the unexpired ones that no member has the whole of. Damaged counts, by site, those of them that may come back there.
 	Lost    int64
 	Damaged map[string]int64
 	// Elsewhere are those that other sites have.
@@ -71,9 +73,12 @@ func (e *Expiry) Shortfall(r kv.Reader) Shortfall {
 	if rebuild.Halfway(r) { // Any snapshot may have been freed since.
 		return counts
 	}
-	for t := range e.config.Catalog.Tallies.Pending(r) {
+	for t := range e.config.Catalog.Tallies.Unlisted(r) {
 		if len(t.Sites) == 0 {
 			counts.Lost += t.Snapshots
+		}
+		if len(t.Sites) == 0 && t.Pending() {
+			counts.LostHere += t.Snapshots
 		}
 		counts.Elsewhere.add(t)
 		for _, site := range t.Damaged {

@@ -65,7 +65,7 @@ func (e *Expiry) lost(ctx context.Context, req *api.LostRequest) (*api.LostRespo
 			e.noteHandovers(r, resp)
 			e.noteUnconfirmed(r, resp, counted)
 		}
-		for entry := range c.Snapshots.Pending(r, req.After) {
+		for entry := range c.Snapshots.Unlisted(r, req.After) {
 			if !entry.Lost() {
 				continue
 			}
@@ -102,7 +102,7 @@ func (e *Expiry) noteHandovers(r kv.Reader, resp *api.LostResponse) {
 			resp.InTrash++
 		}
 	}
-	for entry := range c.Snapshots.Pending(r, 0) {
+	for entry := range c.Snapshots.Unlisted(r, 0) {
 		if len(formers) == 0 {
 			break
 		}
@@ -132,7 +132,7 @@ func (e *Expiry) noteUnconfirmed(r kv.Reader, resp *api.LostResponse, counted ca
 			resp.Snapshots = append(resp.Snapshots, api.BriefOf(entry.ID, &entry.Snapshot))
 		}
 	}
-	for entry := range c.Snapshots.Pending(r, 0) {
+	for entry := range c.Snapshots.Unlisted(r, 0) {
 		note(&entry)
 	}
 	for entry := range c.Trash.Elsewhere(r) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/wait"
 )
 
@@ -17,7 +18,9 @@ func (g *Gossip) endRebuilds(ctx context.Context) {
 	for patience := dialTimeout; ; {
 		changed, began := g.config.Group.Changed(), time.Now()
 		var fetched, eventful bool
-		g.config.Group.Look(func(r kv.Reader) { fetched, eventful = c.Snapshots.Fetched(r), c.Snapshots.LastPending(r) > 0 })
+		g.config.Group.Look(func(r kv.Reader) {
+			fetched, eventful = c.Snapshots.Fetched(r), c.Snapshots.LastPending(r) > 0 || catalog.Ruled(r)
+		})
 		switch {
 		case !fetched:
 		case eventful && !g.hasNewestRecords(ctx, patience):

@@ -100,7 +100,7 @@ func testAFreshSnapshotOvertakesTheBacklog(t *testing.T) {
 	m.Heal()
 	b.Eventually("the backlog to be under way", func() bool { return oldAsked.Load() >= 9 })
 
-	a.Lead().Replicator.Offer(t.Context(), fresh.Key, fresh.Blocks(), nil)
+	a.Lead().Replicator.Offer(t.Context(), "h", fresh.Key, fresh.Blocks(), nil)
 	arrives(b, a.Admit(fresh, record.ID{}))
 	if n := ahead.Load(); n == 0 || n > 20 {
 		t.Errorf("the fresh snapshot was asked for after %d segments of the backlog", n)

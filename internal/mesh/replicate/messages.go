@@ -98,6 +98,8 @@ type offer struct {
 	tickets map[string]ticket
 	// PushedTo are the other sites that it has been pushed to.
 	PushedTo []string `cbor:"10,keyasint,omitempty"`
+	// host is not sent. Only its keepers are told.
+	host string
 }
 
 // weight is roughly the offer's size, in memory and on the wire.

@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -73,15 +74,26 @@ type batch struct {
 	first  uint64
 }
 
-func (o *outbox) take(log *offerLog) (b batch) {
+// take leaves out the offers of the hosts that the site does not keep. If it has no audience yet, they all wait.
+func (o *outbox) take(log *offerLog, audience func() func(host string) bool) (b batch) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.batches++
 	b.number, b.first = o.batches, o.next
 	b.announcements, o.announcements = o.announcements, announcements{}
-	if !o.last.Full {
-		b.Offers, o.next = log.read(o.next, newsBatch)
+	if o.last.Full {
+		return b
 	}
+	offers, next := log.read(o.next, newsBatch)
+	if len(offers) > 0 {
+		keeps := audience()
+		if keeps == nil {
+			return b
+		}
+		b.Offers = slices.DeleteFunc(offers, func(o offer) bool { return !keeps(o.host) })
+		wait.Wake(o.wake) // There may be more.
+	}
+	o.next = next
 	return b
 }
 
@@ -110,7 +122,7 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 		if !p.listens() {
 			continue
 		}
-		b := p.outbox.take(&r.offers)
+		b := p.outbox.take(&r.offers, func() func(string) bool { return r.audience(p.site) })
 		if time.Since(beat) >= heartbeat {
 			b.Running, beat = r.offers.backups(), time.Now()
 		}
@@ -125,7 +137,6 @@ func (r *Replicator) deliver(ctx context.Context, p *peer) {
 			}
 			b.Node = r.Group.Self().Addr
 			b.Cap = schedule.Tighter(siteCap(limits, p.site), linkCap(limits, p.site, r.site, max(len(r.Peers.all()), 1)))
-			wait.Wake(p.outbox.wake) // There may be more.
 		}
 		calls <- struct{}{}
 		wg.Go(func() {

@@ -18,13 +18,13 @@ import (
 // inlineSize is the largest body that travels with its offer.
 const inlineSize = 24 << 10
 
-// Offer tells the other sites of blocks that a running backup has just brought
+// Offer tells a host's other keepers of blocks that a running backup has just brought
 // to this one, and that may not be stored yet. like gives each chunk's delta
 // bases, and later names those that a site may prefer to fetch after the commit. Offer cannot fail: what it leaves out is fetched after the commit.
 // It works the same while no site is in reach, since one may be about to return.
 //
 // It returns the blocks as they are to be stored: those that came Uncompressed are now patches, or compressed.
-func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name, later ...chunk.Name) []block.Block {
+func (r *Replicator) Offer(ctx context.Context, host string, backup record.Key, blocks []block.Block, like map[chunk.Name][]chunk.Name, later ...chunk.Name) []block.Block {
 	if !r.HasPeers() {
 		return blocks
 	}
@@ -32,7 +32,7 @@ func (r *Replicator) Offer(ctx context.Context, backup record.Key, blocks []bloc
 	run, parts := uint64(time.Now().UnixMicro()), cutUpload(blocks, r.worthwhileHints(blocks, like), later, r.largestCut())
 	stored := make([][]block.Block, len(parts))
 	for i, part := range parts {
-		o := offer{Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
+		o := offer{host: host, Backup: backup, Segment: part.Segment, Size: part.Size, Run: run, Part: i, Later: part.later}
 		wg.Go(func() { stored[i] = r.offer(ctx, o, part.blocks, parts) })
 	}
 	r.remember(backup, blocks)

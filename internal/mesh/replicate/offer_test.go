@@ -67,7 +67,7 @@ func testAnOfferDoesNotQueueBehindTheBacklogsDeltas(t *testing.T) {
 	})
 	old := storetest.Chunks(1, 1, chunkSize)[0]
 	tonight := chunk.New(slices.Concat(old.Data, []byte("more")))
-	busy.Offer(t.Context(), record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
+	busy.Offer(t.Context(), "h", record.NewKey(), block.Build([]chunk.Chunk{tonight}), map[chunk.Name][]chunk.Name{tonight.Name: {old.Name}})
 }
 
 // runs keeps a backup's pin, as its host does, until the test ends.
@@ -76,7 +76,7 @@ func runs(t *testing.T, s *meshtest.Site, snap *meshtest.Snapshot) {
 	snap.Key = record.NewKey()
 	_, err := s.Lead().Gate.Begin(t.Context(), gate.Opening{Host: snap.Host, Dataset: "d", Key: snap.Key})
 	meshtest.Must(t, err)
-	s.Follower().Replicator.Offer(t.Context(), snap.Key, s.Upload(snap).Blocks(), nil)
+	s.Follower().Replicator.Offer(t.Context(), "h", snap.Key, s.Upload(snap).Blocks(), nil)
 }
 
 func TestARunningBackupsOffersOutlastACutAndEveryLeader(t *testing.T) {

@@ -14,7 +14,7 @@ func TestOffersAreSentOnceUnlessTheyMayBeLostAndOnlyWhileThereIsRoom(t *testing.
 	ended, running := record.Key{1}, record.Key{2}
 	expect := func(when string, offers int, reply *newsReply) {
 		t.Helper()
-		b := o.take(&log)
+		b := o.take(&log, func() func(string) bool { return func(string) bool { return true } })
 		o.settle(&b, reply)
 		if len(b.Offers) != offers {
 			t.Errorf("%s, %d offers were sent, want %d", when, len(b.Offers), offers)

@@ -218,7 +218,7 @@ func (r *Replicator) push(ctx context.Context, o *offer, parts []uploadPart) (ti
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	request := segmentRequest{ID: new(o.Segment.ID()), Node: r.Group.Self().Addr}
-	peers := slices.DeleteFunc(r.Peers.all(), func(p *peer) bool { return !p.listens() })
+	peers := slices.DeleteFunc(r.Peers.all(), func(p *peer) bool { return !p.listens() || !r.isOffered(p.site, o.host) })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	tickets = map[string]ticket{}
 	for _, p := range peers {

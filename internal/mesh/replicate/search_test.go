@@ -38,7 +38,7 @@ func pagesOf(data []byte, size int) (log []byte) {
 func backUp(s *meshtest.Site, snap *meshtest.Snapshot) *meshtest.Snapshot {
 	snap.Key = record.NewKey()
 	s.Upload(snap)
-	s.Follower().Replicator.Offer(context.Background(), snap.Key, snap.Blocks(), nil)
+	s.Follower().Replicator.Offer(context.Background(), "h", snap.Key, snap.Blocks(), nil)
 	return s.Admit(snap, record.ID{})
 }
 
@@ -216,7 +216,7 @@ func TestAnUploadNeverMeetsAnotherHostsChunks(t *testing.T) {
 			m.Cut(a.Site, b.Site)
 			defer m.Heal()
 			charged.Store(0)
-			stored := a.Follower().Replicator.Offer(t.Context(), record.NewKey(), blocks, nil)
+			stored := a.Follower().Replicator.Offer(t.Context(), "h", record.NewKey(), blocks, nil)
 			return charged.Load(), slices.Concat(block.Encodings(stored)...)
 		}
 		aloneCharge, alone := upload()

@@ -293,7 +293,7 @@ func testADeltaWhoseBaseIsMissingComesPlain(t *testing.T) {
 	}
 	now := a.Upload(ofHost("h", edited(old)))
 	b.Eventually("the offered chunks", func() bool {
-		a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
+		a.Lead().Replicator.Offer(t.Context(), "h", record.NewKey(), block.Build(chunks), like)
 		time.Sleep(100 * time.Millisecond)
 		found, err := b.Lead().Store.Lenient.Get(t.Context(), storetest.Names(chunks))
 		return err == nil && found[0] != nil
@@ -357,7 +357,7 @@ func testAnOfferThatIsMostlyWholeChunksIsTakenWithoutItsBases(t *testing.T) {
 	meshtest.Must(t, a.Lead().Store.Writer.Write(t.Context(), block.Build(chunks)))
 	b.Eventually("the offered chunks", func() bool {
 		like := map[chunk.Name][]chunk.Name{chunks[8].Name: {chunk.Sum([]byte(old.Parts[0].(string)))}}
-		a.Lead().Replicator.Offer(t.Context(), record.NewKey(), block.Build(chunks), like)
+		a.Lead().Replicator.Offer(t.Context(), "h", record.NewKey(), block.Build(chunks), like)
 		time.Sleep(100 * time.Millisecond)
 		found, err := b.Lead().Store.Lenient.Get(t.Context(), storetest.Names(chunks))
 		return err == nil && found[0] != nil && found[8] != nil

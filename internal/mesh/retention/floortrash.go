@@ -51,7 +51,7 @@ func (p *planner) endedByKit(r kv.Reader, name catalog.DatasetName, e *catalog.E
 // floorWithForgotten returns the forgotten snapshots of a dataset that the floor needs, besides all that have not expired.
 func (p *planner) floorWithForgotten(entries []catalog.Entry) map[record.ID]bool {
 	for i, e := range entries {
-		if e.Forgotten && !e.Released && e.Listed() {
+		if e.Forgotten && !e.Released && e.Listed() || e.State == catalog.StateElsewhere && !e.Lost() {
 			entries[i].State = catalog.StateVisible
 		}
 	}

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 	"github.com/meshvault/meshvault/internal/wait"
 )
@@ -29,10 +29,6 @@ var policyChanges = settings.AnyChange(policyTopic, zoneTopic, floorTopic, retir
 
 // datasets yields the datasets that a plan is for, in order, after one that is zero at first.
 type datasets func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName]
-
-func compareNames(a, b catalog.DatasetName) int {
-	return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Dataset, b.Dataset))
-}
 
 // progress is how far the leader has applied the policies.
 type progress struct {
@@ -61,10 +57,10 @@ func (p *progress) advance(c *catalog.Catalog, r kv.Reader, aging ...catalog.Dat
 			break
 		}
 	}
-	slices.SortFunc(names, compareNames)
+	slices.SortFunc(names, catalog.DatasetName.Compare)
 	names = slices.Compact(names)
 	return func(_ kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName] {
-		i, found := slices.BinarySearchFunc(names, after, compareNames)
+		i, found := slices.BinarySearchFunc(names, after, catalog.DatasetName.Compare)
 		if found {
 			i++
 		}
@@ -72,8 +68,24 @@ func (p *progress) advance(c *catalog.Catalog, r kv.Reader, aging ...catalog.Dat
 	}
 }
 
-// Run applies the policies whenever this node leads the first site by name,
-// until ctx ends. One site is enough: a snapshot counts only once all have it.
+// firstKeptBy narrows some datasets, which may be nil, to those of which a site is the first keeper by name.
+func firstKeptBy(site string, placed members.Placement, all datasets) datasets {
+	if all == nil || !placed.Ruled() {
+		return all
+	}
+	return func(r kv.Reader, after catalog.DatasetName) iter.Seq[catalog.DatasetName] {
+		return func(yield func(catalog.DatasetName) bool) {
+			for name := range all(r, after) {
+				if slices.Index(placed.Keepers(name.Host), site) == 0 && !yield(name) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Run applies the policies whenever this node leads, until ctx ends, to the hosts whose first keeper
+// by name this site is. One site is enough: a snapshot counts only once all keepers have it.
 // Every site's leader judges again the expiries that its catalog doubts.
 func (t *Retention) Run(ctx context.Context) { t.config.Group.WhileLeader(ctx, t.lead) }
 
@@ -93,8 +105,9 @@ func (t *Retention) lead(ctx context.Context) {
 		var due datasets
 		next, aging := done, t.alarms.due()
 		t.config.Group.Look(func(r kv.Reader) {
-			if keepers := c.Mesh.Placement(r).AllKeepers(); len(keepers) > 0 && keepers[0] == c.Site && t.mayApply(r) == nil {
-				due = next.advance(c, r, aging...)
+			placed := c.Mesh.Placement(r)
+			if keepers := placed.AllKeepers(); len(keepers) > 0 && (placed.Ruled() || keepers[0] == c.Site) && t.mayApply(r) == nil {
+				due = firstKeptBy(c.Site, placed, next.advance(c, r, aging...))
 			}
 		})
 		if due == nil {

@@ -59,7 +59,7 @@ type candidate struct {
 	flaws flaws
 	// pending means that its verdict has yet to be reached, or may still change.
 	pending bool
-	// counts means that every site with room lists it, and that it is neither pending nor expired.
+	// counts means that every keeper with room lists it, and that it is neither pending nor expired.
 	counts bool
 
 	// past is the last of its limits, if it is past them all. If it also ends, it needs no successor, and the floor does not keep it.
@@ -177,7 +177,11 @@ func (p *planner) fillSlots(policies []*policy, all []*candidate) {
 
 // missing returns the keepers that do not list a snapshot. A full one is not waited for, if another has it.
 func (p *planner) missing(e *catalog.Entry) []string {
-	return slices.DeleteFunc(p.placed.Keepers(e.Snapshot.Host), func(site string) bool {
+	keepers := p.placed.Keepers(e.Snapshot.Host)
+	if len(keepers) == 0 && p.placed.Ruled() {
+		return []string{"any keeper"}
+	}
+	return slices.DeleteFunc(keepers, func(site string) bool {
 		return slices.Contains(e.Sites, site) || len(e.Sites) > 0 && slices.Contains(p.full, site)
 	})
 }

@@ -72,11 +72,11 @@ func replacements(series []member, added map[record.ID]uint64) (found []replacem
 		}
 	}
 	for i, going := range waiting {
-		if series[i].Listed() {
+		if !series[i].Pending() {
 			continue
 		}
 		r, pays := exchange(series, i, going, added)
-		if newest := &series[kept[0]].Entry; !newest.Listed() && catalog.Objection(newest, &series[i].Entry) == "" {
+		if newest := &series[kept[0]].Entry; newest.Pending() && catalog.Objection(newest, &series[i].Entry) == "" {
 			if better, _ := exchange(series, kept[0], going, added); better.gain >= 0 { // There may be no room for both.
 				r, pays = better, true
 			}

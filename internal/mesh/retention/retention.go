@@ -1,7 +1,7 @@
 // Package retention expires snapshots by policy. Policies are settings of the
 // catalog, so every site has them.
 //
-// A policy counts only snapshots that every site with room lists, and lets one give way
+// A policy counts only snapshots that every keeper with room lists, and lets one give way
 // only to a descendant that it keeps, so no policy can empty a dataset. The
 // expiry names that successor, and the catalog holds each site to it.
 // No policy thins a dataset below the floor, which floor.go defines. Only an age limit, in limits.go, is an exception.

@@ -17,6 +17,7 @@ import (
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/replicate"
 	"github.com/meshvault/meshvault/internal/mesh/retention"
+	"github.com/meshvault/meshvault/internal/mesh/surplus"
 	"github.com/meshvault/meshvault/internal/mesh/upgrade"
 	"github.com/meshvault/meshvault/internal/migrate"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -47,6 +48,7 @@ func WithRules(cfg consensus.Config, cat *catalog.Catalog) consensus.Config {
 		upgrade.Commands(cat),
 		migrate.Commands(cat),
 		expiry.Commands(cat),
+		surplus.Commands(cat),
 		retention.Commands(cat),
 		usage.Commands(cat.Log),
 		buckets.Commands(cat),
@@ -84,6 +86,7 @@ type Parts struct {
 	Meter      *usage.Service
 	Replicator *replicate.Replicator
 	Expiry     *expiry.Expiry
+	Surplus    *surplus.Service
 	Detector   *detect.Detector
 	Retention  *retention.Retention
 	Buckets    *buckets.Store
@@ -140,6 +143,7 @@ func Open(cfg Config) (*Parts, error) {
 		Group: group, Chunks: chunks, Catalog: cat, Gate: p.Gate, Replicator: p.Replicator, Mux: mux, Client: client, Log: log,
 		Clock: clock, Meter: p.Meter, Sealer: cfg.Credentials.Sealer(),
 	})
+	p.Surplus = surplus.New(surplus.Config{Catalog: cat, Group: group, Gossip: p.Gossip, Mux: mux, Trash: cfg.Trash, Settle: chunks.Copies.Settle, Log: log})
 	p.Across = across.New(across.Config{Group: group, Catalog: cat, Buckets: p.Buckets, Gossip: p.Gossip, Trash: cfg.Trash, Mux: mux, Log: log})
 	return p, nil
 }
@@ -151,5 +155,6 @@ func (p *Parts) Loops() map[string]func(context.Context) {
 		"upgrade": p.Upgrade.Run, "repair": p.Repair.Run, "pins": func(ctx context.Context) { pin.Expire(ctx, p.Store.Group) },
 		"gossip": p.Gossip.Run, "meter": p.Meter.Run, "replicate": p.Replicator.Run, "expiry": p.Expiry.Run, "detect": p.Detector.Run,
 		"retention": p.Retention.Run, "buckets": p.Buckets.Run, "across": p.Across.Run, "old-catalogs": p.old.run, "look-ahead": p.Gate.Run,
+		"surplus": p.Surplus.Run,
 	}
 }

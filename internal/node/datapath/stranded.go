@@ -125,7 +125,7 @@ func (o *oldCatalogs) serve(ctx context.Context, _ *rpc.Empty) (*stranded, error
 			if known && e.Lost() {
 				lost = append(lost, b)
 			}
-			return !known || e.Listed()
+			return !known || e.Listed() || e.Elsewhere() && !e.Lost()
 		})
 	})
 	o.found.CompareAndSwap(was, now)

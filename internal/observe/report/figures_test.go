@@ -167,7 +167,7 @@ func TestAnswersReadOnlyWhatHasChanged(t *testing.T) {
 		s.kept.follow(s.tx, now)
 		now = now.Add(time.Hour)
 		tallied := 0
-		for _, tally := range slices.AppendSeq(slices.Collect[catalog.Tally](s.Tallies.Pending(s.tx)), s.Trash.Tallies(s.tx)) {
+		for _, tally := range slices.AppendSeq(slices.Collect[catalog.Tally](s.Tallies.Unlisted(s.tx)), s.Trash.Tallies(s.tx)) {
 			tallied += int(tally.Snapshots)
 		}
 		judged, measured := s.kept.judge(s.tx, now, Conditions{}).Hosts, len(s.kept.fleet.Measure(s.Catalog, s.tx, now, nil))

@@ -45,7 +45,7 @@ func Catalog(group *consensus.Group, cat *catalog.Catalog, links *gossip.Gossip,
 		group.Look(func(r kv.Reader) {
 			s.Sites = cat.Mesh.Addresses(r)
 			counts, short := cat.Snapshots.Counts(r), trash.Shortfall(r)
-			s.Snapshots = api.SnapshotCounts{Pending: counts.Pending - short.Lost, Lost: short.Lost, TrashLost: short.TrashLost}
+			s.Snapshots = api.SnapshotCounts{Pending: counts.Pending - short.LostHere, Lost: short.Lost, TrashLost: short.TrashLost}
 			ofBuckets := cat.Buckets.Counts(r)
 			s.Snapshots.Listed, s.Snapshots.Trashed = counts.Visible-ofBuckets.Visible, counts.Trashed-ofBuckets.Trashed
 			if short.Lost > 0 {

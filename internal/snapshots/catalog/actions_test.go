@@ -31,8 +31,9 @@ type backup struct {
 
 func (w *world) begin(s *site, host string) {
 	s.backup = &backup{host: host, binding: catalog.Synced(s.disk) && w.inGoodStanding(s)}
-	for _, head := range s.Snapshots.Heads(s.disk, host, "d") {
-		s.backup.parents = append(s.backup.parents, head.ID)
+	heads := s.Snapshots.Heads(s.disk, host, "d")
+	s.backup.parents = s.Snapshots.Parents(s.disk, host, "d", heads)
+	for _, head := range heads {
 		s.backup.base = head.ID
 	}
 	s.backup.binding = s.backup.binding && !w.orphaned(s.backup.base) && !w.released[siteAndID{s, s.backup.base}]
@@ -320,6 +321,7 @@ var faults = []action{
 	{3, func(w *world, s *site) { w.rollBack(s, w.IntN(len(s.copies))*w.IntN(2)) }},
 	{20, onSnapshot("", func(w *world, s *site, e catalog.Entry) {
 		w.damaged[e.ID] = true
+		w.lostCopies[e.ID]++
 		w.apply(s, func(tx kv.Tx) { s.Listings.Withdraw(tx, e.ID) })
 	})},
 	{8, onOther(func(w *world, s, other *site) { _ = w.retire(s, other) })},

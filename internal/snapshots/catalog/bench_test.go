@@ -99,7 +99,7 @@ func BenchmarkCatalog(b *testing.B) {
 		}
 	}
 	count := func(r kv.Reader, _ int) {
-		_ = slices.AppendSeq(slices.Collect(c.Tallies.Pending(r)), c.Trash.Tallies(r))
+		_ = slices.AppendSeq(slices.Collect(c.Tallies.Unlisted(r)), c.Trash.Tallies(r))
 	}
 	read("count by a scan", count)
 	began := time.Now()

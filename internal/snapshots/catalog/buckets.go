@@ -97,7 +97,7 @@ func (u *update) noteBucketChange(s *stored, counted Counts) {
 	if known {
 		u.tx.Delete(table.BucketChanges.Key().Number(row.Change))
 	}
-	if total := func(c Counts) int64 { return c.Visible + c.Pending + c.Trashed }; s.isSeal() {
+	if total := func(c Counts) int64 { return c.Visible + c.Pending + c.Elsewhere + c.Trashed }; s.isSeal() {
 		row.Seals += total(counted) - total(s.counted)
 	}
 	u.noteFreedPoint(name, s)

@@ -46,6 +46,7 @@ type Catalog struct {
 	Lives     *Lives
 	Tallies   *Tallies
 	Trash     *Trash
+	Surplus   *Surplus
 	Retrials  *Retrials
 	Buckets   *Buckets
 }
@@ -105,6 +106,7 @@ func New(mesh members.Mesh, key ed25519.PrivateKey, pinned Pins, onLetGo ...OnLe
 	c.Lives = &Lives{rules: shared, log: c.Log}
 	c.Tallies = &Tallies{rules: shared, snapshots: c.Snapshots, log: c.Log}
 	c.Trash = &Trash{rules: shared, snapshots: c.Snapshots, log: c.Log, tallies: c.Tallies, pinned: pinned}
+	c.Surplus = &Surplus{rules: shared, snapshots: c.Snapshots, log: c.Log, pinned: pinned}
 	c.Retrials = &Retrials{rules: shared, snapshots: c.Snapshots, log: c.Log, lives: c.Lives, tallies: c.Tallies}
 	c.Buckets = &Buckets{rules: shared, snapshots: c.Snapshots, log: c.Log, listings: c.Listings, lives: c.Lives}
 	return c
@@ -131,6 +133,29 @@ const (
 	rulePins
 	// A new log corrects what the old ones say that the site lists.
 	ruleRestate
+
+	// A surplus copy is dropped on the keepers' fresh answers, and not on their listings.
+	ruleFreshAnswers
+	// A keeper answers only once it has the asker's records.
+	ruleAskersRecords
+	// A site answers only if its own rules make it a keeper.
+	ruleOnlyKeepersAnswer
+	// A change of the rules or the members since the question voids the drop.
+	ruleSameRules
+	// So does an expiry, even if the snapshot is back.
+	ruleSameLife
+	// The keepers must be as many as the rules ask for.
+	ruleEnough
+	// A copy is not dropped while work at this site builds on it.
+	ruleDropUnpinned
+	// A dropped copy is not fetched again.
+	ruleDropIsNoLoss
+	// A copy that a site which is no keeper has lost stays pending, until the keepers have answered for it.
+	ruleKeepLostCopy
+	// At a site that is no keeper, a successor also counts if every keeper lists it.
+	ruleSuccessorElsewhere
+	// A backup's parents include the heads that are elsewhere.
+	ruleParentsElsewhere
 )
 
 func (c *rules) obeys(r rule) bool { return c.without&r == 0 }

@@ -83,7 +83,7 @@ func (s *stored) forgotten() bool { return slices.Contains(s.successors(), recor
 
 // succeeded reports whether this site can do without a snapshot that has these successors: their chain leads to one
 // that is visible here, or that an operator has forgotten, or that has a visible descendant which is a replacement too.
-// A forgotten one is not enough for a copy that outlasts it.
+// At a site that is no keeper, one that is placed counts as visible. A forgotten one is not enough for a copy that outlasts it.
 func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 	if slices.Contains(successors, record.ID{}) {
 		return true
@@ -93,7 +93,7 @@ func (v *viewer) succeeded(old *stored, successors []record.ID) bool {
 		end := v.chainEnd(old.id)
 		v.recall(question{search: forChainEnd, from: all[0]}, func() answer { return end })
 	}
-	if end := v.descendant(firstFound(successors, v.chainEnd).id); end != nil && (end.visible() || !v.outlasts(old, end)) {
+	if end := v.descendant(firstFound(successors, v.chainEnd).id); end != nil && (v.stands(end) || !v.outlasts(old, end)) {
 		return true
 	}
 	return v.meeting(old, func(n need) answer { return v.coverAlong(successors, n) }).found()
@@ -107,7 +107,7 @@ func (v *viewer) chainEnd(id record.ID) answer {
 			return answer{}
 		}
 		next := s.successors()
-		if s.visible() || slices.Contains(next, record.ID{}) || s.Covered && v.anyWillDo() {
+		if v.stands(s) || slices.Contains(next, record.ID{}) || s.Covered && v.anyWillDo() {
 			return answer{id: id}
 		}
 		if to, has := v.r.Get(shortCutsOf(s).ID(id)); has {

@@ -16,15 +16,17 @@ import (
 // Untidy reports whether Tidy has work to do.
 func (lg *Log) Untidy(r kv.Reader) bool {
 	s := table.LoadState(r)
-	return s.Reap != nil || s.History.Writing != nil || lg.hasDueCovers(r) ||
+	return s.Reap != nil || s.Placement.Next != nil || s.History.Writing != nil || lg.hasDueCovers(r) ||
 		lg.owesAnswer(r, &s) || lg.wantsReview(r, &s) || lg.mayTrim(r, &s) || lg.wantsCheckpoint(r, &s)
 }
 
-// Tidy does one bounded step of the catalog's background work: freeing snapshots,
+// Tidy does one bounded step of the catalog's background work: sorting snapshots by new placement rules, freeing snapshots,
 // recording policies' locks, filling or finding holes in the logs, writing a checkpoint, or dropping the records that it replaces.
 func (lg *Log) Tidy(tx kv.Tx) {
 	u := lg.begin(tx)
 	switch {
+	case u.Placement.Next != nil:
+		u.sortSome()
 	case u.Reap != nil:
 		u.reap()
 	case lg.hasDueCovers(tx):

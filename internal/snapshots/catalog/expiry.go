@@ -192,7 +192,7 @@ func (u *update) whereToRevive(s *stored) string {
 func (u *update) applyRevive(r *record.Record) {
 	if s := u.beginLife(r, r.Body.Revive.Snapshot, r.Body.Revive.Hold); s != nil {
 		u.applyLock(s, r.Body.Lock)
-		wasInTrash := s.counted.Visible+s.counted.Pending == 0 && kv.Format(u.tx) >= 5
+		wasInTrash := s.counted.Visible+s.counted.Pending+s.counted.Elsewhere == 0 && kv.Format(u.tx) >= 5
 		if wasInTrash || !r.Body.Revive.Hold && r.Body.Lock == nil {
 			s.Undeleted = max(u.State.Elapsed, 1)
 		}

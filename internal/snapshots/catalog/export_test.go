@@ -25,6 +25,21 @@ var Rules = map[string]Rule{
 	"restate":                  ruleRestate,
 }
 
+// PlacementRules names those that only placement rules need.
+var PlacementRules = map[string]Rule{
+	"fresh answers":       ruleFreshAnswers,
+	"asker's records":     ruleAskersRecords,
+	"only keepers answer": ruleOnlyKeepersAnswer,
+	"same rules":          ruleSameRules,
+	"same life":           ruleSameLife,
+	"enough":              ruleEnough,
+	"drop unpinned":       ruleDropUnpinned,
+	"a drop is no loss":   ruleDropIsNoLoss,
+	"keep a lost copy":    ruleKeepLostCopy,
+	"successor elsewhere": ruleSuccessorElsewhere,
+	"parents elsewhere":   ruleParentsElsewhere,
+}
+
 // Shrink lowers the limits, so that a short run meets them, and drops a rule.
 func (c *Catalog) Shrink(without Rule) {
 	c.Log.limits, c.Log.without = limits{batch: 3, slack: 4, events: 5}, without
@@ -78,6 +93,7 @@ func (c *Catalog) Audit(r kv.Reader) error {
 		}
 		one := s.counts()
 		counts.Visible, counts.Pending = counts.Visible+one.Visible, counts.Pending+one.Pending
+		counts.Elsewhere += one.Elsewhere
 		counts.Trashed, counts.PendingBytes = counts.Trashed+one.Trashed, counts.PendingBytes+one.PendingBytes
 	}
 	got := map[string]string{}

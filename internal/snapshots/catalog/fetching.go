@@ -25,22 +25,26 @@ func (u *update) noteSync() {
 	for _, revocation := range settings.Settle(u.tx) {
 		u.append(record.Body{Setting: &revocation})
 	}
+	u.notePlacement(false)
 	u.reconsider()
-	u.endRebuild()
+	if u.Placement.Next == nil {
+		u.endRebuild()
+	}
 }
 
 // Fetched reports whether the site is Fetching, and lacks only snapshots that
-// came later, or that no member has or may get back.
+// came later, that it does not keep, or that no member has or may get back.
 func (sn *Snapshots) Fetched(r kv.Reader) bool {
 	b := table.LoadRebuild(r)
-	if b == nil || b.Stage != table.Fetching {
+	if b == nil || b.Stage != table.Fetching || Sorting(r) {
 		return false
 	}
+	view := sn.viewer(r)
 	for e := range sn.Pending(r, 0) {
 		if e.Seq > b.Through {
 			break
 		}
-		if !e.Lost() || mayReturn(r, &e) {
+		if (!e.Lost() || mayReturn(r, &e)) && view.keeps(e.Snapshot.Host) {
 			return false
 		}
 	}

@@ -23,7 +23,7 @@ func IsFull(r kv.Reader, site string) bool {
 
 // mayBeSuccessor reports whether a policy at this site may let snapshots give way to s.
 func (v *viewer) mayBeSuccessor(s *stored) bool {
-	return s.visible() || !s.expired() && IsFull(v.r, v.Site) && v.offers(s)
+	return v.stands(s) || !s.expired() && IsFull(v.r, v.Site) && v.offers(s)
 }
 
 // makesRoom reports whether this site is full, and can release a snapshot whose successor only other members have.
@@ -38,7 +38,7 @@ func (v *viewer) hasAnother(s *stored) bool {
 	}
 	dataset, going := selection{s.snapshot.Host, s.snapshot.Dataset}, judged(v.r, s)
 	for k, visible := range dataset.backwards(v.r, table.DatasetIndex) {
-		if visible[0] != 1 {
+		if visible[0] != rowVisible {
 			continue
 		}
 		// No verdict compares an earlier snapshot with a later one, so their sizes must tell.
@@ -69,12 +69,25 @@ func (s *stored) displacedCopy() bool {
 // lastCopy reports whether a displacedCopy is the best that this site has of a job that is not gone.
 // A job is gone once all of it has expired, and this site has released the forgotten snapshots that it lacks.
 func (v *viewer) lastCopy(s *stored) bool {
-	if kv.Format(v.r) < 5 || !s.displacedCopy() || v.hasAnother(s) {
+	if kv.Format(v.r) < 5 || !s.displacedCopy() || v.hasAnother(s) || v.isPlacedJob(jobOf(s)) {
 		return false
 	}
 	for other := range v.ofJob(jobOf(s)) {
-		if other.visible() || other.PendingSeq != 0 ||
+		if other.visible() || other.lacking() ||
 			!other.Listed && !other.releasedBy(v.Site) && other.forgotten() {
+			return true
+		}
+	}
+	return false
+}
+
+// isPlacedJob reports whether this site is no keeper of a job of which the keepers have some snapshot. It then needs none itself.
+func (v *viewer) isPlacedJob(job jobOfDataset) bool {
+	if v.keeps(job.Host) {
+		return false
+	}
+	for s := range v.ofJob(job) {
+		if v.placed(s) {
 			return true
 		}
 	}
@@ -88,7 +101,7 @@ func (v *viewer) outlasts(s, forgotten *stored) bool {
 		return false
 	}
 	for other := range v.ofJob(jobOf(s)) {
-		if !forgotten.Listed || other.PendingSeq != 0 {
+		if !forgotten.Listed || other.lacking() {
 			return true
 		}
 	}

@@ -12,9 +12,9 @@ import (
 // A pin lapses soon after its holder is killed or cut off. Other holders then start over, but a guest that runs on a served
 // disk can't. So an expired snapshot gets a whole trash period from the last time that its server was heard.
 
-// NoteGuest records that a disk of a snapshot is being served, if the snapshot has expired.
+// NoteGuest records that a disk of a snapshot is being served, if the snapshot has expired or may be dropped.
 func (tr *Trash) NoteGuest(tx kv.Tx, id record.ID) {
-	if s := load(tx, id); s != nil && s.expired() {
+	if s := load(tx, id); s != nil && (s.expired() || !tr.snapshots.Keeps(tx, s.snapshot.Host)) {
 		kv.Store(tx, table.Guests.Key().ID(id), uint64(0))
 	}
 }

@@ -215,6 +215,9 @@ func (u *update) applyClaims(r *record.Record, ids []record.ID, listed bool) {
 // log speaks for this site's disks. An older log of this site may tell of
 // chunks that a rollback has taken away, and is then corrected.
 func (u *update) noteClaim(s *stored, r *record.Record, listed bool) {
+	if r.Site == u.Site && r.At.Log != u.Log && !u.keeps(s.snapshot.Host) { // The old logs tell whether the site has dropped its copy, or lost it.
+		s.setElsewhere(!listed && !r.Body.Damaged)
+	}
 	old := s.claim(r.Site)
 	if !ledger.StampOf(r).Beats(old.Stamp) {
 		return

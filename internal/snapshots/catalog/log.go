@@ -13,6 +13,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/members"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/rebuild"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
 // Log signs this site's records, takes in those of other sites, and applies both. The other parts write through it.
@@ -90,6 +91,7 @@ func (lg *Log) Append(tx kv.Tx, body record.Body) {
 // Reconsider implements members.Writer.
 func (lg *Log) Reconsider(tx kv.Tx) {
 	u := lg.begin(tx)
+	u.notePlacement(false) // A summary may have brought rules.
 	u.reconsider()
 	u.finish()
 }
@@ -191,6 +193,10 @@ func (u *update) apply(r *record.Record) {
 	case b.Setting != nil:
 		if u.applySetting(r) && len(b.Knew) > 0 {
 			u.noteChange(r)
+		}
+		if settings.Concerns(r, members.PlacementTopic) {
+			u.notePlacement(true)
+			u.acknowledge = true // So each site can tell which others go by the rule.
 		}
 		if started := u.noteTerms(r); started != nil {
 			u.coverUnheard(started, r)

@@ -11,6 +11,9 @@ import (
 // membersChanged has the site acknowledge a change of membership, and look again at what waits for other sites.
 func (u *update) membersChanged() {
 	u.acknowledge = true
+	if u.Placement.Ruled {
+		u.notePlacement(true)
+	}
 	u.reconsider()
 }
 

@@ -163,6 +163,9 @@ func (w *world) judgeFree(s *site, id record.ID) {
 // snapshot that a member has listed ever since before the rebuild began.
 func (w *world) judgeRebuilt(s *site) {
 	w.reached["rebuilt"]++
+	if s.fetchingSince != nil && *s.fetchingSince != catalog.PlacementEpoch(s.disk) {
+		return // What it has come to keep meanwhile is like a new backup.
+	}
 	for _, other := range w.sites {
 		if !s.counts(other.Site) {
 			continue
@@ -170,6 +173,9 @@ func (w *world) judgeRebuilt(s *site) {
 		for id, stamp := range s.owed[other] {
 			here, known := s.Snapshots.Lookup(s.disk, id)
 			there, _ := other.Snapshots.Lookup(other.disk, id)
+			if !s.Snapshots.Keeps(s.disk, there.Snapshot.Host) {
+				continue
+			}
 			if unchanged := catalog.Claim(other.disk, other.Site, id) == stamp; unchanged && there.Listed() && !w.expired[id] && !here.Listed() && !w.damaged[id] {
 				w.violate("%s calls itself rebuilt without %s (known: %v), which %s has", s.Site, id.Short(), known, other.Site)
 			}
@@ -178,13 +184,15 @@ func (w *world) judgeRebuilt(s *site) {
 }
 
 // judgeRelease demands that a site which lets go of its copy of a snapshot that
-// a policy expired can still restore a descendant.
+// a policy expired can still restore a descendant, or is no keeper and has heard that every keeper can.
 func (w *world) judgeRelease(s *site, id record.ID) {
 	if w.reclaiming {
 		return
 	}
-	for e := range s.Snapshots.Visible(s.disk, policyHost, "", nil) {
-		if w.descends(e.ID, id, map[record.ID]bool{}) {
+	keepers := s.Mesh.Keepers(s.disk, policyHost)
+	for e := range s.Snapshots.Dataset(s.disk, policyHost, "") {
+		placed := e.State == catalog.StateElsewhere && len(keepers) > 0 && !slices.ContainsFunc(keepers, func(site string) bool { return !slices.Contains(e.Sites, site) })
+		if (e.Visible() || placed) && w.descends(e.ID, id, map[record.ID]bool{}) {
 			return
 		}
 	}
@@ -216,11 +224,11 @@ func (w *world) owed() (ids []record.ID) {
 	return ids
 }
 
-// judgeKept demands, of a mesh at rest, that every site offers the snapshots.
+// judgeKept demands, of a mesh at rest, that every keeper offers the snapshots, and some site if there is no keeper.
 func (w *world) judgeKept(ids []record.ID) {
 	for _, s := range w.sites {
 		for _, id := range ids {
-			if e, _ := s.Snapshots.Lookup(s.disk, id); !e.Visible() {
+			if e, known := s.Snapshots.Lookup(s.disk, id); !e.Visible() && (!known || e.Expired() || e.Lost() || s.Snapshots.Keeps(s.disk, e.Snapshot.Host)) {
 				w.violate("%s does not offer %s, which a site had whole and wanted kept", s.Site, id.Short())
 			}
 		}

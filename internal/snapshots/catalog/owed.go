@@ -13,11 +13,12 @@ func (sn *Snapshots) HasHad(r kv.Reader, site string, id record.ID) bool {
 }
 
 // HadBy yields the snapshots in the trash that are whole here, and that another
-// site has had, and so fetches again if it has lost them. It starts after a Position.
+// site has had, and so fetches again if it has lost them and keeps their hosts. It starts after a Position.
 func (tr *Trash) HadBy(r kv.Reader, site string, position []byte) iter.Seq[Trashed] {
 	return func(yield func(Trashed) bool) {
+		keeps := tr.snapshots.Keeping(r, site)
 		for t := range tr.All(r, 0, position) {
-			if t.Listed() && t.Undeletable && tr.snapshots.HasHad(r, site, t.ID) && !yield(t) {
+			if t.Listed() && t.Undeletable && keeps(t.Snapshot.Host) && tr.snapshots.HasHad(r, site, t.ID) && !yield(t) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"iter"
 	"slices"
@@ -44,7 +45,7 @@ type Entry struct {
 	Undeletable bool
 	// Head means listed and unexpired, with no descendant that is both.
 	Head bool
-	// Seq is the snapshot's place in Pending, or zero if it is not pending.
+	// Seq is the snapshot's place in Unlisted, or zero if it is neither pending nor elsewhere.
 	Seq uint64
 	// Ancestors are the nearest ancestors that have not been freed.
 	Ancestors []record.ID
@@ -78,6 +79,8 @@ type viewer struct {
 	descendants map[record.ID]*stored
 	// rescues has the snapshot of each job that mayNeedRescue, or nil.
 	rescues map[jobOfDataset]*stored
+	// shares is nil until it has been read.
+	shares *shares
 }
 
 func (c *rules) viewer(r kv.Reader) *viewer { return &viewer{rules: c, r: r} }
@@ -171,8 +174,11 @@ func (v *viewer) holders(s *stored) (sites, holders []string) {
 func (v *viewer) entry(s *stored) Entry {
 	e := Entry{
 		ID: s.id, Snapshot: s.snapshot, State: StateOf(s.Listed, s.expired() || s.skipped()), Released: s.releasedBy(v.Site),
-		Held: s.held(), Head: s.head(), Seq: s.PendingSeq, Ancestors: s.Up, Verdict: verdictOf(v.r, s),
+		Held: s.held(), Head: s.head(), Ancestors: s.Up, Verdict: verdictOf(v.r, s),
 		Arrived: duration(s.Arrived), Undeleted: duration(s.Undeleted), LockedUntil: lockedUntil(v.r, s.id),
+	}
+	if s.lacking() {
+		e.Seq = s.PendingSeq
 	}
 	e.Sites, e.Holders = v.holders(s)
 	for i := range s.Lives {
@@ -185,6 +191,8 @@ func (v *viewer) entry(s *stored) Entry {
 	// A Former can't tell its own site's new copy from its old one, so it waits for another site's.
 	offers := func(f machines.Former) bool { return slices.Contains(e.Holders, f.Name()) }
 	switch {
+	case s.elsewhere():
+		e.State = stateElsewhere(e.Expired())
 	case s.Listed || !s.trashed():
 	case s.claim(v.Site).Site != "" && len(e.Sites) > 0 && v.inSomeTrash(s):
 		e.State = StateRefetched
@@ -226,6 +234,12 @@ func (sn *Snapshots) Tree(r kv.Reader, id record.ID) (root chunk.Name, listed bo
 		return s.snapshot.Root, s.Listed
 	}
 	return chunk.Name{}, false
+}
+
+// IsRoot reports whether collection must keep what the site has of a snapshot, for less than Lookup costs.
+func (sn *Snapshots) IsRoot(r kv.Reader, id record.ID) bool {
+	s := load(r, id)
+	return s != nil && !s.elsewhere()
 }
 
 // ByKey returns the snapshot that a backup committed under key. If it did so at
@@ -281,7 +295,7 @@ func (sn *Snapshots) ByPrefix(r kv.Reader, prefix string) iter.Seq[Entry] {
 }
 
 // Roots yields every snapshot that has not been freed: all that collection must
-// keep. One that is not Listed may lack some of its chunks, and even its
+// keep, unless it is Elsewhere. One that is not Listed may lack some of its chunks, and even its
 // manifest. If it is neither Expired nor Lost, they can be fetched.
 func (sn *Snapshots) Roots(r kv.Reader) iter.Seq[Entry] { return sn.ByPrefix(r, "") }
 
@@ -330,6 +344,11 @@ func (sn *Snapshots) DatasetIDs(r kv.Reader, host, dataset string) iter.Seq[reco
 // DatasetName names a dataset.
 type DatasetName struct{ Host, Dataset string }
 
+// Compare orders datasets as Datasets does.
+func (n DatasetName) Compare(other DatasetName) int {
+	return cmp.Or(cmp.Compare(n.Host, other.Host), cmp.Compare(n.Dataset, other.Dataset))
+}
+
 // Datasets yields the datasets that have a snapshot in any state, in order,
 // after one that is zero at first. It reads one row of each.
 func (sn *Snapshots) Datasets(r kv.Reader, after DatasetName) iter.Seq[DatasetName] {
@@ -373,25 +392,35 @@ func (sn *Snapshots) Visible(r kv.Reader, host, dataset string, cursor []byte) i
 	rows := s.prefix(table.DatasetIndex).AllAfter(r, append(table.DatasetIndex.Key(), cursor...))
 	return sn.entries(r, rows, func(k, visible []byte) (record.ID, bool) {
 		id, ok := s.pick(k, nil)
-		return id, ok && visible[0] == 1
+		return id, ok && visible[0] == rowVisible
 	})
 }
 
-// Pending yields the snapshots that are unexpired but not listed here, and
+// Pending yields the snapshots that are unexpired and that the site has yet to fetch, and
 // became so after the one with Seq afterSeq, in that order. Half way through
 // a replay it yields none, since any of them may have been forgotten since.
 func (sn *Snapshots) Pending(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
-	if rebuild.Halfway(r) {
+	return sn.unlisted(r, afterSeq, table.PendingIndex.Key().Number(elsewhereBit))
+}
+
+// Unlisted is Pending, followed by the unexpired snapshots that are elsewhere. Whatever looks for losses goes by it.
+func (sn *Snapshots) Unlisted(r kv.Reader, afterSeq uint64) iter.Seq[Entry] {
+	return sn.unlisted(r, afterSeq, kv.PrefixEnd(table.PendingIndex.Key()))
+}
+
+func (sn *Snapshots) unlisted(r kv.Reader, afterSeq uint64, end []byte) iter.Seq[Entry] {
+	start := table.After(table.PendingIndex.Key().Number(afterSeq))
+	if rebuild.Halfway(r) || bytes.Compare(start, end) > 0 {
 		return func(func(Entry) bool) {}
 	}
-	return sn.entries(r, table.PendingIndex.Key().AllAfter(r, table.PendingIndex.Key().Number(afterSeq)), idInValue)
+	return sn.entries(r, r.Scan(start, end), idInValue)
 }
 
 // Lacked yields the snapshots of one dataset that the site fetches, oldest first, but for those that became
 // pending after the one with that Seq. It does not read the visible ones.
 func (sn *Snapshots) Lacked(r kv.Reader, host, dataset string, throughSeq uint64) iter.Seq[Entry] {
 	hidden := sn.entries(r, selection{host, dataset}.prefix(table.DatasetIndex).All(r), func(k, visible []byte) (record.ID, bool) {
-		return table.LastID(k), visible[0] == 0
+		return table.LastID(k), visible[0] == rowHidden
 	})
 	return func(yield func(Entry) bool) {
 		for e := range hidden {

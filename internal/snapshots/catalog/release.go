@@ -270,7 +270,9 @@ func (u *update) applyRelease(r *record.Record) {
 		u.changeLife(born, func(s *stored, l *life) {
 			if l.expired() {
 				l.Releases = append(l.Releases, release{Site: r.Site, At: r.At})
-				u.endIfReleased(s, l)
+				if u.keeps(s.snapshot.Host) || !u.stranded(u.viewer(u.tx), s) { // Its own release may rest on a listing that has proved wrong.
+					u.endIfReleased(s, l)
+				}
 			}
 		})
 	}
@@ -332,19 +334,15 @@ func (u *update) reap() {
 	if len(rows) == most {
 		u.Reap = table.After(rows[len(rows)-1].Key)
 	}
-	// A snapshot's releases may date from before a rollback that took its successors. It is then Stranded.
-	stranded := func(view *viewer, s *stored) bool {
-		return !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.plainlyReplaced(s) && !view.replaced(s)
-	}
 	oneByOne := kv.Format(u.tx) < 5 // as release 0.4 judges them
 	view := u.viewer(u.tx)
-	batch := u.ancestorsFirst(u.tx, most, livesIn(u.tx, each(rows)), func(s *stored, l *life) bool { return oneByOne || u.released(l) && !stranded(view, s) })
+	batch := u.ancestorsFirst(u.tx, most, livesIn(u.tx, each(rows)), func(s *stored, l *life) bool { return oneByOne || u.released(l) && !u.stranded(view, s) })
 	if !oneByOne && len(batch) == most { // Ancestors may have taken the place of some rows.
 		u.Reap = from
 	}
 	for _, released := range batch {
 		s, born := u.edit(load(u.tx, released.id)), released.born
-		if oneByOne && stranded(u.viewer(u.tx), s) {
+		if oneByOne && u.stranded(u.viewer(u.tx), s) {
 			continue
 		}
 		lives := len(s.Lives)
@@ -353,6 +351,11 @@ func (u *update) reap() {
 			u.save(s)
 		}
 	}
+}
+
+// stranded reports whether a snapshot's releases date from before a rollback that took its successors. It is then Stranded.
+func (u *update) stranded(view *viewer, s *stored) bool {
+	return !u.old.FreeUnreplaced && s.Listed && s.expired() && !view.plainlyReplaced(s) && !view.replaced(s)
 }
 
 // Trashed is an expired snapshot that has not been freed.

@@ -83,7 +83,7 @@ func (v *viewer) replacementBelow(from, s *stored, accepting search) answer {
 }
 
 func (v *viewer) nearest(from *stored, n need, accepting search) answer {
-	if accepting == forVisible && !from.Covered {
+	if accepting == forVisible && !from.Covered && v.keeps(from.snapshot.Host) {
 		return answer{}
 	}
 	return v.recall(question{accepting, from.id, n}, func() (best answer) {
@@ -118,7 +118,7 @@ func (v *viewer) accepts(accepting search, s *stored) bool {
 	if accepting == forOffered {
 		return !s.expired() && v.offers(s)
 	}
-	return s.visible()
+	return v.stands(s)
 }
 
 // coveredFor reports whether a visible descendant of from is a replacement for s.

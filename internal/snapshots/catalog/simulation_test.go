@@ -27,9 +27,9 @@ const steps = 3000
 
 // simulate runs one seed: faults and work at random, and then a heal, after
 // which the sites must agree. It returns the first violation.
-func simulate(seed uint64, without catalog.Rule) (*world, error) {
+func simulate(seed uint64, without catalog.Rule, more ...action) (*world, error) {
 	w := newWorld(seed, without, "a", "b", "c")
-	actions := slices.Clone(everyday)
+	actions := slices.Concat(everyday, more)
 	for _, fault := range faults {
 		fault.weight *= []int{0, 0, 1, 5}[w.IntN(4)]
 		actions = append(actions, fault)
@@ -43,6 +43,7 @@ func simulate(seed uint64, without catalog.Rule) (*world, error) {
 		w.heal()
 		w.judgeAgreement()
 		w.judgeKept(owed)
+		w.judgePlaced()
 		w.judgeReclaim()
 	})
 }
@@ -102,6 +103,7 @@ func (w *world) heal() {
 			}
 		}
 		w.fetch(s, 1)
+		w.handOverAll(s)
 		w.release(s, time.Second)
 		for s.Log.Untidy(s.disk) || s.Snapshots.Fetched(s.disk) || len(s.Retrials.NewSuccessors(s.disk, s.trash)) > 0 {
 			w.tidy(s)

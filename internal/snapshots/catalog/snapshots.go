@@ -20,5 +20,5 @@ type Counts = table.Counts
 // Counts returns the catalog's totals, without a scan.
 func (sn *Snapshots) Counts(r kv.Reader) Counts { return table.LoadState(r).Counts }
 
-// Freed returns a number that grows whenever this process applies the freeing of a snapshot.
+// Freed returns a number that grows whenever this process applies the freeing or the drop of a snapshot.
 func (sn *Snapshots) Freed() uint64 { return sn.freed.Load() }

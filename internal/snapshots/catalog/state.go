@@ -21,6 +21,10 @@ const (
 	StateRefetched
 	// StateSalvaged is expired and can be undeleted. The site fetches it since a Former offers it, or only retired sites have it.
 	StateSalvaged
+	// StateElsewhere is unexpired, and neither whole here nor fetched, since the site does not keep its host.
+	StateElsewhere
+	// StateExpiredElsewhere is the same in the trash.
+	StateExpiredElsewhere
 )
 
 // StateOf returns the state of a known snapshot that is fetched only if it is unexpired.
@@ -37,10 +41,30 @@ func StateOf(listed, expired bool) State {
 }
 
 // WithListed returns the state that the snapshot would have if it were, or were not, whole here.
-func (s State) WithListed(listed bool) State { return StateOf(listed, s.Expired()) }
+func (s State) WithListed(listed bool) State {
+	if s.Elsewhere() && !listed {
+		return s
+	}
+	return StateOf(listed, s.Expired())
+}
 
 // WithExpired returns the state that the snapshot would have if it had, or had not, expired.
-func (s State) WithExpired(expired bool) State { return StateOf(s.Listed(), expired) }
+func (s State) WithExpired(expired bool) State {
+	if s.Elsewhere() {
+		return stateElsewhere(expired)
+	}
+	return StateOf(s.Listed(), expired)
+}
+
+func stateElsewhere(expired bool) State {
+	if expired {
+		return StateExpiredElsewhere
+	}
+	return StateElsewhere
+}
+
+// Elsewhere reports whether the site neither has nor keeps the snapshot, expired or not. Collection keeps nothing for it.
+func (s State) Elsewhere() bool { return s == StateElsewhere || s == StateExpiredElsewhere }
 
 // Visible reports whether the site offers the snapshot for restores.
 func (s State) Visible() bool { return s == StateVisible }
@@ -53,7 +77,7 @@ func (s State) Listed() bool {
 	switch s {
 	case StateVisible, StateTrashed:
 		return true
-	case StateUnknown, StatePending, StateAbsent, StateRefetched, StateSalvaged:
+	case StateUnknown, StatePending, StateAbsent, StateRefetched, StateSalvaged, StateElsewhere, StateExpiredElsewhere:
 	}
 	return false
 }
@@ -61,9 +85,9 @@ func (s State) Listed() bool {
 // Expired reports whether the snapshot is in the trash, or is a seal that this site has no more use for.
 func (s State) Expired() bool {
 	switch s {
-	case StateTrashed, StateAbsent, StateRefetched, StateSalvaged:
+	case StateTrashed, StateAbsent, StateRefetched, StateSalvaged, StateExpiredElsewhere:
 		return true
-	case StateUnknown, StatePending, StateVisible:
+	case StateUnknown, StatePending, StateVisible, StateElsewhere:
 	}
 	return false
 }
@@ -73,7 +97,7 @@ func (s State) Fetched() bool {
 	switch s {
 	case StatePending, StateRefetched, StateSalvaged:
 		return true
-	case StateUnknown, StateVisible, StateTrashed, StateAbsent:
+	case StateUnknown, StateVisible, StateTrashed, StateAbsent, StateElsewhere, StateExpiredElsewhere:
 	}
 	return false
 }

@@ -25,6 +25,7 @@ type stored struct {
 	// Listed means that the gate has found every chunk durable here.
 	Listed bool
 	// PendingSeq is not zero exactly while the snapshot is unexpired, and neither Listed nor a seal that is skipped.
+	// That leaves out its elsewhereBit, which is set in the trash too.
 	PendingSeq uint64
 	// Arrived is State.Elapsed when this site heard of the snapshot, and
 	// Undeleted when it last heard of an undelete, or zero.
@@ -194,14 +195,7 @@ func (u *update) save(s *stored) {
 
 // write stores an edited snapshot, with its indexes and its share of the totals.
 func (u *update) write(s *stored) {
-	switch {
-	case s.Listed || s.expired() || s.skipped():
-		s.PendingSeq = 0
-	case s.PendingSeq == 0:
-		u.PendingSeq++
-		s.PendingSeq = u.PendingSeq
-	}
-
+	u.sort(s)
 	indexed, counted := s.indexes(u.Site), s.counts()
 	for _, old := range s.indexed {
 		if !slices.ContainsFunc(indexed, func(r table.Row) bool { return bytes.Equal(r.Key, old.Key) }) {
@@ -216,6 +210,7 @@ func (u *update) write(s *stored) {
 	totals := &u.State.Counts
 	totals.Visible += counted.Visible - s.counted.Visible
 	totals.Pending += counted.Pending - s.counted.Pending
+	totals.Elsewhere += counted.Elsewhere - s.counted.Elsewhere
 	totals.Trashed += counted.Trashed - s.counted.Trashed
 	totals.PendingBytes += counted.PendingBytes - s.counted.PendingBytes
 	if len(s.Lives) == 0 && s.counted != counted {
@@ -261,18 +256,20 @@ func (s *stored) indexes(site string) []table.Row {
 	if len(s.Lives) == 0 {
 		return nil
 	}
-	id, visible := s.id[:], []byte{0}
+	id, state := s.id[:], rowHidden
 	if s.visible() {
-		visible[0] = 1
+		state = rowVisible
+	} else if s.elsewhere() {
+		state = rowElsewhere
 	}
 	rows := []table.Row{
-		{Key: place(table.DatasetIndex, &s.snapshot, s.id), Value: visible},
+		{Key: place(table.DatasetIndex, &s.snapshot, s.id), Value: []byte{state}},
 		{Key: append(table.KeyIndex.Key(), s.snapshot.Key[:]...).ID(s.id)},
 	}
 	if s.head() {
 		rows = append(rows, table.Row{Key: place(table.HeadIndex, &s.snapshot, s.id)})
 	}
-	if s.PendingSeq != 0 {
+	if s.lacking() {
 		rows = append(rows, table.Row{Key: table.PendingIndex.Key().Number(s.PendingSeq), Value: id})
 	}
 	for _, l := range s.Lives {
@@ -302,6 +299,8 @@ func (s *stored) counts() Counts {
 		return Counts{Trashed: 1}
 	case s.Listed:
 		return Counts{Visible: 1}
+	case s.elsewhere():
+		return Counts{Elsewhere: 1}
 	default:
 		return Counts{Pending: 1, PendingBytes: int64(s.snapshot.Bytes)}
 	}

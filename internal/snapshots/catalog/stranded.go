@@ -14,7 +14,7 @@ import (
 // For example, Monday's backup expires because of Tuesday's, and then the only site with Tuesday's is destroyed.
 
 // Stranded returns a batch of the stranded snapshots that this site can bring back: it has them whole, or can still
-// undelete them while another member does. If any snapshot is lost, it looks at every pending one.
+// undelete them while another member does. If any snapshot is lost, it looks at every one that is Unlisted.
 func (rt *Retrials) Stranded(r kv.Reader) (ids []record.ID) {
 	u, fit := rt.rescuer(r)
 	if !fit || !rt.tallies.mayHave(r, false, func(t Tally) bool { return len(t.Sites) == 0 }) {
@@ -82,7 +82,8 @@ func jobOf(s *stored) jobOfDataset {
 
 // lastAbandoned finds a stranded snapshot whose expiry record a checkpoint has dropped, so that its successor is unknown.
 // It returns the job's newest snapshot that this site has whole, if every later snapshot is expired or missing, and a policy
-// may have expired it in favour of a missing one. A policy can have done so if the missing snapshot had reached every site that had this one.
+// may have expired it in favour of a missing one. A policy can have done so if the missing snapshot had reached every site that had this one,
+// or if there have been placement rules, under which it need not.
 func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *stored {
 	var lost []*stored
 	dataset := selection{job.Host, job.Dataset}
@@ -92,7 +93,7 @@ func (v *viewer) lastAbandoned(job jobOfDataset, missing func(*Entry) bool) *sto
 		}
 		s := load(v.r, e.ID)
 		mayHaveDisplaced := func(later *stored) bool {
-			return !slices.ContainsFunc(s.Claims, func(c claim) bool { return !v.retired[c.Site] && later.claim(c.Site).Site == "" })
+			return !slices.ContainsFunc(s.Claims, func(c claim) bool { return !v.retired[c.Site] && later.claim(c.Site).Site == "" }) || PlacementEpoch(v.r) > 0
 		}
 		switch {
 		case missing(&e):

@@ -46,9 +46,9 @@ type total struct {
 
 func firstOf(d record.Dot) record.Dot { return record.Dot{Log: d.Log, Seq: 1} }
 
-// shapeKey returns the row of table.Tallies that counts a snapshot, or nil if it is neither pending nor in the trash.
+// shapeKey returns the row of table.Tallies that counts a snapshot, or nil if it is neither Unlisted nor in the trash.
 func shapeKey(r kv.Reader, s *stored) table.Key {
-	if len(s.Lives) == 0 || s.PendingSeq == 0 && !s.trashed() {
+	if len(s.Lives) == 0 || !s.lacking() && !s.trashed() {
 		return nil
 	}
 	sh := shape{Trashed: s.trashed(), Listed: s.Listed}
@@ -68,12 +68,19 @@ func shapeKey(r kv.Reader, s *stored) table.Key {
 			sh.Lives = append(sh.Lives, life{Releases: releases, Abandoned: l.Abandoned})
 		}
 	}
+	if s.elsewhere() {
+		return append(elsewhereShapes(), kv.Encode(&sh)...)
+	}
 	return append(table.Tallies.Key(), kv.Encode(&sh)...)
 }
 
+// elsewhereShapes begins the keys of the shapes that are elsewhere. No encoded shape begins with its last byte.
+func elsewhereShapes() table.Key { return append(table.Tallies.Key(), 0xff) }
+
 // example returns a snapshot of this shape.
-func (sh shape) example() *stored {
+func (sh shape) example(elsewhere bool) *stored {
 	s := &stored{Listed: sh.Listed, Claims: sh.Claims, Lives: slices.Clone(sh.Lives)}
+	s.setElsewhere(elsewhere)
 	for i := range s.Lives {
 		s.Lives[i].Successors = []record.ID{{}}
 	}
@@ -142,7 +149,7 @@ func (ts *Tallies) Extend(tx kv.Tx) {
 type Tally struct {
 	Snapshots int64
 	Bytes     uint64
-	// State is StatePending, or one of the trash.
+	// State is StatePending, StateElsewhere, or one of the trash.
 	State
 	Undeletable bool
 	// Sites, Holders and Damaged are empty if they are Listed.
@@ -174,13 +181,13 @@ func (tr *Trash) Tallies(r kv.Reader) iter.Seq[Tally] {
 	}
 }
 
-// Pending counts what Pending yields.
-func (ts *Tallies) Pending(r kv.Reader) iter.Seq[Tally] {
+// Unlisted counts what Unlisted yields.
+func (ts *Tallies) Unlisted(r kv.Reader) iter.Seq[Tally] {
 	if tallies, exact := ts.tallies(r, false); exact && !rebuild.Halfway(r) {
 		return slices.Values(tallies)
 	}
 	return func(yield func(Tally) bool) {
-		for e := range ts.snapshots.Pending(r, 0) {
+		for e := range ts.snapshots.Unlisted(r, 0) {
 			if !yield(tallyOf(&e, nil, total{Snapshots: 1, Bytes: e.Snapshot.Bytes})) {
 				return
 			}
@@ -188,13 +195,13 @@ func (ts *Tallies) Pending(r kv.Reader) iter.Seq[Tally] {
 	}
 }
 
-// mayHave reports false if the tallies show that none of the trashed snapshots, or none of the pending ones, matches.
+// mayHave reports false if the tallies show that none of the trashed snapshots, or none of the unlisted ones, matches.
 func (ts *Tallies) mayHave(r kv.Reader, trashed bool, match func(Tally) bool) bool {
 	tallies, exact := ts.tallies(r, trashed)
 	return !exact || slices.ContainsFunc(tallies, match)
 }
 
-// tallies counts the trashed snapshots, or the pending ones, unless their shapes don't tell enough.
+// tallies counts the trashed snapshots, or the unlisted ones, unless their shapes don't tell enough.
 func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bool) {
 	if !ts.Tallied(r) {
 		return nil, false
@@ -216,7 +223,11 @@ func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bo
 		tallies = append(tallies, tallyOf(&e, waiting, sum))
 	}
 	for _, row := range rows {
-		sh, sum := kv.Decode[shape](row.Key[len(table.Tallies.Key()):]), kv.Decode[total](row.Value)
+		encoded, elsewhere := bytes.CutPrefix(row.Key, elsewhereShapes())
+		if !elsewhere {
+			encoded = row.Key[len(table.Tallies.Key()):]
+		}
+		sh, sum := kv.Decode[shape](encoded), kv.Decode[total](row.Value)
 		if sh.Trashed != trashed {
 			continue
 		}
@@ -228,7 +239,7 @@ func (ts *Tallies) tallies(r kv.Reader, trashed bool) (tallies []Tally, exact bo
 			sum.add(-1, s)
 		}
 		if sum.Snapshots > 0 {
-			add(sh.example(), sh.Damaged, sum)
+			add(sh.example(elsewhere), sh.Damaged, sum)
 		}
 	}
 	return tallies, true

@@ -29,7 +29,7 @@ func (w *world) judgeTallies(step int) {
 		w.reached["tallies half made"]++
 	case !s.ExactTallies(s.disk):
 		w.reached["tallies that a rollback divides"]++
-	case slices.ContainsFunc(slices.Collect(s.Tallies.Pending(s.disk)), func(t catalog.Tally) bool { return len(t.Damaged) > 0 }):
+	case slices.ContainsFunc(slices.Collect(s.Tallies.Unlisted(s.disk)), func(t catalog.Tally) bool { return len(t.Damaged) > 0 }):
 		w.reached["tallies of damage"]++
 	case s.Snapshots.Counts(s.disk).Trashed > 0:
 		w.reached["tallies of trash"]++
@@ -54,7 +54,7 @@ func TestTalliesTellApartWhatOldMachinesOffer(t *testing.T) {
 		a.Log.Succeed(old.Disk, next, 2)
 	}
 	b.Hear(b.Disk, old)
-	tallies := slices.Collect(b.Tallies.Pending(b.Disk))
+	tallies := slices.Collect(b.Tallies.Unlisted(b.Disk))
 	if !b.ExactTallies(b.Disk) || len(tallies) != 2 || len(tallies[0].Holders) == len(tallies[1].Holders) {
 		t.Errorf("of two snapshots the old machines offer one, and the tallies are %+v", tallies)
 	}

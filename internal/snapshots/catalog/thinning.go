@@ -2,6 +2,10 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -11,8 +15,16 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/settings"
 )
 
-// thinnerTopic holds the log of the site that last called Thin.
+// thinnerTopic holds the log of the site that last called Thin, under the names of the hosts' placement rules.
 const thinnerTopic = "catalog/1/thinner"
+
+// thinnerKey is empty for the hosts without a rule. Hosts with the same rules have the same first keeper, so that keepers don't take a mark in turn.
+func thinnerKey(rules []string) string {
+	if len(rules) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256(kv.Encode(rules)))
+}
 
 // Thinning is a policy's decision that holds only while the other snapshots of its datasets stay.
 type Thinning struct {
@@ -32,15 +44,22 @@ type Thinning struct {
 //
 // It returns the Knew that it has recorded, which the later parts of the same decision must have.
 func (lv *Lives) Thin(tx kv.Tx, t Thinning) (record.Vector, error) {
+	now, marks := table.LoadState(tx), map[string]bool{}
+	placed := readShares(tx, now.Placement.Ruled)
 	for _, id := range t.Kept {
-		if s := load(tx, id); s == nil || s.expired() {
+		s := load(tx, id)
+		if s == nil || s.expired() {
 			return nil, rpc.Errorf(rpc.Overtaken, "snapshot %s has expired since the policies were applied", id.Short())
 		}
+		marks[thinnerKey(placed.of(s.snapshot.Host).Rules)] = true
 	}
-	log := kv.Encode(table.LoadState(tx).Log)
-	if last, _ := settings.Get(tx, thinnerTopic, ""); len(t.Kept) > 0 && !bytes.Equal(last.Value, log) {
+	log := kv.Encode(now.Log)
+	for _, mark := range slices.Sorted(maps.Keys(marks)) {
+		if last, _ := settings.Get(tx, thinnerTopic, mark); bytes.Equal(last.Value, log) {
+			continue
+		}
 		current := !missesChange(tx, t.Knew)
-		if err := settings.SetKnowing(lv.log, tx, thinnerTopic, "", log, ledger.Vector(tx)); err != nil {
+		if err := settings.SetKnowing(lv.log, tx, thinnerTopic, mark, log, ledger.Vector(tx)); err != nil {
 			return nil, err
 		}
 		if current { // This change is no reason to judge these expiries again.

@@ -33,6 +33,8 @@ type update struct {
 	agreed *members.Agreement
 	// policies caches those. Whatever changes a setting clears it.
 	policies *policies
+	// shares caches what the placement rules say. notePlacement clears it.
+	shares *shares
 }
 
 func (lg *Log) begin(tx kv.Tx) *update {

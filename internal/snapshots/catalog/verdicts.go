@@ -25,10 +25,13 @@ func (ls *Listings) Judge(tx kv.Tx, judgements ...record.Judgement) {
 }
 
 // Unjudged yields the visible snapshots whose verdict is pending, by host and dataset and then oldest first.
+// It leaves a reopened verdict to the keepers, which have all that it must be compared with.
 func (sn *Snapshots) Unjudged(r kv.Reader) iter.Seq2[DatasetName, record.ID] {
 	return func(yield func(DatasetName, record.ID) bool) {
+		view := sn.viewer(r)
 		for k := range table.UnjudgedIndex.Key().All(r) {
-			if !yield(datasetOf(k), table.LastID(k)) {
+			name, id := datasetOf(k), table.LastID(k)
+			if (view.keeps(name.Host) || verdictOf(r, load(r, id)).Round == 0) && !yield(name, id) {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -35,6 +36,7 @@ type world struct {
 	linger int
 
 	oracle
+	placing
 	// reached counts the rare things that have happened.
 	reached map[string]int
 	trace   []string
@@ -54,6 +56,10 @@ type site struct {
 	owed map[*site]map[record.ID]record.Dot
 	// backup is the one backup in progress, which pins its base.
 	backup *backup
+	// handovers are under way. They outlast restarts, as a command on its way to the log may.
+	handovers []*handover
+	// fetchingSince is the PlacementEpoch at which a rebuild began to fetch.
+	fetchingSince *uint64
 }
 
 // message is an exchange on its way there, or with a reply, on its way back.
@@ -87,7 +93,7 @@ func memberOf(name string) record.Site {
 func newWorld(seed uint64, without catalog.Rule, founders ...string) *world {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), without: without, now: time.Unix(1e9, 0),
-		cut: map[[2]*site]bool{}, oracle: newOracle(), reached: map[string]int{},
+		cut: map[[2]*site]bool{}, oracle: newOracle(), placing: newPlacing(), reached: map[string]int{},
 	}
 	w.linger = 1 << w.IntN(7)
 	for _, name := range founders {
@@ -118,7 +124,7 @@ func (w *world) coldStart(s *site) {
 	s.backup = nil
 	w.newLeader(s)
 	if s.Mesh.Unintroduced(s.disk) != nil {
-		s.owed = map[*site]map[record.ID]record.Dot{}
+		s.owed, s.fetchingSince = map[*site]map[record.ID]record.Dot{}, nil
 		for _, other := range w.sites {
 			s.owed[other] = map[record.ID]record.Dot{}
 			for e := range other.Snapshots.Visible(other.disk, "", "", nil) {
@@ -161,6 +167,7 @@ func (w *world) newLeader(s *site) {
 // rollBack restarts a site on one of its earlier disks.
 func (w *world) rollBack(s *site, to int) {
 	w.note(s, "roll back", to)
+	w.losesAll(s)
 	knew := s.Mesh.Sites(s.disk)
 	s.owed = nil
 	for _, other := range w.sites {
@@ -195,6 +202,7 @@ func (w *world) apply(s *site, change func(kv.Tx)) {
 	change(tx)
 	for _, id := range tx.freed {
 		w.note(s, "free", id.Short())
+		w.lostCopies[id]++
 		w.judgeFree(s, id)
 	}
 	if s.owed == nil {
@@ -202,6 +210,7 @@ func (w *world) apply(s *site, change func(kv.Tx)) {
 	}
 	stage := rebuild.StatusOf(s.Mesh, s.disk).Stage
 	if stage == rebuild.Fetching { // It answers for those that are members now.
+		s.fetchingSince = cmp.Or(s.fetchingSince, new(catalog.PlacementEpoch(s.disk)))
 		maps.DeleteFunc(s.owed, func(other *site, _ map[record.ID]record.Dot) bool { return !s.counts(other.Site) })
 	}
 	if stage == rebuild.Whole {

@@ -74,7 +74,7 @@ func (u *sweeper) uncovered() (todo []catalog.Entry, claim heard, err error) {
 		}
 		if claim.Through > max(u.covered.through, u.marked) { // Some may have expired before they were seen pending.
 			for e := range u.Catalog.Trash.Elsewhere(r) {
-				if _, walked := u.covered.walked[e.ID]; !walked {
+				if _, walked := u.covered.walked[e.ID]; !walked && !e.Elsewhere() {
 					todo = append(todo, e)
 				}
 			}

@@ -44,7 +44,7 @@ func dropCommand(c *catalog.Catalog) consensus.Command[coveredDrop, uint64] {
 	return consensus.Command[coveredDrop, uint64]{Kind: "collect.drop", Irreversible: true, Apply: func(tx kv.Tx, at consensus.Position, req *coveredDrop) (*uint64, error) {
 		returned := func(id record.ID) bool {
 			e, _ := c.Snapshots.Lookup(tx, id)
-			return e.Seq != 0 && !e.Lost()
+			return e.Pending() && !e.Lost()
 		}
 		if overtaken := c.Snapshots.LastPending(tx) != req.Heard.Through || slices.ContainsFunc(req.Heard.Lost, returned); overtaken {
 			return nil, errOvertaken

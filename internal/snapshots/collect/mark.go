@@ -29,7 +29,7 @@ type marker struct {
 	*coordinator
 	*stopwatch
 	progress
-	// stale says that the marks were taken over, and some are of snapshots that have since been freed.
+	// stale says that the marks were taken over, and some are of snapshots that have since been freed or dropped.
 	stale bool
 	// shielded are the snapshots whose chunks can't be told, with their hosts. lostParts are such parts of uploads, by the names of their lists.
 	shielded, lostParts map[record.ID]packtable.Host
@@ -71,7 +71,7 @@ func (c *Collector) resumeMarks(ctx context.Context, w *stopwatch, exact bool) (
 		freed := 0
 		c.Group.Look(func(r kv.Reader) {
 			for id := range m.Snapshots {
-				if root, _ := c.Catalog.Snapshots.Tree(r, id); root.IsZero() {
+				if !c.Catalog.Snapshots.IsRoot(r, id) {
 					freed++
 				}
 			}
@@ -139,7 +139,10 @@ func (m *marker) cohorts(r kv.Reader) []*cohort {
 		waiting[t.ID] = bySites[key]
 	}
 	var newer []treewalk.Root // than any root of their dataset that is marked, listed and unexpired
-	for _, root := range treewalk.RootsOf(m.Catalog.Snapshots.Dataset(r, "", "")) {
+	for e, root := range treewalk.RootsOf(m.Catalog.Snapshots.Dataset(r, "", "")) {
+		if e.Elsewhere() { // To mark it, the site would fetch its manifest.
+			continue
+		}
 		c := cmp.Or(waiting[root.ID], unexpired)
 		if !m.Snapshots[root.ID] {
 			c.roots = append(c.roots, root)
@@ -194,7 +197,7 @@ func (m *marker) markLacking(ctx context.Context, c *cohort, partial []treewalk.
 	m.Group.View(func(r kv.Reader, _ consensus.Position) {
 		partial = slices.DeleteFunc(partial, func(root treewalk.Root) bool {
 			e, known := m.Catalog.Snapshots.Lookup(r, root.ID)
-			if !known || e.Expired() {
+			if !known || e.Expired() || e.Elsewhere() {
 				trash = append(trash, root)
 				return true
 			}
@@ -289,8 +292,8 @@ func (m *marker) tellAll(ctx context.Context, p progress) error {
 // snapshot's manifest. If it does go on, the chunks that only the missing part names are freed.
 func needsManifest(r kv.Reader, e catalog.Entry) bool {
 	switch e.State {
-	case catalog.StateTrashed, catalog.StateAbsent, catalog.StateRefetched, catalog.StateSalvaged:
-		return false // If it is ever undeleted, it is fetched from a site that lists it.
+	case catalog.StateTrashed, catalog.StateAbsent, catalog.StateRefetched, catalog.StateSalvaged, catalog.StateElsewhere, catalog.StateExpiredElsewhere:
+		return false // If it is ever wanted, it is fetched from a site that lists it.
 	case catalog.StateUnknown, catalog.StatePending, catalog.StateVisible:
 	}
 	if e.Lost() && !verify.WasDamaged(r, e.ID) && !mayBeSeeded(r, e) {
@@ -305,7 +308,9 @@ func (o *obstacles) unheardKeepers(e catalog.Entry) []string {
 }
 
 // awaitsRemains reports whether this site can't tell yet if it has the last copy of a chunk that would mend a snapshot elsewhere.
-func (o *obstacles) awaitsRemains(e catalog.Entry) bool { return len(o.unheardKeepers(e)) > 0 }
+func (o *obstacles) awaitsRemains(e catalog.Entry) bool {
+	return len(o.unheardKeepers(e)) > 0 && !e.Elsewhere()
+}
 
 func (o *obstacles) block(e catalog.Entry) {
 	o.keepers = union(o.keepers, o.unheardKeepers(e))

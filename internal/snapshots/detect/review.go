@@ -97,6 +97,9 @@ func (d *Detector) reopen(ctx context.Context, name catalog.DatasetName) (round 
 
 // Review reopens the verdicts of a dataset that this site can now improve on.
 func Review(cat *catalog.Catalog, r kv.Reader, name catalog.DatasetName) (reopened []record.Judgement) {
+	if !cat.Snapshots.Keeps(r, name.Host) { // It will never have all that they were compared with.
+		return nil
+	}
 	jobs, absent := map[record.Job][]*catalog.Entry{}, map[record.ID]bool{}
 	for e := range cat.Snapshots.Dataset(r, name.Host, name.Dataset) {
 		jobs[e.Snapshot.Job()], absent[e.ID] = append(jobs[e.Snapshot.Job()], &e), e.Pending() && !e.Lost()

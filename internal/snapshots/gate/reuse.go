@@ -192,16 +192,19 @@ func (c *rotCheck) findBetterCopy(ctx context.Context) bool {
 
 // copiedElsewhere returns the base, or else the job's newest snapshot, that both this site and one that counts list.
 // With orSilent, silentCopies other sites will do instead. None frees a snapshot while this site shows it.
+// Only keepers count, since any other site drops its copy on the word of this one.
 func (g *Gate) copiedElsewhere(ctx context.Context, u Reuse, orSilent bool) (found catalog.Entry) {
 	counted := g.counted(ctx) // This comes first, so that the catalog is no older.
-	copied := func(e *catalog.Entry) bool {
-		others := len(e.Sites)
-		if slices.Contains(e.Sites, g.rules.Catalog.Site) {
-			others--
-		}
-		return e.Visible() && (counted.Any(e.Sites) || orSilent && others >= silentCopies)
-	}
 	g.group.Look(func(r kv.Reader) {
+		c, ruled := g.rules.Catalog, catalog.Ruled(r)
+		var keepers []string
+		if ruled {
+			keepers = c.Mesh.Keepers(r, u.Snapshot.Host)
+		}
+		copied := func(e *catalog.Entry) bool {
+			others := slices.DeleteFunc(slices.Clone(e.Sites), func(site string) bool { return site == c.Site || ruled && !slices.Contains(keepers, site) })
+			return e.Visible() && (counted.Any(others) || orSilent && len(others) >= silentCopies)
+		}
 		if base, _ := g.rules.Catalog.Snapshots.Lookup(r, u.Base); copied(&base) {
 			found = base
 			return

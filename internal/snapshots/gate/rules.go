@@ -75,8 +75,9 @@ func (u Rules) begin() consensus.Command[Opening, Opened] {
 		}
 		var opened Opened
 		var newest uint64
-		for _, head := range u.Catalog.Snapshots.Heads(tx, o.Host, o.Dataset) {
-			opened.Parents = append(opened.Parents, head.ID)
+		heads := u.Catalog.Snapshots.Heads(tx, o.Host, o.Dataset)
+		opened.Parents = u.Catalog.Snapshots.Parents(tx, o.Host, o.Dataset, heads)
+		for _, head := range heads {
 			if head.Snapshot.Order > newest {
 				opened.Base, newest = head.ID, head.Snapshot.Order
 			}

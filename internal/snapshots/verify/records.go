@@ -66,10 +66,10 @@ func hide(kind string, unlist func(kv.Tx, ...record.ID)) consensus.Command[[]los
 // healed reports whether the record of a snapshot's damage is out of date.
 func healed(cat *catalog.Catalog, r kv.Reader, id record.ID) bool {
 	e, known := cat.Snapshots.Lookup(r, id)
-	return !known || e.Listed()
+	return !known || e.Listed() || e.Elsewhere()
 }
 
-// AllHealed reports whether each snapshot that was hidden for damage is listed again, or has been freed.
+// AllHealed reports whether each snapshot that was hidden for damage is listed again, or has been freed or dropped.
 func AllHealed(cat *catalog.Catalog, r kv.Reader) bool {
 	return !slices.ContainsFunc(losses(r), func(l loss) bool { return !healed(cat, r, l.ID) })
 }
@@ -109,7 +109,7 @@ func (v *Verifier) describeLosses(r kv.Reader, found map[record.ID]casualties, c
 	}
 	for _, l := range all {
 		e, known := v.Catalog.Snapshots.Lookup(r, l.ID)
-		if !known || !counts(&e) {
+		if !known || e.Elsewhere() || !counts(&e) {
 			continue
 		}
 		damage.DamagedSnapshots++

@@ -46,7 +46,7 @@ func allReplaceable(cat *catalog.Catalog, r kv.Reader, counted catalog.Counted) 
 // wanted returns the snapshots that are hidden for damage, and are kept or can be undeleted.
 func wanted(cat *catalog.Catalog, r kv.Reader) (entries []catalog.Entry) {
 	for _, l := range losses(r) {
-		if e, known := cat.Snapshots.Lookup(r, l.ID); known && !e.Listed() && (!e.Expired() || e.Undeletable) {
+		if e, known := cat.Snapshots.Lookup(r, l.ID); known && !e.Listed() && !e.Elsewhere() && (!e.Expired() || e.Undeletable) {
 			entries = append(entries, e)
 		}
 	}

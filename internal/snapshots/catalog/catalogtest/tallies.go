@@ -9,7 +9,7 @@ import (
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 )
 
-// CheckTallies compares a site's tallies with a scan of its pending and trashed snapshots.
+// CheckTallies compares a site's tallies with a scan of its unlisted and trashed snapshots.
 func CheckTallies(c *catalog.Catalog, r kv.Reader) error {
 	type totals map[string][2]uint64
 	kept, scanned := totals{}, totals{}
@@ -19,11 +19,11 @@ func CheckTallies(c *catalog.Catalog, r kv.Reader) error {
 		kind := fmt.Sprint(t)
 		to[kind] = [2]uint64{to[kind][0] + snapshots, to[kind][1] + bytes}
 	}
-	for _, t := range slices.AppendSeq(slices.Collect(c.Tallies.Pending(r)), c.Trash.Tallies(r)) {
+	for _, t := range slices.AppendSeq(slices.Collect(c.Tallies.Unlisted(r)), c.Trash.Tallies(r)) {
 		add(kept, t)
 	}
 	all := slices.Collect(c.Trash.All(r, 0, nil))
-	for e := range c.Snapshots.Pending(r, 0) {
+	for e := range c.Snapshots.Unlisted(r, 0) {
 		all = append(all, catalog.Trashed{Entry: e})
 	}
 	for _, e := range all {

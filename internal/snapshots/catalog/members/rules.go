@@ -74,8 +74,9 @@ func (rule Rule) Assignment() settings.Assignment {
 }
 
 // Removal returns the change that removes a rule. The caller fills in its Try.
+// A rule says which site applies the policies, so the expiries that a change has not heard of are judged again.
 func Removal(name string) settings.Assignment {
-	return settings.Assignment{Topic: PlacementTopic, Name: name, Label: "placement rule " + name}
+	return settings.Assignment{Topic: PlacementTopic, Name: name, Label: "placement rule " + name, Retains: true}
 }
 
 // Rules returns the rules in force, by name. A name that was set at sites that were apart comes once for each value.

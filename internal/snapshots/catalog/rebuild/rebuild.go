@@ -79,6 +79,17 @@ func LacksSettings(r kv.Reader) bool {
 	return IsReplaying(r) && (b == nil || len(b.Summarized)+len(b.SummarizedVector) == 0)
 }
 
+// HasSettingsOf reports whether the site has all the settings that another had when this one last started, by its records or its summary.
+func HasSettingsOf(mesh members.Mesh, r kv.Reader, site string) bool {
+	if b := table.LoadRebuild(r); b != nil {
+		if _, summarized := b.Goals[site]; summarized && b.AllSummarized().Covers(b.GoalOf(site).Vector()) {
+			return true
+		}
+	}
+	s := table.LoadState(r)
+	return s.Synced || len(mesh.Agreement(r).LackingAmong([]string{site}, record.Dot{Log: s.Log, Seq: 1})) == 0
+}
+
 func anyGoal(r kv.Reader, test func(table.Goal, table.Packed) bool) bool {
 	b := table.LoadRebuild(r)
 	if !b.Replaying() {

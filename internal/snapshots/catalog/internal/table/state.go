@@ -35,6 +35,21 @@ type State struct {
 	History   History
 	Review    Review `cbor:",omitzero" format:"5"`
 	Recent    Recent `cbor:",omitzero" format:"6"`
+
+	Placement Placement `cbor:",omitzero" format:"6"`
+}
+
+// Placement follows the placement rules. It is zero at a site that has never had one.
+type Placement struct {
+	// Ruled means that there is a rule now, and Digest is that of the rules and the members.
+	Ruled  bool
+	Digest []byte
+	// Epoch counts their changes.
+	Epoch uint64
+	// Next, if not nil, is where the pass that sorts the snapshots by them resumes.
+	Next []byte
+	// ElsewhereSeq counts the times that an unexpired snapshot came to be elsewhere.
+	ElsewhereSeq uint64
 }
 
 // Recent spares readers the logs that were closed long ago.
@@ -69,6 +84,8 @@ type Counts struct {
 	// Visible snapshots are listed here and unexpired, Pending ones unexpired
 	// but not listed, and Trashed ones expired but not yet freed.
 	Visible, Pending, Trashed int64
+	// Elsewhere snapshots are unexpired and not listed, and the site does not fetch them.
+	Elsewhere int64 `cbor:",omitzero" format:"6"`
 	// PendingBytes is the logical size of the pending snapshots.
 	PendingBytes int64
 	// Records is how many records are stored.

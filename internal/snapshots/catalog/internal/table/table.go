@@ -64,15 +64,15 @@ const (
 // The tables of package catalog.
 const (
 	Snapshots      Table = 's' // ID -> stored
-	DatasetIndex   Table = 'd' // host dataset order ID -> 1 if visible, else 0
+	DatasetIndex   Table = 'd' // host dataset order ID -> 1 if visible, 2 if elsewhere, else 0
 	HeadIndex      Table = 'h' // host dataset order ID
 	KeyIndex       Table = 'k' // commit key, ID
-	PendingIndex   Table = 'p' // sequence number -> ID
+	PendingIndex   Table = 'p' // sequence number -> ID. Its top bit is set for a snapshot that is elsewhere
 	LifeIndex      Table = 'l' // dot -> ID
 	TrashIndex     Table = 'w' // time of expiry, dot -> ID, until this site releases the life
 	ReleasedIndex  Table = 'r' // dot -> ID, from then until it is gone
 	DisplaceIndex  Table = 'u' // successor, ID
-	Tallies        Table = 'T' // shape -> total of the pending or trashed snapshots that have it
+	Tallies        Table = 'T' // shape -> total of the unlisted or trashed snapshots that have it
 	Costs          Table = 'b' // host date ID -> Cost
 	FreedCosts     Table = 'F' // date ID -> FreedCost
 	FreedCostIndex Table = 'B' // host date ID

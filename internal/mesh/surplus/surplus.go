@@ -1,0 +1,218 @@
+// Package surplus drops the copies that a site has of hosts which it does not keep. Its leader
+// asks their keepers whether they show them, and any node answers such questions.
+// catalog.Surplus has the rules, and package collect reclaims the space.
+package surplus
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/follow"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/wait"
+)
+
+const (
+	// The leader rests for leastRest between two turns, and looking for surplus takes at most one part in restRatio of the time.
+	leastRest, restRatio = time.Second, 10
+	// A dataset whose surplus stays is looked at again after retryAfter, and then ever more seldom.
+	retryAfter, longestRetry = time.Second, time.Minute
+	// batch bounds the snapshots of one question.
+	batch = 1000
+	// A keeper waits for the asker's records for recordsTime, and the asker for the answer for answerTime.
+	recordsTime, answerTime = 5 * time.Second, 30 * time.Second
+)
+
+var (
+	askShown = rpc.Method[catalog.Question, []record.ID]{Path: "/v1/mesh/shown", Allow: rpc.MeshNodes}
+	dropping = &consensus.Bulk{Least: 32, Most: 128}
+)
+
+// Config is what a node's part is built from.
+type Config struct {
+	Catalog *catalog.Catalog
+	// Group must know Commands.
+	Group  *consensus.Group
+	Gossip *gossip.Gossip
+	Mux    *rpc.Mux
+	// Trash is the site's trash period.
+	Trash time.Duration
+	// Settle returns once the site's disks alone would list all that this node shows.
+	Settle func(context.Context) error
+	// Needed, if set, reports whether something at this site still builds on a surplus copy.
+	Needed func(kv.Reader, *catalog.Entry) bool
+	Log    *slog.Logger
+}
+
+// Service is one node's part.
+type Service struct{ config Config }
+
+// New answers the other sites on config.Mux. Run does the leader's work.
+func New(config Config) *Service {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	s := &Service{config}
+	askShown.Handle(config.Mux, s.answer)
+	return s
+}
+
+// Commands returns what the site's Raft group must know to apply.
+func Commands(c *catalog.Catalog) []consensus.AnyCommand { return []consensus.AnyCommand{drop(c)} }
+
+func drop(c *catalog.Catalog) consensus.Command[catalog.Handover, int] {
+	return consensus.Command[catalog.Handover, int]{Kind: "catalog.drop", Format: 6, Irreversible: true, Apply: func(tx kv.Tx, _ consensus.Position, h *catalog.Handover) (*int, error) {
+		return new(c.Surplus.Drop(tx, h)), nil
+	}}
+}
+
+// answer says which snapshots this site shows. The asker deletes its own on that word, so the
+// site must be able to read them, and must still list them after the loss of its flash.
+func (s *Service) answer(ctx context.Context, q *catalog.Question) (*[]record.ID, error) {
+	var shown []record.ID
+	for deadline := time.Now().Add(recordsTime); ; {
+		changed := s.config.Group.Changed()
+		err := s.config.Group.Read(ctx, func(r kv.Reader) (err error) {
+			shown, err = s.config.Catalog.Surplus.Answer(r, q)
+			return err
+		})
+		if err == nil {
+			break
+		}
+		if rpc.CodeOf(err) != rpc.Busy || !time.Now().Before(deadline) || !wait.Nap(ctx, time.Until(deadline), changed) {
+			return nil, err
+		}
+	}
+	if !s.config.Gossip.Readable() {
+		return nil, rpc.Errorf(rpc.DisksAway, "site %s can't read all of its data", s.config.Catalog.Site)
+	}
+	return &shown, s.config.Settle(ctx)
+}
+
+// Run drops surplus copies whenever this node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) { s.config.Group.WhileLeader(ctx, s.lead) }
+
+// watch has the datasets that may have surplus, and when each is due.
+type watch struct {
+	epoch uint64
+	mark  follow.Mark
+	due   map[catalog.DatasetName]retry
+}
+
+type retry struct {
+	at    time.Time
+	pause time.Duration
+}
+
+// advance adds the datasets that have changed, or all after a change of the rules.
+func (w *watch) advance(c *catalog.Catalog, r kv.Reader) {
+	if !catalog.Ruled(r) {
+		*w = watch{}
+		return
+	}
+	names, all, mark := catalog.DatasetChanges.Since(r, w.mark)
+	if epoch := catalog.PlacementEpoch(r); all || epoch != w.epoch {
+		names, w.epoch, w.due = slices.Collect(c.Snapshots.Datasets(r, catalog.DatasetName{})), epoch, map[catalog.DatasetName]retry{}
+	}
+	w.mark = mark
+	keeps := c.Snapshots.Keeping(r, c.Site)
+	for _, name := range names {
+		if !keeps(name.Host) {
+			w.due[name] = retry{}
+		}
+	}
+}
+
+func (s *Service) lead(ctx context.Context) {
+	var w watch
+	for rest := leastRest; wait.Sleep(ctx, rest); {
+		s.config.Group.Look(func(r kv.Reader) { w.advance(s.config.Catalog, r) })
+		rest = max(leastRest, restRatio*s.turn(ctx, &w))
+	}
+}
+
+// turn hands over the surplus of the datasets that are due. It returns the time that it has spent on looking for that.
+func (s *Service) turn(ctx context.Context, w *watch) (looking time.Duration) {
+	var ids []record.ID
+	silent := map[string]bool{}
+	flush := func() {
+		for part := range slices.Chunk(ids, batch) {
+			if err := s.handOver(ctx, part, silent); err != nil && ctx.Err() == nil {
+				s.config.Log.Debug("surplus copies were not dropped", "error", err)
+			}
+		}
+		ids = nil
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(w.due), catalog.DatasetName.Compare) {
+		began, last := time.Now(), w.due[name]
+		if began.Before(last.at) || ctx.Err() != nil {
+			continue
+		}
+		var surplus []catalog.Entry
+		s.config.Group.Look(func(r kv.Reader) {
+			surplus = s.config.Catalog.Surplus.Of(r, name)
+			for i := range surplus {
+				if s.config.Needed == nil || !s.config.Needed(r, &surplus[i]) {
+					ids = append(ids, surplus[i].ID)
+				}
+			}
+		})
+		pause := min(max(2*last.pause, retryAfter), longestRetry)
+		if w.due[name] = (retry{began.Add(pause), pause}); len(surplus) == 0 {
+			delete(w.due, name)
+		}
+		if looking += time.Since(began); len(ids) >= batch {
+			flush()
+		}
+	}
+	flush()
+	return min(looking, longestRetry)
+}
+
+// handOver asks the keepers about some snapshots, and drops those that all of them show. It notes the keepers that fail to answer, and does not ask those.
+func (s *Service) handOver(ctx context.Context, ids []record.ID, silent map[string]bool) (err error) {
+	c := s.config.Catalog
+	var h catalog.Handover
+	var questions map[string]*catalog.Question
+	s.config.Group.Look(func(r kv.Reader) { h, questions, err = c.Surplus.Ask(r, ids) })
+	if err != nil || len(questions) == 0 {
+		return err
+	}
+	maps.DeleteFunc(questions, func(site string, _ *catalog.Question) bool { return silent[site] })
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for site, q := range questions {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, answerTime)
+			defer cancel()
+			shown, err := gossip.Ask(ctx, s.config.Gossip, site, askShown, q)
+			mu.Lock()
+			defer mu.Unlock()
+			if silent[site] = err != nil; err == nil {
+				h.Hear(site, *shown)
+			} else {
+				s.config.Log.Debug("a keeper has not answered for surplus copies", "site", site, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+	h.Trash = s.config.Trash
+	s.config.Group.Look(func(r kv.Reader) { h.Copies = c.Surplus.Droppable(r, &h) })
+	return consensus.InParts(ctx, s.config.Group, dropping, h.Copies, func(ctx context.Context, part []catalog.SurplusCopy) error {
+		some := h
+		some.Copies = part
+		dropped, err := drop(c).Propose(ctx, s.config.Group, &some)
+		if err == nil {
+			s.config.Log.Debug("dropped surplus copies", "snapshots", *dropped)
+		}
+		return err
+	})
+}
