@@ -189,7 +189,7 @@ func (w *world) judgeRelease(s *site, id record.ID) {
 	if w.reclaiming {
 		return
 	}
-	keepers := s.Mesh.Keepers(s.disk, policyHost)
+	keepers := members.RecordedPlacement(s.disk).Keepers(policyHost)
 	for e := range s.Snapshots.Dataset(s.disk, policyHost, "") {
 		placed := e.State == catalog.StateElsewhere && len(keepers) > 0 && !slices.ContainsFunc(keepers, func(site string) bool { return !slices.Contains(e.Sites, site) })
 		if (e.Visible() || placed) && w.descends(e.ID, id, map[record.ID]bool{}) {
