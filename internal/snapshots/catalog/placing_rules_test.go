@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -17,8 +18,8 @@ func (s *story) keepAt(at *site, sites string) {
 	s.setRule(at, ruleFor(members.DefaultRule, len(sites), sites, ""))
 }
 
-// spread has these sites talk, sort and fetch.
-func (s *story) spread(sites ...*site) {
+// move has these sites talk, sort and fetch.
+func (s *story) move(sites ...*site) {
 	s.settle(func(at *site) {
 		for catalog.Sorting(at.disk) {
 			s.tidy(at)
@@ -46,7 +47,7 @@ var placementStories = map[string]struct {
 }{
 	"fresh answers": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.drop(s.c, s.asked(s.c, s.b))
 		s.rollBack(s.b, 0) // Site b is destroyed, and the catalog still says that it lists the snapshot.
 		s.drop(s.a, s.asked(s.a, s.b))
@@ -71,7 +72,7 @@ var placementStories = map[string]struct {
 
 	"only keepers answer": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.drop(s.c, s.asked(s.c, s.b))
 		s.a.copies = append(s.a.copies, s.a.disk.Clone())
 		s.keepAt(s.b, "a")
@@ -91,7 +92,7 @@ var placementStories = map[string]struct {
 
 	"same rules": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.drop(s.c, s.asked(s.c, s.b))
 		first := s.asked(s.a, s.b)
 		s.keepAt(s.a, "a")
@@ -103,7 +104,7 @@ var placementStories = map[string]struct {
 
 	"same life": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		h := s.asked(s.a, s.b)
 		s.forget(s.a, s.id)
 		s.letGo(s.a, s.c)
@@ -125,14 +126,14 @@ var placementStories = map[string]struct {
 
 	"drop unpinned": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.begin(s.c, manualHost)
 		s.handOverAll(s.c)
 	}},
 
 	"a drop is no loss": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.handOverAll(s.c)
 		s.forget(s.a, s.id)
 		s.talk(s.sites...)
@@ -143,7 +144,7 @@ var placementStories = map[string]struct {
 
 	"keep a lost copy": {manualHost, func(s *story) {
 		s.keepAt(s.a, "b")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		only := s.backUp(s.c, manualHost)
 		s.apply(s.c, func(tx kv.Tx) { s.c.Listings.Withdraw(tx, only) }) // Its disks are away.
 		if !s.c.Snapshots.IsRoot(s.c.disk, only) || s.state(s.c, only) != catalog.StatePending {
@@ -154,9 +155,9 @@ var placementStories = map[string]struct {
 
 	"successor elsewhere": {policyHost, func(s *story) {
 		s.keepAt(s.a, "a")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		next := s.backUp(s.a, policyHost)
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		s.displace(s.a, s.id, next)
 		s.letGo(s.sites...)
 		if s.state(s.a, s.id) != catalog.StateUnknown {
@@ -166,9 +167,9 @@ var placementStories = map[string]struct {
 
 	"parents elsewhere": {policyHost, func(s *story) {
 		s.keepAt(s.a, "a")
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		last := s.backUp(s.a, policyHost)
-		s.spread(s.sites...)
+		s.move(s.sites...)
 		if moved := s.backUp(s.c, policyHost); !slices.Equal(s.parents[moved], []record.ID{last}) {
 			s.violate("nothing builds on the host's last snapshot before it moved")
 		}
@@ -205,7 +206,7 @@ func TestEveryPlacementRuleIsNeeded(t *testing.T) {
 func TestASiteThatIsNoKeeperWaitsForTheKeepersSuccessor(t *testing.T) {
 	s := newStory(0, policyHost)
 	s.keepAt(s.a, "ab")
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	next := s.backUp(s.a, policyHost)
 	s.displace(s.a, s.id, next)
 	s.letGo(s.sites...)
@@ -217,13 +218,15 @@ func TestASiteThatIsNoKeeperWaitsForTheKeepersSuccessor(t *testing.T) {
 func TestAFormerKeeperRescuesWhatTheKeepersHaveLostTheSuccessorOf(t *testing.T) {
 	s := newStory(0, policyHost)
 	s.keepAt(s.a, "a")
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	next := s.backUp(s.a, policyHost)
 	s.displace(s.a, s.id, next)
 	s.letGo(s.a, s.b) // Site b releases its copy, since the keeper lists the successor.
-	s.letGo(s.a, s.c)
+	s.talk(s.a, s.c)
+	s.release(s.c, time.Second)
 	s.apply(s.a, func(tx kv.Tx) { s.a.Listings.GiveUp(tx, next) })
-	s.talk(s.sites...)
+	s.talk(s.a, s.b)
+	s.talk(s.b, s.c) // The last release comes after the loss.
 	if stranded := s.b.Retrials.Stranded(s.b.disk); !slices.Equal(stranded, []record.ID{s.id}) {
 		t.Errorf("site b would rescue %v, and the snapshot's state is %d", stranded, s.state(s.b, s.id))
 	}
@@ -232,10 +235,10 @@ func TestAFormerKeeperRescuesWhatTheKeepersHaveLostTheSuccessorOf(t *testing.T) 
 func TestALossShowsAtASiteThatIsNoKeeper(t *testing.T) {
 	s := newStory(0, manualHost)
 	s.keepAt(s.a, "a")
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	lost := s.backUp(s.a, manualHost)
 	s.apply(s.a, func(tx kv.Tx) { s.a.Listings.GiveUp(tx, lost) })
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	unlisted, tallies := slices.Collect(s.c.Snapshots.Unlisted(s.c.disk, 0)), slices.Collect(s.c.Tallies.Unlisted(s.c.disk))
 	if len(unlisted) != 1 || !unlisted[0].Lost() || unlisted[0].State != catalog.StateElsewhere || len(tallies) != 1 || len(tallies[0].Sites) > 0 {
 		t.Fatalf("site c finds %+v, and counts %+v", unlisted, tallies)
@@ -249,7 +252,7 @@ func TestARebuildWaitsOnlyForTheSitesShare(t *testing.T) {
 	s := newStory(0, manualHost)
 	share := s.backUp(s.a, policyHost)
 	s.setRule(s.a, ruleFor(manualHost, 1, "a", ""))
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	s.rollBack(s.c, 0)
 	s.settle(s.tidy, s.sites...)
 	if stage := rebuild.StatusOf(s.c.Mesh, s.c.disk).Stage; stage != rebuild.Fetching {
@@ -265,12 +268,12 @@ func TestARebuildWaitsOnlyForTheSitesShare(t *testing.T) {
 func TestASiteThatStandsByReplacesARetiredKeeper(t *testing.T) {
 	s := newStory(0, manualHost)
 	s.setRule(s.a, ruleFor(members.DefaultRule, 2, "abc", ""))
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	s.handOverAll(s.c)
 	if err := s.retire(s.a, s.b); err != nil || s.state(s.c, s.id) != catalog.StateElsewhere {
 		t.Fatal(err, s.state(s.c, s.id))
 	}
-	s.spread(s.a, s.c)
+	s.move(s.a, s.c)
 	if !s.state(s.c, s.id).Visible() {
 		t.Error("site c has not fetched the snapshot")
 	}
@@ -281,7 +284,7 @@ func TestTheKeepersOfTwoRulesDoNotTakeOneMarkInTurn(t *testing.T) {
 	kept := map[*site]record.ID{s.a: s.id, s.b: s.backUp(s.b, policyHost)}
 	s.setRule(s.a, ruleFor(manualHost, 1, "a", ""))
 	s.setRule(s.a, ruleFor(policyHost, 1, "b", ""))
-	s.spread(s.sites...)
+	s.move(s.sites...)
 	for turn := range 2 {
 		for _, at := range []*site{s.a, s.b} {
 			before := lastRecord(at)
