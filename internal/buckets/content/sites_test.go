@@ -51,7 +51,7 @@ func (r *repository) put(key string, data []byte) (ref content.Ref, added uint64
 		ref, more := r.stageAs(src, part)
 		spans, added = append(spans, content.Span{Ref: ref, Size: int64(len(part))}), added+more
 	}
-	ref, _ = r.released(r.objects.Join(r.t.Context(), spans...))
+	ref, _ = r.released(r.objects.Join(r.t.Context(), "h", spans...))
 	r.seal(ref, key)
 	return ref, added
 }

@@ -104,7 +104,7 @@ func testExpiryRacesACutOffSite(t *testing.T) {
 
 // offer has a site announce chunks as a running backup would.
 func (s *site) offer(key record.Key, chunks []chunk.Chunk) {
-	s.Lead().Replicator.Offer(s.tb.Context(), key, block.Build(chunks), nil)
+	s.Lead().Replicator.Offer(s.tb.Context(), "h", key, block.Build(chunks), nil)
 }
 
 func TestSteadyReplicationDefersOnlyWhatIsStillArriving(t *testing.T) {
