@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/chunk"
 	"github.com/meshvault/meshvault/internal/format/manifest"
 )
@@ -46,7 +47,7 @@ func join(ctx context.Context, src chunk.Source, data []byte, extents []manifest
 			if part == nil || len(data)+len(part) > limit {
 				return nil, ErrMissing
 			}
-			data = append(data, part...)
+			data = append(buffer.Grow(data, len(part)), part...)
 		}
 	}
 	return data, nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"github.com/meshvault/meshvault/internal/buffer"
 	"github.com/meshvault/meshvault/internal/format/delta"
 )
 
@@ -61,7 +62,7 @@ func (g *Guide) add(tokens ...token) {
 		}
 		size += t.size()
 	}
-	g.tokens = append(g.tokens, tokens...)
+	g.tokens = append(buffer.Grow(g.tokens, len(tokens)), tokens...)
 	g.size = size
 }
 

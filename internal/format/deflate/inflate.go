@@ -2,7 +2,8 @@ package deflate
 
 import (
 	"encoding/binary"
-	"slices"
+
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 // maxBlockContent is above what zlib and gzip put into one block, even of zeros.
@@ -89,7 +90,10 @@ func (f *inflater) block() (p part, ok bool) {
 func (f *inflater) symbols() bool {
 	const stride = 64 << 10
 	for limit := len(f.content) + maxBlockContent; len(f.content) < limit && !f.overrun(); {
-		f.content = slices.Grow(f.content, stride+maxMatch+16)
+		f.content = buffer.Grow(f.content, stride+maxMatch+16)
+		if f.tokens != nil {
+			f.tokens = buffer.Grow(f.tokens, stride)
+		}
 		if ended, ok := f.someSymbols(len(f.content) + stride); ended || !ok {
 			return ok && !f.overrun()
 		}

@@ -7,6 +7,8 @@ import (
 	"sort"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/meshvault/meshvault/internal/buffer"
 )
 
 const (
@@ -220,7 +222,7 @@ func (p *Piece) decode(blocks []byte, ends []int, f Frame, history []byte, more 
 		if len(p.Content)+len(content) > MaxContent {
 			return errEnough
 		}
-		p.Content = append(p.Content, content...)
+		p.Content = append(buffer.Grow(p.Content, len(content)), content...)
 		taken := ends[sort.SearchInts(ends, end-input.Len())]
 		if !more(taken) && taken < end {
 			return errEnough
