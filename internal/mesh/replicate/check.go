@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/meshvault/meshvault/internal/format/record"
-	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
 	"github.com/meshvault/meshvault/internal/rpc"
 	"github.com/meshvault/meshvault/internal/site/consensus"
@@ -45,14 +44,12 @@ type check struct {
 	view view
 	// node is the one that has made the check.
 	node consensus.Member
-	// opens says that the site was having compressed files opened at the start.
-	opens bool
 }
 
 // startCheck needs the director's mutex.
 func (d *director) startCheck(t *schedule.Transfer) {
 	d.noteWork(time.Now()) // The work may have come since the last tick.
-	c := &check{director: d, Transfer: *t, opens: d.effort.level.Has(segment.Open)}
+	c := &check{director: d, Transfer: *t}
 	ctx, interrupt := context.WithCancel(d.ctx)
 	d.checks[t] = interrupt
 	var arriving []*attempt
@@ -174,7 +171,7 @@ func (c *check) settle() (*settleResult, error) {
 	}
 	order := &settleOrder{
 		diff:  diff{Root: c.view.Snapshot.Root, Base: c.view.base.ID, Beside: c.view.beside.Snapshot.Root, Skip: c.Resume.Skip},
-		After: c.Group.Committed(), Bucket: c.view.Snapshot.OfBucket(), Opens: c.opens,
+		After: c.Group.Committed(), Bucket: c.view.Snapshot.OfBucket(),
 	}
 	if order.Base.IsZero() && order.Beside.IsZero() && !order.Bucket {
 		order.Candidates = c.candidates(&c.view.Snapshot)

@@ -24,6 +24,9 @@ const (
 	workPause = time.Second
 	// Files are opened from the first moment if what is owed would take surelyOpen at the rates that the links had before.
 	surelyOpen = 2 * time.Second
+	// The links may have slowed since they last worked. So during the first trial of a stretch, files that could
+	// be opened are asked for unopened only as far as a link has shown that it carries in a second, or leastUnopened.
+	trial, leastUnopened = 3 * time.Second, segmentSize * 3 / 2
 
 	// A site is quiet once it has had at most quietTransfers at a time for quietAfter. It then has up to
 	// quietBytes of compressed files opened even without a queue, since that delays nothing else.
@@ -68,11 +71,13 @@ type deferredOffer struct {
 // chooseEffort decides how hard senders should work to save bytes.
 func (d *director) chooseEffort(now time.Time) {
 	e := &d.effort
-	if !d.queue.Idle() {
+	// A timer alone is no work: a reminder may come half a minute after its segment.
+	if d.queue.HasSegments() || !d.queue.Idle() && len(d.checks)+len(e.deferred) > 0 {
 		d.noteWork(now)
 	}
 	if now.Sub(e.busy) > workPause {
 		e.deferred = nil
+		d.queue.LimitUnopened(0)
 		return
 	}
 	if d.queue.Transfers() > quietTransfers {
@@ -112,6 +117,7 @@ func (d *director) chooseEffort(now time.Time) {
 		d.Log.Debug("changed the effort", "to", level, "queue", queue, "idle", idle, "rate", int(rate), "since", now.Sub(e.began))
 	}
 	e.level = level
+	d.queue.LimitUnopened(e.mostUnopened(now, fastest))
 	// Only enough is taken to keep the links busy, since the queue may yet grow.
 	for len(e.deferred) > 0 && !level.Has(segment.Open) && d.queue.Owed() < segmentSize+int64(rate*keptBusy.Seconds()) {
 		d.takeOffer(now, e.deferred[0])
@@ -123,6 +129,15 @@ func (d *director) chooseEffort(now time.Time) {
 // are starting up, between nodes that are at their busiest, and can show a hundredth of the rate.
 func (e *effortState) proven(now time.Time, queue time.Duration) time.Duration {
 	return min(queue, now.Sub(e.began))
+}
+
+// mostUnopened returns the bytes that a link may carry with a file that could be opened and is not, or zero for any.
+// A window at the rate that is remembered may hold all of tonight's files, and a request can't be taken back.
+func (e *effortState) mostUnopened(now time.Time, fastest float64) int64 {
+	if e.level.Has(segment.Open) || now.Sub(e.began) >= trial {
+		return 0
+	}
+	return max(int64(fastest), leastUnopened)
 }
 
 // on returns the effort to ask of a site. Opening never keeps a link waiting, since the link carries other work meanwhile.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/meshvault/meshvault/internal/api"
+	"github.com/meshvault/meshvault/internal/format/archive"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/format/segment"
 	"github.com/meshvault/meshvault/internal/mesh/schedule"
@@ -194,5 +195,66 @@ func TestALargeCompressedFileIsNotTakenWholeInANightsFirstMoment(t *testing.T) {
 	}
 	if got := s.arrive(0, fetchResult{}); !got.Has(segment.Open) || s.queue.Owed() > 0 {
 		t.Errorf("the effort is %02b, and %d bytes were taken whole", got, s.queue.Owed())
+	}
+}
+
+// offerOpenable queues a segment of a file that has an old version.
+func (s *effortSite) offerOpenable() {
+	o := s.offer()
+	o.want.Segment.Spans = []archive.Span{{Old: []archive.File{{Size: 1}}}}
+	s.takeOffer(s.now, o)
+}
+
+func (s *effortSite) startAll() (started []schedule.Fetch) {
+	for f, ok := s.queue.NextFetch(s.now); ok; f, ok = s.queue.NextFetch(s.now) {
+		started = append(started, f)
+	}
+	return started
+}
+
+func TestFewFilesGoUnopenedUntilALinkHasShownItsRate(t *testing.T) {
+	for name, c := range map[string]struct {
+		wait time.Duration
+		body fetchResult
+		all  bool
+	}{
+		"nothing has arrived":        {0, fetchResult{}, false},
+		"the link is fast":           {0, fetchResult{Moved: segmentSize, OnLink: 10 * time.Millisecond}, true},
+		"it seems slow at first":     {0, fetchResult{Moved: segmentSize, OnLink: 700 * time.Millisecond}, false},
+		"it is slow, so files open":  {0, fetchResult{Moved: segmentSize, OnLink: time.Second}, true},
+		"nothing has shown for long": {trial, fetchResult{}, true},
+	} {
+		s := newEffortSite(t)
+		s.queue.Link("far").Tune(true, 100*time.Millisecond, 0)
+		s.queue.Link("far").Crossed(20*segmentSize, time.Second)
+		s.effort.slowed = true // The window stays that of the rate which is remembered.
+		s.queue.Link("far").Tune(true, 0, 0)
+		for range 4 {
+			s.offerOpenable()
+		}
+		s.effort.links["far"] = &linkUse{slowed: true}
+		s.arrive(c.wait, c.body)
+		if n := len(s.startAll()); n == 0 || (n == 4) != c.all {
+			t.Errorf("when %s, %d of 4 segments started with effort %02b", name, n, s.effort.level)
+		}
+	}
+}
+
+func TestAReminderDoesNotKeepWhatTheLinksShowed(t *testing.T) {
+	s := newEffortSite(t)
+	s.offerOpenable()
+	s.arrive(0, fetchResult{Moved: segmentSize, OnLink: 10 * time.Millisecond})
+	seg := s.startAll()[0].Segment
+	s.queue.Postpone(s.now, seg)
+	s.queue.Announced(seg.ID, schedule.Source{Site: "far", Ready: true})
+	seg = s.startAll()[0].Segment
+	s.queue.Fetched(s.now, seg, 1, 0)
+	s.queue.Stored(seg)
+	for range 30 {
+		s.now = s.now.Add(workPause / 10)
+		s.chooseEffort(s.now)
+	}
+	if s.noteWork(s.now); len(s.effort.links) > 0 {
+		t.Error("the link's rate still counts three seconds after the last segment")
 	}
 }

@@ -317,8 +317,6 @@ type settleOrder struct {
 	diff
 	// Bucket says that the tree is a bucket's.
 	Bucket bool `cbor:",omitempty"`
-	// Opens says that the site has compressed files opened, so that old versions are worth seeking for them.
-	Opens bool `cbor:",omitzero"`
 	// Candidates are roots of other datasets, of which one may stand in for Beside.
 	Candidates []chunk.Name
 	After      consensus.Position

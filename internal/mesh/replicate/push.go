@@ -44,6 +44,9 @@ const (
 	// Chunks that might travel as fewer bytes after their commit are pushed only if their upload has less than a
 	// segment of them, and they take the link for under a part in laterShare of the round trip that a push saves.
 	laterShare = 2
+	// The link may have slowed since its rate was told. So at most a segment of such chunks is on its way, and nothing more
+	// is pushed while a push is overdue: unconfirmed overdueTrips and overdueSlack after it should have left, and for up to overdueFor.
+	overdueTrips, overdueSlack, overdueFor = 2, 200 * time.Millisecond, 10 * time.Second
 )
 
 var (
@@ -92,6 +95,9 @@ type pushLane struct {
 	// orders is nil unless a poll waits. sent is the size of the push that has not been confirmed.
 	orders chan *segmentRequest
 	sent   int
+	// due is when that push is overdue, and later says that a site might have deferred it.
+	due   time.Time
+	later bool
 }
 
 // served notes a reply that is about to be sent.
@@ -124,26 +130,34 @@ func (s *pushSender) accept(now time.Time, trip time.Duration, o *pushOrder) pus
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var open *pushLane
-	sent := 0
+	sent, later, overdue := 0, 0, false
 	for i := range s.lanes {
-		sent += s.lanes[i].sent
-		if s.lanes[i].orders != nil {
-			open = &s.lanes[i]
+		lane := &s.lanes[i]
+		sent += lane.sent
+		if lane.orders != nil {
+			open = lane
+		}
+		if late := now.Sub(lane.due); late < overdueFor {
+			overdue = overdue || late > 0
+			if lane.later {
+				later += lane.sent
+			}
 		}
 	}
 	switch queued := s.free.Sub(now); {
 	case s.rate == 0 || open == nil && queued < -trip:
 		return pushResult{}
-	case schedule.TimeFor(int64(o.Later), float64(s.rate)) > trip/laterShare:
+	case schedule.TimeFor(int64(o.Later), float64(s.rate)) > trip/laterShare, o.Later > 0 && later+o.Size > segmentSize:
 		return pushResult{Wait: time.Nanosecond}
 	case now.Sub(s.refused) < pushPause:
 		return pushResult{Wait: pushPause - now.Sub(s.refused)}
-	case open == nil || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
+	case open == nil || overdue || queued > trip || float64(sent) > pushTrips*trip.Seconds()*float64(s.rate):
 		return pushResult{Wait: max(queued-trip, time.Millisecond)}
 	}
 	s.queue(now, o.Size)
 	open.orders <- &o.Request
 	open.orders, open.sent = nil, o.Size
+	open.due, open.later = s.free.Add(overdueTrips*trip+overdueSlack), o.Later > 0
 	return pushResult{Ticket: open.ticket}
 }
 

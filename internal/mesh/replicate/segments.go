@@ -132,7 +132,7 @@ func (d *director) fetchSegment(ctx context.Context, f schedule.Fetch, a *attemp
 		d.Log.Debug("a segment failed", "from", f.From.Site, "node", a.node.Name, "recalled", ctx.Err() != nil, "error", err)
 	} else {
 		d.Log.Debug("carried a segment", "backup", a.run, "from", f.From.Site, "node", a.node.Name, "offered", f.Offered, "inline", f.Inline, "pushed", f.Ticket != 0,
-			"expected", f.Size, "moved", result.Moved, "on_found", result.OnFound, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
+			"expected", f.Size, "moved", result.Moved, "opened", result.Opened, "recoded", result.Recoded, "on_found", result.OnFound, "fetch", took, "on_link", result.OnLink, "unpack", time.Since(began)-took)
 	}
 	full := rpc.CodeOf(err) == rpc.Full
 	relieved := brought && !result.Unpacked && wasFull && err == nil && d.hasRoom()

@@ -59,7 +59,7 @@ func (r *Replicator) findMissing(ctx context.Context, o *settleOrder, emit func(
 				item.File.Old = beside.File.Old
 			}
 		}
-		if !held && !item.Node && o.Opens {
+		if !held && !item.Node {
 			proposer.propose(ctx, item)
 		}
 		wants := cut.add(item, held)

@@ -87,7 +87,7 @@ func (s *Scheduler) next(now time.Time, allowed func(*Transfer) bool) (Fetch, bo
 		if !l.room(now, s.Drain()) {
 			continue
 		}
-		if seg := s.choose(now, l); seg != nil && allowed(seg.Transfer) && !s.pastItsShare(now, seg, l) {
+		if seg := s.choose(now, l); seg != nil && allowed(seg.Transfer) && !s.pastItsShare(now, seg, l) && !s.savedForOpening(seg, l) {
 			return s.start(now, seg, l), true
 		}
 	}

@@ -72,6 +72,13 @@ func (s *Scheduler) prepared(seg *Segment) {
 	s.queue(seg)
 }
 
+// LimitUnopened lets a link take a segment that could be opened only while it then carries at most so many bytes. Zero lifts the limit.
+func (s *Scheduler) LimitUnopened(bytes int64) { s.unopened = bytes }
+
+func (s *Scheduler) savedForOpening(seg *Segment, l *Link) bool {
+	return s.unopened > 0 && l.load+int64(seg.Size) > s.unopened && seg.Segment.MayOpen()
+}
+
 // holdsBack sets the first entry of a class aside, if it might add to a transfer's preparations and those are enough.
 func (q *linkQueue) holdsBack(c class, e entry) bool {
 	p := &e.seg.Transfer.preparations

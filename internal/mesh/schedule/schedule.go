@@ -96,6 +96,8 @@ type Scheduler struct {
 	yield yield
 	// inbound caps all links together.
 	inbound allowance
+	// unopened is set by LimitUnopened.
+	unopened int64
 }
 
 type set[T comparable] map[T]struct{}
