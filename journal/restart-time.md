@@ -7,7 +7,7 @@ At 11.7 million packs, a stopped site took 141 s to its first commit ([full coun
 | Step | Grows with | What it did | What it does now |
 |---|---|---|---|
 | [Proving the state whole](whole-state.md) | All rows | One thread, which copied each key and value | The digest is a sum. All processors share it, in ranges that begin where Pebble's files do, and copy nothing |
-| The inventory's pass over the pack table | Packs | The CBOR library, which read each row three times: to check it, to find its end for `UnmarshalCBOR`, and to decode it | `kv.Cursor` reads it once, into one reused `Pack`. Every other reader of the table gains too |
+| The inventory's pass over the pack table | Packs | The CBOR library, which read each row three times: to check it, to find its end for `UnmarshalCBOR`, and to decode it | `cursor.Cursor` reads it once, into one reused `Pack`. Every other reader of the table gains too |
 | The inventory's pass over the map of the shards | The node's shards | The library decoded each whole entry | The cursor reads three fields and skips the rest |
 | A new copy of the state on the disks | All rows | One thread read, encoded, compressed and wrote in turn | Those overlap |
 

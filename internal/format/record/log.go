@@ -2,7 +2,6 @@ package record
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 )
 
@@ -112,8 +111,7 @@ func (s Signed) Decode() (*Record, error) {
 	if len(s) > MaxSize {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrCorrupt, len(s), MaxSize)
 	}
-	var r Record
-	err := decoding.Unmarshal(s.content(), &r)
+	r, err := decodeRecord(s.content())
 	switch {
 	case r.Version > Version:
 		return nil, errNewer("record", uint64(r.Version), Version)
@@ -127,9 +125,9 @@ func (s Signed) Decode() (*Record, error) {
 		snapshot = r.Body.Revive.Snapshot
 	}
 	if len(snapshot) > 0 && !isOld(snapshot) {
-		if _, err := DecodeSnapshot(snapshot); errors.Is(err, ErrNewer) {
-			return nil, err
+		if m, _ := decodeSnapshotMap(snapshot); m.Version > snapshotVersion { // Any other fault only takes away its effect.
+			return nil, errNewer("snapshot", m.Version, snapshotVersion)
 		}
 	}
-	return &r, nil
+	return r, nil
 }

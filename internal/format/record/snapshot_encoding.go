@@ -106,8 +106,7 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		}
 		return old.snapshot(data), nil
 	}
-	var m snapshotMap
-	err := decoding.Unmarshal(data, &m)
+	m, err := decodeSnapshotMap(data)
 	annotationBytes := 0
 	for name, value := range m.Annotations {
 		annotationBytes += len(name) + len(value)
@@ -132,19 +131,6 @@ func DecodeSnapshot(data []byte) (Snapshot, error) {
 		Machine: Machine(m.Machine), Followed: Machines(m.Followed), Outlived: m.Outlived, encoded: string(data),
 		Started: timeOf(m.Started), Previous: timeOf(m.Previous),
 	}, nil
-}
-
-// DatasetOf returns the Host and the Dataset of a snapshot that DecodeSnapshot accepts, and decodes no more than it must.
-func DatasetOf(data []byte) (host, dataset string) {
-	var m struct {
-		Host    string `cbor:"1,keyasint"`
-		Dataset string `cbor:"2,keyasint"`
-	}
-	if !isOld(data) && cbor.Unmarshal(data, &m) == nil {
-		return m.Host, m.Dataset
-	}
-	s := must(DecodeSnapshot(data))
-	return s.Host, s.Dataset
 }
 
 // secondsOf and timeOf convert an optional time, which is kept to the second.

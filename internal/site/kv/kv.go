@@ -22,6 +22,8 @@ import (
 	"iter"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/meshvault/meshvault/internal/format/cursor"
 )
 
 // Reader reads one consistent state. Callers may keep the slices that it
@@ -77,6 +79,9 @@ func Store(tx Tx, key []byte, v any) { tx.Set(key, Encode(v)) }
 // Encode returns the deterministic CBOR encoding of v, so that all members
 // store the same bytes. It panics on a value that CBOR cannot hold.
 func Encode(v any) []byte {
+	if quick, ok := v.(QuickWriter); ok {
+		return quick.WriteQuickly(make(cursor.Writer, 0, quickRoom))
+	}
 	value, err := Marshal(v)
 	if err != nil {
 		panic(fmt.Errorf("kv: encode %T: %w", v, err))
@@ -88,6 +93,10 @@ func Encode(v any) []byte {
 // decode is a bug, and Decode panics.
 func Decode[T any](value []byte) T {
 	var v T
+	if readQuickly(value, &v) {
+		return v
+	}
+	v = *new(T)
 	if err := Unmarshal(value, &v); err != nil {
 		panic(fmt.Errorf("kv: decode %T: %w", v, err))
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/cursor"
 	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
@@ -27,7 +28,7 @@ func decodeRow(row []byte) *Pack {
 // read reverses encodeRow, and reuses p.Shards. As in kv.Decode, a row that does not decode is a bug.
 func (p *Pack) read(row []byte) {
 	const fieldsWithThird = 10
-	c := kv.NewCursor(row)
+	c := cursor.New(row)
 	fields := c.Array()
 	c.Require(fields == fieldsWithThird || fields == fieldsWithThird-1)
 	p.Number = c.Uint64()

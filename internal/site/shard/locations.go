@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/meshvault/meshvault/internal/format/cursor"
 	"github.com/meshvault/meshvault/internal/format/pack"
 	"github.com/meshvault/meshvault/internal/site/backoff"
 	"github.com/meshvault/meshvault/internal/site/kv"
@@ -226,7 +227,7 @@ func (m *locations) inBucket(bucket int, each func(n Name, encoded []byte) error
 
 // glanceAt reads from an encoded entry what an inventory needs.
 func glanceAt(encoded []byte) (size uint32, home place, dropped bool, err error) {
-	c := kv.NewCursor(encoded)
+	c := cursor.New(encoded)
 	c.Fields(7)
 	size = c.Uint32()
 	c.Skip() // Label

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/meshvault/meshvault/internal/format/cursor"
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
@@ -142,8 +143,9 @@ func decodeStored(id record.ID, value []byte) *stored {
 func loadDataset(r kv.Reader, id record.ID) (name DatasetName, known bool) {
 	value, known := r.Get(table.Snapshots.Key().ID(id))
 	if known {
-		encoded, _ := kv.DecodeFirst[[]byte](value[1:]) // One byte opens the array of fields.
-		name.Host, name.Dataset = record.DatasetOf(encoded)
+		c := cursor.New(value)
+		c.Array()
+		name.Host, name.Dataset = record.DatasetOf(c.Slice())
 	}
 	return name, known
 }

@@ -1,25 +1,28 @@
-package kv
+// Package cursor reads and writes CBOR item by item. It is for the few values that a node handles
+// by the million, for which the library's reflection is five to ten times too slow.
+package cursor
 
-import "errors"
+import (
+	"errors"
+	"unicode/utf8"
+)
 
 // CBOR's major types and simple values.
 const (
-	majorUint, majorNegative, majorBytes, majorArray, majorMap, majorTag = 0, 1, 2, 4, 5, 6
-	simpleFalse, simpleTrue, simpleNull                                  = 0xf4, 0xf5, 0xf6
+	majorUint, majorNegative, majorBytes, majorText, majorArray, majorMap, majorTag = 0, 1, 2, 3, 4, 5, 6
+	simpleFalse, simpleTrue, simpleNull                                             = 0xf4, 0xf5, 0xf6
 )
 
-var errMalformed = errors.New("kv: a value is malformed")
+var errMalformed = errors.New("a value is malformed")
 
-// Cursor reads the items of an encoded value in order. It is for rows of which a start reads millions,
-// for which Decode is too slow.
-// After a fault it returns zeros, and Err reports it.
+// Cursor reads the items of an encoded value in order. After a fault it returns zeros, and Err reports it.
 type Cursor struct {
 	rest   []byte
 	failed bool
 }
 
-// NewCursor returns a Cursor at the start of value.
-func NewCursor(value []byte) Cursor { return Cursor{rest: value} }
+// New returns a Cursor at the start of value.
+func New(value []byte) Cursor { return Cursor{rest: value} }
 
 // More reports whether any bytes are left.
 func (c *Cursor) More() bool { return len(c.rest) > 0 }
@@ -111,13 +114,49 @@ func (c *Cursor) Bytes(into []byte) {
 	c.rest = c.rest[copy(into, c.rest):]
 }
 
+// Slice reads a byte string of any length. The result is part of the value.
+func (c *Cursor) Slice() []byte { return c.take(majorBytes) }
+
+// Text reads a text, which must be UTF-8.
+func (c *Cursor) Text() string {
+	text := c.take(majorText)
+	c.Require(utf8.Valid(text))
+	return string(text)
+}
+
+// Name reads a text that is only to be compared. The result is part of the value.
+func (c *Cursor) Name() []byte { return c.take(majorText) }
+
+func (c *Cursor) take(major byte) (taken []byte) {
+	n := c.length(major)
+	taken, c.rest = c.rest[:n:n], c.rest[n:]
+	return taken
+}
+
 // Array reads the start of an array, and returns how many items follow. That is never more than there are bytes.
-func (c *Cursor) Array() int {
-	n := c.head(majorArray)
+func (c *Cursor) Array() int { return c.length(majorArray) }
+
+func (c *Cursor) length(major byte) int {
+	n := c.head(major)
 	if c.Require(n <= uint64(len(c.rest))); c.failed {
 		return 0
 	}
 	return int(n)
+}
+
+// Map reads the start of a map, and returns how many pairs follow. That is never more than there are bytes.
+func (c *Cursor) Map() int { return c.length(majorMap) }
+
+// List reads an array whose items read fills in. Null gives nil.
+func List[T any](c *Cursor, read func(*T, *Cursor)) []T {
+	if c.Null() {
+		return nil
+	}
+	items := make([]T, c.Array())
+	for i := range items {
+		read(&items[i], c)
+	}
+	return items
 }
 
 // Fields reads the start of a struct that is stored as an array of n items.
