@@ -137,9 +137,9 @@ func (t tx) writeDigest(batch *pebble.Batch, keys []string, at Position) {
 	next := digest{At: at, Sum: t.disk.digests.latest().Sum}
 	var unread []string
 	for _, key := range keys {
-		if old, known := t.hot.get([]byte(key), t.before); !known {
+		if old, known := t.hot.get([]byte(key), t.before); !known && key >= t.findFloor([]byte(key)).key {
 			unread = append(unread, key)
-		} else if old.exists {
+		} else if known && old.exists {
 			next.Sum -= hashRow([]byte(key), old.value)
 		}
 		if row := t.written[key]; row.exists {
@@ -159,14 +159,15 @@ const mostSummers, leastSummed = 4, 48
 func (d *disk) sumRows(keys []string) uint64 {
 	var sum atomic.Uint64
 	add := func(keys []string) error {
+		rows := seeker{from: d.db}
+		defer rows.close()
 		for _, key := range keys {
-			value, closer, err := d.db.Get([]byte(key))
-			if err == nil {
-				sum.Add(hashRow([]byte(key), value))
-				err = closer.Close()
-			}
-			if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			value, exists, err := rows.peek([]byte(key))
+			if err != nil {
 				return err
+			}
+			if exists {
+				sum.Add(hashRow([]byte(key), value))
 			}
 		}
 		return nil

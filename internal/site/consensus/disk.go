@@ -137,16 +137,30 @@ func (r reader) Get(key []byte) ([]byte, bool) {
 	return value, true
 }
 
-func (r reader) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+func (r reader) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] { return scan(r, lo, hi, forwards) }
+
+func (r reader) ScanBack(lo, hi []byte) iter.Seq2[[]byte, []byte] { return scan(r, lo, hi, backwards) }
+
+func (r reader) open(lo, hi []byte) (*pebble.Iterator, func()) {
+	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	must(err)
+	return it, func() { must(it.Close()) }
+}
+
+// opener gives a scan its iterator, and a function that ends its use and reports its error.
+type opener interface {
+	open(lo, hi []byte) (*pebble.Iterator, func())
+}
+
+type direction struct{ first, next func(*pebble.Iterator) bool }
+
+var (
 	// A key is its own prefix. Next would step through every old value of a key that is often set.
-	return r.scan(lo, hi, (*pebble.Iterator).First, (*pebble.Iterator).NextPrefix)
-}
+	forwards  = direction{(*pebble.Iterator).First, (*pebble.Iterator).NextPrefix}
+	backwards = direction{(*pebble.Iterator).Last, (*pebble.Iterator).Prev}
+)
 
-func (r reader) ScanBack(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return r.scan(lo, hi, (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
-}
-
-func (r reader) scan(lo, hi []byte, first, next func(*pebble.Iterator) bool) iter.Seq2[[]byte, []byte] {
+func scan(from opener, lo, hi []byte, way direction) iter.Seq2[[]byte, []byte] {
 	if len(lo) == 0 {
 		lo = []byte(stateStart)
 	}
@@ -157,10 +171,9 @@ func (r reader) scan(lo, hi []byte, first, next func(*pebble.Iterator) bool) ite
 		if bytes.Compare(lo, hi) >= 0 {
 			return
 		}
-		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
-		must(err)
-		defer func() { must(it.Close()) }()
-		for ok := first(it); ok; ok = next(it) {
+		it, done := from.open(lo, hi)
+		defer done()
+		for ok := way.first(it); ok; ok = way.next(it) {
 			value, err := it.ValueAndErr()
 			must(err)
 			if !yield(bytes.Clone(it.Key()), bytes.Clone(value)) {

@@ -21,8 +21,9 @@ const (
 // Only the applier adds to it, and it notes an entry's writes before it commits
 // them. So no snapshot holds a later write to a row than the one noted here.
 type hotRows struct {
-	mu   sync.Mutex
-	rows recent.Map[string, hotRow]
+	mu     sync.Mutex
+	rows   recent.Map[string, hotRow]
+	floors map[tableName]floor
 
 	tables smallTables
 }
@@ -38,16 +39,35 @@ type hotRow struct {
 func (h *hotRows) get(key []byte, at Position) (hotRow, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if string(key) < h.floorOf(key, at).key {
+		return hotRow{}, true
+	}
 	row, ok := h.rows.Get(string(key))
 	return row, ok && row.since <= at
 }
 
 func (h *hotRows) put(key string, row hotRow) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.keep(key, row)
+}
+
+// note takes the writes of the entry at a position.
+func (h *hotRows) note(written map[string]hotRow, at Position) {
+	for key, row := range written {
+		row.since = at
+		h.mu.Lock()
+		h.keep(key, row)
+		h.lowerFloor(key, row.exists)
+		h.mu.Unlock()
+	}
+}
+
+// keep needs the mutex.
+func (h *hotRows) keep(key string, row hotRow) {
 	if len(row.value) > maxHotValue {
 		row = hotRow{since: ^Position(0)} // It hides the old value, and matches no position.
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	h.rows.Put(key, row, int64(len(key)+len(row.value)+hotRowCost))
 }
 
@@ -56,6 +76,7 @@ func (h *hotRows) clear() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.rows.Clear()
+	h.floors = nil
 	h.tables.clear()
 }
 
@@ -78,5 +99,5 @@ func (s stateAt) Get(key []byte) ([]byte, bool) {
 }
 
 func (s stateAt) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return s.hot.tables.scan(s.reader, s.at, lo, hi)
+	return s.hot.tables.scan(s.reader, s.hot.floorAt(lo, s.at), s.at, lo, hi)
 }

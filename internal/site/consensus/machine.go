@@ -152,6 +152,7 @@ func (m *machine) applyEntry(before *head, entry *pb.Entry) outcome {
 	after := &head{idOf(entry), before.membership, before.format, before.formatSince}
 	o := outcome{index: entry.GetIndex()}
 	t := m.disk.begin(before.applied.Index)
+	defer func() { t.endReads() }() // The database must close after a panic too.
 	e, fresh := freshEnvelope(t, before.membership, entry)
 	if fresh {
 		o.run, o.seq = e.run, e.seq

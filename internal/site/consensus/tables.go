@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
 )
 
 const (
@@ -40,10 +42,14 @@ type table struct {
 
 type row struct{ key, value []byte }
 
-// scan is from.Scan, where from is the state at a position.
-func (s *smallTables) scan(from reader, at Position, lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	if len(lo) == 0 || len(lo) > tableBound || hi == nil || len(hi) > tableBound {
-		return from.Scan(lo, hi)
+func isTable(lo, hi []byte) bool {
+	return len(lo) > 0 && len(lo) <= tableBound && hi != nil && len(hi) <= tableBound
+}
+
+// scan is from.Scan, where from is the state at a position, and f is the floor of lo in that.
+func (s *smallTables) scan(from kv.Reader, f floor, at Position, lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	if !isTable(lo, hi) {
+		return from.Scan(f.above(lo), hi)
 	}
 	b := bounds{string(lo), string(hi)}
 	return func(yield func(key, value []byte) bool) {
@@ -56,7 +62,7 @@ func (s *smallTables) scan(from reader, at Position, lo, hi []byte) iter.Seq2[[]
 			return
 		}
 		found, small := table{since: at}, true
-		for key, value := range from.Scan(lo, hi) {
+		for key, value := range from.Scan(f.above(lo), hi) {
 			small = small && len(found.rows) < maxTableRows && len(value) <= maxHotValue
 			if small {
 				found.rows = append(found.rows, row{slices.Clip(key), slices.Clip(value)})
@@ -95,17 +101,19 @@ func (s *smallTables) add(b bounds, t table) {
 	s.tables[b] = t
 }
 
-// note brings the tables up to date with the writes of the entry at a position.
-func (s *smallTables) note(written map[string]hotRow, at Position) {
+// note brings the tables up to date with the writes of the entry at a position. keys are those of written, in order.
+func (s *smallTables) note(keys []string, written map[string]hotRow, at Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noted = at
 	for b, t := range s.tables {
 		small := true
-		for key, w := range written {
-			if !b.holds(key) {
-				continue
+		first, _ := slices.BinarySearch(keys, b.lo)
+		for _, key := range keys[first:] {
+			if !b.holds(key) || !small {
+				break
 			}
+			w := written[key]
 			if t.lent {
 				t.rows = slices.Clone(t.rows)
 			}

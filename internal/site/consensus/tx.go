@@ -18,20 +18,25 @@ type tx struct {
 	before  Position
 	written map[string]hotRow
 	touched touchedTables
+	// least has the least key that has been set in each table.
+	least map[string]string
 
 	// scanned lays written rows over the state for scans, and is never committed. It lacks
 	// the last writes of the keys in unscanned, where they are filed by their first scanGroup bytes.
 	scanned   *pebble.Batch
 	unscanned map[string][]string
+	// stored reads the state, and overlaid reads scanned.
+	stored, overlaid *seeker
 }
 
 // scanGroup is how many bytes of a key name its owner and its table.
 const scanGroup = 2
 
 func (d *disk) begin(before Position) tx {
+	scanned := d.db.NewIndexedBatch()
 	return tx{
 		disk: d, hot: &d.hot, before: before, written: map[string]hotRow{}, touched: touchedTables{map[string]bool{}, map[bounds]bool{}},
-		scanned: d.db.NewIndexedBatch(), unscanned: map[string][]string{},
+		least: map[string]string{}, scanned: scanned, unscanned: map[string][]string{}, stored: &seeker{from: d.db}, overlaid: &seeker{from: scanned},
 	}
 }
 
@@ -42,7 +47,10 @@ func (t tx) Get(key []byte) ([]byte, bool) {
 		row, known = t.hot.get(key, t.before)
 	}
 	if !known {
-		value, exists := reader{t.disk.db}.Get(key)
+		if string(key) < t.findFloor(key).key {
+			return nil, false
+		}
+		value, exists := t.stored.Get(key)
 		row = hotRow{value: slices.Clip(value), exists: exists, since: t.before}
 		t.hot.put(string(key), row)
 	}
@@ -61,34 +69,46 @@ func (t tx) write(key []byte, row hotRow) {
 	name := string(stateKey(key))
 	group := name[:min(len(name), scanGroup)]
 	t.touched.note(key)
+	if least, has := t.least[group]; row.exists && (!has || name < least) {
+		t.least[group] = name
+	}
 	t.written[name], t.unscanned[group] = row, append(t.unscanned[group], name)
 }
 
 // Scan implements kv.Reader.
 func (t tx) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if len(lo) > 0 && len(lo) <= tableBound && hi != nil && len(hi) <= tableBound && !t.touched.within(bounds{string(lo), string(hi)}) {
-			t.hot.tables.scan(reader{t.disk.db}, t.before, lo, hi)(yield)
+		if isTable(lo, hi) && !t.touched.within(bounds{string(lo), string(hi)}) {
+			t.hot.tables.scan(t.stored, t.findFloor(lo), t.before, lo, hi)(yield)
 		} else {
-			t.showWrites(lo, hi).Scan(lo, hi)(yield)
+			t.showWrites(lo, hi).Scan(t.firstKey(lo), hi)(yield)
 		}
 	}
 }
 
+// firstKey returns a key from lo on, before which the tx has no row that is not also before lo.
+func (t tx) firstKey(lo []byte) []byte {
+	f := t.findFloor(lo)
+	if least, has := t.least[string(lo[:min(len(lo), scanGroup)])]; has {
+		f.key = min(f.key, least)
+	}
+	return f.above(lo)
+}
+
 // ScanBack implements kv.Reader.
 func (t tx) ScanBack(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) { t.showWrites(lo, hi).ScanBack(lo, hi)(yield) }
+	return func(yield func(key, value []byte) bool) { t.showWrites(lo, hi).ScanBack(t.firstKey(lo), hi)(yield) }
 }
 
 // showWrites returns a reader that has all the writes between two bounds.
-func (t tx) showWrites(lo, hi []byte) reader {
+func (t tx) showWrites(lo, hi []byte) *seeker {
 	for group, keys := range t.unscanned {
 		if group >= string(lo[:min(len(lo), scanGroup)]) && (hi == nil || group < string(hi)) {
 			t.addTo(t.scanned, keys)
 			delete(t.unscanned, group)
 		}
 	}
-	return reader{t.scanned}
+	return t.overlaid
 }
 
 func (t tx) addTo(batch *pebble.Batch, keys []string) {
@@ -102,7 +122,16 @@ func (t tx) addTo(batch *pebble.Batch, keys []string) {
 }
 
 // discard ends a tx without its writes.
-func (t tx) discard() { must(t.scanned.Close()) }
+func (t tx) discard() {
+	t.endReads()
+	must(t.scanned.Close())
+}
+
+// endReads lets go of Pebble's files. It may be repeated.
+func (t tx) endReads() {
+	t.stored.close()
+	t.overlaid.close()
+}
 
 // commit makes the writes the state at a position.
 func (t tx) commit(at Position) {
@@ -110,11 +139,8 @@ func (t tx) commit(at Position) {
 	keys, batch := slices.Sorted(maps.Keys(t.written)), t.disk.db.NewBatch()
 	t.writeDigest(batch, keys, at)
 	t.addTo(batch, keys)
-	for key, row := range t.written {
-		row.since = at
-		t.hot.put(key, row)
-	}
-	t.hot.tables.note(t.written, at)
+	t.hot.note(t.written, at)
+	t.hot.tables.note(keys, t.written, at)
 	commit(batch, pebble.NoSync)
 }
 

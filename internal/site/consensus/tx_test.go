@@ -34,10 +34,11 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 		}
 		return all
 	}
-	for at := range Position(40) {
-		if at%4 == 0 { // The digest must then look the old rows up.
+	for at := range Position(120) {
+		if at%16 == 0 { // The digest must then look the old rows up.
 			d.hot.clear()
 		}
+		older, olderModel := d.db.NewSnapshot(), model.Clone()
 		tx := d.begin(at)
 		for range []int{3, 30, 1000}[at%3] {
 			k, v, lo, hi := key(), key(), bound(), bound()
@@ -45,7 +46,9 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 			case n == 0 && !slices.Equal(list(tx.Scan(lo, hi)), list(model.Scan(lo, hi))),
 				n == 1 && !slices.Equal(list(tx.ScanBack(lo, hi)), list(model.ScanBack(lo, hi))):
 				t.Fatalf("entry %d scans other rows from %q to %q", at, lo, hi)
-			case n < 6:
+			case n == 2 && !sameRow(tx, model, k):
+				t.Fatalf("entry %d reads another row at %q", at, k)
+			case n < []int{6, 12, 19}[at/3%3]: // Tables empty and fill again.
 				tx.Delete(k)
 				model.Delete(k)
 			default:
@@ -57,5 +60,23 @@ func TestATxReadsItsOwnWritesAndKeepsTheDigest(t *testing.T) {
 		if state := (reader{d.db}); !slices.Equal(list(state.Scan(nil, nil)), list(model.Scan(nil, nil))) || digestOf(d.db).Sum != d.digests.latest().Sum {
 			t.Fatalf("entry %d leaves other rows, or another digest", at)
 		}
+		next := d.begin(at + 1)
+		for range 20 {
+			k, hi := key(), bound()
+			next.Get(k) // It raises a floor.
+			for state, want := range map[stateAt]*kv.Memory{{reader: reader{older}, hot: &d.hot, at: at}: olderModel, {reader: reader{d.db}, hot: &d.hot, at: at + 1}: model} {
+				if !sameRow(state, want, k) || !slices.Equal(list(state.Scan(k, hi)), list(want.Scan(k, hi))) {
+					t.Fatalf("after entry %d, a reader at %d has other rows from %q on", at, state.at, k)
+				}
+			}
+		}
+		next.discard()
+		must(older.Close())
 	}
+}
+
+func sameRow(a, b kv.Reader, key []byte) bool {
+	value, exists := a.Get(key)
+	other, also := b.Get(key)
+	return exists == also && slices.Equal(value, other)
 }

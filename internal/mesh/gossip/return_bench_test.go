@@ -1,0 +1,149 @@
+package gossip_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/gossip"
+	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
+	"github.com/meshvault/meshvault/internal/rpc"
+	"github.com/meshvault/meshvault/internal/site/consensus"
+	"github.com/meshvault/meshvault/internal/site/consensus/consensustest"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+var returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn")
+
+// backupsCommand commits and judges a snapshot of each host.
+func backupsCommand(c *catalog.Catalog) consensus.Command[[]record.Snapshot, []record.ID] {
+	return consensus.Command[[]record.Snapshot, []record.ID]{Kind: "backups", Apply: func(tx kv.Tx, _ consensus.Position, all *[]record.Snapshot) (*[]record.ID, error) {
+		var ids []record.ID
+		for _, s := range *all {
+			id, err := c.Listings.CommitAdding(tx, s, record.Added{Stored: 1 << 28, Wire: 1 << 27})
+			if err != nil {
+				return nil, err
+			}
+			renewed := []byte("\x01\x02\x01\x01\x03\x01\x02\x01\x01\x01\x02\x01")
+			c.Listings.Judge(tx, record.Judgement{ID: id, Verdict: record.Verdict{Judged: true, Compared: s.Parents, Backups: 12, Renewed: [2][]byte{renewed, renewed}}})
+			ids = append(ids, id)
+		}
+		return &ids, nil
+	}}
+}
+
+// copiesCommand lists snapshots, each in a record of its own, as on a real night.
+func copiesCommand(c *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty] {
+	return consensus.Change("copies", func(tx kv.Tx, ids *[]record.ID) error {
+		for _, id := range *ids {
+			c.Listings.List(tx, id)
+		}
+		return nil
+	})
+}
+
+// playNights has a site back its hosts up, and others copy the snapshots.
+func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others ...*gossiptest.Site) {
+	const atOnce = 200
+	heads := make([][]record.ID, hosts)
+	for first := 0; first < nights*hosts; first += atOnce {
+		var snapshots []record.Snapshot
+		for i := first; i < first+atOnce; i++ {
+			began := time.Unix(1_800_000_000+int64(i/hosts*86_400+i%hosts*10), 0)
+			snapshots = append(snapshots, record.Snapshot{
+				Host: fmt.Sprintf("host-%05d.%s", i*7919%hosts, origin.Catalog.Site), Dataset: "default", Time: began, Started: began, Previous: began,
+				Paths: [][]byte{[]byte("/srv")}, Parents: heads[i%hosts], Key: record.NewKey(), Root: [32]byte{1}, MadeBy: record.Job{1},
+				Files: 50_000, Bytes: 1 << 34, Began: 1, Recipe: 1 << 60, Machine: 1 << 60,
+			})
+		}
+		ids, err := backupsCommand(origin.Catalog).Propose(b.Context(), origin.Leader().Group, &snapshots)
+		if err != nil {
+			b.Error(err)
+			return
+		}
+		for i, id := range *ids {
+			heads[(first+i)%hosts] = []record.ID{id}
+		}
+		for _, other := range others {
+			awaitSnapshot(other, (*ids)[atOnce-1])
+			if _, err := copiesCommand(other.Catalog).Propose(b.Context(), other.Leader().Group, ids); err != nil {
+				b.Error(err)
+			}
+		}
+	}
+}
+
+func awaitSnapshot(s *gossiptest.Site, id record.ID) {
+	for _, known := s.Lookup(id); !known; _, known = s.Lookup(id) {
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+// BenchmarkReturn times how long a site, 250 ms from three others, takes to read what it missed in twelve nights. They read its own
+// nights meanwhile. It also times commits at that site, and a fresh record's way between two of the others. Each site is one node.
+func BenchmarkReturn(b *testing.B) {
+	const nights, way = 12, 125 * time.Millisecond
+	var sent atomic.Int64
+	m := gossiptest.Start(b, gossiptest.Options{
+		Sites: []string{"a", "b", "c", "far"}, Nodes: 1,
+		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
+			return []consensus.AnyCommand{backupsCommand(c), copiesCommand(c)}
+		},
+		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
+			n.Mux.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+				if request, ok := call.Body.(*gossip.Request); ok && (s.Catalog.Site == "far" || rpc.Caller(ctx).Site == "far") {
+					if s.Catalog.Site == "far" {
+						sent.Add(int64(len(request.Batch.Steps)))
+					}
+					time.Sleep(way)
+					defer time.Sleep(way)
+				}
+				return handle()
+			})
+		},
+	})
+	near, far := m.Sites[:3], m.Sites[3]
+	m.Spread(far.Commit("first", time.Now()))
+	for b.Loop() {
+		b.StopTimer()
+		m.Cut(far, near...)
+		var work sync.WaitGroup
+		work.Go(func() { playNights(b, nights, *returnHosts/4, far) })
+		for i, s := range near {
+			work.Go(func() { playNights(b, nights, *returnHosts/4, s, slices.Delete(slices.Clone(near), i, i+1)...) })
+		}
+		work.Wait()
+		tonight, missed := near[0].Commit("tonight", time.Now()), uint64(0)
+		near[0].View(func(r kv.Reader) { far.View(func(at kv.Reader) { missed = ledger.Short(at, ledger.Vector(r)) }) })
+		sent.Store(0)
+		m.Heal()
+		b.StartTimer()
+
+		caughtUp, end := context.WithCancel(b.Context())
+		p99 := func(unit string, do func()) {
+			var took []time.Duration
+			for ; caughtUp.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				began := time.Now()
+				do()
+				took = append(took, time.Since(began))
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)*99/100].Milliseconds()), unit)
+		}
+		work.Go(func() { p99("ms/commit-p99", func() { far.Commit("local", time.Now()) }) })
+		work.Go(func() { p99("ms/record-p99", func() { awaitSnapshot(near[1], near[2].Commit("fresh", time.Now())) }) })
+		awaitSnapshot(far, tonight)
+		end()
+		work.Wait()
+		b.ReportMetric(float64(missed), "records")
+		b.ReportMetric(float64(sent.Load())/float64(missed), "sent/record")
+	}
+}
