@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/meshvault/meshvault/internal/format/record"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
@@ -94,6 +96,7 @@ func BenchmarkReturn(b *testing.B) {
 	var sent atomic.Int64
 	m := gossiptest.Start(b, gossiptest.Options{
 		Sites: []string{"a", "b", "c", "far"}, Nodes: 1,
+		Configure: func(_ int, cfg *consensus.Config) { cfg.FS, cfg.Dir = vfs.Default, b.TempDir() },
 		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
 			return []consensus.AnyCommand{backupsCommand(c), copiesCommand(c)}
 		},
