@@ -93,6 +93,8 @@ type spending struct{ cost, allowed atomic.Int64 }
 type bulkLane struct {
 	// turn holds a token while a bulk entry rests or is under way.
 	turn chan struct{}
+	// way is the least that the applier has lately idled while an entry was on its way. That counts as rest. It needs the turn.
+	way time.Duration
 	// busy sums the nanoseconds of all entries that were applied.
 	busy atomic.Int64
 	// restEnds, unless nil, is when the applier has had its rest.
@@ -128,7 +130,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	case <-ctx.Done():
 		return outcome{}, gaveUp(ctx.Err())
 	}
-	pause := g.bulk.rest()
+	pause := g.bulk.rest() - g.bulk.way
 	if g.anyBehind() {
 		pause = longestRest
 	}
@@ -139,6 +141,7 @@ func (g *Group) inTurn(ctx context.Context, propose func() (outcome, error)) (ou
 	o, err := propose()
 	busy := time.Duration(g.bulk.busy.Load() - before)
 	idle, others := time.Since(began)-busy, busy-o.took
+	g.bulk.way = min(max(idle, 0), g.bulk.way+g.bulk.way/8+partCost/100)
 	spent.cost.Add(int64(o.took))
 	spent.allowed.Add(int64(idle + others/4))
 	return o, err

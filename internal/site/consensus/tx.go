@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -27,6 +28,8 @@ type tx struct {
 	unscanned map[string][]string
 	// stored reads the state, and overlaid reads scanned.
 	stored, overlaid *seeker
+	// ahead has the goroutines that read ahead.
+	ahead *sync.WaitGroup
 }
 
 // scanGroup is how many bytes of a key name its owner and its table.
@@ -37,6 +40,7 @@ func (d *disk) begin(before Position) tx {
 	return tx{
 		disk: d, hot: &d.hot, before: before, written: map[string]hotRow{}, touched: touchedTables{map[string]bool{}, map[bounds]bool{}},
 		least: map[string]string{}, scanned: scanned, unscanned: map[string][]string{}, stored: &seeker{from: d.db}, overlaid: &seeker{from: scanned},
+		ahead: new(sync.WaitGroup),
 	}
 }
 
@@ -129,6 +133,7 @@ func (t tx) discard() {
 
 // endReads lets go of Pebble's files. It may be repeated.
 func (t tx) endReads() {
+	t.ahead.Wait()
 	t.stored.close()
 	t.overlaid.close()
 }
@@ -136,6 +141,7 @@ func (t tx) endReads() {
 // commit makes the writes the state at a position.
 func (t tx) commit(at Position) {
 	defer t.discard()
+	t.ahead.Wait() // It would put old rows in place of the new.
 	keys, batch := slices.Sorted(maps.Keys(t.written)), t.disk.db.NewBatch()
 	t.writeDigest(batch, keys, at)
 	t.addTo(batch, keys)

@@ -62,6 +62,7 @@ func (lg *Log) Receive(tx kv.Tx, batch ledger.Batch) error {
 	}
 	defer u.finish()
 	defer u.reap()
+	readRecordsAhead(tx, batch.Steps)
 	for i, step := range batch.Steps {
 		if ledger.Short(tx, step.After) > 0 {
 			return nil

@@ -54,9 +54,7 @@ func (l *life) write(w cursor.Writer) cursor.Writer {
 func (cl *claim) read(c *cursor.Cursor) {
 	c.Fields(3)
 	cl.Site, cl.Listed = c.Text(), c.Bool()
-	c.Fields(2)
-	cl.Stamp.Clock = c.Uint64()
-	cl.Stamp.At.ReadQuickly(c)
+	cl.Stamp.Read(c)
 }
 
 func (cl *claim) write(w cursor.Writer) cursor.Writer {

@@ -36,6 +36,7 @@ func (tr *Trash) Unstarted(r kv.Reader) []record.Dot { return tr.toStart(r, tr.l
 
 // Start is Tick for some lives that Unstarted returned before now. It passes over those that have started or gone since.
 func (tr *Trash) Start(tx kv.Tx, now time.Duration, lives []record.Dot) {
+	readLivesAhead(tx, lives)
 	u := tr.log.begin(tx)
 	u.State.Elapsed = max(u.State.Elapsed, nanos(now), 1)
 	for _, born := range lives {
@@ -227,6 +228,7 @@ func trashLeft(now *table.State, l *life, trash time.Duration) time.Duration {
 
 // Release releases those of the lives, as Due returned them, that still have no obstacle.
 func (tr *Trash) Release(tx kv.Tx, lives []record.Dot, trash time.Duration) {
+	readLivesAhead(tx, lives)
 	now, view := table.LoadState(tx), tr.viewer(tx)
 	var released []record.Dot
 	for _, born := range lives {

@@ -14,3 +14,10 @@ func (h *Head) ReadQuickly(c *cursor.Cursor) {
 func (h *Head) WriteQuickly(w cursor.Writer) cursor.Writer {
 	return w.Fields(5).Text(h.Site).Uint64(h.Seq).Bytes(h.Hash[:]).Uint64(h.Arrival).Bool(h.Closed)
 }
+
+// Read reads a stamp.
+func (s *Stamp) Read(c *cursor.Cursor) {
+	c.Fields(2)
+	s.Clock = c.Uint64()
+	s.At.ReadQuickly(c)
+}

@@ -1,0 +1,40 @@
+package consensus
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/site/kv"
+)
+
+// A row that is not in memory takes longer to read than the rules take to change it. So a large entry has its rows read ahead, on another core.
+
+// Ahead is for kv.Ahead.
+func (t tx) Ahead(read func(kv.Getter)) {
+	t.ahead.Go(func() {
+		rows := &scout{hot: t.hot, at: t.before, stored: seeker{from: t.disk.db}}
+		defer rows.stored.close()
+		read(rows)
+	})
+}
+
+// scout reads rows of the state at a position into memory. The state must stay there meanwhile.
+type scout struct {
+	hot    *hotRows
+	at     Position
+	stored seeker
+}
+
+// Get calls a row absent if it can't be read. The tx meets that error itself, if it needs the row.
+func (s *scout) Get(key []byte) ([]byte, bool) {
+	row, known := s.hot.get(key, s.at)
+	if !known {
+		value, exists, err := s.stored.peek(key)
+		if err != nil {
+			return nil, false
+		}
+		row = hotRow{value: slices.Clip(bytes.Clone(value)), exists: exists, since: s.at}
+		s.hot.put(string(key), row)
+	}
+	return row.value, row.exists
+}

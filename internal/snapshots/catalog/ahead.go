@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/site/kv"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/internal/table"
+	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+)
+
+// These name the rows that large entries are about to read: see kv.Ahead. A row that they miss only costs time.
+
+// fewItems are not worth a goroutine.
+const fewItems = 16
+
+// readRecordsAhead is for records that are about to be received.
+func readRecordsAhead(tx kv.Tx, steps []ledger.Step) {
+	const fewBytes = 1 << 10
+	var records []record.Signed
+	size := 0
+	for _, step := range steps {
+		records, size = append(records, step.Record), size+len(step.Record)
+	}
+	if size < fewBytes {
+		return
+	}
+	kv.Ahead(tx, func(rows kv.Getter) {
+		for _, signed := range records {
+			if r, err := signed.Decode(); err == nil {
+				fetchFor(rows, &r.Body)
+			}
+		}
+	})
+}
+
+func fetchFor(rows kv.Getter, b *record.Body) {
+	if b.Commit != nil {
+		if s, err := record.DecodeSnapshot(b.Commit); err == nil {
+			id := s.ID()
+			fetchRows(rows, table.Snapshots, id)
+			fetchRows(rows, table.Snapshots, s.Parents...)
+			fetchRows(rows, table.Verdicts, id)
+		}
+	}
+	fetchRows(rows, table.Snapshots, b.Listed...)
+	for _, e := range b.Expire {
+		fetchLives(rows, e.Life)
+		fetchRows(rows, table.Snapshots, e.Successor)
+	}
+	fetchLives(rows, b.Release...)
+}
+
+// readLivesAhead is for lives that are about to change.
+func readLivesAhead(r kv.Reader, lives []record.Dot) {
+	if len(lives) >= fewItems {
+		lives = slices.Clone(lives)
+		kv.Ahead(r, func(rows kv.Getter) { fetchLives(rows, lives...) })
+	}
+}
+
+func fetchLives(rows kv.Getter, lives ...record.Dot) {
+	for _, born := range lives {
+		if id, exists := rows.Get(table.LifeIndex.Key().Dot(born)); exists {
+			fetchRows(rows, table.Snapshots, record.ID(id))
+		}
+	}
+}
+
+func fetchRows(rows kv.Getter, t table.Table, ids ...record.ID) {
+	for _, id := range ids {
+		rows.Get(t.Key().ID(id))
+	}
+}
