@@ -66,6 +66,8 @@ const (
 	maxBytesInFlight = 512 << 10
 	maxWidth         = 4
 	briskReply       = 750 * time.Millisecond
+	// Its batches grow with that, so that leastBatches fill it. No entry of the peer's log has more than one.
+	leastBatches = 16
 )
 
 // Link decides what one site sends to another. It does no I/O, and is not safe
@@ -191,7 +193,7 @@ func (l *Link) unfold(logs record.Vector) {
 func (l *Link) Next(r kv.Reader, now time.Time) (*Exchange, time.Duration) {
 	silence, pause := now.Sub(l.lastSent), time.Duration(l.inFlight)*spacing
 	switch {
-	case l.inFlight >= maxInFlight+maxInFlight*l.widened/maxBytesInFlight, l.bytesInFlight >= maxBytesInFlight+l.widened,
+	case l.inFlight >= maxInFlight, l.bytesInFlight >= maxBytesInFlight+l.widened,
 		(l.at.Log == 0 || l.redundant) && l.inFlight > 0:
 		return nil, heartbeat
 	case silence < pause && !l.backlog:
@@ -232,7 +234,7 @@ func (l *Link) unsent(r kv.Reader) []ledger.Step {
 	have := l.follow(r)
 	l.relayAll = l.relayAll && l.backlog || lead(have, l.expected) > farBehind
 	batch, expected := ledger.Missing(r, ledger.Peer{
-		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming,
+		Confirmed: l.confirmed, Expected: l.expected, Among: have, Upcoming: l.upcoming, ExtraBytes: l.widened / leastBatches,
 		Hears: func(site string) bool { return site != l.site && !l.relay[site] && !l.relayAll },
 	})
 	l.expected, l.backlog = expected, !expected.Covers(have)

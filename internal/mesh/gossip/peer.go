@@ -220,7 +220,7 @@ var errNoLeader = errors.New("the node has no leader")
 // that a new revocation need not wait behind the history.
 func (p *peer) converse(ctx context.Context, way route, opening handshake) error {
 	ctx, cancel := context.WithCancel(ctx)
-	results, outstanding := make(chan result, maxWidth*maxInFlight), 0
+	results, outstanding := make(chan result, maxInFlight), 0
 	var refreshing sync.WaitGroup
 	defer refreshing.Wait()
 	defer func() {

@@ -21,6 +21,7 @@ import (
 	"github.com/meshvault/meshvault/internal/site/kv"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog"
 	"github.com/meshvault/meshvault/internal/snapshots/catalog/ledger"
+	"github.com/meshvault/meshvault/internal/version"
 )
 
 var returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn")
@@ -114,6 +115,9 @@ func BenchmarkReturn(b *testing.B) {
 		},
 	})
 	near, far := m.Sites[:3], m.Sites[3]
+	for _, s := range m.Sites {
+		s.Eventually("the latest format is on", func() bool { return s.Leader().Group.RaiseFormat(b.Context(), version.Latest) == nil })
+	}
 	m.Spread(far.Commit("first", time.Now()))
 	for b.Loop() {
 		b.StopTimer()

@@ -27,7 +27,7 @@ const (
 // A batch of over freshBytes is part of a backlog, which is bulk work. Its items are those of ledger.Step.Work.
 const freshBytes = 8 << 10
 
-var backlog = &consensus.Bulk{Least: freshBytes, Most: 32 << 10}
+var backlog = &consensus.Bulk{Least: freshBytes, Most: 128 << 10}
 
 func (g *Gossip) serve(ctx context.Context, request *Request) (*Reply, error) {
 	if err := g.mayAnswer(); err != nil {
@@ -207,7 +207,7 @@ func NewIntake(mesh members.Mesh, batch ledger.Batch) *Intake {
 
 // verifyAhead is how few records a batch must wait for to have its signatures checked meanwhile. One that
 // is further back may be refused for lack of time and sent again, or its records may come from another site.
-const verifyAhead = 512
+const verifyAhead = 2048
 
 // Ready reports whether the site holds all that the next step must come after.
 func (in *Intake) Ready(r kv.Reader) bool {

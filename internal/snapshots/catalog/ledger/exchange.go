@@ -104,6 +104,8 @@ type Peer struct {
 	Among record.Vector
 	// Upcoming, unless nil, is where Missing remembers what it has read of each log for the next call.
 	Upcoming map[record.Log]Upcoming
+	// ExtraBytes makes the batch larger, for a receiver that has been quick.
+	ExtraBytes int
 }
 
 // Upcoming is the record that follows a position of a log. A site that is far behind lacks thousands of
@@ -143,7 +145,7 @@ func Missing(r kv.Reader, peer Peer) (Batch, record.Vector) {
 	slices.SortFunc(tails, byArrival)
 
 	batch, assumed := Batch{To: peer.Log}, expected.Beyond(peer.Confirmed)
-	for n, size := 0, 0; n < maxBatchRecords && size < maxBatchBytes && len(tails) > 0; {
+	for n, size := 0, 0; n < maxBatchRecords && size < maxBatchBytes+peer.ExtraBytes && len(tails) > 0; {
 		t := tails[0]
 		if tails = tails[1:]; t.record != nil {
 			switch {
