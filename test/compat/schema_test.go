@@ -85,7 +85,7 @@ func schemaOf(info *types.Info) schema {
 // codecs take the stored value last, and decoders take its type.
 var (
 	codecs   = []string{"kv.Store", "kv.Encode", "kv.Unmarshal", "cbor.Marshal", "cbor.Unmarshal", "cbor.UnmarshalFirst"}
-	decoders = []string{"kv.Load", "kv.Decode", "kv.DecodeFirst", "settings.Decoded", "settings.InForce"}
+	decoders = []string{"kv.Load", "kv.Decode", "kv.DecodeNew", "kv.DecodeFirst", "settings.Decoded", "settings.InForce"}
 )
 
 func nameOf(o types.Object) string {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/meshvault/meshvault/internal/format/record"
+	"github.com/meshvault/meshvault/internal/mesh/expiry"
 	"github.com/meshvault/meshvault/internal/mesh/gossip"
 	"github.com/meshvault/meshvault/internal/mesh/gossip/gossiptest"
 	"github.com/meshvault/meshvault/internal/rpc"
@@ -24,7 +25,7 @@ import (
 	"github.com/meshvault/meshvault/internal/version"
 )
 
-var returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn")
+var returnHosts = flag.Int("hosts", 12_000, "the hosts of BenchmarkReturn and BenchmarkMassExpiry")
 
 // backupsCommand commits and judges a snapshot of each host.
 func backupsCommand(c *catalog.Catalog) consensus.Command[[]record.Snapshot, []record.ID] {
@@ -53,8 +54,8 @@ func copiesCommand(c *catalog.Catalog) consensus.Command[[]record.ID, rpc.Empty]
 	})
 }
 
-// playNights has a site back its hosts up, and others copy the snapshots.
-func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others ...*gossiptest.Site) {
+// playNights has a site back its hosts up, and others copy the snapshots. It returns those, night by night.
+func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others ...*gossiptest.Site) (all []record.ID) {
 	const atOnce = 200
 	heads := make([][]record.ID, hosts)
 	for first := 0; first < nights*hosts; first += atOnce {
@@ -70,8 +71,9 @@ func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others
 		ids, err := backupsCommand(origin.Catalog).Propose(b.Context(), origin.Leader().Group, &snapshots)
 		if err != nil {
 			b.Error(err)
-			return
+			return nil
 		}
+		all = append(all, *ids...)
 		for i, id := range *ids {
 			heads[(first+i)%hosts] = []record.ID{id}
 		}
@@ -82,6 +84,36 @@ func playNights(b *testing.B, nights, hosts int, origin *gossiptest.Site, others
 			}
 		}
 	}
+	return all
+}
+
+// startFour starts four sites of one node each, on real files and at the latest format.
+func startFour(b *testing.B, setup func(*gossiptest.Site, *consensustest.Node, *gossip.Gossip)) *gossiptest.Mesh {
+	m := gossiptest.Start(b, gossiptest.Options{
+		Sites: []string{"a", "b", "c", "far"}, Nodes: 1, Setup: setup,
+		Configure: func(_ int, cfg *consensus.Config) { cfg.FS, cfg.Dir = vfs.Default, b.TempDir() },
+		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
+			return append(expiry.Commands(c), backupsCommand(c), copiesCommand(c), displaceCommand(c))
+		},
+	})
+	for _, s := range m.Sites {
+		s.Eventually("the latest format is on", func() bool { return s.Leader().Group.RaiseFormat(b.Context(), version.Latest) == nil })
+	}
+	m.Spread(m.Sites[0].Commit("first", time.Now()))
+	return m
+}
+
+// slowest does something every 20 ms until ctx ends, and reports the 99th percentile of its times.
+func slowest(ctx context.Context, b *testing.B, unit string, do func()) {
+	var took []time.Duration
+	for ; len(took) == 0 || ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		began := time.Now()
+		do()
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)*99/100].Milliseconds()), unit+"-p99")
+	b.ReportMetric(float64(took[len(took)-1].Milliseconds()), unit+"-most")
 }
 
 func awaitSnapshot(s *gossiptest.Site, id record.ID) {
@@ -95,30 +127,19 @@ func awaitSnapshot(s *gossiptest.Site, id record.ID) {
 func BenchmarkReturn(b *testing.B) {
 	const nights, way = 12, 125 * time.Millisecond
 	var sent atomic.Int64
-	m := gossiptest.Start(b, gossiptest.Options{
-		Sites: []string{"a", "b", "c", "far"}, Nodes: 1,
-		Configure: func(_ int, cfg *consensus.Config) { cfg.FS, cfg.Dir = vfs.Default, b.TempDir() },
-		Commands: func(c *catalog.Catalog) []consensus.AnyCommand {
-			return []consensus.AnyCommand{backupsCommand(c), copiesCommand(c)}
-		},
-		Setup: func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
-			n.Mux.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
-				if request, ok := call.Body.(*gossip.Request); ok && (s.Catalog.Site == "far" || rpc.Caller(ctx).Site == "far") {
-					if s.Catalog.Site == "far" {
-						sent.Add(int64(len(request.Batch.Steps)))
-					}
-					time.Sleep(way)
-					defer time.Sleep(way)
+	m := startFour(b, func(s *gossiptest.Site, n *consensustest.Node, _ *gossip.Gossip) {
+		n.Mux.Intercept(func(ctx context.Context, call rpc.Request, handle func() error) error {
+			if request, ok := call.Body.(*gossip.Request); ok && (s.Catalog.Site == "far" || rpc.Caller(ctx).Site == "far") {
+				if s.Catalog.Site == "far" {
+					sent.Add(int64(len(request.Batch.Steps)))
 				}
-				return handle()
-			})
-		},
+				time.Sleep(way)
+				defer time.Sleep(way)
+			}
+			return handle()
+		})
 	})
 	near, far := m.Sites[:3], m.Sites[3]
-	for _, s := range m.Sites {
-		s.Eventually("the latest format is on", func() bool { return s.Leader().Group.RaiseFormat(b.Context(), version.Latest) == nil })
-	}
-	m.Spread(far.Commit("first", time.Now()))
 	for b.Loop() {
 		b.StopTimer()
 		m.Cut(far, near...)
@@ -135,22 +156,68 @@ func BenchmarkReturn(b *testing.B) {
 		b.StartTimer()
 
 		caughtUp, end := context.WithCancel(b.Context())
-		p99 := func(unit string, do func()) {
-			var took []time.Duration
-			for ; caughtUp.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				began := time.Now()
-				do()
-				took = append(took, time.Since(began))
-			}
-			slices.Sort(took)
-			b.ReportMetric(float64(took[len(took)*99/100].Milliseconds()), unit)
-		}
-		work.Go(func() { p99("ms/commit-p99", func() { far.Commit("local", time.Now()) }) })
-		work.Go(func() { p99("ms/record-p99", func() { awaitSnapshot(near[1], near[2].Commit("fresh", time.Now())) }) })
+		work.Go(func() { slowest(caughtUp, b, "ms/commit", func() { far.Commit("local", time.Now()) }) })
+		work.Go(func() {
+			slowest(caughtUp, b, "ms/record", func() { awaitSnapshot(near[1], near[2].Commit("fresh", time.Now())) })
+		})
 		awaitSnapshot(far, tonight)
 		end()
 		work.Wait()
 		b.ReportMetric(float64(missed), "records")
 		b.ReportMetric(float64(sent.Load())/float64(missed), "sent/record")
+	}
+}
+
+func displaceCommand(c *catalog.Catalog) consensus.Command[[]catalog.Displacement, rpc.Empty] {
+	return consensus.Change("displace", func(tx kv.Tx, going *[]catalog.Displacement) error {
+		c.Lives.DisplaceKnowing(tx, ledger.Vector(tx), *going)
+		return nil
+	})
+}
+
+// BenchmarkMassExpiry has one of four sites expire twelve of fourteen nights, with no trash period. It times that until all sites have freed them.
+func BenchmarkMassExpiry(b *testing.B) {
+	const nights, kept = 14, 2
+	m := startFour(b, func(s *gossiptest.Site, n *consensustest.Node, g *gossip.Gossip) {
+		n.Go(expiry.New(expiry.Config{Catalog: s.Catalog, Group: n.Group, Gossip: g, Mux: n.Mux}).Run)
+	})
+	first, hosts := m.Sites[0], *returnHosts/4
+	for b.Loop() {
+		b.StopTimer()
+		var work sync.WaitGroup
+		made := make([][]record.ID, len(m.Sites))
+		for i, s := range m.Sites {
+			work.Go(func() { made[i] = playNights(b, nights, hosts, s, slices.Delete(slices.Clone(m.Sites), i, i+1)...) })
+		}
+		work.Wait()
+		m.Spread(first.Commit("last", time.Now()))
+		var going []catalog.Displacement
+		for _, ids := range made {
+			for i := range hosts * (nights - kept) { // A policy goes host by host.
+				host, night := i/(nights-kept), i%(nights-kept)
+				going = append(going, catalog.Displacement{ID: ids[night*hosts+host], Successor: ids[(nights-kept)*hosts+host]})
+			}
+		}
+		b.StartTimer()
+
+		began := time.Now()
+		freed, end := context.WithCancel(b.Context())
+		work.Go(func() { slowest(freed, b, "ms/commit", func() { first.Commit("local", time.Now()) }) })
+		if err := consensus.InParts(b.Context(), first.Leader().Group, &consensus.Bulk{Least: 100, Most: 200}, going, func(ctx context.Context, part []catalog.Displacement) error {
+			_, err := displaceCommand(first.Catalog).Propose(ctx, first.Leader().Group, &part)
+			return err
+		}); err != nil {
+			b.Fatal(err)
+		}
+		for _, s := range m.Sites {
+			for left := true; left; time.Sleep(10 * time.Millisecond) {
+				s.View(func(r kv.Reader) {
+					left = s.Catalog.Snapshots.Freed() < uint64(len(going)) || s.Catalog.Snapshots.Counts(r).Trashed > 0
+				})
+			}
+		}
+		b.ReportMetric(float64(len(going))/time.Since(began).Seconds(), "freed/s")
+		end()
+		work.Wait()
 	}
 }

@@ -14,6 +14,7 @@ func (t tx) Ahead(read func(kv.Getter)) {
 	t.ahead.Go(func() {
 		rows := &scout{hot: t.hot, at: t.before, stored: seeker{from: t.disk.db}}
 		defer rows.stored.close()
+		defer func() { _ = recover() }() // A row that does not decode stops the applier itself, with the entry's position.
 		read(rows)
 	})
 }

@@ -118,6 +118,20 @@ func TestBulkWorkLeavesTheApplierAThirdOfItsTime(t *testing.T) {
 	})
 }
 
+// The long entry ends while the first part is on its way, so the applier seems to have worked for longer than that took.
+func TestBulkWorkKeepsItsPaceAfterALongEntry(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s, _ := startWithChores(t)
+		const items, long = 2000, 200
+		s.Leader().Go(func(life context.Context) { _, _ = chore(nil).Propose(life, s.Leader().Group, new(make([]int, long))) })
+		time.Sleep(long / 2 * choreCost)
+		began := time.Now()
+		if err := doChores(t.Context(), s.Leader(), items); err != nil || time.Since(began) > 2*items*choreCost {
+			t.Errorf("%v of work took %v, and ended with %v", items*choreCost, time.Since(began), err)
+		}
+	})
+}
+
 func TestBulkWorkGoesOnAtASiteThatIsAlwaysBehind(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		s, _ := startWithChores(t)

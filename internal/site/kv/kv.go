@@ -91,14 +91,17 @@ func Encode(v any) []byte {
 
 // Decode reverses Encode. Stored values are checksummed, so one that does not
 // decode is a bug, and Decode panics.
-func Decode[T any](value []byte) T {
-	var v T
-	if readQuickly(value, &v) {
+func Decode[T any](value []byte) T { return *DecodeNew[T](value) }
+
+// DecodeNew is Decode for a large value, which it does not copy.
+func DecodeNew[T any](value []byte) *T {
+	v := new(T)
+	if readQuickly(value, v) {
 		return v
 	}
-	v = *new(T)
-	if err := Unmarshal(value, &v); err != nil {
-		panic(fmt.Errorf("kv: decode %T: %w", v, err))
+	*v = *new(T)
+	if err := Unmarshal(value, v); err != nil {
+		panic(fmt.Errorf("kv: decode %T: %w", *v, err))
 	}
 	return v
 }

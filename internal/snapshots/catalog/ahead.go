@@ -45,26 +45,46 @@ func fetchFor(rows kv.Getter, b *record.Body) {
 	}
 	fetchRows(rows, table.Snapshots, b.Listed...)
 	for _, e := range b.Expire {
-		fetchLives(rows, e.Life)
-		fetchRows(rows, table.Snapshots, e.Successor)
+		if id, _ := fetchLife(rows, e.Life); !id.IsZero() {
+			rows.Get(table.PolicyExpiries.Key().ID(id).Dot(e.Life))
+			fetchRows(rows, table.Verdicts, id)
+			fetchRows(rows, table.Snapshots, e.Successor)
+		}
 	}
-	fetchLives(rows, b.Release...)
+	fetchLives(rows, b.Release)
 }
 
 // readLivesAhead is for lives that are about to change.
 func readLivesAhead(r kv.Reader, lives []record.Dot) {
 	if len(lives) >= fewItems {
 		lives = slices.Clone(lives)
-		kv.Ahead(r, func(rows kv.Getter) { fetchLives(rows, lives...) })
+		kv.Ahead(r, func(rows kv.Getter) { fetchLives(rows, lives) })
 	}
 }
 
-func fetchLives(rows kv.Getter, lives ...record.Dot) {
+// fetchLives also reads what freeing a snapshot changes, if one more release may do that.
+func fetchLives(rows kv.Getter, lives []record.Dot) {
 	for _, born := range lives {
-		if id, exists := rows.Get(table.LifeIndex.Key().Dot(born)); exists {
-			fetchRows(rows, table.Snapshots, record.ID(id))
+		id, value := fetchLife(rows, born)
+		if value == nil {
+			continue
+		}
+		if s := decodeStored(id, value); len(s.Lives[0].Releases)+1 >= len(s.Claims) {
+			rows.Get(lifeKey(table.PolicyExpiries, s, born))
+			rows.Get(costKey(s))
+			fetchRows(rows, table.Verdicts, id)
+			fetchRows(rows, table.Snapshots, slices.Concat(s.Up, s.Down)...)
 		}
 	}
+}
+
+// fetchLife returns the ID and the row of a life's snapshot.
+func fetchLife(rows kv.Getter, born record.Dot) (id record.ID, value []byte) {
+	if found, exists := rows.Get(table.LifeIndex.Key().Dot(born)); exists {
+		id = record.ID(found)
+		value, _ = rows.Get(table.Snapshots.Key().ID(id))
+	}
+	return id, value
 }
 
 func fetchRows(rows kv.Getter, t table.Table, ids ...record.ID) {

@@ -448,4 +448,4 @@ func (sn *Snapshots) Lives(r kv.Reader, id record.ID) iter.Seq2[record.Dot, bool
 }
 
 // LastPending returns the Seq of the last snapshot to have become pending.
-func (sn *Snapshots) LastPending(r kv.Reader) uint64 { return table.LoadState(r).PendingSeq }
+func (sn *Snapshots) LastPending(r kv.Reader) uint64 { return table.GlanceAt(r).PendingSeq }

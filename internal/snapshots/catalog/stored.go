@@ -130,13 +130,13 @@ func load(r kv.Reader, id record.ID) *stored {
 }
 
 func decodeStored(id record.ID, value []byte) *stored {
-	s := kv.Decode[stored](value)
+	s := kv.DecodeNew[stored](value)
 	snapshot, err := record.DecodeSnapshot(s.Encoded)
 	if err != nil {
 		panic(fmt.Sprintf("catalog: stored snapshot %v: %v", id, err))
 	}
 	s.id, s.snapshot = id, snapshot
-	return &s
+	return s
 }
 
 // loadDataset returns a snapshot's dataset, for a fraction of what load costs.

@@ -20,7 +20,7 @@ type Cursor struct {
 
 // Now returns the present moment.
 func Now(r kv.Reader) Cursor {
-	s := table.LoadState(r)
+	s := table.GlanceAt(r)
 	return Cursor{Log: s.Log, Version: s.Arrived}
 }
 

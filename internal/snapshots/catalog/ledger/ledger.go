@@ -81,7 +81,7 @@ func Vector(r kv.Reader) record.Vector { return ProgressSince(r, Cursor{}).Have 
 
 // Version returns a number that grows whenever a record is stored. It means
 // nothing to another site.
-func Version(r kv.Reader) uint64 { return table.LoadState(r).Arrived }
+func Version(r kv.Reader) uint64 { return table.GlanceAt(r).Arrived }
 
 // Short returns how many records this site must still get to hold all of a vector.
 func Short(r kv.Reader, of record.Vector) (records uint64) {
